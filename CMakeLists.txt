@@ -1,0 +1,35 @@
+cmake_minimum_required(VERSION 3.28)
+project(coreset VERSION 0.1.0 LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 23)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_CXX_SCAN_FOR_MODULES OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release)
+endif()
+
+# Results must be bit-identical on every host, so the compiler may not fuse or reorder floating-point operations.
+# Kernels select AVX-512 at run time.
+add_compile_options(-march=x86-64-v3 -maes -mpclmul -ffp-contract=off -fno-math-errno -g1
+                    -Wall -Wextra -Wno-missing-field-initializers)
+add_link_options(-Wl,--as-needed)
+
+set(CORESET_SANITIZERS "" CACHE STRING "Value of -fsanitize=, such as address,undefined or thread")
+if(CORESET_SANITIZERS)
+  add_compile_options(-fsanitize=${CORESET_SANITIZERS} -fno-sanitize-recover=all -fno-omit-frame-pointer)
+  add_link_options(-fsanitize=${CORESET_SANITIZERS})
+endif()
+
+find_package(PkgConfig REQUIRED)
+find_package(GTest CONFIG REQUIRED)
+enable_testing()
+include(cmake/add_coreset_library.cmake)
+
+# Each directory depends only on those before it.
+include(cmake/generate_protobuf.cmake)
+foreach(directory base kernels codec algorithm formats storage rpc site relay coordinator testbed cli)
+  add_subdirectory(src/${directory})
+endforeach()

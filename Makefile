@@ -1,0 +1,30 @@
+# Every target creates the conda environment in .env when it is missing or environment.yml has changed.
+ENVIRONMENT_DIRECTORY ?= $(CURDIR)/.env
+BUILD_DIRECTORY ?= build
+CONDA ?= $(firstword $(foreach name,micromamba mamba conda,$(shell command -v $(name))))
+ENVIRONMENT_STAMP := $(ENVIRONMENT_DIRECTORY)/environment.yml
+export PATH := $(ENVIRONMENT_DIRECTORY)/bin:$(PATH)
+export CCACHE_BASEDIR := $(CURDIR)
+
+.PHONY: build build-tests configure environment
+
+build: configure
+	cmake --build $(BUILD_DIRECTORY) --target coreset coresetd
+
+build-tests: configure
+	cmake --build $(BUILD_DIRECTORY)
+
+configure: $(BUILD_DIRECTORY)/build.ninja
+
+$(BUILD_DIRECTORY)/build.ninja: | environment
+	cmake -S . -B $(BUILD_DIRECTORY) -G Ninja -DCMAKE_PREFIX_PATH=$(ENVIRONMENT_DIRECTORY) \
+	  -DCMAKE_CXX_COMPILER=$(ENVIRONMENT_DIRECTORY)/bin/g++ \
+	  -DCMAKE_CXX_COMPILER_LAUNCHER=$(ENVIRONMENT_DIRECTORY)/bin/ccache $(CMAKE_FLAGS)
+
+environment:
+	@cmp -s environment.yml $(ENVIRONMENT_STAMP) || { \
+	  test -n "$(CONDA)" || { echo "micromamba, mamba or conda must be on PATH" >&2; exit 1; }; \
+	  if [ -d $(ENVIRONMENT_DIRECTORY)/conda-meta ]; then action=update; else action="create --yes"; fi; \
+	  CONDA_ALWAYS_YES=true MAMBA_ALWAYS_YES=true $(CONDA) env $$action --quiet \
+	    --prefix "$$(realpath -m $(ENVIRONMENT_DIRECTORY))" --file environment.yml && \
+	  cp environment.yml $(ENVIRONMENT_STAMP); }

@@ -1,0 +1,53 @@
+name: coreset
+channels:
+  - conda-forge
+dependencies:
+  # Toolchain
+  - gxx_linux-64=15.3
+  - gxx=15.3
+  - sysroot_linux-64=2.34
+  - cmake=4.4
+  - ninja=1.13
+  - pkg-config=0.29
+  - ccache=4.14
+  - patchelf=0.19
+  - clang-tools=22.1
+  - clang-22=22.1
+  - compiler-rt=22.1
+  # C++ libraries
+  - libboost-devel=1.91
+  - openssl=3.6
+  - libprotobuf=7.35
+  - libarrow=25
+  - libparquet=25
+  - libhwy=1.4
+  - tbb-devel=2023.1
+  - eigen=5.0
+  - sqlite=3.53
+  - libpqxx=8.0
+  - cli11=2.7
+  - spdlog=1.17
+  - fmt=12.1
+  - nlohmann_json=3.12
+  - tomlplusplus=3.3
+  - xxhash=0.8
+  - zstd=1.5
+  # Tests, benchmarks and the Python client
+  - postgresql=18
+  - gtest=1.17
+  - gmock=1.17
+  - python=3.11
+  - numpy=2.4
+  - pyarrow=25
+  - pytest=9.1
+  - pytest-xdist=3.8
+  - ruff=0.16
+  - mypy=2.3
+  - faiss-cpu=1.10
+  - libopenblas=0.3.34=openmp*
+  - scikit-learn=1.9
+  - scikit-image=0.26
+  - matplotlib-base=3.11
+  - tqdm=4.70
+  - pip=26.2
+  - setuptools=84.0

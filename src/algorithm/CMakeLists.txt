@@ -1,0 +1,1 @@
+add_coreset_library(algorithm LIBRARIES coreset_codec coreset_proto)

@@ -1,0 +1,5 @@
+find_package(TBB CONFIG REQUIRED)
+find_package(fmt CONFIG REQUIRED)
+find_package(spdlog CONFIG REQUIRED)
+pkg_check_modules(XXHASH REQUIRED IMPORTED_TARGET libxxhash)
+add_coreset_library(base LIBRARIES TBB::tbb fmt::fmt spdlog::spdlog PkgConfig::XXHASH)

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <functional>
+
+namespace coreset {
+
+// Limits the compute threads of this process, including the caller's. Zero means one per available core.
+void set_thread_count(std::size_t thread_count);
+
+// Calls body(index) for each index in [0, count) on the compute threads, and rethrows one of their exceptions.
+// Calls may nest, and the caller may hold a lock: while it waits it runs only iterations of this loop.
+void run_parallel(std::size_t count, const std::function<void(std::size_t)>& body);
+
+// Calls body(begin, end) for consecutive blocks of `block_size` indexes. The blocks do not depend on the thread count,
+// so per-block partial results, added in block order, are reproducible.
+template <typename Body>
+void run_parallel_blocks(std::size_t count, std::size_t block_size, const Body& body) {
+  run_parallel((count + block_size - 1) / block_size,
+               [&](std::size_t block) { body(block * block_size, std::min(count, (block + 1) * block_size)); });
+}
+
+}  // namespace coreset

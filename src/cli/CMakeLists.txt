@@ -1,0 +1,9 @@
+find_package(CLI11 CONFIG REQUIRED)
+
+file(GLOB command_sources CONFIGURE_DEPENDS coreset/*.cc)
+add_executable(coreset ${command_sources})
+target_link_libraries(coreset PRIVATE coreset_testbed CLI11::CLI11)
+
+file(GLOB daemon_sources CONFIGURE_DEPENDS coresetd/*.cc)
+add_executable(coresetd ${daemon_sources})
+target_link_libraries(coresetd PRIVATE coreset_testbed CLI11::CLI11)

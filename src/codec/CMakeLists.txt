@@ -1,0 +1,1 @@
+add_coreset_library(codec LIBRARIES coreset_kernels)

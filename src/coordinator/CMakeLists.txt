@@ -1,0 +1,1 @@
+add_coreset_library(coordinator LIBRARIES coreset_algorithm coreset_job_store coreset_rpc)

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "proto/job.pb.h"
+
+namespace coreset {
+
+// Read access to the named byte strings that the job store holds for one job. Thread-safe.
+class BlobReader {
+ public:
+  virtual ~BlobReader() = default;
+
+  // Returns nothing if `key` was never stored. Throws kDataLoss if the blob's checksum does not match.
+  [[nodiscard]] virtual std::optional<std::string> load_blob(const std::string& key) = 0;
+};
+
+// What a running job needs from the coordinator that hosts it. Thread-safe.
+class JobContext : public BlobReader {
+ public:
+  // Stores or replaces a blob, durably before it returns. Throws kFenced if this coordinator has lost its lease.
+  virtual void store_blob(const std::string& key, std::string_view value) = 0;
+
+  // Replaces the progress that clients see. Does not block, and need not be durable.
+  virtual void publish_progress(const proto::JobProgress& progress) = 0;
+};
+
+}  // namespace coreset

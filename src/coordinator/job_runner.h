@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <stop_token>
+
+#include "base/runtime.h"
+#include "coordinator/job_context.h"
+#include "proto/job.pb.h"
+#include "rpc/transport.h"
+
+namespace coreset {
+
+// Changes whenever the same parameters and versions can give a different result.
+inline constexpr std::uint32_t kAlgorithmVersion = 1;
+
+struct JobDependencies {
+  Transport& transport;
+  Runtime& runtime;
+  JobContext& context;
+  // Relays and sites reject requests whose epoch is below the highest that they have seen.
+  std::uint64_t epoch = 0;
+  std::stop_token stop_token;
+};
+
+// Runs the protocol for one job. After a crash, a new runner with the same context resumes from the job's blobs.
+// Methods block and are called from one thread, except get_progress.
+//
+// Every method retries faults itself, and throws only when the job cannot complete:
+//   kDeadlineExceeded   nodes blocked the job for site_timeout_seconds; the message lists them.
+//   kInvalidArgument    the parameters do not fit the data, or the sites' dimensions differ.
+//   kNotFound           a version to rerun is past its retention period.
+//   kResourceExhausted  the job would pass its byte budget.
+//   kCancelled          stop_token was signaled.
+//   kFenced             another coordinator took over; the job itself has not failed.
+// Errors of `context` propagate unchanged.
+class JobRunner {
+ public:
+  JobRunner(proto::JobSpecification specification, JobDependencies dependencies);
+  ~JobRunner();
+
+  // Durably pins one version at every site and returns them in the specification's order. `required` holds the
+  // versions that the job store has recorded; a site may be absent from it. With `is_rerun` each site pins exactly that
+  // version, and otherwise its newest, which must descend from it.
+  [[nodiscard]] proto::VersionList pin_versions(const proto::VersionList& required, bool is_rerun);
+
+  // Computes the coreset and centers on the pinned `versions` and stores them as blobs. The caller commits the result.
+  [[nodiscard]] proto::JobResult compute_result(const proto::VersionList& versions);
+
+  // Frees the job's memory on relays and sites, and with `release_pins` its pins. Makes one attempt, ignores
+  // stop_token, and returns whether every node confirmed. Idempotent.
+  bool release_nodes(bool release_pins);
+
+  [[nodiscard]] proto::JobProgress get_progress() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace coreset

@@ -1,0 +1,1 @@
+add_coreset_library(formats LIBRARIES coreset_base)

@@ -1,0 +1,1 @@
+add_coreset_library(relay LIBRARIES coreset_algorithm coreset_rpc)

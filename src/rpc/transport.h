@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <stop_token>
+#include <string>
+#include <string_view>
+
+namespace coreset {
+
+// Bytes that a socket carried, including TLS handshakes, TLS records and HTTP headers.
+struct ByteCount {
+  std::uint64_t sent = 0;
+  std::uint64_t received = 0;
+};
+
+struct CallOptions {
+  // A longer reply fails with kResourceExhausted before its body is read.
+  std::uint64_t max_reply_bytes = 0;
+  // Aborts the call with kCancelled.
+  std::stop_token stop_token;
+};
+
+// Returns an upper bound on the bytes of a call in both directions, given the sum of its request and reply sizes.
+// It covers a TLS handshake and the heartbeats of a handler that runs for a minute.
+constexpr std::uint64_t compute_call_byte_bound(std::uint64_t payload_bytes) {
+  return payload_bytes + payload_bytes / 256 + 8192;
+}
+
+// Request-reply messaging between nodes. Thread-safe; concurrent calls to one node use separate connections.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+
+  // Sends `request` to the node named `node` and blocks until its reply arrives. Adds the bytes of the attempt to
+  // `byte_count`, also when it throws. Does not retry, so a request may or may not have been handled after a failure.
+  //
+  // Throws kUnavailable if the node cannot be reached or stops making progress. A node whose handler is still running
+  // sends heartbeats, so a slow node is never mistaken for a dead one. If the handler threw an Error, throws one with
+  // the same code and message.
+  virtual std::string call(const std::string& node, std::string_view request, const CallOptions& options,
+                           ByteCount& byte_count) = 0;
+};
+
+// Serves one request of an authenticated peer and returns the reply. May block, and is called concurrently.
+using RequestHandler = std::function<std::string(std::string_view request)>;
+
+}  // namespace coreset

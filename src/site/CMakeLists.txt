@@ -1,0 +1,1 @@
+add_coreset_library(site LIBRARIES coreset_algorithm coreset_storage coreset_rpc)

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/runtime.h"
+
+namespace coreset {
+
+class SegmentStore;
+
+// Answers a relay's requests from one site's rows. All of its memory is a cache that a request can rebuild.
+// Thread-safe.
+class SiteService {
+ public:
+  // `store` and `runtime` must outlive the service.
+  SiteService(std::string site_name, SegmentStore& store, Runtime& runtime);
+  ~SiteService();
+
+  // A RequestHandler.
+  [[nodiscard]] std::string handle_request(std::string_view request);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace coreset

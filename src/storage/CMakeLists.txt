@@ -1,0 +1,2 @@
+add_coreset_library(storage LIBRARIES coreset_formats coreset_kernels coreset_proto)
+add_subdirectory(job_store)

@@ -1,0 +1,1 @@
+add_coreset_library(job_store LIBRARIES coreset_base coreset_proto)

@@ -1,0 +1,1 @@
+add_coreset_library(testbed LIBRARIES coreset_site coreset_relay coreset_coordinator)
