@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "base/buffer.h"
+#include "base/matrix.h"
+#include "base/sketch.h"
+
+namespace coreset {
+
+// Maps rows to sketches along kSketchDimension orthogonal random directions, scaled so that squared distances are
+// preserved in expectation. A row of at most kSketchDimension values is its own sketch. Immutable and thread-safe.
+class Projection {
+ public:
+  // Throws kInvalidArgument if `dimension` is 0.
+  Projection(std::size_t dimension, std::uint64_t projection_seed);
+
+  [[nodiscard]] std::size_t get_dimension() const { return dimension_; }
+
+  // Writes one sketch per row, in float64, on the calling thread. A sketch is a pure function of the row's values,
+  // `dimension` and `projection_seed`. Throws kInvalidArgument if the sizes do not match.
+  void project_rows(MatrixView rows, std::span<Sketch> output) const;
+
+ private:
+  std::size_t dimension_;
+  Buffer<Sketch> column_images_;  // The sketch of each unit vector; empty if rows are their own sketches.
+};
+
+}  // namespace coreset
