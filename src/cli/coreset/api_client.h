@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "proto/job.pb.h"
+#include "rpc/cluster_config.h"
+
+namespace coreset {
+
+// A client of the coordinators' API (docs/api.md). Thread-safe.
+//
+// Every method follows the leader and retries kUnavailable for a limited time, so every request must be idempotent.
+// An error response is thrown as an Error with the server's code and message.
+class ApiClient {
+ public:
+  explicit ApiClient(const ClusterConfig& config);
+  ~ApiClient();
+
+  // Returns the version that the job store has recorded, or nothing if there is none.
+  [[nodiscard]] std::optional<proto::SiteVersion> get_site_version(const std::string& dataset, const std::string& site);
+
+  // Call after validating the rows and before the site commits them. Throws kConflict if another site has reserved or
+  // recorded a different dimension for `dataset`; of two concurrent calls that disagree, one fails.
+  void reserve_dimension(const std::string& dataset, const std::string& site, std::uint32_t dimension);
+
+  // Durably records `version` for version.site(). Idempotent. Throws kConflict if the recorded version is later, or has
+  // the same number and another digest, or belongs to another store_id.
+  void record_site_version(const std::string& dataset, const proto::SiteVersion& version);
+
+  // Records `version` whatever was recorded before: an operator accepts the state of a site that has lost data.
+  void accept_site_version(const std::string& dataset, const proto::SiteVersion& version);
+
+  // Sends a JSON request. `target` is a path with an optional query.
+  nlohmann::json send_request(const std::string& method, const std::string& target, const nlohmann::json& body = {});
+
+  // Passes the body of a GET response to `write_bytes` in pieces. Calls `begin_attempt` before each attempt.
+  void download(const std::string& target, const std::function<void()>& begin_attempt,
+                const std::function<void(std::string_view)>& write_bytes);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace coreset
