@@ -1,0 +1,24 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/matrix.h"
+#include "kernels/nearest_center.h"
+
+namespace coreset {
+
+// One entry per center.
+struct ClusterMoments {
+  std::vector<double> weights;
+  // The mean of an empty cluster is its center. The mean of identical rows is exactly that row.
+  Matrix means;
+  // The sum of weight times assignment cost: the cost around the center, not around the mean.
+  std::vector<double> costs;
+};
+
+// Sums in float64 and in row order, on the compute threads. `weights` has one non-negative entry per row.
+ClusterMoments compute_cluster_moments(MatrixView points, std::span<const double> weights, const Assignment& assignment,
+                                       MatrixView centers);
+
+}  // namespace coreset
