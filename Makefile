@@ -6,13 +6,41 @@ ENVIRONMENT_STAMP := $(ENVIRONMENT_DIRECTORY)/environment.yml
 export PATH := $(ENVIRONMENT_DIRECTORY)/bin:$(PATH)
 export CCACHE_BASEDIR := $(CURDIR)
 
-.PHONY: build build-tests configure environment
+.PHONY: build build-tests configure demo environment format lint test
+
+# Tests and benchmarks run the programs of this build.
+export CORESET_BINARY_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/bin
+CORE_COUNT := $(shell nproc)
+# Each pytest worker runs a cluster and a multithreaded oracle.
+TEST_WORKER_COUNT ?= $(shell echo $$(( ($(CORE_COUNT) + 1) / 2 )))
+CPP_FILES = $(shell find src tests bench -name '*.cc' -o -name '*.h')
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --target coreset coresetd
 
 build-tests: configure
 	cmake --build $(BUILD_DIRECTORY)
+
+test: build-tests
+	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(CORE_COUNT) --output-on-failure
+	python -m pytest --numprocesses $(TEST_WORKER_COUNT) --dist worksteal $(PYTEST_FLAGS)
+
+demo: build
+	@bench/demo
+
+# clang-tidy needs the generated protobuf headers. mypy.ini lists the Python source.
+lint: configure
+	clang-format --dry-run --Werror $(CPP_FILES)
+	ruff format --check
+	ruff check
+	mypy
+	cmake --build $(BUILD_DIRECTORY) --target coreset_proto
+	run-clang-tidy -quiet -hide-progress -p $(BUILD_DIRECTORY) -extra-arg=-isystem$(ENVIRONMENT_DIRECTORY)/include \
+	  '^$(CURDIR)/(src|tests|bench)/'
+
+format: environment
+	clang-format -i $(CPP_FILES)
+	ruff format
 
 configure: $(BUILD_DIRECTORY)/build.ninja
 
