@@ -1,0 +1,45 @@
+#include "cli/coreset/reader_options.h"
+
+#include <string>
+
+#include "base/error.h"
+
+namespace coreset {
+
+void add_reader_options(CLI::App& command, ReaderOptions& options) {
+  const std::string group = "Input files";
+  const auto add_column_list = [&](const char* name, std::vector<std::string>& columns, const char* description) {
+    command.add_option(name, columns, description)->delimiter(',')->allow_extra_args(false)->group(group);
+  };
+  add_column_list("--feature-columns", options.feature_columns,
+                  "Parquet, CSV: one list column, or comma-separated numeric columns");
+  add_column_list("--ignore-columns", options.ignored_columns,
+                  "Parquet, CSV: comma-separated columns that are not features");
+  command.add_option("--id-column", options.id_column, "Parquet, CSV: integer or string column that identifies a row")
+      ->group(group);
+  command
+      .add_option_function<std::string>(
+          "--delimiter",
+          [&options](const std::string& text) {
+            const bool is_tab = text == "tab" || text == "\\t";
+            check_argument(is_tab || text.size() == 1, "--delimiter={:?}, expected one ASCII character or 'tab'", text);
+            options.delimiter = is_tab ? '\t' : text.front();
+          },
+          "CSV: field delimiter, one character or 'tab' (default: tab for .tsv, otherwise comma)")
+      ->group(group);
+  command
+      .add_flag_function(
+          "--header,!--no-header", [&options](std::int64_t count) { options.has_header = count > 0; },
+          "CSV: whether the first line holds column names (default: detected)")
+      ->group(group);
+  command
+      .add_flag("--skip-invalid-rows", options.skip_invalid_rows,
+                "Skip and count null, ragged and non-finite rows instead of refusing the file")
+      ->group(group);
+  command
+      .add_flag("--allow-precision-loss", options.allow_precision_loss,
+                "Accept float64 and integer columns whose spread float32 cannot resolve")
+      ->group(group);
+}
+
+}  // namespace coreset

@@ -1,0 +1,45 @@
+// Parquet output. Each file replaces `path` atomically once complete. I/O errors throw kUnavailable.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "base/matrix.h"
+#include "formats/row_reader.h"
+
+namespace coreset {
+
+// Stored as the file's key-value metadata, for example the version list.
+using ParquetMetadata = std::map<std::string, std::string>;
+
+// Columns: vector (fixed-size list of float32), weight (float64).
+void write_coreset_parquet(const std::filesystem::path& path, MatrixView points, std::span<const double> weights,
+                           const ParquetMetadata& metadata);
+
+// Columns: id (int64), vector (fixed-size list of float32), cluster_size (float64).
+void write_centers_parquet(const std::filesystem::path& path, std::span<const std::int64_t> ids, MatrixView centers,
+                           std::span<const double> cluster_sizes, const ParquetMetadata& metadata);
+
+// Streams the columns id, label (int64) and distance (float32) with bounded memory. The id column is a string for
+// IdType::kString and int64 otherwise; for IdType::kNone it is the row index. Not thread-safe.
+class AssignmentWriter {
+ public:
+  AssignmentWriter(const std::filesystem::path& path, IdType id_type, const ParquetMetadata& metadata);
+  // Leaves no file unless commit() has succeeded.
+  ~AssignmentWriter();
+
+  // `ids` is empty for IdType::kNone.
+  void append_rows(std::span<const std::string> ids, std::span<const std::int64_t> labels,
+                   std::span<const float> distances);
+  void commit();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace coreset

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/matrix.h"
+
+namespace coreset {
+
+struct ReaderOptions {
+  // Parquet and CSV: one list column, or one column per feature. Empty selects the file's only list column, or else
+  // every column except `id_column` and `ignored_columns`.
+  std::vector<std::string> feature_columns;
+  std::vector<std::string> ignored_columns;
+  std::string id_column;
+  // CSV. The default is a tab for .tsv and a comma otherwise.
+  std::optional<char> delimiter;
+  // CSV. By default the first line is a header if it has a field that is not a number.
+  std::optional<bool> has_header;
+  // Skips and counts null, ragged and non-finite rows instead of refusing the file.
+  bool skip_invalid_rows = false;
+  // Accepts columns whose spread float32 cannot resolve.
+  bool allow_precision_loss = false;
+};
+
+enum class IdType : std::uint8_t { kNone, kInteger, kString };
+
+struct RowBatch {
+  Matrix rows;                   // Finite values.
+  std::vector<std::string> ids;  // One per row, integers in decimal; empty without an ID column.
+};
+
+// The position of little-endian float32 rows in a file. Row i starts at offset_bytes + i * row_stride_bytes.
+struct FlatLayout {
+  std::filesystem::path path;
+  std::uint64_t offset_bytes = 0;
+  std::uint64_t row_stride_bytes = 0;
+  std::uint64_t row_count = 0;
+};
+
+// Reads one file from start to end with bounded memory. Not thread-safe.
+//
+// Bad input throws kInvalidArgument with the file name and, where one applies, the zero-based row index. Some checks
+// need the whole file, so callers must commit nothing until read_batch has returned false.
+class RowReader {
+ public:
+  virtual ~RowReader() = default;
+
+  // Zero only for a file without rows whose format then leaves the dimension unknown.
+  [[nodiscard]] virtual std::size_t get_dimension() const = 0;
+  [[nodiscard]] virtual IdType get_id_type() const { return IdType::kNone; }
+
+  // Replaces `batch` with at least one row, a few megabytes in all, and reuses its memory. Returns false at the end.
+  virtual bool read_batch(RowBatch& batch) = 0;
+
+  // The number of rows dropped so far under ReaderOptions::skip_invalid_rows.
+  [[nodiscard]] virtual std::uint64_t get_skipped_row_count() const = 0;
+
+  // Set if the file can be registered without a copy, which is never so under skip_invalid_rows. The values have not
+  // been validated until read_batch has returned them.
+  [[nodiscard]] virtual std::optional<FlatLayout> get_flat_layout() const { return std::nullopt; }
+};
+
+}  // namespace coreset
