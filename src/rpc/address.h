@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace coreset {
+
+struct Address {
+  // A DNS name, or an IPv4 or IPv6 address without brackets.
+  std::string host;
+  std::uint16_t port = 0;
+
+  bool operator==(const Address&) const = default;
+};
+
+// Parses "HOST:PORT" or "[IPV6]:PORT". Throws kInvalidArgument.
+[[nodiscard]] Address parse_address(std::string_view text);
+[[nodiscard]] std::string format_address(const Address& address);
+
+}  // namespace coreset

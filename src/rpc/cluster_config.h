@@ -1,0 +1,97 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/runtime.h"
+#include "rpc/address.h"
+
+namespace coreset {
+
+enum class NodeRole : std::uint8_t { kCoordinator, kRelay, kSite };
+
+// Returns "coordinator", "relay" or "site".
+std::string_view get_role_name(NodeRole role);
+
+struct NodeConfig {
+  // Unique among all nodes of the cluster. Any UTF-8 text without control characters, so never use it as a path.
+  std::string name;
+  NodeRole role = NodeRole::kSite;
+  // Empty for a coordinator.
+  std::string region;
+  // What peers dial. A coordinator's address serves the HTTPS API.
+  Address address;
+  // What the node binds. Equals `address` unless the file says otherwise.
+  Address listen_address;
+  // A site's segment store, as an absolute path. Empty for the other roles, which keep no local state.
+  std::filesystem::path directory;
+  // Compute threads. Zero means one per available core.
+  std::size_t thread_count = 0;
+
+  bool operator==(const NodeConfig&) const = default;
+};
+
+struct RegionConfig {
+  std::string name;
+  // Whether the coordinators reach this region without a thin link.
+  bool is_local = false;
+  // At least one, in the file's order, which is the order of preference.
+  std::vector<NodeConfig> relays;
+  // In ascending order of name. May be empty.
+  std::vector<NodeConfig> sites;
+
+  bool operator==(const RegionConfig&) const = default;
+};
+
+// Exactly one field is set.
+struct JobStoreConfig {
+  std::filesystem::path sqlite_path;
+  std::string postgresql_url;
+
+  bool operator==(const JobStoreConfig&) const = default;
+};
+
+struct ClusterLimits {
+  std::size_t max_concurrent_jobs = 4;
+  std::size_t max_queued_jobs = 64;
+  std::uint64_t relay_memory_bytes = std::uint64_t{16} << 30;
+  std::uint64_t coordinator_memory_bytes = std::uint64_t{16} << 30;
+  // How long a site keeps a superseded version that a job has pinned.
+  double retention_days = 30;
+  // A call fails after this long without a byte or a heartbeat from its peer.
+  Milliseconds progress_timeout{10'000};
+
+  bool operator==(const ClusterLimits&) const = default;
+};
+
+// The cluster's membership and limits, as specified in docs/configuration.md. All paths are absolute.
+struct ClusterConfig {
+  std::filesystem::path credentials_directory;
+  JobStoreConfig job_store;
+  ClusterLimits limits;
+  // At least one, in the file's order.
+  std::vector<NodeConfig> coordinators;
+  // At least one, in ascending order of name.
+  std::vector<RegionConfig> regions;
+
+  // Returns coordinators, then each region's relays and sites. The pointers refer to this object.
+  [[nodiscard]] std::vector<const NodeConfig*> list_nodes() const;
+  // Both throw kNotFound. They take time linear in the size of the cluster.
+  [[nodiscard]] const NodeConfig& get_node(NodeRole role, std::string_view name) const;
+  [[nodiscard]] const RegionConfig& get_region(std::string_view name) const;
+
+  bool operator==(const ClusterConfig&) const = default;
+};
+
+// Reads and validates the file at `path`. Throws kInvalidArgument, naming the file, line and key.
+[[nodiscard]] ClusterConfig load_cluster_config(const std::filesystem::path& path);
+
+// Returns the text of a file at `path` that loads as `config`. Paths below the file's directory are written relative
+// to it, so that the directory can be moved.
+[[nodiscard]] std::string format_cluster_config(const ClusterConfig& config, const std::filesystem::path& path);
+
+}  // namespace coreset

@@ -1,0 +1,106 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/runtime.h"
+#include "rpc/cluster_config.h"
+
+namespace coreset {
+
+// Keys are lowercase.
+using HttpHeaders = std::map<std::string, std::string>;
+
+// Receives consecutive pieces of a body. An exception aborts the transfer.
+using BodySink = std::function<void(std::string_view bytes)>;
+
+struct HttpRequest {
+  std::string method = "GET";
+  // The path and query as they travel, percent-encoded. See parse_target and encode_url_component.
+  std::string target;
+  HttpHeaders headers;
+  std::string body;
+};
+
+struct HttpResponse {
+  int status = 200;
+  HttpHeaders headers;
+  std::string body;
+  // Server only. If set, it produces the body in place of `body`, after the header has been sent. The sink blocks
+  // while the client is slow and throws if it is gone. If this function throws, the connection is closed, so the
+  // client never takes a truncated body for a complete one.
+  std::function<void(const BodySink& sink)> write_body;
+  // The size of the body that `write_body` produces, if it is known. Otherwise the body is chunked.
+  std::optional<std::uint64_t> content_length;
+};
+
+struct HttpTarget {
+  // "/jobs/a%2Fb" gives {"jobs", "a/b"}, and "/" gives none.
+  std::vector<std::string> segments;
+  std::map<std::string, std::string> query;
+};
+
+// Splits and percent-decodes a request target. Throws kInvalidArgument.
+[[nodiscard]] HttpTarget parse_target(std::string_view target);
+// Percent-encodes one path segment or query value.
+[[nodiscard]] std::string encode_url_component(std::string_view text);
+
+// May block, and is called concurrently. An exception becomes status 500.
+using HttpHandler = std::function<HttpResponse(const HttpRequest& request)>;
+
+struct HttpServerOptions {
+  std::uint64_t max_body_bytes = std::uint64_t{1} << 20;
+  std::size_t max_connection_count = 512;
+};
+
+// Serves HTTPS with one thread per connection. Clients are not authenticated: the handler checks the bearer token.
+// The server itself answers a malformed request with status 400 and an oversized one with 413 or 431, each with the
+// body {"error": {"message": ...}}.
+class HttpServer {
+ public:
+  // Listens on `node.listen_address` with the node's certificate before it returns. Port 0 selects a free port.
+  HttpServer(const ClusterConfig& config, const NodeConfig& node, HttpHandler handler, HttpServerOptions options = {});
+  // Closes every connection and waits for running handlers.
+  ~HttpServer();
+
+  [[nodiscard]] std::uint16_t get_port() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+struct HttpCallOptions {
+  // The call fails after this long without progress. It must exceed the time for which the handler blocks.
+  Milliseconds progress_timeout{10'000};
+  // If set, it receives the body of a 2xx response, and HttpResponse::body stays empty.
+  BodySink body_sink;
+  std::stop_token stop_token;
+};
+
+// Sends HTTPS requests to coordinators over pooled connections. Thread-safe.
+class HttpClient {
+ public:
+  // Trusts only the cluster's CA. Needs no private key.
+  explicit HttpClient(const ClusterConfig& config);
+  ~HttpClient();
+
+  // Sends `request` to `node.address`, whose certificate must carry the node's role and name, and returns the response
+  // whatever its status. Throws kUnavailable if the node is unreachable or the response is incomplete, and kCancelled.
+  // Exceptions of `options.body_sink` propagate unchanged.
+  HttpResponse send_request(const NodeConfig& node, const HttpRequest& request, const HttpCallOptions& options = {});
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace coreset
