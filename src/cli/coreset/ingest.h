@@ -1,0 +1,25 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "cli/coreset/api_client.h"
+#include "formats/row_reader.h"
+#include "rpc/cluster_config.h"
+#include "storage/ingest_request.h"
+
+namespace coreset {
+
+struct SiteIngestOptions : IngestOptions {
+  ReaderOptions reader;
+  // Skips every fsync. Only for a cluster that is deleted when this process ends.
+  bool is_temporary = false;
+};
+
+// Ingests `files`, in order, as one version of the site's dataset, and records it through `client`. The site's
+// directory must be on this host. Thread-safe, and parallel internally. Throws as SegmentStore::ingest_rows does.
+IngestReport ingest_site(const ClusterConfig& config, ApiClient& client, const std::string& site,
+                         const std::vector<std::filesystem::path>& files, const SiteIngestOptions& options);
+
+}  // namespace coreset
