@@ -54,7 +54,7 @@ class RowReader {
   [[nodiscard]] virtual std::size_t get_dimension() const = 0;
   [[nodiscard]] virtual IdType get_id_type() const { return IdType::kNone; }
 
-  // Replaces `batch` with at least one row, a few megabytes in all, and reuses its memory. Returns false at the end.
+  // Replaces `batch` with at least one row, about 256 KiB in all, and reuses its memory. Returns false at the end.
   virtual bool read_batch(RowBatch& batch) = 0;
 
   // The number of rows dropped so far under ReaderOptions::skip_invalid_rows.

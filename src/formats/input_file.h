@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <span>
+
+namespace coreset {
+
+// A regular file that is open for reading. Thread-safe.
+class InputFile {
+ public:
+  // Throws kInvalidArgument if `path` is missing, unreadable or not a regular file.
+  explicit InputFile(std::filesystem::path path);
+  ~InputFile();
+  InputFile(const InputFile&) = delete;
+  InputFile& operator=(const InputFile&) = delete;
+
+  [[nodiscard]] std::uint64_t get_size_bytes() const { return size_bytes_; }
+
+  // Fills `output`. Throws kInvalidArgument if the file ends first, and kUnavailable on an I/O error.
+  void read_bytes(std::uint64_t offset, std::span<std::byte> output) const;
+
+  template <typename T>
+  [[nodiscard]] T read_value(std::uint64_t offset) const {
+    T value;
+    read_bytes(offset, std::as_writable_bytes(std::span(&value, 1)));
+    return value;
+  }
+
+ private:
+  std::filesystem::path path_;
+  std::uint64_t size_bytes_ = 0;
+  int descriptor_ = -1;
+};
+
+}  // namespace coreset

@@ -1,0 +1,45 @@
+#include "formats/output_file.h"
+
+#include <unistd.h>
+
+#include <cerrno>
+#include <system_error>
+#include <utility>
+
+#include "base/error.h"
+
+namespace coreset {
+
+OutputFile::OutputFile(std::filesystem::path path) : path_(std::move(path)) {
+  std::error_code ignored;
+  if (!std::filesystem::is_other(path_, ignored)) {
+    // The rename must replace the target of a symbolic link, not the link.
+    if (auto target = std::filesystem::canonical(path_, ignored); !target.empty()) path_ = std::move(target);
+    temporary_path_ = path_.parent_path() / fmt::format(".{}.{}.tmp", path_.filename().string(), ::gettid());
+  }
+  stream_ = std::fopen((temporary_path_.empty() ? path_ : temporary_path_).c_str(), "wbe");
+  check_success(stream_ != nullptr);
+}
+
+OutputFile::~OutputFile() {
+  if (stream_ != nullptr) static_cast<void>(std::fclose(stream_));
+  if (!temporary_path_.empty()) ::unlink(temporary_path_.c_str());
+}
+
+void OutputFile::append_bytes(std::string_view bytes) {
+  check_success(bytes.empty() || std::fwrite(bytes.data(), bytes.size(), 1, stream_) == 1);
+}
+
+void OutputFile::commit() {
+  check_success(std::fclose(std::exchange(stream_, nullptr)) == 0);
+  check_success(temporary_path_.empty() || std::rename(temporary_path_.c_str(), path_.c_str()) == 0);
+  temporary_path_.clear();
+}
+
+void OutputFile::check_success(bool has_succeeded) const {
+  if (has_succeeded) return;
+  const std::string reason = std::generic_category().message(errno);
+  throw Error(ErrorCode::kUnavailable, "cannot write {}: {}", path_.string(), reason);
+}
+
+}  // namespace coreset

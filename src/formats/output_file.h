@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdio>
+#include <filesystem>
+#include <string_view>
+
+namespace coreset {
+
+// Writes a temporary file beside `path` and renames it on commit(), so that `path` never holds partial output. A
+// device or pipe, such as /dev/stdout, is written directly. Errors throw kUnavailable. Not thread-safe.
+class OutputFile {
+ public:
+  explicit OutputFile(std::filesystem::path path);
+  // Removes the temporary file unless commit() has succeeded.
+  ~OutputFile();
+  OutputFile(const OutputFile&) = delete;
+  OutputFile& operator=(const OutputFile&) = delete;
+
+  void append_bytes(std::string_view bytes);
+  void commit();
+
+ private:
+  void check_success(bool has_succeeded) const;
+
+  std::filesystem::path path_;
+  std::filesystem::path temporary_path_;  // Empty after commit() and for a device or pipe.
+  std::FILE* stream_ = nullptr;
+};
+
+}  // namespace coreset

@@ -1,0 +1,129 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <span>
+#include <string>
+#include <type_traits>
+#include <utility>
+#include <vector>
+
+#include "base/error.h"
+#include "formats/precision_checker.h"
+#include "formats/row_reader.h"
+
+namespace coreset {
+
+// The base of every file reader. A subclass decodes values; this class rounds them to float32, refuses or skips
+// invalid rows, and checks precision, so that all formats treat the same values alike.
+class ValidatingReader : public RowReader {
+ public:
+  static constexpr std::size_t kMaxColumnCount = std::size_t{1} << 20;
+
+  [[nodiscard]] std::size_t get_dimension() const final { return dimension_; }
+  [[nodiscard]] std::uint64_t get_skipped_row_count() const override { return skipped_row_count_; }
+  bool read_batch(RowBatch& batch) final;
+
+ protected:
+  ValidatingReader(std::filesystem::path path, ReaderOptions options)
+      : path_(std::move(path)), options_(std::move(options)) {}
+
+  // Calls begin_batch, then stores or rejects each of its rows. Returns false at the end of the file.
+  virtual bool decode_batch(RowBatch& batch) = 0;
+
+  // Names the zero-based `row_index` of the file in error messages.
+  [[nodiscard]] virtual std::string describe_row(std::uint64_t row_index) const;
+
+  // `column_names` is empty if the format has none.
+  void set_columns(std::uint64_t dimension, std::vector<std::string> column_names = {});
+  void begin_batch(RowBatch& batch, std::size_t row_count);
+
+  // Rounds `values[i]` and stores it at index `offset + i * stride` of the batch's row-major values.
+  template <typename T>
+  void store_values(RowBatch& batch, std::span<const T> values, std::size_t offset, std::size_t stride = 1);
+
+  // Calls body(column_index, first_row, tile_row_count) over a batch, in an order that keeps a transposition of
+  // columnar input in the L1 cache.
+  template <typename Body>
+  void visit_column_tiles(std::size_t row_count, const Body& body) const {
+    constexpr std::size_t kTileRowCount = 32;
+    for (std::size_t row = 0; row < row_count; row += kTileRowCount) {
+      const std::size_t count = std::min(kTileRowCount, row_count - row);
+      for (std::size_t column = 0; column < dimension_; ++column) body(column, row, count);
+    }
+  }
+
+  // Marks a row of the current batch as invalid. Its values need not be stored.
+  void reject_row(std::size_t batch_row_index, std::string_view reason);
+
+  template <typename... Arguments>
+  [[noreturn]] void refuse_file(fmt::format_string<Arguments...> format, Arguments&&... arguments) const {
+    throw Error(ErrorCode::kInvalidArgument, "cannot read {}: {}", path_.string(),
+                fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+
+  [[nodiscard]] std::string describe_column(std::size_t column_index) const;
+  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+  [[nodiscard]] const ReaderOptions& get_options() const { return options_; }
+  // The number of rows in earlier batches, including skipped rows.
+  [[nodiscard]] std::uint64_t get_decoded_row_count() const { return decoded_row_count_; }
+  // A row count whose values stay in the L2 cache.
+  [[nodiscard]] std::size_t get_batch_row_count() const {
+    return std::max<std::size_t>(1, kBatchValueCount / std::max<std::size_t>(1, dimension_));
+  }
+
+ private:
+  static constexpr std::size_t kBatchValueCount = std::size_t{1} << 16;
+
+  // Returns `value - rounded`, exactly even for 64-bit integers.
+  template <typename T>
+  static double compute_rounding_error(T value, float rounded) {
+    if constexpr (std::is_integral_v<T> && sizeof(T) == 8) {
+      const T low_bits = value & T{0xffffffff};
+      return (static_cast<double>(value - low_bits) - double{rounded}) + static_cast<double>(low_bits);
+    } else {
+      using Wide = std::common_type_t<T, double>;
+      return static_cast<double>(static_cast<Wide>(value) - static_cast<Wide>(rounded));
+    }
+  }
+
+  void reject_non_finite_rows(MatrixView rows);
+  void remove_rejected_rows(RowBatch& batch);
+  void check_precision() const;
+
+  std::filesystem::path path_;
+  ReaderOptions options_;
+  std::size_t dimension_ = 0;
+  std::vector<std::string> column_names_;
+  std::uint64_t decoded_row_count_ = 0;
+  std::uint64_t skipped_row_count_ = 0;
+  std::optional<PrecisionChecker> precision_checker_;
+
+  // The state of the current batch.
+  Buffer<double> rounding_errors_;  // Indexed like the values; empty if float32 holds every source type exactly.
+  std::vector<bool> is_rejected_;
+  std::optional<std::pair<std::size_t, std::string>> first_rejection_;  // Row index and reason.
+};
+
+template <typename T>
+void ValidatingReader::store_values(RowBatch& batch, std::span<const T> values, std::size_t offset,
+                                    std::size_t stride) {
+  constexpr bool kIsExact = sizeof(T) <= 2 || std::is_same_v<T, float>;
+  const std::span<float> output = batch.rows.get_mutable_view().get_values();
+  if (!kIsExact && rounding_errors_.empty()) rounding_errors_.assign(output.size(), 0.0);
+  double* const errors = rounding_errors_.data();
+  const auto store_all = [&](auto step) {
+    for (std::size_t index = 0; index < values.size(); ++index) {
+      const auto rounded = static_cast<float>(values[index]);
+      output[offset + index * step] = rounded;
+      if constexpr (!kIsExact) errors[offset + index * step] = compute_rounding_error(values[index], rounded);
+    }
+  };
+  // A constant stride lets the compiler vectorize the loop.
+  stride == 1 ? store_all(std::integral_constant<std::size_t, 1>{}) : store_all(stride);
+}
+
+}  // namespace coreset
