@@ -1,0 +1,90 @@
+"""Fast repeated passes over fixed rows, for Lloyd iterations and the adversary's search."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from scipy.sparse import csc_array
+
+from harness.arrays import FloatArray, IndexArray, compute_squared_norms, map_parallel, split_rows
+from harness.oracle import assign_rows
+
+
+@dataclass(frozen=True)
+class ClusterMoments:
+    """Per center c, over the rows x nearest to it: the sums of w, of w (x - c), and of w |x - c|^2."""
+
+    weights: FloatArray
+    residual_sums: FloatArray
+    costs: FloatArray
+
+    @property
+    def total_cost(self) -> float:
+        return float(self.costs.sum())
+
+
+@dataclass(frozen=True)
+class _Block:
+    """Rows of one cell: row = anchor + radius * residual, with |residual| <= 1."""
+
+    anchor: FloatArray
+    radius: float
+    residuals: FloatArray
+    weights: FloatArray
+    weighted_costs: FloatArray
+
+    def compute_moments(self, centers: FloatArray) -> tuple[IndexArray, ClusterMoments]:
+        """Returns the centers that own rows of this block, and their moments."""
+        offsets = centers - self.anchor
+        norms = compute_squared_norms(offsets)
+        nearest = norms.argmin()
+        # By the triangle inequality, no other center is the nearest of any row.
+        candidates = np.flatnonzero(np.sqrt(norms) <= np.sqrt(norms[nearest]) + 2 * self.radius)
+        offsets, norms, row_count = offsets[candidates], norms[candidates], len(self.weights)
+        if len(candidates) == 1 or self.radius == 0:
+            labels = np.zeros(row_count, np.int64)
+        else:
+            scores = self.residuals @ (offsets.T * (-2 / self.radius)).astype(np.float32)
+            scores += ((norms - norms.min()) / self.radius**2).astype(np.float32)
+            labels = scores.argmin(axis=1)
+        membership = csc_array(
+            (self.weights.astype(np.float32), labels, np.arange(row_count + 1)), (len(candidates), row_count)
+        )
+        weights = np.asarray(np.bincount(labels, self.weights, len(candidates)), np.float64)
+        owners = np.flatnonzero(weights)
+        weights, offsets = weights[owners], offsets[owners]
+        sums = (membership @ self.residuals)[owners].astype(np.float64) * self.radius
+        costs = np.bincount(labels, self.weighted_costs)[owners] + weights * norms[owners]
+        costs -= 2 * np.einsum("ij,ij->i", sums, offsets)
+        return candidates[owners], ClusterMoments(weights, sums - weights[:, None] * offsets, np.maximum(costs, 0))
+
+
+class CellIndex:
+    """Weighted rows, grouped by nearest anchor and stored as float32 differences from it.
+
+    The error of a cost is about 1e-6 of the larger of that cost and the anchors' cost, wherever the clusters lie.
+    """
+
+    def __init__(self, points: FloatArray, weights: FloatArray | None, anchors: FloatArray) -> None:
+        anchors = np.asarray(anchors, np.float64)
+        labels, costs = assign_rows(points, anchors)
+        order = np.lexsort((costs, labels))
+        cells = np.split(order, np.flatnonzero(np.diff(labels[order])) + 1)
+
+        def build_block(row_indexes: IndexArray) -> _Block:
+            anchor, radius = anchors[labels[row_indexes[0]]], float(np.sqrt(costs[row_indexes[-1]]))
+            residuals = ((points[row_indexes] - anchor) / (radius or 1)).astype(np.float32)
+            row_weights = np.ones(len(row_indexes)) if weights is None else weights[row_indexes]
+            return _Block(anchor, radius, residuals, row_weights, row_weights * costs[row_indexes])
+
+        row_width = max(points.shape[1], min(len(anchors), 256), 16)
+        self._blocks = list(
+            map_parallel(build_block, [cell[block] for cell in cells for block in split_rows(len(cell), row_width)])
+        )
+
+    def compute_moments(self, centers: FloatArray) -> ClusterMoments:
+        total = ClusterMoments(np.zeros(len(centers)), np.zeros(centers.shape), np.zeros(len(centers)))
+        for owners, moments in map_parallel(lambda block: block.compute_moments(centers), self._blocks):
+            total.weights[owners] += moments.weights
+            total.residual_sums[owners] += moments.residual_sums
+            total.costs[owners] += moments.costs
+        return total

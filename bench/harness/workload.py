@@ -1,0 +1,139 @@
+"""The `nightly` workload: its options, its generated rows, and cost estimates from an independent sample."""
+
+import argparse
+import json
+from dataclasses import dataclass
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Any
+
+import numpy as np
+from scipy.sparse import csc_array
+
+from harness.arrays import FloatArray, IndexArray, compute_squared_norms
+from harness.oracle import assign_rows
+from harness.product import run_command
+
+ROW_COUNT, K, SITE_COUNT = 100_000_000, 5_000, 800
+EQUAL_SHARES = "25,25,25,25"
+
+
+@dataclass(frozen=True)
+class Workload:
+    row_count: int
+    k: int
+    site_count: int
+    region_shares: str
+    seed: int
+    link_mbit: float
+    link_rtt_ms: float
+
+    @staticmethod
+    def add_arguments(parser: argparse.ArgumentParser) -> None:
+        parser.add_argument("--scale", type=float, default=1.0, help="multiplies the row count, k and the site count")
+        parser.add_argument("--rows", type=int, help=f"overrides scale x {ROW_COUNT}")
+        parser.add_argument("--k", type=int, help=f"overrides scale x {K}")
+        parser.add_argument("--sites", type=int, help=f"overrides scale x {SITE_COUNT}")
+        parser.add_argument("--region-shares", default=EQUAL_SHARES, help="the first region is the coordinator's")
+        parser.add_argument("--seed", type=int, default=1, help="of the data and the job")
+        parser.add_argument("--link-mbit", type=float, default=20, help="each remote region's bandwidth, each way")
+        parser.add_argument("--link-rtt-ms", type=float, default=150, help="each remote region's round-trip time")
+
+    @staticmethod
+    def from_arguments(arguments: argparse.Namespace) -> "Workload":
+        return Workload(
+            arguments.rows or round(arguments.scale * ROW_COUNT),
+            arguments.k or max(1, round(arguments.scale * K)),
+            arguments.sites or max(4, round(arguments.scale * SITE_COUNT)),
+            arguments.region_shares,
+            arguments.seed,
+            arguments.link_mbit,
+            arguments.link_rtt_ms,
+        )
+
+    def generate_input(self, input_directory: Path) -> None:
+        run_command(
+            "generate",
+            workload="nightly",
+            on_read=True,
+            rows=self.row_count,
+            k=self.k,
+            sites=self.site_count,
+            region_shares=self.region_shares,
+            seed=self.seed,
+            output_directory=input_directory,
+        )
+
+    def __str__(self) -> str:
+        return (
+            f"nightly: {self.row_count:,} x 256, k = {self.k:,}, {self.site_count} sites, region shares "
+            f"{self.region_shares}, links of {self.link_mbit:g} Mbit/s and {self.link_rtt_ms:g} ms, seed {self.seed}"
+        )
+
+
+def export_rows(input_directory: Path, part: str, **options: Any) -> tuple[FloatArray, int]:
+    """Returns one part of a generated data set and the number of rows that it represents."""
+    with TemporaryDirectory(dir=input_directory.parent) as directory:
+        path = Path(directory) / "rows.npy"
+        summary = json.loads(run_command("generate", "export", input_directory, part=part, output=path, **options))
+        return np.load(path), summary["population_row_count"]
+
+
+@dataclass(frozen=True)
+class Estimate:
+    value: float
+    standard_error: float
+
+
+@dataclass(frozen=True)
+class SampleCosts:
+    """One center set's labels and costs on the rows of a ReferenceSample."""
+
+    centers: FloatArray
+    labels: IndexArray
+    costs: FloatArray
+
+
+class ReferenceSample:
+    """A uniform sample of the ordinary rows, and every planted outlier."""
+
+    def __init__(self, input_directory: Path, sample_row_count: int, sample_seed: int) -> None:
+        inliers, inlier_count = export_rows(
+            input_directory, "inlier-sample", rows=sample_row_count, sample_seed=sample_seed
+        )
+        outliers = export_rows(input_directory, "outliers")[0]
+        self.sample_row_count, self.outlier_count, self._inlier_count = len(inliers), len(outliers), inlier_count
+        self._points = np.concatenate([inliers, outliers])
+        self._weights = np.concatenate([np.full(len(inliers), inlier_count / len(inliers)), np.ones(len(outliers))])
+        self.planted = self.measure_costs(export_rows(input_directory, "centers")[0])
+
+    def measure_costs(self, centers: FloatArray) -> SampleCosts:
+        return SampleCosts(centers, *assign_rows(self._points, centers))
+
+    def _estimate_sum(self, values: FloatArray) -> Estimate:
+        variance = values[: self.sample_row_count].var(ddof=1) * (1 / self.sample_row_count - 1 / self._inlier_count)
+        return Estimate(float(values @ self._weights), float(self._inlier_count * np.sqrt(variance)))
+
+    def estimate_coreset_error(self, coreset_cost: float, sample: SampleCosts) -> Estimate:
+        cost = self._estimate_sum(sample.costs)
+        ratio = coreset_cost / cost.value
+        return Estimate(ratio - 1, ratio * cost.standard_error / cost.value)
+
+    def estimate_cost_ratio(self, sample: SampleCosts) -> Estimate:
+        """Returns the cost over the planted centers' cost. Both use the same rows, so their errors partly cancel."""
+        planted_cost = self._estimate_sum(self.planted.costs).value
+        ratio = self._estimate_sum(sample.costs).value / planted_cost
+        deviation = self._estimate_sum(sample.costs - ratio * self.planted.costs)
+        return Estimate(ratio, deviation.standard_error / planted_cost)
+
+    def estimate_lloyd_gain(self, sample: SampleCosts) -> float:
+        """Returns the fraction of the cost that moving each center to its mean over all rows would remove.
+
+        The sampling variance of each mean is subtracted; it would add about k / sample_row_count.
+        """
+        k, labels, weights = len(sample.centers), sample.labels, self._weights
+        membership = csc_array((weights.astype(np.float32), labels, np.arange(len(labels) + 1)), (k, len(labels)))
+        sums = (membership @ (self._points - sample.centers[labels])).astype(np.float64)
+        variances = np.bincount(labels, weights * (weights - 1) * sample.costs, k)
+        gains = (compute_squared_norms(sums) - variances) / np.maximum(np.bincount(labels, weights, k), 1)
+        return float(gains.sum() / (sample.costs @ weights))

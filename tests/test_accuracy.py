@@ -1,0 +1,118 @@
+"""The accuracy floor on every kind of data, against the adversary."""
+
+import numpy as np
+import pytest
+
+from harness.data_kinds import DATA_KINDS, Shape, generate_dataset
+from harness.evaluation import ATTACK_STEP_COUNT, check_output, evaluate_output
+from harness.product import DEFAULT_EPSILON
+
+SEEDS = range(20)
+ZERO_COST_KINDS = ["fewer_distinct_rows_than_k", "one_distinct_row"]
+SYNTHETIC_KINDS = [kind for kind in DATA_KINDS if kind not in (*ZERO_COST_KINDS, "fashion_mnist", "image_patches")]
+SWEEP_KINDS = ["unclustered", "outlier_site"]
+
+
+def mark_large(*values):
+    return pytest.param(*values, marks=pytest.mark.large)
+
+
+@pytest.fixture
+def assert_floor(run_dataset, record_property):
+    def run_and_assert(kind, shape, seed=0, epsilon=DEFAULT_EPSILON, attack_step_count=ATTACK_STEP_COUNT):
+        dataset = generate_dataset(kind, shape, seed)
+        output = run_dataset(dataset, seed=seed, epsilon=epsilon)
+        evaluation = evaluate_output(dataset.points, output, shape.k, seed, attack_step_count)
+        for name in ("max_error", "cost_ratio", "lloyd_gain"):
+            record_property(name, getattr(evaluation, name))
+        violations = check_output(output, len(dataset.points), shape.k) + evaluation.list_violations(epsilon)
+        assert not violations, (
+            f"{violations}\n{evaluation}\nTo reproduce:\n"
+            f"bench/generate {kind} IN --row-count {shape.row_count} --dimension {shape.dimension} --k {shape.k} "
+            f"--seed {seed}\n"
+            f"build/bin/coreset run IN --k {shape.k} --epsilon {epsilon} --seed {seed} --output-directory OUT\n"
+            f"bench/evaluate IN OUT --epsilon {epsilon} --seed {seed} --steps {attack_step_count}"
+        )
+        assert len(output.centers) == shape.k
+        return output
+
+    return run_and_assert
+
+
+@pytest.mark.parametrize("kind", SYNTHETIC_KINDS)
+@pytest.mark.parametrize("seed", [0, *map(mark_large, SEEDS[1:])])
+def test_floor_holds_against_gradient_attack(assert_floor, kind, seed):
+    output = assert_floor(kind, Shape(), seed)
+
+    assert output.report["reservoir_row_count"] < Shape().row_count / 2
+
+
+@pytest.mark.parametrize("kind", SYNTHETIC_KINDS)
+@pytest.mark.parametrize("seed", SEEDS[1:])
+def test_floor_holds_on_fixed_center_sets(assert_floor, kind, seed):
+    assert_floor(kind, Shape(row_count=60_000, dimension=32, k=8), seed, attack_step_count=0)
+
+
+@pytest.mark.parametrize("kind", ZERO_COST_KINDS)
+@pytest.mark.parametrize("seed", SEEDS)
+def test_at_most_k_distinct_rows_are_returned_exactly(run_dataset, kind, seed):
+    dataset = generate_dataset(kind, Shape(row_count=60_000), seed)
+    expected_rows, expected_counts = np.unique(dataset.points, axis=0, return_counts=True)
+
+    output = run_dataset(dataset, seed=seed)
+
+    assert check_output(output, len(dataset.points), dataset.k) == []
+    np.testing.assert_array_equal(np.unique(output.centers, axis=0), expected_rows)
+    coreset_rows, row_indexes = np.unique(output.points, axis=0, return_inverse=True)
+    np.testing.assert_array_equal(coreset_rows, expected_rows)
+    np.testing.assert_allclose(np.bincount(row_indexes, output.weights), expected_counts, rtol=1e-9)
+    assert output.report["center_count"] == len(expected_rows)
+    assert output.report["estimated_cost"] == 0
+
+
+@pytest.mark.parametrize(
+    ("kind", "shape"),
+    [
+        ("image_patches", Shape(200_000, 64, 20)),
+        ("few_far_rows", Shape(2_000_000, 24, 12)),
+        ("duplicates", Shape(3_000_000, 24, 12)),
+    ],
+    ids=str,
+)
+def test_floor_holds_on_larger_data(assert_floor, kind, shape):
+    assert_floor(kind, shape, attack_step_count=ATTACK_STEP_COUNT if kind == "image_patches" else 0)
+
+
+@pytest.mark.large
+@pytest.mark.parametrize("epsilon", [0.05, 0.1])
+@pytest.mark.parametrize(
+    ("kind", "shape"),
+    [
+        ("fashion_mnist", Shape(k=10)),
+        ("fashion_mnist", Shape(k=50)),
+        ("image_patches", Shape(2_000_000, 256, 200)),
+        *((kind, Shape(1_000_000, 256, 100)) for kind in SYNTHETIC_KINDS),
+    ],
+    ids=str,
+)
+def test_floor_holds_in_high_dimension(assert_floor, kind, shape, epsilon):
+    assert_floor(kind, shape, epsilon=epsilon)
+
+
+@pytest.mark.parametrize("kind", SWEEP_KINDS)
+@pytest.mark.parametrize("epsilon", [mark_large(0.01), mark_large(0.02), 0.1, 0.2])
+def test_floor_holds_at_each_epsilon(assert_floor, kind, epsilon):
+    row_count = max(150_000, round(300 / epsilon**2))
+    assert_floor(kind, Shape(row_count, 48, 12 if epsilon < 0.1 else 40), epsilon=epsilon)
+
+
+@pytest.mark.parametrize("kind", SWEEP_KINDS)
+@pytest.mark.parametrize("k", [1, 2, 5, mark_large(50), mark_large(500)])
+def test_floor_holds_at_each_k(assert_floor, kind, k):
+    assert_floor(kind, Shape(max(100_000, 6000 * k), 48, k))
+
+
+@pytest.mark.parametrize("kind", SWEEP_KINDS)
+@pytest.mark.parametrize("dimension", [1, 2, 8, 16, 17, mark_large(256), mark_large(1024)])
+def test_floor_holds_at_each_dimension(assert_floor, kind, dimension):
+    assert_floor(kind, Shape(dimension=dimension))
