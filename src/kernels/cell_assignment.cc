@@ -1,74 +1,171 @@
 #include "kernels/cell_assignment.h"
 
 #include <algorithm>
+#include <array>
+#include <cmath>
+#include <limits>
+#include <numeric>
 
 #include "base/error.h"
 #include "base/parallel.h"
+#include "kernels/sketch_search.h"
 
 namespace coreset {
+namespace {
+
+constexpr std::size_t kBlockSize = 2048;  // Rows that share a grid and a partial sum.
+constexpr std::size_t kBlocksPerTask = 8;
+constexpr std::size_t kMinSliceSize = 64;
+constexpr double kMaxSeedMagnitude = 0x1p200;  // Far above any sketch, and its square is finite.
+
+struct Block {
+  SketchSpan rows;
+  std::uint64_t first_position;
+};
+
+double sum_costs(std::span<const float> costs) {
+  std::array<double, 16> sums{};
+  std::size_t first = 0;
+  for (; first + sums.size() <= costs.size(); first += sums.size()) {
+    for (std::size_t lane = 0; lane < sums.size(); ++lane) sums[lane] += costs[first + lane];
+  }
+  return std::accumulate(costs.begin() + first, costs.end(), std::accumulate(sums.begin(), sums.end(), 0.0));
+}
+
+}  // namespace
 
 struct CellAssignment::State {
   std::vector<SketchSegment> segments;
-  std::vector<std::uint64_t> first_positions{0};
+  std::vector<std::uint64_t> first_positions;  // Of each segment.
+  std::vector<Block> blocks;
+  std::vector<double> cumulative_costs;  // Element i is the cost of the blocks before block i; the last is the total.
   std::span<float> costs;
   std::span<std::uint32_t> cells;
-  std::vector<double> cumulative_costs;
   double cost_scale = 1;
   std::size_t seed_count = 0;
+
+  [[nodiscard]] std::size_t find_segment(std::uint64_t position) const {
+    check_argument(position < costs.size(), "cannot read sketch: position={}, expected less than row_count={}",
+                   position, costs.size());
+    return std::ranges::upper_bound(first_positions, position) - first_positions.begin() - 1;
+  }
+
+  // Returns the block's new total cost.
+  double update_block(const Block& block, std::span<const Sketch> seeds, SketchSearch& search) const {
+    SeedUpdate update{.rows = block.rows,
+                      .costs = costs.subspan(block.first_position, block.rows.get_size()),
+                      .cells = cells.subspan(block.first_position, block.rows.get_size()),
+                      .first_cell = static_cast<std::uint32_t>(seed_count),
+                      .cost_scale = cost_scale};
+    if (seed_count == 0) {
+      std::ranges::fill(update.costs, std::numeric_limits<float>::infinity());
+      std::ranges::fill(update.cells, 0);
+    }
+    while (!seeds.empty()) {
+      // Slices grow geometrically, because the costs that one leaves decide how many seeds the next can skip.
+      const std::size_t max_size = std::clamp(8 * std::size_t{update.first_cell}, kMinSliceSize, kMaxFilterSeedCount);
+      update.seeds = seeds.first(std::min(seeds.size(), max_size));
+      search.apply_seeds(update);
+      update.first_cell += update.seeds.size();
+      seeds = seeds.subspan(update.seeds.size());
+    }
+    return sum_costs(update.costs);
+  }
 };
 
-std::size_t CellAssignment::get_state_size_bytes(std::uint64_t row_count) { return row_count * 8; }
+std::size_t CellAssignment::get_state_size_bytes(std::uint64_t row_count) {
+  return row_count * (sizeof(float) + sizeof(std::uint32_t));
+}
 
 CellAssignment::CellAssignment(std::vector<SketchSegment> segments, std::span<char> state, double cost_scale)
     : state_(std::make_unique<State>(std::move(segments))) {
-  for (const auto& segment : state_->segments)
-    state_->first_positions.push_back(state_->first_positions.back() + segment.get_row_count());
-  const std::uint64_t row_count = state_->first_positions.back();
+  std::uint64_t row_count = 0;
+  for (const SketchSegment& segment : state_->segments) {
+    state_->first_positions.push_back(row_count);
+    for (const SketchSpan& rows : segment.get_spans()) {
+      for (std::size_t first = 0; first < rows.get_size(); first += kBlockSize) {
+        state_->blocks.push_back(
+            {rows.get_slice(first, std::min(kBlockSize, rows.get_size() - first)), row_count + first});
+      }
+      row_count += rows.get_size();
+    }
+  }
+  check_argument(state.size() >= get_state_size_bytes(row_count),
+                 "cannot create cell assignment: state_size_bytes={}, expected {} (row_count={})", state.size(),
+                 get_state_size_bytes(row_count), row_count);
+  check_argument(std::isnormal(cost_scale) && cost_scale > 0,
+                 "cannot create cell assignment: cost_scale={}, expected a positive finite value", cost_scale);
+  state_->cumulative_costs.resize(state_->blocks.size() + 1);
   state_->costs = {reinterpret_cast<float*>(state.data()), row_count};
   state_->cells = {reinterpret_cast<std::uint32_t*>(state.data()) + row_count, row_count};
   state_->cost_scale = cost_scale;
 }
+
 CellAssignment::CellAssignment(CellAssignment&&) noexcept = default;
 CellAssignment& CellAssignment::operator=(CellAssignment&&) noexcept = default;
 CellAssignment::~CellAssignment() = default;
 
 void CellAssignment::add_seeds(std::span<const Sketch> seeds) {
+  if (seeds.empty()) return;
   State& state = *state_;
-  run_parallel_blocks(state.costs.size(), 1024, [&](std::size_t begin, std::size_t end) {
-    for (std::size_t position = begin; position < end; ++position) {
-      const Sketch sketch = get_sketch(position);
-      for (std::size_t index = 0; index < seeds.size(); ++index) {
-        const auto cost = static_cast<float>(compute_sketch_distance(sketch, seeds[index]) * state.cost_scale);
-        if (state.seed_count + index == 0 || cost < state.costs[position]) {
-          state.costs[position] = cost;
-          state.cells[position] = state.seed_count + index;
-        }
-      }
+  for (std::size_t index = 0; index < seeds.size(); ++index) {
+    for (const double value : seeds[index]) {
+      check_argument(std::abs(value) <= kMaxSeedMagnitude,
+                     "cannot add seed (seed_index={}): value={}, expected a magnitude of at most {}",
+                     state.seed_count + index, value, kMaxSeedMagnitude);
     }
+  }
+  run_parallel_blocks(state.blocks.size(), kBlocksPerTask, [&](std::size_t begin, std::size_t end) {
+    SketchSearch search;
+    for (std::size_t block = begin; block < end; ++block)
+      state.cumulative_costs[block + 1] = state.update_block(state.blocks[block], seeds, search);
   });
+  std::partial_sum(state.cumulative_costs.begin(), state.cumulative_costs.end(), state.cumulative_costs.begin());
   state.seed_count += seeds.size();
-  state.cumulative_costs.clear();
-  double total = 0;
-  if (state.seed_count > 0)
-    for (const float cost : state.costs) state.cumulative_costs.push_back(total += cost);
 }
 
 std::size_t CellAssignment::get_seed_count() const { return state_->seed_count; }
-double CellAssignment::get_total_cost() const {
-  return state_->cumulative_costs.empty() ? 0 : state_->cumulative_costs.back();
-}
+
+double CellAssignment::get_total_cost() const { return state_->cumulative_costs.back(); }
+
 std::uint64_t CellAssignment::draw_position(double uniform) const {
-  check_argument(get_total_cost() > 0, "cannot draw a row: total_cost=0, expected a positive value");
-  return std::ranges::upper_bound(state_->cumulative_costs, uniform * get_total_cost()) -
-         state_->cumulative_costs.begin();
+  const double total_cost = get_total_cost();
+  check_argument(total_cost > 0 && std::isfinite(total_cost) && uniform >= 0 && uniform < 1,
+                 "cannot draw a row: total_cost={}, uniform={}, expected a positive finite cost and a value in [0, 1)",
+                 total_cost, uniform);
+  const std::vector<double>& cumulative_costs = state_->cumulative_costs;
+  const double target = uniform * total_cost;
+  const std::size_t block_index = std::ranges::upper_bound(cumulative_costs, target) - cumulative_costs.begin() - 1;
+  const Block& block = state_->blocks[block_index];
+  double remainder = target - cumulative_costs[block_index];
+  // If rounding leaves a remainder at the end of the block, its last row of positive cost is drawn.
+  std::uint64_t drawn_position = block.first_position;
+  for (std::size_t row = 0; row < block.rows.get_size() && remainder >= 0; ++row) {
+    const float cost = state_->costs[block.first_position + row];
+    if (cost > 0) drawn_position = block.first_position + row;
+    remainder -= cost;
+  }
+  return drawn_position;
 }
+
 std::span<const float> CellAssignment::get_costs() const { return state_->costs; }
+
 std::span<const std::uint32_t> CellAssignment::get_cells() const { return state_->cells; }
+
 Sketch CellAssignment::get_sketch(std::uint64_t position) const {
-  const auto index = std::ranges::upper_bound(state_->first_positions, position) - state_->first_positions.begin() - 1;
-  return state_->segments[index].get_sketch(position - state_->first_positions[index]);
+  const std::size_t segment = state_->find_segment(position);
+  return state_->segments[segment].get_sketch(position - state_->first_positions[segment]);
 }
-std::uint64_t CellAssignment::get_row_index(std::uint64_t position) const { return position; }
-double CellAssignment::get_rounding_cost(std::uint64_t /*position*/) const { return 0; }
+
+std::uint64_t CellAssignment::get_row_index(std::uint64_t position) const {
+  const std::size_t segment = state_->find_segment(position);
+  const std::uint64_t first_position = state_->first_positions[segment];
+  return first_position + state_->segments[segment].get_row_index(position - first_position);
+}
+
+double CellAssignment::get_rounding_cost(std::uint64_t position) const {
+  const std::size_t segment = state_->find_segment(position);
+  return state_->cost_scale * state_->segments[segment].get_rounding_cost(position - state_->first_positions[segment]);
+}
 
 }  // namespace coreset

@@ -29,7 +29,7 @@ class CellAssignment {
   CellAssignment& operator=(CellAssignment&&) noexcept;
   ~CellAssignment();
 
-  // Appends `seeds`, in parallel. Throws kInvalidArgument, without effect, if a value is not finite.
+  // Appends `seeds`, in parallel. Throws kInvalidArgument, without effect, if a value is NaN or above 2^200.
   void add_seeds(std::span<const Sketch> seeds);
   [[nodiscard]] std::size_t get_seed_count() const;
 

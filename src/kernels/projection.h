@@ -12,6 +12,10 @@ namespace coreset {
 
 // Maps rows to sketches along kSketchDimension orthogonal random directions, scaled so that squared distances are
 // preserved in expectation. A row of at most kSketchDimension values is its own sketch. Immutable and thread-safe.
+//
+// The product is computed in float64, then rounded to float32 so that it can be stored in half the bytes. It stays in
+// float64 if rounding would lose what the row resolves: if the magnitudes of the row's non-zero values differ by more
+// than a factor of 2^16, or are near either end of the float32 range.
 class Projection {
  public:
   // Throws kInvalidArgument if `dimension` is 0.
@@ -19,8 +23,8 @@ class Projection {
 
   [[nodiscard]] std::size_t get_dimension() const { return dimension_; }
 
-  // Writes one sketch per row, in float64, on the calling thread. A sketch is a pure function of the row's values,
-  // `dimension` and `projection_seed`. Throws kInvalidArgument if the sizes do not match.
+  // Writes one sketch per row, on the calling thread. A sketch is a pure function of the row's values, `dimension` and
+  // `projection_seed`. Throws kInvalidArgument if the sizes do not match.
   void project_rows(MatrixView rows, std::span<Sketch> output) const;
 
  private:

@@ -1,0 +1,357 @@
+#include "kernels/sketch_filter.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <limits>
+
+#include "kernels/instruction_set.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "kernels/sketch_filter.cc"
+#include <hwy/foreach_target.h>
+// foreach_target.h must come first.
+#include <hwy/highway.h>
+
+#include "kernels/sketch_simd-inl.h"
+
+// Distances here are in steps of the grid. The distance between a quantized row and seed differs from the true one by
+// at most the sum of their quantization errors. So a seed can win a row only if its quantized distance is at most the
+// row's current distance plus that error, and at most the smallest quantized distance plus twice that error.
+HWY_BEFORE_NAMESPACE();
+namespace coreset::HWY_NAMESPACE {
+namespace {
+
+using namespace sketch_simd;
+
+constexpr std::size_t kGroupSize = 16;       // Seeds that share one stored score per row.
+constexpr std::size_t kListCapacity = 1024;  // A candidate list is processed when it reaches this size.
+constexpr int kSeedShift = 8;                // A candidate is (seed << kSeedShift) + the row's index in the tile.
+constexpr float kMaxDistance = 2048;         // Exceeds the grid's diameter.
+constexpr float kRoundingMargin = 0.01F;     // Exceeds the floating-point error of any distance up to kMaxDistance.
+
+// Returns the same bits as compute_sketch_distance.
+template <typename StoredSketch>
+HWY_INLINE double compute_distance(const StoredSketch& row, const Sketch& seed) {
+  const hn::FixedTag<double, 4> tag;
+  const hn::Half<decltype(tag)> half_tag;
+  const auto square_difference = [&](std::size_t first) HWY_ATTR {
+    const auto difference = hn::Sub(load_doubles(tag, &row[first]), hn::LoadU(tag, &seed[first]));
+    return hn::Mul(difference, difference);
+  };
+  auto sums = square_difference(0);
+  for (std::size_t first = 4; first < kSketchDimension; first += 4) sums = hn::Add(sums, square_difference(first));
+  return hn::ReduceSum(half_tag, hn::Add(hn::LowerHalf(half_tag, sums), hn::UpperHalf(half_tag, sums)));
+}
+
+// A key orders by cost, then by cell.
+HWY_INLINE std::uint64_t make_key(float cost, std::uint32_t cell) {
+  return std::uint64_t{std::bit_cast<std::uint32_t>(cost)} << 32 | cell;
+}
+
+template <typename StoredSketch>
+HWY_INLINE std::uint64_t compute_key(const SeedUpdate& update, const StoredSketch& row, std::uint32_t seed) {
+  return make_key(static_cast<float>(compute_distance(row, update.seeds[seed]) * update.cost_scale),
+                  update.first_cell + seed);
+}
+
+HWY_INLINE void store_key(const SeedUpdate& update, std::uint32_t row, std::uint64_t key) {
+  update.costs[row] = std::bit_cast<float>(static_cast<std::uint32_t>(key >> 32));
+  update.cells[row] = static_cast<std::uint32_t>(key);
+}
+
+void apply_directly(const SeedUpdate& update, std::span<const std::uint32_t> row_indexes,
+                    std::span<const std::uint32_t> seed_indexes) {
+  visit_sketches(update.rows, [&](const auto* rows) HWY_ATTR {
+    for (const std::uint32_t row : row_indexes) {
+      std::uint64_t key = make_key(update.costs[row], update.cells[row]);
+      for (const std::uint32_t seed : seed_indexes) key = std::min(key, compute_key(update, rows[row], seed));
+      store_key(update, row, key);
+    }
+  });
+}
+
+// Appends the selected lanes to `output`, which needs kLaneCount spare elements, and returns their count.
+HWY_INLINE std::size_t append_selected(IntVector values, hn::Mask<decltype(kIntTag)> is_selected,
+                                       std::int32_t* output) {
+  hn::StoreU(hn::Compress(values, is_selected), kIntTag, output);
+  return hn::CountTrue(kIntTag, is_selected);
+}
+
+// Returns a score that every seed within `distances` of a point with squared norm `norms` exceeds.
+HWY_INLINE IntVector compute_thresholds(IntVector norms, hn::Vec<decltype(kFloatTag)> distances) {
+  const auto clamped =
+      hn::IfThenElse(hn::Lt(distances, hn::Set(kFloatTag, kMaxDistance)), distances, hn::Set(kFloatTag, kMaxDistance));
+  const IntVector squares = hn::ConvertInRangeTo(kIntTag, hn::Mul(clamped, clamped));
+  return hn::ShiftRight<1>(hn::Sub(hn::Sub(norms, squares), hn::Set(kIntTag, 2)));
+}
+
+// Applies the quantized seeds in a workspace to one tile of rows at a time.
+class TileFilter {
+ public:
+  TileFilter(const SeedUpdate& update, const SketchGrid& grid, float seed_error, FilterWorkspace& workspace)
+      : update_(update),
+        grid_(grid),
+        workspace_(workspace),
+        rows_(workspace.rows),
+        seed_error_(seed_error + kRoundingMargin) {
+    const double steps_per_root_cost = grid.inverse_step / std::sqrt(update.cost_scale);
+    // At either limit, the distance of any positive finite cost is overestimated or exceeds kMaxDistance.
+    steps_per_root_cost_ = static_cast<float>(std::clamp(steps_per_root_cost, 0x1p-100, 0x1p100));
+    tie_distance_ = steps_per_root_cost_ * 0x1p-74F;
+  }
+
+  void apply_seeds(std::span<const std::uint32_t> row_indexes) {
+    row_indexes_ = row_indexes;
+    quantize_sketches(update_.rows, row_indexes, grid_, workspace_.rows);
+    load_state();
+    const QuantizedSketches& seeds = select_nearby_seeds();
+    if (seeds.get_size() == 0) return;
+    score_groups(seeds);
+    list_groups(seeds);
+    for (std::size_t row = 0; row < row_indexes.size(); ++row) store_key(update_, row_indexes[row], keys_[row]);
+  }
+
+ private:
+  HWY_INLINE IntVector load_row_array(std::size_t array, std::size_t first) const {
+    return hn::Load(kIntTag, rows_.get_array(array) + first);
+  }
+
+  HWY_INLINE auto load_errors(std::size_t first) const {
+    return hn::Add(hn::BitCast(kFloatTag, load_row_array(QuantizedSketches::kErrorArray, first)),
+                   hn::Set(kFloatTag, seed_error_));
+  }
+
+  HWY_INLINE auto get_row_mask(std::size_t first) const {
+    return hn::Lt(hn::Iota(kIntTag, first), hn::Set(kIntTag, row_indexes_.size()));
+  }
+
+  // Returns an upper bound on the quantized distance that gave `scores`.
+  HWY_INLINE auto compute_distances(IntVector scores, std::size_t first) const {
+    const IntVector squares = hn::Sub(load_row_array(QuantizedSketches::kNormArray, first), hn::ShiftLeft<1>(scores));
+    return hn::Sqrt(hn::ConvertTo(kFloatTag, hn::Add(squares, hn::Set(kIntTag, 1))));
+  }
+
+  void load_state() {
+    std::ranges::fill(limits_, 0);
+    for (std::size_t row = 0; row < row_indexes_.size(); ++row) {
+      limits_[row] = update_.costs[row_indexes_[row]];
+      keys_[row] = make_key(limits_[row], update_.cells[row_indexes_[row]]);
+    }
+    for (std::size_t first = 0; first < kSketchTileSize; first += kLaneCount) {
+      const auto root_costs = hn::Sqrt(hn::Load(kFloatTag, limits_ + first));
+      hn::Store(hn::MulAdd(root_costs, hn::Set(kFloatTag, steps_per_root_cost_), load_errors(first)), kFloatTag,
+                limits_ + first);
+    }
+  }
+
+  // Returns the grid point nearest to the mean of the rows.
+  HWY_INLINE std::array<std::int8_t, kSketchDimension> compute_center() const {
+    std::array<std::int8_t, kSketchDimension> center;
+    const float inverse_count = 1.0F / static_cast<float>(row_indexes_.size());
+    for (std::size_t axis = 0; axis < kSketchDimension; ++axis) {
+      IntVector sums = hn::Zero(kIntTag);
+      for (std::size_t first = 0; first < kSketchTileSize; first += kLaneCount) {
+        sums =
+            hn::Add(sums, hn::ShiftRight<24>(hn::ShiftLeftSame(load_row_array(axis / 4, first), 24 - 8 * (axis % 4))));
+      }
+      center[axis] = static_cast<std::int8_t>(std::lrint(hn::ReduceSum(kIntTag, sums) * inverse_count));
+    }
+    return center;
+  }
+
+  // Drops the seeds that, by the triangle inequality through the tile's center, are beyond every row's limit.
+  const QuantizedSketches& select_nearby_seeds() {
+    const QuantizedSketches& seeds = workspace_.seeds;
+    const std::size_t seed_count = seeds.get_size();
+    if (seed_count <= 2 * kGroupSize) return seeds;
+    const auto center = compute_center();
+    std::int32_t center_sum = 0;
+    std::int32_t center_norm = 0;
+    for (const std::int32_t coordinate : center) {
+      center_sum += coordinate;
+      center_norm += coordinate * coordinate;
+    }
+    Quads center_quads;
+    for (std::size_t quad = 0; quad < kQuadCount; ++quad)
+      center_quads.vectors[quad] = hn::Set(kIntTag, std::bit_cast<std::array<std::int32_t, kQuadCount>>(center)[quad]);
+    const IntVector center_bias = hn::Set(kIntTag, -128 * center_sum - center_norm / 2);
+    auto radii = hn::Zero(kFloatTag);
+    for (std::size_t first = 0; first < kSketchTileSize; first += kLaneCount) {
+      const auto distances =
+          compute_distances(compute_scores(make_unsigned(load_quads(rows_, first)), center_quads, center_bias), first);
+      radii = hn::Max(radii, hn::IfThenElseZero(hn::RebindMask(kFloatTag, get_row_mask(first)),
+                                                hn::Add(distances, hn::Load(kFloatTag, limits_ + first))));
+    }
+    const IntVector threshold = compute_thresholds(hn::Set(kIntTag, center_norm), hn::MaxOfLanes(kFloatTag, radii));
+    center_quads = make_unsigned(center_quads);
+    const auto find_nearby = [&](std::size_t first) HWY_ATTR {
+      const IntVector biases = hn::Load(kIntTag, seeds.get_array(QuantizedSketches::kBiasArray) + first);
+      return hn::Gt(compute_scores(center_quads, load_quads(seeds, first), biases), threshold);
+    };
+
+    // Copying costs about a tenth of scoring, so a sample decides whether it pays.
+    const std::size_t sample_size = std::min<std::size_t>(seed_count, 128);
+    std::size_t count = 0;
+    for (std::size_t first = 0; first < sample_size; first += kLaneCount)
+      count += hn::CountTrue(kIntTag, find_nearby(first));
+    if (count * 8 >= sample_size * 7) return seeds;
+
+    QuantizedSketches& nearby_seeds = workspace_.nearby_seeds;
+    nearby_seeds.resize(seed_count);
+    count = 0;
+    for (std::size_t first = 0; first < seed_count; first += kLaneCount) {
+      const auto is_nearby = find_nearby(first);
+      for (std::size_t array = 0; array <= QuantizedSketches::kIndexArray; ++array) {
+        append_selected(hn::Load(kIntTag, seeds.get_array(array) + first), is_nearby,
+                        nearby_seeds.get_array(array) + count);
+      }
+      count += hn::CountTrue(kIntTag, is_nearby);
+    }
+    std::fill_n(nearby_seeds.get_array(QuantizedSketches::kBiasArray) + count, kGroupSize, kPaddingBias);
+    nearby_seeds.resize(count);
+    return nearby_seeds;
+  }
+
+  // Stores each row's best score in each group of seeds, and derives its threshold from the best of all.
+  HWY_NOINLINE void score_groups(const QuantizedSketches& seeds) {
+    const std::size_t seed_count = seeds.get_size();
+    const std::int32_t* biases = seeds.get_array(QuantizedSketches::kBiasArray);
+    for (std::size_t first = 0; first < kSketchTileSize; first += kResidentVectorCount * kLaneCount) {
+      Quads row_quads[kResidentVectorCount];
+      IntVector best_scores[kResidentVectorCount];
+      for (std::size_t part = 0; part < kResidentVectorCount; ++part) {
+        row_quads[part] = make_unsigned(load_quads(rows_, first + part * kLaneCount));
+        best_scores[part] = hn::Set(kIntTag, kPaddingBias);
+      }
+      std::int32_t* output = workspace_.group_scores.data() + first;
+      for (std::size_t first_seed = 0; first_seed < seed_count; first_seed += kGroupSize, output += kSketchTileSize) {
+        IntVector group_scores[kResidentVectorCount];
+        for (auto& scores : group_scores) scores = hn::Set(kIntTag, kPaddingBias);
+        HWY_UNROLL(2)
+        for (std::size_t seed = first_seed; seed < first_seed + kGroupSize; ++seed) {
+          const Quads seed_quads = broadcast_quads(seeds, seed);
+          const IntVector bias = hn::Set(kIntTag, biases[seed]);
+          for (std::size_t part = 0; part < kResidentVectorCount; ++part) {
+            group_scores[part] = hn::Max(group_scores[part], compute_scores(row_quads[part], seed_quads, bias));
+          }
+        }
+        for (std::size_t part = 0; part < kResidentVectorCount; ++part) {
+          hn::Store(group_scores[part], kIntTag, output + part * kLaneCount);
+          best_scores[part] = hn::Max(best_scores[part], group_scores[part]);
+        }
+      }
+      for (std::size_t part = 0; part < kResidentVectorCount; ++part)
+        store_thresholds(best_scores[part], first + part * kLaneCount);
+    }
+  }
+
+  HWY_INLINE void store_thresholds(IntVector best_scores, std::size_t first) {
+    const auto margins = hn::MulAdd(load_errors(first), hn::Set(kFloatTag, 2), hn::Set(kFloatTag, tie_distance_));
+    const auto limits =
+        hn::Min(hn::Add(compute_distances(best_scores, first), margins), hn::Load(kFloatTag, limits_ + first));
+    const IntVector thresholds = compute_thresholds(load_row_array(QuantizedSketches::kNormArray, first), limits);
+    hn::Store(
+        hn::IfThenElse(get_row_mask(first), thresholds, hn::Set(kIntTag, std::numeric_limits<std::int32_t>::max())),
+        kIntTag, thresholds_ + first);
+  }
+
+  // Lists the (row, group) pairs whose best score passes. Lists avoid an unpredictable branch per pair.
+  HWY_NOINLINE void list_groups(const QuantizedSketches& seeds) {
+    std::int32_t groups[kListCapacity + kSketchTileSize + kLaneCount];
+    std::size_t count = 0;
+    const std::int32_t* scores = workspace_.group_scores.data();
+    for (std::size_t first_seed = 0; first_seed < seeds.get_size();
+         first_seed += kGroupSize, scores += kSketchTileSize) {
+      const IntVector group = hn::Set(kIntTag, first_seed << kSeedShift);
+      for (std::size_t first = 0; first < kSketchTileSize; first += kLaneCount) {
+        const auto passes = hn::Gt(hn::Load(kIntTag, scores + first), hn::Load(kIntTag, thresholds_ + first));
+        count += append_selected(hn::Or(group, hn::Iota(kIntTag, first)), passes, groups + count);
+      }
+      if (count >= kListCapacity) list_seeds(seeds, {groups, std::exchange(count, 0)});
+    }
+    list_seeds(seeds, {groups, count});
+  }
+
+  // Lists the (row, seed) pairs of `groups` whose score passes.
+  HWY_NOINLINE void list_seeds(const QuantizedSketches& seeds, std::span<const std::int32_t> groups) {
+    std::int32_t candidates[kListCapacity + kGroupSize + kLaneCount];
+    std::size_t count = 0;
+    for (const std::int32_t group : groups) {
+      const std::size_t row = group & (kSketchTileSize - 1);
+      const Quads row_quads = make_unsigned(broadcast_quads(rows_, row));
+      for (std::size_t offset = 0; offset < kGroupSize; offset += kLaneCount) {
+        const std::size_t first = (group >> kSeedShift) + offset;
+        const IntVector biases = hn::Load(kIntTag, seeds.get_array(QuantizedSketches::kBiasArray) + first);
+        const auto passes =
+            hn::Gt(compute_scores(row_quads, load_quads(seeds, first), biases), hn::Set(kIntTag, thresholds_[row]));
+        const IntVector indexes = hn::Load(kIntTag, seeds.get_array(QuantizedSketches::kIndexArray) + first);
+        count += append_selected(hn::Or(hn::ShiftLeft<kSeedShift>(indexes), hn::Set(kIntTag, row)), passes,
+                                 candidates + count);
+      }
+      if (count >= kListCapacity) apply_candidates({candidates, std::exchange(count, 0)});
+    }
+    apply_candidates({candidates, count});
+  }
+
+  HWY_NOINLINE void apply_candidates(std::span<const std::int32_t> candidates) {
+    visit_sketches(update_.rows, [&](const auto* rows) HWY_ATTR {
+      for (const std::int32_t candidate : candidates) {
+        const std::size_t row = candidate & (kSketchTileSize - 1);
+        keys_[row] = std::min(keys_[row], compute_key(update_, rows[row_indexes_[row]], candidate >> kSeedShift));
+      }
+    });
+  }
+
+  HWY_ALIGN float limits_[kSketchTileSize];  // The largest quantized distance at which a seed may lower the cost.
+  HWY_ALIGN std::int32_t thresholds_[kSketchTileSize];
+  std::uint64_t keys_[kSketchTileSize];
+  const SeedUpdate update_;
+  const SketchGrid& grid_;
+  FilterWorkspace& workspace_;
+  const QuantizedSketches& rows_;
+  std::span<const std::uint32_t> row_indexes_;
+  float seed_error_;
+  float steps_per_root_cost_;
+  float tie_distance_;  // Distances that differ by less may round to the same subnormal cost.
+};
+
+void apply_filtered(const SeedUpdate& update, std::span<const std::uint32_t> row_indexes,
+                    std::span<const std::uint32_t> seed_indexes, const SketchGrid& grid, FilterWorkspace& workspace) {
+  const float seed_error = quantize_sketches(SketchSpan(update.seeds), seed_indexes, grid, workspace.seeds);
+  workspace.group_scores.resize((update.seeds.size() / kGroupSize + 1) * kSketchTileSize);
+  TileFilter filter(update, grid, seed_error, workspace);
+  while (!row_indexes.empty()) {
+    // A stored tile is never split, because its rows are close to each other.
+    std::size_t count = std::min(kSketchTileSize, row_indexes.size());
+    while (count < row_indexes.size() &&
+           row_indexes[count - 1] / kSketchTileSize == row_indexes[count] / kSketchTileSize)
+      --count;
+    filter.apply_seeds(row_indexes.first(count));
+    row_indexes = row_indexes.subspan(count);
+  }
+}
+
+}  // namespace
+}  // namespace coreset::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace coreset {
+
+HWY_EXPORT(apply_directly);
+HWY_EXPORT(apply_filtered);
+
+void apply_seeds_directly(const SeedUpdate& update, std::span<const std::uint32_t> row_indexes,
+                          std::span<const std::uint32_t> seed_indexes) {
+  HWY_DYNAMIC_DISPATCH(apply_directly)(update, row_indexes, seed_indexes);
+}
+
+void apply_seeds_filtered(const SeedUpdate& update, std::span<const std::uint32_t> row_indexes,
+                          std::span<const std::uint32_t> seed_indexes, const SketchGrid& grid,
+                          FilterWorkspace& workspace) {
+  HWY_DYNAMIC_DISPATCH(apply_filtered)(update, row_indexes, seed_indexes, grid, workspace);
+}
+
+}  // namespace coreset
+#endif

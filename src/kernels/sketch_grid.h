@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "base/buffer.h"
+#include "base/sketch.h"
+#include "kernels/sketch_span.h"
+
+// The SIMD kernels that map sketches to an int8 grid. All run on the calling thread.
+namespace coreset {
+
+// The number of rows that the kernels hold in registers, and that skip distant seeds together.
+inline constexpr std::size_t kSketchTileSize = 64;
+
+struct SketchBounds {
+  Sketch lower;
+  Sketch upper;
+};
+
+// Maps a value to round((value - origin) * inverse_step), clamped to [-127, 127].
+struct SketchGrid {
+  Sketch origin;
+  double inverse_step;
+};
+
+// Sketches on a grid, as a structure of int32 arrays that are padded to a multiple of kSketchTileSize.
+class QuantizedSketches {
+ public:
+  // Arrays 0 to 3 hold four int8 coordinates per element.
+  static constexpr std::size_t kQuadCount = kSketchDimension / 4;
+  static constexpr std::size_t kBiasArray = 4;   // -128 * (sum of coordinates) - floor(squared norm / 2).
+  static constexpr std::size_t kIndexArray = 5;  // The index in the source.
+  static constexpr std::size_t kNormArray = 6;   // The squared norm.
+  static constexpr std::size_t kErrorArray = 7;  // The float32 bits of the quantization error's norm, in steps.
+
+  // Leaves the contents unspecified.
+  void resize(std::size_t size) {
+    size_ = size;
+    if (size + kSketchTileSize <= stride_) return;
+    stride_ = (size / kSketchTileSize + 2) * kSketchTileSize + 16;  // An odd number of cache lines avoids conflicts.
+    values_ = Buffer<std::int32_t>(stride_ * (kErrorArray + 1));
+  }
+
+  [[nodiscard]] std::size_t get_size() const { return size_; }
+  [[nodiscard]] std::int32_t* get_array(std::size_t array) { return values_.data() + array * stride_; }
+  [[nodiscard]] const std::int32_t* get_array(std::size_t array) const { return values_.data() + array * stride_; }
+
+ private:
+  Buffer<std::int32_t> values_;
+  std::size_t size_ = 0;
+  std::size_t stride_ = 0;
+};
+
+// Sets output[i] to the squared distance from sketch indexes[i] to `center`. The last bits depend on the instruction
+// set.
+void compute_center_distances(SketchSpan sketches, std::span<const std::uint32_t> indexes, const Sketch& center,
+                              std::span<double> output);
+
+// Extends `bounds` to contain the sketches at `indexes`.
+void extend_bounds(SketchSpan sketches, std::span<const std::uint32_t> indexes, SketchBounds& bounds);
+
+// Quantizes the sketches at `indexes`. Returns the largest quantization error's norm, in steps. Only the errors depend
+// on the instruction set.
+float quantize_sketches(SketchSpan sketches, std::span<const std::uint32_t> indexes, const SketchGrid& grid,
+                        QuantizedSketches& output);
+
+inline constexpr std::size_t kMaxQuantizedCenterCount = 1024;
+
+// Sets output[i] to kMaxQuantizedCenterCount * (squared distance, to within 1) + index for the center nearest to
+// row i. `output` must be padded to a multiple of kSketchTileSize.
+void find_nearest_quantized(const QuantizedSketches& rows, const QuantizedSketches& centers,
+                            std::span<std::uint32_t> output);
+
+}  // namespace coreset

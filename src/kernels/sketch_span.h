@@ -1,0 +1,44 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstddef>
+#include <span>
+
+#include "base/sketch.h"
+
+namespace coreset {
+
+using Float32Sketch = std::array<float, kSketchDimension>;
+
+// A non-owning view of contiguous sketches in float32 or in float64.
+class SketchSpan {
+ public:
+  SketchSpan() = default;
+  explicit SketchSpan(std::span<const Float32Sketch> sketches) : float32_sketches_(sketches) {}
+  explicit SketchSpan(std::span<const Sketch> sketches) : float64_sketches_(sketches) {}
+
+  [[nodiscard]] bool is_float32() const { return !float32_sketches_.empty(); }
+  [[nodiscard]] std::size_t get_size() const { return float32_sketches_.size() + float64_sketches_.size(); }
+  [[nodiscard]] std::span<const Float32Sketch> get_float32_sketches() const { return float32_sketches_; }
+  [[nodiscard]] std::span<const Sketch> get_float64_sketches() const { return float64_sketches_; }
+
+  [[nodiscard]] Sketch get_sketch(std::size_t index) const {
+    if (!is_float32()) return float64_sketches_[index];
+    Sketch sketch;
+    std::ranges::copy(float32_sketches_[index], sketch.begin());
+    return sketch;
+  }
+
+  [[nodiscard]] SketchSpan get_slice(std::size_t first, std::size_t count) const {
+    return is_float32() ? SketchSpan(float32_sketches_.subspan(first, count))
+                        : SketchSpan(float64_sketches_.subspan(first, count));
+  }
+
+ private:
+  // At least one is empty.
+  std::span<const Float32Sketch> float32_sketches_;
+  std::span<const Sketch> float64_sketches_;
+};
+
+}  // namespace coreset
