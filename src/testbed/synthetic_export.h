@@ -1,0 +1,39 @@
+// Writes a synthetic dataset, or parts of it, as files.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "formats/row_source.h"
+#include "testbed/synthetic_dataset.h"
+
+namespace coreset {
+
+inline constexpr std::string_view kDatasetDescriptionName = "dataset.json";
+
+// Writes <region>/<site>/rows.npy, or rows.synthetic if `is_generated_on_read`, and finally dataset.json. Throws
+// kInvalidArgument if `output_directory` is not empty, and kResourceExhausted if its file system is too small.
+void write_synthetic_dataset(const SyntheticParameters& parameters, const std::filesystem::path& output_directory,
+                             bool is_generated_on_read);
+
+struct RowFilter {
+  std::optional<std::size_t> region_index;  // Empty selects all regions.
+  bool includes_inliers = true;
+  bool includes_outliers = true;
+};
+
+// Returns the rows of all sites that pass `filter`, in site order.
+std::unique_ptr<RowSource> open_synthetic_rows(const SyntheticParameters& parameters, const RowFilter& filter);
+
+// Returns the rows of `source` in seeded random order, so that each prefix is a uniform sample without replacement.
+std::unique_ptr<RowSource> shuffle_rows(std::unique_ptr<RowSource> source, std::uint64_t seed);
+
+// Writes `row_count` rows from `first_row` on as a float32 .npy file, in parallel and with bounded memory.
+void export_rows(const RowSource& source, std::uint64_t first_row, std::uint64_t row_count,
+                 const std::filesystem::path& path);
+
+}  // namespace coreset

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "base/random.h"
+#include "testbed/synthetic_dataset.h"
+#include "testbed/synthetic_kernel.h"
+
+namespace coreset {
+
+// The planted mixture. It derives each cluster from counters, so it holds no table of centers. Thread-safe.
+class SyntheticModel {
+ public:
+  static constexpr double kDuplicateProbability = 0.03;
+
+  explicit SyntheticModel(const SyntheticParameters& parameters);
+
+  // Returns the relative frequencies of the clusters in a region.
+  [[nodiscard]] std::vector<double> compute_cluster_weights(std::size_t region_index) const;
+  // Returns the root mean square coordinate at which `outlier_count` outliers hold 40% of the expected cost.
+  [[nodiscard]] float compute_outlier_scale(std::uint64_t outlier_count) const;
+
+  // `noise_key` must be a hash that is unique to the row.
+  [[nodiscard]] RowRecipe make_center_recipe(std::size_t cluster_index) const;
+  [[nodiscard]] RowRecipe make_member_recipe(std::size_t cluster_index, std::uint64_t noise_key) const;
+  [[nodiscard]] RowRecipe make_duplicate_recipe(double uniform) const;
+  [[nodiscard]] static RowRecipe make_outlier_recipe(float outlier_scale, std::uint64_t noise_key);
+
+  // The scale of each coordinate, with mean square 1, padded for expand_recipes.
+  [[nodiscard]] const float* get_spectrum() const { return spectrum_.data(); }
+
+ private:
+  // Returns a recipe whose axis_scale and noise_scale are the cluster's standard deviations.
+  [[nodiscard]] RowRecipe describe_cluster(std::size_t cluster_index) const;
+  [[nodiscard]] RowRecipe make_template_recipe(std::uint64_t template_index) const;
+
+  SyntheticParameters parameters_;
+  RandomStream cluster_stream_;
+  RandomStream family_stream_;
+  RandomStream template_stream_;
+  std::uint64_t shared_family_count_;
+  std::vector<float> spectrum_;
+};
+
+}  // namespace coreset
