@@ -4,18 +4,18 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from harness.adversary import Adversary
 from harness.arrays import FloatArray
 from harness.baseline import fit_centers
-from harness.cell_index import CellIndex
 from harness.oracle import assign_rows
 from harness.product import JobOutput
 
 OMITTED_CLUSTER_COUNT = 4  # For each ranking of the clusters.
 
 
-def _omit_clusters(data: CellIndex, coreset: CellIndex, centers: FloatArray) -> Iterator[FloatArray]:
+def _omit_clusters(adversary: Adversary, centers: FloatArray) -> Iterator[FloatArray]:
     """Omits a rare, expensive or misweighted cluster's center, or the centers of all the rarest clusters."""
-    expected, actual = data.compute_moments(centers), coreset.compute_moments(centers)
+    expected, actual = adversary.data.compute_moments(centers), adversary.coreset.compute_moments(centers)
     weight_ratios = actual.weights / np.maximum(expected.weights, 1)
     rankings = [np.argsort(key) for key in (expected.weights, -expected.costs, weight_ratios, -weight_ratios)]
     for index in np.unique([ranking[:OMITTED_CLUSTER_COUNT] for ranking in rankings]):
@@ -29,12 +29,12 @@ def _omit_clusters(data: CellIndex, coreset: CellIndex, centers: FloatArray) -> 
 def generate_center_sets(
     points: FloatArray,
     output: JobOutput,
-    indexes: tuple[CellIndex, CellIndex],
+    adversary: Adversary,
     baseline_centers: FloatArray,
     k: int,
     random: np.random.Generator,
 ) -> Iterator[tuple[str, FloatArray]]:
-    """Yields (family, centers). `indexes` holds the data's and the coreset's index."""
+    """Yields (family, centers)."""
     solutions = {
         "job centers": output.centers.astype(np.float64),
         "baseline centers": baseline_centers,
@@ -43,7 +43,7 @@ def generate_center_sets(
     yield from solutions.items()
     for centers in solutions.values():
         if len(centers) > 1:
-            yield from (("omitted clusters", subset) for subset in _omit_clusters(*indexes, centers))
+            yield from (("omitted clusters", subset) for subset in _omit_clusters(adversary, centers))
 
     for center_count in sorted({1, min(2, k), max(1, k // 4), max(1, k // 2)}):
         yield "fewer than k", fit_centers(output.points, output.weights, center_count, random)
@@ -62,12 +62,12 @@ def generate_center_sets(
     # A center on a coreset row removes that row's entire weighted cost.
     centers = solutions["job centers"]
     ranking = np.argsort(-assign_rows(output.points, centers)[1] * output.weights)
-    heaviest_centers = centers[np.argsort(-indexes[0].compute_moments(centers).weights)]
+    heaviest_centers = centers[np.argsort(-adversary.data.compute_moments(centers).weights)]
     for kept_count in (0, k // 4, k // 2):
         rows = output.points[ranking[: k - kept_count]]
         yield "expensive coreset rows", np.concatenate([heaviest_centers[:kept_count], rows])
 
-    radius = np.sqrt(indexes[0].compute_moments(centers[:1]).total_cost / len(points) / points.shape[1])
+    radius = np.sqrt(adversary.data.compute_moments(centers[:1]).total_cost / len(points) / points.shape[1])
     for distance in (0.1, 1, 10, 1000):
         yield "far centers", centers + distance * radius * random.standard_normal(centers.shape)
         yield "far centers", centers + distance * radius * random.standard_normal(centers.shape[1])

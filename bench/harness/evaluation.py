@@ -10,7 +10,6 @@ import numpy as np
 from harness.adversary import Adversary, Candidate
 from harness.arrays import FloatArray
 from harness.baseline import fit_centers, run_lloyd
-from harness.cell_index import CellIndex
 from harness.center_sets import generate_center_sets
 from harness.oracle import compute_cost, compute_ratio
 from harness.product import DEFAULT_EPSILON, JobOutput, read_input, read_output
@@ -84,12 +83,10 @@ def evaluate_output(
     runs = [fit_centers(points, None, k, random) for _ in range(BASELINE_RUN_COUNT)]
     baseline_costs = [compute_cost(points, centers) for centers in runs]
     baseline_centers = runs[np.argmin(baseline_costs)]
-    data = CellIndex(points, None, baseline_centers)
-    coreset = CellIndex(output.points, output.weights, baseline_centers)
-    adversary = Adversary(data, coreset, k, random)
+    adversary = Adversary(points, output, baseline_centers, k, random)
 
     families: dict[str, list[Candidate]] = {}
-    for family, centers in generate_center_sets(points, output, (data, coreset), baseline_centers, k, random):
+    for family, centers in generate_center_sets(points, output, adversary, baseline_centers, k, random):
         families.setdefault(family, []).append(adversary.evaluate_centers(centers))
     if attack_step_count:
         starts = [candidate for candidates in families.values() for candidate in candidates]
@@ -102,7 +99,7 @@ def evaluate_output(
         coreset_cost = compute_cost(output.points, centers, output.weights)
         errors[family] = compute_ratio(coreset_cost, compute_cost(points, centers)) - 1
     cost = compute_cost(points, output.centers)
-    refined_cost = compute_cost(points, run_lloyd(data, output.centers, 3))
+    refined_cost = compute_cost(points, run_lloyd(adversary.data, output.centers, 3))
     lloyd_gain = max(0.0, 1 - compute_ratio(refined_cost, cost))
     return Evaluation(errors, cost, float(np.median(baseline_costs)), lloyd_gain)
 

@@ -84,7 +84,6 @@ def main() -> None:
     )
     Workload.add_arguments(parser)
     parser.add_argument("--epsilon", type=float, default=DEFAULT_EPSILON)
-    parser.add_argument("--sample-rows", type=int, default=400_000, help="size of the check's independent sample")
     parser.add_argument("--output-directory", type=Path, help="keeps the job's output")
     arguments = parser.parse_args()
     workload = Workload.from_arguments(arguments)
@@ -102,7 +101,7 @@ def main() -> None:
             link_mbit=workload.link_mbit,
             link_rtt_ms=workload.link_rtt_ms,
         )
-        reference = ReferenceSample(input_directory, arguments.sample_rows, workload.seed + 1)
+        reference = ReferenceSample(input_directory, workload)
 
     report = output.report
     print_steps(report)

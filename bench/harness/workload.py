@@ -15,6 +15,7 @@ from harness.oracle import assign_rows
 from harness.product import run_command
 
 ROW_COUNT, K, SITE_COUNT = 100_000_000, 5_000, 800
+REFERENCE_ROW_COUNT = 400_000
 EQUAL_SHARES = "25,25,25,25"
 
 
@@ -97,9 +98,10 @@ class SampleCosts:
 class ReferenceSample:
     """A uniform sample of the ordinary rows, and every planted outlier."""
 
-    def __init__(self, input_directory: Path, sample_row_count: int, sample_seed: int) -> None:
+    def __init__(self, input_directory: Path, workload: Workload) -> None:
+        # Seed 0 is left to the peers' samples.
         inliers, inlier_count = export_rows(
-            input_directory, "inlier-sample", rows=sample_row_count, sample_seed=sample_seed
+            input_directory, "inlier-sample", rows=REFERENCE_ROW_COUNT, sample_seed=workload.seed + 1
         )
         outliers = export_rows(input_directory, "outliers")[0]
         self.sample_row_count, self.outlier_count, self._inlier_count = len(inliers), len(outliers), inlier_count

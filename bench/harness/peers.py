@@ -1,0 +1,180 @@
+"""Times two alternatives to the service on the `nightly` workload and the same emulated links: bench/peers.
+
+The time to generate or read rows is not counted, and neither is traffic inside a region.
+"""
+
+import argparse
+import json
+import time
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Any
+
+import faiss
+import numpy as np
+from scipy.sparse import csc_array
+from threadpoolctl import threadpool_info
+
+from harness.arrays import FloatArray, get_thread_count, map_parallel, split_rows
+from harness.region_links import RegionLinks
+from harness.workload import ReferenceSample, Workload, export_rows
+
+ITERATION_COUNT = 20
+SAMPLE_ROWS_PER_CENTER = 256
+
+
+class Stopwatch:
+    def __init__(self) -> None:
+        self.seconds: dict[str, float] = defaultdict(float)
+
+    @contextmanager
+    def measure(self, phase: str) -> Iterator[None]:
+        start = time.perf_counter()
+        yield
+        self.seconds[phase] += time.perf_counter() - start
+
+
+@dataclass(frozen=True)
+class PeerInput:
+    directory: Path
+    workload: Workload
+    sites_by_region: dict[str, list[dict[str, Any]]]
+
+    def sample_regions(self, row_count: int) -> list[FloatArray]:
+        """Returns each region's part of a uniform sample of about `row_count` rows."""
+        samples = []
+        for region, sites in self.sites_by_region.items():
+            rows = -(-row_count * sum(site["row_count"] for site in sites) // self.workload.row_count)
+            samples.append(export_rows(self.directory, "region-sample", region=region, rows=rows, sample_seed=0)[0])
+        return samples
+
+
+def quantize_rows(rows: FloatArray) -> bytes:
+    """8 bits a value, with a float32 offset and step per row, so that outliers do not coarsen the other rows."""
+    records = np.empty(len(rows), get_record_type(rows.shape[1]))
+
+    def quantize_block(block: slice) -> None:
+        offsets = rows[block].min(axis=1, keepdims=True)
+        steps = np.maximum((rows[block].max(axis=1, keepdims=True) - offsets) / 255, np.finfo(np.float32).tiny)
+        records["offset"][block], records["step"][block] = offsets, steps
+        records["codes"][block] = np.rint((rows[block] - offsets) / steps)
+
+    list(map_parallel(quantize_block, split_rows(*rows.shape)))
+    return records.tobytes()
+
+
+def get_record_type(dimension: int) -> np.dtype[np.void]:
+    return np.dtype([("offset", np.float32, (1,)), ("step", np.float32, (1,)), ("codes", np.uint8, (dimension,))])
+
+
+def dequantize_rows(payload: bytes, dimension: int) -> FloatArray:
+    records = np.frombuffer(payload, get_record_type(dimension))
+    rows = np.empty((len(records), dimension), np.float32)
+
+    def dequantize_block(block: slice) -> None:
+        rows[block] = records["codes"][block] * records["step"][block] + records["offset"][block]
+
+    list(map_parallel(dequantize_block, split_rows(*rows.shape)))
+    return rows
+
+
+def run_uniform_sample(data: PeerInput, links: RegionLinks, stopwatch: Stopwatch) -> FloatArray:
+    """Gathers 256 k uniformly sampled rows at 8 bits a value, and runs FAISS's k-means on them."""
+    k = data.workload.k
+    samples = data.sample_regions(SAMPLE_ROWS_PER_CENTER * k)
+    dimension = samples[0].shape[1]
+    with stopwatch.measure("coding"):
+        payloads = [quantize_rows(sample) for sample in samples]
+    with stopwatch.measure("links"):
+        links.broadcast(b"sample")
+        payloads = links.gather(payloads)
+    with stopwatch.measure("coding"):
+        rows = dequantize_rows(b"".join(payloads), dimension)
+    with stopwatch.measure("FAISS"):
+        kmeans = faiss.Kmeans(
+            dimension, k, niter=ITERATION_COUNT, seed=data.workload.seed, max_points_per_centroid=len(rows)
+        )
+        kmeans.train(rows)
+    return np.asarray(kmeans.centroids)
+
+
+def sum_region(data: PeerInput, region: str, centers: FloatArray, stopwatch: Stopwatch) -> FloatArray:
+    """Returns each cluster's row sum and, in the last column, row count, as float32."""
+    k, totals = len(centers), np.zeros((len(centers), centers.shape[1] + 1))
+    for site in data.sites_by_region[region]:
+        rows = export_rows(data.directory, "site-rows", site=site["site"])[0]
+        with stopwatch.measure("FAISS"):
+            labels = faiss.knn(rows, centers, 1)[1].ravel()
+        with stopwatch.measure("sums"):
+            membership = csc_array((np.ones(len(rows), np.float32), labels, np.arange(len(rows) + 1)), (k, len(rows)))
+            totals[:, :-1] += membership @ rows
+            totals[:, -1] += np.bincount(labels, minlength=k)
+    return totals.astype(np.float32)
+
+
+def run_distributed_lloyd(
+    data: PeerInput, links: RegionLinks, stopwatch: Stopwatch, iteration_count: int
+) -> FloatArray:
+    """Lloyd iterations on all rows from k random rows. The regions take turns to use all cores."""
+    k = data.workload.k
+    centers = np.concatenate(data.sample_regions(k))[:k]
+    for _ in range(iteration_count):
+        with stopwatch.measure("links"):
+            payloads = links.broadcast(centers.tobytes())
+        payloads = [
+            sum_region(data, region, np.frombuffer(payload, np.float32).reshape(k, -1), stopwatch).tobytes()
+            for region, payload in zip(data.sites_by_region, payloads, strict=True)
+        ]
+        with stopwatch.measure("links"):
+            payloads = links.gather(payloads)
+        with stopwatch.measure("sums"):
+            totals = np.frombuffer(b"".join(payloads), np.float32).reshape(len(payloads), k, -1).sum(0, np.float64)
+            is_used = totals[:, -1] > 0
+            centers[is_used] = totals[is_used, :-1] / totals[is_used, -1:]
+    return centers
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(prog="bench/peers", description="Runs one alternative. Prints its job time last.")
+    parser.add_argument("peer", choices=["uniform-sample", "lloyd"])
+    Workload.add_arguments(parser)
+    parser.add_argument(
+        "--lloyd-iterations",
+        type=int,
+        default=2,
+        help=f"that `lloyd` runs; time and bytes are scaled to {ITERATION_COUNT}",
+    )
+    arguments = parser.parse_args()
+    workload = Workload.from_arguments(arguments)
+    blas = next(library for library in threadpool_info() if library["user_api"] == "blas")
+    print(f"{workload}\n{arguments.peer}: FAISS {faiss.__version__}, {get_thread_count()} threads, ", end="")
+    print("{internal_api} {version} ({architecture}, {threading_layer})".format(**blas), flush=True)
+
+    with TemporaryDirectory(prefix="coreset-peers-") as directory:
+        data = PeerInput(Path(directory) / "input", workload, defaultdict(list))
+        workload.generate_input(data.directory)
+        for site in json.loads((data.directory / "dataset.json").read_text())["sites"]:
+            data.sites_by_region[site["region"]].append(site)
+        stopwatch, scale = Stopwatch(), 1.0
+        with RegionLinks(len(data.sites_by_region), workload.link_mbit, workload.link_rtt_ms) as links:
+            if arguments.peer == "lloyd":
+                centers = run_distributed_lloyd(data, links, stopwatch, arguments.lloyd_iterations)
+                scale = ITERATION_COUNT / arguments.lloyd_iterations
+                print(f"accuracy after {arguments.lloyd_iterations} iterations; time and bytes multiplied by {scale:g}")
+            else:
+                centers = run_uniform_sample(data, links, stopwatch)
+        reference = ReferenceSample(data.directory, workload)
+
+    ratio = reference.estimate_cost_ratio(reference.measure_costs(centers))
+    print(f"centers' cost over the planted centers': {ratio.value:.4f} ± {ratio.standard_error:.4f}")
+    print(f"bytes.cross_region: {scale * links.cross_region_bytes / 1e6:,.2f} MB")
+    print(", ".join(f"{phase} {scale * seconds:.2f} s" for phase, seconds in stopwatch.seconds.items()))
+    print(f"job time: {scale * sum(stopwatch.seconds.values()):.2f} s")
+
+
+if __name__ == "__main__":
+    main()
