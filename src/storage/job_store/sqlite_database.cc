@@ -1,0 +1,158 @@
+#include <fcntl.h>
+#include <sqlite3.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <mutex>
+#include <system_error>
+
+#include "base/error.h"
+#include "storage/job_store/connection_pool.h"
+#include "storage/job_store/database.h"
+
+namespace coreset {
+namespace {
+
+// Writers of this process queue on a mutex, so only another program, such as a backup, causes this wait.
+constexpr int kBusyTimeoutMs = 5000;
+
+ErrorCode translate_status(int status) {
+  switch (status) {
+    case SQLITE_FULL:
+      return ErrorCode::kResourceExhausted;
+    case SQLITE_CORRUPT:
+    case SQLITE_NOTADB:
+      return ErrorCode::kDataLoss;
+    default:
+      return ErrorCode::kUnavailable;
+  }
+}
+
+class SqliteConnection final : public Transaction {
+ public:
+  SqliteConnection(const std::filesystem::path& path, const std::string& vfs_name) : path_(path.string()) {
+    sqlite3* handle = nullptr;
+    const int status = sqlite3_open_v2(path_.c_str(), &handle, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE,
+                                       vfs_name.empty() ? nullptr : vfs_name.c_str());
+    handle_.reset(handle);
+    check_status(status);
+    check_status(sqlite3_busy_timeout(handle, kBusyTimeoutMs));
+    // The log is as durable as the database file, so closing need not wait for a checkpoint.
+    check_status(sqlite3_db_config(handle, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr));
+    // In WAL mode, readers do not wait for the writer. Large pages suit blobs of several megabytes.
+    check_status(sqlite3_exec(handle,
+                              "PRAGMA page_size=16384; PRAGMA journal_mode=WAL; PRAGMA synchronous=FULL;"
+                              "PRAGMA secure_delete=OFF",
+                              nullptr, nullptr, nullptr));
+  }
+
+  std::vector<SqlRow> execute(const std::string& text, std::initializer_list<SqlParameter> parameters = {}) override {
+    sqlite3_stmt* statement = nullptr;
+    check_status(sqlite3_prepare_v2(handle_.get(), text.c_str(), -1, &statement, nullptr));
+    const std::unique_ptr<sqlite3_stmt, decltype(&sqlite3_finalize)> owner(statement, sqlite3_finalize);
+    for (int number = 1; const SqlParameter& parameter : parameters) {
+      const int index = sqlite3_bind_parameter_index(statement, fmt::format("${}", number++).c_str());
+      check_status(bind_parameter(statement, index, parameter));
+    }
+    std::vector<SqlRow> rows;
+    int status = SQLITE_OK;
+    while ((status = sqlite3_step(statement)) == SQLITE_ROW) rows.push_back(read_row(statement));
+    if (status != SQLITE_DONE) check_status(status);
+    return rows;
+  }
+
+ private:
+  // SQLite binds a null pointer as NULL, which an empty view may hold.
+  static const char* get_data(std::string_view value) { return value.empty() ? "" : value.data(); }
+
+  static int bind_parameter(sqlite3_stmt* statement, int index, const SqlParameter& parameter) {
+    if (const auto* integer = std::get_if<std::int64_t>(&parameter)) {
+      return sqlite3_bind_int64(statement, index, *integer);
+    }
+    if (const auto* text = std::get_if<std::string_view>(&parameter)) {
+      return sqlite3_bind_text64(statement, index, get_data(*text), text->size(), SQLITE_STATIC, SQLITE_UTF8);
+    }
+    const std::string_view bytes = std::get<SqlBytes>(parameter).bytes;
+    return sqlite3_bind_blob64(statement, index, get_data(bytes), bytes.size(), SQLITE_STATIC);
+  }
+
+  static SqlRow read_row(sqlite3_stmt* statement) {
+    SqlRow row;
+    for (int column = 0; column < sqlite3_column_count(statement); ++column) {
+      if (sqlite3_column_type(statement, column) == SQLITE_INTEGER) {
+        row.columns.emplace_back(std::int64_t{sqlite3_column_int64(statement, column)});
+      } else {
+        const auto* data = static_cast<const char*>(sqlite3_column_blob(statement, column));
+        row.columns.emplace_back(std::string(data, data + sqlite3_column_bytes(statement, column)));
+      }
+    }
+    return row;
+  }
+
+  void check_status(int status) const {
+    if (status == SQLITE_OK) return;
+    throw Error(translate_status(status), "cannot use job store (path={}): {}", path_, sqlite3_errmsg(handle_.get()));
+  }
+
+  std::string path_;
+  std::unique_ptr<sqlite3, decltype(&sqlite3_close)> handle_{nullptr, sqlite3_close};
+};
+
+class SqliteDatabase final : public Database {
+ public:
+  SqliteDatabase(std::filesystem::path path, std::string vfs_name)
+      : path_(std::move(path)), vfs_name_(std::move(vfs_name)) {
+    // A separate file, because closing any descriptor of the database would drop SQLite's own POSIX locks.
+    const std::string lock_path = std::filesystem::weakly_canonical(path_).string() + ".lock";
+    lock_descriptor_ = open(lock_path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
+    if (lock_descriptor_ < 0) {
+      throw Error(ErrorCode::kUnavailable, "cannot open job store lock (path={}): {}", lock_path,
+                  std::generic_category().message(errno));
+    }
+  }
+
+  ~SqliteDatabase() override {
+    readers_.close_idle_connections();
+    writers_.close_idle_connections();
+    close(lock_descriptor_);
+  }
+
+  // BEGIN IMMEDIATE locks the whole database, so no finer lock is needed.
+  [[nodiscard]] SqlDialect get_dialect() const override {
+    return {.unix_time_ms = "CAST(unixepoch('subsec') * 1000 AS INTEGER)", .lock_schema = "SELECT 1"};
+  }
+
+  ProcessLock try_lock_process() override {
+    return flock(lock_descriptor_, LOCK_EX | LOCK_NB) == 0 ? ProcessLock::kAcquired : ProcessLock::kHeldByOther;
+  }
+
+  void run_transaction(Access access, const std::function<void(Transaction&)>& body) override {
+    const bool is_write = access == Access::kWrite;
+    const auto lock = is_write ? std::unique_lock(writer_mutex_) : std::unique_lock<std::mutex>();
+    // After an exception the pool closes the connection, which rolls the transaction back.
+    (is_write ? writers_ : readers_)
+        .use_connection([&] { return std::make_unique<SqliteConnection>(path_, vfs_name_); },
+                        [&](SqliteConnection& connection) {
+                          connection.execute(is_write ? "BEGIN IMMEDIATE" : "BEGIN");
+                          body(connection);
+                          connection.execute("COMMIT");
+                        });
+  }
+
+ private:
+  std::filesystem::path path_;
+  std::string vfs_name_;
+  int lock_descriptor_ = -1;
+  std::mutex writer_mutex_;
+  ConnectionPool<SqliteConnection> writers_;
+  ConnectionPool<SqliteConnection> readers_;
+};
+
+}  // namespace
+
+std::unique_ptr<Database> open_sqlite_database(std::filesystem::path path, std::string vfs_name) {
+  return std::make_unique<SqliteDatabase>(std::move(path), std::move(vfs_name));
+}
+
+}  // namespace coreset
