@@ -1,0 +1,291 @@
+// JobLifecycle's client operations, its cache of the job store, and its queue. job_stages.cc holds the stages.
+#include "coordinator/job_lifecycle.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "coordinator/active_job.h"
+#include "coordinator/api_json.h"
+#include "coordinator/job_admission.h"
+#include "rpc/node_name.h"
+
+namespace coreset {
+namespace {
+
+// Bounds the threads that wait for unreachable nodes on behalf of jobs that have ended.
+constexpr std::size_t kMaxConcurrentReleases = 8;
+
+bool is_same_request(const proto::JobRecord& left, const proto::JobRecord& right) {
+  return left.original().job_id() == right.original().job_id() &&
+         left.specification().parameters().SerializeAsString() ==
+             right.specification().parameters().SerializeAsString();
+}
+
+// The jobs that count against the limits.
+struct ResourceUsage {
+  std::size_t job_count = 0;
+  MemoryEstimate memory;
+
+  void add_job(const MemoryEstimate& job_memory) {
+    ++job_count;
+    memory.relay_bytes += job_memory.relay_bytes;
+    memory.coordinator_bytes += job_memory.coordinator_bytes;
+  }
+
+  // A single job always passes, and is refused when it starts if the limits have been lowered since its submission.
+  [[nodiscard]] bool is_within_limits(const ClusterLimits& limits) const {
+    return job_count == 1 ||
+           (job_count <= limits.max_concurrent_jobs && memory.relay_bytes <= limits.relay_memory_bytes &&
+            memory.coordinator_bytes <= limits.coordinator_memory_bytes);
+  }
+};
+
+}  // namespace
+
+JobLifecycle::JobLifecycle(const ClusterConfig& config, JobStore& store, Transport& transport, Runtime& runtime,
+                           std::function<void()> on_change)
+    : config_(config), store_(store), transport_(transport), runtime_(runtime), on_change_(std::move(on_change)) {}
+
+JobLifecycle::~JobLifecycle() = default;
+
+void JobLifecycle::load_jobs() {
+  if (!needs_reload_) return;
+  const std::scoped_lock lock(write_mutex_);
+  load_jobs_locked();
+}
+
+void JobLifecycle::load_jobs_locked() {
+  if (!needs_reload_) return;
+  for (const proto::JobRecord& record : store_.list_unreleased_jobs()) cache_record(record);
+  needs_reload_ = false;
+}
+
+proto::JobRecord JobLifecycle::write_record(const std::function<proto::JobRecord()>& write) {
+  try {
+    proto::JobRecord record = write();
+    cache_record(record);
+    return record;
+  } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::kFenced) stop();
+    needs_reload_ = true;
+    throw;
+  }
+}
+
+void JobLifecycle::cache_record(const proto::JobRecord& record) {
+  const std::string& job_id = record.specification().job_id();
+  const MemoryEstimate memory = compute_job_size(record.specification(), record.versions()).memory;
+  std::shared_ptr<ActiveJob> job;
+  {
+    const std::scoped_lock lock(mutex_);
+    auto [entry, is_new] = jobs_.try_emplace(job_id);
+    if (is_new) entry->second = std::make_shared<ActiveJob>(store_, runtime_, record.specification());
+    job = entry->second;
+    if (!is_new && job->record.state() != record.state()) {
+      spdlog::info("job_id={} state={} {}", job_id, get_state_name(record.state()), record.error_message());
+      if (is_final_state(record.state())) {
+        ++statistics_.finished_job_counts[record.state()];
+        statistics_.finished_total_bytes += record.progress().bytes().total();
+        statistics_.finished_cross_region_bytes += record.progress().bytes().cross_region();
+        statistics_.finished_job_seconds += compute_job_seconds(record);
+      }
+      if (record.state() == proto::JOB_STATE_DONE) {
+        job->next_release_time = runtime_.get_monotonic_time() + kDoneReleaseDelay;
+      }
+    }
+    job->record = record;
+    job->memory = memory;
+    if (record.is_released()) jobs_.erase(entry);
+  }
+  if (is_final_state(record.state())) job->stop_source.request_stop();
+  on_change_();
+}
+
+proto::JobRecord JobLifecycle::submit_job(const proto::JobParameters& parameters, const std::string& idempotency_key) {
+  proto::JobRecord record;
+  *record.mutable_specification() = make_specification(config_, parameters);
+  record.set_idempotency_key(idempotency_key);
+  return insert_job(record, [&] {
+    const proto::VersionList versions =
+        select_versions(record.specification(), store_.list_site_versions(parameters.dataset()));
+    const JobSize size = compute_job_size(record.specification(), versions);
+    // A site without a record may have rows that a restored job store does not know of; pinning will tell.
+    if (std::cmp_equal(versions.versions_size(), size.shape.site_count)) {
+      check_row_count(record.specification(), size.shape);
+    }
+    check_memory(size, config_.limits);
+  });
+}
+
+proto::JobRecord JobLifecycle::rerun_job(const std::string& original_job_id, const std::string& idempotency_key) {
+  const proto::JobRecord original = get_job(original_job_id);
+  if (original.state() != proto::JOB_STATE_DONE) {
+    throw Error(ErrorCode::kConflict, "cannot rerun job_id={}: state={}, expected done", original_job_id,
+                get_state_name(original.state()));
+  }
+  proto::JobRecord record;
+  *record.mutable_specification() = make_rerun_specification(config_, original.specification());
+  *record.mutable_versions() = original.versions();
+  record.set_idempotency_key(idempotency_key);
+  record.mutable_original()->set_job_id(original_job_id);
+  record.mutable_original()->set_digest(original.result().digest());
+  record.mutable_original()->set_algorithm_version(original.specification().algorithm_version());
+  return insert_job(record,
+                    [&] { check_memory(compute_job_size(record.specification(), record.versions()), config_.limits); });
+}
+
+proto::JobRecord JobLifecycle::insert_job(proto::JobRecord record, const std::function<void()>& check_new_job) {
+  const std::string& key = record.idempotency_key();
+  if (!key.empty()) validate_name("idempotency_key", key);
+  const std::scoped_lock lock(write_mutex_);
+  load_jobs_locked();
+  if (const auto earlier = key.empty() ? std::nullopt : store_.find_job_by_key(key)) {
+    if (!is_same_request(*earlier, record)) {
+      throw Error(ErrorCode::kConflict, "idempotency_key={} belongs to job_id={}, which has other parameters", key,
+                  earlier->specification().job_id());
+    }
+    return write_record([&] { return *earlier; });
+  }
+  check_new_job();
+  {
+    const std::scoped_lock jobs_lock(mutex_);
+    const std::size_t job_count =
+        std::ranges::count_if(jobs_, [](const auto& entry) { return !is_final_state(entry.second->record.state()); });
+    const ClusterLimits& limits = config_.limits;
+    if (job_count >= limits.max_concurrent_jobs + limits.max_queued_jobs) {
+      throw Error(ErrorCode::kResourceExhausted,
+                  "the queue is full: active_job_count={} with max_concurrent_jobs={} and max_queued_jobs={}; "
+                  "submit again when a job has ended",
+                  job_count, limits.max_concurrent_jobs, limits.max_queued_jobs);
+    }
+  }
+  // Random, so that a restored job store cannot repeat an ID under which sites hold a pin.
+  record.mutable_specification()->set_job_id(fmt::format("{:016x}", runtime_.generate_identifier()));
+  record.set_state(proto::JOB_STATE_PINNING);
+  record.set_submit_unix_ms(runtime_.get_unix_time().count());
+  return write_record([&] { return store_.insert_job(record); });
+}
+
+proto::JobRecord JobLifecycle::update_job(const std::string& job_id, const RecordUpdate& modify) {
+  const std::scoped_lock lock(write_mutex_);
+  return write_record([&] { return store_.update_job(job_id, modify); });
+}
+
+void JobLifecycle::set_final_state(proto::JobRecord& record, proto::JobState state,
+                                   const proto::JobProgress& progress) {
+  record.set_state(state);
+  record.set_finish_unix_ms(runtime_.get_unix_time().count());
+  *record.mutable_progress() = progress;
+  // A reason may quote a path, and a stored message does not parse unless its strings are UTF-8.
+  for (proto::BlockingNode& node : *record.mutable_progress()->mutable_blocking_nodes()) {
+    node.set_reason(escape_name(node.reason()));
+  }
+}
+
+proto::JobRecord JobLifecycle::cancel_job(const std::string& job_id) {
+  proto::JobRecord record = get_job(job_id);
+  if (!is_final_state(record.state())) {
+    record = update_job(job_id, [&](proto::JobRecord& stored) {
+      if (is_final_state(stored.state())) return;
+      set_final_state(stored, proto::JOB_STATE_CANCELLED, record.progress());
+      stored.set_error_code(std::to_underlying(ErrorCode::kCancelled));
+      stored.set_error_message("cancelled by a client");
+    });
+  }
+  if (record.state() != proto::JOB_STATE_CANCELLED) {
+    throw Error(ErrorCode::kConflict, "cannot cancel job_id={}: state={} is final", job_id,
+                get_state_name(record.state()));
+  }
+  return record;
+}
+
+proto::JobRecord JobLifecycle::get_job(const std::string& job_id) {
+  std::unique_lock lock(mutex_);
+  const auto entry = jobs_.find(job_id);
+  if (entry == jobs_.end()) {
+    lock.unlock();
+    proto::JobRecord record = store_.get_job(job_id);
+    // An insert that reported a failure has committed after all.
+    if (!record.is_released()) needs_reload_ = true;
+    return record;
+  }
+  const std::shared_ptr<ActiveJob> job = entry->second;
+  proto::JobRecord record = job->record;
+  lock.unlock();
+  if (!is_final_state(record.state())) *record.mutable_progress() = job->get_progress();
+  return record;
+}
+
+LifecycleStatistics JobLifecycle::get_statistics() const {
+  std::unique_lock lock(mutex_);
+  LifecycleStatistics statistics = statistics_;
+  std::vector<std::shared_ptr<ActiveJob>> unfinished_jobs;
+  for (const auto& [job_id, job] : jobs_) {
+    ++statistics.active_job_counts[job->record.state()];
+    if (!is_final_state(job->record.state())) unfinished_jobs.push_back(job);
+  }
+  lock.unlock();
+  statistics.blocked_job_count = std::ranges::count_if(
+      unfinished_jobs, [](const auto& job) { return !job->get_progress().blocking_nodes().empty(); });
+  return statistics;
+}
+
+bool JobLifecycle::has_unreleased_jobs() const {
+  const std::scoped_lock lock(mutex_);
+  return !jobs_.empty();
+}
+
+std::vector<std::string> JobLifecycle::list_ready_jobs() const {
+  const std::scoped_lock lock(mutex_);
+  return list_ready_jobs_locked();
+}
+
+std::vector<std::string> JobLifecycle::list_ready_jobs_locked() const {
+  if (is_stopped_) return {};
+  std::vector<const ActiveJob*> idle_jobs;
+  ResourceUsage usage;
+  std::size_t release_count = 0;
+  for (const auto& [job_id, job] : jobs_) {
+    if (job->is_admitted) usage.add_job(job->memory);
+    if (!job->is_advancing) idle_jobs.push_back(job.get());
+    if (job->is_advancing && is_final_state(job->record.state())) ++release_count;
+  }
+  // Jobs that an earlier leader was running come first, since the nodes may still hold their memory.
+  std::ranges::sort(idle_jobs, {}, [](const ActiveJob* job) {
+    return std::pair(job->record.state() != proto::JOB_STATE_RUNNING, job->record.sequence());
+  });
+
+  std::vector<std::string> ready_jobs;
+  bool is_queue_blocked = false;
+  for (const ActiveJob* job : idle_jobs) {
+    if (is_final_state(job->record.state())) continue;
+    if (job->record.state() != proto::JOB_STATE_PINNING && !job->is_admitted) {
+      // Usage only grows in this loop, so a small job never overtakes a large one.
+      usage.add_job(job->memory);
+      is_queue_blocked = !usage.is_within_limits(config_.limits);
+      if (is_queue_blocked) continue;
+    }
+    ready_jobs.push_back(job->job_id);
+  }
+  const Milliseconds now = runtime_.get_monotonic_time();
+  for (const ActiveJob* job : idle_jobs) {
+    if (!is_final_state(job->record.state())) continue;
+    const bool is_due = now >= job->next_release_time;
+    if (job->is_admitted ? is_due || is_queue_blocked : is_due && release_count++ < kMaxConcurrentReleases) {
+      ready_jobs.push_back(job->job_id);
+    }
+  }
+  return ready_jobs;
+}
+
+void JobLifecycle::stop() {
+  is_stopped_ = true;
+  std::unique_lock lock(mutex_);
+  const auto jobs = jobs_;
+  lock.unlock();
+  for (const auto& [job_id, job] : jobs) job->stop_source.request_stop();
+  on_change_();
+}
+
+}  // namespace coreset
