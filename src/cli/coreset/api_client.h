@@ -5,6 +5,7 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <optional>
+#include <stop_token>
 #include <string>
 #include <string_view>
 
@@ -13,21 +14,29 @@
 
 namespace coreset {
 
+struct ApiClientOptions {
+  // Measured from a request's first failure. The default covers a standby's takeover.
+  double retry_seconds = 20;
+  // Aborts requests with kCancelled.
+  std::stop_token stop_token;
+};
+
 // A client of the coordinators' API (docs/api.md). Thread-safe.
 //
-// Every method follows the leader and retries kUnavailable for a limited time, so every request must be idempotent.
+// Every method follows the leader and retries kUnavailable for retry_seconds, so every request must be idempotent.
 // An error response is thrown as an Error with the server's code and message.
 class ApiClient {
  public:
-  explicit ApiClient(const ClusterConfig& config);
+  explicit ApiClient(const ClusterConfig& config, ApiClientOptions options = {});
   ~ApiClient();
 
   // Returns the version that the job store has recorded, or nothing if there is none.
   [[nodiscard]] std::optional<proto::SiteVersion> get_site_version(const std::string& dataset, const std::string& site);
 
   // Call after validating the rows and before the site commits them. Throws kConflict if another site has reserved or
-  // recorded a different dimension for `dataset`; of two concurrent calls that disagree, one fails.
-  void reserve_dimension(const std::string& dataset, const std::string& site, std::uint32_t dimension);
+  // recorded different values for `dataset`; of two concurrent calls that disagree, one fails.
+  void reserve_dimension(const std::string& dataset, const std::string& site, std::uint32_t dimension,
+                         std::uint64_t projection_seed);
 
   // Durably records `version` for version.site(). Idempotent. Throws kConflict if the recorded version is later, or has
   // the same number and another digest, or belongs to another store_id.
@@ -39,6 +48,9 @@ class ApiClient {
   // Sends a JSON request. `target` is a path with an optional query.
   nlohmann::json send_request(const std::string& method, const std::string& target, const nlohmann::json& body = {});
 
+  // Returns the job as soon as its state is final, and otherwise after `wait_time`.
+  nlohmann::json get_job(const std::string& job_id, Milliseconds wait_time = {});
+
   // Passes the body of a GET response to `write_bytes` in pieces. Calls `begin_attempt` before each attempt.
   void download(const std::string& target, const std::function<void()>& begin_attempt,
                 const std::function<void(std::string_view)>& write_bytes);
@@ -47,5 +59,7 @@ class ApiClient {
   struct State;
   std::unique_ptr<State> state_;
 };
+
+[[nodiscard]] std::string make_job_target(const std::string& job_id);
 
 }  // namespace coreset

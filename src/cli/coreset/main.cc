@@ -2,19 +2,74 @@
 
 #include <exception>
 
+#include "base/error.h"
 #include "cli/coreset/commands.h"
+#include "cli/coreset/interrupt.h"
+
+namespace coreset {
+namespace {
+
+// docs/cli.md lists these.
+int get_exit_code(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::kInternal:
+      return 1;
+    case ErrorCode::kInvalidArgument:
+      return 2;
+    case ErrorCode::kDeadlineExceeded:
+      return 3;
+    case ErrorCode::kResourceExhausted:
+      return 4;
+    case ErrorCode::kUnavailable:
+    case ErrorCode::kFenced:
+      return 5;
+    case ErrorCode::kCancelled:
+      return 6;
+    case ErrorCode::kNotFound:
+      return 7;
+    case ErrorCode::kConflict:
+      return 8;
+    case ErrorCode::kDataLoss:
+      return 9;
+    case ErrorCode::kPermissionDenied:
+      return 10;
+  }
+  return 1;
+}
+
+int report_failure(ErrorCode code, const char* message) {
+  if (const int signal_number = get_interrupt_signal(); signal_number != 0) {
+    std::ignore = std::fputs("interrupted\n", stderr);
+    return 128 + signal_number;
+  }
+  std::ignore = std::fprintf(stderr, "error: %s\n", message);
+  return get_exit_code(code);
+}
+
+int run_program(int argument_count, char** arguments) {
+  CLI::App app{"Distributed k-means on a small weighted coreset", "coreset"};
+  app.require_subcommand(1);
+  for (const auto& [name, define_command] : get_command_definitions()) define_command(*app.add_subcommand(name));
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : get_exit_code(ErrorCode::kInvalidArgument);
+  }
+  if (std::fflush(stdout) != 0) throw Error(ErrorCode::kUnavailable, "cannot write to standard output");
+  return 0;
+}
+
+}  // namespace
+}  // namespace coreset
 
 int main(int argument_count, char** arguments) {
   try {
-    CLI::App app{"Distributed k-means on a small weighted coreset", "coreset"};
-    app.require_subcommand(1);
-    for (const auto& [name, define_command] : coreset::get_command_definitions()) {
-      define_command(*app.add_subcommand(name));
-    }
-    CLI11_PARSE(app, argument_count, arguments);
-    return 0;
+    return coreset::run_program(argument_count, arguments);
+  } catch (const coreset::Error& error) {
+    return coreset::report_failure(error.get_code(), error.what());
   } catch (const std::exception& error) {
-    fmt::print(stderr, "error: {}\n", error.what());
-    return 1;
+    return coreset::report_failure(coreset::ErrorCode::kInternal, error.what());
   }
 }

@@ -1,0 +1,53 @@
+// Options that several commands share. Parsing stores into the given objects, which must outlive the command.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "algorithm/job_plan.h"
+#include "cli/coreset/api_client.h"
+#include "coordinator/api_json.h"
+#include "coordinator/job_admission.h"
+
+namespace coreset {
+
+struct ClientOptions {
+  std::filesystem::path config_path = "cluster.toml";
+  double retry_seconds = ApiClientOptions().retry_seconds;
+  bool is_json = false;
+
+  [[nodiscard]] ApiClient create_client(std::stop_token stop_token = {}) const;
+};
+
+// Adds --config, --retry-seconds and --json.
+void add_client_options(CLI::App& command, ClientOptions& options);
+
+struct JobOptions {
+  std::string dataset{kDefaultDataset};
+  std::uint64_t k = 0;
+  double epsilon = kDefaultEpsilon;
+  std::uint64_t seed = 0;
+  std::vector<std::string> excluded_sites;
+  std::uint32_t site_timeout_seconds = kDefaultSiteTimeoutSeconds;
+
+  // Returns the API's form. Throws kInvalidArgument, naming the parameter.
+  [[nodiscard]] Json encode_parameters() const;
+};
+
+// Adds --k and --epsilon, which decide a job's size.
+void add_size_options(CLI::App& command, JobOptions& options);
+// Adds --seed and --site-timeout-seconds.
+void add_execution_options(CLI::App& command, JobOptions& options);
+// Adds --dataset and --exclude-site.
+void add_data_options(CLI::App& command, JobOptions& options);
+
+// Accepts only decimal digits that fit 64 bits. CLI11 alone reads a leading zero as octal.
+[[nodiscard]] CLI::Validator make_decimal_validator();
+
+// Returns a new key, so that the client's own retries cannot submit a job twice.
+[[nodiscard]] std::string generate_idempotency_key();
+
+}  // namespace coreset

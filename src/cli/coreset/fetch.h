@@ -1,0 +1,29 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <filesystem>
+#include <string>
+
+#include "cli/coreset/api_client.h"
+#include "coordinator/api_json.h"
+
+namespace coreset {
+
+struct OutputOptions {
+  std::filesystem::path directory;
+  // "npy" or "parquet".
+  std::string format = "npy";
+};
+
+// Adds --output-directory and --format. `options` must outlive `command`.
+void add_output_options(CLI::App& command, OutputOptions& options);
+
+// Throws kInvalidArgument if the output directory cannot be written. Leaves nothing behind.
+void check_output_directory(const OutputOptions& options);
+
+// Writes a done job's coreset, centers and report, and returns the report. `extra_report` holds members to add to it.
+// The files appear only when all of them are complete and synced, and report.json is the last.
+Json fetch_result(ApiClient& client, const std::string& job_id, const OutputOptions& options,
+                  const Json& extra_report = Json::object());
+
+}  // namespace coreset

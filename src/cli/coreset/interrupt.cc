@@ -1,0 +1,43 @@
+#include "cli/coreset/interrupt.h"
+
+#include <semaphore.h>
+
+#include <atomic>
+#include <csignal>
+#include <thread>
+
+namespace coreset {
+namespace {
+
+std::atomic<int> interrupt_signal = 0;
+// sem_post is async-signal-safe, whereas request_stop runs arbitrary callbacks.
+sem_t interrupt_semaphore;
+
+void handle_signal(int signal_number) {
+  interrupt_signal = signal_number;
+  sem_post(&interrupt_semaphore);
+}
+
+std::stop_token install_handlers() {
+  sem_init(&interrupt_semaphore, 0, 0);
+  const std::stop_source stop_source;
+  std::thread([stop_source] {
+    while (interrupt_signal == 0) sem_wait(&interrupt_semaphore);
+    stop_source.request_stop();
+  }).detach();
+  std::ignore = std::signal(SIGINT, handle_signal);
+  std::ignore = std::signal(SIGTERM, handle_signal);
+  if (std::signal(SIGHUP, handle_signal) == SIG_IGN) std::ignore = std::signal(SIGHUP, SIG_IGN);
+  return stop_source.get_token();
+}
+
+}  // namespace
+
+std::stop_token watch_interrupts() {
+  static const std::stop_token stop_token = install_handlers();
+  return stop_token;
+}
+
+int get_interrupt_signal() { return interrupt_signal; }
+
+}  // namespace coreset
