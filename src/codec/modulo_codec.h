@@ -21,7 +21,7 @@ class ModuloCodec {
   static std::size_t get_row_size_bytes(std::size_t dimension);
 
   // Fills `output`, of get_row_size_bytes. `sketch_cost` estimates the squared distance from the finite `row` to the
-  // reference; the expected squared error is sketch_cost / 48. Any sketch_cost is safe: a poor one fails in decode_row.
+  // reference; the squared error is near sketch_cost / 48. Any sketch_cost is safe: a poor one fails in decode_row.
   void encode_row(std::span<const float> row, double sketch_cost, std::span<char> output) const;
 
   [[nodiscard]] std::vector<double> prepare_reference(std::span<const float> reference) const;
@@ -34,8 +34,7 @@ class ModuloCodec {
 
  private:
   std::size_t dimension_;
-  Rotation<double> rotation_;
-  Rotation<float> float_rotation_;
+  Rotation rotation_;
 };
 
 }  // namespace coreset

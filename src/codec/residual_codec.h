@@ -22,13 +22,13 @@ struct ResidualRows {
 };
 
 struct ResidualOptions {
-  double relative_distortion = 0;     // Squared error over squared residual norm, in (0, 1).
-  bool is_exact = false;              // Keep rows and weights bit for bit; ignores noise_costs.
+  double relative_distortion = 0;  // Squared error over squared residual norm, from 1e-4 to 0.5. Ignored if is_exact.
+  bool is_exact = false;           // Keep rows and weights bit for bit; ignores noise_costs.
   std::uint64_t total_row_count = 0;  // Rows that will use the model; decides whether a principal basis pays.
 };
 
-// Returns the model (basis, quantizer steps and entropy tables) for rows like `sample`, of which it reads a few
-// thousand, evenly spaced. Any model encodes any rows. Parallel.
+// Returns the model (options and basis) for rows like `sample`, of which it reads at most 16,384,
+// evenly spaced. Any model encodes any rows. Parallel.
 std::string train_residual_model(const ResidualRows& sample, MatrixView anchors, const ResidualOptions& options);
 
 struct DecodedRows {
@@ -46,7 +46,8 @@ class ResidualCodec {
   // `anchors` must outlive the codec. Throws kInvalidArgument if `model` is malformed.
   ResidualCodec(std::string_view model, MatrixView anchors);
 
-  // Keeps the order of row_indexes. Ascending anchor indexes are the cheapest. A row equal to its anchor decodes exactly.
+  // Keeps the order of row_indexes. Ascending anchor indexes are the cheapest. A row equal to its anchor decodes
+  // exactly.
   [[nodiscard]] std::string encode_rows(const ResidualRows& rows) const;
 
   // Returns finite rows and positive weights, or throws kInvalidArgument.

@@ -8,23 +8,21 @@
 
 namespace coreset {
 
-// A seeded orthogonal transform in exactly `dimension` dimensions that spreads a vector's energy over all coordinates:
-// rounds of sign flips, each followed by a Walsh-Hadamard transform of the first or the last 2^floor(log2(dimension))
-// coordinates. Results do not depend on the instruction set. Immutable and thread-safe. T is float or double.
-template <typename T>
+// A seeded orthogonal transform in exactly `dimension` dimensions that spreads a vector's energy over the coordinates.
+// With b = 2^floor(log2(dimension)), it applies sign flips and a Walsh-Hadamard transform to the first b coordinates
+// and then, unless b == dimension, to the last b. Immutable and thread-safe.
 class Rotation {
  public:
   Rotation(std::size_t dimension, std::uint64_t seed);
 
   // Both work in place on `dimension` values.
-  void rotate(std::span<T> values) const;
-  void rotate_back(std::span<T> values) const;
+  void rotate(std::span<double> values) const;
+  void rotate_back(std::span<double> values) const;
 
  private:
-  std::size_t dimension_;
   std::size_t block_size_;
-  std::size_t round_count_;
-  Buffer<T> factors_;  // Per round, `block_size_` values of +-1/sqrt(block_size_).
+  Buffer<double> first_factors_;  // +-1/sqrt(block_size_).
+  Buffer<double> last_factors_;   // Empty if one block covers every coordinate.
 };
 
 }  // namespace coreset

@@ -1,0 +1,111 @@
+#include <vector>
+
+#include "base/hash.h"
+#include "base/parallel.h"
+#include "base/random.h"
+#include "codec/direction_codec.h"
+#include "codec/direction_format.h"
+#include "codec/entropy_coder.h"
+#include "codec/trellis_quantizer.h"
+
+namespace coreset {
+namespace {
+
+// Returns the running sums of `count` deltas, each of which must be in [0, max_value].
+std::vector<std::int32_t> read_coordinate_codes(ByteReader& reader, std::size_t count, std::int32_t max_value) {
+  std::vector<std::int32_t> codes = read_integers(reader, count);
+  std::int64_t sum = 0;
+  for (std::int32_t& code : codes) {
+    sum += code;
+    check_argument(sum >= 0 && sum <= max_value, "cannot decode residual rows: coordinate_code={}, expected 0 to {}",
+                   sum, max_value);
+    code = static_cast<std::int32_t>(sum);
+  }
+  return codes;
+}
+
+std::vector<float> read_amplitudes(ByteReader& reader, std::size_t count) {
+  std::vector<float> amplitudes;
+  for (const std::int32_t code : read_coordinate_codes(reader, count, kMaxAmplitudeCode)) {
+    amplitudes.push_back(code == 0 ? 0 : static_cast<float>(AmplitudeCode::decode_value(code + kAmplitudeOrigin)));
+  }
+  return amplitudes;
+}
+
+struct DirectionHeader {
+  DirectionHeader(ByteReader& reader, std::size_t dimension)
+      : classes(read_coordinate_codes(reader, dimension, kMaxClassCount - 1)),
+        gains(read_amplitudes(reader, dimension)),
+        noise_amplitudes(read_amplitudes(reader, dimension)),
+        noise_seed(reader.read_value<std::uint64_t>()) {
+    const std::int32_t table_count = 2 * (std::ranges::max(classes) + 1);
+    for (std::int32_t index = 0; index < table_count; ++index) tables.emplace_back(reader);
+  }
+
+  std::vector<std::int32_t> classes;
+  std::vector<float> gains;
+  std::vector<float> noise_amplitudes;
+  std::uint64_t noise_seed;
+  std::vector<EntropyTable> tables;
+};
+
+// Decodes the first `row_count` lanes of `tile`.
+void decode_tile(const DirectionHeader& header, std::size_t row_count, EntropyDecoder& block_decoder,
+                 RandomStream& random, Tile& tile) {
+  EntropyDecoder decoder = block_decoder;  // A local copy stays in registers.
+  Lanes<std::uint32_t> states{};
+  Lanes<std::uint32_t> quantizers{};
+  Lanes<std::int32_t> indexes{};
+  for (std::size_t coordinate = 0; coordinate < tile.size(); ++coordinate) {
+    const EntropyTable* const tables = &header.tables[2 * static_cast<std::size_t>(header.classes[coordinate])];
+    for (std::size_t lane = 0; lane < row_count; ++lane) indexes[lane] = decoder.read_value(tables[quantizers[lane]]);
+    Lanes<float>& values = tile[coordinate];
+    const float gain = header.gains[coordinate];
+    for (std::size_t lane = 0; lane < kTileRowCount; ++lane) {
+      const auto index = static_cast<std::int16_t>(indexes[lane]);
+      values[lane] = gain * static_cast<float>(get_level(2 * index + static_cast<std::int32_t>(quantizers[lane])));
+      states[lane] = get_next_state(states[lane], index);
+      quantizers[lane] = get_quantizer(states[lane]);
+    }
+    if (const float amplitude = header.noise_amplitudes[coordinate]; amplitude > 0) {
+      const auto signs = static_cast<std::uint32_t>(random.draw_bits());
+      for (std::uint32_t lane = 0; lane < kTileRowCount; ++lane) {
+        values[lane] += ((signs >> lane) & 1) != 0 ? amplitude : -amplitude;
+      }
+    }
+  }
+  block_decoder = decoder;
+}
+
+}  // namespace
+
+void decode_directions(ByteReader& reader, DirectionShape shape, const ReflectorBasis& basis,
+                       const DirectionSink& sink) {
+  if (shape.row_count == 0) return;
+  const DirectionHeader header(reader, shape.dimension);
+  const std::size_t block_size = get_block_row_count(shape.dimension);
+  std::vector<EntropyDecoder> decoders;
+  for (std::size_t first = 0; first < shape.row_count; first += block_size) decoders.emplace_back(reader);
+  run_parallel_blocks(shape.row_count, block_size, [&](std::size_t begin, std::size_t end) {
+    EntropyDecoder& decoder = decoders[begin / block_size];
+    RandomStream random({header.noise_seed, begin});
+    Tile tile(shape.dimension);
+    Buffer<float> direction(shape.dimension);
+    for (std::size_t first = begin; first < end; first += kTileRowCount) {
+      const std::size_t row_count = std::min(kTileRowCount, end - first);
+      decode_tile(header, row_count, decoder, random, tile);
+      basis.restore_tile(tile);
+      for (std::size_t lane = 0; lane < row_count; ++lane) {
+        for (std::size_t index = 0; index < direction.size(); ++index) direction[index] = tile[index][lane];
+        // A row whose levels are all zero has lost its direction, but must keep its norm.
+        if (std::ranges::all_of(direction, [](float value) { return value == 0; })) {
+          for (float& value : direction) value = (random.draw_bits() & 1) != 0 ? 1 : -1;
+        }
+        sink(first + lane, direction);
+      }
+    }
+    decoder.check_end();
+  });
+}
+
+}  // namespace coreset

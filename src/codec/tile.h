@@ -1,0 +1,19 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+
+#include "base/buffer.h"
+
+namespace coreset {
+
+// The residual kernels work on tiles: kTileRowCount rows, transposed, so that each SIMD lane holds one row and no
+// result depends on the vector width. tile[coordinate][lane].
+inline constexpr std::size_t kTileRowCount = 16;
+
+template <typename T>
+using Lanes = std::array<T, kTileRowCount>;
+
+using Tile = Buffer<Lanes<float>>;
+
+}  // namespace coreset
