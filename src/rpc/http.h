@@ -59,11 +59,13 @@ using HttpHandler = std::function<HttpResponse(const HttpRequest& request)>;
 struct HttpServerOptions {
   std::uint64_t max_body_bytes = std::uint64_t{1} << 20;
   std::size_t max_connection_count = 512;
+  // Limits a handshake, the arrival of a whole request, a pause between requests, and a pause in reading a response.
+  Milliseconds timeout{30'000};
 };
 
 // Serves HTTPS with one thread per connection. Clients are not authenticated: the handler checks the bearer token.
 // The server itself answers a malformed request with status 400 and an oversized one with 413 or 431, each with the
-// body {"error": {"message": ...}}.
+// body {"error": {"code": "invalid_argument", "message": ...}}.
 class HttpServer {
  public:
   // Listens on `node.listen_address` with the node's certificate before it returns. Port 0 selects a free port.

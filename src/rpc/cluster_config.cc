@@ -1,0 +1,314 @@
+#include "rpc/cluster_config.h"
+
+#include <fmt/ranges.h>
+
+#include <toml++/toml.h>
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <optional>
+#include <set>
+#include <sstream>
+
+#include "base/error.h"
+#include "rpc/node_name.h"
+
+namespace coreset {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kMebibyteShift = 20;
+constexpr std::int64_t kMaxMemoryMebibytes = std::int64_t{1} << 30;
+
+// Reads the keys of one table. Every error names the file, the line and the key.
+class TableReader {
+ public:
+  TableReader(const toml::table& table, const fs::path& path, std::initializer_list<std::string_view> known_keys)
+      : table_(table), path_(path) {
+    for (const auto& [key, value] : table) {
+      if (!std::ranges::contains(known_keys, key.str())) {
+        fail(key.str(), fmt::format("is unknown, expected one of: {}", fmt::join(known_keys, ", ")));
+      }
+    }
+  }
+
+  [[noreturn]] void fail(std::string_view key, std::string_view problem) const {
+    const toml::node& node = contains(key) ? *table_.get(key) : table_;
+    throw Error(ErrorCode::kInvalidArgument, "{}:{}: key {:?} {}", path_.string(), node.source().begin.line, key,
+                problem);
+  }
+
+  [[nodiscard]] bool contains(std::string_view key) const { return table_.contains(key); }
+
+  [[nodiscard]] std::string read_string(std::string_view key) const {
+    if (!contains(key)) fail(key, "is missing");
+    const std::string value = table_[key].value_exact<std::string>().value_or("");
+    if (value.empty() || value.contains('\0')) fail(key, "must be a non-empty string without NUL characters");
+    return value;
+  }
+
+  [[nodiscard]] std::string read_name() const {
+    const std::string name = read_string("name");
+    if (name.size() > kMaxNameSizeBytes || escape_name(name) != name) {
+      fail("name", fmt::format("is {:?}, expected at most {} bytes and no control character", name, kMaxNameSizeBytes));
+    }
+    return name;
+  }
+
+  [[nodiscard]] fs::path read_path(std::string_view key) const {
+    return (path_.parent_path() / read_string(key)).lexically_normal();
+  }
+
+  [[nodiscard]] Address read_address(std::string_view key) const {
+    const std::string text = read_string(key);
+    try {
+      return parse_address(text);
+    } catch (const Error& error) {
+      fail(key, fmt::format("is invalid: {}", error.what()));
+    }
+  }
+
+  [[nodiscard]] bool read_flag(std::string_view key) const {
+    if (contains(key) && !table_[key].is_boolean()) fail(key, "must be true or false");
+    return table_[key].value_or(false);
+  }
+
+  // T is std::int64_t or double.
+  template <typename T>
+  [[nodiscard]] T read_number(std::string_view key, T default_value, T min_value, T max_value) const {
+    if (!contains(key)) return default_value;
+    const std::optional<T> value = table_[key].is_number() ? table_[key].value<T>() : std::nullopt;
+    if (!value || !(*value >= min_value && *value <= max_value)) {
+      fail(key, fmt::format("is {}, expected {} from {} to {}", (std::ostringstream() << table_[key]).str(),
+                            std::is_integral_v<T> ? "an integer" : "a number", min_value, max_value));
+    }
+    return *value;
+  }
+
+  [[nodiscard]] std::size_t read_count(std::string_view key, std::size_t default_value, std::int64_t min_value,
+                                       std::int64_t max_value) const {
+    return read_number<std::int64_t>(key, static_cast<std::int64_t>(default_value), min_value, max_value);
+  }
+
+  // A missing table is empty.
+  [[nodiscard]] TableReader read_table(std::string_view key, std::initializer_list<std::string_view> known_keys) const {
+    static const toml::table kEmptyTable;
+    if (contains(key) && !table_[key].is_table()) fail(key, "must be a table");
+    return {contains(key) ? *table_[key].as_table() : kEmptyTable, path_, known_keys};
+  }
+
+  [[nodiscard]] std::vector<TableReader> read_tables(std::string_view key,
+                                                     std::initializer_list<std::string_view> known_keys) const {
+    if (!contains(key)) return {};
+    const toml::array* array = table_[key].as_array();
+    if (array == nullptr || !(array->empty() || array->is_array_of_tables())) fail(key, "must be an array of tables");
+    std::vector<TableReader> readers;
+    for (const toml::node& element : *array) readers.emplace_back(*element.as_table(), path_, known_keys);
+    return readers;
+  }
+
+ private:
+  const toml::table& table_;
+  const fs::path& path_;
+};
+
+// Reads nodes and refuses a name, address or directory that an earlier node has.
+class NodeReader {
+ public:
+  std::vector<NodeConfig> read_nodes(const TableReader& parent, NodeRole role, const std::string& region) {
+    const std::string key = fmt::format("{}s", get_role_name(role));
+    std::vector<NodeConfig> nodes;
+    for (const TableReader& table :
+         role == NodeRole::kSite
+             ? parent.read_tables(key, {"name", "address", "listen_address", "thread_count", "directory"})
+             : parent.read_tables(key, {"name", "address", "listen_address", "thread_count"})) {
+      nodes.push_back(read_node(table, role, region));
+    }
+    if (nodes.empty() && role != NodeRole::kSite) parent.fail(key, "is missing or empty, expected at least one entry");
+    return nodes;
+  }
+
+ private:
+  NodeConfig read_node(const TableReader& table, NodeRole role, const std::string& region) {
+    NodeConfig node{
+        .name = table.read_name(), .role = role, .region = region, .address = table.read_address("address")};
+    node.listen_address = table.contains("listen_address") ? table.read_address("listen_address") : node.address;
+    node.thread_count = table.read_count("thread_count", 0, 0, 4096);
+    const auto check_unique = [&](std::string_view key, const std::string& value) {
+      const auto [entry, is_new] = owners_.try_emplace({key, value}, node.name);
+      if (!is_new) table.fail(key, fmt::format("is {:?}, which node {:?} already uses", value, entry->second));
+    };
+    check_unique("name", node.name);
+    check_unique("address", format_address(node.address));
+    if (role == NodeRole::kSite) {
+      node.directory = table.read_path("directory");
+      check_unique("directory", fmt::format("{}:{}", node.address.host, (node.directory / "").string()));
+    }
+    return node;
+  }
+
+  std::map<std::pair<std::string_view, std::string>, std::string> owners_;
+};
+
+JobStoreConfig read_job_store(const TableReader& root) {
+  const TableReader table = root.read_table("job_store", {"sqlite_path", "postgresql_url"});
+  if (table.contains("sqlite_path") == table.contains("postgresql_url")) {
+    root.fail("job_store", "must be a table with exactly one of sqlite_path and postgresql_url");
+  }
+  if (table.contains("sqlite_path")) return {.sqlite_path = table.read_path("sqlite_path")};
+  return {.postgresql_url = table.read_string("postgresql_url")};
+}
+
+double convert_to_seconds(Milliseconds duration) { return std::chrono::duration<double>(duration).count(); }
+
+ClusterLimits read_limits(const TableReader& root) {
+  const TableReader table =
+      root.read_table("limits", {"max_concurrent_jobs", "max_queued_jobs", "relay_memory_mib", "coordinator_memory_mib",
+                                 "retention_days", "progress_timeout_seconds"});
+  const auto read_memory = [&](std::string_view key, std::uint64_t default_bytes) {
+    return table.read_count(key, default_bytes >> kMebibyteShift, 1, kMaxMemoryMebibytes) << kMebibyteShift;
+  };
+  const ClusterLimits defaults;
+  const double timeout_seconds =
+      table.read_number("progress_timeout_seconds", convert_to_seconds(defaults.progress_timeout), 0.1, 3600.0);
+  return {
+      .max_concurrent_jobs = table.read_count("max_concurrent_jobs", defaults.max_concurrent_jobs, 1, 64),
+      .max_queued_jobs = table.read_count("max_queued_jobs", defaults.max_queued_jobs, 0, 100'000),
+      .relay_memory_bytes = read_memory("relay_memory_mib", defaults.relay_memory_bytes),
+      .coordinator_memory_bytes = read_memory("coordinator_memory_mib", defaults.coordinator_memory_bytes),
+      .retention_days = table.read_number("retention_days", defaults.retention_days, 0.0, 36'500.0),
+      .progress_timeout = Milliseconds(std::llround(timeout_seconds * 1000)),
+  };
+}
+
+toml::table parse_toml_file(const fs::path& path) {
+  check_argument(fs::is_regular_file(path), "cannot read the cluster configuration: {} is not a file", path.string());
+  try {
+    return toml::parse_file(path.string());
+  } catch (const toml::parse_error& error) {
+    throw Error(ErrorCode::kInvalidArgument, "{}:{}: {}", path.string(), error.source().begin.line,
+                error.description());
+  }
+}
+
+std::string format_path(const fs::path& path, const fs::path& base_directory) {
+  const fs::path relative_path = path.lexically_relative(base_directory);
+  return (relative_path.empty() || *relative_path.begin() == ".." ? path : relative_path).string();
+}
+
+toml::array format_nodes(const std::vector<NodeConfig>& nodes, const fs::path& base_directory) {
+  toml::array array;
+  for (const NodeConfig& node : nodes) {
+    toml::table table{{"name", node.name}, {"address", format_address(node.address)}};
+    if (node.listen_address != node.address) table.insert("listen_address", format_address(node.listen_address));
+    if (node.thread_count != 0) table.insert("thread_count", static_cast<std::int64_t>(node.thread_count));
+    if (node.role == NodeRole::kSite) table.insert("directory", format_path(node.directory, base_directory));
+    array.push_back(std::move(table));
+  }
+  return array;
+}
+
+}  // namespace
+
+std::string_view get_role_name(NodeRole role) {
+  if (role == NodeRole::kCoordinator) return "coordinator";
+  return role == NodeRole::kRelay ? "relay" : "site";
+}
+
+std::vector<const NodeConfig*> ClusterConfig::list_nodes() const {
+  std::vector<const NodeConfig*> nodes;
+  for (const NodeConfig& node : coordinators) nodes.push_back(&node);
+  for (const RegionConfig& region : regions) {
+    for (const NodeConfig& node : region.relays) nodes.push_back(&node);
+    for (const NodeConfig& node : region.sites) nodes.push_back(&node);
+  }
+  return nodes;
+}
+
+const NodeConfig& ClusterConfig::get_node(NodeRole role, std::string_view name) const {
+  std::string example;
+  for (const NodeConfig* node : list_nodes()) {
+    if (node->role != role) continue;
+    if (node->name == name) return *node;
+    if (example.empty()) example = fmt::format("; the first is named {:?}", node->name);
+  }
+  throw Error(ErrorCode::kNotFound, "the cluster configuration has no {} named {:?}{}", get_role_name(role), name,
+              example);
+}
+
+const RegionConfig& ClusterConfig::get_region(std::string_view name) const {
+  const auto region = std::ranges::find(regions, name, &RegionConfig::name);
+  if (region == regions.end()) {
+    throw Error(ErrorCode::kNotFound, "the cluster configuration has no region named {:?}", name);
+  }
+  return *region;
+}
+
+ClusterConfig load_cluster_config(const fs::path& path) {
+  check_argument(!path.empty(), "cannot read the cluster configuration: its path is empty");
+  const fs::path absolute_path = fs::weakly_canonical(fs::absolute(path).parent_path()) / path.filename();
+  const toml::table document = parse_toml_file(absolute_path);
+  const TableReader root(document, absolute_path,
+                         {"credentials_directory", "job_store", "limits", "coordinators", "regions"});
+  NodeReader node_reader;
+  ClusterConfig config{
+      .credentials_directory = root.contains("credentials_directory") ? root.read_path("credentials_directory")
+                                                                      : absolute_path.parent_path() / "credentials",
+      .job_store = read_job_store(root),
+      .limits = read_limits(root),
+      .coordinators = node_reader.read_nodes(root, NodeRole::kCoordinator, ""),
+  };
+  if (config.coordinators.size() > 1 && config.job_store.postgresql_url.empty()) {
+    root.fail("coordinators", fmt::format("has {} entries, but standby coordinators require job_store.postgresql_url",
+                                          config.coordinators.size()));
+  }
+
+  std::set<std::string> region_names;
+  for (const TableReader& table : root.read_tables("regions", {"name", "is_local", "relays", "sites"})) {
+    RegionConfig region{.name = table.read_name(), .is_local = table.read_flag("is_local")};
+    if (!region_names.insert(region.name).second) {
+      table.fail("name", fmt::format("is {:?}, which another region already uses", region.name));
+    }
+    region.relays = node_reader.read_nodes(table, NodeRole::kRelay, region.name);
+    region.sites = node_reader.read_nodes(table, NodeRole::kSite, region.name);
+    std::ranges::sort(region.sites, {}, &NodeConfig::name);
+    config.regions.push_back(std::move(region));
+  }
+  if (config.regions.empty()) root.fail("regions", "is missing or empty, expected at least one entry");
+  std::ranges::sort(config.regions, {}, &RegionConfig::name);
+  return config;
+}
+
+std::string format_cluster_config(const ClusterConfig& config, const fs::path& path) {
+  const fs::path base_directory = fs::weakly_canonical(fs::absolute(path).parent_path());
+  toml::array regions;
+  for (const RegionConfig& region : config.regions) {
+    regions.push_back(toml::table{{"name", region.name},
+                                  {"is_local", region.is_local},
+                                  {"relays", format_nodes(region.relays, base_directory)},
+                                  {"sites", format_nodes(region.sites, base_directory)}});
+  }
+  const ClusterLimits& limits = config.limits;
+  const toml::table document{
+      {"credentials_directory", format_path(config.credentials_directory, base_directory)},
+      {"job_store", config.job_store.postgresql_url.empty()
+                        ? toml::table{{"sqlite_path", format_path(config.job_store.sqlite_path, base_directory)}}
+                        : toml::table{{"postgresql_url", config.job_store.postgresql_url}}},
+      {"limits",
+       toml::table{
+           {"max_concurrent_jobs", static_cast<std::int64_t>(limits.max_concurrent_jobs)},
+           {"max_queued_jobs", static_cast<std::int64_t>(limits.max_queued_jobs)},
+           {"relay_memory_mib", static_cast<std::int64_t>(limits.relay_memory_bytes >> kMebibyteShift)},
+           {"coordinator_memory_mib", static_cast<std::int64_t>(limits.coordinator_memory_bytes >> kMebibyteShift)},
+           {"retention_days", limits.retention_days},
+           {"progress_timeout_seconds", convert_to_seconds(limits.progress_timeout)}}},
+      {"coordinators", format_nodes(config.coordinators, base_directory)},
+      {"regions", std::move(regions)},
+  };
+  std::ostringstream text;
+  text << toml::toml_formatter(document, toml::format_flags::allow_unicode_strings) << '\n';
+  return text.str();
+}
+
+}  // namespace coreset

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "rpc/http_connection.h"
+#include "rpc/socket.h"
+#include "rpc/tls_stream.h"
+
+namespace coreset {
+
+struct ExchangeOptions {
+  Milliseconds progress_timeout{};
+  std::stop_token stop_token;
+};
+
+// Persistent client connections to the nodes of a cluster. Thread-safe.
+class ConnectionPool {
+ public:
+  // Presents the certificate of `client`, or none if it is null.
+  ConnectionPool(const ClusterConfig& config, const NodeConfig* client);
+  ~ConnectionPool();
+
+  // Calls `exchange`, which writes one request and reads its whole response, with exclusive use of a connection to
+  // `server`. Adds the bytes that the socket carried to `byte_count`, also when it throws.
+  //
+  // A pooled connection that the server has closed is replaced unnoticed. If that shows only after a small request has
+  // been written, as after a reboot, `exchange` is called again with a new connection.
+  //
+  // Throws kUnavailable, naming the server, if the connection fails, and kCancelled. Other exceptions of `exchange`
+  // propagate unchanged.
+  void run_exchange(const NodeConfig& server, const ExchangeOptions& options, ByteCount& byte_count,
+                    const std::function<void(HttpConnection&)>& exchange);
+
+ private:
+  struct Connection;
+
+  std::unique_ptr<Connection> take_idle_connection(const std::string& key);
+  void store_idle_connection(const std::string& key, std::unique_ptr<Connection> connection);
+  void close_idle_connections(const std::string& key);
+
+  const TlsContext context_;
+  std::mutex mutex_;
+  // By server name and address, most recently used last.
+  std::map<std::string, std::vector<std::unique_ptr<Connection>>> idle_connections_;
+};
+
+}  // namespace coreset
