@@ -1,1 +1,4 @@
-add_coreset_library(testbed LIBRARIES coreset_site coreset_relay coreset_coordinator)
+find_package(Boost CONFIG REQUIRED)
+find_package(nlohmann_json CONFIG REQUIRED)
+add_coreset_library(testbed LIBRARIES coreset_site coreset_relay coreset_coordinator Boost::headers
+                                      nlohmann_json::nlohmann_json)

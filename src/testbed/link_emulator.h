@@ -44,6 +44,8 @@ class LinkEmulator {
 
   [[nodiscard]] Address get_route_address(std::size_t route_index) const;
   [[nodiscard]] RouteBytes get_route_bytes(std::size_t route_index) const;
+  [[nodiscard]] LinkState get_link_state(std::size_t link_index) const;
+  [[nodiscard]] LinkState get_route_state(std::size_t route_index) const;
 
   void set_link_state(std::size_t link_index, LinkState state);
   void set_route_state(std::size_t route_index, LinkState state);

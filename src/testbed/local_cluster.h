@@ -46,11 +46,26 @@ struct LocalNodeStatus {
   // Zero between an exit and the restart.
   int process_id = 0;
   std::size_t restart_count = 0;
+  // How the node last ended, such as "signal 9 (Killed)". Empty if it never has.
+  std::string last_exit;
+  // The peak resident size of the current process, including mapped files.
+  std::uint64_t peak_memory_bytes = 0;
   std::filesystem::path log_path;
   // The state of the route to this node, and the bytes that it carried. Coordinators have no route.
   LinkState state = LinkState::kUp;
   RouteBytes bytes;
 };
+
+// What the emulator has carried in both directions. API traffic bypasses it.
+struct LocalByteTotals {
+  std::uint64_t total = 0;
+  std::uint64_t cross_region = 0;
+};
+
+[[nodiscard]] std::filesystem::path get_local_config_path(const std::filesystem::path& directory);
+// Where ClusterControlServer stores its address. A starting cluster removes a stale file.
+[[nodiscard]] std::filesystem::path get_local_control_path(const std::filesystem::path& directory);
+[[nodiscard]] bool is_local_cluster_running(const std::filesystem::path& directory);
 
 // Runs a cluster of coresetd processes on loopback, behind a link emulator, and restarts those that exit. The
 // processes end with this object, or with this process however it dies. Thread-safe.
@@ -63,6 +78,7 @@ class LocalCluster {
 
   [[nodiscard]] const ClusterConfig& get_config() const;
   [[nodiscard]] const std::filesystem::path& get_config_path() const;
+  [[nodiscard]] LocalByteTotals get_byte_totals() const;
 
   // These throw kNotFound for an unknown name.
   [[nodiscard]] LocalNodeStatus get_node_status(const std::string& node) const;

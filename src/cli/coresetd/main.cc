@@ -1,1 +1,120 @@
-int main() { return 0; }
+#include <malloc.h>
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+#include <thread>
+
+#include "base/parallel.h"
+#include "cli/coresetd/json_log.h"
+#include "coordinator/coordinator.h"
+#include "relay/relay_service.h"
+#include "rpc/rpc_server.h"
+#include "rpc/termination_signals.h"
+#include "rpc/tls_transport.h"
+#include "site/site_service.h"
+#include "storage/segment_store.h"
+#include "testbed/synthetic_source.h"
+
+namespace coreset {
+namespace {
+
+constexpr std::chrono::seconds kShutdownTimeout{3};
+
+struct DaemonOptions {
+  NodeRole role = NodeRole::kSite;
+  std::filesystem::path config_path;
+  std::string node_name;
+};
+
+// Returns when the process is asked to stop. Every node tolerates a crash at any instruction, so a handler that
+// outlasts the shutdown timeout is abandoned.
+void wait_for_shutdown(const TerminationSignals& signals, const NodeConfig& node) {
+  spdlog::info("listening on {} with protocol_version={}", format_address(node.listen_address), kProtocolVersion);
+  signals.wait_for_signal();
+  spdlog::info("stopping");
+  std::thread([] {
+    std::this_thread::sleep_for(kShutdownTimeout);
+    spdlog::warn("abandoning requests that still run after shutdown_timeout_seconds={}", kShutdownTimeout.count());
+    std::_Exit(0);
+  }).detach();
+}
+
+void run_site(ClusterConfig config, const NodeConfig& node, const TerminationSignals& signals) {
+  const std::chrono::duration<double, std::chrono::days::period> retention(config.limits.retention_days);
+  SegmentStore store(
+      get_system_file_system(), node.directory, get_system_runtime(),
+      {.open_row_source = &open_synthetic_source, .retention = std::chrono::duration_cast<Milliseconds>(retention)});
+  SiteService service(node.name, store, get_system_runtime());
+  const RpcServer server(config, node, std::bind_front(&SiteService::handle_request, &service));
+  // Parsing a large cluster's configuration takes more memory than the rest of an idle site.
+  config = {};
+  ::malloc_trim(0);
+  wait_for_shutdown(signals, node);
+}
+
+void run_relay(const ClusterConfig& config, const NodeConfig& node, const TerminationSignals& signals) {
+  TlsTransport transport(config, node);
+  RelayService service(transport, get_system_runtime());
+  const RpcServer server(config, node, std::bind_front(&RelayService::handle_request, &service));
+  wait_for_shutdown(signals, node);
+}
+
+void run_coordinator(const ClusterConfig& config, const NodeConfig& node, const TerminationSignals& signals) {
+  TlsTransport transport(config, node);
+  Coordinator coordinator(config, node.name, transport, get_system_runtime());
+  const HttpServer server(config, node, std::bind_front(&Coordinator::handle_request, &coordinator));
+  wait_for_shutdown(signals, node);
+  coordinator.stop();
+}
+
+void run_node(const DaemonOptions& options) {
+  const TerminationSignals signals;
+  // A closed log pipe must not end the node.
+  static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
+  enable_json_log(std::string(get_role_name(options.role)), options.node_name);
+  raise_descriptor_limit();
+  ClusterConfig config = load_cluster_config(options.config_path);
+  const NodeConfig node = config.get_node(options.role, options.node_name);
+  set_thread_count(node.thread_count);
+  switch (node.role) {
+    case NodeRole::kSite:
+      run_site(std::move(config), node, signals);
+      break;
+    case NodeRole::kRelay:
+      run_relay(config, node, signals);
+      break;
+    case NodeRole::kCoordinator:
+      run_coordinator(config, node, signals);
+      break;
+  }
+}
+
+void add_role_command(CLI::App& app, NodeRole role, const std::string& description, DaemonOptions& options) {
+  CLI::App& command = *app.add_subcommand(std::string(get_role_name(role)), description);
+  command.add_option("--config", options.config_path, "The cluster's TOML file")->required();
+  command.add_option("--name", options.node_name, "The node's name in that file")->required();
+  command.callback([role, &options] { options.role = role; });
+}
+
+}  // namespace
+}  // namespace coreset
+
+int main(int argument_count, char** arguments) {
+  using coreset::NodeRole;
+  try {
+    CLI::App app{"Runs one node of a coreset cluster until SIGTERM or SIGINT", "coresetd"};
+    app.set_version_flag("--version",
+                         fmt::format("coresetd {} (protocol_version={})", CORESET_VERSION, coreset::kProtocolVersion));
+    app.require_subcommand(1);
+    coreset::DaemonOptions options;
+    add_role_command(app, NodeRole::kSite, "Serve the rows of one storage node", options);
+    add_role_command(app, NodeRole::kRelay, "Serve one region to the coordinators", options);
+    add_role_command(app, NodeRole::kCoordinator, "Run jobs and serve the API", options);
+    CLI11_PARSE(app, argument_count, arguments);
+    coreset::run_node(options);
+    return 0;
+  } catch (const std::exception& error) {
+    spdlog::critical("{}", error.what());
+    return 1;
+  }
+}
