@@ -1,4 +1,5 @@
 find_package(Boost CONFIG REQUIRED)
 find_package(nlohmann_json CONFIG REQUIRED)
-add_coreset_library(coordinator LIBRARIES coreset_algorithm coreset_formats coreset_job_store coreset_rpc
-                                          Boost::headers nlohmann_json::nlohmann_json)
+add_coreset_library(coordinator
+  SOURCES *.cc protocol/*.cc
+  LIBRARIES coreset_algorithm coreset_formats coreset_job_store coreset_rpc Boost::headers nlohmann_json::nlohmann_json)
