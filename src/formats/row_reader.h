@@ -13,13 +13,13 @@ namespace coreset {
 
 struct ReaderOptions {
   // Parquet and CSV: one list column, or one column per feature. Empty selects the file's only list column, or else
-  // every column except `id_column` and `ignored_columns`.
+  // every column except `id_column` and `ignored_columns`; {"*"} does the same and accepts names such as "id".
   std::vector<std::string> feature_columns;
   std::vector<std::string> ignored_columns;
   std::string id_column;
   // CSV. The default is a tab for .tsv and a comma otherwise.
   std::optional<char> delimiter;
-  // CSV. By default the first line is a header if it has a field that is not a number.
+  // CSV. By default the first line decides, and an ambiguous one is refused.
   std::optional<bool> has_header;
   // Skips and counts null, ragged and non-finite rows instead of refusing the file.
   bool skip_invalid_rows = false;
@@ -53,6 +53,8 @@ class RowReader {
   // Zero only for a file without rows whose format then leaves the dimension unknown.
   [[nodiscard]] virtual std::size_t get_dimension() const = 0;
   [[nodiscard]] virtual IdType get_id_type() const { return IdType::kNone; }
+  // One name per coordinate, or none if the file does not name them. Files of one dataset must agree on the order.
+  [[nodiscard]] virtual std::vector<std::string> get_feature_names() const { return {}; }
 
   // Replaces `batch` with at least one row, about 256 KiB in all, and reuses its memory. Returns false at the end.
   virtual bool read_batch(RowBatch& batch) = 0;

@@ -24,6 +24,7 @@ class ValidatingReader : public RowReader {
   static constexpr std::size_t kMaxColumnCount = std::size_t{1} << 20;
 
   [[nodiscard]] std::size_t get_dimension() const final { return dimension_; }
+  [[nodiscard]] std::vector<std::string> get_feature_names() const final { return column_names_; }
   [[nodiscard]] std::uint64_t get_skipped_row_count() const override { return skipped_row_count_; }
   bool read_batch(RowBatch& batch) final;
 

@@ -12,7 +12,7 @@ void add_reader_options(CLI::App& command, ReaderOptions& options) {
     command.add_option(name, columns, description)->delimiter(',')->allow_extra_args(false)->group(group);
   };
   add_column_list("--feature-columns", options.feature_columns,
-                  "Parquet, CSV: one list column, or comma-separated numeric columns");
+                  "Parquet, CSV: one list column, comma-separated numeric columns, or * for all");
   add_column_list("--ignore-columns", options.ignored_columns,
                   "Parquet, CSV: comma-separated columns that are not features");
   command.add_option("--id-column", options.id_column, "Parquet, CSV: integer or string column that identifies a row")

@@ -1,0 +1,136 @@
+#include "formats/arrow/csv_layout.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <cmath>
+#include <cstdlib>
+#include <limits>
+#include <ranges>
+#include <span>
+
+#include "base/error.h"
+
+namespace coreset {
+namespace {
+
+using Row = std::vector<std::string_view>;
+
+bool is_number(std::string_view field) { return parse_number(field).has_value(); }
+
+// Whether `field` is neither a number nor a usual spelling of a missing value.
+bool is_text(std::string_view field) {
+  constexpr std::array kNullValues = {"", "na", "n/a", "#n/a", "<na>", "null", "none", "\\n"};
+  return !is_number(field) && !std::ranges::contains(kNullValues, convert_to_lowercase(field));
+}
+
+bool is_fractional(std::string_view field) { return is_number(field) && field.contains('.'); }
+
+// Whether the fields are 0, 1, 2 and so on, which are the default column names of pandas.
+bool is_index_sequence(std::span<const std::string_view> fields) {
+  for (std::size_t index = 0; index < fields.size(); ++index) {
+    if (fields[index] != std::to_string(index)) return false;
+  }
+  return !fields.empty();
+}
+
+void check_first_row(const Row& row, const ReaderOptions& options, const std::filesystem::path& path) {
+  check_argument(!row.front().starts_with("\xff\xfe") && !row.front().starts_with("\xfe\xff"),
+                 "cannot read {}: the encoding is UTF-16, expected UTF-8", path.string());
+  if (options.delimiter) return;
+  for (const std::string_view field : row) {
+    // The name of an only column may contain a space.
+    const bool starts_with_number = is_number(field.substr(0, field.find(' ')));
+    const std::size_t position = field.find_first_of(row.size() > 1 ? ";\t" : starts_with_number ? ";\t|, " : ";\t|,");
+    if (position == std::string_view::npos) continue;
+    throw Error(ErrorCode::kInvalidArgument,
+                "cannot read {}: line 1 has the field {:?}, which contains another delimiter; pass --delimiter {}",
+                path.string(), field.substr(0, 40),
+                field[position] == '\t' ? "tab" : fmt::format("'{}'", field[position]));
+  }
+}
+
+// Returns nothing if the first row is ambiguous.
+std::optional<bool> detect_header(const std::vector<Row>& rows, const ReaderOptions& options) {
+  constexpr std::size_t kMinSequenceLength = 3;
+  const Row& first = rows.front();
+  const auto is_named_in_options = [&](std::string_view field) {
+    return is_text(field) && (field == options.id_column || std::ranges::contains(options.feature_columns, field) ||
+                              std::ranges::contains(options.ignored_columns, field));
+  };
+  if (std::ranges::any_of(first, is_named_in_options)) return true;
+  if (first.front().empty() && is_index_sequence(std::span(first).subspan(1))) return true;
+  if (is_index_sequence(first)) {
+    const bool precedes_fractions = rows.size() > 1 && std::ranges::any_of(rows[1], is_fractional);
+    if (precedes_fractions && first.size() >= kMinSequenceLength) return true;
+    if (precedes_fractions || first.size() > 1) return std::nullopt;
+  }
+  if (std::ranges::none_of(first, is_text)) return false;
+  if (std::ranges::none_of(first, is_number)) return true;
+  return std::nullopt;
+}
+
+ColumnDescription describe_column(std::span<const Row> rows, std::size_t index, bool has_header) {
+  ColumnDescription column{.name = fmt::format("f{}", index), .kind = ColumnKind::kNumber};
+  if (has_header) {
+    std::string_view name = rows.front()[index];
+    if (index == 0 && name.starts_with("# ")) name.remove_prefix(2);  // numpy.savetxt writes this prefix.
+    column.name = name;
+    column.is_index = index == 0 && name.empty();
+    rows = rows.subspan(1);
+  }
+  const auto fields = rows | std::views::transform([index](const Row& row) { return row[index]; });
+  const auto text = std::ranges::find_if(fields, is_text);
+  if (text != fields.end() && std::ranges::none_of(fields, is_number)) {
+    column.kind = ColumnKind::kOther;
+    column.content = fmt::format("text such as {:?}", (*text).substr(0, 40));
+  }
+  return column;
+}
+
+}  // namespace
+
+std::string_view trim_field(std::string_view field) {
+  const auto is_blank = [](char character) { return character == ' ' || character == '\t'; };
+  while (!field.empty() && is_blank(field.front())) field.remove_prefix(1);
+  while (!field.empty() && is_blank(field.back())) field.remove_suffix(1);
+  return field;
+}
+
+std::optional<double> parse_number(std::string_view field) {
+  if (field.starts_with('+') && !field.starts_with("+-")) field.remove_prefix(1);
+  double value = 0;
+  const auto [end, error] = std::from_chars(field.begin(), field.end(), value);
+  if (end == field.end() && error == std::errc{}) [[likely]] {
+    return value;
+  }
+  if (end == field.end() && error == std::errc::result_out_of_range) {
+    // Zero on underflow. On overflow the result stays finite, so that it is reported as an overflow.
+    constexpr double kLimit = std::numeric_limits<double>::max();
+    return std::clamp(std::strtod(std::string(field).c_str(), nullptr), -kLimit, kLimit);
+  }
+  const std::string lowercase = convert_to_lowercase(field);
+  if (lowercase == "true" || lowercase == "false") return lowercase == "true" ? 1 : 0;
+  return std::nullopt;
+}
+
+CsvLayout infer_csv_layout(const std::vector<Row>& rows, const ReaderOptions& options,
+                           const std::filesystem::path& path) {
+  check_first_row(rows.front(), options, path);
+  const std::optional<bool> has_header = options.has_header ? options.has_header : detect_header(rows, options);
+  if (!has_header) {
+    throw Error(ErrorCode::kInvalidArgument,
+                "cannot read {}: line 1, which starts with {:?}, could be column names or data; pass --header or "
+                "--no-header",
+                path.string(), fmt::join(rows.front() | std::views::take(4), ", "));
+  }
+  CsvLayout layout{.has_header = *has_header};
+  for (std::size_t index = 0; index < rows.front().size(); ++index) {
+    layout.columns.push_back(describe_column(rows, index, layout.has_header));
+  }
+  return layout;
+}
+
+}  // namespace coreset

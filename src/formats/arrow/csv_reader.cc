@@ -1,0 +1,165 @@
+#include "formats/arrow/csv_reader.h"
+
+#include <arrow/array.h>
+#include <arrow/buffer.h>
+#include <arrow/csv/reader.h>
+#include <arrow/io/compressed.h>
+#include <arrow/io/file.h>
+#include <arrow/io/transform.h>
+#include <arrow/util/compression.h>
+
+#include <charconv>
+#include <cmath>
+#include <mutex>
+
+#include "formats/arrow/csv_layout.h"
+#include "formats/arrow/record_batch_reader.h"
+
+namespace coreset {
+namespace {
+
+constexpr std::int64_t kSampleRowCount = 100;
+
+// The rows that Arrow dropped for a wrong field count. Arrow may parse ahead on its own threads.
+struct RaggedRows {
+  std::mutex mutex;
+  std::uint64_t count = 0;
+  std::optional<arrow::csv::InvalidRow> first;  // Its text is dangling.
+};
+
+std::string_view get_field(const arrow::Array& column, std::int64_t row) {
+  return trim_field(static_cast<const arrow::BinaryArray&>(column).GetView(row));
+}
+
+// Arrow cannot count the columns of an only line that lacks its line break. An extra empty line is ignored.
+std::shared_ptr<arrow::io::InputStream> append_line_break(std::shared_ptr<arrow::io::InputStream> input) {
+  auto transform = [has_ended = false](const std::shared_ptr<arrow::Buffer>& buffer) mutable {
+    const bool is_first_end = buffer->size() == 0 && !std::exchange(has_ended, true);
+    return arrow::Result(is_first_end ? arrow::Buffer::FromString("\n") : buffer);
+  };
+  return std::make_shared<arrow::io::TransformInputStream>(std::move(input), transform);
+}
+
+class CsvReader final : public RecordBatchReader {
+ public:
+  CsvReader(const std::filesystem::path& path, const ReaderOptions& options, CsvDialect dialect)
+      : RecordBatchReader(path, options) {
+    open_records(dialect);
+    if (records_) first_records_ = unwrap_result(records_->Next());
+    if (!first_records_) return;
+
+    std::vector<std::vector<std::string_view>> sample;
+    for (std::int64_t row = 0; row < std::min(kSampleRowCount, first_records_->num_rows()); ++row) {
+      sample.emplace_back();
+      for (const auto& column : first_records_->columns()) sample.back().push_back(get_field(*column, row));
+    }
+    const CsvLayout layout = infer_csv_layout(sample, options, path);
+    has_header_ = layout.has_header;
+    check_ragged_rows();
+    if (has_header_) first_records_ = first_records_->Slice(1);
+    selection_ = select_columns(layout.columns, options, path);
+    const bool has_names = has_header_ || selection_.feature_indexes.size() < layout.columns.size();
+    set_columns(selection_.feature_indexes.size(), has_names ? selection_.feature_names : std::vector<std::string>{});
+  }
+
+  [[nodiscard]] IdType get_id_type() const override { return selection_.id_index ? IdType::kString : IdType::kNone; }
+
+  [[nodiscard]] std::uint64_t get_skipped_row_count() const override {
+    const std::scoped_lock lock(ragged_rows_->mutex);
+    return RecordBatchReader::get_skipped_row_count() + ragged_rows_->count;
+  }
+
+ private:
+  // Leaves records_ null if the file has no rows. Every field is read as bytes, because Arrow's own conversion fails a
+  // whole block on one bad value.
+  void open_records(CsvDialect dialect) {
+    std::shared_ptr<arrow::io::InputStream> input = unwrap_result(arrow::io::ReadableFile::Open(get_path().string()));
+    if (dialect.is_gzip) {
+      const auto codec = unwrap_result(arrow::util::Codec::Create(arrow::Compression::GZIP));
+      input = unwrap_result(arrow::io::CompressedInputStream::Make(codec.get(), input));
+    }
+    auto read_options = arrow::csv::ReadOptions::Defaults();
+    read_options.use_threads = false;  // With threads, Arrow does not number invalid rows.
+    read_options.autogenerate_column_names = true;
+    auto parse_options = arrow::csv::ParseOptions::Defaults();
+    parse_options.delimiter = get_options().delimiter.value_or(dialect.default_delimiter);
+    parse_options.newlines_in_values = true;
+    parse_options.invalid_row_handler = [rows = ragged_rows_](const arrow::csv::InvalidRow& row) {
+      const std::scoped_lock lock(rows->mutex);
+      if (rows->count++ == 0) rows->first.emplace(row);
+      return arrow::csv::InvalidRowResult::Skip;
+    };
+    auto convert_options = arrow::csv::ConvertOptions::Defaults();
+    convert_options.default_column_type = arrow::binary();
+    auto result = arrow::csv::StreamingReader::Make(arrow::io::default_io_context(), append_line_break(input),
+                                                    read_options, parse_options, convert_options);
+    if (!result.ok() && std::filesystem::file_size(get_path()) == 0) return;
+    records_ = unwrap_result(std::move(result));
+  }
+
+  void check_ragged_rows() const {
+    const std::scoped_lock lock(ragged_rows_->mutex);
+    if (!ragged_rows_->first || get_options().skip_invalid_rows) return;
+    const arrow::csv::InvalidRow& row = *ragged_rows_->first;
+    refuse_file("{} has {} fields, expected {} as in line 1; correct the file, or pass --skip-invalid-rows",
+                describe_row(static_cast<std::uint64_t>(row.number - (has_header_ ? 2 : 1))), row.actual_columns,
+                row.expected_columns);
+  }
+
+  [[nodiscard]] std::string describe_row(std::uint64_t row_index) const override {
+    return fmt::format("row {} (non-empty line {})", row_index, row_index + (has_header_ ? 2 : 1));
+  }
+
+  std::shared_ptr<arrow::RecordBatch> load_records() override {
+    if (first_records_ || !records_) return std::move(first_records_);
+    std::shared_ptr<arrow::RecordBatch> records = unwrap_result(records_->Next());
+    check_ragged_rows();
+    return records;
+  }
+
+  void decode_records(const arrow::RecordBatch& records, std::int64_t first_row, RowBatch& batch) override {
+    const std::vector<std::shared_ptr<arrow::Array>>& columns = records.columns();
+    visit_column_tiles(batch.rows.get_row_count(), [&](std::size_t column, std::size_t tile_row, std::size_t count) {
+      const arrow::Array& fields = *columns[selection_.feature_indexes[column]];
+      for (std::size_t row = tile_row; row < tile_row + count; ++row) {
+        decode_field(get_field(fields, first_row + static_cast<std::int64_t>(row)), row, column, batch);
+      }
+    });
+    if (!selection_.id_index) return;
+    for (std::size_t row = 0; row < batch.ids.size(); ++row) {
+      batch.ids[row] = get_field(*columns[*selection_.id_index], first_row + static_cast<std::int64_t>(row));
+      if (batch.ids[row].empty()) reject_row(row, fmt::format("ID column {:?} is empty", get_options().id_column));
+    }
+  }
+
+  void decode_field(std::string_view field, std::size_t row, std::size_t column, RowBatch& batch) {
+    const std::optional<double> value = parse_number(field);
+    if (!value) {
+      return reject_row(row,
+                        fmt::format("{} is {:?}, expected a number", describe_column(column), field.substr(0, 40)));
+    }
+    const std::size_t offset = row * get_dimension() + column;
+    // Above 2^53 a double would hide an integer's low digits from the precision check.
+    std::int64_t integer = 0;
+    if (std::abs(*value) >= 0x1p53 &&
+        std::from_chars(field.begin(), field.end(), integer) == std::from_chars_result{field.end(), std::errc{}}) {
+      return store_values<std::int64_t>(batch, {&integer, 1}, offset);
+    }
+    store_values<double>(batch, {&*value, 1}, offset);
+  }
+
+  std::shared_ptr<RaggedRows> ragged_rows_ = std::make_shared<RaggedRows>();
+  std::shared_ptr<arrow::csv::StreamingReader> records_;
+  std::shared_ptr<arrow::RecordBatch> first_records_;  // Read for the layout, until load_records() returns it.
+  ColumnSelection selection_;
+  bool has_header_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<RowReader> open_csv_reader(const std::filesystem::path& path, const ReaderOptions& options,
+                                           CsvDialect dialect) {
+  return std::make_unique<CsvReader>(path, options, dialect);
+}
+
+}  // namespace coreset

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "formats/row_reader.h"
+
+namespace coreset {
+
+// Reads one list, large list or fixed-size list column, or one numeric column per feature.
+std::unique_ptr<RowReader> open_parquet_reader(const std::filesystem::path& path, const ReaderOptions& options);
+
+}  // namespace coreset

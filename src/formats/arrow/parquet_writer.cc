@@ -1,0 +1,171 @@
+#include "formats/arrow/parquet_writer.h"
+
+#include <arrow/array.h>
+#include <arrow/array/builder_binary.h>
+#include <arrow/io/interfaces.h>
+#include <arrow/record_batch.h>
+#include <arrow/util/key_value_metadata.h>
+#include <parquet/arrow/writer.h>
+
+#include <charconv>
+#include <numeric>
+
+#include "base/error.h"
+#include "formats/output_file.h"
+
+namespace coreset {
+namespace {
+
+constexpr int kFormatVersion = 1;
+constexpr std::size_t kRowGroupValueCount = std::size_t{1} << 22;
+
+// Adapts OutputFile to Arrow, which expects a status instead of an exception.
+class FileStream final : public arrow::io::OutputStream {
+ public:
+  explicit FileStream(const std::filesystem::path& path) : file_(path) {}
+
+  arrow::Status Write(const void* data, std::int64_t size_bytes) override {
+    try {
+      file_.append_bytes({static_cast<const char*>(data), static_cast<std::size_t>(size_bytes)});
+    } catch (const Error& error) {
+      return arrow::Status::IOError(error.what());
+    }
+    position_ += size_bytes;
+    return arrow::Status::OK();
+  }
+  [[nodiscard]] arrow::Result<std::int64_t> Tell() const override { return position_; }
+  arrow::Status Close() override { return arrow::Status::OK(); }
+  [[nodiscard]] bool closed() const override { return false; }
+
+  void commit() { file_.commit(); }
+
+ private:
+  OutputFile file_;
+  std::int64_t position_ = 0;
+};
+
+// Streams record batches to one file, and holds at most one row group in memory.
+class TableWriter {
+ public:
+  // `values_per_row` sizes the row groups.
+  TableWriter(const std::filesystem::path& path, arrow::FieldVector fields, std::size_t values_per_row,
+              const ParquetMetadata& metadata)
+      : path_(path), stream_(std::make_shared<FileStream>(path)) {
+    auto key_values = std::make_shared<arrow::KeyValueMetadata>();
+    key_values->Append("coreset.format_version", std::to_string(kFormatVersion));
+    for (const auto& [key, value] : metadata) key_values->Append(key, value);
+    schema_ = arrow::schema(std::move(fields), std::move(key_values));
+    // Floating-point values rarely repeat or compress, so only labels use a dictionary.
+    parquet::WriterProperties::Builder properties;
+    properties.disable_dictionary()->enable_dictionary("label")->enable_page_checksum();
+    properties.max_row_group_length(static_cast<std::int64_t>(kRowGroupValueCount / values_per_row + 1));
+    auto result = parquet::arrow::FileWriter::Open(*schema_, arrow::default_memory_pool(), stream_, properties.build(),
+                                                   parquet::ArrowWriterProperties::Builder().store_schema()->build());
+    check_status(result.status());
+    writer_ = std::move(result).ValueUnsafe();
+  }
+
+  void append_columns(const arrow::ArrayVector& columns) {
+    const auto records = arrow::RecordBatch::Make(schema_, columns.front()->length(), columns);
+    const arrow::Status validity = records->Validate();
+    check_argument(validity.ok(), "cannot write {}: {}", path_.string(), validity.message());
+    check_status(writer_->WriteRecordBatch(*records));
+  }
+
+  void commit() {
+    check_status(writer_->Close());
+    stream_->commit();
+  }
+
+  void check_status(const arrow::Status& status) const {
+    if (!status.ok()) throw Error(ErrorCode::kUnavailable, "cannot write {}: {}", path_.string(), status.message());
+  }
+
+ private:
+  std::filesystem::path path_;
+  std::shared_ptr<FileStream> stream_;
+  std::shared_ptr<arrow::Schema> schema_;
+  std::unique_ptr<parquet::arrow::FileWriter> writer_;
+};
+
+// The result refers to `values` without a copy.
+template <typename T>
+std::shared_ptr<arrow::Array> wrap_values(std::span<const T> values) {
+  return std::make_shared<typename arrow::CTypeTraits<T>::ArrayType>(values.size(),
+                                                                     arrow::Buffer::Wrap(values.data(), values.size()));
+}
+
+std::shared_ptr<arrow::Array> wrap_rows(MatrixView rows) {
+  const auto type = arrow::fixed_size_list(arrow::field("element", arrow::float32(), /*nullable=*/false),
+                                           static_cast<std::int32_t>(rows.dimension));
+  return std::make_shared<arrow::FixedSizeListArray>(type, rows.row_count, wrap_values(rows.get_values()));
+}
+
+std::shared_ptr<arrow::Field> make_field(const char* name, std::shared_ptr<arrow::DataType> type) {
+  return arrow::field(name, std::move(type), /*nullable=*/false);
+}
+
+void write_table(const std::filesystem::path& path, const std::vector<const char*>& names,
+                 const arrow::ArrayVector& columns, std::size_t dimension, const ParquetMetadata& metadata) {
+  arrow::FieldVector fields;
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    fields.push_back(make_field(names[index], columns[index]->type()));
+  }
+  TableWriter writer(path, std::move(fields), dimension + names.size(), metadata);
+  writer.append_columns(columns);
+  writer.commit();
+}
+
+}  // namespace
+
+void write_coreset_parquet(const std::filesystem::path& path, MatrixView points, std::span<const double> weights,
+                           const ParquetMetadata& metadata) {
+  write_table(path, {"vector", "weight"}, {wrap_rows(points), wrap_values(weights)}, points.dimension, metadata);
+}
+
+void write_centers_parquet(const std::filesystem::path& path, std::span<const std::int64_t> ids, MatrixView centers,
+                           std::span<const double> cluster_sizes, const ParquetMetadata& metadata) {
+  write_table(path, {"id", "vector", "cluster_size"},
+              {wrap_values(ids), wrap_rows(centers), wrap_values(cluster_sizes)}, centers.dimension, metadata);
+}
+
+struct AssignmentWriter::State {
+  TableWriter table;
+  IdType id_type;
+  std::int64_t row_count = 0;
+};
+
+AssignmentWriter::AssignmentWriter(const std::filesystem::path& path, IdType id_type, const ParquetMetadata& metadata) {
+  const arrow::FieldVector fields = {make_field("id", id_type == IdType::kString ? arrow::utf8() : arrow::int64()),
+                                     make_field("label", arrow::int64()), make_field("distance", arrow::float32())};
+  state_ = std::make_unique<State>(TableWriter(path, fields, fields.size(), metadata), id_type);
+}
+
+AssignmentWriter::~AssignmentWriter() = default;
+
+void AssignmentWriter::append_rows(std::span<const std::string> ids, std::span<const std::int64_t> labels,
+                                   std::span<const float> distances) {
+  std::vector<std::int64_t> integers;
+  std::shared_ptr<arrow::Array> id_column;
+  if (state_->id_type == IdType::kString) {
+    arrow::StringBuilder builder;
+    for (const std::string& id : ids) state_->table.check_status(builder.Append(id));
+    state_->table.check_status(builder.Finish(&id_column));
+  } else {
+    for (const std::string_view id : ids) {
+      const std::from_chars_result result = std::from_chars(id.begin(), id.end(), integers.emplace_back());
+      check_argument(result.ptr == id.end() && result.ec == std::errc{}, "cannot write id={:?}: expected an int64", id);
+    }
+    if (state_->id_type == IdType::kNone) {
+      integers.resize(labels.size());
+      std::ranges::iota(integers, state_->row_count);
+    }
+    id_column = wrap_values<std::int64_t>(integers);
+  }
+  state_->table.append_columns({id_column, wrap_values(labels), wrap_values(distances)});
+  state_->row_count += std::ssize(labels);
+}
+
+void AssignmentWriter::commit() { state_->table.commit(); }
+
+}  // namespace coreset
