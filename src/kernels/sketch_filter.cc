@@ -4,6 +4,8 @@
 #include <bit>
 #include <cmath>
 #include <limits>
+#include <numeric>
+#include <utility>
 
 #include "kernels/instruction_set.h"
 
@@ -27,8 +29,11 @@ using namespace sketch_simd;
 constexpr std::size_t kGroupSize = 16;       // Seeds that share one stored score per row.
 constexpr std::size_t kListCapacity = 1024;  // A candidate list is processed when it reaches this size.
 constexpr int kSeedShift = 8;                // A candidate is (seed << kSeedShift) + the row's index in the tile.
-constexpr float kMaxDistance = 2048;         // Exceeds the grid's diameter.
-constexpr float kRoundingMargin = 0.01F;     // Exceeds the floating-point error of any distance up to kMaxDistance.
+constexpr float kMaxDistance = 40'000;       // Exceeds the diameter of any grid, and its square fits in int32.
+constexpr float kRoundingMargin = 0.05F;     // Exceeds the floating-point error of any distance up to kMaxDistance.
+// The costs of exact distances and of quantizing, in units of the time that scoring one pair in int8 takes.
+constexpr std::ptrdiff_t kCandidateWork = kHasVnni ? 128 : 48;
+constexpr std::ptrdiff_t kQuantizationWork = kHasVnni ? 100 : 40;
 
 // Returns the same bits as compute_sketch_distance.
 template <typename StoredSketch>
@@ -86,35 +91,70 @@ HWY_INLINE IntVector compute_thresholds(IntVector norms, hn::Vec<decltype(kFloat
   return hn::ShiftRight<1>(hn::Sub(hn::Sub(norms, squares), hn::Set(kIntTag, 2)));
 }
 
-// Applies the quantized seeds in a workspace to one tile of rows at a time.
+SketchGrid make_grid(const SketchBounds& bounds, int max_coordinate) {
+  SketchGrid grid{.max_coordinate = max_coordinate};
+  double half_width = 0x1p-400;
+  for (std::size_t axis = 0; axis < kSketchDimension; ++axis) {
+    grid.origin[axis] = std::midpoint(bounds.lower[axis], bounds.upper[axis]);
+    half_width = std::max({half_width, bounds.upper[axis] - grid.origin[axis], grid.origin[axis] - bounds.lower[axis]});
+  }
+  grid.inverse_step = max_coordinate / half_width;
+  return grid;
+}
+
+// Quantizes seeds and applies them to one tile of rows at a time.
+template <typename Coordinate>
 class TileFilter {
  public:
-  TileFilter(const SeedUpdate& update, const SketchGrid& grid, float seed_error, FilterWorkspace& workspace)
+  TileFilter(const SeedUpdate& update, std::span<const std::uint32_t> seed_indexes, const SketchBounds& bounds,
+             FilterWorkspace& workspace)
       : update_(update),
-        grid_(grid),
+        grid_(make_grid(bounds, Traits::kMaxCoordinate)),
         workspace_(workspace),
         rows_(workspace.rows),
-        seed_error_(seed_error + kRoundingMargin) {
-    const double steps_per_root_cost = grid.inverse_step / std::sqrt(update.cost_scale);
+        seed_error_(quantize_sketches(SketchSpan(update.seeds), seed_indexes, grid_, workspace.seeds) +
+                    kRoundingMargin) {
+    workspace.group_scores.resize((update.seeds.size() / kGroupSize + 1) * kSketchTileSize);
+    const double steps_per_root_cost = grid_.inverse_step / std::sqrt(update.cost_scale);
     // At either limit, the distance of any positive finite cost is overestimated or exceeds kMaxDistance.
     steps_per_root_cost_ = static_cast<float>(std::clamp(steps_per_root_cost, 0x1p-100, 0x1p100));
     tie_distance_ = steps_per_root_cost_ * 0x1p-74F;
   }
 
-  void apply_seeds(std::span<const std::uint32_t> row_indexes) {
-    row_indexes_ = row_indexes;
-    quantize_sketches(update_.rows, row_indexes, grid_, workspace_.rows);
-    load_state();
-    const QuantizedSketches& seeds = select_nearby_seeds();
-    if (seeds.get_size() == 0) return;
-    score_groups(seeds);
-    list_groups(seeds);
-    for (std::size_t row = 0; row < row_indexes.size(); ++row) store_key(update_, row_indexes[row], keys_[row]);
+  // Applies the seeds to the first rows of `row_indexes`, and returns the others. A stored tile is never split,
+  // because its rows are close to each other.
+  std::span<const std::uint32_t> apply_to_first_tile(std::span<const std::uint32_t> row_indexes) {
+    std::size_t count = std::min(kSketchTileSize, row_indexes.size());
+    while (count < row_indexes.size() &&
+           row_indexes[count - 1] / kSketchTileSize == row_indexes[count] / kSketchTileSize)
+      --count;
+    apply_to_tile(row_indexes.first(count));
+    return row_indexes.subspan(count);
+  }
+
+  // Returns whether recent tiles lost more time to false candidates than int16 would have added.
+  [[nodiscard]] bool is_grid_too_coarse() const {
+    return excess_work_ > kQuantizationWork * std::ptrdiff_t(workspace_.seeds.get_size());
   }
 
  private:
+  using Traits = GridTraits<Coordinate>;
+  using Arrays = QuantizedArrays<Coordinate>;
+
+  void apply_to_tile(std::span<const std::uint32_t> row_indexes) {
+    row_indexes_ = row_indexes;
+    quantize_sketches(update_.rows, row_indexes, grid_, workspace_.rows);
+    load_state();
+    const Arrays seeds = select_nearby_seeds();
+    if (seeds.size == 0) return;
+    score_groups(seeds);
+    list_groups(seeds);
+    excess_work_ = std::max<std::ptrdiff_t>(0, excess_work_ - kSketchTileSize * (seeds.size + 2 * kCandidateWork));
+    for (std::size_t row = 0; row < row_indexes.size(); ++row) store_key(update_, row_indexes[row], keys_[row]);
+  }
+
   HWY_INLINE IntVector load_row_array(std::size_t array, std::size_t first) const {
-    return hn::Load(kIntTag, rows_.get_array(array) + first);
+    return Arrays(rows_).load_vector(array, first);
   }
 
   HWY_INLINE auto load_errors(std::size_t first) const {
@@ -146,24 +186,26 @@ class TileFilter {
   }
 
   // Returns the grid point nearest to the mean of the rows.
-  HWY_INLINE std::array<std::int8_t, kSketchDimension> compute_center() const {
-    std::array<std::int8_t, kSketchDimension> center;
+  HWY_INLINE std::array<Coordinate, kSketchDimension> compute_center() const {
+    std::array<Coordinate, kSketchDimension> center;
+    constexpr int kBitCount = 8 * sizeof(Coordinate);
     const float inverse_count = 1.0F / static_cast<float>(row_indexes_.size());
     for (std::size_t axis = 0; axis < kSketchDimension; ++axis) {
       IntVector sums = hn::Zero(kIntTag);
       for (std::size_t first = 0; first < kSketchTileSize; first += kLaneCount) {
-        sums =
-            hn::Add(sums, hn::ShiftRight<24>(hn::ShiftLeftSame(load_row_array(axis / 4, first), 24 - 8 * (axis % 4))));
+        const IntVector words = load_row_array(QuantizedSketches::kFirstWordArray + axis * kBitCount / 32, first);
+        sums = hn::Add(
+            sums, hn::ShiftRight<32 - kBitCount>(hn::ShiftLeftSame(words, 32 - kBitCount - axis * kBitCount % 32)));
       }
-      center[axis] = static_cast<std::int8_t>(std::lrint(hn::ReduceSum(kIntTag, sums) * inverse_count));
+      center[axis] = static_cast<Coordinate>(std::lrint(hn::ReduceSum(kIntTag, sums) * inverse_count));
     }
     return center;
   }
 
   // Drops the seeds that, by the triangle inequality through the tile's center, are beyond every row's limit.
-  const QuantizedSketches& select_nearby_seeds() {
-    const QuantizedSketches& seeds = workspace_.seeds;
-    const std::size_t seed_count = seeds.get_size();
+  HWY_NOINLINE Arrays select_nearby_seeds() {
+    const Arrays seeds(workspace_.seeds);
+    const std::size_t seed_count = seeds.size;
     if (seed_count <= 2 * kGroupSize) return seeds;
     const auto center = compute_center();
     std::int32_t center_sum = 0;
@@ -172,22 +214,23 @@ class TileFilter {
       center_sum += coordinate;
       center_norm += coordinate * coordinate;
     }
-    Quads center_quads;
-    for (std::size_t quad = 0; quad < kQuadCount; ++quad)
-      center_quads.vectors[quad] = hn::Set(kIntTag, std::bit_cast<std::array<std::int32_t, kQuadCount>>(center)[quad]);
-    const IntVector center_bias = hn::Set(kIntTag, -128 * center_sum - center_norm / 2);
+    Words<Coordinate> center_words;
+    for (std::size_t word = 0; word < Traits::kWordCount; ++word)
+      center_words.vectors[word] =
+          hn::Set(kIntTag, std::bit_cast<std::array<std::int32_t, Traits::kWordCount>>(center)[word]);
+    const IntVector center_bias = hn::Set(kIntTag, -Traits::kRowOffset * center_sum - center_norm / 2);
     auto radii = hn::Zero(kFloatTag);
     for (std::size_t first = 0; first < kSketchTileSize; first += kLaneCount) {
-      const auto distances =
-          compute_distances(compute_scores(make_unsigned(load_quads(rows_, first)), center_quads, center_bias), first);
+      const auto distances = compute_distances(
+          compute_scores(add_row_offset(Arrays(rows_).load_words(first)), center_words, center_bias), first);
       radii = hn::Max(radii, hn::IfThenElseZero(hn::RebindMask(kFloatTag, get_row_mask(first)),
                                                 hn::Add(distances, hn::Load(kFloatTag, limits_ + first))));
     }
     const IntVector threshold = compute_thresholds(hn::Set(kIntTag, center_norm), hn::MaxOfLanes(kFloatTag, radii));
-    center_quads = make_unsigned(center_quads);
+    center_words = add_row_offset(center_words);
     const auto find_nearby = [&](std::size_t first) HWY_ATTR {
-      const IntVector biases = hn::Load(kIntTag, seeds.get_array(QuantizedSketches::kBiasArray) + first);
-      return hn::Gt(compute_scores(center_quads, load_quads(seeds, first), biases), threshold);
+      const IntVector biases = seeds.load_vector(QuantizedSketches::kBiasArray, first);
+      return hn::Gt(compute_scores(center_words, seeds.load_words(first), biases), threshold);
     };
 
     // Copying costs about a tenth of scoring, so a sample decides whether it pays.
@@ -199,49 +242,50 @@ class TileFilter {
 
     QuantizedSketches& nearby_seeds = workspace_.nearby_seeds;
     nearby_seeds.resize(seed_count);
+    std::int32_t* const output = nearby_seeds.get_array(0);
+    const std::size_t output_stride = Arrays(nearby_seeds).stride;
     count = 0;
     for (std::size_t first = 0; first < seed_count; first += kLaneCount) {
       const auto is_nearby = find_nearby(first);
-      for (std::size_t array = 0; array <= QuantizedSketches::kIndexArray; ++array) {
-        append_selected(hn::Load(kIntTag, seeds.get_array(array) + first), is_nearby,
-                        nearby_seeds.get_array(array) + count);
+      for (std::size_t array = QuantizedSketches::kIndexArray;
+           array < QuantizedSketches::kFirstWordArray + Traits::kWordCount; ++array) {
+        append_selected(seeds.load_vector(array, first), is_nearby, output + array * output_stride + count);
       }
       count += hn::CountTrue(kIntTag, is_nearby);
     }
     std::fill_n(nearby_seeds.get_array(QuantizedSketches::kBiasArray) + count, kGroupSize, kPaddingBias);
     nearby_seeds.resize(count);
-    return nearby_seeds;
+    return Arrays(nearby_seeds);
   }
 
   // Stores each row's best score in each group of seeds, and derives its threshold from the best of all.
-  HWY_NOINLINE void score_groups(const QuantizedSketches& seeds) {
-    const std::size_t seed_count = seeds.get_size();
-    const std::int32_t* biases = seeds.get_array(QuantizedSketches::kBiasArray);
-    for (std::size_t first = 0; first < kSketchTileSize; first += kResidentVectorCount * kLaneCount) {
-      Quads row_quads[kResidentVectorCount];
-      IntVector best_scores[kResidentVectorCount];
-      for (std::size_t part = 0; part < kResidentVectorCount; ++part) {
-        row_quads[part] = make_unsigned(load_quads(rows_, first + part * kLaneCount));
+  HWY_NOINLINE void score_groups(const Arrays seeds) {
+    const std::size_t seed_count = seeds.size;
+    for (std::size_t first = 0; first < kSketchTileSize; first += Traits::kResidentVectorCount * kLaneCount) {
+      Words<Coordinate> row_words[Traits::kResidentVectorCount];
+      IntVector best_scores[Traits::kResidentVectorCount];
+      for (std::size_t part = 0; part < Traits::kResidentVectorCount; ++part) {
+        row_words[part] = add_row_offset(Arrays(rows_).load_words(first + part * kLaneCount));
         best_scores[part] = hn::Set(kIntTag, kPaddingBias);
       }
       std::int32_t* output = workspace_.group_scores.data() + first;
       for (std::size_t first_seed = 0; first_seed < seed_count; first_seed += kGroupSize, output += kSketchTileSize) {
-        IntVector group_scores[kResidentVectorCount];
+        IntVector group_scores[Traits::kResidentVectorCount];
         for (auto& scores : group_scores) scores = hn::Set(kIntTag, kPaddingBias);
         HWY_UNROLL(2)
         for (std::size_t seed = first_seed; seed < first_seed + kGroupSize; ++seed) {
-          const Quads seed_quads = broadcast_quads(seeds, seed);
-          const IntVector bias = hn::Set(kIntTag, biases[seed]);
-          for (std::size_t part = 0; part < kResidentVectorCount; ++part) {
-            group_scores[part] = hn::Max(group_scores[part], compute_scores(row_quads[part], seed_quads, bias));
+          const Words<Coordinate> seed_words = seeds.broadcast_words(seed);
+          const IntVector bias = seeds.broadcast_value(QuantizedSketches::kBiasArray, seed);
+          for (std::size_t part = 0; part < Traits::kResidentVectorCount; ++part) {
+            group_scores[part] = hn::Max(group_scores[part], compute_scores(row_words[part], seed_words, bias));
           }
         }
-        for (std::size_t part = 0; part < kResidentVectorCount; ++part) {
+        for (std::size_t part = 0; part < Traits::kResidentVectorCount; ++part) {
           hn::Store(group_scores[part], kIntTag, output + part * kLaneCount);
           best_scores[part] = hn::Max(best_scores[part], group_scores[part]);
         }
       }
-      for (std::size_t part = 0; part < kResidentVectorCount; ++part)
+      for (std::size_t part = 0; part < Traits::kResidentVectorCount; ++part)
         store_thresholds(best_scores[part], first + part * kLaneCount);
     }
   }
@@ -257,12 +301,11 @@ class TileFilter {
   }
 
   // Lists the (row, group) pairs whose best score passes. Lists avoid an unpredictable branch per pair.
-  HWY_NOINLINE void list_groups(const QuantizedSketches& seeds) {
+  HWY_NOINLINE void list_groups(const Arrays seeds) {
     std::int32_t groups[kListCapacity + kSketchTileSize + kLaneCount];
     std::size_t count = 0;
     const std::int32_t* scores = workspace_.group_scores.data();
-    for (std::size_t first_seed = 0; first_seed < seeds.get_size();
-         first_seed += kGroupSize, scores += kSketchTileSize) {
+    for (std::size_t first_seed = 0; first_seed < seeds.size; first_seed += kGroupSize, scores += kSketchTileSize) {
       const IntVector group = hn::Set(kIntTag, first_seed << kSeedShift);
       for (std::size_t first = 0; first < kSketchTileSize; first += kLaneCount) {
         const auto passes = hn::Gt(hn::Load(kIntTag, scores + first), hn::Load(kIntTag, thresholds_ + first));
@@ -274,18 +317,19 @@ class TileFilter {
   }
 
   // Lists the (row, seed) pairs of `groups` whose score passes.
-  HWY_NOINLINE void list_seeds(const QuantizedSketches& seeds, std::span<const std::int32_t> groups) {
+  HWY_NOINLINE void list_seeds(const Arrays seeds, std::span<const std::int32_t> groups) {
+    const Arrays rows(rows_);
     std::int32_t candidates[kListCapacity + kGroupSize + kLaneCount];
     std::size_t count = 0;
     for (const std::int32_t group : groups) {
       const std::size_t row = group & (kSketchTileSize - 1);
-      const Quads row_quads = make_unsigned(broadcast_quads(rows_, row));
+      const Words<Coordinate> row_words = add_row_offset(rows.broadcast_words(row));
       for (std::size_t offset = 0; offset < kGroupSize; offset += kLaneCount) {
         const std::size_t first = (group >> kSeedShift) + offset;
-        const IntVector biases = hn::Load(kIntTag, seeds.get_array(QuantizedSketches::kBiasArray) + first);
+        const IntVector biases = seeds.load_vector(QuantizedSketches::kBiasArray, first);
         const auto passes =
-            hn::Gt(compute_scores(row_quads, load_quads(seeds, first), biases), hn::Set(kIntTag, thresholds_[row]));
-        const IntVector indexes = hn::Load(kIntTag, seeds.get_array(QuantizedSketches::kIndexArray) + first);
+            hn::Gt(compute_scores(row_words, seeds.load_words(first), biases), hn::Set(kIntTag, thresholds_[row]));
+        const IntVector indexes = seeds.load_vector(QuantizedSketches::kIndexArray, first);
         count += append_selected(hn::Or(hn::ShiftLeft<kSeedShift>(indexes), hn::Set(kIntTag, row)), passes,
                                  candidates + count);
       }
@@ -295,6 +339,7 @@ class TileFilter {
   }
 
   HWY_NOINLINE void apply_candidates(std::span<const std::int32_t> candidates) {
+    excess_work_ += kCandidateWork * std::ssize(candidates);
     visit_sketches(update_.rows, [&](const auto* rows) HWY_ATTR {
       for (const std::int32_t candidate : candidates) {
         const std::size_t row = candidate & (kSketchTileSize - 1);
@@ -307,29 +352,25 @@ class TileFilter {
   HWY_ALIGN std::int32_t thresholds_[kSketchTileSize];
   std::uint64_t keys_[kSketchTileSize];
   const SeedUpdate update_;
-  const SketchGrid& grid_;
+  const SketchGrid grid_;
   FilterWorkspace& workspace_;
   const QuantizedSketches& rows_;
   std::span<const std::uint32_t> row_indexes_;
+  std::ptrdiff_t excess_work_ = 0;
   float seed_error_;
   float steps_per_root_cost_;
   float tie_distance_;  // Distances that differ by less may round to the same subnormal cost.
 };
 
 void apply_filtered(const SeedUpdate& update, std::span<const std::uint32_t> row_indexes,
-                    std::span<const std::uint32_t> seed_indexes, const SketchGrid& grid, FilterWorkspace& workspace) {
-  const float seed_error = quantize_sketches(SketchSpan(update.seeds), seed_indexes, grid, workspace.seeds);
-  workspace.group_scores.resize((update.seeds.size() / kGroupSize + 1) * kSketchTileSize);
-  TileFilter filter(update, grid, seed_error, workspace);
-  while (!row_indexes.empty()) {
-    // A stored tile is never split, because its rows are close to each other.
-    std::size_t count = std::min(kSketchTileSize, row_indexes.size());
-    while (count < row_indexes.size() &&
-           row_indexes[count - 1] / kSketchTileSize == row_indexes[count] / kSketchTileSize)
-      --count;
-    filter.apply_seeds(row_indexes.first(count));
-    row_indexes = row_indexes.subspan(count);
-  }
+                    std::span<const std::uint32_t> seed_indexes, const SketchBounds& bounds,
+                    FilterWorkspace& workspace) {
+  TileFilter<std::int8_t> int8_filter(update, seed_indexes, bounds, workspace);
+  while (!row_indexes.empty() && !int8_filter.is_grid_too_coarse())
+    row_indexes = int8_filter.apply_to_first_tile(row_indexes);
+  if (row_indexes.empty()) return;
+  TileFilter<std::int16_t> int16_filter(update, seed_indexes, bounds, workspace);
+  while (!row_indexes.empty()) row_indexes = int16_filter.apply_to_first_tile(row_indexes);
 }
 
 }  // namespace
@@ -348,9 +389,9 @@ void apply_seeds_directly(const SeedUpdate& update, std::span<const std::uint32_
 }
 
 void apply_seeds_filtered(const SeedUpdate& update, std::span<const std::uint32_t> row_indexes,
-                          std::span<const std::uint32_t> seed_indexes, const SketchGrid& grid,
+                          std::span<const std::uint32_t> seed_indexes, const SketchBounds& bounds,
                           FilterWorkspace& workspace) {
-  HWY_DYNAMIC_DISPATCH(apply_filtered)(update, row_indexes, seed_indexes, grid, workspace);
+  HWY_DYNAMIC_DISPATCH(apply_filtered)(update, row_indexes, seed_indexes, bounds, workspace);
 }
 
 }  // namespace coreset

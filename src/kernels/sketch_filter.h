@@ -36,10 +36,10 @@ struct FilterWorkspace {
   Buffer<std::int32_t> group_scores;
 };
 
-// Has the same effect as apply_seeds_directly, but computes in float64 only the pairs that int8 cannot rule out.
-// `grid` must clamp none of the rows and seeds. `row_indexes` must ascend.
+// Has the same effect as apply_seeds_directly, but computes in float64 only the pairs that integers cannot rule out.
+// `bounds` must contain the rows and seeds. `row_indexes` must ascend.
 void apply_seeds_filtered(const SeedUpdate& update, std::span<const std::uint32_t> row_indexes,
-                          std::span<const std::uint32_t> seed_indexes, const SketchGrid& grid,
+                          std::span<const std::uint32_t> seed_indexes, const SketchBounds& bounds,
                           FilterWorkspace& workspace);
 
 }  // namespace coreset

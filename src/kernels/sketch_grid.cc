@@ -44,20 +44,24 @@ HWY_INLINE void prefetch_upcoming(const StoredSketch* sketches, std::span<const 
   if constexpr (sizeof(StoredSketch) > 64) __builtin_prefetch(&upcoming.back());
 }
 
-void compute_distances(SketchSpan sketches, std::span<const std::uint32_t> indexes, const Sketch& center,
-                       std::span<double> output) {
+HWY_FLATTEN void compute_distances(SketchSpan sketches, std::span<const std::uint32_t> indexes, const Sketch& center,
+                                   std::span<double> output) {
   visit_sketches(sketches, [&](const auto* data) HWY_ATTR {
     const SketchVectors center_vectors = load_sketch(center);
-    for (std::size_t index = 0; index < indexes.size(); ++index) {
-      prefetch_upcoming(data, indexes, index);
+    const auto get_squares = [&](std::size_t index) HWY_ATTR {
       const SketchVectors vectors = load_sketch(data[indexes[index]]);
-      auto sum = hn::Zero(kDoubleTag);
+      auto squares = hn::Zero(kDoubleTag);
       for (std::size_t part = 0; part < kPartCount; ++part) {
         const auto difference = hn::Sub(vectors.parts[part], center_vectors.parts[part]);
-        sum = hn::MulAdd(difference, difference, sum);
+        squares = hn::MulAdd(difference, difference, squares);
       }
-      output[index] = hn::ReduceSum(kDoubleTag, sum);
+      return squares;
+    };
+    std::size_t index = 0;
+    for (; index + kDoubleLaneCount <= indexes.size(); index += kDoubleLaneCount) {
+      hn::StoreU(sum_each_vector<kDoubleLaneCount>(kDoubleTag, index, get_squares), kDoubleTag, &output[index]);
     }
+    for (; index < indexes.size(); ++index) output[index] = hn::ReduceSum(kDoubleTag, get_squares(index));
   });
 }
 
@@ -79,65 +83,85 @@ void extend(SketchSpan sketches, std::span<const std::uint32_t> indexes, SketchB
   });
 }
 
-// Writes the kSketchDimension coordinates of `sketch` and returns the squared quantization error.
-HWY_INLINE float quantize_sketch(const SketchVectors& sketch, const SketchVectors& origin, double inverse_step,
-                                 std::int8_t* coordinates) {
+// Writes each sketch's coordinates to `coordinates`, and one vector of squared errors to `squared_errors`.
+template <typename StoredSketch, typename UnsignedCoordinate>
+HWY_INLINE void quantize_tile(const StoredSketch* sketches, std::span<const std::uint32_t> indexes, std::size_t count,
+                              const SketchGrid& grid, UnsignedCoordinate* coordinates, float* squared_errors) {
   const hn::Half<decltype(kFloatTag)> half_tag;
-  const hn::Rebind<std::int8_t, decltype(kIntTag)> byte_tag;
-  const auto scale_part = [&](std::size_t part) HWY_ATTR {
-    return hn::DemoteTo(half_tag,
-                        hn::Mul(hn::Sub(sketch.parts[part], origin.parts[part]), hn::Set(kDoubleTag, inverse_step)));
-  };
-  auto squared_errors = hn::Zero(kFloatTag);
-  for (std::size_t part = 0; part < kPartCount; part += 2) {
-    const auto values = hn::Clamp(hn::Combine(kFloatTag, scale_part(part + 1), scale_part(part)),
-                                  hn::Set(kFloatTag, -127), hn::Set(kFloatTag, 127));
-    // Adding 1.5 * 2^23 rounds to an integer and leaves it in the low bits.
-    const auto shifted = hn::Add(values, hn::Set(kFloatTag, 0x1.8p23F));
-    const auto errors = hn::Sub(values, hn::Sub(shifted, hn::Set(kFloatTag, 0x1.8p23F)));
-    squared_errors = hn::MulAdd(errors, errors, squared_errors);
-    const auto bytes = hn::TruncateTo(hn::RebindToUnsigned<decltype(byte_tag)>(),
-                                      hn::BitCast(hn::ScalableTag<std::uint32_t>(), shifted));
-    hn::StoreU(hn::BitCast(byte_tag, bytes), byte_tag, coordinates + part * kDoubleLaneCount);
+  const hn::Rebind<UnsignedCoordinate, decltype(kIntTag)> coordinate_tag;
+  const SketchVectors origin = load_sketch(grid.origin);
+  const auto inverse_step = hn::Set(kDoubleTag, grid.inverse_step);
+  const auto upper = hn::Set(kFloatTag, grid.max_coordinate);
+  const auto lower = hn::Neg(upper);
+  const auto shift = hn::Set(kFloatTag, 0x1.8p23F);  // Adding it rounds to an integer, which it leaves in the low bits.
+  for (std::size_t index = 0; index < count; ++index) {
+    prefetch_upcoming(sketches, indexes, index);
+    const SketchVectors sketch = load_sketch(sketches[indexes[index]]);
+    const auto scale_part = [&](std::size_t part) HWY_ATTR {
+      return hn::DemoteTo(half_tag, hn::Mul(hn::Sub(sketch.parts[part], origin.parts[part]), inverse_step));
+    };
+    auto squares = hn::Zero(kFloatTag);
+    for (std::size_t part = 0; part < kPartCount; part += 2) {
+      const auto values = hn::Clamp(hn::Combine(kFloatTag, scale_part(part + 1), scale_part(part)), lower, upper);
+      const auto shifted = hn::Add(values, shift);
+      const auto errors = hn::Sub(values, hn::Sub(shifted, shift));
+      squares = hn::MulAdd(errors, errors, squares);
+      const auto truncated = hn::TruncateTo(coordinate_tag, hn::BitCast(hn::ScalableTag<std::uint32_t>(), shifted));
+      hn::StoreU(truncated, coordinate_tag, coordinates + index * kSketchDimension + part * kDoubleLaneCount);
+    }
+    hn::Store(squares, kFloatTag, squared_errors + index * kLaneCount);
   }
-  return hn::ReduceSum(kFloatTag, squared_errors);
 }
 
-float quantize(SketchSpan sketches, std::span<const std::uint32_t> indexes, const SketchGrid& grid,
-               QuantizedSketches& output) {
+// Returns the words of kLaneCount sketches that lie one after another.
+template <typename Coordinate>
+HWY_INLINE Words<Coordinate> load_transposed(const std::int32_t* values) {
+  Words<Coordinate> words;
+  IntVector* vectors = words.vectors;
+  hn::LoadInterleaved4(kIntTag, values, vectors[0], vectors[1], vectors[2], vectors[3]);
+  if constexpr (!GridTraits<Coordinate>::kIsInt8) {
+    hn::LoadInterleaved4(kIntTag, values + 4 * kLaneCount, vectors[4], vectors[5], vectors[6], vectors[7]);
+    for (std::size_t word = 0; word < 4; ++word) {
+      const IntVector even = hn::ConcatEven(kIntTag, vectors[word + 4], vectors[word]);
+      vectors[word + 4] = hn::ConcatOdd(kIntTag, vectors[word + 4], vectors[word]);
+      vectors[word] = even;
+    }
+  }
+  return words;
+}
+
+template <typename Coordinate>
+HWY_FLATTEN float quantize_as(SketchSpan sketches, std::span<const std::uint32_t> indexes, const SketchGrid& grid,
+                              QuantizedSketches& output) {
+  using Traits = GridTraits<Coordinate>;
   output.resize(indexes.size());
   std::ranges::copy(indexes, output.get_array(QuantizedSketches::kIndexArray));
   auto max_errors = hn::Zero(kFloatTag);
   for (std::size_t first = 0; first < indexes.size(); first += kSketchTileSize) {
     const std::size_t count = std::min(kSketchTileSize, indexes.size() - first);
-    HWY_ALIGN std::int32_t coordinates[kSketchTileSize * kQuadCount];
-    HWY_ALIGN float squared_errors[kSketchTileSize];
+    HWY_ALIGN std::int32_t coordinates[kSketchTileSize * Traits::kWordCount];
+    HWY_ALIGN float squared_errors[kSketchTileSize * kLaneCount];
     visit_sketches(sketches, [&](const auto* data) HWY_ATTR {
-      const SketchVectors origin = load_sketch(grid.origin);
-      const double inverse_step = grid.inverse_step;
-      for (std::size_t index = 0; index < count; ++index) {
-        prefetch_upcoming(data, indexes, first + index);
-        squared_errors[index] = quantize_sketch(load_sketch(data[indexes[first + index]]), origin, inverse_step,
-                                                reinterpret_cast<std::int8_t*>(coordinates + index * kQuadCount));
-      }
+      quantize_tile(data, indexes.subspan(first), count, grid,
+                    reinterpret_cast<std::make_unsigned_t<Coordinate>*>(coordinates), squared_errors);
     });
-    std::fill(coordinates + count * kQuadCount, std::end(coordinates), 0);
-    std::fill(squared_errors + count, std::end(squared_errors), 0);
+    std::fill(coordinates + count * Traits::kWordCount, std::end(coordinates), 0);
+    std::fill(squared_errors + count * kLaneCount, std::end(squared_errors), 0);
     for (std::size_t index = 0; index < kSketchTileSize; index += kLaneCount) {
       const auto store = [&](std::size_t array, IntVector vector)
                              HWY_ATTR { hn::Store(vector, kIntTag, output.get_array(array) + first + index); };
-      Quads quads;
-      hn::LoadInterleaved4(kIntTag, coordinates + index * kQuadCount, quads.vectors[0], quads.vectors[1],
-                           quads.vectors[2], quads.vectors[3]);
-      for (std::size_t quad = 0; quad < kQuadCount; ++quad) store(quad, quads.vectors[quad]);
-      const IntVector zero = hn::Zero(kIntTag);
-      const IntVector offsets = hn::Neg(compute_scores(make_unsigned({zero, zero, zero, zero}), quads, zero));
-      const IntVector norms = compute_scores(make_unsigned(quads), quads, offsets);
+      const auto words = load_transposed<Coordinate>(coordinates + index * Traits::kWordCount);
+      for (std::size_t word = 0; word < Traits::kWordCount; ++word)
+        store(QuantizedSketches::kFirstWordArray + word, words.vectors[word]);
+      const IntVector offsets = hn::Neg(compute_scores(add_row_offset(Words<Coordinate>{}), words, hn::Zero(kIntTag)));
+      const IntVector norms = compute_scores(add_row_offset(words), words, offsets);
       const auto is_used = hn::Lt(hn::Iota(kIntTag, index), hn::Set(kIntTag, count));
       store(QuantizedSketches::kBiasArray,
             hn::IfThenElse(is_used, hn::Sub(offsets, hn::ShiftRight<1>(norms)), hn::Set(kIntTag, kPaddingBias)));
       store(QuantizedSketches::kNormArray, norms);
-      const auto errors = hn::Sqrt(hn::Load(kFloatTag, squared_errors + index));
+      const auto errors = hn::Sqrt(sum_each_vector<kLaneCount>(kFloatTag, index, [&](std::size_t sketch) HWY_ATTR {
+        return hn::Load(kFloatTag, squared_errors + sketch * kLaneCount);
+      }));
       store(QuantizedSketches::kErrorArray, hn::BitCast(kIntTag, errors));
       max_errors = hn::Max(max_errors, errors);
     }
@@ -145,28 +169,39 @@ float quantize(SketchSpan sketches, std::span<const std::uint32_t> indexes, cons
   return hn::ReduceMax(kFloatTag, max_errors);
 }
 
-void find_nearest(const QuantizedSketches& rows, const QuantizedSketches& centers, std::span<std::uint32_t> output) {
+float quantize(SketchSpan sketches, std::span<const std::uint32_t> indexes, const SketchGrid& grid,
+               QuantizedSketches& output) {
+  return grid.max_coordinate <= kMaxInt8Coordinate ? quantize_as<std::int8_t>(sketches, indexes, grid, output)
+                                                   : quantize_as<std::int16_t>(sketches, indexes, grid, output);
+}
+
+void find_nearest(const QuantizedSketches& quantized_rows, const QuantizedSketches& quantized_centers,
+                  std::span<std::uint32_t> output) {
+  using Coordinate = std::int8_t;
+  using Traits = GridTraits<Coordinate>;
+  const QuantizedArrays<Coordinate> rows(quantized_rows);
+  const QuantizedArrays<Coordinate> centers(quantized_centers);
   constexpr int kIndexBitCount = 10;
   static_assert(kMaxQuantizedCenterCount == 1 << kIndexBitCount);
-  for (std::size_t first = 0; first < rows.get_size(); first += kResidentVectorCount * kLaneCount) {
-    Quads row_quads[kResidentVectorCount];
-    IntVector best_keys[kResidentVectorCount];
-    for (std::size_t part = 0; part < kResidentVectorCount; ++part) {
-      row_quads[part] = make_unsigned(load_quads(rows, first + part * kLaneCount));
+  for (std::size_t first = 0; first < rows.size; first += Traits::kResidentVectorCount * kLaneCount) {
+    Words<Coordinate> row_words[Traits::kResidentVectorCount];
+    IntVector best_keys[Traits::kResidentVectorCount];
+    for (std::size_t part = 0; part < Traits::kResidentVectorCount; ++part) {
+      row_words[part] = add_row_offset(rows.load_words(first + part * kLaneCount));
       best_keys[part] = hn::Set(kIntTag, kPaddingBias);
     }
-    for (std::size_t center = 0; center < centers.get_size(); ++center) {
-      const Quads center_quads = broadcast_quads(centers, center);
-      const IntVector bias = hn::Set(kIntTag, centers.get_array(QuantizedSketches::kBiasArray)[center]);
-      for (std::size_t part = 0; part < kResidentVectorCount; ++part) {
-        const IntVector scores = compute_scores(row_quads[part], center_quads, bias);
+    for (std::size_t center = 0; center < centers.size; ++center) {
+      const Words<Coordinate> center_words = centers.broadcast_words(center);
+      const IntVector bias = centers.broadcast_value(QuantizedSketches::kBiasArray, center);
+      for (std::size_t part = 0; part < Traits::kResidentVectorCount; ++part) {
+        const IntVector scores = compute_scores(row_words[part], center_words, bias);
         best_keys[part] =
             hn::Max(best_keys[part], hn::Or(hn::ShiftLeft<kIndexBitCount>(scores), hn::Set(kIntTag, center)));
       }
     }
-    for (std::size_t part = 0; part < kResidentVectorCount; ++part) {
+    for (std::size_t part = 0; part < Traits::kResidentVectorCount; ++part) {
       const std::size_t row = first + part * kLaneCount;
-      const IntVector norms = hn::Load(kIntTag, rows.get_array(QuantizedSketches::kNormArray) + row);
+      const IntVector norms = rows.load_vector(QuantizedSketches::kNormArray, row);
       const IntVector distances =
           hn::Max(hn::Sub(norms, hn::ShiftLeft<1>(hn::ShiftRight<kIndexBitCount>(best_keys[part]))), hn::Zero(kIntTag));
       const IntVector keys = hn::OrAnd(hn::ShiftLeft<kIndexBitCount>(distances), best_keys[part],

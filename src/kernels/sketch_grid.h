@@ -8,7 +8,7 @@
 #include "base/sketch.h"
 #include "kernels/sketch_span.h"
 
-// The SIMD kernels that map sketches to an int8 grid. All run on the calling thread.
+// The SIMD kernels that map sketches to an integer grid. All run on the calling thread.
 namespace coreset {
 
 // The number of rows that the kernels hold in registers, and that skip distant seeds together.
@@ -19,28 +19,33 @@ struct SketchBounds {
   Sketch upper;
 };
 
-// Maps a value to round((value - origin) * inverse_step), clamped to [-127, 127].
+// Maps a value to round((value - origin) * inverse_step), clamped to [-max_coordinate, max_coordinate].
 struct SketchGrid {
   Sketch origin;
   double inverse_step;
+  int max_coordinate;  // Up to kMaxInt8Coordinate, coordinates are int8; above, they are int16.
 };
+
+// The limits that keep products and their sums from overflowing. Without VNNI, four int8 products are added in int16.
+inline constexpr int kMaxInt8Coordinate = 127;
+inline constexpr int kMaxPortableInt8Coordinate = 63;
+inline constexpr int kMaxInt16Coordinate = 4095;
 
 // Sketches on a grid, as a structure of int32 arrays that are padded to a multiple of kSketchTileSize.
 class QuantizedSketches {
  public:
-  // Arrays 0 to 3 hold four int8 coordinates per element.
-  static constexpr std::size_t kQuadCount = kSketchDimension / 4;
-  static constexpr std::size_t kBiasArray = 4;   // -128 * (sum of coordinates) - floor(squared norm / 2).
-  static constexpr std::size_t kIndexArray = 5;  // The index in the source.
-  static constexpr std::size_t kNormArray = 6;   // The squared norm.
-  static constexpr std::size_t kErrorArray = 7;  // The float32 bits of the quantization error's norm, in steps.
+  static constexpr std::size_t kNormArray = 0;       // The squared norm.
+  static constexpr std::size_t kErrorArray = 1;      // The float32 bits of the quantization error's norm, in steps.
+  static constexpr std::size_t kIndexArray = 2;      // The index in the source.
+  static constexpr std::size_t kBiasArray = 3;       // The term that compute_scores adds for a seed.
+  static constexpr std::size_t kFirstWordArray = 4;  // Each of the rest holds four int8 or two int16 coordinates.
 
   // Leaves the contents unspecified.
   void resize(std::size_t size) {
     size_ = size;
     if (size + kSketchTileSize <= stride_) return;
     stride_ = (size / kSketchTileSize + 2) * kSketchTileSize + 16;  // An odd number of cache lines avoids conflicts.
-    values_ = Buffer<std::int32_t>(stride_ * (kErrorArray + 1));
+    values_ = Buffer<std::int32_t>(stride_ * (kFirstWordArray + kSketchDimension / 2));
   }
 
   [[nodiscard]] std::size_t get_size() const { return size_; }
@@ -69,7 +74,7 @@ float quantize_sketches(SketchSpan sketches, std::span<const std::uint32_t> inde
 inline constexpr std::size_t kMaxQuantizedCenterCount = 1024;
 
 // Sets output[i] to kMaxQuantizedCenterCount * (squared distance, to within 1) + index for the center nearest to
-// row i. `output` must be padded to a multiple of kSketchTileSize.
+// row i. The grid must be within kMaxPortableInt8Coordinate, and `output` padded to whole tiles.
 void find_nearest_quantized(const QuantizedSketches& rows, const QuantizedSketches& centers,
                             std::span<std::uint32_t> output);
 

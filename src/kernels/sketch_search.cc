@@ -42,7 +42,10 @@ void SketchSearch::apply_seeds(const SeedUpdate& update) {
     if (std::min(core_rows_.size(), nearby_seeds_.size()) <= kMaxDirectCount) {
       apply_seeds_directly(update, core_rows_, nearby_seeds_);
     } else {
-      apply_seeds_filtered(update, core_rows_, nearby_seeds_, make_grid(update, center), workspace_);
+      SketchBounds bounds{.lower = center, .upper = center};
+      extend_bounds(update.rows, core_rows_, bounds);
+      extend_bounds(SketchSpan(update.seeds), nearby_seeds_, bounds);
+      apply_seeds_filtered(update, core_rows_, nearby_seeds_, bounds, workspace_);
     }
   }
 }
@@ -87,20 +90,6 @@ void SketchSearch::select_nearby_seeds(const SeedUpdate& update, const Sketch& c
     count += distances_[seed] <= radius * radius ? 1 : 0;
   }
   nearby_seeds_.resize(count);
-}
-
-SketchGrid SketchSearch::make_grid(const SeedUpdate& update, const Sketch& center) const {
-  SketchBounds bounds{.lower = center, .upper = center};
-  extend_bounds(update.rows, core_rows_, bounds);
-  extend_bounds(SketchSpan(update.seeds), nearby_seeds_, bounds);
-  SketchGrid grid{};
-  double half_width = 0x1p-400;
-  for (std::size_t axis = 0; axis < kSketchDimension; ++axis) {
-    grid.origin[axis] = std::midpoint(bounds.lower[axis], bounds.upper[axis]);
-    half_width = std::max({half_width, bounds.upper[axis] - grid.origin[axis], grid.origin[axis] - bounds.lower[axis]});
-  }
-  grid.inverse_step = 127 / half_width;
-  return grid;
 }
 
 }  // namespace coreset

@@ -25,7 +25,6 @@ class SketchSearch {
   CoreExtent select_core_rows(const SeedUpdate& update, const Sketch& center, double squared_radius);
   // Sets nearby_seeds_ to the seeds that may be nearest to a core row.
   void select_nearby_seeds(const SeedUpdate& update, const Sketch& center, const CoreExtent& extent);
-  [[nodiscard]] SketchGrid make_grid(const SeedUpdate& update, const Sketch& center) const;
 
   Buffer<std::uint32_t> pending_rows_;
   Buffer<std::uint32_t> core_rows_;
