@@ -11,8 +11,7 @@ export CCACHE_BASEDIR := $(CURDIR)
 # Tests and benchmarks run the programs of this build.
 export CORESET_BINARY_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/bin
 CORE_COUNT := $(shell nproc)
-# Each pytest worker runs a cluster and a multithreaded oracle.
-TEST_WORKER_COUNT ?= $(shell echo $$(( ($(CORE_COUNT) + 1) / 2 )))
+TEST_WORKER_COUNT ?= $(CORE_COUNT)
 CPP_FILES = $(shell find src tests bench -name '*.cc' -o -name '*.h')
 
 build: configure

@@ -18,7 +18,7 @@ def run_dataset(tmp_path):
     def run(dataset, **options):
         directory = tmp_path / f"job{len(list(tmp_path.iterdir()))}"
         dataset.write_sites(directory / "input")
-        defaults = {"k": dataset.k, "threads": get_thread_count()}
+        defaults = {"k": dataset.k, "threads": max(2, get_thread_count())}
         return run_job(directory / "input", directory / "output", **(defaults | options))
 
     return run

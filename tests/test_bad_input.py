@@ -8,6 +8,8 @@ import pytest
 from harness.datasets import Dataset
 from harness.product import CommandError, run_job
 
+INVALID_ARGUMENT_EXIT_STATUS = 2
+
 
 @pytest.fixture
 def input_directory(tmp_path):
@@ -25,7 +27,7 @@ def get_error_message(input_directory, **options):
     output_directory = input_directory.parent / "output"
     with pytest.raises(CommandError) as failure:
         run_job(input_directory, output_directory, **({"k": 3} | options))
-    assert 0 < failure.value.exit_status < 128
+    assert failure.value.exit_status == INVALID_ARGUMENT_EXIT_STATUS, failure.value.stderr
     assert list(output_directory.glob("*")) == []
     # The temporary path contains digits and the test's name, which must not satisfy an assertion.
     return failure.value.stderr.replace(str(input_directory.parent), "")

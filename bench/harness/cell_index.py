@@ -8,6 +8,9 @@ from scipy.sparse import csc_array
 from harness.arrays import FloatArray, IndexArray, compute_squared_norms, map_parallel, split_rows
 from harness.oracle import assign_rows
 
+# With fewer multiplications per block, threads spend more time contending for the interpreter lock than they save.
+MIN_PARALLEL_BLOCK_OPERATIONS = 2_000_000
+
 
 @dataclass(frozen=True)
 class ClusterMoments:
@@ -76,6 +79,7 @@ class CellIndex:
             row_weights = np.ones(len(row_indexes)) if weights is None else weights[row_indexes]
             return _Block(anchor, radius, residuals, row_weights, row_weights * costs[row_indexes])
 
+        self._row_count = len(points)
         row_width = max(points.shape[1], min(len(anchors), 256), 16)
         self._blocks = list(
             map_parallel(build_block, [cell[block] for cell in cells for block in split_rows(len(cell), row_width)])
@@ -83,7 +87,9 @@ class CellIndex:
 
     def compute_moments(self, centers: FloatArray) -> ClusterMoments:
         total = ClusterMoments(np.zeros(len(centers)), np.zeros(centers.shape), np.zeros(len(centers)))
-        for owners, moments in map_parallel(lambda block: block.compute_moments(centers), self._blocks):
+        is_parallel = self._row_count / len(self._blocks) * centers.size >= MIN_PARALLEL_BLOCK_OPERATIONS
+        map_blocks = map_parallel if is_parallel else map
+        for owners, moments in map_blocks(lambda block: block.compute_moments(centers), self._blocks):
             total.weights[owners] += moments.weights
             total.residual_sums[owners] += moments.residual_sums
             total.costs[owners] += moments.costs

@@ -16,6 +16,7 @@ from typing import Any
 
 import faiss
 import numpy as np
+from faiss.contrib.clustering import reassign_centroids
 from scipy.sparse import csc_array
 from threadpoolctl import threadpool_info
 
@@ -43,6 +44,7 @@ class PeerInput:
     directory: Path
     workload: Workload
     sites_by_region: dict[str, list[dict[str, Any]]]
+    use_openmp: bool
 
     def sample_regions(self, row_count: int) -> list[FloatArray]:
         """Returns each region's part of a uniform sample of about `row_count` rows."""
@@ -82,9 +84,36 @@ def dequantize_rows(payload: bytes, dimension: int) -> FloatArray:
     return rows
 
 
+def sum_clusters(rows: FloatArray, centers: FloatArray, use_openmp: bool) -> FloatArray:
+    """Returns each cluster's row sum and, in the last column, row count."""
+    k = len(centers)
+    if use_openmp:
+        labels = faiss.knn(rows, centers, 1)[1].ravel()
+    else:
+        blocks = np.array_split(rows, get_thread_count() * -(-len(rows) // (2048 * get_thread_count())))
+        labels = np.concatenate(list(map_parallel(lambda block: faiss.knn(block, centers, 1)[1].ravel(), blocks)))
+    membership = csc_array((np.ones(len(rows), np.float32), labels, np.arange(len(rows) + 1)), (k, len(rows))).tocsr()
+    totals = np.empty((k, rows.shape[1] + 1), np.float32)
+    totals[:, -1] = np.diff(membership.indptr)
+
+    def sum_range(clusters: slice) -> None:
+        totals[clusters, :-1] = membership[clusters] @ rows
+
+    range_size = -(-k // get_thread_count())
+    list(map_parallel(sum_range, [slice(start, start + range_size) for start in range(0, k, range_size)]))
+    return totals
+
+
+def compute_centers(totals: FloatArray) -> FloatArray:
+    """The update step of FAISS's k-means, in which an empty cluster splits a large one."""
+    centers = (totals[:, :-1] / np.maximum(totals[:, -1:], 1)).astype(np.float32)
+    reassign_centroids(totals[:, -1].astype(np.int64), centers, np.random.RandomState(0))
+    return centers
+
+
 def run_uniform_sample(data: PeerInput, links: RegionLinks, stopwatch: Stopwatch) -> FloatArray:
     """Gathers 256 k uniformly sampled rows at 8 bits a value, and runs FAISS's k-means on them."""
-    k = data.workload.k
+    k, seed = data.workload.k, data.workload.seed
     samples = data.sample_regions(SAMPLE_ROWS_PER_CENTER * k)
     dimension = samples[0].shape[1]
     with stopwatch.measure("coding"):
@@ -95,25 +124,23 @@ def run_uniform_sample(data: PeerInput, links: RegionLinks, stopwatch: Stopwatch
     with stopwatch.measure("coding"):
         rows = dequantize_rows(b"".join(payloads), dimension)
     with stopwatch.measure("FAISS"):
-        kmeans = faiss.Kmeans(
-            dimension, k, niter=ITERATION_COUNT, seed=data.workload.seed, max_points_per_centroid=len(rows)
-        )
-        kmeans.train(rows)
-    return np.asarray(kmeans.centroids)
+        if data.use_openmp:
+            kmeans = faiss.Kmeans(dimension, k, niter=ITERATION_COUNT, seed=seed, max_points_per_centroid=len(rows))
+            kmeans.train(rows)
+            return np.asarray(kmeans.centroids)
+        centers = rows[np.random.default_rng(seed).choice(len(rows), k, replace=False)]
+        for _ in range(ITERATION_COUNT):
+            centers = compute_centers(sum_clusters(rows, centers, use_openmp=False))
+        return centers
 
 
-def sum_region(data: PeerInput, region: str, centers: FloatArray, stopwatch: Stopwatch) -> FloatArray:
-    """Returns each cluster's row sum and, in the last column, row count, as float32."""
-    k, totals = len(centers), np.zeros((len(centers), centers.shape[1] + 1))
+def sum_region(data: PeerInput, region: str, centers: FloatArray, stopwatch: Stopwatch) -> bytes:
+    totals = np.zeros((len(centers), centers.shape[1] + 1))
     for site in data.sites_by_region[region]:
         rows = export_rows(data.directory, "site-rows", site=site["site"])[0]
         with stopwatch.measure("FAISS"):
-            labels = faiss.knn(rows, centers, 1)[1].ravel()
-        with stopwatch.measure("sums"):
-            membership = csc_array((np.ones(len(rows), np.float32), labels, np.arange(len(rows) + 1)), (k, len(rows)))
-            totals[:, :-1] += membership @ rows
-            totals[:, -1] += np.bincount(labels, minlength=k)
-    return totals.astype(np.float32)
+            totals += sum_clusters(rows, centers, data.use_openmp)
+    return totals.astype(np.float32).tobytes()
 
 
 def run_distributed_lloyd(
@@ -126,15 +153,14 @@ def run_distributed_lloyd(
         with stopwatch.measure("links"):
             payloads = links.broadcast(centers.tobytes())
         payloads = [
-            sum_region(data, region, np.frombuffer(payload, np.float32).reshape(k, -1), stopwatch).tobytes()
+            sum_region(data, region, np.frombuffer(payload, np.float32).reshape(k, -1), stopwatch)
             for region, payload in zip(data.sites_by_region, payloads, strict=True)
         ]
         with stopwatch.measure("links"):
             payloads = links.gather(payloads)
-        with stopwatch.measure("sums"):
-            totals = np.frombuffer(b"".join(payloads), np.float32).reshape(len(payloads), k, -1).sum(0, np.float64)
-            is_used = totals[:, -1] > 0
-            centers[is_used] = totals[is_used, :-1] / totals[is_used, -1:]
+        with stopwatch.measure("FAISS"):
+            totals = np.frombuffer(b"".join(payloads), np.float32).reshape(len(payloads), k, -1)
+            centers = compute_centers(totals.sum(axis=0, dtype=np.float64))
     return centers
 
 
@@ -148,6 +174,8 @@ def main() -> None:
         default=2,
         help=f"that `lloyd` runs; time and bytes are scaled to {ITERATION_COUNT}",
     )
+    # Off by default: one serial FAISS call per thread measured faster (journal/0061-peers.md). Try it on other hosts.
+    parser.add_argument("--openmp", action="store_true", help="use FAISS's own threading and faiss.Kmeans")
     arguments = parser.parse_args()
     workload = Workload.from_arguments(arguments)
     blas = next(library for library in threadpool_info() if library["user_api"] == "blas")
@@ -155,7 +183,7 @@ def main() -> None:
     print("{internal_api} {version} ({architecture}, {threading_layer})".format(**blas), flush=True)
 
     with TemporaryDirectory(prefix="coreset-peers-") as directory:
-        data = PeerInput(Path(directory) / "input", workload, defaultdict(list))
+        data = PeerInput(Path(directory) / "input", workload, defaultdict(list), arguments.openmp)
         workload.generate_input(data.directory)
         for site in json.loads((data.directory / "dataset.json").read_text())["sites"]:
             data.sites_by_region[site["region"]].append(site)
