@@ -2,7 +2,6 @@
 
 #include <arrow/array.h>
 #include <arrow/compute/cast.h>
-#include <arrow/extension_type.h>
 #include <arrow/util/key_value_metadata.h>
 #include <parquet/arrow/reader.h>
 #include <parquet/arrow/schema.h>
@@ -21,16 +20,12 @@ namespace {
 
 constexpr std::int64_t kRecordBatchValueCount = std::int64_t{1} << 19;
 
-const arrow::DataType& get_storage_type(const arrow::DataType& type) {
-  return type.id() == arrow::Type::EXTENSION ? *static_cast<const arrow::ExtensionType&>(type).storage_type() : type;
-}
-
 bool is_number_type(const arrow::DataType& type) {
   return arrow::is_numeric(type.id()) || arrow::is_decimal(type.id()) || type.id() == arrow::Type::BOOL;
 }
 
 ColumnKind classify_type(const arrow::DataType& type) {
-  if (arrow::is_list(type.id()) && is_number_type(*type.field(0)->type())) return ColumnKind::kNumberList;
+  if (type.id() == arrow::Type::LIST && is_number_type(*type.field(0)->type())) return ColumnKind::kNumberList;
   return is_number_type(type) ? ColumnKind::kNumber : ColumnKind::kOther;
 }
 
@@ -44,8 +39,8 @@ std::vector<ColumnDescription> describe_columns(const arrow::Schema& schema) {
   for (const auto& field : schema.fields()) {
     const bool is_index = field->name().starts_with("__index_level_") ||
                           std::ranges::any_of(index_names, [&](const auto& name) { return name == field->name(); });
-    columns.push_back({field->name(), classify_type(get_storage_type(*field->type())),
-                       fmt::format("type {}", field->type()->ToString()), is_index});
+    columns.push_back(
+        {field->name(), classify_type(*field->type()), fmt::format("type {}", field->type()->ToString()), is_index});
   }
   return columns;
 }
@@ -65,14 +60,6 @@ void visit_values(const arrow::ArrayData& array, const Visitor& visitor) {
         visit_if(UINT16, std::uint16_t{}) || visit_if(UINT8, std::uint8_t{}))) {
     throw Error(ErrorCode::kInternal, "cannot decode Arrow values of type {}", array.type->ToString());
   }
-}
-
-// Calls visitor(list) with the concrete type of a list array.
-template <typename Visitor>
-void visit_list(const arrow::Array& array, const Visitor& visitor) {
-  if (array.type_id() == arrow::Type::LIST) return visitor(static_cast<const arrow::ListArray&>(array));
-  if (array.type_id() == arrow::Type::LARGE_LIST) return visitor(static_cast<const arrow::LargeListArray&>(array));
-  visitor(static_cast<const arrow::FixedSizeListArray&>(array));
 }
 
 class ParquetReader final : public RecordBatchReader {
@@ -108,6 +95,11 @@ class ParquetReader final : public RecordBatchReader {
     arrow_properties.set_pre_buffer(false);
     parquet::arrow::FileReaderBuilder builder;
     check_status(builder.OpenFile(get_path().string(), /*memory_map=*/false, properties));
+    // Without the stored Arrow schema, every kind of list is read as a plain list. With it, Arrow fails a whole batch
+    // on one null fixed-size list. The reader has no option to ignore the schema.
+    if (const auto key_values = builder.raw_reader()->metadata()->key_value_metadata()) {
+      static_cast<void>(std::const_pointer_cast<arrow::KeyValueMetadata>(key_values)->Delete("ARROW:schema"));
+    }
     check_status(builder.properties(arrow_properties)->Build(&file_));
   }
 
@@ -120,15 +112,12 @@ class ParquetReader final : public RecordBatchReader {
   }
 
   [[nodiscard]] IdType find_id_type(const arrow::Field& field) const {
-    const arrow::DataType* type = field.type().get();
-    if (type->id() == arrow::Type::DICTIONARY) {
-      type = static_cast<const arrow::DictionaryType*>(type)->value_type().get();
-    }
+    const arrow::Type::type type_id = field.type()->id();
     // kInteger promises that the IDs fit int64.
-    if (type->id() == arrow::Type::UINT64 || type->id() == arrow::Type::STRING_VIEW) return IdType::kString;
-    if (arrow::is_string(type->id()) || arrow::is_decimal(type->id())) return IdType::kString;
-    if (arrow::is_integer(type->id())) return IdType::kInteger;
-    refuse_file("--id-column={:?} has type {}, expected an integer or string type", field.name(), type->ToString());
+    if (arrow::is_integer(type_id) && type_id != arrow::Type::UINT64) return IdType::kInteger;
+    if (arrow::is_integer(type_id) || arrow::is_string(type_id) || arrow::is_decimal(type_id)) return IdType::kString;
+    refuse_file("--id-column={:?} has type {}, expected an integer or string type", field.name(),
+                field.type()->ToString());
   }
 
   // The columns of the record batches are in the order of leaf_indexes_.
@@ -151,12 +140,10 @@ class ParquetReader final : public RecordBatchReader {
     std::int64_t best_length = 0;
     while (best_length == 0) {
       if (!load_records()) refuse_file("every list in column {:?} is null or empty", name);
-      visit_list(*list_, [&](const auto& list) {
-        for (std::int64_t row = 0; row < list.length(); ++row) {
-          const std::int64_t length = list.IsNull(row) ? 0 : list.value_length(row);
-          if (length > 0 && ++row_counts[length] > row_counts[best_length]) best_length = length;
-        }
-      });
+      for (std::int64_t row = 0; row < list_->length(); ++row) {
+        const std::int64_t length = list_->IsNull(row) ? 0 : list_->value_length(row);
+        if (length > 0 && ++row_counts[length] > row_counts[best_length]) best_length = length;
+      }
     }
     return best_length;
   }
@@ -172,9 +159,8 @@ class ParquetReader final : public RecordBatchReader {
     if (!records) return nullptr;
     features_.clear();
     if (is_list_) {
-      list_ = records->column(0);
-      if (list_->type_id() == arrow::Type::EXTENSION) list_ = static_cast<arrow::ExtensionArray&>(*list_).storage();
-      visit_list(*list_, [&](const auto& list) { features_.push_back(convert_numbers(list.values())); });
+      list_ = std::static_pointer_cast<arrow::ListArray>(records->column(0));
+      features_.push_back(convert_numbers(list_->values()));
     } else {
       for (std::size_t column = 0; column < get_dimension(); ++column) {
         features_.push_back(convert_numbers(records->column(static_cast<int>(column))));
@@ -187,11 +173,7 @@ class ParquetReader final : public RecordBatchReader {
   }
 
   void decode_records(const arrow::RecordBatch& /*records*/, std::int64_t first_row, RowBatch& batch) override {
-    if (is_list_) {
-      visit_list(*list_, [&](const auto& list) { decode_lists(list, first_row, batch); });
-    } else {
-      decode_columns(first_row, batch);
-    }
+    is_list_ ? decode_lists(*list_, first_row, batch) : decode_columns(first_row, batch);
     for (std::size_t row = 0; row < batch.ids.size(); ++row) {
       const std::int64_t index = first_row + static_cast<std::int64_t>(row);
       if (ids_->IsNull(index)) reject_row(row, fmt::format("ID column {:?} is null", get_options().id_column));
@@ -199,8 +181,7 @@ class ParquetReader final : public RecordBatchReader {
     }
   }
 
-  template <typename ListArray>
-  void decode_lists(const ListArray& list, std::int64_t first_row, RowBatch& batch) {
+  void decode_lists(const arrow::ListArray& list, std::int64_t first_row, RowBatch& batch) {
     const arrow::Array& elements = *features_.front();
     const std::size_t dimension = get_dimension();
     for (std::size_t row = 0; row < batch.rows.get_row_count(); ++row) {
@@ -252,7 +233,7 @@ class ParquetReader final : public RecordBatchReader {
   IdType id_type_ = IdType::kNone;
 
   // The current record batch.
-  std::shared_ptr<arrow::Array> list_;
+  std::shared_ptr<arrow::ListArray> list_;
   std::vector<std::shared_ptr<arrow::Array>> features_;  // One per feature, or the elements of list_.
   std::shared_ptr<arrow::Array> ids_;
 };
