@@ -22,16 +22,31 @@ constexpr hn::ScalableTag<std::uint64_t> kLongs;
 using Words = hn::Vec<decltype(kWords)>;
 using Floats = hn::Vec<decltype(kFloats)>;
 
-// Four AES rounds on each 128-bit block (key, counter). That is a bijection, so no two blocks repeat, and the value of
-// a coordinate does not depend on the vector width.
-HWY_INLINE Words generate_words(Words key, Words counter) {
+// Four AES rounds on each 128-bit block.
+template <typename Bytes>
+HWY_INLINE Bytes encrypt_blocks(Bytes state) {
   constexpr RandomStream kRoundKeys{0};
-  auto state = hn::BitCast(kBytes, hn::Xor(key, counter));
+  constexpr hn::DFromV<Bytes> kTag;
+  constexpr hn::Repartition<std::uint64_t, decltype(kTag)> kKeyTag;
   HWY_UNROLL(4)
   for (std::uint64_t round = 0; round < 4; ++round) {
-    state = hn::AESRound(state, hn::BitCast(kBytes, hn::Set(kLongs, kRoundKeys.get_bits_at(round))));
+    state = hn::AESRound(state, hn::BitCast(kTag, hn::Set(kKeyTag, kRoundKeys.get_bits_at(round))));
   }
-  return hn::BitCast(kWords, state);
+  return state;
+}
+
+// Encrypts the blocks (key, counter). That is a bijection, so no two blocks repeat, and the value of a coordinate does
+// not depend on the vector width.
+HWY_INLINE Words generate_words(Words key, Words counter) {
+  const auto input = hn::BitCast(kBytes, hn::Xor(key, counter));
+#if HWY_TARGET == HWY_AVX2
+  // AVX2 has only 128-bit AES. Splitting the vector once is faster than AESRound's split in every round.
+  constexpr hn::Half<decltype(kBytes)> kHalf;
+  return hn::BitCast(kWords, hn::Combine(kBytes, encrypt_blocks(hn::UpperHalf(kHalf, input)),
+                                         encrypt_blocks(hn::LowerHalf(kHalf, input))));
+#else
+  return hn::BitCast(kWords, encrypt_blocks(input));
+#endif
 }
 
 // A weighted sum of each word's four bytes, with mean near 0. The weights are nearly equal, so the sum is bell-shaped,
