@@ -13,8 +13,8 @@
 namespace coreset {
 namespace {
 
-constexpr std::size_t kBlockSize = 2048;  // Rows that share a grid and a partial sum.
-constexpr std::size_t kBlocksPerTask = 8;
+constexpr std::size_t kBlockSize = 4096;  // Rows that share a grid and a partial sum.
+constexpr std::size_t kBlocksPerTask = 4;
 constexpr std::size_t kMinSliceSize = 64;
 constexpr double kMaxSeedMagnitude = 0x1p200;  // Far above any sketch, and its square is finite.
 

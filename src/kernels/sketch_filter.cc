@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cfloat>
 #include <cmath>
 #include <limits>
 #include <numeric>
@@ -91,11 +92,14 @@ HWY_INLINE IntVector compute_thresholds(IntVector norms, hn::Vec<decltype(kFloat
   return hn::ShiftRight<1>(hn::Sub(hn::Sub(norms, squares), hn::Set(kIntTag, 2)));
 }
 
-SketchGrid make_grid(const SketchBounds& bounds, int max_coordinate) {
+SketchGrid make_grid(SketchSpan rows, const SketchBounds& bounds, int max_coordinate) {
   SketchGrid grid{.max_coordinate = max_coordinate};
   double half_width = 0x1p-400;
   for (std::size_t axis = 0; axis < kSketchDimension; ++axis) {
     grid.origin[axis] = std::midpoint(bounds.lower[axis], bounds.upper[axis]);
+    // Quantizing float32 rows is faster with a float32 origin.
+    if (rows.is_float32())
+      grid.origin[axis] = static_cast<float>(std::clamp<double>(grid.origin[axis], -FLT_MAX, FLT_MAX));
     half_width = std::max({half_width, bounds.upper[axis] - grid.origin[axis], grid.origin[axis] - bounds.lower[axis]});
   }
   grid.inverse_step = max_coordinate / half_width;
@@ -109,7 +113,7 @@ class TileFilter {
   TileFilter(const SeedUpdate& update, std::span<const std::uint32_t> seed_indexes, const SketchBounds& bounds,
              FilterWorkspace& workspace)
       : update_(update),
-        grid_(make_grid(bounds, Traits::kMaxCoordinate)),
+        grid_(make_grid(update.rows, bounds, Traits::kMaxCoordinate)),
         workspace_(workspace),
         rows_(workspace.rows),
         seed_error_(quantize_sketches(SketchSpan(update.seeds), seed_indexes, grid_, workspace.seeds) +

@@ -21,7 +21,6 @@ using namespace sketch_simd;
 constexpr hn::ScalableTag<double> kDoubleTag;
 constexpr std::size_t kDoubleLaneCount = hn::MaxLanes(kDoubleTag);
 constexpr std::size_t kPartCount = kSketchDimension / kDoubleLaneCount;
-constexpr std::size_t kPrefetchDistance = 24;
 
 // One sketch in registers.
 struct SketchVectors {
@@ -34,14 +33,6 @@ HWY_INLINE SketchVectors load_sketch(const StoredSketch& sketch) {
   for (std::size_t part = 0; part < kPartCount; ++part)
     vectors.parts[part] = load_doubles(kDoubleTag, &sketch[part * kDoubleLaneCount]);
   return vectors;
-}
-
-template <typename StoredSketch>
-HWY_INLINE void prefetch_upcoming(const StoredSketch* sketches, std::span<const std::uint32_t> indexes,
-                                  std::size_t index) {
-  const StoredSketch& upcoming = sketches[indexes[std::min(index + kPrefetchDistance, indexes.size() - 1)]];
-  __builtin_prefetch(&upcoming.front());
-  if constexpr (sizeof(StoredSketch) > 64) __builtin_prefetch(&upcoming.back());
 }
 
 HWY_FLATTEN void compute_distances(SketchSpan sketches, std::span<const std::uint32_t> indexes, const Sketch& center,
@@ -66,51 +57,88 @@ HWY_FLATTEN void compute_distances(SketchSpan sketches, std::span<const std::uin
 }
 
 void extend(SketchSpan sketches, std::span<const std::uint32_t> indexes, SketchBounds& bounds) {
-  visit_sketches(sketches, [&](const auto* data) HWY_ATTR {
-    SketchVectors lower = load_sketch(bounds.lower);
-    SketchVectors upper = load_sketch(bounds.upper);
+  if (indexes.empty()) return;
+  visit_sketches(sketches, [&]<typename StoredSketch>(const StoredSketch* data) HWY_ATTR {
+    const hn::ScalableTag<typename StoredSketch::value_type> tag;
+    constexpr std::size_t kStep = hn::MaxLanes(tag);
+    hn::Vec<decltype(tag)> lower[kSketchDimension / kStep];
+    hn::Vec<decltype(tag)> upper[kSketchDimension / kStep];
+    for (std::size_t part = 0; part < std::size(lower); ++part)
+      lower[part] = upper[part] = hn::LoadU(tag, &data[indexes[0]][part * kStep]);
     for (const std::uint32_t index : indexes) {
-      const SketchVectors vectors = load_sketch(data[index]);
-      for (std::size_t part = 0; part < kPartCount; ++part) {
-        lower.parts[part] = hn::Min(lower.parts[part], vectors.parts[part]);
-        upper.parts[part] = hn::Max(upper.parts[part], vectors.parts[part]);
+      for (std::size_t part = 0; part < std::size(lower); ++part) {
+        const auto values = hn::LoadU(tag, &data[index][part * kStep]);
+        lower[part] = hn::Min(lower[part], values);
+        upper[part] = hn::Max(upper[part], values);
       }
     }
-    for (std::size_t part = 0; part < kPartCount; ++part) {
-      hn::StoreU(lower.parts[part], kDoubleTag, &bounds.lower[part * kDoubleLaneCount]);
-      hn::StoreU(upper.parts[part], kDoubleTag, &bounds.upper[part * kDoubleLaneCount]);
+    StoredSketch lower_values;
+    StoredSketch upper_values;
+    for (std::size_t part = 0; part < std::size(lower); ++part) {
+      hn::StoreU(lower[part], tag, &lower_values[part * kStep]);
+      hn::StoreU(upper[part], tag, &upper_values[part * kStep]);
+    }
+    for (std::size_t axis = 0; axis < kSketchDimension; ++axis) {
+      bounds.lower[axis] = std::min<double>(bounds.lower[axis], lower_values[axis]);
+      bounds.upper[axis] = std::max<double>(bounds.upper[axis], upper_values[axis]);
     }
   });
 }
 
 // Writes each sketch's coordinates to `coordinates`, and one vector of squared errors to `squared_errors`.
-template <typename StoredSketch, typename UnsignedCoordinate>
-HWY_INLINE void quantize_tile(const StoredSketch* sketches, std::span<const std::uint32_t> indexes, std::size_t count,
-                              const SketchGrid& grid, UnsignedCoordinate* coordinates, float* squared_errors) {
-  const hn::Half<decltype(kFloatTag)> half_tag;
+// scale_values(sketch, axis) returns the vector of unrounded coordinates that starts at `axis`.
+template <typename StoredSketch, typename UnsignedCoordinate, typename ScaleValues>
+HWY_INLINE void round_coordinates(const StoredSketch* sketches, std::span<const std::uint32_t> indexes,
+                                  const ScaleValues& scale_values, UnsignedCoordinate* coordinates,
+                                  float* squared_errors) {
   const hn::Rebind<UnsignedCoordinate, decltype(kIntTag)> coordinate_tag;
-  const SketchVectors origin = load_sketch(grid.origin);
-  const auto inverse_step = hn::Set(kDoubleTag, grid.inverse_step);
-  const auto upper = hn::Set(kFloatTag, grid.max_coordinate);
-  const auto lower = hn::Neg(upper);
   const auto shift = hn::Set(kFloatTag, 0x1.8p23F);  // Adding it rounds to an integer, which it leaves in the low bits.
-  for (std::size_t index = 0; index < count; ++index) {
-    prefetch_upcoming(sketches, indexes, index);
-    const SketchVectors sketch = load_sketch(sketches[indexes[index]]);
-    const auto scale_part = [&](std::size_t part) HWY_ATTR {
-      return hn::DemoteTo(half_tag, hn::Mul(hn::Sub(sketch.parts[part], origin.parts[part]), inverse_step));
-    };
+  for (std::size_t index = 0; index < indexes.size(); ++index) {
     auto squares = hn::Zero(kFloatTag);
-    for (std::size_t part = 0; part < kPartCount; part += 2) {
-      const auto values = hn::Clamp(hn::Combine(kFloatTag, scale_part(part + 1), scale_part(part)), lower, upper);
+    for (std::size_t axis = 0; axis < kSketchDimension; axis += kLaneCount) {
+      const auto values = scale_values(sketches[indexes[index]], axis);
       const auto shifted = hn::Add(values, shift);
       const auto errors = hn::Sub(values, hn::Sub(shifted, shift));
       squares = hn::MulAdd(errors, errors, squares);
       const auto truncated = hn::TruncateTo(coordinate_tag, hn::BitCast(hn::ScalableTag<std::uint32_t>(), shifted));
-      hn::StoreU(truncated, coordinate_tag, coordinates + index * kSketchDimension + part * kDoubleLaneCount);
+      hn::StoreU(truncated, coordinate_tag, coordinates + index * kSketchDimension + axis);
     }
     hn::Store(squares, kFloatTag, squared_errors + index * kLaneCount);
   }
+}
+
+// Calls round_coordinates with float32 arithmetic if the sketches and the grid allow it, otherwise with float64.
+template <typename UnsignedCoordinate>
+HWY_INLINE void quantize_tile(SketchSpan sketches, std::span<const std::uint32_t> indexes, const SketchGrid& grid,
+                              UnsignedCoordinate* coordinates, float* squared_errors) {
+  const auto upper = hn::Set(kFloatTag, grid.max_coordinate);
+  const auto lower = hn::Neg(upper);
+  if (sketches.is_float32() && grid.inverse_step > 0x1p-100 && grid.inverse_step < 0x1p100 &&
+      is_float32_exact(grid.origin)) {
+    Float32Sketch origin;
+    std::ranges::copy(grid.origin, origin.begin());
+    const auto inverse_step = hn::Set(kFloatTag, static_cast<float>(grid.inverse_step));
+    const auto scale_values = [&](const Float32Sketch& sketch, std::size_t axis) HWY_ATTR {
+      return hn::Clamp(
+          hn::Mul(hn::Sub(hn::LoadU(kFloatTag, &sketch[axis]), hn::LoadU(kFloatTag, &origin[axis])), inverse_step),
+          lower, upper);
+    };
+    round_coordinates(sketches.get_float32_sketches().data(), indexes, scale_values, coordinates, squared_errors);
+    return;
+  }
+  const SketchVectors origin = load_sketch(grid.origin);
+  const auto inverse_step = hn::Set(kDoubleTag, grid.inverse_step);
+  const auto scale_half = [&](const auto& sketch, std::size_t axis) HWY_ATTR {
+    const auto offsets = hn::Sub(load_doubles(kDoubleTag, &sketch[axis]), origin.parts[axis / kDoubleLaneCount]);
+    return hn::DemoteTo(hn::Half<decltype(kFloatTag)>(), hn::Mul(offsets, inverse_step));
+  };
+  const auto scale_values = [&](const auto& sketch, std::size_t axis) HWY_ATTR {
+    return hn::Clamp(hn::Combine(kFloatTag, scale_half(sketch, axis + kDoubleLaneCount), scale_half(sketch, axis)),
+                     lower, upper);
+  };
+  visit_sketches(sketches, [&](const auto* data) HWY_ATTR {
+    round_coordinates(data, indexes, scale_values, coordinates, squared_errors);
+  });
 }
 
 // Returns the words of kLaneCount sketches that lie one after another.
@@ -141,10 +169,8 @@ HWY_FLATTEN float quantize_as(SketchSpan sketches, std::span<const std::uint32_t
     const std::size_t count = std::min(kSketchTileSize, indexes.size() - first);
     HWY_ALIGN std::int32_t coordinates[kSketchTileSize * Traits::kWordCount];
     HWY_ALIGN float squared_errors[kSketchTileSize * kLaneCount];
-    visit_sketches(sketches, [&](const auto* data) HWY_ATTR {
-      quantize_tile(data, indexes.subspan(first), count, grid,
-                    reinterpret_cast<std::make_unsigned_t<Coordinate>*>(coordinates), squared_errors);
-    });
+    quantize_tile(sketches, indexes.subspan(first, count), grid,
+                  reinterpret_cast<std::make_unsigned_t<Coordinate>*>(coordinates), squared_errors);
     std::fill(coordinates + count * Traits::kWordCount, std::end(coordinates), 0);
     std::fill(squared_errors + count * kLaneCount, std::end(squared_errors), 0);
     for (std::size_t index = 0; index < kSketchTileSize; index += kLaneCount) {

@@ -16,8 +16,8 @@
 namespace coreset {
 namespace {
 
-constexpr std::size_t kMaxLeafSize = 256;
-constexpr std::size_t kTargetClusterSize = 96;
+constexpr std::size_t kMaxLeafSize = 512;
+constexpr std::size_t kTargetClusterSize = 256;
 constexpr std::size_t kMaxClusterCount = 256;
 constexpr std::size_t kTrainingRowsPerCluster = 24;
 constexpr std::size_t kLloydIterationCount = 2;

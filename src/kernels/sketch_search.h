@@ -15,16 +15,17 @@ class SketchSearch {
   void apply_seeds(const SeedUpdate& update);
 
  private:
-  // Distances from a center.
+  // Describes core_rows_.
   struct CoreExtent {
-    double row_radius;   // Of the farthest core row.
-    double seed_radius;  // Beyond which no seed can lower a core row's cost.
+    Sketch center;
+    double radius;  // No core row is farther from the center.
+    SketchBounds bounds;
   };
 
-  // Moves the pending rows that are near `center` to core_rows_.
-  CoreExtent select_core_rows(const SeedUpdate& update, const Sketch& center, double squared_radius);
-  // Sets nearby_seeds_ to the seeds that may be nearest to a core row.
-  void select_nearby_seeds(const SeedUpdate& update, const Sketch& center, const CoreExtent& extent);
+  // Moves the pending rows to core_rows_, apart from outliers, which would coarsen the grid.
+  CoreExtent select_core_rows(SketchSpan rows);
+  // Removes from nearby_seeds_ the seeds that can lower no core row's cost.
+  void select_nearby_seeds(const SeedUpdate& update, const CoreExtent& extent);
 
   Buffer<std::uint32_t> pending_rows_;
   Buffer<std::uint32_t> core_rows_;

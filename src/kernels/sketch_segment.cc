@@ -32,12 +32,6 @@ std::size_t get_size_bytes(const Header& header) {
          header.float64_count * (sizeof(Sketch) + sizeof(PackedRowIndex));
 }
 
-bool is_float32_exact(const Sketch& sketch) {
-  std::size_t exact_count = 0;
-  for (const double value : sketch) exact_count += static_cast<float>(value) == value ? 1 : 0;
-  return exact_count == kSketchDimension;
-}
-
 // Writes the sketches at `row_indexes` to `output`, and returns the end of what it wrote.
 template <typename StoredSketch>
 char* write_sketches(std::span<const Sketch> sketches, std::span<const std::uint32_t> row_indexes, char* output) {

@@ -13,7 +13,7 @@ namespace {
 
 TEST(SketchSegmentTest, EveryRowIsStoredOnceAndExactly) {
   for (const std::string_view kind : kSketchDataKinds) {
-    for (const std::size_t row_count : {0, 1, 257, 70'001}) {
+    for (const std::size_t row_count : {0, 1, 513, 70'001}) {
       const auto sketches = project_test_rows(make_sketch_test_rows(kind, row_count, 24, 300));
       const auto bytes = build_sketch_segment(sketches, 24);
       const SketchSegment segment(view_bytes(bytes));

@@ -11,6 +11,12 @@ namespace coreset {
 
 using Float32Sketch = std::array<float, kSketchDimension>;
 
+inline bool is_float32_exact(const Sketch& sketch) {
+  std::size_t exact_count = 0;
+  for (const double value : sketch) exact_count += static_cast<float>(value) == value ? 1 : 0;
+  return exact_count == kSketchDimension;
+}
+
 // A non-owning view of contiguous sketches in float32 or in float64.
 class SketchSpan {
  public:
