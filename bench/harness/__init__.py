@@ -3,7 +3,7 @@
 import os
 from pathlib import Path
 
-# OpenBLAS selects its AVX2 kernels on recent AMD processors, which halves the speed of NumPy and FAISS. It reads this
-# variable when it loads, so this package must be imported before NumPy.
+# NumPy and FAISS must get OpenBLAS's AVX-512 kernels even if the caller's environment selects slower ones. OpenBLAS
+# reads this variable when it loads, so this package must be imported before NumPy.
 if "avx512f" in Path("/proc/cpuinfo").read_text():
-    os.environ.setdefault("OPENBLAS_CORETYPE", "SkylakeX")
+    os.environ["OPENBLAS_CORETYPE"] = "SkylakeX"
