@@ -1,2 +1,3 @@
 add_coreset_library(storage LIBRARIES coreset_formats coreset_kernels coreset_proto)
 add_subdirectory(job_store)
+add_subdirectory(memory)

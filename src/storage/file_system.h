@@ -68,6 +68,9 @@ class FileSystem {
   // Does nothing if the file is missing.
   virtual void remove_file(const std::filesystem::path& path) = 0;
 
+  // Returns the absolute path of an existing file, without symbolic links.
+  [[nodiscard]] virtual std::filesystem::path resolve_path(const std::filesystem::path& path) = 0;
+
   [[nodiscard]] virtual bool has_directory(const std::filesystem::path& path) = 0;
   // Does nothing if the directory exists. Its parent must exist.
   virtual void create_directory(const std::filesystem::path& path) = 0;
@@ -87,6 +90,14 @@ class FileSystem {
 
 // Returns the operating system's file system.
 FileSystem& get_system_file_system();
+// The same without fsync, for data that is deleted when this process ends.
+FileSystem& get_unsynced_file_system();
+
+// Creates `directory` and its missing ancestors, and makes its entry durable. A directory is created only once its
+// parent's entry is durable, so callers may skip this for a directory in which they find an entry of theirs.
+void create_durable_directory(FileSystem& file_system, const std::filesystem::path& directory);
+
+std::string read_whole_file(FileSystem& file_system, const std::filesystem::path& path);
 
 // Returns uninitialized memory that is not backed by a file.
 std::unique_ptr<MappedRegion> allocate_anonymous_region(std::size_t size_bytes);

@@ -14,6 +14,7 @@
 #include "formats/row_source.h"
 #include "proto/job.pb.h"
 #include "storage/file_system.h"
+#include "storage/garbage_collection.h"
 #include "storage/ingest_request.h"
 #include "storage/snapshot.h"
 
@@ -35,12 +36,6 @@ struct VersionStatus {
   bool is_replacement = false;
   bool is_collected = false;
   std::size_t pin_count = 0;
-};
-
-struct CollectionReport {
-  std::size_t expired_pin_count = 0;
-  std::size_t collected_version_count = 0;
-  std::size_t removed_file_count = 0;
 };
 
 // The versioned rows of one site (docs/data-versions.md). Thread-safe. Several processes may open one directory; an
@@ -100,6 +95,11 @@ class SegmentStore {
   [[nodiscard]] std::vector<VersionStatus> list_versions(const std::string& dataset);
 
  private:
+  [[nodiscard]] DatasetDirectory locate_dataset(const std::string& dataset) const;
+  [[nodiscard]] std::unique_ptr<FileLock> wait_for_writer_lock(const DatasetDirectory& directory,
+                                                               const std::stop_token& stop_token) const;
+  [[nodiscard]] Milliseconds get_expiry_unix_time() const;
+
   FileSystem& file_system_;
   std::filesystem::path directory_;
   Runtime& runtime_;

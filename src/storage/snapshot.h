@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <memory>
-#include <mutex>
 #include <span>
 #include <vector>
 
@@ -13,7 +12,6 @@
 
 namespace coreset {
 
-class SketchFile;
 class VersionPart;
 
 // One immutable version of a dataset. Its files exist while a pin holds the version. Thread-safe.
@@ -28,7 +26,7 @@ class Snapshot {
   [[nodiscard]] const proto::SiteVersion& get_version() const { return version_; }
 
   // Returns the segments in row order, valid while the snapshot lives. The first call verifies their checksums and
-  // rebuilds those that are missing or damaged, in parallel.
+  // rebuilds those that are missing or damaged.
   [[nodiscard]] std::vector<SketchSegment> get_sketches() const;
 
   // Writes row `row_indexes[i]` to row i of `output`, and verifies each row. The indexes must not descend.
@@ -38,15 +36,8 @@ class Snapshot {
   [[nodiscard]] std::unique_ptr<RowReader> open_reader() const;
 
  private:
-  struct SegmentRange;
-
-  // Returns every segment with its verified sketch file.
-  const std::vector<SegmentRange>& load_segments() const;
-
   proto::SiteVersion version_;
   std::vector<std::unique_ptr<VersionPart>> parts_;
-  mutable std::mutex mutex_;
-  mutable std::vector<SegmentRange> segments_;  // Empty until loaded, then constant.
 };
 
 }  // namespace coreset

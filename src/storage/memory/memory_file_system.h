@@ -40,6 +40,7 @@ class MemoryFileSystem final : public FileSystem {
   std::unique_ptr<File> create_file(const std::filesystem::path& path) override;
   void rename_file(const std::filesystem::path& source, const std::filesystem::path& target) override;
   void remove_file(const std::filesystem::path& path) override;
+  std::filesystem::path resolve_path(const std::filesystem::path& path) override;
   bool has_directory(const std::filesystem::path& path) override;
   void create_directory(const std::filesystem::path& path) override;
   std::vector<std::string> list_directory(const std::filesystem::path& path) override;

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "proto/job.pb.h"
+#include "proto/manifest.pb.h"
+
+namespace coreset {
+
+inline constexpr std::size_t kMaxStoredDimension = std::size_t{1} << 20;
+
+// A manifest with the digest of its encoding.
+struct StoredManifest {
+  proto::Manifest contents;
+  std::string digest;
+};
+
+// Returns the 16 bytes of the XXH3-128 digest.
+std::string compute_digest(std::string_view bytes);
+std::string format_digest(std::string_view digest);
+
+std::string encode_manifest(const proto::Manifest& manifest);
+
+// Throws kDataLoss, naming `file_name`, unless the digest matches and the fields are consistent: extents and segments
+// cover the same rows, and no offset overflows.
+StoredManifest decode_manifest(std::string_view bytes, std::string_view file_name);
+
+// Returns the number of rows that the manifest adds.
+std::uint64_t count_added_rows(const proto::Manifest& manifest);
+
+proto::SiteVersion make_site_version(const StoredManifest& manifest);
+
+}  // namespace coreset

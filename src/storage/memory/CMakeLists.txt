@@ -1,0 +1,1 @@
+add_coreset_library(memory_file_system LIBRARIES coreset_storage)

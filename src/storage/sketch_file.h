@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string_view>
+
+#include "kernels/sketch_segment.h"
+#include "proto/manifest.pb.h"
+#include "storage/file_system.h"
+#include "storage/segment_scan.h"
+
+namespace coreset {
+
+// The sketches and row checksums of one segment. Both can be rebuilt from the rows, so the file is never synced.
+// Immutable and thread-safe.
+class SketchFile {
+ public:
+  // Throws kDataLoss unless `region` is undamaged and was written for this segment and the manifest's projection.
+  SketchFile(std::unique_ptr<MappedRegion> region, const proto::Manifest& manifest, const proto::Segment& segment);
+
+  [[nodiscard]] const SketchSegment& get_sketches() const { return sketches_; }
+
+  // Whether `row` has the checksum that row `row_index` of the segment had at ingest. Always true if all the
+  // manifest's rows are generated, since no row checksums are stored then.
+  [[nodiscard]] bool is_row_intact(std::size_t row_index, std::span<const float> row) const;
+
+ private:
+  std::unique_ptr<MappedRegion> region_;
+  std::string_view row_checksums_;
+  SketchSegment sketches_;
+};
+
+// Writes to an empty file. `scan` must have sketches.
+void write_sketch_file(File& file, const proto::Manifest& manifest, SegmentScan scan);
+
+}  // namespace coreset
