@@ -1,3 +1,9 @@
 pkg_check_modules(SQLITE REQUIRED IMPORTED_TARGET sqlite3)
 pkg_check_modules(PQXX REQUIRED IMPORTED_TARGET libpqxx)
-add_coreset_library(job_store LIBRARIES coreset_base coreset_proto PkgConfig::SQLITE PkgConfig::PQXX)
+add_coreset_library(job_store LIBRARIES coreset_base coreset_proto PkgConfig::SQLITE PkgConfig::PQXX
+                    TEST_LIBRARIES coreset_job_store_testing)
+
+# Test support, which the coordinator's tests use too.
+find_program(INITDB_PROGRAM initdb REQUIRED)
+add_coreset_library(job_store_testing SOURCES testing/*.cc LIBRARIES coreset_job_store GTest::gmock)
+target_compile_definitions(coreset_job_store_testing PRIVATE INITDB_PROGRAM="${INITDB_PROGRAM}")

@@ -12,6 +12,15 @@ namespace {
 constexpr pqxx::oid kByteaType = 17;
 constexpr pqxx::oid kBigintType = 20;
 
+// These detect a server that has vanished, and select the primary if the connection string lists several hosts.
+constexpr auto kConnectionParameters = std::to_array<std::pair<const char*, const char*>>({
+    {"connect_timeout", "3"},
+    {"tcp_user_timeout", "5000"},
+    {"keepalives_idle", "2"},
+    {"keepalives_interval", "1"},
+    {"target_session_attrs", "read-write"},
+});
+
 // The server ends the transactions of a paused client, whose locks would block a takeover. A client that is paused in
 // the middle of a statement does not count as idle, and needs the second timeout.
 constexpr const char* kSessionSettings =
@@ -94,14 +103,7 @@ class PostgresqlDatabase final : public Database {
 
  private:
   [[nodiscard]] std::unique_ptr<pqxx::connection> connect() const {
-    // libpq expands a connection string given as dbname, and its settings override those listed before it.
-    const std::array<std::pair<const char*, const char*>, 6> settings{{{"connect_timeout", "3"},
-                                                                       {"tcp_user_timeout", "5000"},
-                                                                       {"keepalives_idle", "2"},
-                                                                       {"keepalives_interval", "1"},
-                                                                       {"target_session_attrs", "read-write"},
-                                                                       {"dbname", connection_string_.c_str()}}};
-    auto connection = std::make_unique<pqxx::connection>(settings);
+    auto connection = std::make_unique<pqxx::connection>(connection_string_, kConnectionParameters);
     pqxx::nontransaction(*connection).exec(kSessionSettings);
     return connection;
   }

@@ -62,6 +62,18 @@ class SqliteConnection final : public Transaction {
     return rows;
   }
 
+  void run_transaction(const std::string& begin_statement, const std::function<void(Transaction&)>& body) {
+    try {
+      execute(begin_statement);
+      body(*this);
+      execute("COMMIT");
+    } catch (...) {
+      // Fails harmlessly if the error has already ended the transaction.
+      sqlite3_exec(handle_.get(), "ROLLBACK", nullptr, nullptr, nullptr);
+      throw;
+    }
+  }
+
  private:
   // SQLite binds a null pointer as NULL, which an empty view may hold.
   static const char* get_data(std::string_view value) { return value.empty() ? "" : value.data(); }
@@ -114,7 +126,7 @@ class SqliteDatabase final : public Database {
 
   ~SqliteDatabase() override {
     readers_.close_idle_connections();
-    writers_.close_idle_connections();
+    writer_.reset();
     close(lock_descriptor_);
   }
 
@@ -128,16 +140,14 @@ class SqliteDatabase final : public Database {
   }
 
   void run_transaction(Access access, const std::function<void(Transaction&)>& body) override {
-    const bool is_write = access == Access::kWrite;
-    const auto lock = is_write ? std::unique_lock(writer_mutex_) : std::unique_lock<std::mutex>();
-    // After an exception the pool closes the connection, which rolls the transaction back.
-    (is_write ? writers_ : readers_)
-        .use_connection([&] { return std::make_unique<SqliteConnection>(path_, vfs_name_); },
-                        [&](SqliteConnection& connection) {
-                          connection.execute(is_write ? "BEGIN IMMEDIATE" : "BEGIN");
-                          body(connection);
-                          connection.execute("COMMIT");
-                        });
+    const auto connect = [&] { return std::make_unique<SqliteConnection>(path_, vfs_name_); };
+    if (access == Access::kRead) {
+      readers_.use_connection(connect, [&](SqliteConnection& reader) { reader.run_transaction("BEGIN", body); });
+      return;
+    }
+    const std::scoped_lock lock(writer_mutex_);
+    if (!writer_) writer_ = connect();
+    writer_->run_transaction("BEGIN IMMEDIATE", body);
   }
 
  private:
@@ -145,7 +155,8 @@ class SqliteDatabase final : public Database {
   std::string vfs_name_;
   int lock_descriptor_ = -1;
   std::mutex writer_mutex_;
-  ConnectionPool<SqliteConnection> writers_;
+  // Stays open after an error. Reopening would replay the log and expose a commit whose sync has failed.
+  std::unique_ptr<SqliteConnection> writer_;
   ConnectionPool<SqliteConnection> readers_;
 };
 
