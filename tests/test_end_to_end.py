@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from harness.data_kinds import Shape, generate_dataset
-from harness.datasets import Dataset, split_unevenly
+from harness.datasets import FASHION_MNIST_DIRECTORY, Dataset, split_unevenly
 from harness.evaluation import check_output, evaluate_output
 from harness.product import ARRAY_FILE_NAMES, DEFAULT_EPSILON, read_input, run_command, run_job
 
@@ -24,6 +24,7 @@ def assert_bytes_match_emulator(report):
         assert 0 < report["bytes"][key] <= report["budget"][key]
 
 
+@pytest.mark.skipif(not FASHION_MNIST_DIRECTORY.exists(), reason="needs the package dataset-fashion-mnist")
 def test_fashion_mnist_on_40_sites_is_accurate(run_dataset):
     dataset = generate_dataset("fashion_mnist", Shape(k=10), seed=0)
 

@@ -101,7 +101,7 @@ def main() -> None:
             link_mbit=workload.link_mbit,
             link_rtt_ms=workload.link_rtt_ms,
         )
-        reference = ReferenceSample(input_directory, workload)
+        reference = ReferenceSample(input_directory, workload.seed)
 
     report = output.report
     print_steps(report)

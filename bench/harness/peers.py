@@ -195,7 +195,7 @@ def main() -> None:
                 print(f"accuracy after {arguments.lloyd_iterations} iterations; time and bytes multiplied by {scale:g}")
             else:
                 centers = run_uniform_sample(data, links, stopwatch)
-        reference = ReferenceSample(data.directory, workload)
+        reference = ReferenceSample(data.directory, workload.seed)
 
     ratio = reference.estimate_cost_ratio(reference.measure_costs(centers))
     print(f"centers' cost over the planted centers': {ratio.value:.4f} ± {ratio.standard_error:.4f}")

@@ -98,10 +98,10 @@ class SampleCosts:
 class ReferenceSample:
     """A uniform sample of the ordinary rows, and every planted outlier."""
 
-    def __init__(self, input_directory: Path, workload: Workload) -> None:
+    def __init__(self, input_directory: Path, data_seed: int) -> None:
         # Seed 0 is left to the peers' samples.
         inliers, inlier_count = export_rows(
-            input_directory, "inlier-sample", rows=REFERENCE_ROW_COUNT, sample_seed=workload.seed + 1
+            input_directory, "inlier-sample", rows=REFERENCE_ROW_COUNT, sample_seed=data_seed + 1
         )
         outliers = export_rows(input_directory, "outliers")[0]
         self.sample_row_count, self.outlier_count, self._inlier_count = len(inliers), len(outliers), inlier_count
