@@ -21,4 +21,9 @@ struct ClusterMoments {
 ClusterMoments compute_cluster_moments(MatrixView points, std::span<const double> weights, const Assignment& assignment,
                                        MatrixView centers);
 
+// Recomputes entry `cluster` of `moments` from that cluster's `rows`. The mean is unchanged if their weight is 0.
+// Concurrent calls for different clusters are safe.
+void compute_moments_of_cluster(MatrixView points, std::span<const double> weights, std::span<const float> costs,
+                                std::span<const std::size_t> rows, std::size_t cluster, ClusterMoments& moments);
+
 }  // namespace coreset

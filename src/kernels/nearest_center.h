@@ -1,10 +1,14 @@
 #pragma once
 
+#include <array>
+#include <cstddef>
 #include <cstdint>
-#include <memory>
+#include <limits>
+#include <vector>
 
 #include "base/buffer.h"
 #include "base/matrix.h"
+#include "kernels/nearest_quantization.h"
 
 // Nearest-center search in d dimensions. All values are finite and their squared distances fit float32. Every function
 // runs on the compute threads, and its result depends on neither their number nor the instruction set.
@@ -20,23 +24,41 @@ struct Assignment {
 // `centers` has none, or if their dimensions differ.
 Assignment find_nearest_centers(MatrixView points, MatrixView centers);
 
-// Assigns the same rows repeatedly. A returned reference is valid until the next call. Not thread-safe.
+// Assigns the same rows repeatedly, with one byte per value and 56 bytes per row of its own. A returned reference is
+// valid until the next call. Throws like find_nearest_centers(). Not thread-safe.
 class NearestCenterTracker {
  public:
+  static constexpr std::uint32_t kNoCenter = std::numeric_limits<std::uint32_t>::max();
+  // A row's nearest centers in ascending order of estimated distance, padded with kNoCenter.
+  using Candidates = std::array<std::uint32_t, 8>;
+
   // `points` outlives the tracker.
-  explicit NearestCenterTracker(MatrixView points) : points_(points) {}
+  explicit NearestCenterTracker(MatrixView points) : rows_(points, ErrorBound::kProbable) {}
 
   // For centers unrelated to the previous call's. The total cost is within 0.01% of the exact minimum, and a row that
   // equals a center has cost 0.
   const Assignment& assign(MatrixView centers);
 
-  // For the previous call's centers after they moved: several times faster than assign(). The result is a pure
-  // function of the calls since the last assign().
+  // For the previous call's centers after they moved. Compares each row with its candidates, with the eighth of the
+  // centers that moved most since they were last compared with all rows, and with any center that moved far. The
+  // result is a pure function of the calls since the last assign(). With a different center count, same as assign().
   const Assignment& update(MatrixView centers);
 
+  // Returns the candidate after the row's own center, or kNoCenter if there is only one center.
+  [[nodiscard]] std::uint32_t get_second_center(std::size_t row) const {
+    return candidates_[row][candidates_[row][0] == assignment_.labels[row] ? 1 : 0];
+  }
+  [[nodiscard]] const QuantizedRows& get_rows() const { return rows_; }
+
  private:
-  MatrixView points_;
+  std::vector<std::uint32_t> select_moved_centers(MatrixView centers);
+
+  QuantizedRows rows_;
   Assignment assignment_;
+  Buffer<Candidates> candidates_;
+  Matrix previous_centers_;
+  // Each center as it was when last compared with all rows.
+  Matrix scanned_centers_;
 };
 
 }  // namespace coreset

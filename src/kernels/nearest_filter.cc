@@ -1,0 +1,246 @@
+#include "kernels/nearest_filter.h"
+
+#include <algorithm>
+#include <cstring>
+#include <numeric>
+#include <utility>
+
+#include "base/parallel.h"
+#include "kernels/instruction_set.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "kernels/nearest_filter.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace coreset::HWY_NAMESPACE {
+namespace {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+constexpr hn::ScalableTag<float> kFloats;
+constexpr hn::ScalableTag<std::int32_t> kIntegers;
+constexpr hn::ScalableTag<std::uint8_t> kBytes;
+using FloatVector = hn::Vec<decltype(kFloats)>;
+using IntegerVector = hn::Vec<decltype(kIntegers)>;
+using ByteVector = hn::Vec<decltype(kBytes)>;
+constexpr std::size_t kLanes = hn::MaxLanes(kFloats);
+
+// A tile's accumulators stay in registers: 24 of 32, or 8 of 16.
+#if HWY_TARGET <= HWY_AVX3_DL
+constexpr std::size_t kTileRowCount = 6;
+constexpr std::size_t kTileVectorCount = 4;
+
+// VNNI multiplies unsigned by signed bytes, so each product contains 128 times the row's code.
+constexpr std::int32_t kCenterCodeOffset = 128;
+
+HWY_INLINE void add_products(ByteVector centers, IntegerVector row, IntegerVector& sums) {
+  // With the intrinsic, GCC copies every accumulator in every iteration.
+  asm("vpdpbusd %2, %1, %0" : "+v"(sums.raw) : "v"(centers.raw), "v"(row.raw));
+}
+#else
+constexpr std::size_t kTileRowCount = 4;
+constexpr std::size_t kTileVectorCount = 2;
+constexpr std::int32_t kCenterCodeOffset = 0;
+
+HWY_INLINE void add_products(ByteVector centers, IntegerVector row, IntegerVector& sums) {
+  // maddubs saturates on unsigned 8-bit factors. Moving the sign to the row leaves 7 bits.
+  const __m256i codes = _mm256_xor_si256(centers.raw, _mm256_set1_epi8(-128));
+  const __m256i pairs = _mm256_maddubs_epi16(_mm256_abs_epi8(codes), _mm256_sign_epi8(row.raw, codes));
+  sums.raw = _mm256_add_epi32(sums.raw, _mm256_madd_epi16(pairs, _mm256_set1_epi16(1)));
+}
+#endif
+
+constexpr std::size_t kTileCenterCount = kTileVectorCount * kLanes;
+static_assert(kFilterRowCount % kTileRowCount == 0 && kPanelSize % kTileCenterCount == 0);
+
+// A partial tile repeats the last row.
+HWY_INLINE std::size_t get_row_offset(const FilterInput& input, std::size_t index) {
+  return input.row_offsets[std::min(index, input.row_offsets.size() - 1)];
+}
+
+HWY_INLINE void store_results(FloatVector estimates, FloatVector radii, std::size_t index, std::size_t center,
+                              FilterOutput& output) {
+  hn::Store(estimates, kFloats, &output.estimates[index][center]);
+  auto* mask_bytes = reinterpret_cast<std::uint8_t*>(&output.masks[index]);
+  hn::StoreMaskBits(kFloats, hn::Le(estimates, hn::Mul(radii, radii)), mask_bytes + center / 8);
+}
+
+// NOLINTBEGIN(modernize-avoid-c-arrays): std::array drops the attributes of vector types.
+HWY_INLINE void filter_int8_tile(const FilterInput& input, const CenterPanel& panel, std::size_t first_index,
+                                 std::size_t first_center, FilterOutput& output) {
+  const std::int8_t* row_codes[kTileRowCount];
+  const QuantizationTerms* row_terms[kTileRowCount];
+  IntegerVector sums[kTileRowCount][kTileVectorCount];
+#pragma GCC unroll 8
+  for (std::size_t row = 0; row < kTileRowCount; ++row) {
+    const std::size_t row_index = input.first_row + get_row_offset(input, first_index + row);
+    row_codes[row] = input.rows.get_codes(row_index).data();
+    row_terms[row] = &input.rows.get_terms(row_index);
+#pragma GCC unroll 8
+    for (IntegerVector& sum : sums[row]) sum = hn::Set(kIntegers, -kCenterCodeOffset * row_terms[row]->code_sum);
+  }
+  const std::size_t dimension = input.rows.get_values().dimension;
+  const std::uint8_t* center_codes = panel.codes.data() + 4 * first_center;
+  std::size_t column = 0;
+  do {
+    ByteVector centers[kTileVectorCount];
+#pragma GCC unroll 8
+    for (std::size_t vector = 0; vector < kTileVectorCount; ++vector) {
+      centers[vector] = hn::Load(kBytes, center_codes + column * kPanelSize + 4 * vector * kLanes);
+    }
+#pragma GCC unroll 8
+    for (std::size_t row = 0; row < kTileRowCount; ++row) {
+      std::int32_t four_codes = 0;
+      std::memcpy(&four_codes, row_codes[row] + column, sizeof(four_codes));
+#pragma GCC unroll 8
+      for (std::size_t vector = 0; vector < kTileVectorCount; ++vector) {
+        add_products(centers[vector], hn::Set(kIntegers, four_codes), sums[row][vector]);
+      }
+    }
+    column += 4;
+  } while (column < dimension);
+#pragma GCC unroll 8
+  for (std::size_t row = 0; row < kTileRowCount; ++row) {
+    const FloatVector factor = hn::Set(kFloats, -2 * row_terms[row]->scale);
+    const FloatVector row_norm = hn::Set(kFloats, row_terms[row]->squared_norm);
+    const FloatVector radius = hn::Set(kFloats, input.radii[get_row_offset(input, first_index + row)]);
+#pragma GCC unroll 8
+    for (std::size_t vector = 0; vector < kTileVectorCount; ++vector) {
+      const std::size_t center = first_center + vector * kLanes;
+      const FloatVector products =
+          hn::Mul(hn::ConvertTo(kFloats, sums[row][vector]), hn::Load(kFloats, &panel.scales[center]));
+      const FloatVector norms = hn::Add(hn::Load(kFloats, &panel.squared_norms[center]), row_norm);
+      store_results(hn::MulAdd(products, factor, norms), hn::Add(radius, hn::Load(kFloats, &panel.margins[center])),
+                    first_index + row, center, output);
+    }
+  }
+}
+
+HWY_INLINE void filter_float32_tile(const FilterInput& input, const CenterPanel& panel, std::size_t first_index,
+                                    std::size_t first_center, FilterOutput& output) {
+  const MatrixView points = input.rows.get_values();
+  const float* row_values[kTileRowCount];
+  FloatVector sums[kTileRowCount][kTileVectorCount];
+#pragma GCC unroll 8
+  for (std::size_t row = 0; row < kTileRowCount; ++row) {
+    row_values[row] = points.get_row(input.first_row + get_row_offset(input, first_index + row)).data();
+#pragma GCC unroll 8
+    for (FloatVector& sum : sums[row]) sum = hn::Zero(kFloats);
+  }
+  const float* center_values = panel.values.data() + first_center;
+  std::size_t column = 0;
+  do {
+    FloatVector centers[kTileVectorCount];
+#pragma GCC unroll 8
+    for (std::size_t vector = 0; vector < kTileVectorCount; ++vector) {
+      centers[vector] = hn::Load(kFloats, center_values + column * kPanelSize + vector * kLanes);
+    }
+#pragma GCC unroll 8
+    for (std::size_t row = 0; row < kTileRowCount; ++row) {
+      const FloatVector value = hn::Set(kFloats, row_values[row][column]);
+#pragma GCC unroll 8
+      for (std::size_t vector = 0; vector < kTileVectorCount; ++vector) {
+        const FloatVector difference = hn::Sub(value, centers[vector]);
+        sums[row][vector] = hn::MulAdd(difference, difference, sums[row][vector]);
+      }
+    }
+  } while (++column < points.dimension);
+#pragma GCC unroll 8
+  for (std::size_t row = 0; row < kTileRowCount; ++row) {
+    const FloatVector radius = hn::Set(kFloats, input.radii[get_row_offset(input, first_index + row)]);
+#pragma GCC unroll 8
+    for (std::size_t vector = 0; vector < kTileVectorCount; ++vector) {
+      store_results(sums[row][vector], radius, first_index + row, first_center + vector * kLanes, output);
+    }
+  }
+}
+// NOLINTEND(modernize-avoid-c-arrays)
+
+void filter_int8_tiles(const FilterInput& input, const CenterPanel& panel, FilterOutput& output) {
+  for (std::size_t center = 0; center < panel.center_indexes.size(); center += kTileCenterCount) {
+    for (std::size_t index = 0; index < input.row_offsets.size(); index += kTileRowCount) {
+      filter_int8_tile(input, panel, index, center, output);
+    }
+  }
+}
+
+void filter_float32_tiles(const FilterInput& input, const CenterPanel& panel, FilterOutput& output) {
+  for (std::size_t center = 0; center < panel.center_indexes.size(); center += kTileCenterCount) {
+    for (std::size_t index = 0; index < input.row_offsets.size(); index += kTileRowCount) {
+      filter_float32_tile(input, panel, index, center, output);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace coreset::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace coreset {
+namespace {
+
+HWY_EXPORT(filter_int8_tiles);
+HWY_EXPORT(filter_float32_tiles);
+
+std::vector<std::uint32_t> list_indexes(std::size_t count) {
+  std::vector<std::uint32_t> indexes(count);
+  std::ranges::iota(indexes, 0U);
+  return indexes;
+}
+
+void fill_panel(const QuantizedRows& centers, CenterPanel& panel) {
+  const std::size_t padded_dimension = (centers.get_values().dimension + 3) / 4 * 4;
+  panel.codes.assign(padded_dimension * kPanelSize, 0);
+  for (std::size_t lane = 0; lane < panel.center_indexes.size(); ++lane) {
+    const QuantizationTerms& terms = centers.get_terms(panel.center_indexes[lane]);
+    panel.scales[lane] = terms.scale;
+    panel.squared_norms[lane] = terms.squared_norm;
+    panel.margins[lane] = terms.margin;
+    const std::span<const std::int8_t> codes = centers.get_codes(panel.center_indexes[lane]);
+    for (std::size_t column = 0; column < padded_dimension; column += 4) {
+      std::uint32_t four_codes = 0;
+      std::memcpy(&four_codes, &codes[column], sizeof(four_codes));
+      four_codes ^= 0x80808080U;
+      std::memcpy(&panel.codes[column * kPanelSize + 4 * lane], &four_codes, sizeof(four_codes));
+    }
+  }
+}
+
+}  // namespace
+
+CenterPanels::CenterPanels(const QuantizedRows& centers)
+    : CenterPanels(centers, list_indexes(centers.get_values().row_count)) {}
+
+CenterPanels::CenterPanels(const QuantizedRows& centers, std::vector<std::uint32_t> center_indexes)
+    : centers_(centers),
+      center_indexes_(std::move(center_indexes)),
+      panels_((center_indexes_.size() + kPanelSize - 1) / kPanelSize) {
+  run_parallel_blocks(center_indexes_.size(), kPanelSize, [&](std::size_t begin, std::size_t end) {
+    CenterPanel& panel = panels_[begin / kPanelSize];
+    panel.center_indexes = std::span(center_indexes_).subspan(begin, end - begin);
+    fill_panel(centers, panel);
+  });
+}
+
+void filter_int8(const FilterInput& input, const CenterPanel& panel, FilterOutput& output) {
+  HWY_DYNAMIC_DISPATCH(filter_int8_tiles)(input, panel, output);
+}
+
+void filter_float32(const FilterInput& input, const CenterPanel& panel, MatrixView centers, FilterOutput& output) {
+  std::call_once(panel.values_flag, [&] {
+    panel.values.assign(centers.dimension * kPanelSize, 0);
+    for (std::size_t lane = 0; lane < panel.center_indexes.size(); ++lane) {
+      const std::span<const float> center = centers.get_row(panel.center_indexes[lane]);
+      for (std::size_t column = 0; column < center.size(); ++column) {
+        panel.values[column * kPanelSize + lane] = center[column];
+      }
+    }
+  });
+  HWY_DYNAMIC_DISPATCH(filter_float32_tiles)(input, panel, output);
+}
+
+}  // namespace coreset
+#endif

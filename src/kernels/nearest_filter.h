@@ -1,0 +1,70 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "base/buffer.h"
+#include "kernels/nearest_quantization.h"
+
+// The tiled kernels of nearest-center search. SIMD lanes run across centers, so that the results are the same on every
+// instruction set.
+namespace coreset {
+
+inline constexpr std::size_t kPanelSize = 64;
+// The most rows of one filter call: their codes and estimates fit the L1 cache beside a panel.
+inline constexpr std::size_t kFilterRowCount = 48;
+
+// Up to kPanelSize centers, transposed for the kernels.
+struct CenterPanel {
+  alignas(64) std::array<float, kPanelSize> scales{};
+  alignas(64) std::array<float, kPanelSize> squared_norms{};
+  alignas(64) std::array<float, kPanelSize> margins{};
+  std::span<const std::uint32_t> center_indexes;
+  // Indexed by [column / 4][center][column % 4], with 128 added to each code.
+  Buffer<std::uint8_t> codes;
+  // Indexed by [column][center]. Most searches never need it, so filter_float32() fills it on first use.
+  mutable Buffer<float> values;
+  mutable std::once_flag values_flag;
+};
+
+// A list of centers, divided into panels. Thread-safe.
+class CenterPanels {
+ public:
+  // All centers, or those in `center_indexes`. `centers` outlives this object.
+  explicit CenterPanels(const QuantizedRows& centers);
+  CenterPanels(const QuantizedRows& centers, std::vector<std::uint32_t> center_indexes);
+
+  [[nodiscard]] const QuantizedRows& get_centers() const { return centers_; }
+  [[nodiscard]] std::span<const CenterPanel> get_panels() const { return panels_; }
+
+ private:
+  const QuantizedRows& centers_;
+  std::vector<std::uint32_t> center_indexes_;
+  std::vector<CenterPanel> panels_;
+};
+
+// Between 1 and kFilterRowCount rows. Row i is first_row + row_offsets[i], and its radius is radii[row_offsets[i]].
+struct FilterInput {
+  const QuantizedRows& rows;
+  std::size_t first_row;
+  std::span<const std::uint16_t> row_offsets;
+  const float* radii;
+};
+
+// Indexed like FilterInput::row_offsets. Entries for rows or centers that do not exist are unspecified.
+struct FilterOutput {
+  alignas(64) std::array<std::array<float, kPanelSize>, kFilterRowCount> estimates;
+  std::array<std::uint64_t, kFilterRowCount> masks;
+};
+
+// Computes the estimates of QuantizationTerms, and sets a mask bit if estimate <= (radius + center's margin)^2.
+void filter_int8(const FilterInput& input, const CenterPanel& panel, FilterOutput& output);
+
+// Computes squared distances from differences, and sets a mask bit if estimate <= radius^2. Four times slower.
+void filter_float32(const FilterInput& input, const CenterPanel& panel, MatrixView centers, FilterOutput& output);
+
+}  // namespace coreset

@@ -1,0 +1,131 @@
+#include "kernels/nearest_quantization.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "base/parallel.h"
+#include "kernels/distance_lanes.h"
+
+namespace coreset {
+namespace {
+
+constexpr std::size_t kCodeVectorSize = 32;
+constexpr float kMaxCode = 127;
+// Smaller rows are quantized to zero, so that the inverse scale is finite.
+constexpr float kMinMagnitude = 1e-30F;
+// Covers the float32 rounding of an estimate, relative to the squared norms.
+constexpr float kRoundingError = 0x1p-19F;
+// 2.5 standard deviations of a uniform rounding error, in quantization steps. A row's and a center's margins add up.
+constexpr float kProbableErrorSteps = 0.72F;
+
+std::vector<float> compute_sample_median(MatrixView values) {
+  const std::size_t sample_size = std::min<std::size_t>(values.row_count, 63);
+  std::vector<float> median(values.dimension);
+  if (sample_size == 0) return median;
+  std::vector<float> sample(sample_size);
+  for (std::size_t column = 0; column < values.dimension; ++column) {
+    for (std::size_t index = 0; index < sample_size; ++index) {
+      sample[index] = values.get_row(index * values.row_count / sample_size)[column];
+    }
+    std::ranges::nth_element(sample, sample.begin() + static_cast<std::ptrdiff_t>(sample_size / 2));
+    median[column] = sample[sample_size / 2];
+  }
+  return median;
+}
+
+std::int32_t sum_integer_lanes(__m256i lanes) {
+  __m128i sums = _mm_add_epi32(_mm256_castsi256_si128(lanes), _mm256_extracti128_si256(lanes, 1));
+  sums = _mm_add_epi32(sums, _mm_unpackhi_epi64(sums, sums));
+  return _mm_cvtsi128_si32(_mm_add_epi32(sums, _mm_srli_epi64(sums, 32)));
+}
+
+std::int32_t multiply_codes(std::span<const std::int8_t> first, std::span<const std::int8_t> second) {
+  __m256i sums = _mm256_setzero_si256();
+  for (std::size_t index = 0; index < first.size(); index += kCodeVectorSize) {
+    const __m256i left = _mm256_load_si256(reinterpret_cast<const __m256i*>(&first[index]));
+    const __m256i right = _mm256_load_si256(reinterpret_cast<const __m256i*>(&second[index]));
+    const __m256i pairs = _mm256_maddubs_epi16(_mm256_abs_epi8(left), _mm256_sign_epi8(right, left));
+    sums = _mm256_add_epi32(sums, _mm256_madd_epi16(pairs, _mm256_set1_epi16(1)));
+  }
+  return sum_integer_lanes(sums);
+}
+
+float find_max_difference(std::span<const float> row, std::span<const float> origin) {
+  __m256 maxima = _mm256_setzero_ps();
+  for (std::size_t index = 0; index < row.size(); index += kLaneCount) {
+    const std::size_t count = row.size() - index;
+    const __m256 difference = load_lanes(&row[index], count) - load_lanes(&origin[index], count);
+    maxima = _mm256_max_ps(maxima, _mm256_andnot_ps(_mm256_set1_ps(-0.0F), difference));
+  }
+  float maximum = 0;
+  for (std::size_t lane = 0; lane < kLaneCount; ++lane) maximum = std::max(maximum, maxima[lane]);
+  return maximum;
+}
+
+}  // namespace
+
+QuantizedRows::QuantizedRows(MatrixView values, ErrorBound bound)
+    : QuantizedRows(values, bound, compute_sample_median(values)) {}
+
+QuantizedRows::QuantizedRows(MatrixView values, const QuantizedRows& reference)
+    : QuantizedRows(values, reference.bound_, reference.origin_) {}
+
+QuantizedRows::QuantizedRows(MatrixView values, ErrorBound bound, std::vector<float> origin)
+    : values_(values),
+      bound_(bound),
+      origin_(std::move(origin)),
+      stride_((values.dimension + kCodeVectorSize - 1) / kCodeVectorSize * kCodeVectorSize),
+      codes_(values.row_count * stride_),
+      terms_(values.row_count) {
+  run_parallel_blocks(values.row_count, 256, [&](std::size_t begin, std::size_t end) {
+    for (std::size_t row = begin; row < end; ++row) {
+      if (row + 2 < end) prefetch_values(values_.get_row(row + 2));
+      quantize_row(row);
+    }
+  });
+}
+
+void QuantizedRows::quantize_row(std::size_t row) {
+  const std::span<const float> values = values_.get_row(row);
+  std::int8_t* codes = codes_.data() + row * stride_;
+  std::fill_n(codes + stride_ - kCodeVectorSize, kCodeVectorSize, 0);
+
+  const float magnitude = find_max_difference(values, origin_);
+  const float scale = magnitude < kMinMagnitude ? 0 : magnitude / kMaxCode;
+  const __m256 inverse_scale = _mm256_set1_ps(scale == 0 ? 0 : 1 / scale);
+  const float* origin = origin_.data();
+  __m256i code_sums = _mm256_setzero_si256();
+  const float squared_error = sum_terms(values.size(), [&](std::size_t index, std::size_t count, __m256 sums) {
+    const __m256 difference = load_lanes(&values[index], count) - load_lanes(origin + index, count);
+    const __m256i integers = _mm256_cvtps_epi32(difference * inverse_scale);
+    const __m128i words = _mm_packs_epi32(_mm256_castsi256_si128(integers), _mm256_extracti128_si256(integers, 1));
+    _mm_storeu_si64(codes + index, _mm_packs_epi16(words, words));
+    code_sums = _mm256_add_epi32(code_sums, integers);
+    const __m256 error = _mm256_fnmadd_ps(_mm256_cvtepi32_ps(integers), _mm256_set1_ps(scale), difference);
+    return _mm256_fmadd_ps(error, error, sums);
+  });
+
+  const float squared_norm = static_cast<float>(multiply_codes(get_codes(row), get_codes(row))) * scale * scale;
+  // The last two terms cover the rounding of `difference` and of `squared_error`, and underflow.
+  const float error = std::sqrt(squared_error) * 1.001F + std::sqrt(squared_norm) * kRoundingError + 1e-16F;
+  QuantizationTerms terms{.scale = scale,
+                          .squared_norm = squared_norm * (1 - kRoundingError),
+                          .margin = error,
+                          .code_sum = sum_integer_lanes(code_sums)};
+  if (bound_ == ErrorBound::kProbable) {
+    terms.squared_norm -= squared_error;  // Independent errors add their squared norms to the expected estimate.
+    terms.margin = std::min(error, kProbableErrorSteps * scale);
+  }
+  terms_[row] = terms;
+}
+
+float QuantizedRows::estimate_cost(std::size_t row, const QuantizedRows& centers, std::size_t center) const {
+  const QuantizationTerms& row_terms = terms_[row];
+  const QuantizationTerms& center_terms = centers.terms_[center];
+  const auto product = static_cast<float>(multiply_codes(get_codes(row), centers.get_codes(center)));
+  return std::fma(product * center_terms.scale, -2 * row_terms.scale,
+                  center_terms.squared_norm + row_terms.squared_norm);
+}
+
+}  // namespace coreset

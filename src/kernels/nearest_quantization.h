@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/matrix.h"
+
+namespace coreset {
+
+// How the margins of a QuantizedRows bound its quantization errors.
+enum class ErrorBound : std::uint8_t {
+  kStrict,    // By the triangle inequality.
+  kProbable,  // At about 3.5 standard deviations of independent rounding errors: 6 times tighter at d = 256.
+};
+
+// A quantized row is origin + scale * codes. For a row x and a center c,
+//   estimate = x.squared_norm + c.squared_norm - 2 * x.scale * c.scale * dot(x.codes, c.codes)
+// is the squared distance of the quantized vectors, and sqrt(estimate) <= distance + x.margin + c.margin.
+struct QuantizationTerms {
+  float scale;
+  float squared_norm;
+  float margin;
+  std::int32_t code_sum;
+};
+
+// An int8 copy of a matrix, with one scale per row. Immutable.
+class QuantizedRows {
+ public:
+  // The origin is the coordinate-wise median of a sample, which outliers cannot move. `values` outlives this object.
+  QuantizedRows(MatrixView values, ErrorBound bound);
+  // Uses the origin and error bound of `reference`, so that the two can be compared.
+  QuantizedRows(MatrixView values, const QuantizedRows& reference);
+
+  [[nodiscard]] MatrixView get_values() const { return values_; }
+  // Padded with zeros to a multiple of 32 codes.
+  [[nodiscard]] std::span<const std::int8_t> get_codes(std::size_t row) const {
+    return {codes_.data() + row * stride_, stride_};
+  }
+  [[nodiscard]] const QuantizationTerms& get_terms(std::size_t row) const { return terms_[row]; }
+
+  // Returns the estimate defined at QuantizationTerms.
+  [[nodiscard]] float estimate_cost(std::size_t row, const QuantizedRows& centers, std::size_t center) const;
+
+ private:
+  QuantizedRows(MatrixView values, ErrorBound bound, std::vector<float> origin);
+  void quantize_row(std::size_t row);
+
+  MatrixView values_;
+  ErrorBound bound_;
+  std::vector<float> origin_;
+  std::size_t stride_;
+  Buffer<std::int8_t> codes_;
+  Buffer<QuantizationTerms> terms_;
+};
+
+}  // namespace coreset
