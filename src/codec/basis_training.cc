@@ -22,6 +22,9 @@ constexpr std::size_t kPartitionCount = 16;
 constexpr double kBitsPerBasisInteger = 7;
 // A basis must save this many bits per value to be worth its computation.
 constexpr double kMinSavedBits = 0.005;
+// Bases are compared at a lower distortion than requested. Directions too weak to receive bits then count too: their
+// variance is preserved only if the basis separates them.
+constexpr double kDistortionFactor = 1.0 / 8;
 
 // Returns the sum of compute_term(part) over fixed parts of the columns of `sample`.
 template <typename ComputeTerm>
@@ -168,7 +171,7 @@ ReflectorBasis train_basis(MatrixView directions, double relative_distortion, st
   run_parallel(counts.size(), [&](std::size_t index) {
     const auto integer_count = static_cast<double>(ReflectorBasis::get_integer_count(dimension, counts[index]));
     bases[index] = ReflectorBasis(dimension, counts[index], integers);
-    row_bits[index] = estimate_row_bits(bases[index], validation_rows, relative_distortion) +
+    row_bits[index] = estimate_row_bits(bases[index], validation_rows, relative_distortion * kDistortionFactor) +
                       kBitsPerBasisInteger * integer_count / static_cast<double>(total_row_count) +
                       kMinSavedBits * static_cast<double>(counts[index]);
   });

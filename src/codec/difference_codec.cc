@@ -59,6 +59,17 @@ float restore_value(float prediction, float offset, std::int32_t integer, double
   return static_cast<float>(static_cast<double>(prediction) + offset + integer * step);
 }
 
+// Takes literals[column] where the integer is kLiteral. `output` may be `prediction` or `literals`.
+void restore_row(std::span<const std::int32_t> integers, double step, std::span<const float> offset,
+                 std::span<const float> prediction, std::span<const float> literals, std::span<float> output) {
+#pragma GCC ivdep
+  for (std::size_t column = 0; column < output.size(); ++column) {
+    const float literal = literals[column];
+    const float restored = restore_value(prediction[column], offset[column], integers[column], step);
+    output[column] = integers[column] == kLiteral ? literal : restored;
+  }
+}
+
 class DifferenceEncoder {
  public:
   DifferenceEncoder(MatrixView values, std::span<const float> tolerances, MatrixView predictions)
@@ -108,6 +119,18 @@ class DifferenceEncoder {
     });
     for (const std::string& stream : streams) bytes += stream;
     return bytes;
+  }
+
+  // Does what applying the last message would, without decoding it.
+  void update_predictions(MutableMatrixView predictions) {
+    run_parallel_blocks(values_.row_count, get_block_row_count(values_.dimension),
+                        [&](std::size_t begin, std::size_t end) {
+                          for (std::size_t row = begin; row < end; ++row) {
+                            if (header_.modes[row] == kUnchangedRow) continue;
+                            restore_row(get_integers(row), StepCode::decode_value(header_.step_codes[row]), offset_,
+                                        predictions.get_row(row), values_.get_row(row), predictions.get_row(row));
+                          }
+                        });
   }
 
  private:
@@ -164,13 +187,13 @@ class DifferenceEncoder {
                                        min_relative_step * std::sqrt(offset_cost / static_cast<double>(dimension)));
     if (tolerance == 0 && min_relative_step == 0) {
       header_.modes[row] = kExactRow;
+      std::ranges::fill(get_integers(row), kLiteral);
       return;
     }
     const std::int32_t step_code = StepCode::encode_nearest(std::max(ideal_step, 0x1p-200));
     const double step = StepCode::decode_value(step_code);
     const double inverse_step = 1 / step;
     const std::span<std::int32_t> integers = get_integers(row);
-    std::int64_t magnitude_sum = 0;
     for (std::size_t column = 0; column < dimension; ++column) {
       const double quotient = std::nearbyint((get_difference(column) - offset_[column]) * inverse_step);
       const auto integer = static_cast<std::int32_t>(std::min(std::max(quotient, -kMaxInteger), kMaxInteger));
@@ -178,8 +201,9 @@ class DifferenceEncoder {
       const float restored = restore_value(prediction[column], offset_[column], integer, step);
       const bool is_accurate = std::abs(static_cast<double>(restored) - value[column]) <= step;
       integers[column] = is_accurate ? integer : kLiteral;
-      magnitude_sum += is_accurate ? std::abs(integer) : 1;
     }
+    std::int64_t magnitude_sum = 0;
+    for (const std::int32_t integer : integers) magnitude_sum += std::abs(integer == kLiteral ? 1 : integer);
     header_.modes[row] = magnitude_sum == 0 ? kOffsetRow : kQuantizedRow;
     if (magnitude_sum == 0) return;
     header_.step_codes[row] = step_code;
@@ -294,6 +318,7 @@ void decode_quantized(ByteReader& reader, MatrixView predictions, MutableMatrixV
   for (std::size_t first = 0; first < output.row_count; first += block_size) decoders.emplace_back(reader);
   run_parallel_blocks(output.row_count, block_size, [&](std::size_t begin, std::size_t end) {
     EntropyDecoder decoder = decoders[begin / block_size];
+    Buffer<std::int32_t> integers(output.dimension);
     for (std::size_t row = begin; row < end; ++row) {
       const std::span<const float> prediction = predictions.get_row(row);
       const std::span<float> value = output.get_row(row);
@@ -302,13 +327,14 @@ void decode_quantized(ByteReader& reader, MatrixView predictions, MutableMatrixV
         std::ranges::copy(prediction, value.begin());
         continue;
       }
-      const double step = StepCode::decode_value(header.step_codes[row]);
       for (std::size_t column = 0; column < value.size(); ++column) {
         std::int32_t integer = mode == kExactRow ? kLiteral : 0;
         if (mode == kQuantizedRow) integer = decoder.read_value(tables[header.get_context(row, column)]);
-        value[column] = integer == kLiteral ? std::bit_cast<float>(static_cast<std::uint32_t>(decoder.read_bits(32)))
-                                            : restore_value(prediction[column], header.offset[column], integer, step);
+        integers[column] = integer;
+        value[column] =
+            integer == kLiteral ? std::bit_cast<float>(static_cast<std::uint32_t>(decoder.read_bits(32))) : 0;
       }
+      restore_row(integers, StepCode::decode_value(header.step_codes[row]), header.offset, prediction, value, value);
     }
     decoder.check_end();
   });
@@ -321,7 +347,7 @@ std::size_t get_max_difference_size(std::size_t row_count, std::size_t dimension
                  "cannot encode differences: max_bits_per_value={}, expected 2 to 32", max_bits_per_value);
   // The other terms allow for headers, so that they do not force coarser steps. A kExact message has none.
   const std::size_t value_count = row_count * dimension;
-  const std::size_t size = value_count * static_cast<std::size_t>(max_bits_per_value) / 8 + value_count / 1024 +
+  const std::size_t size = value_count * static_cast<std::size_t>(max_bits_per_value) / 8 + value_count / 512 +
                            2 * row_count + 5 * dimension + 1024;
   return std::min(size, 1 + value_count * sizeof(float));
 }
@@ -340,10 +366,13 @@ std::string encode_differences(MatrixView values, std::span<const float> toleran
 
   DifferenceEncoder encoder(values, tolerances, predictions);
   std::string message = encoder.encode_message(0);
-  if (message.size() > exact_values.size() && max_size > exact_values.size()) {
-    message = static_cast<char>(Layout::kExact) + std::string(exact_values);
+  if (message.size() <= max_size) {
+    encoder.update_predictions(predictions);
+    return message;
   }
-  if (message.size() > max_size) {
+  if (max_size > exact_values.size()) {
+    bytes = static_cast<char>(Layout::kExact) + std::string(exact_values);
+  } else {
     // Binary search for the finest relative step that fits, in half octaves from 2^-32 to 2^32.
     std::int32_t too_fine_code = kUnitScale - 64;
     std::int32_t fitting_code = kUnitScale + 64;
@@ -353,8 +382,6 @@ std::string encode_differences(MatrixView values, std::span<const float> toleran
       (message.size() <= max_size ? fitting_code : too_fine_code) = code;
       if (message.size() <= max_size) bytes = message;
     }
-  } else {
-    bytes = std::move(message);
   }
   apply_differences(bytes, predictions);
   return bytes;

@@ -1,6 +1,5 @@
 #include <vector>
 
-#include "base/hash.h"
 #include "base/parallel.h"
 #include "base/random.h"
 #include "codec/direction_codec.h"
@@ -49,32 +48,41 @@ struct DirectionHeader {
   std::vector<EntropyTable> tables;
 };
 
-// Decodes the first `row_count` lanes of `tile`.
-void decode_tile(const DirectionHeader& header, std::size_t row_count, EntropyDecoder& block_decoder,
-                 RandomStream& random, Tile& tile) {
-  EntropyDecoder decoder = block_decoder;  // A local copy stays in registers.
-  Lanes<std::uint32_t> states{};
-  Lanes<std::uint32_t> quantizers{};
-  Lanes<std::int32_t> indexes{};
-  for (std::size_t coordinate = 0; coordinate < tile.size(); ++coordinate) {
+// Returns the levels of a block, by coordinate, then row; `stride` is the row count rounded up to whole tiles.
+[[gnu::noinline]] Buffer<std::int16_t> read_levels(const DirectionHeader& header, std::size_t row_count,
+                                                   std::size_t stride, EntropyDecoder decoder) {
+  Buffer<std::int16_t> levels(header.classes.size() * stride);
+  Buffer<std::uint32_t> states(stride, 0);
+  Buffer<std::uint32_t> quantizers(stride, 0);
+  Buffer<std::int16_t> indexes(stride, 0);
+  for (std::size_t coordinate = 0; coordinate < header.classes.size(); ++coordinate) {
     const EntropyTable* const tables = &header.tables[2 * static_cast<std::size_t>(header.classes[coordinate])];
-    for (std::size_t lane = 0; lane < row_count; ++lane) indexes[lane] = decoder.read_value(tables[quantizers[lane]]);
-    Lanes<float>& values = tile[coordinate];
-    const float gain = header.gains[coordinate];
-    for (std::size_t lane = 0; lane < kTileRowCount; ++lane) {
-      const auto index = static_cast<std::int16_t>(indexes[lane]);
-      values[lane] = gain * static_cast<float>(get_level(2 * index + static_cast<std::int32_t>(quantizers[lane])));
-      states[lane] = get_next_state(states[lane], index);
-      quantizers[lane] = get_quantizer(states[lane]);
+    for (std::size_t row = 0; row < row_count; ++row) {
+      indexes[row] = static_cast<std::int16_t>(decoder.read_value(tables[quantizers[row]]));
     }
-    if (const float amplitude = header.noise_amplitudes[coordinate]; amplitude > 0) {
-      const auto signs = static_cast<std::uint32_t>(random.draw_bits());
-      for (std::uint32_t lane = 0; lane < kTileRowCount; ++lane) {
-        values[lane] += ((signs >> lane) & 1) != 0 ? amplitude : -amplitude;
-      }
+    for (std::size_t row = 0; row < stride; ++row) {
+      const std::int32_t symbol = 2 * indexes[row] + static_cast<std::int32_t>(quantizers[row]);
+      levels[coordinate * stride + row] = static_cast<std::int16_t>(get_level(symbol));
+      states[row] = get_next_state(states[row], indexes[row]);
+      quantizers[row] = get_quantizer(states[row]);
     }
   }
-  block_decoder = decoder;
+  decoder.check_end();
+  return levels;
+}
+
+void fill_tile(const DirectionHeader& header, const std::int16_t* levels, std::size_t stride, RandomStream& random,
+               Tile& tile) {
+  for (std::size_t coordinate = 0; coordinate < tile.size(); ++coordinate, levels += stride) {
+    const float gain = header.gains[coordinate];
+    const float amplitude = header.noise_amplitudes[coordinate];
+    const auto signs = static_cast<std::uint32_t>(amplitude > 0 ? random.draw_bits() : 0);
+#pragma GCC unroll 1
+    for (std::uint32_t lane = 0; lane < kTileRowCount; ++lane) {
+      const auto noise = std::bit_cast<float>(std::bit_cast<std::uint32_t>(amplitude) | (signs >> lane << 31));
+      tile[coordinate][lane] = gain * static_cast<float>(levels[lane]) + noise;
+    }
+  }
 }
 
 }  // namespace
@@ -87,13 +95,14 @@ void decode_directions(ByteReader& reader, DirectionShape shape, const Reflector
   std::vector<EntropyDecoder> decoders;
   for (std::size_t first = 0; first < shape.row_count; first += block_size) decoders.emplace_back(reader);
   run_parallel_blocks(shape.row_count, block_size, [&](std::size_t begin, std::size_t end) {
-    EntropyDecoder& decoder = decoders[begin / block_size];
+    const std::size_t stride = (end - begin + kTileRowCount - 1) / kTileRowCount * kTileRowCount;
+    const Buffer<std::int16_t> levels = read_levels(header, end - begin, stride, decoders[begin / block_size]);
     RandomStream random({header.noise_seed, begin});
     Tile tile(shape.dimension);
     Buffer<float> direction(shape.dimension);
     for (std::size_t first = begin; first < end; first += kTileRowCount) {
       const std::size_t row_count = std::min(kTileRowCount, end - first);
-      decode_tile(header, row_count, decoder, random, tile);
+      fill_tile(header, &levels[first - begin], stride, random, tile);
       basis.restore_tile(tile);
       for (std::size_t lane = 0; lane < row_count; ++lane) {
         for (std::size_t index = 0; index < direction.size(); ++index) direction[index] = tile[index][lane];
@@ -104,7 +113,6 @@ void decode_directions(ByteReader& reader, DirectionShape shape, const Reflector
         sink(first + lane, direction);
       }
     }
-    decoder.check_end();
   });
 }
 

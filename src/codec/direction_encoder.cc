@@ -13,12 +13,15 @@ namespace coreset {
 namespace {
 
 constexpr std::size_t kCalibrationValueCount = 1 << 17;
-constexpr int kCalibrationRoundCount = 6;
+constexpr int kPenaltyRoundCount = 7;
+constexpr int kMaxSearchRoundCount = 8;
 // The squared error, in squared steps, that the search accepts to save one bit.
-constexpr double kPenaltyPerBit = 0.35;
+constexpr double kPenaltyPerBit = 0.4;
 // A coordinate's variance is restored by amplification up to this multiple of the least-squares gain, and the rest by
 // noise: amplifying rare non-zero levels further would give a heavy-tailed distribution.
 constexpr double kMaxGainRatio = 1.5;
+// The step is at most this multiple of the step for isotropic rows, which limits the distortion of atypical rows.
+constexpr double kMaxStepRatio = 3;
 constexpr double kMaxLevel = 32000;
 
 using Symbols = Buffer<Lanes<std::int16_t>>;
@@ -58,11 +61,17 @@ struct Statistics {
       error += 2 * (coordinate.value_square - coordinate.compute_gain() * coordinate.product);
       total += coordinate.value_square;
     }
-    return error / total;
+    return std::max(error / total, 1e-9);
   }
 };
 
 double sum_lanes(const Lanes<float>& lanes) { return std::accumulate(lanes.begin(), lanes.end(), 0.0); }
+
+bool has_only_direct_tokens(std::span<const std::int16_t> symbols) {
+  std::uint32_t bits = 0;
+  for (const std::int32_t symbol : symbols) bits |= encode_zigzag(symbol >> 1);
+  return bits < kDirectTokenCount;
+}
 
 void append_deltas(std::vector<std::int32_t> codes, std::string& bytes) {
   std::adjacent_difference(codes.begin(), codes.end(), codes.begin());
@@ -92,17 +101,34 @@ class DirectionEncoder {
     select_classes(tiles, sample_size);
 
     const double isotropic_step = 1.9 * std::sqrt(relative_distortion);
-    const double min_step = std::max(isotropic_step / 2, std::sqrt(static_cast<double>(shape_.dimension)) / kMaxLevel);
+    const double min_step = std::sqrt(static_cast<double>(shape_.dimension)) / kMaxLevel;
+    const double max_step = std::max(kMaxStepRatio * isotropic_step, min_step);
     step_ = std::max(isotropic_step, min_step);
-    for (int round = 0; round < kCalibrationRoundCount; ++round) {
-      const Statistics statistics = collect_statistics(tiles.size(), 4, [&](std::size_t tile, Worker& worker) {
+    const auto measure_statistics = [&] {
+      return collect_statistics(tiles.size(), 2, [&](std::size_t tile, Worker& worker) {
         worker.quantize_tile(tiles[tile], get_tile_size(tile), worker.symbols);
       });
+    };
+    // Distortion grows with about the first to second power of the step, so the exponent 5/8 converges for both.
+    const auto extrapolate_step = [&](double ratio) {
+      return std::clamp(step_ * std::sqrt(ratio * std::sqrt(std::sqrt(ratio))), min_step, max_step);
+    };
+    for (int round = 0; round < kPenaltyRoundCount; ++round) {
+      const Statistics statistics = measure_statistics();
       update_penalties(statistics);
-      // Distortion grows with the first to second power of the step, so the exponent 5/8 converges for both.
-      const double ratio = std::sqrt(relative_distortion / std::max(statistics.compute_distortion(), 1e-9));
-      step_ = std::max(std::min(step_ * ratio * std::sqrt(std::sqrt(ratio)), 4 * isotropic_step), min_step);
+      step_ = extrapolate_step(relative_distortion / statistics.compute_distortion());
     }
+
+    // On discrete data, distortion is not continuous in the step, so the search keeps a bracket of measured steps.
+    double fine_step = 0;
+    double coarse_step = 0;
+    for (int round = 0; round < kMaxSearchRoundCount; ++round) {
+      const double ratio = relative_distortion / measure_statistics().compute_distortion();
+      if (ratio > 0.99 && (ratio < 1.01 || step_ == max_step)) return;
+      (ratio > 1 ? fine_step : coarse_step) = step_;
+      step_ = fine_step > 0 && coarse_step > 0 ? (fine_step + coarse_step) / 2 : extrapolate_step(ratio);
+    }
+    if (fine_step > 0) step_ = fine_step;
   }
 
   // Repeated calls lead to a message in which every index is 0, which takes only the overhead.
@@ -115,34 +141,26 @@ class DirectionEncoder {
     const std::size_t dimension = shape_.dimension;
     const std::size_t tile_count = (shape_.row_count + kTileRowCount - 1) / kTileRowCount;
     const std::size_t block_tile_count = get_block_row_count(dimension) / kTileRowCount;
-    Symbols symbols(tile_count * dimension);
-    const auto get_symbols = [&](std::size_t tile) { return std::span(symbols).subspan(tile * dimension, dimension); };
+    std::vector<Symbols> symbols((tile_count + block_tile_count - 1) / block_tile_count);
     const auto get_tile_size = [&](std::size_t tile) {
       return std::min(kTileRowCount, shape_.row_count - tile * kTileRowCount);
     };
     const Statistics statistics =
         collect_statistics(tile_count, block_tile_count, [&](std::size_t tile, Worker& worker) {
           load_tile(tile * kTileRowCount, get_tile_size(tile), shape_.row_count, worker.tile);
-          worker.quantize_tile(worker.tile, get_tile_size(tile), get_symbols(tile));
+          Symbols& block = symbols[tile / block_tile_count];
+          block.resize(block_tile_count * dimension);
+          worker.quantize_tile(worker.tile, get_tile_size(tile),
+                               std::span(block).subspan(tile % block_tile_count * dimension, dimension));
         });
 
     std::string bytes = encode_coordinates(statistics);
     std::vector<EntropyTable> tables;
     for (const TokenHistogram& histogram : statistics.histograms) tables.emplace_back(histogram).append_to(bytes);
-    std::vector<std::string> streams((tile_count + block_tile_count - 1) / block_tile_count);
+    std::vector<std::string> streams(symbols.size());
     run_parallel_blocks(tile_count, block_tile_count, [&](std::size_t begin, std::size_t end) {
-      EntropyEncoder encoder;
-      encoder.reserve_values((end - begin) * kTileRowCount * dimension);
-      for (std::size_t tile = begin; tile < end; ++tile) {
-        const std::size_t row_count = get_tile_size(tile);
-        for (std::size_t coordinate = 0; coordinate < dimension; ++coordinate) {
-          const EntropyTable* const pair = &tables[2 * static_cast<std::size_t>(classes_[coordinate])];
-          for (const std::int32_t symbol : std::span(get_symbols(tile)[coordinate]).first(row_count)) {
-            encoder.write_value(symbol >> 1, pair[symbol & 1]);
-          }
-        }
-      }
-      encoder.append_to(streams[begin / block_tile_count]);
+      const std::size_t row_count = std::min(shape_.row_count, end * kTileRowCount) - begin * kTileRowCount;
+      streams[begin / block_tile_count] = encode_block(symbols[begin / block_tile_count], row_count, tables);
     });
     for (const std::string& stream : streams) bytes += stream;
     return bytes;
@@ -210,6 +228,32 @@ class DirectionEncoder {
     return std::move(blocks[0]);
   }
 
+  // Orders the indexes by coordinate, then row, so that the decoder uses two tables at a time.
+  [[nodiscard]] std::string encode_block(const Symbols& symbols, std::size_t row_count,
+                                         std::span<const EntropyTable> tables) const {
+    EntropyEncoder encoder;
+    encoder.reserve_values(row_count * shape_.dimension);
+    Buffer<std::int16_t> column(row_count + kTileRowCount);
+    for (std::size_t coordinate = 0; coordinate < shape_.dimension; ++coordinate) {
+      for (std::size_t tile = 0; tile * kTileRowCount < row_count; ++tile) {
+        std::ranges::copy(symbols[tile * shape_.dimension + coordinate], &column[tile * kTileRowCount]);
+      }
+      const std::span<const std::int16_t> row_symbols = std::span(column).first(row_count);
+      const EntropyTable* const pair = &tables[2 * static_cast<std::size_t>(classes_[coordinate])];
+      if (!has_only_direct_tokens(row_symbols)) {
+        for (const std::int32_t symbol : row_symbols) encoder.write_value(symbol >> 1, pair[symbol & 1]);
+        continue;
+      }
+      const std::span<EntropyTable::Interval> intervals = encoder.append_intervals(row_count);
+      for (std::size_t row = 0; row < row_count; ++row) {
+        intervals[row] = pair[row_symbols[row] & 1].get_interval(encode_zigzag(row_symbols[row] >> 1));
+      }
+    }
+    std::string bytes;
+    encoder.append_to(bytes);
+    return bytes;
+  }
+
   // Loads `row_count` rows, from index `first` on, of `sample_size` evenly spaced rows, and transforms them.
   void load_tile(std::size_t first, std::size_t row_count, std::size_t sample_size, Tile& tile) const {
     if (row_count < kTileRowCount) std::ranges::fill(tile, Lanes<float>{});
@@ -221,10 +265,10 @@ class DirectionEncoder {
     basis_.transform_tile(tile);
   }
 
-  // Groups coordinates by octave of variance, and numbers the groups that occur.
+  // Groups coordinates by half octave of variance, and numbers the groups that occur.
   void select_classes(std::span<const Tile> tiles, std::size_t sample_size) {
-    std::array<std::int32_t, kMaxClassCount> class_by_octave{};
-    class_by_octave.fill(-1);
+    std::array<std::int32_t, kMaxClassCount> class_by_group{};
+    class_by_group.fill(-1);
     std::int32_t class_count = 0;
     for (std::size_t coordinate = 0; coordinate < shape_.dimension; ++coordinate) {
       Lanes<float> sums{};
@@ -232,10 +276,11 @@ class DirectionEncoder {
         const Lanes<float>& values = tile[coordinate];
         for (std::size_t lane = 0; lane < kTileRowCount; ++lane) sums[lane] += values[lane] * values[lane];
       }
-      const double variance = std::max(sum_lanes(sums) / static_cast<double>(sample_size), 0x1p-14);
-      const auto octave = static_cast<std::size_t>(std::min(std::ilogb(1.414 * variance) + 14, kMaxClassCount - 1));
-      if (class_by_octave[octave] < 0) class_by_octave[octave] = class_count++;
-      classes_.push_back(class_by_octave[octave]);
+      const double variance = std::max(sum_lanes(sums) / static_cast<double>(sample_size), 0x1p-12);
+      const auto group =
+          std::min<std::size_t>(static_cast<std::size_t>(2 * estimate_log2(variance) + 24.5), kMaxClassCount - 1);
+      if (class_by_group[group] < 0) class_by_group[group] = class_count++;
+      classes_.push_back(class_by_group[group]);
     }
     penalties_.resize(static_cast<std::size_t>(class_count));
   }
@@ -288,6 +333,10 @@ std::string encode_directions(const DirectionSource& source, DirectionShape shap
   encoder.calibrate_step(relative_distortion);
   std::string bytes = encoder.encode_message();
   for (double increase = 0.04; bytes.size() > max_size_bytes; increase *= 2) {
+    if (increase > 1e6) {
+      throw Error(ErrorCode::kInternal, "cannot encode directions: size_bytes={}, expected at most {}", bytes.size(),
+                  max_size_bytes);
+    }
     encoder.multiply_step(1 + increase);
     bytes = encoder.encode_message();
   }

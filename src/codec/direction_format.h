@@ -12,7 +12,7 @@
 namespace coreset {
 
 // Coordinates of one class share a pair of entropy tables, one per quantizer.
-inline constexpr std::int32_t kMaxClassCount = 24;
+inline constexpr std::int32_t kMaxClassCount = 48;
 
 // Gains and noise amplitudes are sent relative to this code. Code 0 means zero.
 using AmplitudeCode = LogarithmicCode<7>;

@@ -5,6 +5,16 @@
 #include <ranges>
 
 namespace coreset {
+namespace {
+
+// Multiplying a state by kReciprocals[frequency] / 2^64 gives the quotient, or one less.
+constexpr auto kReciprocals = [] {
+  std::array<std::uint64_t, kProbabilityScale + 1> reciprocals{};
+  for (std::size_t divisor = 1; divisor <= kProbabilityScale; ++divisor) reciprocals[divisor] = UINT64_MAX / divisor;
+  return reciprocals;
+}();
+
+}  // namespace
 
 void TokenHistogram::add_histogram(const TokenHistogram& other) {
   for (std::size_t token = 0; token < kTokenCount; ++token) counts[token] += other.counts[token];
@@ -69,28 +79,28 @@ void EntropyEncoder::write_bits(std::uint64_t bits, int bit_count) {
 void EntropyEncoder::append_to(std::string& bytes) const {
   Buffer<std::uint32_t> words(intervals_.size() * kProbabilityBits / 32 + 4);
   std::uint32_t* word = words.data();
-  std::uint64_t state = EntropyDecoder::kMinState;
-  std::uint64_t other_state = EntropyDecoder::kMinState;
+  std::array<std::uint64_t, 4> states{};
+  states.fill(EntropyDecoder::kMinState);
   for (const EntropyTable::Interval interval : intervals_ | std::views::reverse) {
     const std::uint64_t frequency = interval.frequency;
-    const std::uint64_t flush_count = state >= frequency << (63 - kProbabilityBits) ? 1 : 0;
-    *word = static_cast<std::uint32_t>(state);
+    const std::uint64_t flush_count = states[3] >= frequency << (63 - kProbabilityBits) ? 1 : 0;
+    *word = static_cast<std::uint32_t>(states[3]);
     word += flush_count;
-    state >>= 32 * flush_count;
-    state = std::exchange(other_state, (state / frequency << kProbabilityBits) + state % frequency + interval.start);
+    const std::uint64_t state = states[3] >> (32 * flush_count);
+    auto quotient = static_cast<std::uint64_t>((__uint128_t{state} * kReciprocals[frequency]) >> 64);
+    quotient += state - quotient * frequency >= frequency ? 1 : 0;
+    states = {state + interval.start + quotient * (kProbabilityScale - frequency), states[0], states[1], states[2]};
   }
   const std::span<const std::uint32_t> written_words(words.data(), word);
   append_value(bytes, static_cast<std::uint32_t>(written_words.size()));
   bytes.append(view_bytes(written_words));
-  append_value(bytes, other_state);
-  append_value(bytes, state);
+  append_value(bytes, std::array{states[0], states[1], states[2], states[3]});
 }
 
 EntropyDecoder::EntropyDecoder(ByteReader& reader) : remaining_word_count_(reader.read_value<std::uint32_t>()) {
   // The states follow the words, so a 4-byte read at words_ is in bounds even if there are no words.
   words_ = reader.read_bytes(static_cast<std::size_t>(remaining_word_count_), sizeof(std::uint32_t)).data();
-  state_ = reader.read_value<std::uint64_t>();
-  next_state_ = reader.read_value<std::uint64_t>();
+  reader.read_values<std::uint64_t>(states_);
 }
 
 void append_integers(std::span<const std::int32_t> values, std::string& bytes) {

@@ -79,7 +79,7 @@ class EntropyTable {
 class EntropyEncoder {
  public:
   // The size of a stream in addition to its information content, at most.
-  static constexpr std::size_t kOverheadBytes = 20;
+  static constexpr std::size_t kOverheadBytes = 36;
 
   void write_value(std::int32_t value, const EntropyTable& table) {
     const std::uint32_t code = encode_zigzag(value);
@@ -88,6 +88,12 @@ class EntropyEncoder {
     if (token >= kDirectTokenCount) [[unlikely]] {
       write_bits(code, get_low_bit_count(token));
     }
+  }
+
+  // Appends `count` intervals, which the caller must set, for values whose tokens are all direct.
+  std::span<EntropyTable::Interval> append_intervals(std::size_t count) {
+    intervals_.resize(intervals_.size() + count);
+    return std::span(intervals_).last(count);
   }
 
   // Writes the low `bit_count` bits of `bits`.
@@ -99,7 +105,7 @@ class EntropyEncoder {
   void append_to(std::string& bytes) const;
 
  private:
-  std::vector<EntropyTable::Interval> intervals_;  // rANS encodes these in reverse order.
+  Buffer<EntropyTable::Interval> intervals_;  // rANS encodes these in reverse order.
 };
 
 // Decodes one stream of untrusted bytes, which must outlive it. Reading beyond the stream returns arbitrary values, and
@@ -112,7 +118,7 @@ class EntropyDecoder {
   explicit EntropyDecoder(ByteReader& reader);
 
   std::int32_t read_value(const EntropyTable& table) {
-    const std::uint32_t token = table.find_token(state_ % kProbabilityScale);
+    const std::uint32_t token = table.find_token(states_[0] % kProbabilityScale);
     advance_state(table.get_interval(token));
     if (token < kDirectTokenCount) [[likely]] {
       return decode_zigzag(token);
@@ -125,7 +131,7 @@ class EntropyDecoder {
     std::uint64_t bits = 0;
     for (int position = 0; position < bit_count; position += kProbabilityBits) {
       const int shift = kProbabilityBits - std::min(kProbabilityBits, bit_count - position);
-      const std::uint64_t digit = (state_ % kProbabilityScale) >> shift;
+      const std::uint64_t digit = (states_[0] % kProbabilityScale) >> shift;
       advance_state({static_cast<std::uint16_t>(digit << shift), static_cast<std::uint16_t>(1 << shift)});
       bits |= digit << position;
     }
@@ -134,28 +140,29 @@ class EntropyDecoder {
 
   // Throws kInvalidArgument unless exactly the encoded values were read.
   void check_end() const {
+    const bool has_initial_states =
+        states_[0] == kMinState && states_[1] == kMinState && states_[2] == kMinState && states_[3] == kMinState;
     check_argument(
-        remaining_word_count_ == 0 && state_ == kMinState && next_state_ == kMinState,
-        "cannot decode entropy-coded stream: remaining_word_count={} and states {} and {}, expected 0 and {}",
-        std::int64_t{remaining_word_count_}, std::uint64_t{state_}, std::uint64_t{next_state_}, kMinState);
+        remaining_word_count_ == 0 && has_initial_states,
+        "cannot decode entropy-coded stream: remaining_word_count={} and has_initial_states={}, expected 0 and true",
+        std::int64_t{remaining_word_count_}, has_initial_states);
   }
 
  private:
-  // Two states alternate, so that consecutive values do not depend on each other.
   void advance_state(EntropyTable::Interval interval) {
     const std::uint64_t state =
-        interval.frequency * (state_ >> kProbabilityBits) + state_ % kProbabilityScale - interval.start;
+        interval.frequency * (states_[0] >> kProbabilityBits) + states_[0] % kProbabilityScale - interval.start;
     std::uint32_t word = 0;
     std::memcpy(&word, words_ + sizeof(word) * std::max<std::int64_t>(remaining_word_count_ - 1, 0), sizeof(word));
-    const std::uint64_t refill_mask = state < kMinState ? ~std::uint64_t{0} : 0;
+    // All ones if state < kMinState. A branch here is often mispredicted.
+    const auto refill_mask = static_cast<std::uint64_t>(static_cast<std::int64_t>(state - kMinState) >> 63);
     remaining_word_count_ += static_cast<std::int64_t>(refill_mask);
-    state_ = std::exchange(next_state_, (state << (refill_mask & 32)) | (word & refill_mask));
+    states_ = {states_[1], states_[2], states_[3], (state << (refill_mask & 32)) | (word & refill_mask)};
   }
 
   const char* words_ = nullptr;  // Read from the last to the first.
   std::int64_t remaining_word_count_ = 0;
-  std::uint64_t state_ = 0;
-  std::uint64_t next_state_ = 0;
+  std::array<std::uint64_t, 4> states_{};  // Used in rotation, so that consecutive values are independent.
 };
 
 // Appends `values` as a table and a stream; nothing if there are none.

@@ -22,8 +22,9 @@ struct ResidualRows {
 };
 
 struct ResidualOptions {
-  double relative_distortion = 0;  // Squared error over squared residual norm, from 1e-4 to 0.5. Ignored if is_exact.
-  bool is_exact = false;           // Keep rows and weights bit for bit; ignores noise_costs.
+  // The mean over rows of squared error over squared residual norm, from 1e-4 to 0.5. Rounding the norm adds 1e-4.
+  double relative_distortion = 0;
+  bool is_exact = false;              // Keep rows and weights bit for bit; ignores the distortion and noise_costs.
   std::uint64_t total_row_count = 0;  // Rows that will use the model; decides whether a principal basis pays.
 };
 

@@ -19,10 +19,20 @@ inline constexpr std::uint32_t kTrellisStateCount = 64;
 inline constexpr std::uint32_t kParityTaps = 0103;
 inline constexpr std::uint32_t kQuantizerTaps = 0024;
 
+// Unlike std::popcount, this vectorizes.
+template <std::uint32_t kTaps>
+constexpr std::uint32_t get_tap_parity(std::uint32_t bits) {
+  if constexpr (kTaps == 0) {
+    return 0;
+  } else {
+    return ((bits >> std::countr_zero(kTaps)) & 1) ^ get_tap_parity<kTaps&(kTaps - 1)>(bits);
+  }
+}
+
 // A row starts in state 0. The next state is 2 * state + input bit, modulo the state count.
-constexpr std::uint32_t get_quantizer(std::uint32_t state) { return std::popcount(2 * state & kQuantizerTaps) % 2; }
+constexpr std::uint32_t get_quantizer(std::uint32_t state) { return get_tap_parity<kQuantizerTaps>(2 * state); }
 constexpr std::uint32_t get_index_parity(std::uint32_t state, std::uint32_t input_bit) {
-  return std::popcount((2 * state + input_bit) & kParityTaps) % 2;
+  return get_tap_parity<kParityTaps>(2 * state + input_bit);
 }
 constexpr std::uint32_t get_next_state(std::uint32_t state, std::int32_t index) {
   return (2 * state + (get_index_parity(state, 0) ^ (static_cast<std::uint32_t>(index) & 1))) % kTrellisStateCount;

@@ -1,0 +1,99 @@
+#include "codec/modulo_codec.h"
+
+#include <gtest/gtest.h>
+
+#include "base/error.h"
+#include "codec/test_rows.h"
+
+namespace coreset {
+namespace {
+
+struct RoundTrip {
+  std::optional<float> reported_error;
+  std::vector<float> row;
+};
+
+RoundTrip run_round_trip(const ModuloCodec& codec, std::span<const float> row, std::span<const float> reference,
+                         double sketch_cost) {
+  std::string bytes(ModuloCodec::get_row_size_bytes(row.size()), 0);
+  codec.encode_row(row, sketch_cost, bytes);
+  RoundTrip result{.row = std::vector<float>(row.size())};
+  result.reported_error = codec.decode_row(bytes, reference, codec.prepare_reference(reference), result.row);
+  return result;
+}
+
+TEST(ModuloCodecTest, ErrorMatchesTheReportedErrorAtAnyDistanceFromTheOrigin) {
+  for (const std::size_t dimension : {1, 2, 3, 8, 13, 100, 256, 1025}) {
+    for (const float origin : {0.0F, 1e5F}) {
+      SCOPED_TRACE(fmt::format("dimension={} origin={}", dimension, origin));
+      const ModuloCodec codec(dimension, 1);
+      Matrix rows = generate_rows(RowKind::kGaussian, 20000 / dimension, dimension, 1);
+      for (float& value : rows.get_mutable_view().get_values()) value += origin;
+      const std::vector<float> reference(dimension, origin);
+      double error = 0;
+      double reported_error = 0;
+      for (std::size_t row = 0; row < rows.get_row_count(); ++row) {
+        const RoundTrip result = run_round_trip(codec, rows.get_row(row), reference, dimension);
+        ASSERT_TRUE(result.reported_error);
+        error += measure_squared_error(result.row, rows.get_row(row));
+        reported_error += *result.reported_error;
+      }
+      EXPECT_NEAR(error / reported_error, 1, 0.03);
+      EXPECT_NEAR(reported_error / (rows.get_row_count() * dimension), 1.0 / 48, 0.002);
+    }
+  }
+}
+
+TEST(ModuloCodecTest, StepBelowTheFloatSpacingRestoresTheRowAndReportsNoError) {
+  std::vector<float> row(64, 1e9F);
+  const std::vector<float> reference = row;
+  row[5] += 64;
+  const RoundTrip result = run_round_trip(ModuloCodec(64, 1), row, reference, 64 * 64);
+  EXPECT_EQ(result.row, row);
+  EXPECT_EQ(result.reported_error, 0);
+}
+
+TEST(ModuloCodecTest, AnyRowIsEitherRefusedOrAccurate) {
+  std::size_t refused_count = 0;
+  for (const RowKind kind : kRowKinds) {
+    for (const std::size_t dimension : {1, 5, 64, 300}) {
+      const ModuloCodec codec(dimension, 2);
+      const Matrix rows = generate_rows(kind, 41, dimension, 2);
+      for (std::size_t row = 1; row < rows.get_row_count(); ++row) {
+        const double cost = measure_squared_error(rows.get_row(row), rows.get_row(0));
+        for (const double factor : {0.0, 1e-30, 1e-4, 0.01, 1.0, 100.0}) {
+          const RoundTrip result = run_round_trip(codec, rows.get_row(row), rows.get_row(0), cost * factor);
+          refused_count += result.reported_error ? 0 : 1;
+          if (result.reported_error) {
+            ASSERT_LE(measure_squared_error(result.row, rows.get_row(row)), cost * factor / 3);
+          } else {
+            ASSERT_TRUE(kind == RowKind::kAnyFinite || factor < 1 || cost == 0);
+          }
+        }
+      }
+    }
+  }
+  EXPECT_GT(refused_count, 0);
+}
+
+TEST(ModuloCodecTest, SmallColumnBesideHugeColumnIsRefused) {
+  EXPECT_FALSE(run_round_trip(ModuloCodec(2, 1), std::vector{1e30F, 1.0F}, std::vector{1e30F, 0.0F}, 1).reported_error);
+}
+
+TEST(ModuloCodecTest, EveryFlippedBitIsDetected) {
+  const ModuloCodec codec(20, 3);
+  const Matrix rows = generate_rows(RowKind::kGaussian, 2, 20, 3);
+  const std::vector<double> prepared = codec.prepare_reference(rows.get_row(1));
+  std::string bytes(ModuloCodec::get_row_size_bytes(20), 0);
+  codec.encode_row(rows.get_row(0), 40, bytes);
+  std::vector<float> output(20);
+  for (std::size_t bit = 0; bit < 8 * bytes.size(); ++bit) {
+    std::string damaged = bytes;
+    damaged[bit / 8] ^= static_cast<char>(1 << (bit % 8));
+    EXPECT_FALSE(codec.decode_row(damaged, rows.get_row(1), prepared, output)) << bit;
+  }
+  EXPECT_THROW((void)codec.decode_row(bytes.substr(1), rows.get_row(1), prepared, output), Error);
+}
+
+}  // namespace
+}  // namespace coreset
