@@ -50,7 +50,7 @@ class ByteReader {
 
   template <typename T>
   T read_value() {
-    T value;
+    T value{};
     read_values(std::span<T>(&value, 1));
     return value;
   }

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/bytes.h"
+#include "base/matrix.h"
+#include "base/parallel.h"
+
+namespace coreset {
+
+// Returns the float32 rows in `bytes`. Throws kInvalidArgument, naming `description`, unless they are whole rows.
+inline Matrix parse_matrix(std::string_view bytes, std::size_t dimension, std::string_view description) {
+  Matrix rows(bytes.size() / (dimension * sizeof(float)), dimension);
+  ByteReader reader(bytes, description);
+  reader.read_values(rows.get_mutable_view().get_values());
+  reader.check_end();
+  return rows;
+}
+
+// Returns the rows of `source` at `row_indexes`.
+template <typename Indexes>
+Matrix gather_rows(MatrixView source, const Indexes& row_indexes) {
+  Matrix rows(row_indexes.size(), source.dimension);
+  run_parallel_blocks(row_indexes.size(), 1024, [&](std::size_t begin, std::size_t end) {
+    for (std::size_t index = begin; index < end; ++index) {
+      std::ranges::copy(source.get_row(row_indexes[index]), rows.get_row(index).begin());
+    }
+  });
+  return rows;
+}
+
+// Copies `source` to `destination`, which has the same shape, in parallel.
+inline void copy_rows(MatrixView source, MutableMatrixView destination) {
+  run_parallel_blocks(source.row_count, 1024, [&](std::size_t begin, std::size_t end) {
+    std::ranges::copy(source.slice_rows(begin, end - begin).get_values(), destination.get_row(begin).begin());
+  });
+}
+
+// Multiplies every value by `scale`, a power of two that float32 need not be able to hold.
+inline void scale_values(MutableMatrixView rows, double scale) {
+  if (scale == 1) return;
+  for (float& value : rows.get_values()) value = static_cast<float>(value * scale);
+}
+
+}  // namespace coreset
