@@ -1,6 +1,9 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
+
+#include "proto/protocol.pb.h"
 
 namespace coreset {
 
@@ -21,5 +24,61 @@ struct JobShape {
 
 // Throws kInvalidArgument, naming the parameter, if k or epsilon is out of range.
 void validate_parameters(std::uint64_t k, double epsilon);
+
+struct SeedingLimits {
+  std::uint32_t seed_count = 0;
+  // Further seeds that repeat an earlier seed at full precision.
+  std::uint32_t correction_count = 0;
+  std::uint32_t round_count = 0;
+  std::uint64_t candidate_count = 0;
+};
+
+// A job samples its coreset at most this many times; each attempt adds to the last.
+inline constexpr std::uint32_t kMaxAttemptCount = 2;
+inline constexpr std::uint32_t kMaxRefinementRoundCount = 8;
+// Bit limits of the center and mean differences.
+inline constexpr int kExactBitCount = 32;
+inline constexpr int kRefinementBitCount = 3;
+inline constexpr int kFinalMeanBitCount = 6;
+// A distinct reservoir row that stands for this many samples is resent exactly: its noise would not average out.
+inline constexpr double kHeavyRowScore = 32;
+// The fraction of a reservoir that may be resent exactly because it could not be decoded.
+inline constexpr double kResendFraction = 0.02;
+// A sampled row's cell, probability and hash.
+inline constexpr std::size_t kSampleHeaderSizeBytes = 3 + 2 + 4;
+
+// The sizes that every node derives from a job's shape. Only is_reservoir_exact depends on the row count.
+struct JobPlan {
+  explicit JobPlan(const JobShape& shape);
+  explicit JobPlan(const proto::JobSetup& setup);
+
+  // The most cells that seeding can produce.
+  [[nodiscard]] std::uint64_t get_max_cell_count() const {
+    return std::uint64_t{seeding.seed_count} + seeding.correction_count;
+  }
+
+  std::size_t dimension = 0;
+  std::size_t k = 0;
+  SeedingLimits seeding;
+
+  std::uint64_t reservoir_row_count = 0;
+  // The payload bytes that the budget allows per reservoir row.
+  std::size_t reservoir_row_size_bytes = 0;
+  // Whether sampled rows travel to the relay as float32, because they fit the same bytes.
+  bool is_reservoir_exact = false;
+  std::size_t sample_page_row_count = 0;
+
+  std::size_t anchor_count = 0;
+  std::uint64_t coreset_row_count = 0;
+  std::uint64_t solver_row_count = 0;
+  std::size_t part_row_count = 0;
+  // Of the residual codec; 0 if rows are so short that they travel exactly.
+  double relative_distortion = 0;
+  // Upper bounds on the bytes of one coreset row.
+  std::size_t residual_row_size_bytes = 0;
+  std::size_t exact_row_size_bytes = 0;
+  // A row that stands for this many coreset rows travels exactly, which costs no more than they would.
+  double exact_row_score = 0;
+};
 
 }  // namespace coreset

@@ -1,0 +1,111 @@
+#include "algorithm/coreset_assembly.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "base/matrix_operations.h"
+#include "kernels/distance.h"
+
+namespace coreset {
+namespace {
+
+constexpr std::size_t kBlockRowCount = 8192;
+
+}  // namespace
+
+void CoresetAssembly::add_rows(const DecodedRows& rows, MatrixView anchors) {
+  const std::size_t row_count = rows.weights.size();
+  check_argument(weights_.size() + row_count <= points_.get_row_count(),
+                 "cannot assemble the coreset: row_count={}, expected at most {}", weights_.size() + row_count,
+                 points_.get_row_count());
+  copy_rows(rows.points, points_.get_mutable_view().slice_rows(weights_.size(), row_count));
+  weights_.append_range(rows.weights);
+  if (anchors.row_count == 0) return;
+  for (const std::uint32_t anchor : rows.anchor_indexes) anchors_.push_back(anchors.get_row(anchor).data());
+}
+
+void CoresetAssembly::assign_rows(MatrixView partition_centers) {
+  const std::size_t first = assignment_.labels.size();
+  if (first == weights_.size()) return;
+  NearestCenterTracker tracker(get_points().slice_rows(first, weights_.size() - first));
+  const Assignment& added = tracker.assign(partition_centers);
+  assignment_.labels.append_range(added.labels);
+  assignment_.costs.append_range(added.costs);
+}
+
+std::vector<double> CoresetAssembly::measure_costs(const CoresetCandidate& candidate,
+                                                   const RefinementResult& reservoirs, std::uint64_t seed) const {
+  const std::vector<Matrix> probes = choose_probe_centers(reservoirs.partition_centers, seed);
+  const std::size_t row_count = weights_.size();
+  // The last block holds the appended centers.
+  const std::size_t block_count = (row_count + kBlockRowCount - 1) / kBlockRowCount + 1;
+  std::vector<std::vector<double>> block_costs(block_count, std::vector<double>(probes.size() + 2));
+  run_parallel(block_count, [&](std::size_t block) {
+    const bool is_appended = block + 1 == block_count;
+    const std::size_t first = std::min(block * kBlockRowCount, row_count);
+    const std::span<const std::uint32_t> labels =
+        is_appended ? std::span(candidate.appended_centers)
+                    : std::span(assignment_.labels).subspan(first, std::min(kBlockRowCount, row_count - first));
+    if (labels.empty()) return;
+    const std::span<const double> weights = std::span(candidate.weights).subspan(first, labels.size());
+    Matrix rows = is_appended ? gather_rows(reservoirs.moments.means, labels)
+                              : Matrix(get_points().slice_rows(first, labels.size()));
+    if (candidate.calibration && !is_appended) candidate.calibration->transform_rows(labels, rows.get_mutable_view());
+
+    std::vector<double>& costs = block_costs[block];
+    NearestCenterTracker tracker(rows);
+    for (std::size_t probe = 0; probe < probes.size(); ++probe)
+      costs[probe] = compute_weighted_cost(weights, tracker.assign(probes[probe]).costs);
+    for (std::size_t index = 0; index < labels.size(); ++index) {
+      const std::span<const float> row = std::as_const(rows).get_row(index);
+      costs[probes.size()] +=
+          weights[index] * compute_squared_distance(row, reservoirs.partition_centers.get_row(labels[index]));
+      if (!is_appended)
+        costs.back() += weights[index] * compute_squared_distance(row, {anchors_[first + index], row.size()});
+    }
+  });
+  std::vector<double> costs(probes.size() + 2);
+  for (const std::vector<double>& block : block_costs) std::ranges::transform(costs, block, costs.begin(), std::plus());
+  return costs;
+}
+
+CoresetCandidate CoresetAssembly::build_candidate(const RefinementResult& reservoirs, bool is_calibrated,
+                                                  std::uint64_t point_count, std::uint64_t seed) const {
+  CoresetCandidate candidate{.weights = weights_};
+  if (is_calibrated) {
+    const std::vector<double>& target_weights = reservoirs.moments.weights;
+    const ClusterMoments sample =
+        compute_cluster_moments(get_points(), weights_, assignment_, reservoirs.partition_centers);
+    candidate.calibration = compute_calibration(sample, reservoirs);
+    for (std::size_t row = 0; row < weights_.size(); ++row) {
+      const std::uint32_t label = assignment_.labels[row];
+      // The factor is the same for a whole cluster, so the attempts' samples need no separate scaling.
+      if (target_weights[label] > 0) candidate.weights[row] *= target_weights[label] / sample.weights[label];
+    }
+    for (std::uint32_t cluster = 0; cluster < target_weights.size(); ++cluster) {
+      if (sample.weights[cluster] > 0 || target_weights[cluster] == 0) continue;
+      candidate.appended_centers.push_back(cluster);
+      candidate.weights.push_back(target_weights[cluster]);
+    }
+  }
+  normalize_weights(candidate.weights, static_cast<double>(point_count));
+
+  const double partition_cost = std::accumulate(reservoirs.moments.costs.begin(), reservoirs.moments.costs.end(), 0.0);
+  std::vector<double> expected_costs = reservoirs.probe_costs;
+  expected_costs.append_range(std::array{partition_cost, reservoirs.anchor_cost});
+  const std::vector<double> costs = measure_costs(candidate, reservoirs, seed);
+  check_argument(costs.size() == expected_costs.size(), "cannot check the coreset: probe_count={}, expected {}",
+                 expected_costs.size(), costs.size());
+  candidate.probe_count = static_cast<std::uint32_t>(costs.size());
+  for (std::size_t probe = 0; probe < costs.size(); ++probe) {
+    const double difference = std::abs(costs[probe] - expected_costs[probe]);
+    // All regions' anchors together are more than k centers, so their cost can be far below that of any k.
+    if (difference > 0)
+      candidate.max_probe_error =
+          std::max(candidate.max_probe_error, difference / std::max(expected_costs[probe], partition_cost));
+  }
+  return candidate;
+}
+
+}  // namespace coreset

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "algorithm/calibration.h"
+#include "algorithm/refinement.h"
+#include "codec/residual_codec.h"
+
+namespace coreset {
+
+// A coreset that is ready to store, as a transformation of the assembled rows.
+struct CoresetCandidate {
+  std::optional<Calibration> calibration;
+  // Clusters without a sampled row, whose means follow the assembled rows.
+  std::vector<std::uint32_t> appended_centers;
+  std::vector<double> weights;
+  // The largest relative difference from the reservoirs' cost on any probe center set.
+  double max_probe_error = 0;
+  std::uint32_t probe_count = 0;
+};
+
+// Collects the decoded rows of all regions, calibrates them and checks them against the reservoirs.
+// Performs no I/O. Not thread-safe.
+class CoresetAssembly {
+ public:
+  // Memory is touched only as rows are added.
+  CoresetAssembly(std::size_t max_row_count, std::size_t dimension) : points_(max_row_count, dimension) {}
+
+  // `anchors` are those of the rows' region, or empty if the rows are the whole reservoir.
+  void add_rows(const DecodedRows& rows, MatrixView anchors);
+
+  [[nodiscard]] MatrixView get_points() const { return points_.get_view().slice_rows(0, weights_.size()); }
+  [[nodiscard]] const std::vector<double>& get_weights() const { return weights_; }
+  [[nodiscard]] const Assignment& get_assignment() const { return assignment_; }
+
+  // Assigns the rows added since the last call, which had the same centers unless clear_assignment came between.
+  void assign_rows(MatrixView partition_centers);
+  void clear_assignment() { assignment_ = {}; }
+
+  // Requires that all rows are assigned. The weights sum to `point_count`.
+  [[nodiscard]] CoresetCandidate build_candidate(const RefinementResult& reservoirs, bool is_calibrated,
+                                                 std::uint64_t point_count, std::uint64_t seed) const;
+
+ private:
+  // Returns the candidate's cost on each probe subset, on the partition centers, and on the anchors.
+  [[nodiscard]] std::vector<double> measure_costs(const CoresetCandidate& candidate, const RefinementResult& reservoirs,
+                                                  std::uint64_t seed) const;
+
+  Matrix points_;
+  std::vector<double> weights_;
+  std::vector<const float*> anchors_;  // Each row's anchor.
+  Assignment assignment_;
+};
+
+}  // namespace coreset

@@ -1,0 +1,123 @@
+#include "algorithm/coreset_selection.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "algorithm/cluster_moments.h"
+#include "algorithm/random_step.h"
+#include "algorithm/refinement.h"
+#include "algorithm/sensitivity.h"
+#include "algorithm/solver.h"
+#include "base/matrix_operations.h"
+#include "codec/difference_codec.h"
+
+namespace coreset {
+namespace {
+
+constexpr double kRowsPerAnchor = 16;
+constexpr double kMinAnchorRowCount = 4096;
+// An anchor's squared error over its cell's squared radius. Finer anchors would cost more than their residuals save.
+constexpr double kAnchorDistortion = 0.015;
+constexpr double kCoresetEqualShare = 0.5;
+
+// Half of the subsample is spread equally over the region's cells, so that a cell that is rare here has anchors too.
+WeightedPoints sample_anchor_rows(const JobPlan& plan, const Reservoir& reservoir, std::size_t cell_count,
+                                  std::uint64_t seed) {
+  std::vector<double> cell_scores(cell_count);
+  for (std::size_t row = 0; row < reservoir.cells.size(); ++row)
+    cell_scores[reservoir.cells[row]] += reservoir.scores[row];
+  const double total_score = std::accumulate(cell_scores.begin(), cell_scores.end(), 0.0);
+  const auto nonempty_count =
+      static_cast<double>(std::ranges::count_if(cell_scores, [](double score) { return score > 0; }));
+  const double sample_size = std::max(kMinAnchorRowCount, kRowsPerAnchor * static_cast<double>(plan.anchor_count));
+  std::vector<double> probabilities(reservoir.cells.size());
+  for (std::size_t row = 0; row < probabilities.size(); ++row) {
+    probabilities[row] = 0.5 * sample_size * reservoir.scores[row] *
+                         (1 / total_score + 1 / (nonempty_count * cell_scores[reservoir.cells[row]]));
+  }
+  RandomStream random{seed, kSampleAnchorRows};
+  const std::vector<std::size_t> rows =
+      sample_systematically(group_by_label(reservoir.cells, cell_count).order, probabilities, random);
+  WeightedPoints sample{.points = gather_rows(reservoir.points, rows)};
+  for (const std::size_t row : rows)
+    sample.weights.push_back(reservoir.weights[row] / std::min(1.0, probabilities[row]));
+  return sample;
+}
+
+}  // namespace
+
+std::vector<proto::CoresetPlan> plan_coreset(const JobPlan& plan, std::span<const double> sample_sizes,
+                                             std::span<const std::uint64_t> reservoir_row_counts) {
+  const double total_size = std::accumulate(sample_sizes.begin(), sample_sizes.end(), 0.0);
+  const std::uint64_t row_count =
+      std::accumulate(reservoir_row_counts.begin(), reservoir_row_counts.end(), std::uint64_t{0});
+  // The second condition covers data with at most k distinct rows. It spends the bytes that anchors would take.
+  const bool is_complete =
+      row_count * plan.exact_row_size_bytes <= plan.coreset_row_count * plan.residual_row_size_bytes ||
+      row_count <= plan.k * sample_sizes.size();
+  const std::uint64_t coreset_row_count = std::min(plan.coreset_row_count, row_count);
+  const double solver_fraction =
+      std::min(1.0, static_cast<double>(plan.solver_row_count) / static_cast<double>(coreset_row_count));
+
+  std::vector<proto::CoresetPlan> region_plans(sample_sizes.size());
+  for (std::size_t region = 0; region < region_plans.size(); ++region) {
+    const auto share = static_cast<std::uint64_t>(
+        std::ceil(static_cast<double>(plan.coreset_row_count) * sample_sizes[region] / total_size));
+    const std::uint64_t quota = is_complete ? reservoir_row_counts[region] : share;
+    const std::uint64_t part_row_count = is_complete ? plan.part_row_count / 4 + 1 : plan.part_row_count;
+    const auto part_count =
+        static_cast<std::uint32_t>(std::min(quota, reservoir_row_counts[region]) / part_row_count + 1);
+    proto::CoresetPlan& region_plan = region_plans[region];
+    region_plan.set_is_complete(is_complete);
+    region_plan.set_row_quota(quota);
+    region_plan.set_part_count(part_count);
+    region_plan.set_solver_part_count(
+        is_complete ? part_count : static_cast<std::uint32_t>(std::ceil(solver_fraction * part_count)));
+  }
+  return region_plans;
+}
+
+Anchors compute_anchors(const JobPlan& plan, const Reservoir& reservoir, std::size_t cell_count, std::uint64_t seed) {
+  const WeightedPoints sample = sample_anchor_rows(plan, reservoir, cell_count, seed);
+  const Matrix centers = solve_kmeans(sample.points, sample.weights,
+                                      {.k = plan.anchor_count, .seed = seed, .effort = SolverEffort::kRough});
+  const ClusterMoments moments = compute_cluster_moments(sample.points, sample.weights,
+                                                         NearestCenterTracker(sample.points).assign(centers), centers);
+  Anchors anchors{.points = Matrix(centers.get_row_count(), plan.dimension, 0)};
+  anchors.encoded.set_anchor_count(static_cast<std::uint32_t>(centers.get_row_count()));
+  anchors.encoded.set_differences(encode_differences(centers, compute_tolerances(moments, kAnchorDistortion),
+                                                     kExactBitCount, anchors.points.get_mutable_view()));
+  return anchors;
+}
+
+CoresetSelection select_coreset(const JobPlan& plan, const Reservoir& reservoir, const Assignment& assignment,
+                                std::size_t anchor_count, std::uint64_t row_quota, std::uint64_t seed) {
+  const std::size_t row_count = reservoir.weights.size();
+  CellTotals totals(anchor_count);
+  for (std::size_t row = 0; row < row_count; ++row) {
+    totals.weights[assignment.labels[row]] += reservoir.weights[row];
+    totals.costs[assignment.labels[row]] += reservoir.weights[row] * assignment.costs[row];
+  }
+  const std::vector<CellRate> rates = compute_cell_rates(totals, static_cast<double>(row_quota), kCoresetEqualShare);
+
+  std::vector<double> probabilities(row_count);
+  LabelGroups groups = group_by_label(assignment.labels, anchor_count);
+  run_parallel(anchor_count, [&](std::size_t anchor) {
+    const std::span<std::size_t> rows = groups.get_group(anchor);
+    for (const std::size_t row : rows) {
+      probabilities[row] = reservoir.weights[row] * compute_probability(rates[anchor], assignment.costs[row]);
+    }
+    std::ranges::stable_sort(rows, {}, [&](std::size_t row) { return assignment.costs[row]; });
+  });
+
+  RandomStream random{seed, kSampleCoreset};
+  CoresetSelection selection{.weights = reservoir.weights};
+  for (const std::size_t row : sample_systematically(groups.order, probabilities, random)) {
+    selection.weights[row] /= std::min(1.0, probabilities[row]);
+    (probabilities[row] >= plan.exact_row_score ? selection.exact_rows : selection.residual_rows).push_back(row);
+  }
+  return selection;
+}
+
+}  // namespace coreset

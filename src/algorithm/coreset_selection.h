@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "algorithm/job_plan.h"
+#include "algorithm/reservoir.h"
+#include "kernels/nearest_center.h"
+#include "proto/protocol.pb.h"
+#include "proto/result.pb.h"
+
+namespace coreset {
+
+// Divides the coreset among regions in proportion to `sample_sizes`, their expected reservoir sizes before capping.
+// Leaves cell_factors empty. A region's part_count is positive.
+std::vector<proto::CoresetPlan> plan_coreset(const JobPlan& plan, std::span<const double> sample_sizes,
+                                             std::span<const std::uint64_t> reservoir_row_counts);
+
+struct Anchors {
+  proto::EncodedAnchors encoded;
+  Matrix points;  // As the coordinator will decode them.
+};
+
+// Clusters a subsample of a non-empty reservoir roughly. `seed` includes the region.
+Anchors compute_anchors(const JobPlan& plan, const Reservoir& reservoir, std::size_t cell_count, std::uint64_t seed);
+
+// One region's coreset rows, as reservoir indexes in ascending order of anchor.
+struct CoresetSelection {
+  std::vector<std::size_t> exact_rows;
+  std::vector<std::size_t> residual_rows;
+  std::vector<double> weights;  // Indexed like the reservoir; meaningful for selected rows.
+};
+
+// Samples about `row_quota` rows by their sensitivity to the anchors. `assignment` excludes quantization noise.
+CoresetSelection select_coreset(const JobPlan& plan, const Reservoir& reservoir, const Assignment& assignment,
+                                std::size_t anchor_count, std::uint64_t row_quota, std::uint64_t seed);
+
+}  // namespace coreset

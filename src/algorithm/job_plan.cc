@@ -1,0 +1,87 @@
+#include "algorithm/job_plan.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/error.h"
+#include "codec/modulo_codec.h"
+#include "codec/residual_codec.h"
+
+namespace coreset {
+namespace {
+
+// Rows per center, times ε². docs/accuracy.md has the measurements behind them.
+constexpr double kReservoirRowFactor = 3.2;
+constexpr double kCoresetRowFactor = 0.9;
+constexpr double kMinReservoirRowsPerCenter = 900;
+constexpr double kMinCoresetRowsPerCenter = 64;
+constexpr double kSolverRowsPerCenter = 96;
+// Sampling errors average out over centers, so a job with fewer centers is sized as if it had this many.
+constexpr std::size_t kMinSizingCenterCount = 20;
+constexpr std::uint64_t kMinCoresetRowCount = 4096;
+constexpr std::uint64_t kMinSolverRowCount = 65536;
+
+constexpr std::size_t kMaxExactReservoirDimension = 32;
+constexpr std::size_t kMaxExactCoresetDimension = 16;
+constexpr std::size_t kPageValueCount = std::size_t{4} << 20;
+constexpr std::size_t kPartValueCount = std::size_t{6} << 20;
+
+std::uint64_t count_rows(std::size_t k, double rows_per_center) {
+  return static_cast<std::uint64_t>(
+      std::llround(static_cast<double>(std::max(k, kMinSizingCenterCount)) * rows_per_center));
+}
+
+// Noise averages out over coordinates, and short rows are cheap, so they get at least about 32 bytes.
+double choose_distortion(std::size_t dimension, double epsilon) {
+  if (dimension <= kMaxExactCoresetDimension) return 0;
+  const int extra_bit_count = std::clamp(static_cast<int>(256 / dimension) - 2, 0, 3);
+  return std::ldexp(std::min(epsilon, 0.08), -2 * extra_bit_count);
+}
+
+}  // namespace
+
+void validate_parameters(std::uint64_t k, double epsilon) {
+  check_argument(k >= 1 && k <= kMaxCenterCount, "k={} is out of range, expected 1 to {}", k, kMaxCenterCount);
+  check_argument(epsilon >= kMinEpsilon && epsilon <= kMaxEpsilon, "epsilon={} is out of range, expected {} to {}",
+                 epsilon, kMinEpsilon, kMaxEpsilon);
+}
+
+JobPlan::JobPlan(const proto::JobSetup& setup)
+    : JobPlan(JobShape{
+          .row_count = setup.row_count(), .dimension = setup.dimension(), .k = setup.k(), .epsilon = setup.epsilon()}) {
+}
+
+JobPlan::JobPlan(const JobShape& shape) : dimension(shape.dimension), k(shape.k) {
+  validate_parameters(shape.k, shape.epsilon);
+  check_argument(dimension > 0, "cannot plan a job: dimension=0, expected at least 1");
+  const double inverse_square = 1 / (shape.epsilon * shape.epsilon);
+  const std::size_t float_row_size_bytes = dimension * sizeof(float);
+
+  seeding.seed_count = std::max(shape.k + shape.k / 2, shape.k + 32);
+  seeding.correction_count = shape.k + 16;
+  seeding.round_count = 40;
+  seeding.candidate_count = 4 * get_max_cell_count() + 8192;
+
+  reservoir_row_count = count_rows(k, std::max(kMinReservoirRowsPerCenter, kReservoirRowFactor * inverse_square));
+  reservoir_row_size_bytes = std::max(ModuloCodec::get_row_size_bytes(dimension),
+                                      std::min(dimension, kMaxExactReservoirDimension) * sizeof(float));
+  is_reservoir_exact = std::min(shape.row_count, reservoir_row_count) * float_row_size_bytes <=
+                       reservoir_row_count * reservoir_row_size_bytes;
+  sample_page_row_count = std::max<std::size_t>(1, kPageValueCount / std::max<std::size_t>(dimension, 16));
+
+  anchor_count = k + k / 16 + 1;
+  coreset_row_count = std::max(kMinCoresetRowCount,
+                               count_rows(k, std::max(kMinCoresetRowsPerCenter, kCoresetRowFactor * inverse_square)));
+  solver_row_count = std::max(kMinSolverRowCount, count_rows(k, kSolverRowsPerCenter));
+  part_row_count = std::max<std::size_t>(1, kPartValueCount / std::max<std::size_t>(dimension, 128));
+  relative_distortion = choose_distortion(dimension, shape.epsilon);
+  exact_row_size_bytes = float_row_size_bytes + sizeof(double) + sizeof(std::uint32_t);
+  const std::size_t part_size_bytes =
+      relative_distortion == 0 ? get_max_exact_residual_size(part_row_count, dimension)
+                               : get_max_residual_size(part_row_count, dimension, anchor_count, relative_distortion);
+  residual_row_size_bytes = (part_size_bytes + part_row_count - 1) / part_row_count;
+  exact_row_score =
+      std::max(8.0, static_cast<double>(exact_row_size_bytes) / static_cast<double>(residual_row_size_bytes));
+}
+
+}  // namespace coreset

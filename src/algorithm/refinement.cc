@@ -1,0 +1,172 @@
+#include "algorithm/refinement.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "algorithm/job_plan.h"
+#include "algorithm/random_step.h"
+#include "base/error.h"
+#include "base/matrix_operations.h"
+#include "base/random.h"
+#include "codec/difference_codec.h"
+#include "kernels/distance.h"
+
+namespace coreset {
+namespace {
+
+// Squared errors relative to the cost. Only the final means reach the result; the others merely steer the partition.
+constexpr double kCenterDistortion = 2e-3;
+constexpr double kMeanDistortion = 2e-3;
+constexpr double kFinalMeanDistortion = 3e-4;
+// A round that gains less than this fraction of the cost is followed by the final one.
+constexpr double kMinRelativeGain = 4e-4;
+// Lloyd's step is too short where clusters overlap, because rows change sides as the centers move.
+constexpr float kOverRelaxation = 1.6F;
+
+double sum_values(std::span<const double> values) { return std::accumulate(values.begin(), values.end(), 0.0); }
+
+}  // namespace
+
+std::vector<float> compute_tolerances(const ClusterMoments& moments, double relative_cost) {
+  const double mean_cost = sum_values(moments.costs) / static_cast<double>(moments.costs.size());
+  std::vector<float> tolerances(moments.costs.size());
+  for (std::size_t cluster = 0; cluster < tolerances.size(); ++cluster) {
+    const double weight = std::max(1.0, moments.weights[cluster]);
+    tolerances[cluster] = static_cast<float>(relative_cost * (0.9 * moments.costs[cluster] + 0.1 * mean_cost) / weight);
+  }
+  return tolerances;
+}
+
+std::vector<Matrix> choose_probe_centers(MatrixView centers, std::uint64_t seed) {
+  std::vector<std::size_t> order(centers.row_count);
+  std::iota(order.begin(), order.end(), 0);
+  RandomStream random{seed, kChooseProbes};
+  std::vector<Matrix> probes;
+  for (std::size_t count = centers.row_count / 8 + 1; count > 0; count /= 16) {
+    random.shuffle(std::span(order));
+    probes.push_back(gather_rows(centers, std::span(order).first(count)));
+  }
+  return probes;
+}
+
+double compute_weighted_cost(std::span<const double> weights, std::span<const float> costs) {
+  return std::inner_product(weights.begin(), weights.end(), costs.begin(), 0.0);
+}
+
+Assignment remove_noise(Assignment assignment, const Reservoir& reservoir) {
+  for (std::size_t row = 0; row < assignment.costs.size(); ++row) {
+    assignment.costs[row] = std::max(0.0F, assignment.costs[row] - reservoir.noise_costs[row]);
+  }
+  return assignment;
+}
+
+std::vector<double> compute_scatters(const ClusterMoments& moments, MatrixView centers) {
+  std::vector<double> scatters(moments.costs.size());
+  for (std::size_t cluster = 0; cluster < scatters.size(); ++cluster) {
+    const double offset = compute_squared_distance(moments.means.get_row(cluster), centers.get_row(cluster));
+    scatters[cluster] = std::max(0.0, moments.costs[cluster] - moments.weights[cluster] * offset);
+  }
+  return scatters;
+}
+
+RegionRefinement::RegionRefinement(const Reservoir& reservoir, NearestCenterTracker& tracker, std::uint64_t seed)
+    : reservoir_(reservoir), tracker_(tracker), seed_(seed) {}
+
+proto::RegionMoments RegionRefinement::run_round(const proto::CenterUpdate& update) {
+  const bool is_first = centers_.get_row_count() == 0;
+  if (is_first) centers_ = Matrix(update.center_count(), reservoir_.points.get_dimension(), 0);
+  apply_differences(update.differences(), centers_.get_mutable_view());
+  if (is_first) sent_means_ = centers_;
+  const Assignment assignment =
+      remove_noise(is_first ? tracker_.assign(centers_) : tracker_.update(centers_), reservoir_);
+  ClusterMoments moments = compute_cluster_moments(reservoir_.points, reservoir_.weights, assignment, centers_);
+
+  proto::RegionMoments reply;
+  for (std::size_t cluster = 0; cluster < moments.weights.size(); ++cluster) {
+    const double weight = moments.weights[cluster];
+    reply.add_weights(weight);
+    reply.add_mean_costs(weight > 0 ? static_cast<float>(moments.costs[cluster] / weight) : 0);
+    if (weight == 0) std::ranges::copy(sent_means_.get_row(cluster), moments.means.get_row(cluster).begin());
+  }
+  reply.set_mean_differences(encode_differences(
+      moments.means, compute_tolerances(moments, update.is_final() ? kFinalMeanDistortion : kMeanDistortion),
+      update.is_final() ? kFinalMeanBitCount : kRefinementBitCount, sent_means_.get_mutable_view()));
+  if (update.is_final()) {
+    for (const Matrix& probe : choose_probe_centers(centers_, seed_)) {
+      reply.add_probe_costs(
+          compute_weighted_cost(reservoir_.weights, remove_noise(tracker_.assign(probe), reservoir_).costs));
+    }
+  }
+  return reply;
+}
+
+CenterRefinement::CenterRefinement(MatrixView centers, const ClusterMoments& moments, std::size_t region_count)
+    : centers_(centers.row_count, centers.dimension, 0) {
+  update_.set_center_count(static_cast<std::uint32_t>(centers.row_count));
+  update_.set_differences(encode_differences(centers, compute_tolerances(moments, kCenterDistortion), kExactBitCount,
+                                             centers_.get_mutable_view()));
+  region_means_.assign(region_count, centers_);
+}
+
+ClusterMoments CenterRefinement::merge_moments(std::span<const proto::RegionMoments> replies) {
+  const std::size_t center_count = centers_.get_row_count();
+  for (std::size_t region = 0; region < replies.size(); ++region) {
+    const proto::RegionMoments& reply = replies[region];
+    check_argument(
+        std::cmp_equal(reply.weights_size(), center_count) && reply.mean_costs_size() == reply.weights_size(),
+        "cannot merge moments of region_index={}: cluster_count={}, expected {}", region, reply.weights_size(),
+        center_count);
+    apply_differences(reply.mean_differences(), region_means_[region].get_mutable_view());
+  }
+  ClusterMoments moments{std::vector<double>(center_count), centers_, std::vector<double>(center_count)};
+  run_parallel(center_count, [&](std::size_t cluster) {
+    const std::span<float> mean = moments.means.get_row(cluster);
+    std::vector<double> offsets(mean.size());
+    for (std::size_t region = 0; region < replies.size(); ++region) {
+      const double weight = replies[region].weights(static_cast<int>(cluster));
+      moments.weights[cluster] += weight;
+      moments.costs[cluster] += weight * replies[region].mean_costs(static_cast<int>(cluster));
+      const std::span<const float> region_mean = region_means_[region].get_row(cluster);
+      for (std::size_t column = 0; column < mean.size(); ++column) {
+        offsets[column] += weight * (static_cast<double>(region_mean[column]) - mean[column]);
+      }
+    }
+    if (moments.weights[cluster] == 0) return;
+    for (std::size_t column = 0; column < mean.size(); ++column) {
+      mean[column] = static_cast<float>(mean[column] + offsets[column] / moments.weights[cluster]);
+    }
+  });
+  return moments;
+}
+
+std::optional<RefinementResult> CenterRefinement::finish_round(std::span<const proto::RegionMoments> replies) {
+  ClusterMoments moments = merge_moments(replies);
+  if (update_.is_final()) {
+    RefinementResult result{centers_, std::move(moments), std::vector<double>(replies.front().probe_costs_size())};
+    for (const proto::RegionMoments& reply : replies) {
+      check_argument(std::cmp_equal(reply.probe_costs_size(), result.probe_costs.size()),
+                     "cannot merge moments: probe_count={}, expected {}", reply.probe_costs_size(),
+                     result.probe_costs.size());
+      std::ranges::transform(result.probe_costs, reply.probe_costs(), result.probe_costs.begin(), std::plus());
+      result.anchor_cost += reply.anchor_cost();
+    }
+    return result;
+  }
+
+  const double cost = sum_values(moments.costs);
+  const double gain = cost - sum_values(compute_scatters(moments, centers_));
+  ++round_;
+  update_.set_is_final(gain <= (kMinRelativeGain + kMeanDistortion / 2) * cost ||
+                       round_ + 1 == kMaxRefinementRoundCount);
+  // The first step removes the solver's sampling error, which needs no overshoot.
+  if (round_ > 1 && !update_.is_final()) {
+    const std::span<float> targets = moments.means.get_mutable_view().get_values();
+    std::ranges::transform(targets, centers_.get_view().get_values(), targets.begin(),
+                           [](float mean, float center) { return center + kOverRelaxation * (mean - center); });
+  }
+  update_.set_differences(encode_differences(moments.means, compute_tolerances(moments, kCenterDistortion / 4),
+                                             kRefinementBitCount, centers_.get_mutable_view()));
+  return std::nullopt;
+}
+
+}  // namespace coreset

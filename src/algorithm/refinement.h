@@ -1,0 +1,80 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "algorithm/cluster_moments.h"
+#include "algorithm/reservoir.h"
+#include "kernels/nearest_center.h"
+#include "proto/protocol.pb.h"
+
+// Lloyd rounds over the regions' reservoirs. Centers and regional means travel as quantized differences from their
+// last decoded value, so one round's quantization error is corrected in the next. Performs no I/O.
+namespace coreset {
+
+// Returns each cluster's permitted squared error, such that errors of that size in all centers raise the total cost by
+// the fraction `relative_cost`.
+std::vector<float> compute_tolerances(const ClusterMoments& moments, double relative_cost);
+
+// Returns the center subsets on which the accuracy check compares the coreset with the reservoirs.
+std::vector<Matrix> choose_probe_centers(MatrixView centers, std::uint64_t seed);
+
+// Returns the sum of weights[i] * costs[i].
+double compute_weighted_cost(std::span<const double> weights, std::span<const float> costs);
+
+// Returns `assignment` with each row's quantization noise removed from its cost.
+Assignment remove_noise(Assignment assignment, const Reservoir& reservoir);
+
+// A relay's side. Not thread-safe.
+class RegionRefinement {
+ public:
+  // `tracker` tracks reservoir.points and is not used elsewhere from now on. Both outlive the object.
+  RegionRefinement(const Reservoir& reservoir, NearestCenterTracker& tracker, std::uint64_t seed);
+
+  // Applies the next update and returns the reservoir's moments around the new centers.
+  [[nodiscard]] proto::RegionMoments run_round(const proto::CenterUpdate& update);
+
+ private:
+  const Reservoir& reservoir_;
+  NearestCenterTracker& tracker_;
+  std::uint64_t seed_;
+  Matrix centers_;
+  Matrix sent_means_;
+};
+
+// What the final round measured over all reservoirs.
+struct RefinementResult {
+  Matrix partition_centers;  // The centers that define the clusters.
+  ClusterMoments moments;    // Around partition_centers. The means are the job's centers.
+  std::vector<double> probe_costs;
+  double anchor_cost = 0;
+};
+
+// Returns each cluster's cost around its own mean.
+std::vector<double> compute_scatters(const ClusterMoments& moments, MatrixView centers);
+
+// The coordinator's side. Not thread-safe.
+class CenterRefinement {
+ public:
+  // `moments` describes the solver's rows around `centers`.
+  CenterRefinement(MatrixView centers, const ClusterMoments& moments, std::size_t region_count);
+
+  [[nodiscard]] const proto::CenterUpdate& get_update() const { return update_; }
+
+  // Takes every region's reply to get_update(). Returns the result after the final round, and otherwise prepares the
+  // next update.
+  [[nodiscard]] std::optional<RefinementResult> finish_round(std::span<const proto::RegionMoments> replies);
+
+ private:
+  [[nodiscard]] ClusterMoments merge_moments(std::span<const proto::RegionMoments> replies);
+
+  Matrix centers_;                    // As the relays decode them.
+  std::vector<Matrix> region_means_;  // As last decoded.
+  proto::CenterUpdate update_;
+  std::uint32_t round_ = 0;
+};
+
+}  // namespace coreset

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/matrix.h"
+
+namespace coreset {
+
+// One region's sensitivity sample of distinct rows. Every member has one entry per row.
+struct Reservoir {
+  Matrix points;
+  std::vector<double> weights;
+  // The number of samples that a row stands for: 1, unless its probability was capped or duplicates were merged.
+  std::vector<float> scores;
+  // The expected squared quantization error, which every cost must exclude.
+  std::vector<float> noise_costs;
+  std::vector<std::uint32_t> cells;
+};
+
+}  // namespace coreset
