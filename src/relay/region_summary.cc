@@ -1,0 +1,111 @@
+#include "relay/region_summary.h"
+
+#include <numeric>
+
+#include "base/matrix_operations.h"
+#include "base/random.h"
+
+namespace coreset {
+namespace {
+
+// Every part gets every `stride`-th row, so each is a stratified sample by itself.
+std::vector<std::size_t> take_strided(std::span<const std::size_t> rows, std::size_t first, std::size_t stride) {
+  std::vector<std::size_t> taken;
+  for (std::size_t index = first; index < rows.size(); index += stride) taken.push_back(rows[index]);
+  return taken;
+}
+
+}  // namespace
+
+RegionSummary::RegionSummary(const proto::RegionSetup& setup, Reservoir reservoir, proto::CoresetPlan coreset_plan)
+    : plan_(setup.job()),
+      job_seed_(setup.job().seed()),
+      region_seed_(RandomStream{job_seed_, setup.region_index()}.draw_bits()),
+      coreset_plan_(std::move(coreset_plan)),
+      reservoir_(std::move(reservoir)),
+      tracker_(reservoir_.points),
+      refinement_(reservoir_, tracker_, job_seed_) {
+  for (std::size_t row = 0; row < reservoir_.weights.size(); ++row) {
+    reservoir_.weights[row] *= coreset_plan_.cell_factors(static_cast<int>(reservoir_.cells[row]));
+  }
+}
+
+const Anchors& RegionSummary::get_anchors() {
+  const std::lock_guard lock(anchors_mutex_);
+  if (!anchors_)
+    anchors_ =
+        std::make_unique<Anchors>(compute_anchors(plan_, reservoir_, coreset_plan_.cell_factors_size(), region_seed_));
+  return *anchors_;
+}
+
+const Assignment& RegionSummary::get_anchor_assignment() {
+  const std::lock_guard lock(assignment_mutex_);
+  if (!anchor_assignment_)
+    anchor_assignment_ = std::make_unique<Assignment>(remove_noise(tracker_.assign(get_anchors().points), reservoir_));
+  return *anchor_assignment_;
+}
+
+ResidualRows RegionSummary::view_rows(const Sample& sample, std::span<const std::size_t> row_indexes) {
+  return {reservoir_.points, row_indexes, get_anchor_assignment().labels, sample.selection.weights,
+          reservoir_.noise_costs};
+}
+
+const RegionSummary::Sample& RegionSummary::get_sample(std::uint32_t attempt) {
+  const std::lock_guard lock(samples_mutex_);
+  if (const auto position = samples_.find(attempt); position != samples_.end()) return position->second;
+  Sample sample;
+  if (coreset_plan_.is_complete()) {
+    sample.selection = {.exact_rows = std::vector<std::size_t>(reservoir_.weights.size()),
+                        .weights = reservoir_.weights};
+    std::iota(sample.selection.exact_rows.begin(), sample.selection.exact_rows.end(), 0);
+  } else {
+    const Matrix& anchors = get_anchors().points;
+    sample.selection = select_coreset(plan_, reservoir_, get_anchor_assignment(), anchors.get_row_count(),
+                                      coreset_plan_.row_quota(), region_seed_ + attempt);
+    sample.residual_model = train_residual_model(
+        view_rows(sample, sample.selection.residual_rows), anchors,
+        {plan_.relative_distortion, plan_.relative_distortion == 0, sample.selection.residual_rows.size()});
+    sample.codec = std::make_unique<ResidualCodec>(sample.residual_model, anchors);
+  }
+  return samples_.emplace(attempt, std::move(sample)).first->second;
+}
+
+proto::CoresetPart RegionSummary::encode_part(const proto::PartRequest& request) {
+  const std::uint32_t part_index = request.part_index();
+  check_argument(request.attempt() < kMaxAttemptCount && part_index < coreset_plan_.part_count(),
+                 "cannot encode attempt={}, part_index={}: expected below {} and {}", request.attempt(), part_index,
+                 kMaxAttemptCount, coreset_plan_.part_count());
+  const Sample& sample = get_sample(request.attempt());
+  proto::CoresetPart part;
+  // The solver must see every exact row: each may be a cluster of its own.
+  if (part_index < coreset_plan_.solver_part_count()) {
+    const std::vector<std::size_t> rows =
+        take_strided(sample.selection.exact_rows, part_index, coreset_plan_.solver_part_count());
+    part.set_exact_rows(view_bytes(gather_rows(reservoir_.points, rows).get_view().get_values()));
+    for (const std::size_t row : rows) {
+      part.add_exact_weights(sample.selection.weights[row]);
+      part.add_exact_anchor_indexes(sample.codec ? get_anchor_assignment().labels[row] : 0);
+    }
+  }
+  if (!sample.codec) return part;
+  if (part_index == 0) part.set_residual_model(sample.residual_model);
+  part.set_residual_rows(sample.codec->encode_rows(
+      view_rows(sample, take_strided(sample.selection.residual_rows, part_index, coreset_plan_.part_count()))));
+  return part;
+}
+
+proto::RegionMoments RegionSummary::refine_centers(std::span<const proto::CenterUpdate> updates) {
+  check_argument(!updates.empty(), "cannot refine centers: update_count=0, expected at least 1");
+  const Assignment& anchor_assignment = get_anchor_assignment();
+  const std::lock_guard lock(refinement_mutex_);
+  while (round_replies_.size() < updates.size()) {
+    const proto::CenterUpdate& update = updates[round_replies_.size()];
+    check_argument(update.center_count() >= 1 && update.center_count() <= plan_.k,
+                   "cannot refine center_count={}, expected 1 to {}", update.center_count(), plan_.k);
+    proto::RegionMoments& reply = round_replies_.emplace_back(refinement_.run_round(update));
+    if (update.is_final()) reply.set_anchor_cost(compute_weighted_cost(reservoir_.weights, anchor_assignment.costs));
+  }
+  return round_replies_[updates.size() - 1];
+}
+
+}  // namespace coreset

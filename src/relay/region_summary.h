@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "algorithm/coreset_selection.h"
+#include "algorithm/refinement.h"
+#include "algorithm/reservoir.h"
+#include "codec/residual_codec.h"
+
+namespace coreset {
+
+// Answers everything that the coordinator asks about a complete reservoir, computing each stage on first use.
+// Thread-safe: parts are encoded while refinement rounds run.
+class RegionSummary {
+ public:
+  RegionSummary(const proto::RegionSetup& setup, Reservoir reservoir, proto::CoresetPlan coreset_plan);
+
+  [[nodiscard]] const Anchors& get_anchors();
+  [[nodiscard]] proto::CoresetPart encode_part(const proto::PartRequest& request);
+
+  // Returns the reply to the last of `updates`, after running the rounds that have not run here.
+  [[nodiscard]] proto::RegionMoments refine_centers(std::span<const proto::CenterUpdate> updates);
+
+ private:
+  struct Sample {
+    CoresetSelection selection;
+    std::string residual_model;
+    std::unique_ptr<ResidualCodec> codec;
+  };
+
+  [[nodiscard]] const Assignment& get_anchor_assignment();
+  [[nodiscard]] const Sample& get_sample(std::uint32_t attempt);
+  [[nodiscard]] ResidualRows view_rows(const Sample& sample, std::span<const std::size_t> row_indexes);
+
+  JobPlan plan_;
+  std::uint64_t job_seed_;
+  std::uint64_t region_seed_;
+  proto::CoresetPlan coreset_plan_;
+  Reservoir reservoir_;
+  NearestCenterTracker tracker_;  // Used for the anchors once, then only by refinement_.
+
+  std::mutex anchors_mutex_;
+  std::unique_ptr<Anchors> anchors_;
+  std::mutex assignment_mutex_;
+  std::unique_ptr<Assignment> anchor_assignment_;
+  std::mutex samples_mutex_;
+  std::map<std::uint32_t, Sample> samples_;
+  std::mutex refinement_mutex_;
+  RegionRefinement refinement_;
+  std::vector<proto::RegionMoments> round_replies_;
+};
+
+}  // namespace coreset

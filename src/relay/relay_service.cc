@@ -1,0 +1,63 @@
+#include "relay/relay_service.h"
+
+#include <limits>
+#include <mutex>
+
+#include "base/message.h"
+#include "relay/relay_job.h"
+#include "rpc/session_table.h"
+
+namespace coreset {
+
+struct RelayService::State {
+  void check_epoch(std::uint64_t epoch) {
+    const std::lock_guard lock(epoch_mutex);
+    if (epoch < max_epoch)
+      throw Error(ErrorCode::kFenced, "request refused: epoch={}, expected at least {}", epoch, max_epoch);
+    max_epoch = epoch;
+  }
+
+  proto::RelayReply release_job(const proto::RelayRequest& request) {
+    if (const auto job = sessions.remove_session(request.job_id())) job->cancel_calls();
+    const proto::ReleaseRequest& release = request.release();
+    const auto get_site_name = [&](std::size_t index) { return release.sites(static_cast<int>(index)); };
+    proto::SiteRequest site_request;
+    site_request.mutable_release()->set_dataset(release.dataset());
+    site_request.mutable_release()->set_release_pins(release.release_pins());
+    SiteClient client(request.job_id(), transport, runtime);
+    SiteAccess access{.epoch = request.epoch(), .byte_allowance = std::numeric_limits<std::int64_t>::max()};
+    std::vector<std::optional<std::string>> confirmations(release.sites_size());
+    proto::RelayReply reply;
+    try {
+      client.fill_slots(access, confirmations, get_site_name, [&](std::size_t index) {
+        return client.call_site(access, "release", get_site_name(index), site_request, 0);
+      });
+      reply.set_payload("");
+    } catch (const BlockedRequest&) {
+      reply.mutable_blockage();
+    }
+    return reply;
+  }
+
+  Transport& transport;
+  Runtime& runtime;
+  SessionTable<RelayJob> sessions;
+  std::mutex epoch_mutex;
+  std::uint64_t max_epoch = 0;  // Sites hold the durable copy.
+};
+
+RelayService::RelayService(Transport& transport, Runtime& runtime)
+    : state_(new State{transport, runtime, SessionTable<RelayJob>(runtime)}) {}
+
+RelayService::~RelayService() = default;
+
+std::string RelayService::handle_request(std::string_view request) {
+  const auto parsed = parse_message<proto::RelayRequest>(request);
+  state_->check_epoch(parsed.epoch());
+  if (parsed.has_release()) return state_->release_job(parsed).SerializeAsString();
+  const auto job = state_->sessions.open_session(
+      parsed.job_id(), [&] { return std::make_shared<RelayJob>(parsed.job_id(), state_->transport, state_->runtime); });
+  return job->handle_request(parsed).SerializeAsString();
+}
+
+}  // namespace coreset

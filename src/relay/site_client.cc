@@ -1,0 +1,153 @@
+#include "relay/site_client.h"
+
+#include <algorithm>
+
+#include "algorithm/message_bounds.h"
+#include "base/message.h"
+#include "rpc/retry.h"
+
+namespace coreset {
+namespace {
+
+constexpr std::size_t kMaxConcurrentCallCount = 256;
+constexpr Milliseconds kMaxBackoff{200};
+// A blockage report crosses the thin link, so only its first sites carry a reason.
+constexpr int kMaxReasonCount = 4;
+constexpr std::size_t kMaxReasonSize = 600;
+
+struct InsufficientAllowance : std::exception {
+  explicit InsufficientAllowance(std::uint64_t size) : size_bytes(size) {}
+  std::uint64_t size_bytes;
+};
+
+struct TaskOutcome {
+  std::optional<std::string> failure;
+  std::uint64_t denied_bytes = 0;
+};
+
+// Protobuf strings must be valid UTF-8, so the cut may not split a character.
+std::string truncate_reason(const std::string& reason) {
+  std::size_t size = std::min(reason.size(), kMaxReasonSize);
+  while (size > 0 && size < reason.size() && (reason[size] & 0xC0) == 0x80) --size;
+  return reason.substr(0, size);
+}
+
+}  // namespace
+
+SiteClient::SiteClient(std::string job_id, Transport& transport, Runtime& runtime)
+    : job_id_(std::move(job_id)), transport_(transport), runtime_(runtime) {}
+
+void SiteClient::append_seeds(std::string encoded_seeds) {
+  const std::lock_guard lock(mutex_);
+  seed_log_.append_entry(std::move(encoded_seeds));
+}
+
+std::string SiteClient::exchange_bytes(SiteAccess& access, const std::string& step, const std::string& site,
+                                       const std::string& request, std::uint64_t max_reply_bytes) {
+  const std::uint64_t reserved_bytes = compute_call_byte_bound(request.size() + max_reply_bytes);
+  {
+    const std::lock_guard lock(mutex_);
+    if (reserved_bytes > access.byte_allowance) throw InsufficientAllowance(reserved_bytes);
+    access.byte_allowance -= reserved_bytes;
+  }
+  ByteCount bytes;
+  const auto settle_call = [&](bool has_failed) {
+    const std::lock_guard lock(mutex_);
+    const bool had_failed = std::exchange(sites_[site].has_failed, has_failed);
+    if (has_failed) {
+      bytes.received += bound_lost_reply_bytes(bytes, max_reply_bytes, !had_failed);
+      is_upper_bound_ |= bytes.sent > 0;
+    }
+    step_bytes_[step].sent += bytes.sent;
+    step_bytes_[step].received += bytes.received;
+    access.byte_allowance += reserved_bytes;
+    access.byte_allowance -= std::min(access.byte_allowance, bytes.sent + bytes.received);
+  };
+  try {
+    std::string reply = transport_.call(site, request, {max_reply_bytes, stop_source_.get_token()}, bytes);
+    settle_call(false);
+    return reply;
+  } catch (const Error&) {
+    settle_call(true);
+    throw;
+  }
+}
+
+std::string SiteClient::call_site(SiteAccess& access, const std::string& step, const std::string& site,
+                                  proto::SiteRequest request, std::uint64_t max_payload_bytes) {
+  request.set_job_id(job_id_);
+  request.set_epoch(access.epoch);
+  // A site that restarts between two calls can lack the log twice in a row.
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    if (request.has_setup()) {
+      const std::lock_guard lock(mutex_);
+      // A relay that has just started assumes that the sites are current; a site that is not says so.
+      const SiteState& state = sites_.try_emplace(site, SiteState{.log_size = access.seed_log_size}).first->second;
+      *request.mutable_log() = seed_log_.make_suffix(access.seed_log_size, state.log_size);
+    }
+    auto reply = parse_message<proto::SiteReply>(
+        exchange_bytes(access, step, site, request.SerializeAsString(), max_payload_bytes + kEnvelopeSizeBytes));
+    const std::lock_guard lock(mutex_);
+    std::size_t& log_size = sites_[site].log_size;
+    if (reply.has_payload()) {
+      log_size = std::max(log_size, access.seed_log_size);
+      return std::move(*reply.mutable_payload());
+    }
+    log_size = reply.log_size();
+  }
+  throw Error(ErrorCode::kUnavailable, "the site lost the seeds of job_id={} twice", job_id_);
+}
+
+void SiteClient::complete_tasks(const SiteAccess& access, std::vector<std::size_t> pending,
+                                const std::function<std::string(std::size_t)>& get_site_name,
+                                const std::function<void(std::size_t)>& run_task) {
+  const Milliseconds deadline = runtime_.get_monotonic_time() + access.wait_time;
+  for (std::uint32_t failure_count = 0; !pending.empty();) {
+    std::vector<TaskOutcome> outcomes(pending.size());
+    run_concurrently(runtime_, pending.size(), kMaxConcurrentCallCount, [&](std::size_t index) {
+      try {
+        run_task(pending[index]);
+      } catch (const InsufficientAllowance& denial) {
+        outcomes[index].denied_bytes = denial.size_bytes;
+      } catch (const Error& error) {
+        if (!is_retryable(error))
+          throw Error(error.get_code(), "site={}: {}", get_site_name(pending[index]), error.what());
+        outcomes[index].failure = error.what();
+      }
+    });
+
+    proto::SiteBlockage blockage;
+    std::vector<std::size_t> remaining;
+    for (std::size_t index = 0; index < pending.size(); ++index) {
+      const TaskOutcome& outcome = outcomes[index];
+      if (outcome.failure || outcome.denied_bytes > 0) remaining.push_back(pending[index]);
+      blockage.set_required_allowance(blockage.required_allowance() + outcome.denied_bytes);
+      if (!outcome.failure) continue;
+      proto::BlockingNode& node = *blockage.add_sites();
+      node.set_node(get_site_name(pending[index]));
+      if (blockage.sites_size() <= kMaxReasonCount) node.set_reason(truncate_reason(*outcome.failure));
+    }
+    const bool has_progressed = remaining.size() < pending.size();
+    pending = std::move(remaining);
+    // Completed calls return the unused part of their reservation, which may now suffice for the denied ones.
+    if (pending.empty() || (blockage.required_allowance() > 0 && has_progressed)) continue;
+    if (blockage.required_allowance() > 0 || runtime_.get_monotonic_time() >= deadline)
+      throw BlockedRequest(std::move(blockage));
+    runtime_.sleep_for(compute_backoff(++failure_count, kMaxBackoff), stop_source_.get_token());
+  }
+}
+
+proto::SiteTraffic SiteClient::get_traffic() const {
+  const std::lock_guard lock(mutex_);
+  proto::SiteTraffic traffic;
+  traffic.set_is_upper_bound(is_upper_bound_);
+  for (const auto& [step, bytes] : step_bytes_) {
+    proto::LinkBytes& link = *traffic.add_steps();
+    link.set_step(step);
+    link.set_downstream_bytes(bytes.sent);
+    link.set_upstream_bytes(bytes.received);
+  }
+  return traffic;
+}
+
+}  // namespace coreset

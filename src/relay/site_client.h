@@ -1,0 +1,90 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "base/runtime.h"
+#include "proto/protocol.pb.h"
+#include "rpc/job_log.h"
+#include "rpc/transport.h"
+
+namespace coreset {
+
+// The terms on which one coordinator request may use the sites.
+struct SiteAccess {
+  std::uint64_t epoch = 0;
+  Milliseconds wait_time{};
+  // The number of seed batches on which the request is evaluated.
+  std::size_t seed_log_size = 0;
+  // The bytes that remain. Guarded by the SiteClient.
+  std::uint64_t byte_allowance = 0;
+};
+
+// Unwinds a request that sites or the byte allowance keep from completing. RelayService turns it into a reply.
+struct BlockedRequest : std::exception {
+  explicit BlockedRequest(proto::SiteBlockage details) : blockage(std::move(details)) {}
+  proto::SiteBlockage blockage;
+};
+
+// One job's calls from a relay to its sites: seed log, retries and byte counts. Thread-safe.
+class SiteClient {
+ public:
+  SiteClient(std::string job_id, Transport& transport, Runtime& runtime);
+
+  void append_seeds(std::string encoded_seeds);
+
+  // Makes one attempt, adding the seeds that the site lacks if `request` has a setup, and returns the payload.
+  // Call it only from the body given to fill_slots.
+  [[nodiscard]] std::string call_site(SiteAccess& access, const std::string& step, const std::string& site,
+                                      proto::SiteRequest request, std::uint64_t max_payload_bytes);
+
+  // Sets each empty slots[i] to fetch_slot(i), concurrently, and retries until `access.wait_time` has passed.
+  // Throws BlockedRequest if slots remain empty. A reply only ever fills its own slot, so no retry counts twice.
+  template <typename T, typename Names, typename Fetch>
+  void fill_slots(const SiteAccess& access, std::vector<std::optional<T>>& slots, const Names& get_site_name,
+                  const Fetch& fetch_slot) {
+    std::vector<std::size_t> pending;
+    for (std::size_t index = 0; index < slots.size(); ++index) {
+      if (!slots[index]) pending.push_back(index);
+    }
+    complete_tasks(access, std::move(pending), get_site_name,
+                   [&](std::size_t index) { slots[index] = fetch_slot(index); });
+  }
+
+  [[nodiscard]] proto::SiteTraffic get_traffic() const;
+
+  // Fails current and later calls with kCancelled.
+  void cancel_calls() { stop_source_.request_stop(); }
+
+ private:
+  struct SiteState {
+    std::size_t log_size = 0;  // As far as known.
+    bool has_failed = false;   // In the last call.
+  };
+
+  void complete_tasks(const SiteAccess& access, std::vector<std::size_t> pending,
+                      const std::function<std::string(std::size_t)>& get_site_name,
+                      const std::function<void(std::size_t)>& run_task);
+  std::string exchange_bytes(SiteAccess& access, const std::string& step, const std::string& site,
+                             const std::string& request, std::uint64_t max_reply_bytes);
+
+  std::string job_id_;
+  Transport& transport_;
+  Runtime& runtime_;
+  std::stop_source stop_source_;
+
+  mutable std::mutex mutex_;
+  JobLog seed_log_;
+  std::map<std::string, SiteState> sites_;
+  std::map<std::string, ByteCount> step_bytes_;
+  bool is_upper_bound_ = false;
+};
+
+}  // namespace coreset

@@ -1,0 +1,180 @@
+#include "site/site_job.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "algorithm/random_step.h"
+#include "algorithm/row_hash.h"
+#include "algorithm/seeding.h"
+#include "base/matrix_operations.h"
+#include "base/value_scale.h"
+#include "codec/modulo_codec.h"
+#include "codec/seed_codec.h"
+
+namespace coreset {
+namespace {
+
+constexpr std::size_t kReadBlockRowCount = 512;
+
+}  // namespace
+
+SiteJob::SiteJob(SegmentStore& store, const proto::SiteRequest& request, std::shared_ptr<const Snapshot> snapshot)
+    : store_(store),
+      setup_(request.setup()),
+      plan_(setup_),
+      site_key_(compute_checksum(request.version().site())),
+      value_scale_(compute_value_scale(setup_.max_magnitude())),
+      snapshot_(std::move(snapshot)) {
+  check_argument(snapshot_->get_version().dimension() == plan_.dimension,
+                 "cannot start job_id={}: dimension={}, expected {}", request.job_id(),
+                 snapshot_->get_version().dimension(), plan_.dimension);
+}
+
+void SiteJob::apply_seeds(std::size_t log_size) {
+  while (seed_counts_.size() <= log_size) {
+    seeds_.resize(seed_counts_.back());
+    decode_seeds(log_.get_entry(seed_counts_.size() - 1), seeds_);
+    seed_counts_.push_back(seeds_.size());
+  }
+  const std::size_t seed_count = seed_counts_[log_size];
+  if (assignment_ && assignment_->get_seed_count() == seed_count) return;
+  cells_.reset();
+  sample_.reset();
+  if (!assignment_ || assignment_->get_seed_count() > seed_count) {
+    if (!scratch_)
+      scratch_ = store_.allocate_scratch(CellAssignment::get_state_size_bytes(snapshot_->get_version().row_count()));
+    assignment_ =
+        std::make_unique<CellAssignment>(snapshot_->get_sketches(), scratch_->get_bytes(), value_scale_ * value_scale_);
+  }
+  const std::size_t applied_count = assignment_->get_seed_count();
+  assignment_->add_seeds(std::span(seeds_).subspan(applied_count, seed_count - applied_count));
+}
+
+const SiteCells& SiteJob::get_cells() {
+  if (!cells_) cells_ = count_cells(*assignment_);
+  return *cells_;
+}
+
+Matrix SiteJob::read_rows(std::span<const std::uint64_t> row_indexes) const {
+  std::vector<std::size_t> order(row_indexes.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, {}, [&](std::size_t index) { return row_indexes[index]; });
+  std::vector<std::uint64_t> sorted_indexes(order.size());
+  std::vector<std::size_t> ranks(order.size());
+  for (std::size_t rank = 0; rank < order.size(); ++rank) {
+    sorted_indexes[rank] = row_indexes[order[rank]];
+    ranks[order[rank]] = rank;
+  }
+  Matrix rows(order.size(), plan_.dimension);
+  snapshot_->read_rows(sorted_indexes, rows.get_mutable_view());
+  scale_values(rows.get_mutable_view(), value_scale_);
+  return gather_rows(rows, ranks);
+}
+
+std::string SiteJob::read_references(const proto::ReferenceRequest& request) {
+  const SiteCells& cells = get_cells();
+  std::vector<std::uint64_t> row_indexes;
+  for (const std::uint32_t cell : request.cells()) {
+    check_argument(cell < cells.nearest_positions.size(), "cannot read a reference: cell={}, expected below {}", cell,
+                   cells.nearest_positions.size());
+    row_indexes.push_back(assignment_->get_row_index(cells.nearest_positions[cell]));
+  }
+  return std::string(view_bytes(read_rows(row_indexes).get_view().get_values()));
+}
+
+proto::SampledRows SiteJob::encode_page(std::span<const SampledRow> page) const {
+  proto::SampledRows reply;
+  std::vector<std::uint32_t> hashes(page.size());
+  std::vector<Bfloat16> probabilities(page.size());
+  std::vector<std::string> payloads((page.size() + kReadBlockRowCount - 1) / kReadBlockRowCount);
+  const ModuloCodec codec(plan_.dimension, setup_.seed());
+  const std::size_t encoded_size = ModuloCodec::get_row_size_bytes(plan_.dimension);
+
+  run_parallel_blocks(page.size(), kReadBlockRowCount, [&](std::size_t begin, std::size_t end) {
+    std::vector<std::uint64_t> row_indexes(end - begin);
+    std::ranges::transform(page.subspan(begin, end - begin), row_indexes.begin(), &SampledRow::row_index);
+    Matrix rows(row_indexes.size(), plan_.dimension);
+    snapshot_->read_rows(row_indexes, rows.get_mutable_view());
+    scale_values(rows.get_mutable_view(), value_scale_);
+    std::string& payload = payloads[begin / kReadBlockRowCount];
+    for (std::size_t index = begin; index < end; ++index) {
+      const std::span<const float> row = std::as_const(rows).get_row(index - begin);
+      hashes[index] = compute_row_hash(row);
+      probabilities[index] = page[index].probability;
+      if (plan_.is_reservoir_exact) {
+        payload += view_bytes(row);
+        continue;
+      }
+      // The reference is another row of the cell, so the distance to it follows both the row's and the cell's cost.
+      const std::uint64_t position = page[index].position;
+      const double cost = assignment_->get_costs()[position];
+      const double reference_cost = (cost + rates_[assignment_->get_cells()[position]].mean_cost) / 2;
+      const float probability = widen_bfloat16(page[index].probability);
+      if (cost == 0 || probability >= kHeavyRowScore || reference_cost < assignment_->get_rounding_cost(position)) {
+        probabilities[index] = round_to_bfloat16(-probability);
+        continue;
+      }
+      payload.resize(payload.size() + encoded_size);
+      codec.encode_row(row, reference_cost, std::span(payload).last(encoded_size));
+    }
+  });
+
+  for (const SampledRow& row : page) reply.add_cells(assignment_->get_cells()[row.position]);
+  reply.mutable_row_hashes()->Assign(hashes.begin(), hashes.end());
+  reply.set_probabilities(view_bytes(probabilities));
+  reply.mutable_payloads()->reserve(payloads.empty() ? 0 : payloads.size() * payloads.front().size());
+  for (const std::string& payload : payloads) *reply.mutable_payloads() += payload;
+  return reply;
+}
+
+std::string SiteJob::read_sample(const proto::SampleRequest& request) {
+  if (!sample_) {
+    rates_ = decode_rates(request.rates(), assignment_->get_seed_count());
+    sample_ = sample_site(*assignment_, rates_, RandomStream{setup_.seed(), kSampleReservoir, site_key_});
+  }
+  const std::span<const SampledRow> sample = *sample_;
+  if (request.exact_sample_indexes_size() > 0) {
+    std::vector<std::uint64_t> row_indexes;
+    for (const std::uint64_t index : request.exact_sample_indexes()) {
+      check_argument(index < sample.size(), "cannot resend sample_index={}, expected below {}", index, sample.size());
+      row_indexes.push_back(sample[index].row_index);
+    }
+    return std::string(view_bytes(read_rows(row_indexes).get_view().get_values()));
+  }
+  const std::uint64_t first = request.first_sample_index();
+  check_argument(first <= sample.size(), "cannot read first_sample_index={}, expected at most {}", first,
+                 sample.size());
+  proto::SampledRows reply =
+      encode_page(sample.subspan(first, std::min(plan_.sample_page_row_count, sample.size() - first)));
+  reply.set_sample_size(sample.size());
+  return reply.SerializeAsString();
+}
+
+proto::SiteReply SiteJob::handle_request(const proto::SiteRequest& request) {
+  proto::SiteReply reply;
+  if (!log_.merge_suffix(request.log())) {
+    reply.set_log_size(static_cast<std::uint32_t>(log_.get_size()));
+    return reply;
+  }
+  apply_seeds(get_prefix_size(request.log()));
+  check_argument(request.has_draw() || assignment_->get_seed_count() > 0, "cannot serve job_id={}: seed_count=0",
+                 request.job_id());
+  if (request.has_draw()) {
+    const proto::DrawRequest& draw = request.draw();
+    check_argument(draw.draws_size() == 1 && draw.draws(0).draw_count() <= plan_.seeding.candidate_count,
+                   "cannot draw: expected one entry with draw_count at most {}", plan_.seeding.candidate_count);
+    reply.set_payload(draw_candidates(*assignment_, snapshot_->get_version().row_count(), draw.draws(0), setup_.seed(),
+                                      draw.round(), site_key_)
+                          .SerializeAsString());
+  } else if (request.has_count()) {
+    reply.set_payload(get_cells().counts.SerializeAsString());
+  } else if (request.has_reference()) {
+    reply.set_payload(read_references(request.reference()));
+  } else {
+    check_argument(request.has_sample(), "cannot serve job_id={}: the request has no operation", request.job_id());
+    reply.set_payload(read_sample(request.sample()));
+  }
+  return reply;
+}
+
+}  // namespace coreset

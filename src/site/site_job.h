@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "algorithm/job_plan.h"
+#include "algorithm/site_sample.h"
+#include "kernels/cell_assignment.h"
+#include "proto/protocol.pb.h"
+#include "rpc/job_log.h"
+#include "storage/segment_store.h"
+
+namespace coreset {
+
+// One job's cached state at a site. Each reply is a pure function of the request and the pinned rows.
+// Not thread-safe.
+class SiteJob {
+ public:
+  // `store` must outlive the job.
+  SiteJob(SegmentStore& store, const proto::SiteRequest& request, std::shared_ptr<const Snapshot> snapshot);
+
+  // Serves draw, count, reference and sample requests.
+  [[nodiscard]] proto::SiteReply handle_request(const proto::SiteRequest& request);
+
+ private:
+  // Makes assignment_ reflect exactly the first `log_size` seed batches.
+  void apply_seeds(std::size_t log_size);
+  [[nodiscard]] const SiteCells& get_cells();
+  [[nodiscard]] Matrix read_rows(std::span<const std::uint64_t> row_indexes) const;
+  [[nodiscard]] std::string read_references(const proto::ReferenceRequest& request);
+  [[nodiscard]] std::string read_sample(const proto::SampleRequest& request);
+  [[nodiscard]] proto::SampledRows encode_page(std::span<const SampledRow> page) const;
+
+  SegmentStore& store_;
+  proto::JobSetup setup_;
+  JobPlan plan_;
+  std::uint64_t site_key_;
+  double value_scale_;
+  std::shared_ptr<const Snapshot> snapshot_;
+
+  JobLog log_;
+  std::vector<Sketch> seeds_;
+  std::vector<std::size_t> seed_counts_{0};  // After each prefix of log_.
+
+  std::unique_ptr<ScratchBuffer> scratch_;
+  std::unique_ptr<CellAssignment> assignment_;
+  // Derived from assignment_, and cleared when it changes.
+  std::optional<SiteCells> cells_;
+  std::optional<std::vector<SampledRow>> sample_;
+  std::vector<CellRate> rates_;
+};
+
+}  // namespace coreset

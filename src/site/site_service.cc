@@ -1,0 +1,83 @@
+#include "site/site_service.h"
+
+#include <mutex>
+
+#include "base/message.h"
+#include "rpc/session_table.h"
+#include "site/site_job.h"
+
+namespace coreset {
+namespace {
+
+struct SiteSession {
+  std::mutex mutex;
+  std::unique_ptr<SiteJob> job;
+};
+
+// Runs `operation` and turns errors with `code`, which an operator can cure, into kUnavailable so that the job waits.
+template <typename Operation>
+auto wait_on_error(ErrorCode code, const Operation& operation) {
+  try {
+    return operation();
+  } catch (const Error& error) {
+    if (error.get_code() != code) throw;
+    throw Error(ErrorCode::kUnavailable, "{}", error.what());
+  }
+}
+
+}  // namespace
+
+struct SiteService::State {
+  proto::SiteReply pin_version(const proto::SiteRequest& request) {
+    const proto::PinRequest& pin = request.pin();
+    check_argument(pin.required_size() == 1 && pin.required(0).site() == site_name,
+                   "cannot pin job_id={}: the request is not addressed to site={}", request.job_id(), site_name);
+    proto::SiteVersion version = wait_on_error(ErrorCode::kDataLoss, [&] {
+      return store.pin_version(request.job_id(), pin.dataset(), &pin.required(0), pin.is_rerun());
+    });
+    version.set_site(site_name);
+    proto::SiteReply reply;
+    reply.set_payload(version.SerializeAsString());
+    return reply;
+  }
+
+  proto::SiteReply release_job(const proto::SiteRequest& request) {
+    sessions.remove_session(request.job_id());
+    if (request.release().release_pins()) store.release_pin(request.job_id(), request.release().dataset());
+    proto::SiteReply reply;
+    reply.set_payload("");
+    return reply;
+  }
+
+  proto::SiteReply dispatch_request(const proto::SiteRequest& request) {
+    store.check_epoch(request.epoch());
+    if (request.has_pin()) return pin_version(request);
+    if (request.has_release()) return release_job(request);
+    const auto session = sessions.open_session(request.job_id(), std::make_shared<SiteSession>);
+    const std::lock_guard lock(session->mutex);
+    if (!session->job) {
+      session->job =
+          std::make_unique<SiteJob>(store, request, wait_on_error(ErrorCode::kDataLoss, [&] {
+                                      return store.open_snapshot(request.setup().dataset(), request.version());
+                                    }));
+    }
+    return session->job->handle_request(request);
+  }
+
+  std::string site_name;
+  SegmentStore& store;
+  SessionTable<SiteSession> sessions;
+};
+
+SiteService::SiteService(std::string site_name, SegmentStore& store, Runtime& runtime)
+    : state_(new State{std::move(site_name), store, SessionTable<SiteSession>(runtime)}) {}
+
+SiteService::~SiteService() = default;
+
+std::string SiteService::handle_request(std::string_view request) {
+  return wait_on_error(ErrorCode::kResourceExhausted, [&] {
+    return state_->dispatch_request(parse_message<proto::SiteRequest>(request)).SerializeAsString();
+  });
+}
+
+}  // namespace coreset
