@@ -22,9 +22,6 @@ class JobContext : public BlobReader {
  public:
   // Stores or replaces a blob, durably before it returns. Throws kFenced if this coordinator has lost its lease.
   virtual void store_blob(const std::string& key, std::string_view value) = 0;
-
-  // Replaces the progress that clients see. Does not block, and need not be durable.
-  virtual void publish_progress(const proto::JobProgress& progress) = 0;
 };
 
 }  // namespace coreset

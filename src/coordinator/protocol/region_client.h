@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "coordinator/protocol/job_operation.h"
+#include "proto/protocol.pb.h"
+#include "rpc/job_log.h"
+
+namespace coreset {
+
+struct RegionCall {
+  proto::RelayRequest request;  // Only the operation is set.
+  // Estimates, to reserve from the budget. The relay asks for more if it needs more.
+  std::uint64_t payload_bytes = 0;
+  std::uint64_t site_bytes = 0;
+};
+
+// One job's calls to one region: the job's log, retries, failover between relays and byte reservations. Thread-safe.
+class RegionClient {
+ public:
+  // Both arguments must outlive the client.
+  RegionClient(JobOperation& operation, const proto::Region& region);
+
+  [[nodiscard]] const proto::Region& get_region() const { return region_; }
+  [[nodiscard]] std::size_t get_log_size() const;
+  void append_entry(const proto::RelayLogEntry& entry);
+
+  // Records that a previous coordinator process delivered the current log.
+  void assume_log_delivered();
+
+  // Adds to the site bytes that a relay needs to rebuild its session.
+  void add_recovery_bytes(std::uint64_t size_bytes);
+
+  // Evaluates `call` on the first `log_size` entries and returns the payload. Throws as JobRunner's methods do.
+  [[nodiscard]] std::string call_relay(const std::string& step, RegionCall call, std::size_t log_size);
+
+ private:
+  struct RetryState;
+
+  // Returns nothing after a retryable failure, which it records in `retry`.
+  std::optional<proto::RelayReply> attempt_call(const std::string& step, RegionCall& call, std::size_t log_size,
+                                                RetryState& retry);
+  void report_blockage(const std::vector<proto::BlockingNode>& nodes, RetryState& retry);
+
+  JobOperation& operation_;
+  const proto::Region& region_;
+  std::uint64_t max_blockage_bytes_;
+
+  mutable std::mutex mutex_;
+  JobLog log_;
+  int relay_index_ = 0;
+  std::vector<std::size_t> relay_log_sizes_;  // As far as known.
+  std::uint64_t recovery_bytes_ = 0;
+};
+
+using RegionClients = std::vector<std::unique_ptr<RegionClient>>;
+
+// Calls every region for which make_call(region_index) returns a call, concurrently, and returns the payloads; a
+// region that was not called has an empty one. The payloads are stored under `checkpoint_key`, and a job that resumes
+// takes them from there. An empty key stores nothing.
+std::vector<std::string> call_regions(JobOperation& operation, const RegionClients& regions, const std::string& step,
+                                      const std::string& checkpoint_key,
+                                      const std::function<std::optional<RegionCall>(std::size_t)>& make_call);
+
+}  // namespace coreset

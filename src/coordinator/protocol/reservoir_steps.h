@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "coordinator/protocol/region_client.h"
+
+namespace coreset {
+
+struct ReservoirOutcome {
+  proto::SeedingStatistics seeding;
+  std::uint64_t reservoir_row_count = 0;
+  // One per region, already appended to its log.
+  std::vector<proto::CoresetPlan> coreset_plans;
+};
+
+// Runs the seed, count and sample steps, after which each relay holds its region's reservoir. `setups` has one entry,
+// with at least one site, for each of `regions`, whose logs are empty.
+ReservoirOutcome build_reservoirs(JobOperation& operation, const RegionClients& regions,
+                                  std::span<const proto::RegionSetup> setups);
+
+}  // namespace coreset

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <string>
+
+#include "codec/residual_codec.h"
+#include "coordinator/job_context.h"
+#include "proto/result.pb.h"
+
+namespace coreset {
+
+// Throws kDataLoss if `key` is missing.
+std::string load_required_blob(BlobReader& blobs, const std::string& key);
+
+struct DecodedPart {
+  DecodedRows rows;
+  std::size_t exact_row_count = 0;  // These come first.
+};
+
+// Decodes the stored parts of one region's sample. Thread-safe.
+class SampleDecoder {
+ public:
+  // `blobs` must outlive the decoder, and hold the sample's anchors and first part.
+  SampleDecoder(BlobReader& blobs, proto::StoredSample sample, std::size_t dimension);
+
+  [[nodiscard]] MatrixView get_anchors() const { return anchors_; }
+  [[nodiscard]] DecodedPart decode_part(std::size_t part_index) const;
+
+ private:
+  BlobReader& blobs_;
+  proto::StoredSample sample_;
+  std::size_t dimension_;
+  Matrix anchors_;
+  std::unique_ptr<ResidualCodec> codec_;
+};
+
+}  // namespace coreset

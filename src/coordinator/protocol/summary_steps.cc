@@ -1,0 +1,212 @@
+#include "coordinator/protocol/summary_steps.h"
+
+#include <algorithm>
+#include <deque>
+#include <numeric>
+
+#include "algorithm/coreset_assembly.h"
+#include "algorithm/message_bounds.h"
+#include "algorithm/solver.h"
+#include "base/bytes.h"
+#include "base/hash.h"
+#include "base/message.h"
+#include "base/value_scale.h"
+#include "coordinator/protocol/coreset_transfer.h"
+#include "coordinator/protocol/stored_result.h"
+
+namespace coreset {
+namespace {
+
+// The probes are not chosen against the coreset, so they must pass with room for center sets that are.
+constexpr double kProbeErrorFraction = 0.5;
+
+std::size_t bound_coreset_rows(std::span<const proto::CoresetPlan> coreset_plans) {
+  std::size_t row_count = 0;
+  for (const proto::CoresetPlan& plan : coreset_plans) row_count += (plan.row_quota() + 2) * kMaxAttemptCount;
+  return row_count;
+}
+
+class SummarySteps {
+ public:
+  SummarySteps(JobOperation& operation, const RegionClients& regions, const proto::JobSetup& job,
+               std::span<const proto::CoresetPlan> coreset_plans)
+      : operation_(operation),
+        regions_(regions),
+        job_(job),
+        plan_(job),
+        coreset_plans_(coreset_plans),
+        assembly_(bound_coreset_rows(coreset_plans), job.dimension()) {
+    for (const auto& region : regions) log_sizes_.push_back(region->get_log_size());
+  }
+
+  proto::JobResult run_steps() {
+    start_attempt();
+    const std::vector<double> solver_weights = receive_parts(true, {});
+    operation_.progress.start_step("solve");
+    const MatrixView points = assembly_.get_points();
+    const Matrix centers = solve_kmeans(points, solver_weights, {.k = plan_.k, .seed = job_.seed()});
+    assembly_.assign_rows(centers);
+    ClusterMoments moments = compute_cluster_moments(points, solver_weights, assembly_.get_assignment(), centers);
+    operation_.progress.finish_step("solve");
+
+    if (coreset_plans_.front().is_complete()) {
+      // The coreset is the reservoirs themselves, so there is nothing to refine, calibrate or compare.
+      CoresetCandidate candidate{.weights = solver_weights};
+      normalize_weights(candidate.weights, static_cast<double>(job_.row_count()));
+      return store_result(candidate, centers, moments.weights, moments.costs);
+    }
+    assembly_.clear_assignment();
+    const RefinementResult reservoirs = refine_centers(centers, moments);
+    const CoresetCandidate candidate = choose_candidate(reservoirs);
+    return store_result(candidate, reservoirs.moments.means, reservoirs.moments.weights,
+                        compute_scatters(reservoirs.moments, reservoirs.partition_centers));
+  }
+
+ private:
+  void start_attempt() {
+    const CoresetTransfer& transfer =
+        transfers_.emplace_back(operation_, regions_, log_sizes_, plan_, coreset_plans_, transfers_.size());
+    for (std::size_t region = 0; region < regions_.size(); ++region)
+      *stored_.add_samples() = transfer.get_sample(region);
+  }
+
+  // Adds the current attempt's solver parts, or its other parts, as they arrive, and assigns them to
+  // `partition_centers` if there are any. Returns the weights that make these parts stand for all rows.
+  std::vector<double> receive_parts(bool are_solver_parts, MatrixView partition_centers) {
+    std::vector<double> solver_weights;
+    const std::uint32_t max_part_count =
+        std::ranges::max(coreset_plans_, {}, &proto::CoresetPlan::part_count).part_count();
+    for (std::uint32_t part_index = 0; part_index < max_part_count; ++part_index) {
+      for (std::size_t region = 0; region < regions_.size(); ++region) {
+        const proto::CoresetPlan& plan = coreset_plans_[region];
+        if (part_index >= plan.part_count() || (part_index < plan.solver_part_count()) != are_solver_parts) continue;
+        const DecodedPart part = transfers_.back().decode_part(region, part_index);
+        assembly_.add_rows(part.rows, transfers_.back().get_decoder(region).get_anchors());
+        if (partition_centers.row_count > 0) assembly_.assign_rows(partition_centers);
+        proto::StoredPart& stored_part = *stored_.add_parts();
+        stored_part.set_sample_index((transfers_.size() - 1) * regions_.size() + region);
+        stored_part.set_part_index(part_index);
+        stored_part.set_row_count(part.rows.weights.size());
+        const double factor = static_cast<double>(plan.part_count()) / plan.solver_part_count();
+        for (std::size_t row = 0; row < part.rows.weights.size(); ++row) {
+          solver_weights.push_back(part.rows.weights[row] * (row < part.exact_row_count ? 1 : factor));
+        }
+      }
+    }
+    return solver_weights;
+  }
+
+  RefinementResult refine_centers(MatrixView centers, const ClusterMoments& moments) {
+    operation_.progress.start_step("refine");
+    CenterRefinement refinement(centers, moments, regions_.size());
+    for (std::uint32_t round = 0;; ++round) {
+      proto::RelayLogEntry entry;
+      *entry.mutable_centers() = refinement.get_update();
+      for (const auto& region : regions_) region->append_entry(entry);
+      RegionCall call{.payload_bytes = bound_moment_bytes(plan_, entry.centers().is_final()) + kEnvelopeSizeBytes};
+      call.request.mutable_refine();
+      std::vector<proto::RegionMoments> replies;
+      for (const std::string& payload : call_regions(operation_, regions_, "refine", fmt::format("refine/{}", round),
+                                                     [&](std::size_t) { return call; })) {
+        replies.push_back(parse_message<proto::RegionMoments>(payload));
+      }
+      if (std::optional<RefinementResult> result = refinement.finish_round(replies)) {
+        operation_.progress.finish_step("refine");
+        return std::move(*result);
+      }
+    }
+  }
+
+  // Tries the sample with and without calibration, then a second sample added to the first.
+  CoresetCandidate choose_candidate(const RefinementResult& reservoirs) {
+    const double max_error = kProbeErrorFraction * job_.epsilon();
+    assembly_.assign_rows(reservoirs.partition_centers);
+    for (std::string errors;;) {
+      std::ignore = receive_parts(false, reservoirs.partition_centers);
+      operation_.progress.start_step("check");
+      for (const bool is_calibrated : {true, false}) {
+        CoresetCandidate candidate =
+            assembly_.build_candidate(reservoirs, is_calibrated, job_.row_count(), job_.seed());
+        operation_.progress.finish_step("check");
+        if (candidate.max_probe_error <= max_error) return candidate;
+        errors += fmt::format(" {:.4f}", candidate.max_probe_error);
+      }
+      if (transfers_.size() == kMaxAttemptCount) {
+        throw Error(
+            ErrorCode::kInternal,
+            "job_id={} failed its accuracy check: probe errors{}, expected at most {}; submit it with another seed",
+            operation_.specification.job_id(), errors, max_error);
+      }
+      start_attempt();
+      std::ignore = receive_parts(true, reservoirs.partition_centers);
+    }
+  }
+
+  proto::JobResult store_result(const CoresetCandidate& candidate, MatrixView centers,
+                                std::span<const double> cluster_sizes, std::span<const double> cluster_costs) {
+    operation_.progress.start_step("store");
+    const double value_scale = compute_value_scale(job_.max_magnitude());
+    stored_.set_format_version(kResultFormatVersion);
+    stored_.set_dimension(job_.dimension());
+    stored_.set_value_scale(value_scale);
+    stored_.set_centers(view_bytes(centers.get_values()));
+    stored_.mutable_weights()->Assign(candidate.weights.begin(), candidate.weights.end());
+    if (candidate.calibration) {
+      proto::StoredCalibration& calibration = *stored_.mutable_calibration();
+      calibration.set_sample_means(view_bytes(candidate.calibration->sample_means.get_view().get_values()));
+      calibration.mutable_scales()->Assign(candidate.calibration->scales.begin(), candidate.calibration->scales.end());
+      calibration.mutable_labels()->Assign(assembly_.get_assignment().labels.begin(),
+                                           assembly_.get_assignment().labels.end());
+      calibration.mutable_appended_centers()->Assign(candidate.appended_centers.begin(),
+                                                     candidate.appended_centers.end());
+    }
+    const std::string serialized = stored_.SerializeAsString();
+    operation_.check_running();
+    operation_.dependencies.context.store_blob(kResultKey, serialized);
+
+    proto::JobResult result;
+    result.add_blob_keys(kResultKey);
+    std::vector<std::uint64_t> checksums{compute_checksum(serialized)};
+    for (const CoresetTransfer& transfer : transfers_) {
+      for (const auto& [key, checksum] : transfer.list_checksums()) {
+        if (!std::ranges::contains(result.blob_keys(), key)) result.add_blob_keys(key);
+        checksums.push_back(checksum);
+      }
+    }
+    result.set_digest(fmt::format("{:016x}", compute_checksum(checksums)));
+    result.set_point_count(job_.row_count());
+    result.set_dimension(job_.dimension());
+    result.set_coreset_row_count(candidate.weights.size());
+    result.set_center_count(centers.row_count);
+    result.set_estimated_cost(std::accumulate(cluster_costs.begin(), cluster_costs.end(), 0.0) / value_scale /
+                              value_scale);
+    result.mutable_cluster_sizes()->Assign(cluster_sizes.begin(), cluster_sizes.end());
+    proto::AccuracyCheck& accuracy = *result.mutable_accuracy();
+    accuracy.set_max_probe_error(candidate.max_probe_error);
+    accuracy.set_probe_count(candidate.probe_count);
+    accuracy.set_is_calibrated(candidate.calibration.has_value());
+    accuracy.set_attempt_count(transfers_.size());
+    operation_.progress.finish_step("store");
+    operation_.progress.advance_fraction(1);
+    return result;
+  }
+
+  JobOperation& operation_;
+  const RegionClients& regions_;
+  const proto::JobSetup& job_;
+  JobPlan plan_;
+  std::span<const proto::CoresetPlan> coreset_plans_;
+  std::vector<std::size_t> log_sizes_;
+  std::deque<CoresetTransfer> transfers_;  // One per attempt.
+  CoresetAssembly assembly_;
+  proto::StoredResult stored_;
+};
+
+}  // namespace
+
+proto::JobResult summarize_reservoirs(JobOperation& operation, const RegionClients& regions, const proto::JobSetup& job,
+                                      std::span<const proto::CoresetPlan> coreset_plans) {
+  return SummarySteps(operation, regions, job, coreset_plans).run_steps();
+}
+
+}  // namespace coreset
