@@ -6,7 +6,7 @@ target_link_libraries(coreset PRIVATE coreset_testbed coreset_arrow_formats CLI1
 
 # The daemon does not link Arrow, which would triple its start time.
 file(GLOB daemon_sources CONFIGURE_DEPENDS coresetd/*.cc)
-add_executable(coresetd ${daemon_sources})
+add_executable(coresetd ${daemon_sources} coreset/interrupt.cc)
 target_link_libraries(coresetd PRIVATE coreset_testbed CLI11::CLI11)
 
 foreach(program coreset coresetd)

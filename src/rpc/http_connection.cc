@@ -49,7 +49,7 @@ class StreamAdapter {
     const std::size_t total_size = asio::buffer_size(buffers);
     if (total_size == 0) return 0;
     const asio::const_buffer first = *asio::buffer_sequence_begin(buffers);
-    std::array<char, TlsStream::kRecordSize> record;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+    std::array<char, TlsStream::kRecordSize> record;
     const std::string_view bytes =
         first.size() >= record.size()
             ? std::string_view(static_cast<const char*>(first.data()), first.size() / record.size() * record.size())

@@ -62,7 +62,7 @@ class HeartbeatSender {
         const Clock::time_point wake_time = due_time_;
         background_enabled_.wait_until(lock, stop_token, wake_time, [] { return false; });
       }
-    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): writing the reply fails too, and reports the failure.
+    } catch (const Error&) {  // Writing the reply fails too, and reports the failure.
     }
   }
 

@@ -153,7 +153,7 @@ void Socket::drain() noexcept {
   try {
     while (Clock::now() < deadline_ && receive(discarded) > 0) {
     }
-  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the connection is being closed anyway.
+  } catch (const Error&) {  // The connection is being closed anyway.
   }
 }
 

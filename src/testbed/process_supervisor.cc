@@ -27,9 +27,7 @@ constexpr milliseconds kMaxRestartDelay{1000};
 // would copy the page tables once per child.
 pid_t spawn_process(char* const* arguments, int input_descriptor, int log_descriptor) {
   const pid_t parent_id = ::getpid();
-  sigset_t no_signals;
-  ::sigemptyset(&no_signals);
-  // NOLINTBEGIN(clang-analyzer-*vfork,clang-analyzer-unix.Vfork): the child makes only system calls before exec.
+  // The child makes only system calls before exec.
   const pid_t process_id = ::vfork();
   if (process_id != 0) return process_id;
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
@@ -37,11 +35,9 @@ pid_t spawn_process(char* const* arguments, int input_descriptor, int log_descri
   if (::getppid() == parent_id && ::setpgid(0, 0) == 0 && ::dup2(input_descriptor, STDIN_FILENO) >= 0 &&
       ::dup2(log_descriptor, STDOUT_FILENO) >= 0 && ::dup2(log_descriptor, STDERR_FILENO) >= 0) {
     ::closefrom(STDERR_FILENO + 1);
-    ::pthread_sigmask(SIG_SETMASK, &no_signals, nullptr);
     ::execv(arguments[0], arguments);
   }
   ::_exit(127);
-  // NOLINTEND(clang-analyzer-*vfork,clang-analyzer-unix.Vfork)
 }
 
 std::string wait_for_exit(pid_t process_id) {

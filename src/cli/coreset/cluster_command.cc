@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include <cmath>
+#include <csignal>
 #include <cstdio>
 #include <memory>
 #include <optional>
@@ -9,8 +10,9 @@
 
 #include "base/error.h"
 #include "cli/coreset/commands.h"
+#include "cli/coreset/interrupt.h"
+#include "cli/coreset/wait_for_stop.h"
 #include "rpc/file_descriptor.h"
-#include "rpc/termination_signals.h"
 #include "testbed/cluster_control.h"
 
 namespace coreset {
@@ -130,14 +132,14 @@ LocalClusterOptions resolve_options(const ClusterOptions& given) {
 }
 
 void run_up(const ClusterOptions& options) {
-  const TerminationSignals signals;
+  const std::stop_token interrupt = watch_interrupts();
   LocalCluster cluster(resolve_options(options));
   const ClusterControlServer control(cluster, [] { ::kill(::getpid(), SIGTERM); });
   print_line(options.prints_json
                  ? describe_local_cluster(cluster).dump()
                  : fmt::format("{} nodes are running; pass --config {} to other commands. Ctrl-C stops the cluster.",
                                cluster.get_config().list_nodes().size(), cluster.get_config_path().string()));
-  signals.wait_for_signal();
+  wait_for_stop(interrupt);
 }
 
 void run_status(const ClusterOptions& options) {
@@ -183,7 +185,7 @@ void run_link(const ClusterOptions& options) {
 }
 
 void run_proxy(const ClusterOptions& options) {
-  const TerminationSignals signals;
+  const std::stop_token interrupt = watch_interrupts();
   raise_descriptor_limit();
   LinkEmulator emulator;
   const std::size_t link_index = emulator.add_link(options.link);
@@ -193,7 +195,7 @@ void run_proxy(const ClusterOptions& options) {
         format_address(emulator.get_route_address(emulator.add_route(link_index, parse_address(target)))));
   }
   print_line(Json{{"addresses", addresses}}.dump());
-  signals.wait_for_signal();
+  wait_for_stop(interrupt);
   RouteBytes total;
   for (std::size_t route_index = 0; route_index < options.targets.size(); ++route_index) {
     total.downstream += emulator.get_route_bytes(route_index).downstream;

@@ -2,14 +2,16 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
+#include <csignal>
 #include <thread>
 
 #include "base/parallel.h"
+#include "cli/coreset/interrupt.h"
+#include "cli/coreset/wait_for_stop.h"
 #include "cli/coresetd/json_log.h"
 #include "coordinator/coordinator.h"
 #include "relay/relay_service.h"
 #include "rpc/rpc_server.h"
-#include "rpc/termination_signals.h"
 #include "rpc/tls_transport.h"
 #include "site/site_service.h"
 #include "storage/segment_store.h"
@@ -28,9 +30,9 @@ struct DaemonOptions {
 
 // Returns when the process is asked to stop. Every node tolerates a crash at any instruction, so a handler that
 // outlasts the shutdown timeout is abandoned.
-void wait_for_shutdown(const TerminationSignals& signals, const NodeConfig& node) {
+void wait_for_shutdown(const NodeConfig& node) {
   spdlog::info("listening on {} with protocol_version={}", format_address(node.listen_address), kProtocolVersion);
-  signals.wait_for_signal();
+  wait_for_stop(watch_interrupts());
   spdlog::info("stopping");
   std::thread([] {
     std::this_thread::sleep_for(kShutdownTimeout);
@@ -39,7 +41,7 @@ void wait_for_shutdown(const TerminationSignals& signals, const NodeConfig& node
   }).detach();
 }
 
-void run_site(ClusterConfig config, const NodeConfig& node, const TerminationSignals& signals) {
+void run_site(ClusterConfig config, const NodeConfig& node) {
   const std::chrono::duration<double, std::chrono::days::period> retention(config.limits.retention_days);
   SegmentStore store(
       get_system_file_system(), node.directory, get_system_runtime(),
@@ -49,26 +51,26 @@ void run_site(ClusterConfig config, const NodeConfig& node, const TerminationSig
   // Parsing a large cluster's configuration takes more memory than the rest of an idle site.
   config = {};
   ::malloc_trim(0);
-  wait_for_shutdown(signals, node);
+  wait_for_shutdown(node);
 }
 
-void run_relay(const ClusterConfig& config, const NodeConfig& node, const TerminationSignals& signals) {
+void run_relay(const ClusterConfig& config, const NodeConfig& node) {
   TlsTransport transport(config, node);
   RelayService service(transport, get_system_runtime());
   const RpcServer server(config, node, std::bind_front(&RelayService::handle_request, &service));
-  wait_for_shutdown(signals, node);
+  wait_for_shutdown(node);
 }
 
-void run_coordinator(const ClusterConfig& config, const NodeConfig& node, const TerminationSignals& signals) {
+void run_coordinator(const ClusterConfig& config, const NodeConfig& node) {
   TlsTransport transport(config, node);
   Coordinator coordinator(config, node.name, transport, get_system_runtime());
   const HttpServer server(config, node, std::bind_front(&Coordinator::handle_request, &coordinator));
-  wait_for_shutdown(signals, node);
+  wait_for_shutdown(node);
   coordinator.stop();
 }
 
 void run_node(const DaemonOptions& options) {
-  const TerminationSignals signals;
+  std::ignore = watch_interrupts();
   // A closed log pipe must not end the node.
   static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
   enable_json_log(std::string(get_role_name(options.role)), options.node_name);
@@ -78,13 +80,13 @@ void run_node(const DaemonOptions& options) {
   set_thread_count(node.thread_count);
   switch (node.role) {
     case NodeRole::kSite:
-      run_site(std::move(config), node, signals);
+      run_site(std::move(config), node);
       break;
     case NodeRole::kRelay:
-      run_relay(config, node, signals);
+      run_relay(config, node);
       break;
     case NodeRole::kCoordinator:
-      run_coordinator(config, node, signals);
+      run_coordinator(config, node);
       break;
   }
 }
