@@ -93,7 +93,10 @@ NodeIdentity get_identity(const X509& certificate) {
 }
 
 Certificate parse_certificate(std::string_view pem) {
-  return Certificate(PEM_read_bio_X509(open_memory(pem).get(), nullptr, nullptr, nullptr));
+  Certificate certificate(PEM_read_bio_X509(open_memory(pem).get(), nullptr, nullptr, nullptr));
+  // Fills OpenSSL's lazy cache of extensions before threads share the certificate.
+  if (certificate != nullptr) X509_check_purpose(certificate.get(), -1, 0);
+  return certificate;
 }
 
 PrivateKey parse_private_key(std::string_view pem) {

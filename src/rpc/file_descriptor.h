@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <cstdint>
 #include <filesystem>
 #include <string>
 #include <string_view>
@@ -34,8 +35,8 @@ class FileDescriptor {
 
 inline std::string describe_errno(int error_number = errno) { return std::generic_category().message(error_number); }
 
-// Raises the soft limit on open descriptors to the hard limit.
-void raise_descriptor_limit();
+// Raises the soft limit on open descriptors to the hard limit, and returns it.
+std::uint64_t raise_descriptor_limit();
 
 // Throws kNotFound if the file does not exist, and kUnavailable if it cannot be read.
 [[nodiscard]] std::string read_small_file(const std::filesystem::path& path);

@@ -22,6 +22,9 @@ namespace fs = std::filesystem;
 
 constexpr const char* kLoopbackHost = "127.0.0.1";
 constexpr std::size_t kMaxNodeCount = 4096;
+// A port reservation, a listener, a process descriptor, and the two sockets of one proxied connection.
+constexpr std::size_t kDescriptorsPerNode = 5;
+constexpr std::size_t kBaseDescriptorCount = 256;
 // Sites are uneven, so together they get more threads than there are cores.
 constexpr std::size_t kSiteThreadsPerCore = 4;
 constexpr std::chrono::seconds kStartTimeout{120};
@@ -48,7 +51,7 @@ std::size_t count_sites(const LocalClusterOptions& options) {
   return site_count;
 }
 
-void check_options(const LocalClusterOptions& options) {
+void check_feasibility(const LocalClusterOptions& options) {
   check_argument(!options.directory.empty(), "cannot start a local cluster: its directory is an empty path");
   check_argument(!options.regions.empty() && options.relays_per_region > 0 && options.coordinator_count > 0,
                  "cannot start a local cluster: region_count={}, relays_per_region={} and coordinator_count={} must "
@@ -61,6 +64,13 @@ void check_options(const LocalClusterOptions& options) {
       options.coordinator_count + options.regions.size() * options.relays_per_region + count_sites(options);
   check_argument(node_count <= kMaxNodeCount, "cannot start a local cluster: node_count={}, expected at most {}",
                  node_count, kMaxNodeCount);
+  const std::uint64_t required_count = kBaseDescriptorCount + kDescriptorsPerNode * node_count;
+  if (const std::uint64_t limit = raise_descriptor_limit(); limit < required_count) {
+    throw Error(ErrorCode::kResourceExhausted,
+                "cannot start a local cluster: node_count={} needs {} descriptors, but the hard limit is {}; raise "
+                "`ulimit -Hn`",
+                node_count, required_count, limit);
+  }
 }
 
 fs::path find_daemon(const LocalClusterOptions& options) {
@@ -237,9 +247,8 @@ bool is_local_cluster_running(const fs::path& directory) {
 }
 
 LocalCluster::LocalCluster(const LocalClusterOptions& options) : state_(std::make_unique<State>()) {
-  check_options(options);
+  check_feasibility(options);
   const fs::path daemon_path = find_daemon(options);
-  raise_descriptor_limit();
   fs::create_directories(options.directory);
   state_->directory = fs::canonical(options.directory);
   state_->config_path = get_local_config_path(state_->directory);

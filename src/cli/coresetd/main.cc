@@ -62,6 +62,8 @@ void run_relay(const ClusterConfig& config, const NodeConfig& node) {
 }
 
 void run_coordinator(const ClusterConfig& config, const NodeConfig& node) {
+  // A second instance of a running coordinator must fail before it competes for the lease.
+  const FileDescriptor port_reservation = bind_socket(node.listen_address);
   TlsTransport transport(config, node);
   Coordinator coordinator(config, node.name, transport, get_system_runtime());
   const HttpServer server(config, node, std::bind_front(&Coordinator::handle_request, &coordinator));
