@@ -120,6 +120,16 @@ TEST(CellAssignmentTest, DistantSeedsMatchScalarSearch) {
   }
 }
 
+TEST(CellAssignmentTest, ManyOutliersAroundDenseSeedsMatchScalarSearch) {
+  for (const std::size_t dimension : {2, 16}) {
+    Matrix rows = make_sketch_test_rows("separated", 10'000, dimension, 20);
+    const std::vector<Sketch> seeds = TestSite(rows).draw_seeds(2000);
+    for (float& value : rows.get_mutable_view().slice_rows(0, 6000).get_values()) value *= 100;
+    TestSite site(rows);
+    expect_exact_assignment(site, seeds, 1);
+  }
+}
+
 TEST(CellAssignmentTest, DrawsAreProportionalToCost) {
   TestSite site(make_sketch_test_rows("duplicates", 9000, 4, 20), {100});
   CellAssignment assignment = site.make_assignment();

@@ -243,6 +243,7 @@ class TileFilter {
     for (std::size_t first = 0; first < sample_size; first += kLaneCount)
       count += hn::CountTrue(kIntTag, find_nearby(first));
     if (count * 8 >= sample_size * 7) return seeds;
+    const bool is_sparse = count * 64 <= sample_size;  // Otherwise the branch below is unpredictable.
 
     QuantizedSketches& nearby_seeds = workspace_.nearby_seeds;
     nearby_seeds.resize(seed_count);
@@ -251,6 +252,7 @@ class TileFilter {
     count = 0;
     for (std::size_t first = 0; first < seed_count; first += kLaneCount) {
       const auto is_nearby = find_nearby(first);
+      if (is_sparse && hn::AllFalse(kIntTag, is_nearby)) continue;
       for (std::size_t array = QuantizedSketches::kIndexArray;
            array < QuantizedSketches::kFirstWordArray + Traits::kWordCount; ++array) {
         append_selected(seeds.load_vector(array, first), is_nearby, output + array * output_stride + count);

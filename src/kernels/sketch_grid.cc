@@ -21,6 +21,7 @@ using namespace sketch_simd;
 constexpr hn::ScalableTag<double> kDoubleTag;
 constexpr std::size_t kDoubleLaneCount = hn::MaxLanes(kDoubleTag);
 constexpr std::size_t kPartCount = kSketchDimension / kDoubleLaneCount;
+constexpr std::size_t kPrefetchDistance = 24;
 
 // One sketch in registers.
 struct SketchVectors {
@@ -85,7 +86,7 @@ void extend(SketchSpan sketches, std::span<const std::uint32_t> indexes, SketchB
   });
 }
 
-// Writes each sketch's coordinates to `coordinates`, and one vector of squared errors to `squared_errors`.
+// For the first tile of `indexes`, writes each sketch's coordinates and one vector of its squared errors.
 // scale_values(sketch, axis) returns the vector of unrounded coordinates that starts at `axis`.
 template <typename StoredSketch, typename UnsignedCoordinate, typename ScaleValues>
 HWY_INLINE void round_coordinates(const StoredSketch* sketches, std::span<const std::uint32_t> indexes,
@@ -93,7 +94,12 @@ HWY_INLINE void round_coordinates(const StoredSketch* sketches, std::span<const 
                                   float* squared_errors) {
   const hn::Rebind<UnsignedCoordinate, decltype(kIntTag)> coordinate_tag;
   const auto shift = hn::Set(kFloatTag, 0x1.8p23F);  // Adding it rounds to an integer, which it leaves in the low bits.
-  for (std::size_t index = 0; index < indexes.size(); ++index) {
+  for (std::size_t index = 0; index < std::min(kSketchTileSize, indexes.size()); ++index) {
+    if constexpr (std::is_same_v<StoredSketch, Sketch>) {  // Ordering a segment reads these at random.
+      const Sketch& upcoming = sketches[indexes[std::min(index + kPrefetchDistance, indexes.size() - 1)]];
+      __builtin_prefetch(&upcoming.front());
+      __builtin_prefetch(&upcoming.back());
+    }
     auto squares = hn::Zero(kFloatTag);
     for (std::size_t axis = 0; axis < kSketchDimension; axis += kLaneCount) {
       const auto values = scale_values(sketches[indexes[index]], axis);
@@ -169,7 +175,7 @@ HWY_FLATTEN float quantize_as(SketchSpan sketches, std::span<const std::uint32_t
     const std::size_t count = std::min(kSketchTileSize, indexes.size() - first);
     HWY_ALIGN std::int32_t coordinates[kSketchTileSize * Traits::kWordCount];
     HWY_ALIGN float squared_errors[kSketchTileSize * kLaneCount];
-    quantize_tile(sketches, indexes.subspan(first, count), grid,
+    quantize_tile(sketches, indexes.subspan(first), grid,
                   reinterpret_cast<std::make_unsigned_t<Coordinate>*>(coordinates), squared_errors);
     std::fill(coordinates + count * Traits::kWordCount, std::end(coordinates), 0);
     std::fill(squared_errors + count * kLaneCount, std::end(squared_errors), 0);
