@@ -76,8 +76,8 @@ class SegmentStore {
   // the dataset's garbage. Waits for any other ingest of the dataset. Whatever the outcome, a retry adds nothing twice.
   //
   // These errors change nothing stored:
-  //   kInvalidArgument  a bad row, or a dimension, projection seed or ID type that differs from the dataset's.
-  //   kConflict         the key was used for other rows, or some but not all inputs were ingested before.
+  //   kInvalidArgument  a bad row, or a dimension, projection seed, column name or ID column that differs from the
+  //   dataset's. kConflict         the key was used for other rows, or some but not all inputs were ingested before.
   //   kDataLoss         the manifest chain lacks the recorded version.
   //   kCancelled        request.stop_token was signaled.
   IngestReport ingest_rows(const IngestRequest& request, VersionRegistry& registry);

@@ -81,6 +81,7 @@ StagedVersion::StagedVersion(const DatasetDirectory& directory, const StoredMani
   manifest_.set_total_row_count(previous.total_row_count());
   manifest_.set_max_magnitude(previous.max_magnitude());
   manifest_.set_id_type(previous.id_type());
+  *manifest_.mutable_feature_names() = previous.feature_names();
 }
 
 StagedVersion::~StagedVersion() {
@@ -112,6 +113,18 @@ void StagedVersion::check_id_type(const std::string& name, IdType id_type) {
   }
   // Integers are stored in decimal, so a mixture of integers and strings is a column of strings.
   manifest_.set_id_type(std::max(manifest_.id_type(), static_cast<proto::Manifest::IdType>(id_type)));
+}
+
+void StagedVersion::check_feature_names(const std::string& name, const std::vector<std::string>& feature_names) {
+  auto& expected_names = *manifest_.mutable_feature_names();
+  if (expected_names.empty()) expected_names.Assign(feature_names.begin(), feature_names.end());
+  const auto [actual, expected] = std::ranges::mismatch(feature_names, expected_names);
+  if (actual == feature_names.end() || expected == expected_names.end()) return;
+  throw Error(
+      ErrorCode::kInvalidArgument,
+      "cannot ingest {}: feature column {} is {:?}, expected {:?} as in the other rows of dataset={:?}; list the "
+      "columns in the dataset's order with --feature-columns",
+      name, actual - feature_names.begin(), *actual, *expected, options_.dataset);
 }
 
 void StagedVersion::check_not_cancelled() const {
@@ -184,9 +197,12 @@ void StagedVersion::copy_batches(proto::Extent& extent, RowReader& reader) {
   for (RowBatch batch; reader.read_batch(batch);) {
     check_not_cancelled();
     check_dimension(extent.name(), batch.rows.get_dimension());
-    check_id_type(extent.name(), reader.get_id_type());
     const std::uint64_t offset = reserve_rows(batch.rows.get_row_count());
-    if (extent.row_count() == 0) extent.set_copy_offset_bytes(offset);
+    if (extent.row_count() == 0) {
+      check_id_type(extent.name(), reader.get_id_type());
+      check_feature_names(extent.name(), reader.get_feature_names());
+      extent.set_copy_offset_bytes(offset);
+    }
     row_file_->write_at(offset, view_bytes(batch.rows.get_view().get_values()));
     if (reader.get_id_type() != IdType::kNone) {
       if (!id_writer_)

@@ -43,6 +43,7 @@ class StagedVersion {
  private:
   void check_dimension(const std::string& name, std::size_t dimension);
   void check_id_type(const std::string& name, IdType id_type);
+  void check_feature_names(const std::string& name, const std::vector<std::string>& feature_names);
   void check_not_cancelled() const;
   void add_flat_file(proto::Extent& extent, RowReader& reader, const FlatLayout& layout);
   void copy_batches(proto::Extent& extent, RowReader& reader);

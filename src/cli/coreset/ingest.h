@@ -7,7 +7,7 @@
 #include "cli/coreset/api_client.h"
 #include "formats/row_reader.h"
 #include "rpc/cluster_config.h"
-#include "storage/ingest_request.h"
+#include "storage/segment_store.h"
 
 namespace coreset {
 
@@ -16,6 +16,10 @@ struct SiteIngestOptions : IngestOptions {
   // Skips every fsync. Only for a cluster that is deleted when this process ends.
   bool is_temporary = false;
 };
+
+// Opens the site's directory on this host. Throws kNotFound if `config` has no such site.
+SegmentStore open_site_store(const ClusterConfig& config, const std::string& site,
+                             FileSystem& file_system = get_system_file_system());
 
 // Ingests `files`, in order, as one version of the site's dataset, and records it through `client`. The site's
 // directory must be on this host. Thread-safe, and parallel internally. Throws as SegmentStore::ingest_rows does.
