@@ -23,9 +23,6 @@ class StoredJobContext final : public JobContext {
   // Throws kResourceExhausted if the store's disk stays full for the job's site_timeout_seconds.
   void store_blob(const std::string& key, std::string_view value) override;
 
-  // Progress is read from the runner on demand.
-  void publish_progress(const proto::JobProgress& /*progress*/) {}
-
   // Repeats the idempotent `operation` while the store is unavailable, or while its disk is full for at most
   // `full_disk_timeout`. Throws kCancelled if the stop token is signaled during a wait.
   void retry_operation(const std::function<void()>& operation, Milliseconds full_disk_timeout = Milliseconds::max());

@@ -78,8 +78,10 @@ class JobStoreTest : public testing::TestWithParam<std::string> {
 
 using PostgresqlJobStoreTest = JobStoreTest;
 
-INSTANTIATE_TEST_SUITE_P(, JobStoreTest, testing::Values("sqlite", "postgresql"), [](auto test) { return test.param; });
-INSTANTIATE_TEST_SUITE_P(, PostgresqlJobStoreTest, testing::Values("postgresql"), [](auto test) { return test.param; });
+INSTANTIATE_TEST_SUITE_P(, JobStoreTest, testing::Values("sqlite", "postgresql"),
+                         [](const auto& test) { return test.param; });
+INSTANTIATE_TEST_SUITE_P(, PostgresqlJobStoreTest, testing::Values("postgresql"),
+                         [](const auto& test) { return test.param; });
 
 TEST_P(JobStoreTest, JobsAndKeysSurviveRestartInSubmissionOrder) {
   store->insert_job(make_record("b", "it's \"the\" key; $1"));

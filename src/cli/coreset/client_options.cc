@@ -1,0 +1,76 @@
+#include "cli/coreset/client_options.h"
+
+#include <charconv>
+
+#include "base/runtime.h"
+
+namespace coreset {
+
+ApiClient ClientOptions::create_client(std::stop_token stop_token) const {
+  return ApiClient(load_cluster_config(config_path),
+                   {.retry_seconds = retry_seconds, .stop_token = std::move(stop_token)});
+}
+
+void add_client_options(CLI::App& command, ClientOptions& options) {
+  command.add_option("--config", options.config_path, "The cluster's TOML file")
+      ->envname("CORESET_CONFIG")
+      ->capture_default_str();
+  command.add_option("--retry-seconds", options.retry_seconds, "How long to retry while no coordinator answers")
+      ->check(CLI::NonNegativeNumber)
+      ->capture_default_str();
+  command.add_flag("--json", options.is_json, "Print one JSON document");
+}
+
+Json JobOptions::encode_parameters() const {
+  validate_parameters(k, epsilon);
+  validate_name("dataset", dataset);
+  proto::JobParameters parameters;
+  parameters.set_dataset(dataset);
+  parameters.set_k(static_cast<std::uint32_t>(k));
+  parameters.set_epsilon(epsilon);
+  parameters.set_seed(seed);
+  parameters.mutable_excluded_sites()->Assign(excluded_sites.begin(), excluded_sites.end());
+  parameters.set_site_timeout_seconds(site_timeout_seconds);
+  return coreset::encode_parameters(parameters);
+}
+
+void add_size_options(CLI::App& command, JobOptions& options) {
+  command.add_option("--k", options.k, "Number of centers")->required()->transform(make_decimal_validator());
+  command.add_option("--epsilon", options.epsilon, "Bound on the coreset's relative cost error")->capture_default_str();
+}
+
+void add_execution_options(CLI::App& command, JobOptions& options) {
+  command.add_option("--seed", options.seed, "The same seed and data give the identical result")
+      ->transform(make_decimal_validator())
+      ->capture_default_str();
+  command
+      .add_option("--site-timeout-seconds", options.site_timeout_seconds,
+                  "Refuse the job when a node has blocked it for this long")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+}
+
+void add_data_options(CLI::App& command, JobOptions& options) {
+  command.add_option("--dataset", options.dataset, "Name of the dataset")->capture_default_str();
+  command.add_option("--exclude-site", options.excluded_sites, "Leave out this site; may be repeated");
+}
+
+CLI::Validator make_decimal_validator() {
+  return {[](std::string& text) -> std::string {
+            std::uint64_t value = 0;
+            const auto [end, status] = std::from_chars(text.data(), text.data() + text.size(), value);
+            if (status != std::errc() || end != text.data() + text.size()) {
+              return fmt::format("value={}, expected a non-negative integer below 2^64", text);
+            }
+            text = std::to_string(value);
+            return {};
+          },
+          ""};
+}
+
+std::string generate_idempotency_key() {
+  Runtime& runtime = get_system_runtime();
+  return fmt::format("{:016x}{:016x}", runtime.generate_identifier(), runtime.generate_identifier());
+}
+
+}  // namespace coreset

@@ -1,0 +1,137 @@
+#include "cli/coreset/fetch.h"
+
+#include <memory>
+#include <numeric>
+#include <vector>
+
+#include "cli/coreset/client_options.h"
+#include "cli/coreset/commands.h"
+#include "cli/coreset/interrupt.h"
+#include "cli/coreset/progress.h"
+#include "formats/arrow/parquet_writer.h"
+#include "formats/npy.h"
+#include "storage/file_system.h"
+#include "storage/temporary_directory.h"
+
+namespace coreset {
+namespace {
+
+constexpr const char* kStagingPrefix = ".coreset-fetch-";
+constexpr const char* kPointsFile = "coreset_points.npy";
+constexpr const char* kWeightsFile = "coreset_weights.npy";
+constexpr const char* kCentersFile = "centers.npy";
+constexpr const char* kReportFile = "report.json";
+constexpr std::uint64_t kProgressIntervalBytes = std::uint64_t{8} << 20U;
+
+// `expected_size_bytes` only scales the progress display.
+void download_file(ApiClient& client, const std::string& job_id, const std::filesystem::path& path,
+                   std::uint64_t expected_size_bytes) {
+  const std::string name = path.filename().string();
+  const std::unique_ptr<File> file = get_system_file_system().create_file(path);
+  ProgressLine progress;
+  std::uint64_t offset = 0;
+  // Every attempt yields the same bytes, so a retry overwrites the file in place.
+  client.download(
+      make_job_target(job_id) + "/" + name, [&] { offset = 0; },
+      [&](std::string_view bytes) {
+        file->write_at(offset, bytes);
+        offset += bytes.size();
+        if (offset % kProgressIntervalBytes < bytes.size()) {
+          progress.show_progress(static_cast<double>(offset) / static_cast<double>(expected_size_bytes),
+                                 fmt::format("{}, {}", name, format_size(offset)));
+        }
+      });
+}
+
+// Returns the names of the files that it wrote beside the .npy files in `directory`.
+std::vector<std::string> convert_to_parquet(const std::filesystem::path& directory, const Json& report) {
+  const ParquetMetadata metadata = {{"job_id", report.at("job_id")},
+                                    {"parameters", report.at("parameters").dump()},
+                                    {"versions", report.at("versions").dump()}};
+  std::vector<std::string> names = {"coreset.parquet", "centers.parquet"};
+  write_coreset_parquet(directory / names[0], read_npy_matrix(directory / kPointsFile),
+                        read_npy_vector(directory / kWeightsFile), metadata);
+  const Matrix centers = read_npy_matrix(directory / kCentersFile);
+  std::vector<std::int64_t> ids(centers.get_row_count());
+  std::ranges::iota(ids, 0);
+  write_centers_parquet(directory / names[1], ids, centers, report.at("cluster_sizes").get<std::vector<double>>(),
+                        metadata);
+  return names;
+}
+
+struct FetchOptions {
+  ClientOptions client;
+  OutputOptions output;
+  std::string job_id;
+  bool should_wait = false;
+};
+
+void run_fetch(const FetchOptions& options) {
+  ApiClient client = options.client.create_client(watch_interrupts());
+  check_output_directory(options.output);
+  throw_job_error(options.should_wait ? wait_for_job(client, options.job_id) : client.get_job(options.job_id));
+  const Json report = fetch_result(client, options.job_id, options.output);
+  if (options.client.is_json) {
+    fmt::print("{}\n", format_json(report, 2));
+  } else {
+    fmt::print("wrote {} coreset rows and {} centers to {}\n", report.at("coreset_row_count").dump(),
+               report.at("center_count").dump(), options.output.directory.string());
+  }
+}
+
+const CommandRegistration kFetch("fetch", [](CLI::App& command) {
+  command.description("Download a done job's coreset, centers and report");
+  const auto options = std::make_shared<FetchOptions>();
+  command.add_option("JOB_ID", options->job_id, "As printed by submit and list")->required();
+  add_client_options(command, options->client);
+  add_output_options(command, options->output);
+  command.add_flag("--wait", options->should_wait, "Wait until the job ends");
+  command.callback([options] { run_fetch(*options); });
+});
+
+}  // namespace
+
+void add_output_options(CLI::App& command, OutputOptions& options) {
+  command.add_option("--output-directory", options.directory, "Created if missing")->required();
+  command.add_option("--format", options.format, "Format of the coreset and the centers")
+      ->check(CLI::IsMember({"npy", "parquet"}))
+      ->capture_default_str();
+}
+
+void check_output_directory(const OutputOptions& options) {
+  check_argument(!options.directory.empty(), "output_directory is empty");
+  const TemporaryDirectory probe(options.directory, kStagingPrefix);
+}
+
+Json fetch_result(ApiClient& client, const std::string& job_id, const OutputOptions& options,
+                  const Json& extra_report) {
+  Json report = client.send_request("GET", make_job_target(job_id) + "/" + kReportFile);
+  report.update(extra_report);
+  FileSystem& file_system = get_system_file_system();
+  const TemporaryDirectory staging(options.directory, kStagingPrefix);
+  const std::filesystem::path& directory = staging.get_path();
+
+  const auto row_count = report.at("coreset_row_count").get<std::uint64_t>();
+  const std::uint64_t row_size_bytes = report.at("dimension").get<std::uint64_t>() * sizeof(float);
+  download_file(client, job_id, directory / kPointsFile, row_count * row_size_bytes);
+  download_file(client, job_id, directory / kWeightsFile, row_count * sizeof(double));
+  download_file(client, job_id, directory / kCentersFile,
+                report.at("center_count").get<std::uint64_t>() * row_size_bytes);
+  std::vector<std::string> names = {kPointsFile, kWeightsFile, kCentersFile};
+  if (options.format == "parquet") names = convert_to_parquet(directory, report);
+  file_system.create_file(directory / kReportFile)->write_at(0, format_json(report, 2) + "\n");
+  names.emplace_back(kReportFile);
+  for (const std::string& name : names) {
+    check_argument(!std::filesystem::is_directory(options.directory / name), "cannot write path={}: it is a directory",
+                   (options.directory / name).string());
+    file_system.open_file(directory / name)->sync_contents();
+  }
+
+  // An earlier job's report must not describe this job's arrays if the process dies between two renames.
+  file_system.remove_file(options.directory / kReportFile);
+  for (const std::string& name : names) std::filesystem::rename(directory / name, options.directory / name);
+  file_system.sync_directory(options.directory);
+  return report;
+}
+
+}  // namespace coreset

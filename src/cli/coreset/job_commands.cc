@@ -1,0 +1,123 @@
+// The commands submit, rerun, status, cancel and list.
+#include <fmt/chrono.h>
+
+#include <memory>
+
+#include "cli/coreset/client_options.h"
+#include "cli/coreset/commands.h"
+#include "cli/coreset/progress.h"
+
+namespace coreset {
+namespace {
+
+struct JobCommandOptions {
+  ClientOptions client;
+  JobOptions job;
+  std::string job_id;
+  std::string idempotency_key;
+  bool should_wait = false;
+  int limit = 50;
+};
+
+std::shared_ptr<JobCommandOptions> create_options(CLI::App& command, const std::string& description) {
+  command.description(description);
+  auto options = std::make_shared<JobCommandOptions>();
+  add_client_options(command, options->client);
+  return options;
+}
+
+void add_job_id_option(CLI::App& command, JobCommandOptions& options) {
+  command.add_option("JOB_ID", options.job_id, "As printed by submit and list")->required();
+}
+
+void add_wait_option(CLI::App& command, JobCommandOptions& options) {
+  command.add_flag("--wait", options.should_wait, "Wait until the job ends; the exit code tells whether it is done");
+}
+
+void add_submission_options(CLI::App& command, JobCommandOptions& options) {
+  add_wait_option(command, options);
+  command.add_option("--idempotency-key", options.idempotency_key,
+                     "Repeating the command with this key returns the same job");
+}
+
+void report_job(ApiClient& client, Json job, const JobCommandOptions& options) {
+  if (options.should_wait) job = wait_for_job(client, job.at("job_id"));
+  print_job(job, options.client.is_json);
+  if (options.should_wait) throw_job_error(job);
+}
+
+void create_job(const std::string& target, Json body, const JobCommandOptions& options) {
+  body["idempotency_key"] = options.idempotency_key.empty() ? generate_idempotency_key() : options.idempotency_key;
+  validate_name("idempotency_key", body["idempotency_key"].get<std::string>());
+  ApiClient client = options.client.create_client();
+  const Json job = client.send_request("POST", target, body);
+  // The job continues if this process ends while it waits.
+  if (options.should_wait) fmt::print(stderr, "submitted job {}\n", job.at("job_id").get<std::string>());
+  report_job(client, job, options);
+}
+
+void print_job_table(const Json& jobs) {
+  constexpr std::string_view kRow = "{:<16}  {:<9}  {:<19}  {:>9}  {:>6}  {:>7}  {}\n";
+  fmt::print(kRow, "JOB_ID", "STATE", "SUBMITTED (UTC)", "SECONDS", "K", "EPSILON", "DATASET");
+  for (const Json& job : jobs) {
+    const std::chrono::sys_seconds submit_time(
+        std::chrono::seconds(job.at("submit_unix_ms").get<std::int64_t>() / 1000));
+    const Json& parameters = job.at("parameters");
+    fmt::print(kRow, job.at("job_id").get<std::string>(), job.at("state").get<std::string>(),
+               fmt::format("{:%F %T}", submit_time),
+               job.at("job_seconds").is_null() ? "-" : job.at("job_seconds").dump(), parameters.at("k").dump(),
+               parameters.at("epsilon").dump(), parameters.at("dataset").get<std::string>());
+  }
+}
+
+const CommandRegistration kSubmit("submit", [](CLI::App& command) {
+  const auto options = create_options(command, "Submit a clustering job");
+  add_size_options(command, options->job);
+  add_execution_options(command, options->job);
+  add_data_options(command, options->job);
+  add_submission_options(command, *options);
+  command.callback([options] { create_job("/v1/jobs", options->job.encode_parameters(), *options); });
+});
+
+const CommandRegistration kRerun("rerun", [](CLI::App& command) {
+  const auto options = create_options(command, "Recompute a done job on the same data versions and compare the result");
+  add_job_id_option(command, *options);
+  add_submission_options(command, *options);
+  command.callback([options] { create_job(make_job_target(options->job_id) + "/rerun", Json::object(), *options); });
+});
+
+const CommandRegistration kStatus("status", [](CLI::App& command) {
+  const auto options = create_options(command, "Show a job");
+  add_job_id_option(command, *options);
+  add_wait_option(command, *options);
+  command.callback([options] {
+    ApiClient client = options->client.create_client();
+    report_job(client, client.get_job(options->job_id), *options);
+  });
+});
+
+const CommandRegistration kCancel("cancel", [](CLI::App& command) {
+  const auto options = create_options(command, "Cancel a job and free its nodes");
+  add_job_id_option(command, *options);
+  command.callback([options] {
+    print_job(options->client.create_client().send_request("POST", make_job_target(options->job_id) + "/cancel"),
+              options->client.is_json);
+  });
+});
+
+const CommandRegistration kList("list", [](CLI::App& command) {
+  const auto options = create_options(command, "List jobs, newest first");
+  command.add_option("--limit", options->limit, "Maximum number of jobs")->capture_default_str();
+  command.callback([options] {
+    const Json response =
+        options->client.create_client().send_request("GET", fmt::format("/v1/jobs?limit={}", options->limit));
+    if (options->client.is_json) {
+      fmt::print("{}\n", format_json(response, 2));
+    } else {
+      print_job_table(response.at("jobs"));
+    }
+  });
+});
+
+}  // namespace
+}  // namespace coreset
