@@ -28,7 +28,8 @@ std::size_t get_label(std::uint32_t key) { return key % kMaxQuantizedCenterCount
 
 // Returns a monotonic 8-bit function of the key's distance: 4 bits of mantissa on a logarithmic scale.
 std::size_t get_distance_bucket(std::uint32_t key) {
-  const auto distance = static_cast<float>(key / kMaxQuantizedCenterCount + 16);
+  const std::uint32_t squared_distance = key / kMaxQuantizedCenterCount;
+  const auto distance = static_cast<float>(squared_distance + 16);
   return std::min<std::size_t>((std::bit_cast<std::uint32_t>(distance) - std::bit_cast<std::uint32_t>(16.0F)) >> 19,
                                255);
 }
