@@ -49,7 +49,7 @@ std::uint64_t bound_site_link_bytes(const JobShape& shape, const JobPlan& plan) 
   const auto resend_count = static_cast<std::uint64_t>(static_cast<double>(plan.reservoir_row_count) *
                                                        (kResendFraction + 1 / kHeavyRowScore));
   const std::uint64_t allowance =
-      std::max(reservoir_bytes + reservoir_bytes / 8,
+      std::max(reservoir_bytes + reservoir_bytes / 16,
                shape.site_count * correction_bytes + resend_count * (float_row_size_bytes + 4));
   return add_framing(shape.site_count * site_bytes + bound_candidate_bytes(plan.seeding.candidate_count) +
                      reservoir_bytes + allowance + shape.region_count * kRegionRetryBytes);
