@@ -99,9 +99,10 @@ void StagedVersion::check_dimension(const std::string& name, std::size_t dimensi
   check_argument(dimension >= 1 && dimension <= kMaxStoredDimension, "cannot ingest {}: dimension={}, expected 1 to {}",
                  name, dimension, kMaxStoredDimension);
   if (manifest_.dimension() == 0) manifest_.set_dimension(static_cast<std::uint32_t>(dimension));
-  check_argument(dimension == manifest_.dimension(), "cannot ingest {}: dimension={}, expected {} as in {}", name,
-                 dimension, manifest_.dimension(),
-                 manifest_.version() > 1 ? fmt::format("dataset={:?}", options_.dataset) : manifest_.extents(0).name());
+  if (dimension == manifest_.dimension()) return;
+  throw Error(ErrorCode::kInvalidArgument, "cannot ingest {}: dimension={}, expected {} as in {}", name, dimension,
+              manifest_.dimension(),
+              manifest_.version() > 1 ? fmt::format("dataset={:?}", options_.dataset) : manifest_.extents(0).name());
 }
 
 void StagedVersion::check_id_type(const std::string& name, IdType id_type) {
