@@ -23,22 +23,43 @@
 namespace coreset {
 namespace {
 
+// A center moves this fraction beyond its mean while its cluster drifts, which shortens Lloyd's slow tail.
+constexpr float kOverRelaxation = 0.7F;
+// Lloyd's iteration has converged when it changes the cost by less than this fraction.
+constexpr double kCostTolerance = 2e-5;
+
 struct Schedule {
+  // Seeding candidates per center.
   std::size_t trial_count;
-  // Each round is one relocation step and `round_iteration_count` Lloyd iterations.
+  // Each round is one relocation step and up to `round_iteration_count` Lloyd iterations.
   std::size_t round_count;
   std::size_t round_iteration_count;
+  // The loss_factor of relocate_centers() rises from this value to 1 in the last round. Its estimates ignore that the
+  // neighbors adapt, so relocations that appear to lose often gain.
+  double initial_loss_factor;
   std::size_t final_iteration_count;
   std::size_t restart_count;
 };
 
-Schedule make_schedule([[maybe_unused]] MatrixView points, const SolverOptions& options) {
+// Depends on the problem's shape alone, so that the result is reproducible.
+Schedule make_schedule(MatrixView points, const SolverOptions& options) {
   if (options.effort == SolverEffort::kRough) {
-    return {
-        .trial_count = 2, .round_count = 2, .round_iteration_count = 1, .final_iteration_count = 0, .restart_count = 1};
+    return {.trial_count = 2,
+            .round_count = 2,
+            .round_iteration_count = 1,
+            .initial_loss_factor = 1,
+            .final_iteration_count = 0,
+            .restart_count = 1};
   }
-  return {
-      .trial_count = 3, .round_count = 10, .round_iteration_count = 2, .final_iteration_count = 8, .restart_count = 1};
+  // Small problems are solved several times, up to about 0.2 s of CPU time.
+  constexpr std::size_t kRestartWork = 2'500'000;
+  const std::size_t work = points.row_count * (points.dimension + 32) * (1 + options.k / 256);
+  return {.trial_count = 2,
+          .round_count = 10,
+          .round_iteration_count = 2,
+          .initial_loss_factor = 0.3,
+          .final_iteration_count = 5,
+          .restart_count = std::clamp<std::size_t>(kRestartWork / work, 1, 8)};
 }
 
 // Collects rows without duplicates. 0 and -0 are equal.
@@ -91,44 +112,53 @@ class LocalSearch {
     centers_ = seed_centers_greedily(tracker_.get_rows(), weights_, k, schedule.trial_count, random_);
     if (k == 1 || centers_.get_row_count() < k) return {.centers = std::move(centers_), .cost = 0};
     moments_ = {.weights = std::vector<double>(k), .means = centers_, .costs = std::vector<double>(k)};
-    run_iteration();
-    for (std::size_t round = 0; round < schedule.round_count; ++round) {
-      const double progress = static_cast<double>(round + 1) / static_cast<double>(schedule.round_count);
-      relocate(1.0 + (1.0 - 1.0) * progress);
-      for (std::size_t iteration = 0; iteration < schedule.round_iteration_count; ++iteration) run_iteration();
+    run_iterations(1);
+    for (std::size_t round = 1; round <= schedule.round_count; ++round) {
+      const double progress = static_cast<double>(round) / static_cast<double>(schedule.round_count);
+      const std::size_t relocation_count =
+          relocate(schedule.initial_loss_factor + (1 - schedule.initial_loss_factor) * progress);
+      if (relocation_count == 0 && has_converged_) break;
+      has_converged_ = false;
+      run_iterations(schedule.round_iteration_count);
     }
-    for (std::size_t iteration = 0; iteration < schedule.final_iteration_count; ++iteration) run_iteration();
+    run_iterations(schedule.final_iteration_count);
     return std::move(best_);
   }
 
  private:
-  void run_iteration() {
+  void run_iterations(std::size_t max_iteration_count) {
     const std::size_t k = centers_.get_row_count();
-    const Assignment& assignment = tracker_.update(centers_);
-    clusters_ = group_rows_by_label(assignment.labels, k);
-    std::vector<double> costs(k);
-    run_parallel(k, [&](std::size_t cluster) {
-      const std::span<float> center = centers_.get_row(cluster);
-      const std::span<float> mean = moments_.means.get_row(cluster);
-      std::ranges::copy(center, mean.begin());
-      const double previous_weight = moments_.weights[cluster];
-      compute_moments_of_cluster(points_, weights_, assignment.costs, clusters_->get_items(cluster), cluster, moments_);
-      const double shift_cost = moments_.weights[cluster] * compute_squared_distance(center, mean);
-      costs[cluster] = moments_.costs[cluster] - shift_cost;
-      const bool is_steady = previous_weight != moments_.weights[cluster] &&
-                             std::abs(previous_weight - moments_.weights[cluster]) < 0.25 * previous_weight;
-      const float extra = is_steady ? 0.0F : 0;
-      for (std::size_t column = 0; column < center.size(); ++column)
-        center[column] = mean[column] + extra * (mean[column] - center[column]);
-    });
-    const double cost = std::accumulate(costs.begin(), costs.end(), 0.0);
-    if (cost < best_.cost) {
-      best_.centers = moments_.means;
-      best_.cost = cost;
+    for (std::size_t iteration = 0; iteration < max_iteration_count && !has_converged_; ++iteration) {
+      const Assignment& assignment = tracker_.update(centers_);
+      clusters_ = group_rows_by_label(assignment.labels, k);
+      std::vector<double> costs(k);
+      run_parallel(k, [&](std::size_t cluster) { costs[cluster] = move_center(cluster, assignment); });
+      const double cost = std::accumulate(costs.begin(), costs.end(), 0.0);
+      has_converged_ = std::abs(cost - cost_) <= kCostTolerance * cost;
+      cost_ = cost;
+      if (cost < best_.cost) best_ = {.centers = moments_.means, .cost = cost};
     }
   }
 
-  void relocate(double loss_factor) {
+  // Returns the cluster's cost around its new mean.
+  double move_center(std::size_t cluster, const Assignment& assignment) {
+    const std::span<float> center = centers_.get_row(cluster);
+    const std::span<float> mean = moments_.means.get_row(cluster);
+    const double previous_weight = moments_.weights[cluster];
+    std::ranges::copy(center, mean.begin());
+    compute_moments_of_cluster(points_, weights_, assignment.costs, clusters_->get_items(cluster), cluster, moments_);
+    const double cost = moments_.costs[cluster] - moments_.weights[cluster] * compute_squared_distance(center, mean);
+
+    // An unchanged cluster is at rest, and one that changed much has just been relocated or received rows.
+    const double weight_change = std::abs(moments_.weights[cluster] - previous_weight);
+    const float overshoot = weight_change > 0 && weight_change < previous_weight / 4 ? kOverRelaxation : 0;
+    for (std::size_t column = 0; column < center.size(); ++column) {
+      center[column] = mean[column] + overshoot * (mean[column] - center[column]);
+    }
+    return std::max(cost, 0.0);
+  }
+
+  std::size_t relocate(double loss_factor) {
     const std::size_t k = centers_.get_row_count();
     const ClusteringView clustering{.points = points_, .weights = weights_, .tracker = tracker_, .moments = moments_};
     const std::uint64_t key = random_.draw_bits();
@@ -136,7 +166,7 @@ class LocalSearch {
     run_parallel(k, [&](std::size_t cluster) {
       estimates[cluster] = estimate_relocation(clustering, cluster, clusters_->get_items(cluster), {key, cluster});
     });
-    const std::size_t count = relocate_centers(estimates, loss_factor, centers_.get_mutable_view());
+    return relocate_centers(estimates, loss_factor, centers_.get_mutable_view());
   }
 
   MatrixView points_;
@@ -146,6 +176,8 @@ class LocalSearch {
   Matrix centers_;
   std::optional<ClusterRows> clusters_;
   ClusterMoments moments_;
+  double cost_ = std::numeric_limits<double>::infinity();
+  bool has_converged_ = false;
   Solution best_;
 };
 

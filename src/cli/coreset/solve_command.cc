@@ -1,0 +1,105 @@
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <filesystem>
+#include <memory>
+#include <vector>
+
+#include "algorithm/solver.h"
+#include "base/error.h"
+#include "base/value_scale.h"
+#include "cli/coreset/commands.h"
+#include "formats/npy.h"
+
+namespace coreset {
+namespace {
+
+struct SolveArguments {
+  std::filesystem::path points_path;
+  std::filesystem::path weights_path;
+  std::filesystem::path output_path;
+  std::int64_t k = 0;
+  std::uint64_t seed = 0;
+};
+
+void check_output_path(const SolveArguments& arguments) {
+  const std::filesystem::path directory = std::filesystem::absolute(arguments.output_path).parent_path();
+  check_argument(std::filesystem::is_directory(directory), "cannot write output={}: directory={} does not exist",
+                 arguments.output_path.string(), directory.string());
+  for (const std::filesystem::path& input_path : {arguments.points_path, arguments.weights_path}) {
+    std::error_code error;
+    check_argument(!std::filesystem::equivalent(input_path, arguments.output_path, error),
+                   "cannot write output={}: it is an input file; choose another path", arguments.output_path.string());
+  }
+}
+
+// Reads the points and weights, without the rows of weight 0.
+WeightedPoints read_problem(const SolveArguments& arguments) {
+  WeightedPoints problem{.points = read_npy_matrix(arguments.points_path)};
+  const std::size_t row_count = problem.points.get_row_count();
+  if (arguments.weights_path.empty()) {
+    problem.weights.assign(row_count, 1);
+    return problem;
+  }
+  const std::vector<double> weights = read_npy_vector(arguments.weights_path);
+  check_argument(weights.size() == row_count, "cannot use weights={}: weight_count={}, expected row_count={} of {}",
+                 arguments.weights_path.string(), weights.size(), row_count, arguments.points_path.string());
+  for (std::size_t row = 0; row < row_count; ++row) {
+    check_argument(weights[row] >= 0 && std::isfinite(weights[row]),
+                   "cannot use weights={}: weight={} at row_index={}, expected a finite number of at least 0",
+                   arguments.weights_path.string(), weights[row], row);
+    if (weights[row] == 0) continue;
+    if (problem.weights.size() < row) {
+      std::ranges::copy(problem.points.get_row(row), problem.points.get_row(problem.weights.size()).begin());
+    }
+    problem.weights.push_back(weights[row]);
+  }
+  problem.points.resize_rows(problem.weights.size());
+  return problem;
+}
+
+void scale_values(MutableMatrixView matrix, double scale) {
+  if (scale == 1) return;
+  for (float& value : matrix.get_values()) value = static_cast<float>(value * scale);
+}
+
+void run_solve(const SolveArguments& arguments) {
+  check_argument(arguments.k > 0, "cannot solve k-means: k={}, expected at least 1", arguments.k);
+  check_output_path(arguments);
+  const auto k = static_cast<std::size_t>(arguments.k);
+  WeightedPoints problem = read_problem(arguments);
+  check_argument(k <= problem.weights.size(),
+                 "cannot solve k-means on {}: k={} exceeds row_count={} (rows of positive weight); lower --k",
+                 arguments.points_path.string(), k, problem.weights.size());
+
+  // The bit patterns of finite magnitudes order like their values, and an integer maximum vectorizes.
+  std::uint32_t max_bits = 0;
+  for (const float value : problem.points.get_view().get_values()) {
+    max_bits = std::max(max_bits, std::bit_cast<std::uint32_t>(std::abs(value)));
+  }
+  const double scale = compute_value_scale(std::bit_cast<float>(max_bits));
+  scale_values(problem.points.get_mutable_view(), scale);
+  Matrix centers = solve_kmeans(problem.points, problem.weights, {.k = k, .seed = arguments.seed});
+  scale_values(centers.get_mutable_view(), 1 / scale);
+  write_npy(arguments.output_path, centers.get_view());
+  if (centers.get_row_count() < k) {
+    fmt::print(stderr, "warning: distinct_row_count={} is below k={}; the centers are those rows, and the cost is 0\n",
+               centers.get_row_count(), k);
+  }
+}
+
+void define_solve_command(CLI::App& command) {
+  const auto arguments = std::make_shared<SolveArguments>();
+  command.description("Solve weighted k-means on one .npy file, without a cluster");
+  command.add_option("--points", arguments->points_path, ".npy file of shape (n, d)")->required();
+  command.add_option("--weights", arguments->weights_path, ".npy file of n non-negative weights (default: all 1)");
+  command.add_option("--k", arguments->k, "Number of centers")->required();
+  command.add_option("--seed", arguments->seed, "The same seed gives the same centers")->capture_default_str();
+  command.add_option("--output", arguments->output_path, ".npy file for the float32 centers")->required();
+  command.callback([arguments] { run_solve(*arguments); });
+}
+
+const CommandRegistration kRegistration("solve", define_solve_command);
+
+}  // namespace
+}  // namespace coreset

@@ -1,0 +1,143 @@
+#include "kernels/nearest_center.h"
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+#include <optional>
+#include <tuple>
+#include <vector>
+
+#include "base/error.h"
+#include "kernels/distance.h"
+#include "kernels/nearest_test_data.h"
+
+namespace coreset {
+namespace {
+
+Assignment search_exhaustively(MatrixView points, MatrixView centers) {
+  Assignment result{Buffer<std::uint32_t>(points.row_count, 0),
+                    Buffer<float>(points.row_count, std::numeric_limits<float>::infinity())};
+  for (std::size_t row = 0; row < points.row_count; ++row) {
+    for (std::uint32_t center = 0; center < centers.row_count; ++center) {
+      const float cost = compute_squared_distance(points.get_row(row), centers.get_row(center));
+      if (cost >= result.costs[row]) continue;
+      result.labels[row] = center;
+      result.costs[row] = cost;
+    }
+  }
+  return result;
+}
+
+double sum_costs(const Assignment& assignment) {
+  return std::accumulate(assignment.costs.begin(), assignment.costs.end(), 0.0);
+}
+
+void expect_near_exact(const Assignment& actual, MatrixView points, MatrixView centers, double tolerance) {
+  for (std::size_t row = 0; row < points.row_count; ++row) {
+    ASSERT_EQ(actual.costs[row], compute_squared_distance(points.get_row(row), centers.get_row(actual.labels[row])));
+  }
+  EXPECT_LE(sum_costs(actual), sum_costs(find_nearest_centers(points, centers)) * (1 + tolerance));
+}
+
+// Moves each center a little toward each of its rows.
+void move_centers(MatrixView points, const Assignment& assignment, Matrix& centers) {
+  for (std::size_t row = 0; row < points.row_count; ++row) {
+    const std::span<float> center = centers.get_row(assignment.labels[row]);
+    for (std::size_t column = 0; column < center.size(); ++column) {
+      center[column] += 0.02F * (points.get_row(row)[column] - center[column]);
+    }
+  }
+}
+
+TEST(DistanceTest, MatchesFloat64AtEveryDimension) {
+  for (std::size_t dimension = 1; dimension <= 100; ++dimension) {
+    const Matrix points = make_points(PointKind::kTightFarClusters, 3, dimension, dimension);
+    double expected_distance = 0;
+    double expected_product = 0;
+    double product_magnitude = 0;
+    for (std::size_t column = 0; column < dimension; ++column) {
+      const double difference = double{points.get_row(0)[column]} - points.get_row(1)[column];
+      expected_distance += difference * difference;
+      expected_product += difference * points.get_row(2)[column];
+      product_magnitude += std::abs(difference * points.get_row(2)[column]);
+    }
+    EXPECT_NEAR(compute_squared_distance(points.get_row(0), points.get_row(1)), expected_distance,
+                1e-6 * expected_distance);
+    EXPECT_NEAR(compute_centered_product(points.get_row(0), points.get_row(1), points.get_row(2)), expected_product,
+                1e-6 * product_magnitude);
+  }
+}
+
+class NearestCenterKindTest : public testing::TestWithParam<PointKind> {};
+INSTANTIATE_TEST_SUITE_P(AllKinds, NearestCenterKindTest, testing::ValuesIn(kPointKinds));
+
+TEST_P(NearestCenterKindTest, ExactSearchMatchesExhaustiveSearch) {
+  for (const auto& [row_count, dimension, k] :
+       std::vector<std::tuple<std::size_t, std::size_t, std::size_t>>{{1, 1, 1},
+                                                                      {200, 1, 300},
+                                                                      {97, 3, 65},
+                                                                      {301, 5, 700},
+                                                                      {49, 17, 64},
+                                                                      {500, 33, 7},
+                                                                      {211, 256, 333},
+                                                                      {50, 1027, 130}}) {
+    SCOPED_TRACE(dimension);
+    const Matrix points = make_points(GetParam(), row_count, dimension, 1);
+    const Matrix centers = make_points(GetParam(), k, dimension, 2);
+    const Assignment expected = search_exhaustively(points, centers);
+    run_in_each_configuration([&] {
+      const Assignment actual = find_nearest_centers(points, centers);
+      EXPECT_EQ(actual.labels, expected.labels);
+      EXPECT_EQ(actual.costs, expected.costs);
+    });
+  }
+}
+
+TEST_P(NearestCenterKindTest, AssignIsNearExactAndIgnoresEarlierCalls) {
+  for (const std::size_t dimension : {2, 24, 130, 256}) {
+    SCOPED_TRACE(dimension);
+    const Matrix points = make_points(GetParam(), 3000, dimension, 3);
+    const Matrix centers = make_points(GetParam(), 600, dimension, 4);
+    NearestCenterTracker tracker(points);
+    EXPECT_EQ(sum_costs(tracker.assign(points)), 0);
+    const Assignment& actual = tracker.assign(centers);
+    expect_near_exact(actual, points, centers, 1e-4);
+    EXPECT_EQ(actual.labels, NearestCenterTracker(points).assign(centers).labels);
+  }
+}
+
+TEST_P(NearestCenterKindTest, UpdateFollowsMovedCentersIdenticallyInEachConfiguration) {
+  const Matrix points = make_points(GetParam(), 4000, 40, 5);
+  std::optional<Assignment> expected;
+  run_in_each_configuration([&] {
+    Matrix centers = make_points(GetParam(), 400, 40, 6);
+    NearestCenterTracker tracker(points);
+    Assignment actual = tracker.assign(centers);
+    for (std::size_t iteration = 0; iteration < 4; ++iteration) {
+      move_centers(points, actual, centers);
+      std::ranges::copy(points.get_row(iteration), centers.get_row(iteration).begin());
+      actual = tracker.update(centers);
+      EXPECT_EQ(actual.costs[iteration], 0);
+    }
+    if (!expected) {
+      expect_near_exact(actual, points, centers, 1e-3);
+      expected = actual;
+    }
+    EXPECT_EQ(actual.labels, expected->labels);
+  });
+}
+
+TEST(NearestCenterTest, NoRowsGiveAnEmptyAssignment) {
+  const Matrix empty(0, 4);
+  EXPECT_TRUE(find_nearest_centers(empty, empty).labels.empty());
+  EXPECT_TRUE(NearestCenterTracker(empty).update(empty).labels.empty());
+}
+
+TEST(NearestCenterTest, MissingOrMismatchedCentersAreRefused) {
+  const Matrix points(3, 4, 1);
+  EXPECT_THROW(find_nearest_centers(points, Matrix(0, 4)), Error);
+  EXPECT_THROW(NearestCenterTracker(points).assign(Matrix(2, 5, 1)), Error);
+}
+
+}  // namespace
+}  // namespace coreset
