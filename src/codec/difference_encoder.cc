@@ -1,73 +1,24 @@
-#include "codec/difference_codec.h"
-
 #include <algorithm>
 #include <cmath>
-#include <cstdint>
-#include <cstring>
-#include <limits>
 #include <vector>
 
 #include "base/bytes.h"
 #include "base/parallel.h"
+#include "codec/difference_codec.h"
+#include "codec/difference_format.h"
 #include "codec/entropy_coder.h"
-#include "codec/logarithmic_code.h"
 #include "codec/ordered_sum.h"
-
-// A message is a Layout, then for kExact the values, and for kQuantized: the shape, the optional offset, the row modes,
-// step codes, row scales and column scales, a table per context, and a stream per block of rows. A quantized value is
-// prediction + offset + integer * step. The integer's context is its row's scale plus its column's scale.
 
 namespace coreset {
 namespace {
 
-enum class Layout : std::uint8_t { kUnchanged = 1, kExact = 2, kQuantized = 3 };
-enum RowMode : std::uint8_t { kUnchangedRow, kOffsetRow, kQuantizedRow, kExactRow };
+using namespace difference_format;
 
-using StepCode = LogarithmicCode<3>;
-using ScaleCode = LogarithmicCode<1>;  // Half octaves.
-
-constexpr std::size_t kBlockValueCount = 32768;
 constexpr std::size_t kOffsetSampleSize = 31;
-constexpr std::int32_t kUnitScale = ScaleCode::encode_nearest(1);
-constexpr std::int32_t kMinContextScale = -6;
-constexpr std::int32_t kContextCount = 24;
-constexpr std::int32_t kMaxScale = 128;
-// Precedes a float32 value that no integer represents.
-constexpr std::int32_t kLiteral = std::numeric_limits<std::int32_t>::min();
 constexpr double kMaxInteger = 0x1p30;
-
-struct Header {
-  std::vector<float> offset;  // Empty or one value per column.
-  std::vector<std::int32_t> modes;
-  std::vector<std::int32_t> step_codes;  // This and row_scales are 0 unless the mode is kQuantizedRow.
-  std::vector<std::int32_t> row_scales;
-  std::vector<std::int32_t> column_scales;
-
-  [[nodiscard]] std::size_t get_context(std::size_t row, std::size_t column) const {
-    return static_cast<std::size_t>(
-        std::clamp(row_scales[row] + column_scales[column] - kMinContextScale, 0, kContextCount - 1));
-  }
-};
-
-std::size_t get_block_row_count(std::size_t dimension) { return kBlockValueCount / dimension + 1; }
 
 std::int32_t get_scale(double mean_magnitude) {
   return std::clamp(ScaleCode::encode_nearest(mean_magnitude) - kUnitScale, -kMaxScale, kMaxScale);
-}
-
-float restore_value(float prediction, float offset, std::int32_t integer, double step) {
-  return static_cast<float>(static_cast<double>(prediction) + offset + integer * step);
-}
-
-// Takes literals[column] where the integer is kLiteral. `output` may be `prediction` or `literals`.
-void restore_row(std::span<const std::int32_t> integers, double step, std::span<const float> offset,
-                 std::span<const float> prediction, std::span<const float> literals, std::span<float> output) {
-#pragma GCC ivdep
-  for (std::size_t column = 0; column < output.size(); ++column) {
-    const float literal = literals[column];
-    const float restored = restore_value(prediction[column], offset[column], integers[column], step);
-    output[column] = integers[column] == kLiteral ? literal : restored;
-  }
 }
 
 class DifferenceEncoder {
@@ -271,75 +222,6 @@ class DifferenceEncoder {
   Header header_;
 };
 
-std::vector<std::int32_t> read_bounded_integers(ByteReader& reader, std::size_t count, std::int32_t min_value,
-                                                std::int32_t max_value, std::string_view name) {
-  std::vector<std::int32_t> values = read_integers(reader, count);
-  for (const std::int32_t value : values) {
-    check_argument(value >= min_value && value <= max_value, "cannot decode differences: {}={}, expected {} to {}",
-                   name, value, min_value, max_value);
-  }
-  return values;
-}
-
-Header read_header(ByteReader& reader, MatrixView predictions) {
-  const auto row_count = reader.read_value<std::uint64_t>();
-  const auto dimension = reader.read_value<std::uint64_t>();
-  check_argument(row_count == predictions.row_count && dimension == predictions.dimension && dimension > 0,
-                 "cannot decode differences: row_count={} and dimension={}, expected {} and {}", row_count, dimension,
-                 predictions.row_count, predictions.dimension);
-  Header header;
-  header.offset.resize(dimension);
-  if (reader.read_value<std::uint8_t>() != 0) reader.read_values<float>(header.offset);
-  header.modes = read_bounded_integers(reader, row_count, kUnchangedRow, kExactRow, "row_mode");
-  const auto count = static_cast<std::size_t>(std::ranges::count(header.modes, kQuantizedRow));
-  const auto deltas = read_bounded_integers(reader, count, -StepCode::kMaxCode, StepCode::kMaxCode, "step_delta");
-  const auto scales = read_bounded_integers(reader, count, -kMaxScale, kMaxScale, "row_scale");
-  header.column_scales = read_bounded_integers(reader, dimension, -kMaxScale, kMaxScale, "column_scale");
-  header.step_codes.resize(row_count);
-  header.row_scales.resize(row_count);
-  std::int32_t step_code = 0;
-  for (std::size_t row = 0, index = 0; row < row_count; ++row) {
-    if (header.modes[row] != kQuantizedRow) continue;
-    step_code += deltas[index];
-    check_argument(step_code >= 0 && step_code <= StepCode::kMaxCode,
-                   "cannot decode differences: step_code={}, expected 0 to {}", step_code, StepCode::kMaxCode);
-    header.step_codes[row] = step_code;
-    header.row_scales[row] = scales[index++];
-  }
-  return header;
-}
-
-void decode_quantized(ByteReader& reader, MatrixView predictions, MutableMatrixView output) {
-  const Header header = read_header(reader, predictions);
-  std::vector<EntropyTable> tables;
-  for (std::int32_t context = 0; context < kContextCount; ++context) tables.emplace_back(reader);
-  const std::size_t block_size = get_block_row_count(output.dimension);
-  std::vector<EntropyDecoder> decoders;
-  for (std::size_t first = 0; first < output.row_count; first += block_size) decoders.emplace_back(reader);
-  run_parallel_blocks(output.row_count, block_size, [&](std::size_t begin, std::size_t end) {
-    EntropyDecoder decoder = decoders[begin / block_size];
-    Buffer<std::int32_t> integers(output.dimension);
-    for (std::size_t row = begin; row < end; ++row) {
-      const std::span<const float> prediction = predictions.get_row(row);
-      const std::span<float> value = output.get_row(row);
-      const std::int32_t mode = header.modes[row];
-      if (mode == kUnchangedRow) {
-        std::ranges::copy(prediction, value.begin());
-        continue;
-      }
-      for (std::size_t column = 0; column < value.size(); ++column) {
-        std::int32_t integer = mode == kExactRow ? kLiteral : 0;
-        if (mode == kQuantizedRow) integer = decoder.read_value(tables[header.get_context(row, column)]);
-        integers[column] = integer;
-        value[column] =
-            integer == kLiteral ? std::bit_cast<float>(static_cast<std::uint32_t>(decoder.read_bits(32))) : 0;
-      }
-      restore_row(integers, StepCode::decode_value(header.step_codes[row]), header.offset, prediction, value, value);
-    }
-    decoder.check_end();
-  });
-}
-
 }  // namespace
 
 std::size_t get_max_difference_size(std::size_t row_count, std::size_t dimension, int max_bits_per_value) {
@@ -385,28 +267,6 @@ std::string encode_differences(MatrixView values, std::span<const float> toleran
   }
   apply_differences(bytes, predictions);
   return bytes;
-}
-
-void apply_differences(std::string_view bytes, MutableMatrixView predictions) {
-  ByteReader reader(bytes, "differences");
-  const auto layout = reader.read_value<Layout>();
-  if (layout == Layout::kUnchanged) {
-    reader.check_end();
-    return;
-  }
-  check_argument(layout == Layout::kExact || layout == Layout::kQuantized,
-                 "cannot decode differences: layout={}, expected 1 to 3", std::to_underlying(layout));
-  Matrix decoded(predictions.row_count, predictions.dimension);
-  const std::span<float> values = decoded.get_mutable_view().get_values();
-  if (layout == Layout::kExact) {
-    reader.read_values(values);
-  } else {
-    decode_quantized(reader, predictions, decoded.get_mutable_view());
-  }
-  reader.check_end();
-  const auto non_finite_count = std::ranges::count_if(values, [](float value) { return !std::isfinite(value); });
-  check_argument(non_finite_count == 0, "cannot decode differences: non_finite_count={}, expected 0", non_finite_count);
-  std::ranges::copy(values, predictions.data);
 }
 
 }  // namespace coreset
