@@ -1,2 +1,5 @@
 add_coreset_library(formats LIBRARIES coreset_base)
 add_subdirectory(arrow)
+if(CORESET_FUZZ)
+  add_subdirectory(fuzz)
+endif()

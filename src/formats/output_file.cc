@@ -12,9 +12,8 @@ namespace coreset {
 
 OutputFile::OutputFile(std::filesystem::path path) : path_(std::move(path)) {
   std::error_code ignored;
-  if (!std::filesystem::is_other(path_, ignored)) {
-    // The rename must replace the target of a symbolic link, not the link.
-    if (auto target = std::filesystem::canonical(path_, ignored); !target.empty()) path_ = std::move(target);
+  const std::filesystem::file_status status = std::filesystem::symlink_status(path_, ignored);
+  if (!std::filesystem::exists(status) || std::filesystem::is_regular_file(status)) {
     temporary_path_ = path_.parent_path() / fmt::format(".{}.{}.tmp", path_.filename().string(), ::gettid());
   }
   stream_ = std::fopen((temporary_path_.empty() ? path_ : temporary_path_).c_str(), "wbe");

@@ -7,7 +7,7 @@
 namespace coreset {
 
 // Writes a temporary file beside `path` and renames it on commit(), so that `path` never holds partial output. A
-// device or pipe, such as /dev/stdout, is written directly. Errors throw kUnavailable. Not thread-safe.
+// device, pipe or symbolic link, such as /dev/stdout, is written directly. Errors throw kUnavailable. Not thread-safe.
 class OutputFile {
  public:
   explicit OutputFile(std::filesystem::path path);
@@ -23,7 +23,7 @@ class OutputFile {
   void check_success(bool has_succeeded) const;
 
   std::filesystem::path path_;
-  std::filesystem::path temporary_path_;  // Empty after commit() and for a device or pipe.
+  std::filesystem::path temporary_path_;  // Empty after commit() and when `path_` is written directly.
   std::FILE* stream_ = nullptr;
 };
 

@@ -127,7 +127,9 @@ CsvLayout infer_csv_layout(const std::vector<Row>& rows, const ReaderOptions& op
                 path.string(), fmt::join(rows.front() | std::views::take(4), ", "));
   }
   CsvLayout layout{.has_header = *has_header};
-  for (std::size_t index = 0; index < rows.front().size(); ++index) {
+  layout.has_trailing_delimiter =
+      rows.front().size() > 1 && std::ranges::all_of(rows, [](const Row& row) { return row.back().empty(); });
+  for (std::size_t index = 0; index < rows.front().size() - (layout.has_trailing_delimiter ? 1 : 0); ++index) {
     layout.columns.push_back(describe_column(rows, index, layout.has_header));
   }
   return layout;

@@ -20,6 +20,7 @@ std::optional<double> parse_number(std::string_view field);
 
 struct CsvLayout {
   bool has_header = false;
+  bool has_trailing_delimiter = false;     // The last field of every row is empty, and is not in `columns`.
   std::vector<ColumnDescription> columns;  // Named f0, f1 and so on without a header.
 };
 

@@ -24,6 +24,7 @@ constexpr std::int64_t kSampleRowCount = 100;
 struct RaggedRows {
   std::mutex mutex;
   std::uint64_t count = 0;
+  std::int64_t blank_line_count = 0;            // Lines of only spaces, which are ignored like empty lines.
   std::optional<arrow::csv::InvalidRow> first;  // Its text is dangling.
 };
 
@@ -45,8 +46,8 @@ class CsvReader final : public RecordBatchReader {
   CsvReader(const std::filesystem::path& path, const ReaderOptions& options, CsvDialect dialect)
       : RecordBatchReader(path, options) {
     open_records(dialect);
-    if (records_) first_records_ = unwrap_result(records_->Next());
-    if (!first_records_) return;
+    first_records_ = unwrap_result(records_->Next());
+    if (!first_records_) refuse_file("the file has no complete line");
 
     std::vector<std::vector<std::string_view>> sample;
     for (std::int64_t row = 0; row < std::min(kSampleRowCount, first_records_->num_rows()); ++row) {
@@ -55,6 +56,7 @@ class CsvReader final : public RecordBatchReader {
     }
     const CsvLayout layout = infer_csv_layout(sample, options, path);
     has_header_ = layout.has_header;
+    has_trailing_delimiter_ = layout.has_trailing_delimiter;
     check_ragged_rows();
     if (has_header_) first_records_ = first_records_->Slice(1);
     selection_ = select_columns(layout.columns, options, path);
@@ -70,9 +72,10 @@ class CsvReader final : public RecordBatchReader {
   }
 
  private:
-  // Leaves records_ null if the file has no rows. Every field is read as bytes, because Arrow's own conversion fails a
+  // Every field is read as bytes, because Arrow's own conversion fails a
   // whole block on one bad value.
   void open_records(CsvDialect dialect) {
+    if (std::filesystem::is_empty(get_path())) refuse_file("size_bytes=0; export the file again, or remove it");
     std::shared_ptr<arrow::io::InputStream> input = unwrap_result(arrow::io::ReadableFile::Open(get_path().string()));
     if (dialect.is_gzip) {
       const auto codec = unwrap_result(arrow::util::Codec::Create(arrow::Compression::GZIP));
@@ -86,14 +89,17 @@ class CsvReader final : public RecordBatchReader {
     parse_options.newlines_in_values = true;
     parse_options.invalid_row_handler = [rows = ragged_rows_](const arrow::csv::InvalidRow& row) {
       const std::scoped_lock lock(rows->mutex);
-      if (rows->count++ == 0) rows->first.emplace(row);
+      if (trim_field(row.text).empty()) {
+        ++rows->blank_line_count;
+      } else if (rows->count++ == 0) {
+        rows->first.emplace(row).number -= rows->blank_line_count;
+      }
       return arrow::csv::InvalidRowResult::Skip;
     };
     auto convert_options = arrow::csv::ConvertOptions::Defaults();
     convert_options.default_column_type = arrow::binary();
     auto result = arrow::csv::StreamingReader::Make(arrow::io::default_io_context(), append_line_break(input),
                                                     read_options, parse_options, convert_options);
-    if (!result.ok() && std::filesystem::file_size(get_path()) == 0) return;
     records_ = unwrap_result(std::move(result));
   }
 
@@ -111,7 +117,7 @@ class CsvReader final : public RecordBatchReader {
   }
 
   std::shared_ptr<arrow::RecordBatch> load_records() override {
-    if (first_records_ || !records_) return std::move(first_records_);
+    if (first_records_) return std::move(first_records_);
     std::shared_ptr<arrow::RecordBatch> records = unwrap_result(records_->Next());
     check_ragged_rows();
     return records;
@@ -125,9 +131,13 @@ class CsvReader final : public RecordBatchReader {
         decode_field(get_field(fields, first_row + static_cast<std::int64_t>(row)), row, column, batch);
       }
     });
-    if (!selection_.id_index) return;
-    for (std::size_t row = 0; row < batch.ids.size(); ++row) {
-      batch.ids[row] = get_field(*columns[*selection_.id_index], first_row + static_cast<std::int64_t>(row));
+    for (std::size_t row = 0; row < batch.rows.get_row_count(); ++row) {
+      const std::int64_t index = first_row + static_cast<std::int64_t>(row);
+      if (has_trailing_delimiter_ && !get_field(*columns.back(), index).empty()) {
+        reject_row(row, "the last field has a value, but is empty in the first lines");
+      }
+      if (!selection_.id_index) continue;
+      batch.ids[row] = get_field(*columns[*selection_.id_index], index);
       if (batch.ids[row].empty()) reject_row(row, fmt::format("ID column {:?} is empty", get_options().id_column));
     }
   }
@@ -153,6 +163,7 @@ class CsvReader final : public RecordBatchReader {
   std::shared_ptr<arrow::RecordBatch> first_records_;  // Read for the layout, until load_records() returns it.
   ColumnSelection selection_;
   bool has_header_ = false;
+  bool has_trailing_delimiter_ = false;
 };
 
 }  // namespace

@@ -1,0 +1,112 @@
+#include <arrow/io/compressed.h>
+#include <arrow/io/file.h>
+#include <arrow/util/compression.h>
+
+#include "formats/arrow/open_row_reader.h"
+#include "formats/reader_test_fixture.h"
+
+namespace coreset {
+namespace {
+
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class CsvReaderTest : public ReaderTestFixture {
+ protected:
+  [[nodiscard]] FileContents read_text(std::string_view text, const ReaderOptions& options = {}) const {
+    return read_contents(*open_row_reader(write_file("rows.csv", text), options));
+  }
+
+  [[nodiscard]] std::string get_refusal(std::string_view text, const ReaderOptions& options = {}) const {
+    return capture_refusal([&] { static_cast<void>(read_text(text, options)); });
+  }
+};
+
+TEST_F(CsvReaderTest, OrdinarySpellingsGiveTheSameRows) {
+  for (const char* text : {
+           "1,0.5,-2\n0,4,1e3\n",
+           "a,b,c\n1,0.5,-2\n0,4,1000",
+           "\xef\xbb\xbf\"a\",\"b\",\"c\"\r\n1,0.5,-2\r\n0,4,1000\r\n\r\n",
+           "# a,b,c\n True, .5 ,\"-2\"\n  \nFalse,+4,1.0E+03\n",
+           ",a,b,c\n7,1,0.5,-2\n8,0,4,1000\n",
+           ",0,1,2\n7,1,0.5,-2\n8,0,4,1000\n",
+           "0,1,2\n1,0.5,-2\n0,4,1000\n",
+           "1,0.5,-2,\n0,4,1000,\n",
+       }) {
+    EXPECT_THAT(read_text(text).values, ElementsAre(1, 0.5, -2, 0, 4, 1000)) << text;
+  }
+}
+
+TEST_F(CsvReaderTest, OnlyLineNeedsNoLineBreak) {
+  EXPECT_THAT(read_text("1,2.5").values, ElementsAre(1, 2.5));
+  EXPECT_EQ(read_text("a,b").dimension, 2);
+}
+
+TEST_F(CsvReaderTest, OtherDelimitersNeedTheOptionOrTheExtension) {
+  EXPECT_THAT(get_refusal("a;b\n1;2\n"), HasSubstr("--delimiter ';'"));
+  EXPECT_THAT(get_refusal("1,5;2,5\n"), HasSubstr("--delimiter ';'"));
+  EXPECT_THAT(get_refusal("1\t2\n"), HasSubstr("--delimiter tab"));
+  EXPECT_THAT(get_refusal("1 2\n"), HasSubstr("--delimiter ' '"));
+  EXPECT_THAT(read_text("a;b\n1;2\n", {.delimiter = ';'}).values, ElementsAre(1, 2));
+  EXPECT_THAT(read_contents(*open_row_reader(write_file("rows.TSV", "1\t2\n"), {})).values, ElementsAre(1, 2));
+}
+
+TEST_F(CsvReaderTest, AmbiguousFirstLineNeedsAnOption) {
+  EXPECT_THAT(get_refusal("0,1\n2,3\n"), HasSubstr("--no-header"));
+  EXPECT_THAT(get_refusal("1,oops\n2,3\n"), HasSubstr("--no-header"));
+  EXPECT_THAT(read_text("0,1\n2,3\n", {.has_header = true}).values, ElementsAre(2, 3));
+  EXPECT_THAT(read_text("0,1\n2,3\n", {.has_header = false}).values, ElementsAre(0, 1, 2, 3));
+  EXPECT_THAT(read_text("name,2019\nx,3\n", {.id_column = "name"}).values, ElementsAre(3));
+}
+
+TEST_F(CsvReaderTest, AmbiguousColumnNeedsAnOption) {
+  const char* text = "user_id,a,b\n007,1,2\n";
+  EXPECT_THAT(get_refusal(text), AllOf(HasSubstr("\"user_id\""), HasSubstr("--id-column")));
+  const FileContents contents = read_text(text, {.id_column = "user_id"});
+  EXPECT_THAT(contents.values, ElementsAre(1, 2));
+  EXPECT_THAT(contents.ids, ElementsAre("007"));
+  EXPECT_THAT(read_text(text, {.ignored_columns = {"user_id", "a"}}).values, ElementsAre(2));
+  EXPECT_THAT(read_text(text, {.feature_columns = {"b", "a"}}).values, ElementsAre(2, 1));
+  EXPECT_THAT(read_text(text, {.feature_columns = {"*"}}).values, ElementsAre(7, 1, 2));
+  EXPECT_THAT(get_refusal(text, {.id_column = "user"}), HasSubstr("--id-column=\"user\" matches 0 columns"));
+  EXPECT_THAT(get_refusal("a,note\n1,x\n", {.skip_invalid_rows = true}), HasSubstr("column \"note\" has text"));
+}
+
+TEST_F(CsvReaderTest, InvalidRowsAreRefusedByIndexOrSkippedAndCounted) {
+  std::string prefix = "a,b\n \n";
+  for (int row = 0; row < 400'000; ++row) prefix += "1,2\n";
+  for (const char* line : {"3", "3,4,5", "3,", "3,NaN", "3,inf", "3,x", "3,1e39", "3,1e400"}) {
+    const std::string text = prefix + line + "\n5,6\n";
+    EXPECT_THAT(get_refusal(text), HasSubstr("rows.csv: row 400000 (non-empty line 400002)")) << line;
+    const FileContents contents = read_text(text, {.skip_invalid_rows = true});
+    EXPECT_EQ(contents.skipped_row_count, 1) << line;
+    EXPECT_EQ(contents.values.size(), 800'002) << line;
+  }
+}
+
+TEST_F(CsvReaderTest, ValueAfterATrailingDelimiterIsRefused) {
+  std::string text;
+  for (int row = 0; row < 500; ++row) text += "1,2,\n";
+  EXPECT_THAT(get_refusal(text + "1,2,3\n"), HasSubstr("row 500"));
+}
+
+TEST_F(CsvReaderTest, UnreadableFilesAreRefusedWithTheCause) {
+  EXPECT_THAT(get_refusal(""), HasSubstr("size_bytes=0"));
+  EXPECT_THAT(get_refusal({"\xff\xfe\x31\0,\0\x32\0\n\0", 10}), HasSubstr("UTF-16"));
+  EXPECT_THAT(get_refusal("time\n1000000000000000001\n1000000000000000002\n"), HasSubstr("spread of column \"time\""));
+}
+
+TEST_F(CsvReaderTest, GzipFileIsReadUnlessTruncated) {
+  const std::filesystem::path path = get_path("rows.csv.gz");
+  const auto codec = arrow::util::Codec::Create(arrow::Compression::GZIP).ValueOrDie();
+  const auto stream =
+      arrow::io::CompressedOutputStream::Make(codec.get(), *arrow::io::FileOutputStream::Open(path)).ValueOrDie();
+  ASSERT_TRUE(stream->Write("a,b\n1,2\n").ok() && stream->Close().ok());
+  EXPECT_THAT(read_contents(*open_row_reader(path, {})).values, ElementsAre(1, 2));
+  std::filesystem::resize_file(path, std::filesystem::file_size(path) - 4);
+  EXPECT_THAT(capture_refusal([&] { read_contents(*open_row_reader(path, {})); }), HasSubstr("truncated"));
+}
+
+}  // namespace
+}  // namespace coreset
