@@ -93,7 +93,7 @@ void apply_differences(std::string_view bytes, MutableMatrixView predictions) {
     return;
   }
   check_argument(layout == Layout::kExact || layout == Layout::kQuantized,
-                 "cannot decode differences: layout={}, expected 1 to 3", std::to_underlying(layout));
+                 "cannot decode differences: layout={}, expected 0 to 2", std::to_underlying(layout));
   Matrix decoded(predictions.row_count, predictions.dimension);
   const std::span<float> values = decoded.get_mutable_view().get_values();
   if (layout == Layout::kExact) {

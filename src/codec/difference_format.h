@@ -14,7 +14,7 @@
 
 namespace coreset::difference_format {
 
-enum class Layout : std::uint8_t { kUnchanged = 1, kExact = 2, kQuantized = 3 };
+enum class Layout : std::uint8_t { kUnchanged, kExact, kQuantized };
 enum RowMode : std::uint8_t { kUnchangedRow, kOffsetRow, kQuantizedRow, kExactRow };
 
 using StepCode = LogarithmicCode<3>;
