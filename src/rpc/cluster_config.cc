@@ -218,6 +218,7 @@ std::string_view get_role_name(NodeRole role) {
 
 std::vector<const NodeConfig*> ClusterConfig::list_nodes() const {
   std::vector<const NodeConfig*> nodes;
+  nodes.reserve(coordinators.size());
   for (const NodeConfig& node : coordinators) nodes.push_back(&node);
   for (const RegionConfig& region : regions) {
     for (const NodeConfig& node : region.relays) nodes.push_back(&node);

@@ -4,10 +4,10 @@
 #include <fmt/ranges.h>
 #include <openssl/crypto.h>
 #include <openssl/rand.h>
-#include <strings.h>
 #include <sys/file.h>
 
 #include <array>
+#include <boost/algorithm/string/predicate.hpp>
 #include <vector>
 
 #include "base/error.h"
@@ -121,7 +121,7 @@ std::string load_api_token(const ClusterConfig& config) {
 bool matches_bearer_token(std::string_view authorization, std::string_view token) {
   constexpr std::string_view kScheme = "Bearer ";
   return !token.empty() && authorization.size() == kScheme.size() + token.size() &&
-         ::strncasecmp(authorization.data(), kScheme.data(), kScheme.size()) == 0 &&
+         boost::algorithm::istarts_with(authorization, kScheme) &&
          CRYPTO_memcmp(authorization.data() + kScheme.size(), token.data(), token.size()) == 0;
 }
 

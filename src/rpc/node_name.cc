@@ -13,11 +13,11 @@ std::string escape_name(std::string_view text) {
   namespace utf = boost::locale::utf;
   std::string name;
   while (!text.empty()) {
-    const char* end = text.data();
-    const utf::code_point code_point = utf::utf_traits<char>::decode(end, text.data() + text.size());
+    std::string_view::iterator end = text.begin();
+    const utf::code_point code_point = utf::utf_traits<char>::decode(end, text.end());
     const bool is_control = code_point < 0x20 || (code_point >= 0x7f && code_point < 0xa0);
     const bool is_valid = code_point != utf::illegal && code_point != utf::incomplete && !is_control;
-    const std::string_view character(text.data(), is_valid ? end : text.data() + 1);
+    const std::string_view character(text.begin(), is_valid ? end : text.begin() + 1);
     name += is_valid ? std::string(character) : fmt::format("\\x{:02x}", static_cast<unsigned char>(character[0]));
     text.remove_prefix(character.size());
   }

@@ -169,7 +169,7 @@ void TlsStream::write(std::string_view bytes, bool has_more) {
 
 std::string TlsStream::take_failure() {
   const int reason = ERR_GET_REASON(ERR_peek_error());
-  const std::string library_error = take_openssl_error();
+  std::string library_error = take_openssl_error();
   if (!failure_.empty()) return std::exchange(failure_, "");
   if (is_at_end_) return "the peer closed the connection";
   if (reason == SSL_R_SSLV3_ALERT_BAD_CERTIFICATE || reason == SSL_R_TLSV1_ALERT_UNKNOWN_CA ||

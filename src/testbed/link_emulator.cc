@@ -114,8 +114,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void reset() {
     SystemError ignored;
     for (Tcp::socket* socket : {&client_, &server_}) {
-      socket->set_option(asio::socket_base::linger(true, 0), ignored);
-      socket->close(ignored);
+      std::ignore = socket->set_option(asio::socket_base::linger(true, 0), ignored);
+      std::ignore = socket->close(ignored);
     }
     for (Direction* direction : {&downstream_, &upstream_}) {
       direction->is_closed = true;
@@ -228,7 +228,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
       const Chunk& chunk = direction.queue.front();
       co_await wait_until_up(direction, direction.write_timer, chunk.delivery_time);
       if (chunk.bytes.empty()) {
-        direction.sink.shutdown(Tcp::socket::shutdown_send, error);
+        std::ignore = direction.sink.shutdown(Tcp::socket::shutdown_send, error);
         co_return;
       }
       error = std::get<0>(co_await asio::async_write(direction.sink, asio::buffer(chunk.bytes), kAwaitResult));
@@ -238,7 +238,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
       if (error) {
         // The opposite direction still delivers what the closed peer sent last.
         direction.is_closed = true;
-        direction.source.shutdown(Tcp::socket::shutdown_receive, error);
+        std::ignore = direction.source.shutdown(Tcp::socket::shutdown_receive, error);
       }
     }
   }
@@ -252,7 +252,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
 asio::awaitable<void> accept_connections(Route& route, Tcp::acceptor acceptor) {
   while (true) {
-    auto [error, client] = co_await acceptor.async_accept(kAwaitResult);
+    Tcp::socket client(route.executor);
+    const SystemError error = std::get<0>(co_await acceptor.async_accept(client, kAwaitResult));
     if (error) {
       asio::steady_timer timer(route.executor, kPollInterval);
       co_await timer.async_wait(kAwaitResult);

@@ -28,7 +28,7 @@ constexpr milliseconds kMaxRestartDelay{1000};
 pid_t spawn_process(char* const* arguments, int input_descriptor, int log_descriptor) {
   const pid_t parent_id = ::getpid();
   // The child makes only system calls before exec.
-  const pid_t process_id = ::vfork();
+  const pid_t process_id = ::vfork();  // NOLINT(bugprone-unsafe-functions)
   if (process_id != 0) return process_id;
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   // A separate process group keeps a terminal's Ctrl-C from the children, so they stop when the supervisor says.
@@ -78,6 +78,7 @@ void ProcessSupervisor::supervise(const std::stop_token& stop_token) {
 void ProcessSupervisor::start_process(Process& process) {
   process.start_time = Clock::now();
   std::vector<char*> arguments;
+  arguments.reserve(process.command.arguments.size() + 1);
   for (std::string& argument : process.command.arguments) arguments.push_back(argument.data());
   arguments.push_back(nullptr);
   const FileDescriptor input(::open("/dev/null", O_RDONLY | O_CLOEXEC));
