@@ -1,3 +1,4 @@
-add_coreset_library(storage LIBRARIES coreset_formats coreset_kernels coreset_proto)
+add_coreset_library(storage LIBRARIES coreset_formats coreset_kernels coreset_proto
+                    TEST_LIBRARIES coreset_memory_file_system)
 add_subdirectory(job_store)
 add_subdirectory(memory)
