@@ -45,7 +45,7 @@ struct Schedule {
 Schedule make_schedule(MatrixView points, const SolverOptions& options) {
   if (options.effort == SolverEffort::kRough) {
     return {.trial_count = 2,
-            .round_count = 2,
+            .round_count = 3,
             .round_iteration_count = 1,
             .initial_loss_factor = 1,
             .final_iteration_count = 0,
@@ -53,7 +53,7 @@ Schedule make_schedule(MatrixView points, const SolverOptions& options) {
   }
   // Small problems are solved several times, up to about 0.2 s of CPU time.
   constexpr std::size_t kRestartWork = 2'500'000;
-  const std::size_t work = points.row_count * (points.dimension + 32) * (1 + options.k / 256);
+  const std::size_t work = points.row_count * (points.dimension + 96) * (1 + options.k / 256);
   return {.trial_count = 2,
           .round_count = 10,
           .round_iteration_count = 2,

@@ -64,8 +64,8 @@ class ClusterAnalysis {
   void estimate_split(RelocationEstimate& estimate) {
     if (mean_cost_ == 0) return;
     // A cut through the mean finds the halves of one wide cluster; a cut near a far row finds a separate small one.
-    try_split(0, 3, estimate);
-    for (int trial = 0; trial < 2; ++trial) try_split(0.5, 2, estimate);
+    try_split(/*cut_fraction=*/0, /*iteration_count=*/3, estimate);
+    for (int trial = 0; trial < 2; ++trial) try_split(/*cut_fraction=*/0.5, /*iteration_count=*/2, estimate);
   }
 
   void estimate_removal(RelocationEstimate& estimate) {

@@ -9,102 +9,19 @@
 #include "base/parallel.h"
 #include "kernels/distance.h"
 #include "kernels/distance_lanes.h"
+#include "kernels/nearest_prefix_search.h"
 #include "kernels/nearest_scan.h"
+#include "kernels/nearest_visitors.h"
 
 namespace coreset {
 namespace {
 
-constexpr float kInfinity = std::numeric_limits<float>::infinity();
 constexpr std::uint32_t kNoCenter = NearestCenterTracker::kNoCenter;
-using Candidates = NearestCenterTracker::Candidates;
 
 // update() compares all rows with one in this many centers,
 constexpr std::size_t kRescanDivisor = 8;
 // and with every center whose squared movement exceeds this fraction of its rows' mean cost.
 constexpr float kFarMovement = 0.25F;
-
-// Finds one row's nearest center by computing the exact distance of every hit that may be the nearest so far.
-class NearestVisitor {
- public:
-  NearestVisitor(std::span<const float> row, const float* centers) : row_(row), centers_(centers) {}
-
-  [[nodiscard]] std::uint32_t get_label() const { return label_; }
-  [[nodiscard]] float get_cost() const { return cost_; }
-  [[nodiscard]] float get_radius(float margin) const { return radius_ + margin; }
-  [[nodiscard]] bool may_be_nearest(const ScanHit& hit) const { return hit.may_be_within(radius_); }
-
-  bool visit(const ScanHit& hit) {
-    if (!may_be_nearest(hit)) return false;
-    evaluate_center(hit.center);
-    return true;
-  }
-
-  float evaluate_center(std::uint32_t center) {
-    const float cost = compute_squared_distance(row_, {centers_ + center * row_.size(), row_.size()});
-    offer_center(center, cost);
-    return cost;
-  }
-
-  void offer_center(std::uint32_t center, float cost) {
-    if (cost > cost_ || (cost == cost_ && center > label_)) return;
-    label_ = center;
-    cost_ = cost;
-    radius_ = get_cost_radius(cost, row_.size());
-  }
-
- private:
-  std::span<const float> row_;
-  const float* centers_;
-  std::uint32_t label_ = kNoCenter;
-  float cost_ = kInfinity;
-  float radius_ = kInfinity;
-};
-
-// Also keeps the row's candidates, sorted in two vectors.
-class CandidateVisitor {
- public:
-  CandidateVisitor(std::span<const float> row, const float* centers) : nearest_(row, centers) {}
-
-  [[nodiscard]] const NearestVisitor& get_nearest() const { return nearest_; }
-  [[nodiscard]] Candidates get_candidates() const { return std::bit_cast<Candidates>(centers_); }
-  [[nodiscard]] float get_radius(float margin) const {
-    return std::max(nearest_.get_radius(margin), std::sqrt(costs_[kLaneCount - 1]));
-  }
-
-  bool visit(const ScanHit& hit) {
-    const __m256i matches = _mm256_cmpeq_epi32(centers_, _mm256_set1_epi32(static_cast<int>(hit.center)));
-    if (_mm256_movemask_epi8(matches) != 0) return false;
-    const bool needs_distance = nearest_.may_be_nearest(hit);
-    insert_candidate(hit.center, needs_distance ? nearest_.evaluate_center(hit.center) : hit.estimate);
-    return needs_distance;
-  }
-
-  void evaluate_center(std::uint32_t center) { insert_candidate(center, nearest_.evaluate_center(center)); }
-
-  void offer_center(std::uint32_t center, float cost) {
-    nearest_.offer_center(center, cost);
-    insert_candidate(center, cost);
-  }
-
- private:
-  // Lanes with a higher cost shift up by one, and the first of them takes the new candidate.
-  void insert_candidate(std::uint32_t center, float cost) {
-    const __m256i shift = _mm256_setr_epi32(0, 0, 1, 2, 3, 4, 5, 6);
-    const __m256 new_costs = _mm256_set1_ps(cost);
-    const __m256 shifted_costs =
-        _mm256_blend_ps(_mm256_permutevar8x32_ps(costs_, shift), _mm256_set1_ps(-kInfinity), 1);
-    const __m256i incoming_centers =
-        _mm256_blendv_epi8(_mm256_set1_epi32(static_cast<int>(center)), _mm256_permutevar8x32_epi32(centers_, shift),
-                           _mm256_castps_si256(_mm256_cmp_ps(shifted_costs, new_costs, _CMP_GT_OQ)));
-    centers_ = _mm256_blendv_epi8(centers_, incoming_centers,
-                                  _mm256_castps_si256(_mm256_cmp_ps(costs_, new_costs, _CMP_GT_OQ)));
-    costs_ = _mm256_min_ps(costs_, _mm256_max_ps(shifted_costs, new_costs));
-  }
-
-  __m256 costs_ = _mm256_set1_ps(kInfinity);
-  __m256i centers_ = _mm256_set1_epi32(static_cast<int>(kNoCenter));
-  NearestVisitor nearest_;
-};
 
 void check_centers(MatrixView points, MatrixView centers) {
   check_argument(centers.row_count > 0 && centers.row_count < kNoCenter && centers.dimension == points.dimension &&
@@ -114,18 +31,14 @@ void check_centers(MatrixView points, MatrixView centers) {
                  centers.row_count, centers.dimension, points.dimension);
 }
 
-// Scans all rows, calling initialize(row, visitor) before and finish(row, visitor) after.
-template <typename Visitor, typename Initialize, typename Finish>
-void scan_all_rows(const QuantizedRows& rows, const CenterPanels& panels, const Initialize& initialize,
-                   const Finish& finish) {
-  const MatrixView points = rows.get_values();
+// Calls search(first_row, visitors) for each block of rows, and then finish(row, visitor) for each of its rows.
+template <typename Visitor, typename Search, typename Finish>
+void search_blocks(MatrixView points, MatrixView centers, const Search& search, const Finish& finish) {
   run_parallel_blocks(points.row_count, get_scan_row_count(points.row_count), [&](std::size_t begin, std::size_t end) {
     std::vector<Visitor> visitors;
     visitors.reserve(end - begin);
-    for (std::size_t row = begin; row < end; ++row) {
-      initialize(row, visitors.emplace_back(points.get_row(row), panels.get_centers().get_values().data), end);
-    }
-    RowScan<Visitor>(rows, begin, visitors).scan_panels(panels);
+    for (std::size_t row = begin; row < end; ++row) visitors.emplace_back(points.get_row(row), centers.data);
+    search(begin, std::span(visitors));
     for (std::size_t row = begin; row < end; ++row) finish(row, visitors[row - begin]);
   });
 }
@@ -143,8 +56,12 @@ Assignment find_nearest_centers(MatrixView points, MatrixView centers) {
   check_centers(points, centers);
   const QuantizedRows rows(points, ErrorBound::kStrict);
   const QuantizedRows quantized_centers(centers, rows);
-  scan_all_rows<NearestVisitor>(
-      rows, CenterPanels(quantized_centers), [](std::size_t, NearestVisitor&, std::size_t) {},
+  const CenterPanels panels(quantized_centers);
+  search_blocks<NearestVisitor>(
+      points, centers,
+      [&](std::size_t first_row, std::span<NearestVisitor> visitors) {
+        RowScan(rows, first_row, visitors).add_all_rows().scan_panels(panels);
+      },
       [&](std::size_t row, const NearestVisitor& visitor) { store_nearest(visitor, row, assignment); });
   return assignment;
 }
@@ -157,12 +74,12 @@ const Assignment& NearestCenterTracker::assign(MatrixView centers) {
   assignment_.costs.resize(points.row_count);
   candidates_.resize(points.row_count);
   const QuantizedRows quantized_centers(centers, rows_);
-  scan_all_rows<CandidateVisitor>(
-      rows_, CenterPanels(quantized_centers), [](std::size_t, CandidateVisitor&, std::size_t) {},
-      [&](std::size_t row, const CandidateVisitor& visitor) {
-        store_nearest(visitor.get_nearest(), row, assignment_);
-        candidates_[row] = visitor.get_candidates();
-      });
+  const CenterPanels panels(quantized_centers);
+  const PrefixSearch search(rows_, panels);
+  search_blocks<CandidateVisitor>(
+      points, centers,
+      [&](std::size_t first_row, std::span<CandidateVisitor> visitors) { search.search_rows(first_row, visitors); },
+      [&](std::size_t row, const CandidateVisitor& visitor) { store_result(row, visitor); });
   previous_centers_ = Matrix(centers);
   scanned_centers_ = Matrix(centers);
   return assignment_;
@@ -180,27 +97,34 @@ const Assignment& NearestCenterTracker::update(MatrixView centers) {
     }
   });
   const QuantizedRows quantized_centers(centers, rows_);
-  const auto visit_candidates = [&](std::size_t row, CandidateVisitor& visitor, std::size_t end) {
-    if (row + 2 < end && has_moved[assignment_.labels[row + 2]] != 0) prefetch_values(points.get_row(row + 2));
+  const auto visit_candidates = [&](std::size_t row, CandidateVisitor& visitor) {
     const std::uint32_t label = assignment_.labels[row];
     if (has_moved[label] != 0) {
+      prefetch_values(points.get_row(std::min(row + 2, points.row_count - 1)));
       visitor.evaluate_center(label);
     } else {
       visitor.offer_center(label, assignment_.costs[row]);
     }
     for (const std::uint32_t center : candidates_[row]) {
       if (center == label || center == kNoCenter) continue;
-      visitor.visit({.center = center,
-                     .estimate = rows_.estimate_cost(row, quantized_centers, center),
-                     .margin = rows_.get_terms(row).margin + quantized_centers.get_terms(center).margin});
+      visitor.visit(estimate_hit(rows_, row, quantized_centers, center));
     }
   };
-  scan_all_rows<CandidateVisitor>(rows_, CenterPanels(quantized_centers, select_moved_centers(centers)),
-                                  visit_candidates, [&](std::size_t row, const CandidateVisitor& visitor) {
-                                    store_nearest(visitor.get_nearest(), row, assignment_);
-                                    candidates_[row] = visitor.get_candidates();
-                                  });
+  const CenterPanels panels(quantized_centers, select_moved_centers(centers));
+  search_blocks<CandidateVisitor>(
+      points, centers,
+      [&](std::size_t first_row, std::span<CandidateVisitor> visitors) {
+        for (std::size_t offset = 0; offset < visitors.size(); ++offset)
+          visit_candidates(first_row + offset, visitors[offset]);
+        RowScan(rows_, first_row, visitors).add_all_rows().scan_panels(panels);
+      },
+      [&](std::size_t row, const CandidateVisitor& visitor) { store_result(row, visitor); });
   return assignment_;
+}
+
+void NearestCenterTracker::store_result(std::size_t row, const CandidateVisitor& visitor) {
+  store_nearest(visitor.get_nearest(), row, assignment_);
+  candidates_[row] = visitor.get_candidates();
 }
 
 std::vector<std::uint32_t> NearestCenterTracker::select_moved_centers(MatrixView centers) {
@@ -218,7 +142,7 @@ std::vector<std::uint32_t> NearestCenterTracker::select_moved_centers(MatrixView
     for (std::size_t center = begin; center < end; ++center) {
       double movement = compute_squared_distance(centers.get_row(center), scanned_centers_.get_row(center));
       if (movement > 0)
-        movement = cost_sums[center] > 0 ? movement * row_counts[center] / cost_sums[center] : kInfinity;
+        movement = cost_sums[center] > 0 ? movement * row_counts[center] / cost_sums[center] : kInfiniteCost;
       movements[center] = {movement, static_cast<std::uint32_t>(center)};
     }
   });

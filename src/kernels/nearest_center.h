@@ -14,6 +14,8 @@
 // runs on the compute threads, and its result depends on neither their number nor the instruction set.
 namespace coreset {
 
+class CandidateVisitor;
+
 struct Assignment {
   Buffer<std::uint32_t> labels;
   // costs[i] is compute_squared_distance() of row i and center labels[i].
@@ -29,14 +31,14 @@ Assignment find_nearest_centers(MatrixView points, MatrixView centers);
 class NearestCenterTracker {
  public:
   static constexpr std::uint32_t kNoCenter = std::numeric_limits<std::uint32_t>::max();
-  // A row's nearest centers in ascending order of estimated distance, padded with kNoCenter.
+  // Centers near a row, in ascending order of estimated distance, padded with kNoCenter.
   using Candidates = std::array<std::uint32_t, 8>;
 
   // `points` outlives the tracker.
   explicit NearestCenterTracker(MatrixView points) : rows_(points, ErrorBound::kProbable) {}
 
-  // For centers unrelated to the previous call's. The total cost is within 0.01% of the exact minimum, and a row that
-  // equals a center has cost 0.
+  // For centers unrelated to the previous call's. The expected total cost is within 0.01% of the exact minimum (see
+  // ErrorBound::kProbable and PrefixSearch), and a row that equals a center has cost 0.
   const Assignment& assign(MatrixView centers);
 
   // For the previous call's centers after they moved. Compares each row with its candidates, with the eighth of the
@@ -51,6 +53,7 @@ class NearestCenterTracker {
   [[nodiscard]] const QuantizedRows& get_rows() const { return rows_; }
 
  private:
+  void store_result(std::size_t row, const CandidateVisitor& visitor);
   std::vector<std::uint32_t> select_moved_centers(MatrixView centers);
 
   QuantizedRows rows_;

@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "kernels/distance.h"
+#include "kernels/nearest_prefix_search.h"
 #include "kernels/nearest_test_data.h"
 
 namespace coreset {
@@ -125,6 +126,28 @@ TEST_P(NearestCenterKindTest, UpdateFollowsMovedCentersIdenticallyInEachConfigur
     }
     EXPECT_EQ(actual.labels, expected->labels);
   });
+}
+
+bool uses_prefix_search(MatrixView points, MatrixView centers) {
+  const QuantizedRows rows(points, ErrorBound::kProbable);
+  const QuantizedRows quantized_centers(centers, rows);
+  return PrefixSearch(rows, CenterPanels(quantized_centers)).uses_prefix();
+}
+
+TEST(PrefixSearchTest, SeparatedClustersAreNearExactIncludingRowsThatAreFarOnlyInTheLastColumn) {
+  Matrix points = make_points(PointKind::kMixture, 25001, 200, 7);
+  Matrix centers = make_points(PointKind::kMixture, 700, 200, 8);
+  points.get_row(123).back() = centers.get_row(45).back() = 1000;
+  ASSERT_TRUE(uses_prefix_search(points, centers));
+  const Assignment expected = NearestCenterTracker(points).assign(centers);
+  expect_near_exact(expected, points, centers, 1e-4);
+  EXPECT_EQ(expected.labels[123], 45);
+  run_in_each_configuration([&] { EXPECT_EQ(NearestCenterTracker(points).assign(centers).labels, expected.labels); });
+}
+
+TEST(PrefixSearchTest, UnclusteredRowsGetTheFullScan) {
+  EXPECT_FALSE(uses_prefix_search(make_points(PointKind::kUnclustered, 25001, 200, 9),
+                                  make_points(PointKind::kUnclustered, 700, 200, 10)));
 }
 
 TEST(NearestCenterTest, NoRowsGiveAnEmptyAssignment) {

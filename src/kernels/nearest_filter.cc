@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <limits>
 #include <numeric>
 #include <utility>
 
@@ -68,20 +69,18 @@ HWY_INLINE void store_results(FloatVector estimates, FloatVector radii, std::siz
 }
 
 // NOLINTBEGIN(modernize-avoid-c-arrays): std::array drops the attributes of vector types.
-HWY_INLINE void filter_int8_tile(const FilterInput& input, const CenterPanel& panel, std::size_t first_index,
-                                 std::size_t first_center, FilterOutput& output) {
-  const std::int8_t* row_codes[kTileRowCount];
-  const QuantizationTerms* row_terms[kTileRowCount];
+// Calls finish(row, center, estimates) for each vector of the tile.
+template <typename Finish>
+HWY_INLINE void estimate_tile(const std::int8_t* const (&row_codes)[kTileRowCount],
+                              const QuantizationTerms* const (&row_terms)[kTileRowCount], const CenterPanel& panel,
+                              std::size_t first_center, const Finish& finish) {
   IntegerVector sums[kTileRowCount][kTileVectorCount];
 #pragma GCC unroll 8
   for (std::size_t row = 0; row < kTileRowCount; ++row) {
-    const std::size_t row_index = input.first_row + get_row_offset(input, first_index + row);
-    row_codes[row] = input.rows.get_codes(row_index).data();
-    row_terms[row] = &input.rows.get_terms(row_index);
 #pragma GCC unroll 8
     for (IntegerVector& sum : sums[row]) sum = hn::Set(kIntegers, -kCenterCodeOffset * row_terms[row]->code_sum);
   }
-  const std::size_t dimension = input.rows.get_values().dimension;
+  const std::size_t column_count = panel.column_count;
   const std::uint8_t* center_codes = panel.codes.data() + 4 * first_center;
   std::size_t column = 0;
   do {
@@ -100,22 +99,64 @@ HWY_INLINE void filter_int8_tile(const FilterInput& input, const CenterPanel& pa
       }
     }
     column += 4;
-  } while (column < dimension);
+  } while (column < column_count);
 #pragma GCC unroll 8
   for (std::size_t row = 0; row < kTileRowCount; ++row) {
     const FloatVector factor = hn::Set(kFloats, -2 * row_terms[row]->scale);
     const FloatVector row_norm = hn::Set(kFloats, row_terms[row]->squared_norm);
-    const FloatVector radius = hn::Set(kFloats, input.radii[get_row_offset(input, first_index + row)]);
 #pragma GCC unroll 8
     for (std::size_t vector = 0; vector < kTileVectorCount; ++vector) {
       const std::size_t center = first_center + vector * kLanes;
       const FloatVector products =
           hn::Mul(hn::ConvertTo(kFloats, sums[row][vector]), hn::Load(kFloats, &panel.scales[center]));
       const FloatVector norms = hn::Add(hn::Load(kFloats, &panel.squared_norms[center]), row_norm);
-      store_results(hn::MulAdd(products, factor, norms), hn::Add(radius, hn::Load(kFloats, &panel.margins[center])),
-                    first_index + row, center, output);
+      finish(row, center, hn::MulAdd(products, factor, norms));
     }
   }
+}
+
+HWY_INLINE void filter_int8_tile(const FilterInput& input, const CenterPanel& panel, std::size_t first_index,
+                                 std::size_t first_center, FilterOutput& output) {
+  const std::int8_t* row_codes[kTileRowCount];
+  const QuantizationTerms* row_terms[kTileRowCount];
+  float radii[kTileRowCount];
+#pragma GCC unroll 8
+  for (std::size_t row = 0; row < kTileRowCount; ++row) {
+    const std::size_t offset = get_row_offset(input, first_index + row);
+    row_codes[row] = input.rows.get_codes(input.first_row + offset).data();
+    row_terms[row] = &input.rows.get_terms(input.first_row + offset);
+    radii[row] = input.radii[offset];
+  }
+  estimate_tile(row_codes, row_terms, panel, first_center,
+                [&](std::size_t row, std::size_t center, FloatVector estimates) HWY_ATTR {
+                  const FloatVector radius =
+                      hn::Add(hn::Set(kFloats, radii[row]), hn::Load(kFloats, &panel.margins[center]));
+                  store_results(estimates, radius, first_index + row, center, output);
+                });
+}
+
+HWY_INLINE void estimate_prefix_tiles(const PrefixRow* rows, const CenterPanel& panel, std::size_t panel_index) {
+  const std::int8_t* row_codes[kTileRowCount];
+  const QuantizationTerms* row_terms[kTileRowCount];
+  float* outputs[kTileRowCount];
+  FloatVector minima[kTileRowCount];
+#pragma GCC unroll 8
+  for (std::size_t row = 0; row < kTileRowCount; ++row) {
+    row_codes[row] = rows[row].codes;
+    row_terms[row] = &rows[row].terms;
+    outputs[row] = rows[row].estimates + panel_index * kPanelSize;
+    minima[row] = hn::Inf(kFloats);
+  }
+  for (std::size_t first_center = 0; first_center < kPanelSize; first_center += kTileCenterCount) {
+    estimate_tile(row_codes, row_terms, panel, first_center,
+                  [&](std::size_t row, std::size_t center, FloatVector estimates) HWY_ATTR {
+                    hn::Store(estimates, kFloats, outputs[row] + center);
+                    minima[row] = hn::Min(minima[row], estimates);
+                  });
+  }
+#pragma GCC unroll 8
+  for (std::size_t row = 0; row < kTileRowCount; ++row)
+    rows[row].panel_minima[panel_index] = hn::ReduceMin(kFloats, minima[row]);
 }
 
 HWY_INLINE void filter_float32_tile(const FilterInput& input, const CenterPanel& panel, std::size_t first_index,
@@ -158,6 +199,14 @@ HWY_INLINE void filter_float32_tile(const FilterInput& input, const CenterPanel&
 }
 // NOLINTEND(modernize-avoid-c-arrays)
 
+void estimate_prefix_panels(const PrefixRow* rows, std::span<const CenterPanel> panels) {
+  static_assert(kPrefixRowCount % kTileRowCount == 0);
+  for (std::size_t index = 0; index < panels.size(); ++index) {
+    for (std::size_t row = 0; row < kPrefixRowCount; row += kTileRowCount)
+      estimate_prefix_tiles(rows + row, panels[index], index);
+  }
+}
+
 void filter_int8_tiles(const FilterInput& input, const CenterPanel& panel, FilterOutput& output) {
   for (std::size_t center = 0; center < panel.center_indexes.size(); center += kTileCenterCount) {
     for (std::size_t index = 0; index < input.row_offsets.size(); index += kTileRowCount) {
@@ -182,6 +231,7 @@ HWY_AFTER_NAMESPACE();
 namespace coreset {
 namespace {
 
+HWY_EXPORT(estimate_prefix_panels);
 HWY_EXPORT(filter_int8_tiles);
 HWY_EXPORT(filter_float32_tiles);
 
@@ -192,14 +242,18 @@ std::vector<std::uint32_t> list_indexes(std::size_t count) {
 }
 
 void fill_panel(const QuantizedRows& centers, CenterPanel& panel) {
-  const std::size_t padded_dimension = (centers.get_values().dimension + 3) / 4 * 4;
+  const std::size_t padded_dimension = (panel.column_count + 3) / 4 * 4;
+  const bool is_prefix = panel.column_count < centers.get_values().dimension;
+  panel.squared_norms.fill(std::numeric_limits<float>::infinity());
   panel.codes.assign(padded_dimension * kPanelSize, 0);
   for (std::size_t lane = 0; lane < panel.center_indexes.size(); ++lane) {
-    const QuantizationTerms& terms = centers.get_terms(panel.center_indexes[lane]);
+    const std::uint32_t center = panel.center_indexes[lane];
+    const QuantizationTerms terms =
+        is_prefix ? centers.compute_prefix_terms(center, panel.column_count) : centers.get_terms(center);
     panel.scales[lane] = terms.scale;
     panel.squared_norms[lane] = terms.squared_norm;
     panel.margins[lane] = terms.margin;
-    const std::span<const std::int8_t> codes = centers.get_codes(panel.center_indexes[lane]);
+    const std::span<const std::int8_t> codes = centers.get_codes(center);
     for (std::size_t column = 0; column < padded_dimension; column += 4) {
       std::uint32_t four_codes = 0;
       std::memcpy(&four_codes, &codes[column], sizeof(four_codes));
@@ -211,18 +265,29 @@ void fill_panel(const QuantizedRows& centers, CenterPanel& panel) {
 
 }  // namespace
 
-CenterPanels::CenterPanels(const QuantizedRows& centers)
-    : CenterPanels(centers, list_indexes(centers.get_values().row_count)) {}
+CenterPanels::CenterPanels(const QuantizedRows& centers) : CenterPanels(centers, centers.get_values().dimension) {}
+
+CenterPanels::CenterPanels(const QuantizedRows& centers, std::size_t column_count)
+    : CenterPanels(centers, list_indexes(centers.get_values().row_count), column_count) {}
 
 CenterPanels::CenterPanels(const QuantizedRows& centers, std::vector<std::uint32_t> center_indexes)
+    : CenterPanels(centers, std::move(center_indexes), centers.get_values().dimension) {}
+
+CenterPanels::CenterPanels(const QuantizedRows& centers, std::vector<std::uint32_t> center_indexes,
+                           std::size_t column_count)
     : centers_(centers),
       center_indexes_(std::move(center_indexes)),
       panels_((center_indexes_.size() + kPanelSize - 1) / kPanelSize) {
   run_parallel_blocks(center_indexes_.size(), kPanelSize, [&](std::size_t begin, std::size_t end) {
     CenterPanel& panel = panels_[begin / kPanelSize];
     panel.center_indexes = std::span(center_indexes_).subspan(begin, end - begin);
+    panel.column_count = column_count;
     fill_panel(centers, panel);
   });
+}
+
+void estimate_prefix_costs(std::span<const PrefixRow, kPrefixRowCount> rows, const CenterPanels& panels) {
+  HWY_DYNAMIC_DISPATCH(estimate_prefix_panels)(rows.data(), panels.get_panels());
 }
 
 void filter_int8(const FilterInput& input, const CenterPanel& panel, FilterOutput& output) {

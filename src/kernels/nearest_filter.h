@@ -24,6 +24,7 @@ struct CenterPanel {
   alignas(64) std::array<float, kPanelSize> squared_norms{};
   alignas(64) std::array<float, kPanelSize> margins{};
   std::span<const std::uint32_t> center_indexes;
+  std::size_t column_count = 0;
   // Indexed by [column / 4][center][column % 4], with 128 added to each code.
   Buffer<std::uint8_t> codes;
   // Indexed by [column][center]. Most searches never need it, so filter_float32() fills it on first use.
@@ -37,11 +38,15 @@ class CenterPanels {
   // All centers, or those in `center_indexes`. `centers` outlives this object.
   explicit CenterPanels(const QuantizedRows& centers);
   CenterPanels(const QuantizedRows& centers, std::vector<std::uint32_t> center_indexes);
+  // The first `column_count` columns of all centers, for estimate_prefix_costs().
+  CenterPanels(const QuantizedRows& centers, std::size_t column_count);
 
   [[nodiscard]] const QuantizedRows& get_centers() const { return centers_; }
   [[nodiscard]] std::span<const CenterPanel> get_panels() const { return panels_; }
 
  private:
+  CenterPanels(const QuantizedRows& centers, std::vector<std::uint32_t> center_indexes, std::size_t column_count);
+
   const QuantizedRows& centers_;
   std::vector<std::uint32_t> center_indexes_;
   std::vector<CenterPanel> panels_;
@@ -66,5 +71,18 @@ void filter_int8(const FilterInput& input, const CenterPanel& panel, FilterOutpu
 
 // Computes squared distances from differences, and sets a mask bit if estimate <= radius^2. Four times slower.
 void filter_float32(const FilterInput& input, const CenterPanel& panel, MatrixView centers, FilterOutput& output);
+
+// The rows of one estimate_prefix_costs() call: their estimates for 5,000 centers fit the L2 cache beside the panels.
+inline constexpr std::size_t kPrefixRowCount = 12;
+
+struct PrefixRow {
+  const std::int8_t* codes;
+  QuantizationTerms terms;
+  float* estimates;     // Output: kPanelSize per panel, aligned to 64 bytes. Infinite where there is no center.
+  float* panel_minima;  // Output: one per panel.
+};
+
+// Computes the estimates of QuantizationTerms on the panels' columns.
+void estimate_prefix_costs(std::span<const PrefixRow, kPrefixRowCount> rows, const CenterPanels& panels);
 
 }  // namespace coreset

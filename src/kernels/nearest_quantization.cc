@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <utility>
 
 #include "base/parallel.h"
@@ -118,6 +119,15 @@ void QuantizedRows::quantize_row(std::size_t row) {
     terms.margin = std::min(error, kProbableErrorSteps * scale);
   }
   terms_[row] = terms;
+}
+
+QuantizationTerms QuantizedRows::compute_prefix_terms(std::size_t row, std::size_t column_count) const {
+  const std::span<const std::int8_t> codes = get_codes(row).first(column_count);
+  QuantizationTerms terms = terms_[row];
+  terms.squared_norm =
+      static_cast<float>(multiply_codes(codes, codes)) * terms.scale * terms.scale * (1 - kRoundingError);
+  terms.code_sum = std::accumulate(codes.begin(), codes.end(), 0);
+  return terms;
 }
 
 float QuantizedRows::estimate_cost(std::size_t row, const QuantizedRows& centers, std::size_t center) const {

@@ -41,6 +41,9 @@ class QuantizedRows {
   }
   [[nodiscard]] const QuantizationTerms& get_terms(std::size_t row) const { return terms_[row]; }
 
+  // Returns the terms of the row's first `column_count` columns, a multiple of 32.
+  [[nodiscard]] QuantizationTerms compute_prefix_terms(std::size_t row, std::size_t column_count) const;
+
   // Returns the estimate defined at QuantizationTerms.
   [[nodiscard]] float estimate_cost(std::size_t row, const QuantizedRows& centers, std::size_t center) const;
 

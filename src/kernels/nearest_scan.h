@@ -15,6 +15,9 @@
 namespace coreset {
 
 inline constexpr std::size_t kMaxScanRowCount = 8 * kFilterRowCount;
+// Below the minimum, float32 is as fast. Above the maximum, int32 sums may overflow.
+inline constexpr std::size_t kMinInt8Dimension = 5;
+inline constexpr std::size_t kMaxInt8Dimension = 65536;
 
 // Returns the rows per scan: enough to amortize loading the panels, and few enough to occupy every thread.
 inline std::size_t get_scan_row_count(std::size_t row_count) {
@@ -36,6 +39,14 @@ struct ScanHit {
   [[nodiscard]] bool may_be_within(float radius) const { return estimate <= (radius + margin) * (radius + margin); }
 };
 
+// Returns the hit that the int8 filter would report for one pair.
+inline ScanHit estimate_hit(const QuantizedRows& rows, std::size_t row, const QuantizedRows& centers,
+                            std::uint32_t center) {
+  return {.center = center,
+          .estimate = rows.estimate_cost(row, centers, center),
+          .margin = rows.get_terms(row).margin + centers.get_terms(center).margin};
+}
+
 // The state of one row during a scan.
 //   get_radius(margin)  Returns the distance within which it needs hits, plus the row's `margin`.
 //   visit(hit)          Returns whether it computed an exact distance.
@@ -51,15 +62,20 @@ concept RowVisitor = requires(T visitor, const ScanHit& hit) {
 template <RowVisitor Visitor>
 class RowScan {
  public:
-  // visitors[i] belongs to row first_row + i.
+  // visitors[i] belongs to row first_row + i. No row is scanned until it is added.
   RowScan(const QuantizedRows& rows, std::size_t first_row, std::span<Visitor> visitors)
-      : rows_(rows), first_row_(first_row), visitors_(visitors) {
-    const std::size_t dimension = rows.get_values().dimension;
+      : rows_(rows), first_row_(first_row), visitors_(visitors) {}
+
+  void add_row(std::size_t offset) {
+    const std::size_t dimension = rows_.get_values().dimension;
     const bool uses_int8 = dimension >= kMinInt8Dimension && dimension <= kMaxInt8Dimension;
-    for (std::size_t offset = 0; offset < visitors.size(); ++offset) {
-      (uses_int8 ? int8_rows_ : float32_rows_).add_row(offset);
-      radii_[offset] = visitors[offset].get_radius(uses_int8 ? rows.get_terms(first_row + offset).margin : 0);
-    }
+    (uses_int8 ? int8_rows_ : float32_rows_).add_row(offset);
+    radii_[offset] = visitors_[offset].get_radius(uses_int8 ? rows_.get_terms(first_row_ + offset).margin : 0);
+  }
+
+  RowScan& add_all_rows() {
+    for (std::size_t offset = 0; offset < visitors_.size(); ++offset) add_row(offset);
+    return *this;
   }
 
   void scan_panels(const CenterPanels& panels) {
@@ -82,10 +98,6 @@ class RowScan {
   }
 
  private:
-  // Below the minimum, float32 is as fast. Above the maximum, int32 sums may overflow.
-  static constexpr std::size_t kMinInt8Dimension = 5;
-  static constexpr std::size_t kMaxInt8Dimension = 65536;
-
   struct RowList {
     std::array<std::uint16_t, kMaxScanRowCount> offsets{};
     std::size_t count = 0;
