@@ -1,0 +1,267 @@
+#include "coordinator/coordinator.h"
+
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <fstream>
+#include <numeric>
+#include <thread>
+
+#include "coordinator/api.h"
+#include "coordinator/api_json.h"
+#include "coordinator/testing/test_cluster.h"
+#include "formats/npy.h"
+#include "rpc/credentials.h"
+#include "storage/job_store/lease.h"
+#include "storage/job_store/testing/postgresql_server.h"
+
+namespace coreset {
+namespace {
+
+using testing::HasSubstr;
+
+// Checks `value` against the subset of JSON Schema that the OpenAPI document uses.
+bool matches_schema(const Json& document, const Json& schema, const Json& value) {
+  if (schema.contains("$ref")) {
+    return matches_schema(document, document.at(Json::json_pointer(schema["$ref"].get<std::string>().substr(1))),
+                          value);
+  }
+  if (schema.contains("anyOf")) {
+    return std::ranges::any_of(schema["anyOf"],
+                               [&](const Json& option) { return matches_schema(document, option, value); });
+  }
+  if (schema.contains("enum")) return std::ranges::contains(schema["enum"], value);
+  // Iterating over a single JSON value yields that value.
+  if (std::ranges::none_of(schema.at("type"), [&](const Json& type) {
+        return type == value.type_name() || (type == "integer" && value.is_number_integer());
+      })) {
+    return false;
+  }
+  if (value.is_array()) {
+    return std::ranges::all_of(value,
+                               [&](const Json& item) { return matches_schema(document, schema.at("items"), item); });
+  }
+  if (!schema.contains("properties")) return true;
+  for (const auto& [name, member] : value.items()) {
+    if (!schema["properties"].contains(name) || !matches_schema(document, schema["properties"][name], member))
+      return false;
+  }
+  return std::ranges::all_of(schema.at("required"), [&](const Json& name) { return value.contains(name); });
+}
+
+class CoordinatorTest : public testing::Test {
+ protected:
+  explicit CoordinatorTest(const std::string& postgresql_url = "") {
+    spdlog::set_level(spdlog::level::err);
+    config.credentials_directory = directory.get_path() / "credentials";
+    config.job_store = {.sqlite_path = postgresql_url.empty() ? directory.get_path() / "jobs.sqlite" : "",
+                        .postgresql_url = postgresql_url};
+    for (const char* name : {"first", "second"}) {
+      config.coordinators.push_back({.name = name, .role = NodeRole::kCoordinator, .address = {"127.0.0.1", 1}});
+    }
+    ClusterConfig coordinators_only = config;
+    coordinators_only.regions.clear();
+    issue_credentials(coordinators_only);
+    token = load_api_token(config);
+    {
+      const auto database = postgresql_url.empty() ? open_sqlite_database(config.job_store.sqlite_path)
+                                                   : open_postgresql_database(postgresql_url);
+      JobStore store(*database, acquire_lease(*database, "setup", Milliseconds(0)).epoch.value());
+      for (const char* site : {"east/0", "west/0", "west/1"}) cluster.ingest_rows(store, site, 100);
+    }
+    coordinator = start_coordinator("first");
+    document = Json::parse(send_request("GET", "/v1/openapi.json").body);
+  }
+
+  std::unique_ptr<Coordinator> start_coordinator(const std::string& name) {
+    return std::make_unique<Coordinator>(config, name, cluster, get_system_runtime());
+  }
+
+  HttpResponse send_request(const std::string& method, const std::string& target, const std::string& body = "") {
+    HttpResponse response = coordinator->handle_request(
+        {.method = method, .target = target, .headers = {{"authorization", "Bearer " + token}}, .body = body});
+    if (response.write_body) {
+      response.write_body([&](std::string_view bytes) { response.body += bytes; });
+      response.write_body = nullptr;
+      EXPECT_EQ(response.content_length, response.body.size());
+    }
+    return response;
+  }
+
+  // Sends a request to `path`, a path of the OpenAPI document, and holds both bodies against their schemas.
+  HttpResponse call_route(const std::string& method, const std::string& path, const Json& body = {},
+                          const std::string& query = "") {
+    const std::string target = fmt::format(fmt::runtime(path), fmt::arg("job_id", job_id),
+                                           fmt::arg("dataset", "default"), fmt::arg("site", "west%2F0"));
+    HttpResponse response = send_request(method, target + query, body.is_null() ? "" : body.dump());
+    EXPECT_EQ(response.status, 200) << target << ": " << response.body;
+    const Json& operation = document.at("paths").at(path).at(convert_case(method, ::tolower));
+    if (!body.is_null()) {
+      EXPECT_TRUE(
+          matches_schema(document, operation.at("/requestBody/content/application~1json/schema"_json_pointer), body));
+    }
+    const std::string& content_type = response.headers.at("content-type");
+    const Json& content =
+        operation.at("/responses/200/content"_json_pointer).at(content_type.substr(0, content_type.find(';')));
+    if (content.contains("schema")) {
+      EXPECT_TRUE(matches_schema(document, content["schema"], Json::parse(response.body))) << target << response.body;
+    }
+    called_routes.insert(method + " " + path);
+    return response;
+  }
+
+  static std::string convert_case(std::string text, int (*convert)(int)) {
+    std::ranges::transform(text, text.begin(), convert);
+    return text;
+  }
+
+  void submit_job() { job_id = Json::parse(call_route("POST", "/v1/jobs", {{"k", 3}}).body).at("job_id"); }
+
+  Json wait_for_job() { return Json::parse(call_route("GET", "/v1/jobs/{job_id}", {}, "?wait_seconds=60").body); }
+
+  std::filesystem::path download_file(const std::string& name) {
+    std::filesystem::path path = directory.get_path() / name;
+    std::ofstream(path, std::ios::binary) << call_route("GET", "/v1/jobs/{job_id}/" + name).body;
+    return path;
+  }
+
+  void expect_error(const HttpResponse& response, int status, const std::string& text) {
+    EXPECT_EQ(response.status, status) << response.body;
+    EXPECT_THAT(response.body, HasSubstr(text));
+    EXPECT_TRUE(matches_schema(document, {{"$ref", "#/components/schemas/ErrorResponse"}}, Json::parse(response.body)));
+  }
+
+  // The standby must name the leader, and must finish the leader's job after the leader has stopped.
+  void check_takeover() {
+    cluster.set_reachable("west/1", false);
+    submit_job();
+    std::unique_ptr<Coordinator> leader = std::exchange(coordinator, start_coordinator("second"));
+    const HttpResponse response = send_request("GET", "/v1/jobs/" + job_id);
+    expect_error(response, 503, "not the leader");
+    EXPECT_EQ(Json::parse(response.body)["leader"]["name"], "first");
+    EXPECT_EQ(send_request("GET", "/v1/health").status, 200);
+    EXPECT_THAT(send_request("GET", "/metrics").body, HasSubstr("coreset_is_leader 0"));
+
+    leader.reset();
+    cluster.set_reachable("west/1", true);
+    for (int attempt = 0; attempt < 3000 && send_request("GET", "/v1/ready").status != 200; ++attempt) {
+      std::this_thread::sleep_for(Milliseconds(20));
+    }
+    EXPECT_EQ(wait_for_job()["state"], "done");
+  }
+
+  TemporaryDirectory directory{testing::TempDir(), "coordinator-"};
+  TestCluster cluster{get_system_runtime()};
+  ClusterConfig config = cluster.get_config();
+  std::unique_ptr<Coordinator> coordinator;
+  std::string token;
+  std::string job_id;
+  Json document;
+  std::set<std::string> called_routes;
+};
+
+TEST_F(CoordinatorTest, EveryRouteIsDocumentedAndMatchesItsSchema) {
+  submit_job();
+  ASSERT_EQ(wait_for_job()["state"], "done");
+  for (const char* path : {"/metrics", "/v1/health", "/v1/ready", "/v1/openapi.json", "/v1/jobs",
+                           "/v1/datasets/{dataset}", "/v1/jobs/{job_id}/report.json"}) {
+    call_route("GET", path);
+  }
+  for (const char* name : {"coreset_points.npy", "coreset_weights.npy", "centers.npy"}) download_file(name);
+  call_route("POST", "/v1/estimate", {{"k", 5000}, {"row_count", 30'000'000'000}, {"dimension", 256}});
+  const std::string site_path = "/v1/datasets/{dataset}/sites/{site}";
+  const Json version = Json::parse(call_route("GET", site_path + "/version").body).at("version");
+  call_route("PUT", site_path + "/dimension", {{"dimension", TestCluster::kDimension}, {"projection_seed", 0}});
+  call_route("PUT", site_path + "/version", version);
+  call_route("POST", site_path + "/accept", version);
+  EXPECT_EQ(Json::parse(call_route("GET", site_path + "/version").body).at("version"), version);
+  cluster.set_reachable("west/1", false);
+  job_id = Json::parse(call_route("POST", "/v1/jobs/{job_id}/rerun", {{"idempotency_key", "key"}}).body).at("job_id");
+  call_route("POST", "/v1/jobs/{job_id}/cancel");
+
+  std::vector<std::string> documented_routes;
+  for (const auto& [path, operations] : document.at("paths").items()) {
+    for (const auto& [method, operation] : operations.items()) {
+      documented_routes.push_back(convert_case(method, ::toupper) + " " + path);
+    }
+  }
+  EXPECT_THAT(documented_routes, testing::UnorderedElementsAreArray(list_api_routes()));
+  EXPECT_THAT(called_routes, testing::UnorderedElementsAreArray(list_api_routes()));
+}
+
+TEST_F(CoordinatorTest, EveryRouteNeedsTheToken) {
+  token.back() ^= 1;
+  for (const std::string& route : list_api_routes()) {
+    const std::string method = route.substr(0, route.find(' '));
+    const std::string target = route.substr(method.size() + 1);
+    expect_error(send_request(method, target), 401, "permission_denied");
+    expect_error(coordinator->handle_request({.method = method, .target = target}), 401, "permission_denied");
+  }
+}
+
+TEST_F(CoordinatorTest, DownloadsMatchTheReportAndSurviveRestart) {
+  submit_job();
+  ASSERT_EQ(wait_for_job()["state"], "done");
+  const Json report = Json::parse(call_route("GET", "/v1/jobs/{job_id}/report.json").body);
+  const Matrix points = read_npy_matrix(download_file("coreset_points.npy"));
+  const std::vector<double> weights = read_npy_vector(download_file("coreset_weights.npy"));
+  EXPECT_EQ(report["coreset_row_count"], points.get_row_count());
+  EXPECT_EQ(weights.size(), points.get_row_count());
+  EXPECT_NEAR(std::reduce(weights.begin(), weights.end()), 300, 300e-9);
+  EXPECT_EQ(read_npy_matrix(download_file("centers.npy")).get_row_count(), 3);
+  EXPECT_EQ(report["versions"].size(), 4);
+  EXPECT_THAT(send_request("GET", "/metrics").body, HasSubstr("coreset_finished_jobs_total{state=\"done\"} 1\n"));
+
+  coordinator.reset();
+  coordinator = start_coordinator("first");
+  EXPECT_TRUE(read_npy_matrix(download_file("coreset_points.npy")) == points);
+}
+
+TEST_F(CoordinatorTest, BadRequestsGetErrorsThatNameTheCause) {
+  const std::map<std::string, std::string> messages_by_body = {
+      {"", "lacks the member k"},
+      {"{", "cannot parse"},
+      {"[]", "expected an object"},
+      {std::string(100'000, '['), "depth="},
+      {R"({"k": -1})", "k=-1"},
+      {R"({"k": 2.5})", "k=2.5"},
+      {R"({"k": 4294967299})", "k=4294967299"},
+      {R"({"k": 3, "epsilon": 7})", "epsilon=7"},
+      {R"({"k": 3, "epsilom": 0.1})", "epsilom"},
+      {R"({"k": 3, "excluded_sites": "east/0"})", "array of strings"},
+      {R"({"k": 3, "idempotency_key": "a\u0000b"})", "idempotency_key="}};
+  for (const auto& [body, message] : messages_by_body)
+    expect_error(send_request("POST", "/v1/jobs", body), 400, message);
+  expect_error(send_request("GET", "/v1/jobs?limit=many"), 400, "limit=many");
+  expect_error(send_request("GET", "/v1/jobs/a?wait_seconds=nan"), 400, "wait_seconds=nan");
+  expect_error(send_request("GET", "/v1/jobs/%ff"), 400, "job_id=");
+  expect_error(send_request("GET", "/v1/jobs/unknown"), 404, "job_id=unknown");
+  expect_error(send_request("GET", "/v1/datasets/default/sites/north/version"), 404, "north");
+  expect_error(send_request("GET", "/v2"), 404, "no route");
+  EXPECT_EQ(send_request("GET", "/v1/jobs").body, "{\"jobs\":[]}\n");
+}
+
+TEST_F(CoordinatorTest, BlockedJobNamesTheSiteAndHasNoResult) {
+  cluster.set_reachable("west/1", false);
+  submit_job();
+  Json job;
+  for (int attempt = 0; attempt < 3000 && job["blocking_nodes"].empty(); ++attempt) {
+    job = Json::parse(call_route("GET", "/v1/jobs/{job_id}", {}, "?wait_seconds=0.02").body);
+  }
+  EXPECT_EQ(job["blocking_nodes"][0]["node"], "west/1");
+  expect_error(send_request("GET", "/v1/jobs/" + job_id + "/centers.npy"), 409, "state=pinning");
+  expect_error(send_request("POST", "/v1/jobs/" + job_id + "/rerun"), 409, "state=pinning");
+}
+
+TEST_F(CoordinatorTest, StandbyOnSqliteTakesOver) { check_takeover(); }
+
+class PostgresqlCoordinatorTest : public CoordinatorTest {
+ protected:
+  PostgresqlCoordinatorTest() : CoordinatorTest(PostgresqlServer::get_instance().create_schema()) {}
+};
+
+TEST_F(PostgresqlCoordinatorTest, StandbyTakesOver) { check_takeover(); }
+
+}  // namespace
+}  // namespace coreset

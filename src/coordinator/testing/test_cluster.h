@@ -1,0 +1,71 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <string>
+
+#include "base/runtime.h"
+#include "relay/relay_service.h"
+#include "rpc/cluster_config.h"
+#include "site/site_service.h"
+#include "storage/job_store/job_store.h"
+#include "storage/memory/memory_file_system.h"
+#include "storage/segment_store.h"
+
+namespace coreset {
+
+// Real threads on a clock that advances only by sleeping, which takes no real time.
+class VirtualTimeRuntime final : public Runtime {
+ public:
+  Milliseconds get_monotonic_time() override { return Milliseconds(elapsed_ms_); }
+  Milliseconds get_unix_time() override { return origin_ + get_monotonic_time(); }
+  void sleep_for(Milliseconds duration, std::stop_token /*stop_token*/) override { elapsed_ms_ += duration.count(); }
+  std::shared_future<void> start_task(std::function<void()> task) override {
+    return get_system_runtime().start_task(std::move(task));
+  }
+  std::uint64_t generate_identifier() override { return get_system_runtime().generate_identifier(); }
+
+ private:
+  Milliseconds origin_ = get_system_runtime().get_unix_time();
+  std::atomic<std::int64_t> elapsed_ms_ = 0;
+};
+
+// The production relays and sites of two regions, in memory, behind a transport that calls them directly. The sites
+// are east/0, east/1, west/0 and west/1. Thread-safe.
+class TestCluster final : public Transport {
+ public:
+  static constexpr std::uint32_t kDimension = 5;
+
+  explicit TestCluster(Runtime& runtime);
+
+  [[nodiscard]] const ClusterConfig& get_config() const { return config_; }
+
+  // Appends random rows to the default dataset, and records the version in `store`.
+  void ingest_rows(JobStore& store, const std::string& site, std::uint64_t row_count);
+  // Returns the pins of all sites.
+  [[nodiscard]] std::size_t count_pins();
+
+  void set_reachable(const std::string& node, bool is_reachable);
+  // `hook` runs before each call.
+  void set_call_hook(std::function<void()> hook);
+
+  std::string call(const std::string& node, std::string_view request, const CallOptions& options,
+                   ByteCount& byte_count) override;
+
+ private:
+  struct Site;
+
+  ClusterConfig config_;
+  std::map<std::string, std::shared_ptr<Site>> sites_;
+  std::map<std::string, RelayService> relays_;
+  std::atomic<std::uint64_t> ingest_count_ = 0;
+  std::mutex mutex_;
+  std::set<std::string> unreachable_nodes_;
+  std::function<void()> call_hook_;
+};
+
+}  // namespace coreset
