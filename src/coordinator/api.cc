@@ -195,9 +195,9 @@ HttpResponse accept_site_version(const Call& call) {
 }
 
 HttpResponse reserve_dimension(const Call& call) {
-  const JsonRequest body(call.request.body, {"dimension", "projection_seed"});
+  const JsonRequest body(call.request.body, {"dimension", "projection_seed", "feature_name_checksum"});
   call.get_store().reserve_dimension(call.get_dataset(), call.get_site(), body.get_uint32("dimension"),
-                                     body.get_uint64("projection_seed"));
+                                     body.get_uint64("projection_seed"), body.get_uint64("feature_name_checksum", 0));
   return make_json_response(Json::object());
 }
 

@@ -97,9 +97,11 @@ std::optional<proto::SiteVersion> ApiClient::get_site_version(const std::string&
 }
 
 void ApiClient::reserve_dimension(const std::string& dataset, const std::string& site, std::uint32_t dimension,
-                                  std::uint64_t projection_seed) {
+                                  std::uint64_t projection_seed, std::uint64_t feature_name_checksum) {
   send_request("PUT", make_site_target(dataset, site, "dimension"),
-               {{"dimension", dimension}, {"projection_seed", projection_seed}});
+               {{"dimension", dimension},
+                {"projection_seed", projection_seed},
+                {"feature_name_checksum", feature_name_checksum}});
 }
 
 void ApiClient::record_site_version(const std::string& dataset, const proto::SiteVersion& version) {

@@ -35,8 +35,9 @@ class ApiClient {
 
   // Call after validating the rows and before the site commits them. Throws kConflict if another site has reserved or
   // recorded different values for `dataset`; of two concurrent calls that disagree, one fails.
+  // A `feature_name_checksum` of 0 stands for unnamed columns and matches any other.
   void reserve_dimension(const std::string& dataset, const std::string& site, std::uint32_t dimension,
-                         std::uint64_t projection_seed);
+                         std::uint64_t projection_seed, std::uint64_t feature_name_checksum = 0);
 
   // Durably records `version` for version.site(). Idempotent. Throws kConflict if the recorded version is later, or has
   // the same number and another digest, or belongs to another store_id.

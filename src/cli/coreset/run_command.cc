@@ -70,7 +70,7 @@ IngestTotals ingest_sites(const ClusterConfig& config, ApiClient& client, const 
                              fmt::format("ingest, {} rows", totals.row_count));
     } catch (const Error& error) {
       if (!stop_source.request_stop()) return;
-      // On a new cluster, a conflict means that the sites' dimensions differ.
+      // On a new cluster, a conflict means that the sites' dimensions or feature columns differ.
       if (error.get_code() != ErrorCode::kConflict) throw;
       throw Error(ErrorCode::kInvalidArgument, "file={}: {}", site.files.front().string(), error.what());
     }

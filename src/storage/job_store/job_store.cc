@@ -80,10 +80,19 @@ void check_result_blobs(Transaction& transaction, const proto::JobRecord& record
 void write_dimension(Transaction& transaction, const std::string& dataset, const std::string& site,
                      std::int64_t dimension, std::uint64_t projection_seed) {
   transaction.execute(
-      "INSERT INTO site_dimensions VALUES ($1, $2, $3, $4)"
+      "INSERT INTO site_dimensions VALUES ($1, $2, $3, $4, 0)"
       " ON CONFLICT (dataset, site) DO UPDATE SET dimension = excluded.dimension,"
       " projection_seed = excluded.projection_seed",
       {dataset, site, dimension, std::bit_cast<std::int64_t>(projection_seed)});
+}
+
+// `other` holds another site's name, dimension and projection seed.
+std::string describe_difference(const SqlRow& other, std::uint32_t dimension, std::uint64_t projection_seed) {
+  if (other.get_integer(1) != dimension)
+    return fmt::format("dimension={}, expected {}", dimension, other.get_integer(1));
+  const auto other_seed = std::bit_cast<std::uint64_t>(other.get_integer(2));
+  if (other_seed != projection_seed) return fmt::format("projection_seed={}, expected {}", projection_seed, other_seed);
+  return "the feature columns differ in name or order; use --feature-columns to list the same ones";
 }
 
 void write_site_version(Transaction& transaction, const std::string& dataset, const proto::SiteVersion& version) {
@@ -243,24 +252,22 @@ std::optional<proto::SiteVersion> JobStore::lock_site_version(Transaction& trans
 }
 
 void JobStore::reserve_dimension(const std::string& dataset, const std::string& site, std::uint32_t dimension,
-                                 std::uint64_t projection_seed) {
+                                 std::uint64_t projection_seed, std::uint64_t feature_name_checksum) {
+  const auto name_checksum = std::bit_cast<std::int64_t>(feature_name_checksum);
   const std::scoped_lock lock(insert_mutex_);
   run_fenced_transaction([&](Transaction& transaction) {
     const std::vector<SqlRow> rows = transaction.execute(
         "SELECT site, dimension, projection_seed FROM site_dimensions WHERE dataset = $1 AND site <> $2"
-        " AND dimension <> 0 AND (dimension <> $3 OR projection_seed <> $4) ORDER BY site LIMIT 1",
-        {dataset, site, std::int64_t{dimension}, std::bit_cast<std::int64_t>(projection_seed)});
-    if (rows.empty()) {
-      write_dimension(transaction, dataset, site, dimension, projection_seed);
-      return;
+        " AND dimension <> 0 AND (dimension <> $3 OR projection_seed <> $4"
+        " OR (feature_name_checksum NOT IN (0, $5) AND $5 <> 0)) ORDER BY site LIMIT 1",
+        {dataset, site, std::int64_t{dimension}, std::bit_cast<std::int64_t>(projection_seed), name_checksum});
+    if (!rows.empty()) {
+      throw Error(ErrorCode::kConflict, "cannot ingest into dataset={} at site={}: {} as at site={}", dataset, site,
+                  describe_difference(rows[0], dimension, projection_seed), rows[0].get_string(0));
     }
-    const SqlRow& other = rows[0];
-    const std::string difference = other.get_integer(1) != dimension
-                                       ? fmt::format("dimension={}, expected {}", dimension, other.get_integer(1))
-                                       : fmt::format("projection_seed={}, expected {}", projection_seed,
-                                                     std::bit_cast<std::uint64_t>(other.get_integer(2)));
-    throw Error(ErrorCode::kConflict, "cannot ingest into dataset={} at site={}: {} as at site={}", dataset, site,
-                difference, other.get_string(0));
+    write_dimension(transaction, dataset, site, dimension, projection_seed);
+    transaction.execute("UPDATE site_dimensions SET feature_name_checksum = $3 WHERE dataset = $1 AND site = $2",
+                        {dataset, site, name_checksum});
   });
 }
 

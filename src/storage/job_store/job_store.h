@@ -51,9 +51,10 @@ class JobStore {
   [[nodiscard]] proto::VersionList list_site_versions(const std::string& dataset);
   [[nodiscard]] std::optional<proto::SiteVersion> find_site_version(const std::string& dataset,
                                                                     const std::string& site);
-  // Reserves both values for the site's next version. Throws kConflict if another site of `dataset` has different ones.
+  // Reserves these values for the site's next version. Throws kConflict if another site of `dataset` has different
+  // ones. A `feature_name_checksum` of 0 stands for unnamed columns and matches any other.
   void reserve_dimension(const std::string& dataset, const std::string& site, std::uint32_t dimension,
-                         std::uint64_t projection_seed);
+                         std::uint64_t projection_seed, std::uint64_t feature_name_checksum = 0);
   // Records an ingest. Idempotent. Throws kConflict unless `version` is the recorded one or follows it in its store.
   void record_site_version(const std::string& dataset, const proto::SiteVersion& version);
   // Records `version` unconditionally.

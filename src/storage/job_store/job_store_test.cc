@@ -190,6 +190,16 @@ TEST_P(JobStoreTest, SitesOfOneDatasetMustAgreeOnDimensionAndProjectionSeed) {
   store->reserve_dimension("other data", "second", 8, 0);
 }
 
+TEST_P(JobStoreTest, NamedFeatureColumnsMustAgreeAndUnnamedOnesMatchAny) {
+  store->reserve_dimension("data", "unnamed", 4, 0, 0);
+  store->reserve_dimension("data", "first", 4, 0, ~0ULL);
+  store->record_site_version("data", make_version("first", 1));
+  EXPECT_THAT([&] { store->reserve_dimension("data", "second", 4, 0, 9); },
+              throws_error(ErrorCode::kConflict, "feature columns differ"));
+  store->reserve_dimension("data", "second", 4, 0, ~0ULL);
+  store->reserve_dimension("data", "third", 4, 0, 0);
+}
+
 TEST_P(JobStoreTest, ExactlyOneOfConcurrentDifferentDimensionsIsReserved) {
   std::atomic<int> success_count = 0;
   run_concurrently(get_system_runtime(), 8, 8, [&](std::size_t index) {

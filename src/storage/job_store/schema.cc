@@ -22,7 +22,7 @@ constexpr std::array kStatements = {
     "CREATE TABLE site_versions (dataset TEXT NOT NULL, site TEXT NOT NULL, checksum BIGINT NOT NULL,"
     " value BYTEA NOT NULL, PRIMARY KEY (dataset, site))",
     "CREATE TABLE site_dimensions (dataset TEXT NOT NULL, site TEXT NOT NULL, dimension BIGINT NOT NULL,"
-    " projection_seed BIGINT NOT NULL, PRIMARY KEY (dataset, site))",
+    " projection_seed BIGINT NOT NULL, feature_name_checksum BIGINT NOT NULL, PRIMARY KEY (dataset, site))",
 };
 
 }  // namespace
