@@ -1,4 +1,5 @@
-#include <fmt/format.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
 
 #include <exception>
 
@@ -47,6 +48,8 @@ int report_failure(ErrorCode code, const char* message) {
 }
 
 int run_program(int argument_count, char** arguments) {
+  // Standard output is reserved for results.
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("coreset"));
   CLI::App app{"Distributed k-means on a small weighted coreset", "coreset"};
   app.require_subcommand(1);
   for (const auto& [name, define_command] : get_command_definitions()) define_command(*app.add_subcommand(name));

@@ -75,7 +75,7 @@ RunInput scan_run_input(const Path& input_directory, const Path& output_director
   try {
     RunInput input = scan_regions(input_directory, output_directory);
     check_argument(std::ranges::any_of(input.sites, [](const SiteInput& site) { return !site.files.empty(); }),
-                   "input_directory={} holds no file in the layout INPUT/<region>/<site>/<files>",
+                   "input_directory={} holds no rows; expected the layout INPUT/<region>/<site>/<files>",
                    input_directory.string());
     return input;
   } catch (const std::filesystem::filesystem_error& error) {

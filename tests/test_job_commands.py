@@ -1,0 +1,164 @@
+"""The job commands against real processes."""
+
+import json
+import os
+import pty
+import signal
+import subprocess
+import time
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+
+from harness.product import ARRAY_FILE_NAMES, CommandError, build_command, read_output, run_command, run_job
+
+SITES = ("east/a", "east/b", "west/c")
+SITE_ROW_COUNT = 500
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + 120
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.02)
+
+
+@pytest.fixture
+def input_directory(tmp_path):
+    random = np.random.default_rng(0)
+    for site in SITES:
+        (tmp_path / "input" / site).mkdir(parents=True)
+        np.save(tmp_path / "input" / site / "rows.npy", random.normal(size=(SITE_ROW_COUNT, 6)).astype(np.float32))
+    return tmp_path / "input"
+
+
+class Cluster:
+    def __init__(self, directory):
+        self.directory = directory
+
+    def run_command(self, *arguments, **options):
+        return run_command(*arguments, config=self.directory / "cluster.toml", **options)
+
+    def run_json(self, *arguments, **options):
+        return json.loads(self.run_command(*arguments, json=True, **options))
+
+    def expect_failure(self, exit_status, message, *arguments, **options):
+        with pytest.raises(CommandError, match=message) as failure:
+            self.run_command(*arguments, **options)
+        assert failure.value.exit_status == exit_status
+
+    def set_node_state(self, node, state):
+        run_command("cluster", "link", directory=self.directory, node=node, state=state)
+
+    def kill_coordinator(self):
+        nodes = json.loads(run_command("cluster", "status", directory=self.directory, json=True))["nodes"]
+        os.kill(next(node["process_id"] for node in nodes if node["role"] == "coordinator"), signal.SIGKILL)
+
+
+@pytest.fixture
+def cluster(tmp_path, input_directory):
+    cluster = Cluster(tmp_path / "cluster")
+    command = build_command("cluster", "up", directory=cluster.directory, layout=input_directory, threads=2)
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        try:
+            process.stdout.readline()
+            for site in SITES:
+                cluster.run_command("ingest", input_directory / site / "rows.npy", site=site)
+            yield cluster
+        finally:
+            process.terminate()
+
+
+def test_fetch_and_rerun_give_the_result_of_run(cluster, input_directory, tmp_path):
+    job = cluster.run_json("submit", k=4, seed=2**64 - 1, wait=True, idempotency_key="nightly")
+    assert cluster.run_json("submit", k=4, seed=2**64 - 1, idempotency_key="nightly")["job_id"] == job["job_id"]
+    np.save(tmp_path / "later.npy", np.ones((3, 6), np.float32))
+    cluster.run_command("ingest", tmp_path / "later.npy", site=SITES[0])
+    assert "identical result" in cluster.run_command("rerun", job["job_id"], wait=True)
+    assert cluster.run_command("list").count(" done ") == 2
+
+    rerun_id = cluster.run_json("list")["jobs"][0]["job_id"]
+    cluster.run_command("fetch", rerun_id, output_directory=tmp_path / "fetched")
+    run_job(input_directory, tmp_path / "run", k=4, seed=2**64 - 1)
+    assert sorted(os.listdir(tmp_path / "fetched")) == sorted([*ARRAY_FILE_NAMES, "report.json"])
+    for name in ARRAY_FILE_NAMES:
+        assert (tmp_path / "fetched" / name).read_bytes() == (tmp_path / "run" / name).read_bytes()
+
+
+def test_parquet_output_holds_the_same_values(cluster, tmp_path):
+    job_id = cluster.run_json("submit", k=4)["job_id"]
+    cluster.run_command("fetch", job_id, wait=True, output_directory=tmp_path / "npy")
+    cluster.run_command("fetch", job_id, output_directory=tmp_path / "parquet", format="parquet")
+    expected = read_output(tmp_path / "npy")
+    coreset, centers = (pq.read_table(tmp_path / "parquet" / name) for name in ("coreset.parquet", "centers.parquet"))
+    np.testing.assert_array_equal(coreset["vector"].to_pylist(), expected.points)
+    np.testing.assert_array_equal(coreset["weight"], expected.weights)
+    np.testing.assert_array_equal(centers["vector"].to_pylist(), expected.centers)
+    assert centers["cluster_size"].to_pylist() == expected.report["cluster_sizes"]
+    metadata = pq.read_metadata(tmp_path / "parquet" / "centers.parquet").metadata
+    assert json.loads(metadata[b"versions"]) == expected.report["versions"]
+
+
+def test_exit_codes_tell_why_there_is_no_result(cluster, tmp_path):
+    output_directory = tmp_path / "new" / "output"
+    cluster.expect_failure(2, "k=1501 exceeds row_count=1500", "submit", k=1501)
+    cluster.expect_failure(7, "job_id=unknown", "status", "unknown")
+    cluster.set_node_state("west/c", "cut")
+    cluster.expect_failure(3, "west/c", "submit", k=4, wait=True, site_timeout_seconds=1)
+    job_id = cluster.run_json("submit", k=4)["job_id"]
+    cluster.expect_failure(8, "state=pinning", "fetch", job_id, output_directory=output_directory)
+    assert cluster.run_json("cancel", job_id)["state"] == "cancelled"
+    cluster.expect_failure(6, "cancelled", "fetch", job_id, output_directory=output_directory)
+    assert not output_directory.parent.exists()
+    assert cluster.run_json("submit", k=4, wait=True, exclude_site="west/c")["result"]["point_count"] == 1000
+
+
+def test_job_survives_coordinator_kills_before_and_after_it_is_done(cluster, tmp_path):
+    expected_digest = cluster.run_json("submit", k=4, wait=True)["result"]["digest"]
+    cluster.set_node_state("west/c", "cut")
+    job_id = cluster.run_json("submit", k=4)["job_id"]
+    cluster.kill_coordinator()
+    cluster.set_node_state("west/c", "up")
+    assert cluster.run_json("status", job_id, wait=True)["result"]["digest"] == expected_digest
+    cluster.kill_coordinator()
+    assert cluster.run_json("fetch", job_id, output_directory=tmp_path / "output")["digest"] == expected_digest
+
+
+def test_estimate_has_the_budget_of_the_job(cluster):
+    estimate = cluster.run_json("estimate", k=4)
+    assert estimate["budget"] == cluster.run_json("submit", k=4, wait=True)["budget"]
+    assert estimate["point_count"] == len(SITES) * SITE_ROW_COUNT
+    assert "would be refused" in cluster.run_command("estimate", k=100_000, row_count=10**12, dimension=4096)
+
+
+def test_run_ignores_markers_but_refuses_rows_outside_a_site(input_directory, tmp_path):
+    site_directory = input_directory / SITES[0]
+    for name in ("_SUCCESS", ".rows.npy.crc", "_temporary/part.npy", "../README.md", "../../.cache/a/part.npy"):
+        (site_directory / name).parent.mkdir(parents=True, exist_ok=True)
+        (site_directory / name).write_text("not rows")
+    (site_directory / "day=2").mkdir()
+    np.save(site_directory / "day=2" / "_part.npy", np.ones((7, 6), np.float32))
+    assert run_job(input_directory, tmp_path / "output", k=4).report["point_count"] == 1507
+
+    np.save(input_directory / "east" / "stray.npy", np.ones((7, 6), np.float32))
+    with pytest.raises(CommandError, match=r"stray\.npy belongs to no site"):
+        run_job(input_directory, tmp_path / "output", k=4)
+
+
+def test_run_shows_progress_on_a_terminal_and_cleans_up_after_ctrl_c(input_directory, tmp_path):
+    options = {
+        "k": 4,
+        "link_rtt_ms": 3000,
+        "output_directory": tmp_path / "output",
+        "work_directory": tmp_path / "work",
+    }
+    reader, terminal = pty.openpty()
+    command = build_command("run", input_directory, **options)
+    with subprocess.Popen(command, stderr=terminal, start_new_session=True) as process:
+        os.close(terminal)
+        with os.fdopen(reader, "rb", buffering=0) as display:
+            wait_until(lambda: b"between regions" in display.read(4096))
+            os.killpg(process.pid, signal.SIGINT)
+            assert process.wait() == 128 + signal.SIGINT
+    assert os.listdir(tmp_path) == ["input"]
