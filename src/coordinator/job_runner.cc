@@ -5,6 +5,7 @@
 
 #include "algorithm/budget.h"
 #include "algorithm/message_bounds.h"
+#include "algorithm/solver.h"
 #include "base/message.h"
 #include "coordinator/protocol/reservoir_steps.h"
 #include "coordinator/protocol/summary_steps.h"
@@ -128,7 +129,10 @@ proto::JobResult JobRunner::compute_result(const proto::VersionList& versions) {
   }
 
   const ReservoirOutcome outcome = build_reservoirs(operation, regions, setups);
-  proto::JobResult result = summarize_reservoirs(operation, regions, job, outcome.coreset_plans);
+  proto::JobResult result = summarize_reservoirs(
+      operation, regions, job, outcome.coreset_plans, [&](MatrixView points, std::span<const double> weights) {
+        return solve_kmeans(points, weights, {.k = job.k(), .seed = job.seed()});
+      });
   *result.mutable_seeding() = outcome.seeding;
   result.set_reservoir_row_count(outcome.reservoir_row_count);
   state_->ledger.flush();

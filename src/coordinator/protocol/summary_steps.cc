@@ -6,7 +6,6 @@
 
 #include "algorithm/coreset_assembly.h"
 #include "algorithm/message_bounds.h"
-#include "algorithm/solver.h"
 #include "base/bytes.h"
 #include "base/hash.h"
 #include "base/message.h"
@@ -39,12 +38,12 @@ class SummarySteps {
     for (const auto& region : regions) log_sizes_.push_back(region->get_log_size());
   }
 
-  proto::JobResult run_steps() {
+  proto::JobResult run_steps(const CenterSolver& solve_centers) {
     start_attempt();
     const std::vector<double> solver_weights = receive_parts(true, {});
     operation_.progress.start_step("solve");
     const MatrixView points = assembly_.get_points();
-    const Matrix centers = solve_kmeans(points, solver_weights, {.k = plan_.k, .seed = job_.seed()});
+    const Matrix centers = solve_centers(points, solver_weights);
     assembly_.assign_rows(centers);
     ClusterMoments moments = compute_cluster_moments(points, solver_weights, assembly_.get_assignment(), centers);
     operation_.progress.finish_step("solve");
@@ -205,8 +204,9 @@ class SummarySteps {
 }  // namespace
 
 proto::JobResult summarize_reservoirs(JobOperation& operation, const RegionClients& regions, const proto::JobSetup& job,
-                                      std::span<const proto::CoresetPlan> coreset_plans) {
-  return SummarySteps(operation, regions, job, coreset_plans).run_steps();
+                                      std::span<const proto::CoresetPlan> coreset_plans,
+                                      const CenterSolver& solve_centers) {
+  return SummarySteps(operation, regions, job, coreset_plans).run_steps(solve_centers);
 }
 
 }  // namespace coreset
