@@ -30,6 +30,10 @@ SQLite writes each byte twice, which explains the factor of two. At 110 MB/s it 
 20 Mbit/s deliver, so blobs stay in the database; separate files would need their own commit protocol and backup.
 PostgreSQL's loads are slow, probably because libpqxx receives `bytea` as hexadecimal text.
 
+Takeover on PostgreSQL, with two coordinator processes and a running job: 4.9 and 5.1 s after SIGKILL, 4.4 and 5.4 s after
+SIGSTOP. Each job ended with the fault-free digest, as did one across a 7 s crash of the server. A client that first dials
+the paused leader needs 10.1 s, which is its progress timeout.
+
 ## What failed
 
 - The first version closed a connection after any error, which seemed the safest rollback. Failing each write and sync in

@@ -1,6 +1,7 @@
 #include <fcntl.h>
 #include <sqlite3.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -122,6 +123,9 @@ class SqliteDatabase final : public Database {
       throw Error(ErrorCode::kUnavailable, "cannot open job store lock (path={}): {}", lock_path,
                   std::generic_category().message(errno));
     }
+    // Results can hold exact rows, so a new file is private; SQLite gives its log the same mode. If this fails, the
+    // file exists already or SQLite reports the cause.
+    mknod(path_.c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0);
   }
 
   ~SqliteDatabase() override {

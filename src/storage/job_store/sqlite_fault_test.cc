@@ -129,6 +129,16 @@ TEST_P(SqliteFaultTest, EachWriteAndSyncFailsInTurnAndNothingAcknowledgedIsLost)
   EXPECT_GT(fault_index, 50);
 }
 
+TEST(SqliteDatabaseTest, OnlyTheOwnerCanReadANewStore) {
+  const TemporaryDirectory directory(testing::TempDir(), "job-store-");
+  ASSERT_TRUE(
+      acquire_lease(*open_sqlite_database(directory.get_path() / "jobs.sqlite"), "first", kLeaseDuration).epoch);
+  for (const auto& entry : std::filesystem::directory_iterator(directory.get_path())) {
+    using enum std::filesystem::perms;
+    EXPECT_EQ(entry.status().permissions(), owner_read | owner_write) << entry.path();
+  }
+}
+
 TEST(SqliteDatabaseTest, FileThatIsNotADatabaseIsRefusedAndKept) {
   const TemporaryDirectory directory(testing::TempDir(), "job-store-");
   const std::filesystem::path path = directory.get_path() / "jobs.sqlite";
