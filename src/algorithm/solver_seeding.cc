@@ -11,6 +11,7 @@
 
 #include "algorithm/cluster_groups.h"
 #include "algorithm/cluster_moments.h"
+#include "base/matrix_operations.h"
 #include "base/parallel.h"
 #include "kernels/distance.h"
 #include "kernels/nearest_scan.h"
@@ -60,16 +61,6 @@ class ImprovementVisitor {
   std::uint32_t row_;
   float cost_;
 };
-
-Matrix gather_rows(MatrixView points, std::span<const std::size_t> rows) {
-  Matrix result(rows.size(), points.dimension);
-  run_parallel_blocks(rows.size(), 256, [&](std::size_t begin, std::size_t end) {
-    for (std::size_t index = begin; index < end; ++index) {
-      std::ranges::copy(points.get_row(rows[index]), result.get_row(index).begin());
-    }
-  });
-  return result;
-}
 
 class GreedySeeding {
  public:

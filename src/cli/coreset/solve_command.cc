@@ -7,6 +7,7 @@
 
 #include "algorithm/solver.h"
 #include "base/error.h"
+#include "base/matrix_operations.h"
 #include "base/value_scale.h"
 #include "cli/coreset/commands.h"
 #include "formats/npy.h"
@@ -56,11 +57,6 @@ WeightedPoints read_problem(const SolveArguments& arguments) {
   }
   problem.points.resize_rows(problem.weights.size());
   return problem;
-}
-
-void scale_values(MutableMatrixView matrix, double scale) {
-  if (scale == 1) return;
-  for (float& value : matrix.get_values()) value = static_cast<float>(value * scale);
 }
 
 void run_solve(const SolveArguments& arguments) {
