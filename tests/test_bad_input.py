@@ -106,8 +106,15 @@ def test_missing_input_directory_is_named(tmp_path):
     assert "absent" in get_error_message(tmp_path / "absent")
 
 
+def test_input_without_files_is_refused(tmp_path):
+    (tmp_path / "input/region/site").mkdir(parents=True)
+
+    assert "no file" in get_error_message(tmp_path / "input")
+
+
 def test_input_without_rows_is_refused(tmp_path):
     (tmp_path / "input/region/site").mkdir(parents=True)
+    np.save(tmp_path / "input/region/site/empty.npy", np.ones((0, 24), np.float32))
 
     assert "row" in get_error_message(tmp_path / "input")
 
