@@ -2,3 +2,6 @@ add_coreset_library(storage LIBRARIES coreset_formats coreset_kernels coreset_pr
                     TEST_LIBRARIES coreset_memory_file_system)
 add_subdirectory(job_store)
 add_subdirectory(memory)
+if(CORESET_FUZZ)
+  add_subdirectory(fuzz)
+endif()
