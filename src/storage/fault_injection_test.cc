@@ -143,7 +143,7 @@ bool run_with_fault(FaultKind kind, std::size_t fault_index, std::uint64_t seed)
       workload.run_step(step);
       is_acknowledged = true;
     } catch (const Error& error) {
-      if (std::string_view(error.what()) != "injected fault") throw;
+      if (!std::string_view(error.what()).ends_with("injected fault")) throw;
     }
     workload.disk.set_fault_hook(nullptr);
     if (std::exchange(is_dead, false) && kind != FaultKind::kProcessKill) {

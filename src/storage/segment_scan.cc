@@ -21,13 +21,13 @@ constexpr std::size_t kChunksPerTask = 32;
 }  // namespace
 
 void run_parallel_in_order(std::size_t count, std::size_t max_concurrency,
-                           const std::function<void(std::size_t)>& body) {
+                           const std::function<void(std::size_t index, std::size_t worker_index)>& body) {
   std::vector<std::exception_ptr> failures(count);
   std::atomic<std::size_t> next_index = 0;
-  run_parallel(std::min(count, max_concurrency), [&](std::size_t /*lane*/) {
+  run_parallel(std::min(count, max_concurrency), [&](std::size_t worker_index) {
     for (std::size_t index = next_index++; index < count; index = next_index++) {
       try {
-        body(index);
+        body(index, worker_index);
       } catch (...) {
         failures[index] = std::current_exception();
         next_index = count;
@@ -39,11 +39,10 @@ void run_parallel_in_order(std::size_t count, std::size_t max_concurrency,
   }
 }
 
-SegmentScan scan_segment(const RowTable& table, std::uint64_t first_row, std::size_t row_count,
-                         const Projection* projection, const ChunkVisitor& visit_chunk) {
-  SegmentScan scan;
+void scan_segment(const RowTable& table, std::uint64_t first_row, std::size_t row_count, const Projection* projection,
+                  SegmentScan& scan, const ChunkVisitor& visit_chunk) {
   scan.row_checksums.resize(row_count);
-  if (projection != nullptr) scan.sketches.resize(row_count);
+  scan.sketches.resize(projection != nullptr ? row_count : 0);
 
   const std::size_t dimension = table.get_dimension();
   const std::size_t chunk_row_count =
@@ -54,7 +53,7 @@ SegmentScan scan_segment(const RowTable& table, std::uint64_t first_row, std::si
                        table.locate_rows(first_row + row, std::min(row_count - row, chunk_row_count * kChunksPerTask)));
   }
 
-  run_parallel_in_order(tasks.size(), tasks.size(), [&](std::size_t task_index) {
+  run_parallel_in_order(tasks.size(), tasks.size(), [&](std::size_t task_index, std::size_t /*worker_index*/) {
     const auto& [first_in_segment, range] = tasks[task_index];
     ExtentReader reader = table.open_extent(range.extent_index);
     Matrix buffer(std::min(chunk_row_count, range.row_count), dimension);
@@ -72,7 +71,6 @@ SegmentScan scan_segment(const RowTable& table, std::uint64_t first_row, std::si
     }
   });
   scan.digest = compute_digest(view_bytes(scan.row_checksums));
-  return scan;
 }
 
 }  // namespace coreset

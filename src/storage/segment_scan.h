@@ -14,6 +14,7 @@
 
 namespace coreset {
 
+// Reuse one for consecutive segments: faulting in new memory costs as much as the projection.
 struct SegmentScan {
   Buffer<std::uint64_t> row_checksums;
   Buffer<Sketch> sketches;  // Empty without a projection.
@@ -25,12 +26,13 @@ using ChunkVisitor = std::function<void(const ExtentRange&, MatrixView rows, std
 
 // Reads, checksums and projects `row_count` rows from `first_row` in one parallel pass. `projection` and `visit_chunk`
 // may be null. If several chunks throw, rethrows the exception of the first.
-SegmentScan scan_segment(const RowTable& table, std::uint64_t first_row, std::size_t row_count,
-                         const Projection* projection, const ChunkVisitor& visit_chunk = nullptr);
+void scan_segment(const RowTable& table, std::uint64_t first_row, std::size_t row_count, const Projection* projection,
+                  SegmentScan& scan, const ChunkVisitor& visit_chunk = nullptr);
 
 // Like run_parallel, but starts indexes in ascending order, runs at most `max_concurrency` at a time, and rethrows the
-// exception of the lowest index that fails.
+// exception of the lowest index that fails. Concurrent calls have different values of `worker_index`, below
+// `max_concurrency`.
 void run_parallel_in_order(std::size_t count, std::size_t max_concurrency,
-                           const std::function<void(std::size_t)>& body);
+                           const std::function<void(std::size_t index, std::size_t worker_index)>& body);
 
 }  // namespace coreset

@@ -227,7 +227,12 @@ IngestReport SegmentStore::ingest_rows(const IngestRequest& request, VersionRegi
     directory.sync_entries();
     report.version = make_site_version(chain.back());
   }
-  if (report.version.version() > 0) registry.record_version(report.version);
+  try {
+    if (report.version.version() > 0) registry.record_version(report.version);
+  } catch (const Error& error) {
+    throw Error(error.get_code(), "version={} of dataset={:?} is stored but may not be recorded; repeat the ingest: {}",
+                report.version.version(), options.dataset, error.what());
+  }
   if (options.should_replace) try_collect_garbage();
   return report;
 }

@@ -74,9 +74,8 @@ bool SketchFile::is_row_intact(std::size_t row_index, std::span<const float> row
   return static_cast<RowChecksum>(compute_checksum(row)) == expected;
 }
 
-void write_sketch_file(File& file, const proto::Manifest& manifest, SegmentScan scan) {
+void write_sketch_file(File& file, const proto::Manifest& manifest, const SegmentScan& scan) {
   const Buffer<char> sketches = build_sketch_segment(scan.sketches, manifest.dimension());
-  scan.sketches = Buffer<Sketch>();
   Buffer<RowChecksum> row_checksums;
   if (has_row_checksums(manifest)) row_checksums.assign(scan.row_checksums.begin(), scan.row_checksums.end());
   file.write_at(0, make_header(manifest, scan.digest, view_bytes(sketches), view_bytes(row_checksums)));

@@ -33,6 +33,6 @@ class SketchFile {
 };
 
 // Writes to an empty file. `scan` must have sketches.
-void write_sketch_file(File& file, const proto::Manifest& manifest, SegmentScan scan);
+void write_sketch_file(File& file, const proto::Manifest& manifest, const SegmentScan& scan);
 
 }  // namespace coreset

@@ -143,6 +143,10 @@ std::uint64_t StagedVersion::reserve_rows(std::uint64_t row_count) {
   return std::exchange(row_file_size_bytes_, row_file_size_bytes_ + row_count * manifest_.dimension() * sizeof(float));
 }
 
+void StagedVersion::write_rows(std::uint64_t offset, MatrixView rows) {
+  row_file_->write_at(offset, view_bytes(rows.get_values()));
+}
+
 void StagedVersion::add_input(const IngestInput& input) {
   check_not_cancelled();
   proto::Extent extent;
@@ -204,7 +208,7 @@ void StagedVersion::copy_batches(proto::Extent& extent, RowReader& reader) {
       check_feature_names(extent.name(), reader.get_feature_names());
       extent.set_copy_offset_bytes(offset);
     }
-    row_file_->write_at(offset, view_bytes(batch.rows.get_view().get_values()));
+    write_rows(offset, batch.rows);
     if (reader.get_id_type() != IdType::kNone) {
       if (!id_writer_)
         id_writer_.emplace(file_system_, directory_.get_id_path(manifest_.file_id()), manifest_.file_id());
@@ -237,8 +241,7 @@ void StagedVersion::build_segments(std::size_t max_segment_row_count) {
     const proto::Extent& extent = manifest_.extents(static_cast<int>(chunk.extent_index));
     const float magnitude = validate_rows(rows, extent.name(), chunk.first_row);
     if (extent.has_copy_offset_bytes() && table.get_extent(chunk.extent_index).has_registered()) {
-      row_file_->write_at(extent.copy_offset_bytes() + chunk.first_row * rows.dimension * sizeof(float),
-                          view_bytes(rows.get_values()));
+      write_rows(extent.copy_offset_bytes() + chunk.first_row * rows.dimension * sizeof(float), rows);
     }
     std::uint64_t checksum = 0;
     for (std::size_t row = 0; row < checksums.size(); ++row) {
@@ -251,14 +254,16 @@ void StagedVersion::build_segments(std::size_t max_segment_row_count) {
   };
 
   std::vector<proto::Segment> segments((row_count_ + max_segment_row_count - 1) / max_segment_row_count);
-  run_parallel_in_order(segments.size(), kMaxConcurrentSegmentCount, [&](std::size_t index) {
+  std::vector<SegmentScan> scans(kMaxConcurrentSegmentCount);
+  run_parallel_in_order(segments.size(), scans.size(), [&](std::size_t index, std::size_t worker_index) {
     const std::uint64_t first_row = index * max_segment_row_count;
     const std::size_t row_count = std::min(max_segment_row_count, row_count_ - first_row);
-    SegmentScan scan = scan_segment(table, first_row, row_count, &projection, visit_chunk);
+    SegmentScan& scan = scans[worker_index];
+    scan_segment(table, first_row, row_count, &projection, scan, visit_chunk);
     segments[index].set_row_count(static_cast<std::uint32_t>(row_count));
     segments[index].set_digest(scan.digest);
     write_sketch_file(*file_system_.create_file(directory_.get_sketch_path(manifest_.file_id(), index)), manifest_,
-                      std::move(scan));
+                      scan);
   });
   check_sources_unchanged();
 

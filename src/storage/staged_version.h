@@ -49,6 +49,7 @@ class StagedVersion {
   void copy_batches(proto::Extent& extent, RowReader& reader);
   // Returns the offset at which the next rows are to be written.
   std::uint64_t reserve_rows(std::uint64_t row_count);
+  void write_rows(std::uint64_t offset, MatrixView rows);
   void check_sources_unchanged() const;
 
   const DatasetDirectory& directory_;

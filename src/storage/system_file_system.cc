@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstdlib>
+#include <mutex>
 #include <system_error>
 #include <utility>
 
@@ -121,6 +122,8 @@ class SystemFile final : public File, public FileLock {
   }
 
   void write_at(std::uint64_t offset, std::string_view bytes) override {
+    // The kernel serializes buffered writes to a file too, but its waiting threads spin.
+    const std::scoped_lock lock(write_mutex_);
     while (!bytes.empty()) {
       const auto size = static_cast<std::size_t>(
           check_result(TEMP_FAILURE_RETRY(pwrite(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset))),
@@ -143,6 +146,7 @@ class SystemFile final : public File, public FileLock {
  private:
   int descriptor_;
   Path path_;
+  std::mutex write_mutex_;
   bool should_sync_;
 };
 

@@ -43,7 +43,8 @@ const proto::Segment& VersionPart::get_segment(std::size_t segment_index) const 
 SegmentScan VersionPart::scan_verified_segment(std::size_t segment_index, const Projection* projection) const {
   const proto::Segment& segment = get_segment(segment_index);
   const std::uint64_t first_row = segment_first_rows_[segment_index];
-  SegmentScan scan = scan_segment(table_, first_row, segment.row_count(), projection);
+  SegmentScan scan;
+  scan_segment(table_, first_row, segment.row_count(), projection, scan);
   if (scan.digest == segment.digest()) return scan;
   std::vector<std::string> locations;
   for (std::size_t row = 0; row < segment.row_count();) {
@@ -135,13 +136,13 @@ const std::vector<std::unique_ptr<SketchFile>>& VersionPart::load_sketch_files()
 
 std::unique_ptr<SketchFile> VersionPart::rebuild_sketch_file(std::size_t segment_index) const {
   const Projection projection(manifest_.dimension(), manifest_.projection_seed());
-  SegmentScan scan = scan_verified_segment(segment_index, &projection);
+  const SegmentScan scan = scan_verified_segment(segment_index, &projection);
   // Another snapshot may have the old file mapped, so it is replaced and never overwritten.
   FileSystem& file_system = directory_.get_file_system();
   const std::filesystem::path temporary_path = directory_.get_temporary_path(runtime_.generate_identifier());
   const std::unique_ptr<File> file = file_system.create_file(temporary_path);
   try {
-    write_sketch_file(*file, manifest_, std::move(scan));
+    write_sketch_file(*file, manifest_, scan);
     file_system.rename_file(temporary_path, directory_.get_sketch_path(manifest_.file_id(), segment_index));
   } catch (const Error& error) {
     // kNotFound: a concurrent collection removed the temporary name. The open file is still complete.
