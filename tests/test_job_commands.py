@@ -146,6 +146,15 @@ def test_run_ignores_markers_but_refuses_rows_outside_a_site(input_directory, tm
         run_job(input_directory, tmp_path / "output", k=4)
 
 
+def test_run_refuses_sites_whose_columns_are_in_another_order(tmp_path):
+    for site, text in {"a": "x,y\n1,20\n", "b": "y,x\n20,1\n"}.items():
+        (tmp_path / "input/east" / site).mkdir(parents=True)
+        (tmp_path / "input/east" / site / "rows.csv").write_text(text)
+    with pytest.raises(CommandError, match="--feature-columns"):
+        run_job(tmp_path / "input", tmp_path / "output", k=1)
+    assert run_job(tmp_path / "input", tmp_path / "output", k=1, feature_columns="x,y").centers.tolist() == [[1, 20]]
+
+
 def test_run_shows_progress_on_a_terminal_and_cleans_up_after_ctrl_c(input_directory, tmp_path):
     options = {
         "k": 4,
