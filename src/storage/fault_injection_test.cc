@@ -186,6 +186,39 @@ TEST_P(FaultInjectionTest, FaultAtEachMutationLosesAndDuplicatesNothing) {
   }
 }
 
+// Leaves version 2, a replacement, renamed into place but not durable.
+void kill_replacement_after_rename(SiteFixture& site) {
+  site.ingest_rows(make_rows(10, 1));
+  site.disk.set_fault_hook([is_dead = std::make_shared<bool>()](FileOperation operation, const std::filesystem::path&) {
+    if (*is_dead) throw Error(ErrorCode::kUnavailable, "injected fault");
+    *is_dead = operation == FileOperation::kRename;
+  });
+  EXPECT_ERROR(site.ingest_rows(make_rows(10, 2), {.should_replace = true}), ErrorCode::kUnavailable);
+  site.disk.set_fault_hook(nullptr);
+}
+
+TEST(DoubleFaultTest, PowerLossDuringCollectionAfterKilledReplacementKeepsOneVersion) {
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    SiteFixture site;
+    kill_replacement_after_rename(site);
+    std::uint64_t mutation_count = 0;
+    site.disk.set_fault_hook([&](FileOperation, const std::filesystem::path&) {
+      if (mutation_count++ == seed % 4) site.disk.simulate_crash(0.5, seed);
+    });
+    EXPECT_ERROR(site.open_store().collect_garbage(), ErrorCode::kUnavailable);
+    const proto::SiteVersion version = site.pin_newest("job");
+    ASSERT_EQ(site.read_version(version), make_rows(10, version.version())) << seed;
+  }
+}
+
+TEST(DoubleFaultTest, AcceptedVersionOfKilledIngestSurvivesPowerLoss) {
+  SiteFixture site;
+  kill_replacement_after_rename(site);
+  EXPECT_EQ(site.open_store().accept_state("default", site.registry).version(), 2);
+  site.disk.simulate_crash();
+  EXPECT_EQ(site.read_version(site.pin_newest("job")), make_rows(10, 2));
+}
+
 INSTANTIATE_TEST_SUITE_P(AllFaults, FaultInjectionTest,
                          testing::Values(FaultKind::kError, FaultKind::kProcessKill, FaultKind::kPowerLoss,
                                          FaultKind::kTornPowerLoss));

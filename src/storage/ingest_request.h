@@ -50,8 +50,6 @@ struct IngestReport {
   std::uint64_t input_row_count = 0;
   std::uint64_t registered_row_count = 0;
   std::uint64_t skipped_row_count = 0;
-  // The name of each coordinate, if any input of the version had names.
-  std::vector<std::string> feature_names;
   // Set if nothing was added because this earlier version has the same key or content.
   std::optional<std::uint64_t> duplicate_version;
 };
@@ -63,7 +61,9 @@ class VersionRegistry {
 
   [[nodiscard]] virtual std::optional<proto::SiteVersion> get_recorded_version() = 0;
   // Throws if another site uses different values for the dataset. Called just before a version is committed.
-  virtual void reserve_dimension(std::uint32_t dimension, std::uint64_t projection_seed) = 0;
+  // `feature_name_checksum` is 0 for unnamed columns, which match any.
+  virtual void reserve_dimension(std::uint32_t dimension, std::uint64_t projection_seed,
+                                 std::uint64_t feature_name_checksum) = 0;
   virtual void record_version(const proto::SiteVersion& version) = 0;
   // Like record_version, but also replaces a later or unrelated record.
   virtual void accept_version(const proto::SiteVersion& version) = 0;

@@ -115,6 +115,17 @@ TEST_F(IngestTest, RefusedInputChangesNothingStored) {
   EXPECT_EQ(registry.get_required()->version(), 1);
 }
 
+TEST_F(IngestTest, OrderOfColumnNamesIsReservedWithTheCoordinator) {
+  const auto reserve_names = [](std::vector<std::string> names) {
+    SiteFixture site;
+    site.ingest_inputs({make_input({.rows = make_rows(1, 1, 2), .feature_names = std::move(names)})});
+    return site.registry.reserved_feature_name_checksum;
+  };
+  EXPECT_EQ(reserve_names({}), 0);
+  EXPECT_EQ(reserve_names({"x", "y"}), reserve_names({"x", "y"}));
+  EXPECT_NE(reserve_names({"x", "y"}), reserve_names({"y", "x"}));
+}
+
 TEST_F(IngestTest, FullDiskIsRefusedAndLeavesNoFiles) {
   ingest_rows(make_rows(100, 1));
   const auto expected_files = read_stored_files();

@@ -100,6 +100,12 @@ std::uint64_t count_added_rows(const proto::Manifest& manifest) {
   return row_count;
 }
 
+std::uint64_t compute_feature_name_checksum(const proto::Manifest& manifest) {
+  std::uint64_t checksum = 0;
+  for (const std::string& name : manifest.feature_names()) checksum = compute_checksum(name, checksum);
+  return checksum;
+}
+
 proto::SiteVersion make_site_version(const StoredManifest& manifest) {
   const proto::Manifest& contents = manifest.contents;
   proto::SiteVersion version;

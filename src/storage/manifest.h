@@ -31,6 +31,9 @@ StoredManifest decode_manifest(std::string_view bytes, std::string_view file_nam
 // Returns the number of rows that the manifest adds.
 std::uint64_t count_added_rows(const proto::Manifest& manifest);
 
+// Depends on the names' order. Returns 0 if there are none.
+std::uint64_t compute_feature_name_checksum(const proto::Manifest& manifest);
+
 proto::SiteVersion make_site_version(const StoredManifest& manifest);
 
 }  // namespace coreset

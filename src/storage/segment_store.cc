@@ -209,7 +209,6 @@ IngestReport SegmentStore::ingest_rows(const IngestRequest& request, VersionRegi
   const proto::Manifest& manifest = staged.get_manifest();
   IngestReport report{.input_row_count = count_added_rows(manifest),
                       .skipped_row_count = staged.get_skipped_row_count()};
-  report.feature_names.assign(manifest.feature_names().begin(), manifest.feature_names().end());
   for (const proto::Extent& extent : manifest.extents()) {
     if (extent.has_registered()) report.registered_row_count += extent.row_count();
   }
@@ -220,7 +219,8 @@ IngestReport SegmentStore::ingest_rows(const IngestRequest& request, VersionRegi
   const bool changes_rows = report.input_row_count > 0 || (options.should_replace && !chain.empty());
   if (changes_rows && !report.duplicate_version) {
     staged.sync_rows();
-    registry.reserve_dimension(manifest.dimension(), manifest.projection_seed());
+    registry.reserve_dimension(manifest.dimension(), manifest.projection_seed(),
+                               compute_feature_name_checksum(manifest));
     report.version = make_site_version(staged.commit_manifest());
   } else if (!chain.empty()) {
     // An earlier attempt may have died between its rename and its record.

@@ -123,7 +123,9 @@ class MockSource final : public RowSource {
 class MockRegistry final : public VersionRegistry {
  public:
   std::optional<proto::SiteVersion> get_recorded_version() override { return recorded; }
-  void reserve_dimension(std::uint32_t /*dimension*/, std::uint64_t /*projection_seed*/) override {
+  void reserve_dimension(std::uint32_t /*dimension*/, std::uint64_t /*projection_seed*/,
+                         std::uint64_t feature_name_checksum) override {
+    reserved_feature_name_checksum = feature_name_checksum;
     if (on_reserve) on_reserve();
   }
   void record_version(const proto::SiteVersion& version) override {
@@ -136,6 +138,7 @@ class MockRegistry final : public VersionRegistry {
   [[nodiscard]] const proto::SiteVersion* get_required() const { return recorded ? &*recorded : nullptr; }
 
   std::optional<proto::SiteVersion> recorded;
+  std::uint64_t reserved_feature_name_checksum = 0;
   std::function<void()> on_reserve;
   std::function<void()> on_record;
 };

@@ -16,8 +16,9 @@ class SiteRegistry final : public VersionRegistry {
   std::optional<proto::SiteVersion> get_recorded_version() override {
     return client_.get_site_version(dataset_, site_);
   }
-  void reserve_dimension(std::uint32_t dimension, std::uint64_t projection_seed) override {
-    client_.reserve_dimension(dataset_, site_, dimension, projection_seed);
+  void reserve_dimension(std::uint32_t dimension, std::uint64_t projection_seed,
+                         std::uint64_t feature_name_checksum) override {
+    client_.reserve_dimension(dataset_, site_, dimension, projection_seed, feature_name_checksum);
   }
   void record_version(const proto::SiteVersion& version) override {
     client_.record_site_version(dataset_, add_site(version));

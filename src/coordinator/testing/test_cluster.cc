@@ -35,8 +35,9 @@ class StoreRegistry final : public VersionRegistry {
   std::optional<proto::SiteVersion> get_recorded_version() override {
     return store_.find_site_version(dataset_, site_);
   }
-  void reserve_dimension(std::uint32_t dimension, std::uint64_t projection_seed) override {
-    store_.reserve_dimension(dataset_, site_, dimension, projection_seed);
+  void reserve_dimension(std::uint32_t dimension, std::uint64_t projection_seed,
+                         std::uint64_t feature_name_checksum) override {
+    store_.reserve_dimension(dataset_, site_, dimension, projection_seed, feature_name_checksum);
   }
   void record_version(const proto::SiteVersion& version) override {
     store_.record_site_version(dataset_, add_site(version));
