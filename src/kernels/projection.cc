@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <cmath>
+#include <numeric>
 
 #include "base/error.h"
 #include "base/random.h"
@@ -42,6 +43,18 @@ HWY_INLINE bool is_float32_sufficient(std::span<const float> row) {
   return max_magnitude <= 0x1p100F && max_magnitude >= 0x1p-100F && max_magnitude <= min_magnitude * 0x1p16F;
 }
 
+// Rounds each value up or down to float32 by a hash of all of them. Rounding to nearest would give rows that differ in
+// their last bits the same sketch, and seeding could then never tell a rare row from its common neighbor.
+HWY_INLINE void round_sketch(Sketch& sketch) {
+  constexpr std::uint64_t kDroppedBits = (std::uint64_t{1} << 29) - 1;
+  auto values = std::bit_cast<std::array<std::uint64_t, kSketchDimension>>(sketch);
+  const std::uint64_t hash = mix_bits(std::reduce(values.begin(), values.end()));
+  for (std::uint64_t axis = 0; axis < kSketchDimension; ++axis) {
+    values[axis] = (values[axis] + (-((hash >> axis) & 1) & kDroppedBits)) & ~kDroppedBits;
+  }
+  sketch = std::bit_cast<Sketch>(values);
+}
+
 // Each output value is one chain of fused multiply-adds in column order, so the vector width has no effect.
 template <std::size_t kRowCount>
 HWY_INLINE void project_tile(MatrixView rows, const Sketch* column_images, Sketch* output) {
@@ -73,12 +86,7 @@ HWY_INLINE void project_tile(MatrixView rows, const Sketch* column_images, Sketc
     }
   }
   for (std::size_t row = 0; row < kRowCount; ++row) {
-    if (!is_float32_sufficient(rows.get_row(row))) continue;
-    for (std::size_t axis = 0; axis < kSketchDimension; axis += kDoubleLaneCount) {
-      const auto rounded =
-          hn::DemoteTo(hn::Rebind<float, decltype(kDoubleTag)>(), hn::LoadU(kDoubleTag, &output[row][axis]));
-      hn::StoreU(hn::PromoteTo(kDoubleTag, rounded), kDoubleTag, &output[row][axis]);
-    }
+    if (is_float32_sufficient(rows.get_row(row))) round_sketch(output[row]);
   }
 }
 

@@ -115,7 +115,7 @@ std::size_t SketchSegment::get_row_index(std::size_t position) const {
 double SketchSegment::get_rounding_cost(std::size_t position) const {
   if (dimension_ <= kSketchDimension) return 0;
   const double squared_norm = compute_sketch_distance(get_sketch(position), Sketch{});
-  return squared_norm * (position < spans_[0].get_size() ? 0x1p-48 : 0x1p-106 * static_cast<double>(dimension_));
+  return squared_norm * (position < spans_[0].get_size() ? 0x1p-46 : 0x1p-106 * static_cast<double>(dimension_));
 }
 
 }  // namespace coreset
