@@ -71,6 +71,21 @@ def test_at_most_k_distinct_rows_are_returned_exactly(run_dataset, kind, seed):
 
 
 @pytest.mark.parametrize(
+    ("kind", "shape", "epsilon"),
+    [
+        ("unclustered", Shape(500_000, 8, 60), 0.05),
+        ("unclustered", Shape(400_000, 17, 100), 0.1),
+        ("overlapping_clusters", Shape(400_000, 48, 60), 0.05),
+        ("distant_tight_clusters", Shape(500_000, 24, 60), 0.05),
+    ],
+    ids=str,
+)
+def test_floor_holds_above_the_minimum_coreset_size(assert_floor, kind, shape, epsilon):
+    """At small k, the coreset's minimum size gives each center extra rows. These cases get none."""
+    assert_floor(kind, shape, epsilon=epsilon)
+
+
+@pytest.mark.parametrize(
     ("kind", "shape"),
     [
         ("image_patches", Shape(200_000, 64, 20)),

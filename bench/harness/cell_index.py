@@ -88,9 +88,10 @@ class CellIndex:
     def compute_moments(self, centers: FloatArray) -> ClusterMoments:
         total = ClusterMoments(np.zeros(len(centers)), np.zeros(centers.shape), np.zeros(len(centers)))
         is_parallel = self._row_count / len(self._blocks) * centers.size >= MIN_PARALLEL_BLOCK_OPERATIONS
-        map_blocks = map_parallel if is_parallel else map
-        for owners, moments in map_blocks(lambda block: block.compute_moments(centers), self._blocks):
-            total.weights[owners] += moments.weights
-            total.residual_sums[owners] += moments.residual_sums
-            total.costs[owners] += moments.costs
+        tasks = [[block] for block in self._blocks] if is_parallel else [self._blocks]
+        for results in map_parallel(lambda blocks: [block.compute_moments(centers) for block in blocks], tasks):
+            for owners, moments in results:
+                total.weights[owners] += moments.weights
+                total.residual_sums[owners] += moments.residual_sums
+                total.costs[owners] += moments.costs
         return total
