@@ -106,6 +106,7 @@ TEST_F(SegmentStoreTest, MissingDamagedOrMisplacedSketchFileIsRebuilt) {
   const proto::SiteVersion version = ingest_rows(make_rows(6 * kSegmentRowCount, 1)).version;
   const std::vector<std::filesystem::path> paths = find_files(".sketch");
   std::vector<std::string> expected;
+  expected.reserve(paths.size());
   for (const auto& path : paths) expected.push_back(read_whole_file(disk, path));
   disk.remove_file(paths[0]);
   disk.resize_file(paths[1], 0);
