@@ -39,23 +39,6 @@ struct RunOptions {
 struct IngestTotals {
   std::uint64_t row_count = 0;
   std::uint64_t skipped_row_count = 0;
-  // Of the first site that had named columns.
-  std::string named_site;
-  std::vector<std::string> feature_names;
-
-  void add_report(const std::string& site, const IngestReport& report) {
-    row_count += report.version.row_count();
-    skipped_row_count += report.skipped_row_count;
-    if (feature_names.empty()) {
-      named_site = site;
-      feature_names = report.feature_names;
-    }
-    const auto [actual, expected] = std::ranges::mismatch(report.feature_names, feature_names);
-    if (actual == report.feature_names.end() || expected == feature_names.end()) return;
-    throw Error(ErrorCode::kInvalidArgument,
-                "feature column {} is {:?} at site={}, but {:?} at site={}; list the columns with --feature-columns",
-                actual - report.feature_names.begin(), *actual, site, *expected, named_site);
-  }
 };
 
 // The first failure stops the other sites and is the one that is thrown.
@@ -81,7 +64,8 @@ IngestTotals ingest_sites(const ClusterConfig& config, ApiClient& client, const 
       const IngestReport report =
           site.files.empty() ? IngestReport() : ingest_site(config, client, site.site, site.files, options);
       const std::scoped_lock lock(mutex);
-      totals.add_report(site.site, report);
+      totals.row_count += report.version.row_count();
+      totals.skipped_row_count += report.skipped_row_count;
       progress.show_progress(static_cast<double>(++finished_site_count) / static_cast<double>(sites.size()),
                              fmt::format("ingest, {} rows", totals.row_count));
     } catch (const Error& error) {
