@@ -6,7 +6,7 @@ ENVIRONMENT_STAMP := $(ENVIRONMENT_DIRECTORY)/environment.yml
 export PATH := $(ENVIRONMENT_DIRECTORY)/bin:$(PATH)
 export CCACHE_BASEDIR := $(CURDIR)
 
-.PHONY: build build-tests configure demo environment format lint test
+.PHONY: build build-tests configure demo environment format lint package test
 
 # Tests and benchmarks run the programs of this build.
 export CORESET_BINARY_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/bin
@@ -23,6 +23,10 @@ build-tests: configure
 test: build-tests
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(CORE_COUNT) --output-on-failure
 	python -m pytest --numprocesses $(TEST_WORKER_COUNT) --dist worksteal $(PYTEST_FLAGS)
+
+package: build
+	python packaging/build_package.py --binary-directory $(BUILD_DIRECTORY)/bin \
+	  --environment $(ENVIRONMENT_DIRECTORY) --output-directory dist
 
 demo: build
 	@bench/demo
