@@ -2,6 +2,7 @@
 
 #include "coordinator/api.h"
 #include "coordinator/leader_election.h"
+#include "coordinator/status_page.h"
 #include "rpc/credentials.h"
 
 namespace coreset {
@@ -35,6 +36,7 @@ Coordinator::Coordinator(ClusterConfig config, const std::string& node_name, Tra
 Coordinator::~Coordinator() = default;
 
 HttpResponse Coordinator::handle_request(const HttpRequest& request) {
+  if (std::optional<HttpResponse> file = find_status_page_file(request)) return *std::move(file);
   return handle_api_request({.config = state_->config,
                              .node_name = state_->node_name,
                              .token = state_->token,
