@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "cli/coreset/commands.h"
 #include "cli/coreset/interrupt.h"
+#include "cli/coreset/supervision.h"
 
 namespace coreset {
 namespace {
@@ -52,6 +53,8 @@ int run_program(int argument_count, char** arguments) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("coreset"));
   CLI::App app{"Distributed k-means on a small weighted coreset", "coreset"};
   app.require_subcommand(1);
+  app.add_flag_callback("--supervised", enable_supervision,
+                        "For a parent program: stop when standard input closes, and report progress as JSON lines");
   for (const auto& [name, define_command] : get_command_definitions()) define_command(*app.add_subcommand(name));
   try {
     app.parse(argument_count, arguments);

@@ -8,6 +8,7 @@
 #include <set>
 #include <vector>
 
+#include "cli/coreset/supervision.h"
 #include "rpc/node_name.h"
 
 namespace coreset {
@@ -73,18 +74,23 @@ void print_result(const Json& job) {
 
 }  // namespace
 
-ProgressLine::ProgressLine() : is_visible_(isatty(STDERR_FILENO) != 0) {}
+ProgressLine::ProgressLine() : is_visible_(is_supervised() || isatty(STDERR_FILENO) != 0) {}
 
 ProgressLine::~ProgressLine() {
-  if (is_visible_) std::ignore = std::fputs("\r\033[K", stderr);
+  if (is_visible_ && !is_supervised()) std::ignore = std::fputs("\r\033[K", stderr);
 }
 
 void ProgressLine::show_progress(double fraction, std::string_view description) {
   if (!is_visible_) return;
+  fraction = std::clamp(fraction, 0.0, 1.0);
+  if (is_supervised()) {
+    const Json update = {{"completed_fraction", fraction}, {"description", description}};
+    std::ignore = std::fputs((format_json(update) + "\n").c_str(), stderr);
+    return;
+  }
   winsize window{};
   ioctl(STDERR_FILENO, TIOCGWINSZ, &window);
   const std::size_t column_count = window.ws_col > 0 ? window.ws_col : kDefaultColumnCount;
-  fraction = std::clamp(fraction, 0.0, 1.0);
   const std::string line =
       fmt::format("[{:<{}}] {:3.0f}% {}", std::string(static_cast<std::size_t>(fraction * kBarWidth), '#'), kBarWidth,
                   100 * fraction, description);
