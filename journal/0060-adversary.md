@@ -11,8 +11,9 @@ scaled by the block's radius. That is accurate to about 1e-6 of a good solution'
 triangle inequality skips most centers on separated data. The oracle recomputes whatever is reported.
 
 Two guesses about speed were wrong. A third of the CPU time was system time, and raising glibc's mmap threshold changed
-nothing (7.4 s against 7.1 s). Threads made small cases slower, through contention for the interpreter lock, so small blocks
-run serially and the tests use one process per core.
+nothing (7.4 s against 7.1 s). And cache-sized blocks of 2^19 values did not scale at all with threads, because of contention
+for the interpreter lock: blocks of 2^22 took the baseline on 4M × 64 from 33 s to 6.4 s on 8 threads. Small cells run
+serially, and the tests use one process per core.
 
 ## What makes the attack stronger
 
@@ -37,3 +38,9 @@ Starts matter. Fitting fewer centers and spending the rest on splitting clusters
 up to 20% more on mixtures and three times as much on heavy-tailed counts. The chosen attack probes eight starts and six
 relocations for 20 steps each, ascends the best for 200, and also runs the reference, so it is never weaker than it. On
 unclustered data, the worst case, nothing gained more than 2%, which suggests that the search is near the true maximum there.
+
+## Small k hides errors
+
+The first tests all used k = 12, where the coreset's minimum size gave each center 600 rows, and all passed with at most
+4.4%. At k = 60, with 360 rows per center, the same adversary found 5.6% (d = 8), 5.4% (d = 17) and 5.1% (d = 48) on
+unclustered data and 5.1% on overlapping clusters, and 11.1% at ε = 0.1 and k = 100. Those cases are now in the default suite.

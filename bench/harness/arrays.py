@@ -33,8 +33,11 @@ def map_parallel(function: Callable[[Item], Result], items: Iterable[Item]) -> I
 
 
 def split_rows(row_count: int, row_width: int) -> list[slice]:
-    """Returns consecutive blocks of rows that each hold about 2^19 values, and at least 512 rows."""
-    block_size = max(512, 2**19 // row_width)
+    """Returns consecutive blocks of rows that each hold about 2^22 values, and at least 512 rows.
+
+    Smaller blocks fit the cache better, but their threads spend most of the time waiting for the interpreter lock.
+    """
+    block_size = max(512, 2**22 // row_width)
     return [slice(start, min(start + block_size, row_count)) for start in range(0, row_count, block_size)]
 
 

@@ -21,7 +21,9 @@ def seed_centers(points: FloatArray, weights: FloatArray | None, k: int, random:
     trial_costs = np.empty((trial_count, len(points)))
 
     def evaluate_trials(offsets: FloatArray, block: slice) -> FloatArray:
-        distances = (-2 * offsets) @ (points[block] - origin).T
+        rows = points[block].astype(np.float64)
+        rows -= origin
+        distances = (-2 * offsets) @ rows.T
         distances += compute_squared_norms(offsets)[:, None]
         distances += norms[block]
         trial_costs[:, block] = np.maximum(np.minimum(distances, costs[block], out=distances), 0, out=distances)

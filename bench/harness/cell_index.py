@@ -9,7 +9,7 @@ from harness.arrays import FloatArray, IndexArray, compute_squared_norms, map_pa
 from harness.oracle import assign_rows
 
 # With fewer multiplications per block, threads spend more time contending for the interpreter lock than they save.
-MIN_PARALLEL_BLOCK_OPERATIONS = 2_000_000
+MIN_PARALLEL_BLOCK_OPERATIONS = 10_000_000
 
 
 @dataclass(frozen=True)
@@ -70,8 +70,10 @@ class CellIndex:
     def __init__(self, points: FloatArray, weights: FloatArray | None, anchors: FloatArray) -> None:
         anchors = np.asarray(anchors, np.float64)
         labels, costs = assign_rows(points, anchors)
-        order = np.lexsort((costs, labels))
-        cells = np.split(order, np.flatnonzero(np.diff(labels[order])) + 1)
+        order = np.argsort(labels.astype(np.min_scalar_type(len(anchors))), kind="stable")
+        unsorted_cells = np.split(order, np.flatnonzero(np.diff(labels[order])) + 1)
+        # A cell's outliers go into its last block, so the other blocks have small radii and few candidate centers.
+        cells = list(map_parallel(lambda cell: cell[np.argsort(costs[cell])], unsorted_cells))
 
         def build_block(row_indexes: IndexArray) -> _Block:
             anchor, radius = anchors[labels[row_indexes[0]]], float(np.sqrt(costs[row_indexes[-1]]))
