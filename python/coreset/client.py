@@ -1,0 +1,181 @@
+"""The client of the HTTP API."""
+
+import math
+import os
+import time
+import tomllib
+import uuid
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Self, Unpack, cast
+from urllib.parse import quote
+
+import numpy as np
+from numpy.typing import NDArray
+
+from coreset.documents import Job, JobOptions, JobOutput, Report, StrPath, Version
+from coreset.errors import (
+    ERROR_CLASSES_BY_CODE,
+    CoresetError,
+    InvalidArgumentError,
+    NotFoundError,
+    PermissionDeniedError,
+    WaitTimeoutError,
+)
+from coreset.progress import ProgressBar
+from coreset.transport import Transport, read_json, read_npy
+
+# The coordinator answers a poll as soon as the job ends, so this limits only the rate of progress updates.
+POLL_SECONDS = 0.5
+
+
+def read_text(path: Path) -> str:
+    try:
+        return path.read_text(encoding="utf-8-sig")
+    except OSError as error:
+        error_class = PermissionDeniedError if isinstance(error, PermissionError) else NotFoundError
+        raise error_class(f"cannot read path={path}: {error.strerror}") from None
+
+
+def make_job_target(job_id: str) -> str:
+    if not isinstance(job_id, str) or not job_id:
+        raise InvalidArgumentError(f'job_id={job_id!r:.100}, expected a non-empty string such as job["job_id"]')
+    return f"/v1/jobs/{quote(job_id, safe='')}"
+
+
+class Client:
+    """Submits and reads jobs. Thread-safe.
+
+    Every call follows the leader, and retries for `retry_seconds` while no coordinator answers. An attempt fails after
+    `timeout_seconds` without a byte. A method that creates a job returns it at once, and never creates it twice; pass
+    an `idempotency_key` to extend that to a repeated call.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        *,
+        ca_file: StrPath,
+        token: str,
+        retry_seconds: float = 20,
+        timeout_seconds: float = 10,
+    ) -> None:
+        urls = [urls] if isinstance(urls, str) else urls
+        self._transport = Transport(urls, ca_file, token.strip(), retry_seconds, timeout_seconds + POLL_SECONDS)
+
+    @classmethod
+    def from_config(cls, config_path: StrPath | None = None, *, retry_seconds: float = 20) -> Self:
+        """Reads the cluster's TOML file: by default $CORESET_CONFIG, or cluster.toml."""
+        path = Path(config_path or os.environ.get("CORESET_CONFIG") or "cluster.toml")
+        try:
+            config = tomllib.loads(read_text(path))
+            urls = [f"https://{coordinator['address']}" for coordinator in config["coordinators"]]
+        except (tomllib.TOMLDecodeError, KeyError, TypeError) as error:
+            raise InvalidArgumentError(f"cannot find the coordinators in config_path={path}: {error!r}") from None
+        directory = path.parent / config.get("credentials_directory", "credentials")
+        token = read_text(directory / "api_token")
+        return cls(urls, ca_file=directory / "ca.crt", token=token, retry_seconds=retry_seconds)
+
+    def submit_job(self, k: int, *, idempotency_key: str | None = None, **options: Unpack[JobOptions]) -> Job:
+        """Starts clustering the newest version of a dataset."""
+        return self._create_job("/v1/jobs", idempotency_key, k=k, **options)
+
+    def assign_labels(
+        self, job_id: str, *, site_timeout_seconds: int | None = None, idempotency_key: str | None = None
+    ) -> Job:
+        """Starts a job that labels every row at its site, and gives exact cluster sizes and the exact cost."""
+        target = f"{make_job_target(job_id)}/assign"
+        return self._create_job(target, idempotency_key, site_timeout_seconds=site_timeout_seconds)
+
+    def recluster_job(self, job_id: str, k: int, *, seed: int | None = None, idempotency_key: str | None = None) -> Job:
+        """Starts a job that solves for a smaller `k` on the stored coreset, without contacting a site."""
+        return self._create_job(f"{make_job_target(job_id)}/recluster", idempotency_key, k=k, seed=seed)
+
+    def rerun_job(self, job_id: str, *, idempotency_key: str | None = None) -> Job:
+        """Starts a job that recomputes a done job on the same data versions."""
+        return self._create_job(f"{make_job_target(job_id)}/rerun", idempotency_key)
+
+    def cancel_job(self, job_id: str) -> Job:
+        return cast(Job, self._request_json("POST", f"{make_job_target(job_id)}/cancel"))
+
+    def get_job(self, job_id: str) -> Job:
+        return cast(Job, self._request_json("GET", make_job_target(job_id)))
+
+    def list_jobs(self, limit: int = 50, *, before_sequence: int | None = None) -> list[Job]:
+        """Returns jobs newest first. For the next page, pass the last job's `sequence`."""
+        cursor = "" if before_sequence is None else f"&before_sequence={before_sequence:d}"
+        return cast(list[Job], self._request_json("GET", f"/v1/jobs?limit={limit:d}{cursor}")["jobs"])
+
+    def wait_for_job(
+        self, job_id: str, *, timeout_seconds: float | None = None, show_progress: bool | None = None
+    ) -> Job:
+        """Returns the job once it is done, or raises its error. A timeout or an interrupt leaves it running."""
+        deadline = math.inf if timeout_seconds is None else time.monotonic() + timeout_seconds
+        with ProgressBar(show_progress) as progress:
+            while True:
+                wait_seconds = min(POLL_SECONDS, max(0, deadline - time.monotonic()))
+                job: Job = self._request_json("GET", f"{make_job_target(job_id)}?wait_seconds={wait_seconds:.3f}")
+                if error := job["error"]:
+                    error_class = ERROR_CLASSES_BY_CODE.get(error["code"], CoresetError)
+                    raise error_class(error["message"], job)
+                if job["state"] == "done":
+                    return job
+                if time.monotonic() >= deadline:
+                    raise WaitTimeoutError(
+                        f"job_id={job_id} is still {job['state']} after timeout_seconds={timeout_seconds}", job
+                    )
+                progress.show_job(job)
+
+    def fetch_report(self, job_id: str) -> Report:
+        return cast(Report, self._request_json("GET", f"{make_job_target(job_id)}/report.json"))
+
+    def fetch_centers(self, job_id: str) -> NDArray[np.float32]:
+        return self._fetch_array(job_id, "centers.npy")
+
+    def fetch_output(self, job_id: str) -> JobOutput:
+        """Downloads a done job's centers, coreset and report."""
+        return JobOutput(
+            report=self.fetch_report(job_id),
+            centers=self.fetch_centers(job_id),
+            coreset_weights=self._fetch_array(job_id, "coreset_weights.npy"),
+            coreset_points=self._fetch_array(job_id, "coreset_points.npy"),
+        )
+
+    def estimate_job(
+        self,
+        k: int,
+        *,
+        link_mbit: float | None = None,
+        link_rtt_ms: float | None = None,
+        row_count: int | None = None,
+        dimension: int | None = None,
+        **options: Unpack[JobOptions],
+    ) -> dict[str, Any]:
+        """Returns a job's expected bytes, budget, memory and time, without contacting a site."""
+        body = {"link_mbit": link_mbit, "link_rtt_ms": link_rtt_ms, "row_count": row_count, "dimension": dimension}
+        return cast(dict[str, Any], self._request_json("POST", "/v1/estimate", {"k": k, **body, **options}))
+
+    def list_versions(self, dataset: str = "default") -> list[Version]:
+        """Returns each site's recorded version of `dataset`."""
+        return cast(list[Version], self._request_json("GET", f"/v1/datasets/{quote(dataset, safe='')}")["versions"])
+
+    def _create_job(self, target: str, idempotency_key: str | None, **members: Any) -> Job:
+        members["idempotency_key"] = idempotency_key or uuid.uuid4().hex
+        return cast(Job, self._request_json("POST", target, members))
+
+    def _request_json(self, method: str, target: str, body: dict[str, Any] | None = None) -> Any:
+        return self._transport.send_request(method, target, read_json, body)
+
+    def _fetch_array(self, job_id: str, name: str) -> NDArray[Any]:
+        return self._transport.send_request("GET", f"{make_job_target(job_id)}/{name}", read_npy)
+
+
+@dataclass(frozen=True)
+class Dataset:
+    """A running cluster's dataset, as the input of CoresetKMeans.fit."""
+
+    client: Client
+    name: str = "default"
+    excluded_sites: Sequence[str] = ()
+    site_timeout_seconds: int = 300

@@ -1,0 +1,171 @@
+"""Types of options and of the service's JSON documents. docs/api.md and docs/analytics.md describe each member."""
+
+import os
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import Any, Literal, TypeAlias, TypedDict
+
+import numpy as np
+from numpy.typing import NDArray
+
+StrPath: TypeAlias = str | os.PathLike[str]
+Metric: TypeAlias = Literal["euclidean", "cosine"]
+
+
+class JobOptions(TypedDict, total=False):
+    dataset: str
+    epsilon: float
+    seed: int
+    excluded_sites: Sequence[str]
+    site_timeout_seconds: int
+    standardize: bool
+    metric: Metric
+    skip_zero_vectors: bool
+    warm_start_job_id: str | None
+
+
+class ReaderOptions(TypedDict, total=False):
+    """The options of docs/input-formats.md."""
+
+    feature_columns: Sequence[str]
+    ignore_columns: Sequence[str]
+    id_column: str
+    delimiter: str
+    header: bool
+    skip_invalid_rows: bool
+    allow_precision_loss: bool
+
+
+class JobParameters(TypedDict):
+    dataset: str
+    k: int
+    epsilon: float
+    seed: int
+    excluded_sites: list[str]
+    site_timeout_seconds: int
+    standardize: bool
+    metric: Metric
+    skip_zero_vectors: bool
+    warm_start_job_id: str | None
+
+
+class ByteTotals(TypedDict):
+    total: int
+    cross_region: int
+
+
+class Step(TypedDict):
+    step: str
+    start_seconds: float
+    end_seconds: float | None
+
+
+class Link(TypedDict):
+    step: str
+    region: str
+    is_site_link: bool
+    is_cross_region: bool
+    downstream_bytes: int
+    upstream_bytes: int
+
+
+class BlockingNode(TypedDict):
+    node: str
+    reason: str
+    blocked_seconds: float
+
+
+class JobError(TypedDict):
+    code: str
+    message: str
+
+
+class Version(TypedDict):
+    site: str
+    store_id: str
+    version: int
+    digest: str
+    row_count: int
+    dimension: int
+    commit_unix_ms: int
+    max_magnitude: float
+    projection_seed: int
+
+
+class IngestReport(Version):
+    dataset: str
+    added_row_count: int
+    registered_row_count: int
+    skipped_row_count: int
+    duplicate_version: int | None
+
+
+class Drift(TypedDict):
+    distances: list[float]
+    previous_cluster_sizes: list[float]
+    relocated_ids: list[int]
+
+
+class JobResult(TypedDict):
+    point_count: int
+    dimension: int
+    center_count: int
+    coreset_row_count: int
+    reservoir_row_count: int
+    zero_vector_count: int
+    estimated_cost: float
+    exact_cost: float | None
+    digest: str
+    seeding: dict[str, int]
+    accuracy: dict[str, Any]
+
+
+class JobSummary(TypedDict):
+    """The members that a job and its report share."""
+
+    job_id: str
+    kind: Literal["cluster", "assign", "recluster"]
+    source_job_id: str | None
+    parameters: JobParameters
+    algorithm_version: int
+    submit_unix_ms: int
+    start_unix_ms: int | None
+    finish_unix_ms: int | None
+    job_seconds: float | None
+    bytes: ByteTotals
+    bytes_are_upper_bound: bool
+    budget: ByteTotals
+    steps: list[Step]
+    links: list[Link]
+    rerun: dict[str, Any] | None
+
+
+class Job(JobSummary):
+    state: Literal["pinning", "queued", "running", "done", "refused", "failed", "cancelled"]
+    sequence: int
+    idempotency_key: str
+    completed_fraction: float
+    blocking_nodes: list[BlockingNode]
+    is_released: bool
+    result: JobResult | None
+    error: JobError | None
+
+
+class Report(JobSummary, JobResult):
+    format_version: int
+    versions: list[Version]
+    cluster_sizes: list[float]
+    feature_mean: list[float] | None
+    feature_scale: list[float] | None
+    drift: Drift | None
+    ingest_seconds: float | None
+
+
+@dataclass(frozen=True, eq=False)
+class JobOutput:
+    """A done job's centers, weighted coreset and report."""
+
+    centers: NDArray[np.float32]
+    coreset_points: NDArray[np.float32]
+    coreset_weights: NDArray[np.float64]
+    report: Report = field(repr=False)

@@ -1,0 +1,102 @@
+"""Runs the `coreset` program as a child that cannot outlive this process."""
+
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+from collections.abc import Iterable, Mapping, Sequence
+from pathlib import Path
+from typing import IO, Any
+
+from coreset.documents import ReaderOptions
+from coreset.errors import ERROR_CLASSES_BY_EXIT_CODE, CoresetError, ProgramNotFoundError
+from coreset.progress import ProgressBar
+
+STOP_TIMEOUT_SECONDS = 15
+PROGRESS_PREFIX = '{"completed_fraction":'
+
+
+def find_program() -> str:
+    setting = os.environ.get("CORESET_PROGRAM")
+    if path := shutil.which(setting or "coreset"):
+        return path
+    cause = f"CORESET_PROGRAM={setting} is not executable" if setting else "it is not on PATH"
+    raise ProgramNotFoundError(
+        f"cannot run the coreset program: {cause}. Build it with `make build` or unpack a release, then add its "
+        "bin directory to PATH, or set the environment variable CORESET_PROGRAM to the program's path"
+    )
+
+
+def format_flags(options: Mapping[str, object]) -> list[str]:
+    """Turns link_mbit=20 into --link-mbit=20 and replace=True into --replace. Omits None and False."""
+    flags = []
+    for name, option in options.items():
+        flag = "--" + name.replace("_", "-")
+        values = option if isinstance(option, Iterable) and not isinstance(option, str) else [option]
+        for value in values:
+            if value is True:
+                flags.append(flag)
+            elif value is not None and value is not False:
+                # With "--name=", the parser would take the next argument as the value.
+                flags += [f"{flag}={value}"] if value != "" else [flag, ""]
+    return flags
+
+
+def format_reader_flags(options: ReaderOptions) -> list[str]:
+    if unknown_names := options.keys() - ReaderOptions.__optional_keys__:
+        raise TypeError(
+            f"unexpected keyword arguments {sorted(unknown_names)}, expected {sorted(ReaderOptions.__optional_keys__)}"
+        )
+    return format_flags({**options, "no_header": options.get("header") is False})
+
+
+def start_program(arguments: Sequence[str], stdout: IO[Any] | int, stderr: IO[Any] | int) -> subprocess.Popen[str]:
+    """The child stops when its standard input closes, as it does when this process ends in any way.
+
+    It has its own session, so a terminal's Ctrl-C or a notebook's interrupt reaches only Python.
+    """
+    return subprocess.Popen(
+        [find_program(), "--supervised", *arguments],
+        stdin=subprocess.PIPE,
+        stdout=stdout,
+        stderr=stderr,
+        encoding="utf-8",
+        errors="replace",
+        start_new_session=True,
+    )
+
+
+def stop_program(process: subprocess.Popen[str]) -> None:
+    with process:
+        process.terminate()
+        try:
+            process.wait(STOP_TIMEOUT_SECONDS)
+        except subprocess.TimeoutExpired:
+            process.kill()
+
+
+def make_program_error(exit_status: int, error_output: str) -> CoresetError:
+    message = error_output.strip().removeprefix("error: ") or f"the coreset program ended with status={exit_status}"
+    return ERROR_CLASSES_BY_EXIT_CODE.get(exit_status, CoresetError)(message)
+
+
+def run_program(command: str, flags: Sequence[str], operands: Sequence[str | Path], show_progress: bool | None) -> str:
+    """Returns the standard output, or raises the error that the exit status stands for."""
+    with tempfile.TemporaryFile("w+", encoding="utf-8") as output, ProgressBar(show_progress) as progress:
+        process = start_program([command, *flags, "--", *map(str, operands)], output, subprocess.PIPE)
+        diagnostics = ""
+        try:
+            for line in process.stderr or ():
+                if line.startswith(PROGRESS_PREFIX):
+                    update = json.loads(line)
+                    progress.show_progress(update["completed_fraction"], update["description"])
+                else:
+                    diagnostics += line
+            process.wait()
+        finally:
+            stop_program(process)
+        if process.returncode != 0:
+            raise make_program_error(process.returncode, diagnostics)
+        output.seek(0)
+        return output.read()

@@ -1,0 +1,54 @@
+"""Operations on a site's own directory. They run on the site's host, so rows and labels cross no link."""
+
+import json
+import tempfile
+from pathlib import Path
+from typing import Unpack, cast
+
+from coreset.documents import IngestReport, ReaderOptions, StrPath
+from coreset.errors import InvalidArgumentError
+from coreset.input_files import RowSource, list_paths, write_rows
+from coreset.program import format_flags, format_reader_flags, run_program
+
+
+def ingest_rows(
+    source: RowSource,
+    *,
+    site: str,
+    config_path: StrPath | None = None,
+    dataset: str = "default",
+    replace: bool = False,
+    register: bool = False,
+    key: str | None = None,
+    projection_seed: int | None = None,
+    show_progress: bool | None = None,
+    **reader_options: Unpack[ReaderOptions],
+) -> IngestReport:
+    """Adds files, an array or a data frame to a site's dataset as one version, as `coreset ingest` does.
+
+    Returns once the version is durable. Repeating a call adds nothing, unless it has a new `key`.
+    """
+    paths = list_paths(source)
+    if register and paths is None:
+        raise InvalidArgumentError("register=True needs files that stay in place, but the rows are in memory")
+    flags = format_reader_flags(reader_options) + format_flags(
+        {
+            "config": config_path,
+            "site": site,
+            "dataset": dataset,
+            "replace": bool(replace),
+            "register": bool(register),
+            "key": key,
+            "projection_seed": projection_seed,
+            "json": True,
+        }
+    )
+    with tempfile.TemporaryDirectory(prefix="coreset-") as directory:
+        output = run_program("ingest", flags, paths or [write_rows(source, Path(directory))], show_progress)
+    return cast(IngestReport, json.loads(output))
+
+
+def export_labels(job_id: str, output_path: StrPath, *, site: str, config_path: StrPath | None = None) -> None:
+    """Writes a site's rows of a done assign job to a Parquet file with the columns site, id, label and distance."""
+    flags = format_flags({"config": config_path, "site": site, "output": output_path})
+    run_program("export-labels", flags, [job_id], show_progress=None)

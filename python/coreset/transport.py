@@ -1,0 +1,158 @@
+"""HTTPS requests to whichever coordinator leads."""
+
+import http.client
+import json
+import ssl
+import time
+from collections.abc import Callable, Sequence
+from contextlib import closing
+from typing import Any, TypeVar
+from urllib.parse import urlsplit
+
+import numpy as np
+
+from coreset.documents import StrPath
+from coreset.errors import (
+    ERROR_CLASSES_BY_CODE,
+    CoresetError,
+    InvalidArgumentError,
+    NotFoundError,
+    PermissionDeniedError,
+    UnavailableError,
+)
+
+FIRST_RETRY_DELAY_SECONDS = 0.01
+MAX_RETRY_DELAY_SECONDS = 0.25
+
+Result = TypeVar("Result")
+
+
+class RetryableResponseError(Exception):
+    def __init__(self, message: str, leader_url: str | None) -> None:
+        super().__init__(message)
+        self.leader_url = leader_url
+
+
+def parse_url(url: str) -> tuple[str, int]:
+    try:
+        parts = urlsplit(url)
+        if parts.scheme == "https" and parts.hostname and parts.path in ("", "/"):
+            return parts.hostname, parts.port or http.client.HTTPS_PORT
+    except ValueError:
+        pass
+    raise InvalidArgumentError(f"url={url!r}, expected https://HOST:PORT")
+
+
+def encode_body(body: dict[str, Any]) -> bytes:
+    """Accepts NumPy scalars and arrays, and omits members that are None."""
+    members = {name: value for name, value in body.items() if value is not None}
+    try:
+        return json.dumps(members, allow_nan=False, default=lambda value: value.tolist()).encode()
+    except (AttributeError, ValueError) as error:
+        raise InvalidArgumentError(f"cannot encode parameters={members!r:.300} as JSON: {error}") from None
+
+
+def read_json(response: http.client.HTTPResponse) -> Any:
+    return json.loads(response.read())
+
+
+def read_npy(response: http.client.HTTPResponse) -> np.ndarray[Any, Any]:
+    """Reads the body into the array's own memory, without a copy."""
+    try:
+        np.lib.format.read_magic(response)
+        shape, _, dtype = np.lib.format.read_array_header_1_0(response)
+    except ValueError as error:
+        raise ConnectionError(f"cannot read the .npy header: {error}") from None
+    if dtype.kind != "f":
+        raise CoresetError(f"the array has dtype={dtype}, expected floating-point values")
+    array = np.empty(shape, dtype)
+    size_bytes = response.readinto(array.reshape(-1).view(np.uint8).data)
+    if size_bytes != array.nbytes:
+        raise ConnectionError(f"the body ended at size_bytes={size_bytes}, expected {array.nbytes}")
+    return array
+
+
+def decode_error(response: http.client.HTTPResponse) -> Exception:
+    try:
+        document = read_json(response)
+        code, message = document["error"]["code"], document["error"]["message"]
+    except (ValueError, KeyError, TypeError):
+        # A load balancer in front of the coordinators answers in its own format.
+        return RetryableResponseError(f"HTTP status={response.status}", None)
+    if code == UnavailableError.code:
+        return RetryableResponseError(message, (document.get("leader") or {}).get("url"))
+    return ERROR_CLASSES_BY_CODE.get(code, CoresetError)(message)
+
+
+class Transport:
+    """Opens one connection per attempt, so it is safe to share between threads and to inherit by fork."""
+
+    def __init__(
+        self, urls: Sequence[str], ca_file: StrPath, token: str, retry_seconds: float, timeout_seconds: float
+    ) -> None:
+        if not urls:
+            raise InvalidArgumentError("urls is empty, expected at least one coordinator")
+        if not (token.isascii() and token.isprintable()):
+            raise InvalidArgumentError("token has a character that is not printable ASCII")
+        self._addresses = [parse_url(url) for url in urls]
+        self._leader_address = self._addresses[0]
+        self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        self._retry_seconds = retry_seconds
+        self._timeout_seconds = timeout_seconds
+        # Unlike create_default_context, this trusts no system CA.
+        self._context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        self._context.minimum_version = ssl.TLSVersion.TLSv1_3
+        try:
+            self._context.load_verify_locations(ca_file)
+        except OSError as error:
+            raise NotFoundError(f"cannot load a certificate from ca_file={ca_file}: {error}") from None
+
+    def send_request(
+        self,
+        method: str,
+        target: str,
+        read_response: Callable[[http.client.HTTPResponse], Result],
+        body: dict[str, Any] | None = None,
+    ) -> Result:
+        """Retries for `retry_seconds` after the first failure, and then once more per coordinator."""
+        encoded_body = None if body is None else encode_body(body)
+        address = self._leader_address
+        candidates = list(dict.fromkeys([address, *self._addresses]))
+        failures: dict[tuple[str, int], Exception] = {}
+        deadline = None
+        final_attempt_count = 0
+        delay_seconds = FIRST_RETRY_DELAY_SECONDS
+        while True:
+            connection = http.client.HTTPSConnection(*address, timeout=self._timeout_seconds, context=self._context)
+            try:
+                with closing(connection):
+                    connection.request(method, target, encoded_body, self._headers)
+                    with connection.getresponse() as response:
+                        if response.status != http.client.OK:
+                            raise decode_error(response)
+                        result = read_response(response)
+                self._leader_address = address
+                return result
+            except (RetryableResponseError, OSError, http.client.HTTPException) as error:
+                failure = failures[address] = error
+
+            reasons = "; ".join(f"{host}:{port}: {error}" for (host, port), error in failures.items())
+            if all(isinstance(failures.get(candidate), ssl.SSLCertVerificationError) for candidate in candidates):
+                raise PermissionDeniedError(f"cannot verify any coordinator against ca_file: {reasons}")
+            deadline = deadline or time.monotonic() + self._retry_seconds
+            final_attempt_count += time.monotonic() >= deadline
+
+            # Coordinators take turns, except that a named leader that has not failed yet comes first.
+            candidates.remove(address)
+            candidates.append(address)
+            if isinstance(failure, RetryableResponseError) and failure.leader_url:
+                leader_address = parse_url(failure.leader_url)
+                if leader_address not in failures:
+                    candidates = list(dict.fromkeys([leader_address, *candidates]))
+            if final_attempt_count >= len(candidates):
+                raise UnavailableError(
+                    f"no coordinator served {method} {target} within retry_seconds={self._retry_seconds}: {reasons}"
+                )
+            address = candidates[0]
+            time.sleep(delay_seconds)
+            delay_seconds = min(2 * delay_seconds, MAX_RETRY_DELAY_SECONDS)
