@@ -39,6 +39,7 @@ function formatBytes(size) {
   return `${(size / 1000 ** exponent).toFixed(exponent === 0 ? 0 : 1)} ${["B", "kB", "MB", "GB", "TB"][exponent]}`;
 }
 
+const formatTitle = (job) => job.parameters.dataset + (job.source_job_id ? ` (${job.kind})` : "");
 const formatProgress = (job) =>
   job.job_seconds === null ? `${Math.round(100 * job.completed_fraction)}%` : formatSeconds(job.job_seconds);
 
@@ -48,7 +49,7 @@ export function renderJobList(jobs, selectedJobId) {
     createElement(
       "a",
       { href: `#${encodeURIComponent(job.job_id)}`, ariaCurrent: String(job.job_id === selectedJobId) },
-      createSpread(createElement("strong", {}, job.parameters.dataset), createBadge(job)),
+      createSpread(createElement("strong", {}, formatTitle(job)), createBadge(job)),
       createSpread(
         createCaption(`${formatTime(job.submit_unix_ms)}, k = ${formatCount(job.parameters.k)}`),
         createCaption(formatProgress(job)),
@@ -66,7 +67,7 @@ function renderSummary(job) {
     ...(result && {
       Rows: `${formatCount(result.point_count)} × ${result.dimension}`,
       "Coreset rows": formatCount(result.coreset_row_count),
-      "Estimated cost": result.estimated_cost.toPrecision(5),
+      [result.exact_cost ? "Exact cost" : "Estimated cost"]: (result.exact_cost || result.estimated_cost).toPrecision(5),
     }),
   };
   const createFigure = ([name, value]) =>
@@ -74,8 +75,9 @@ function renderSummary(job) {
   return createElement(
     "section",
     { id: "summary", className: "card" },
-    createSpread(createElement("h2", {}, parameters.dataset), createBadge(job)),
+    createSpread(createElement("h2", {}, formatTitle(job)), createBadge(job)),
     createCaption(`Job ${job.job_id}, key ${job.idempotency_key}, submitted ${formatTime(job.submit_unix_ms)}`),
+    job.source_job_id && createCaption(`Source job ${job.source_job_id}`),
     job.rerun && createCaption(`Rerun of job ${job.rerun.original_job_id}`),
     parameters.excluded_sites.length > 0 && createCaption(`Excluded sites: ${parameters.excluded_sites.join(", ")}`),
     createElement("dl", {}, ...Object.entries(figures).map(createFigure)),
@@ -103,23 +105,26 @@ function renderSteps(job, nowUnixMs) {
 }
 
 function renderBytes(job) {
-  const createBudgetRow = (name, key) => [
-    name,
-    createBar(0, job.bytes[key], job.budget[key]),
-    `${formatBytes(job.bytes[key])} of ${formatBytes(job.budget[key])}`,
-  ];
-  const getLinkName = (link) => `${link.region}: relay to ${link.is_site_link ? "sites" : "coordinator"}`;
-  const linkRows = [...Map.groupBy(job.links, getLinkName)].map(([name, steps]) => {
+  const createMeter = (label, size, budget) => createElement("div", {}, label, createBar(0, size, budget));
+  const createTotalMeter = (name, key) => {
+    const sizes = createElement("span", {}, `${formatBytes(job.bytes[key])} of ${formatBytes(job.budget[key])}`);
+    return createMeter(createSpread(name, sizes), job.bytes[key], job.budget[key]);
+  };
+  const createLinkMeter = (steps) => {
     const size = steps.reduce((sum, step) => sum + step.downstream_bytes + step.upstream_bytes, 0);
-    const budget = steps[0].is_cross_region ? job.budget.cross_region : job.budget.total;
-    return [name, createBar(0, size, budget), formatBytes(size)];
-  });
-  linkRows.sort(([left], [right]) => left.localeCompare(right));
-  const totalRows = [createBudgetRow("Between regions", "cross_region"), createBudgetRow("All links", "total")];
+    return createMeter(formatBytes(size), size, steps[0]?.is_cross_region ? job.budget.cross_region : job.budget.total);
+  };
+  const rows = [...Map.groupBy(job.links, (link) => link.region)].map(([region, links]) => [
+    region,
+    createLinkMeter(links.filter((link) => !link.is_site_link)),
+    createLinkMeter(links.filter((link) => link.is_site_link)),
+  ]);
   return createCard(
     "bytes",
-    job.bytes_are_upper_bound ? "Bytes (upper bound after a crash)" : "Bytes",
-    createTable(["Link", "Share of its budget", "Sent"], [...totalRows, ...linkRows]),
+    job.bytes_are_upper_bound ? "Bytes against budget (upper bound after a crash)" : "Bytes against budget",
+    createTotalMeter("Between regions", "cross_region"),
+    createTotalMeter("All links", "total"),
+    createTable(["Relay of", "With coordinator", "With sites"], rows),
   );
 }
 

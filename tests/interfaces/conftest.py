@@ -1,0 +1,27 @@
+import numpy as np
+import pytest
+
+import coreset
+from harness.product import BINARY_DIRECTORY
+
+
+@pytest.fixture(autouse=True)
+def select_program(monkeypatch):
+    monkeypatch.setenv("CORESET_PROGRAM", str(BINARY_DIRECTORY / "coreset"))
+    monkeypatch.delenv("CORESET_CONFIG", raising=False)
+
+
+@pytest.fixture
+def rows():
+    """1,200 rows in 4 separated clusters; row i is in cluster i % 4."""
+    random = np.random.default_rng(0)
+    return (np.tile(30 * np.eye(4, 6), (300, 1)) + random.normal(size=(1200, 6))).astype(np.float32)
+
+
+@pytest.fixture
+def cluster(rows):
+    """Two sites in two regions, each with half of `rows`."""
+    with coreset.LocalCluster(site_count=2, thread_count=2) as cluster:
+        for site, site_rows in zip(cluster.site_names, np.split(rows, 2), strict=True):
+            coreset.ingest_rows(site_rows, site=site, config_path=cluster.config_path)
+        yield cluster
