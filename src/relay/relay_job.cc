@@ -1,5 +1,7 @@
 #include "relay/relay_job.h"
 
+#include <limits>
+
 #include "algorithm/message_bounds.h"
 #include "base/message.h"
 #include "codec/seed_codec.h"
@@ -66,7 +68,13 @@ proto::DrawReply RelayJob::draw_candidates(SiteAccess& access, const LogView& lo
     check_argument(draw.site_index() < log.sites->get_site_count(), "cannot draw from site_index={}, expected below {}",
                    draw.site_index(), log.sites->get_site_count());
   }
-  if (std::exchange(draw_round_, request.round()) != request.round()) candidates_.clear();
+  // A late copy of an earlier request would discard the current candidates and make the sites recompute their costs.
+  const std::pair position(access.epoch, request.round());
+  if (position < draw_position_) {
+    throw Error(ErrorCode::kConflict, "cannot draw round={} in epoch={}: a later request has superseded it",
+                request.round(), access.epoch);
+  }
+  if (std::exchange(draw_position_, position).second != request.round()) candidates_.clear();
   candidates_.resize(request.draws_size());
   client_.fill_slots(
       access, candidates_,
@@ -84,7 +92,8 @@ proto::DrawReply RelayJob::draw_candidates(SiteAccess& access, const LogView& lo
   return reply;
 }
 
-ReservoirCollector& RelayJob::get_collector(const LogView& log) {
+ReservoirCollector& RelayJob::get_collector(const SiteAccess& access, const LogView& log) {
+  draw_position_ = std::max(draw_position_, {access.epoch, std::numeric_limits<std::uint32_t>::max()});
   if (!collector_) collector_ = std::make_unique<ReservoirCollector>(*log.sites, log.cell_count);
   return *collector_;
 }
@@ -92,7 +101,7 @@ ReservoirCollector& RelayJob::get_collector(const LogView& log) {
 const proto::ReservoirSummary& RelayJob::collect_reservoir(SiteAccess& access, const LogView& log) {
   check_argument(log.rates != nullptr, "cannot sample: the log has no sampling rates");
   if (!reservoir_summary_) {
-    reservoir_ = get_collector(log).collect_reservoir(access, *log.rates);
+    reservoir_ = get_collector(access, log).collect_reservoir(access, *log.rates);
     reservoir_summary_ = std::make_unique<proto::ReservoirSummary>();
     reservoir_summary_->set_row_count(reservoir_.weights.size());
     auto& cell_weights = *reservoir_summary_->mutable_cell_weights();
@@ -116,12 +125,12 @@ RegionSummary& RelayJob::get_summary(SiteAccess& access, const LogView& log) {
 
 std::string RelayJob::compute_payload(const proto::RelayRequest& request, const LogView& log) {
   SiteAccess access{request.epoch(), Milliseconds(request.site_wait_ms()), log.seed_log_size,
-                    request.site_byte_allowance()};
+                    request.site_byte_limit()};
   std::unique_lock lock(sites_mutex_);
   if (request.has_pin()) return pin_versions(access, request.pin()).SerializeAsString();
   check_argument(log.sites != nullptr, "cannot serve job_id={}: the log has no setup", request.job_id());
   if (request.has_draw()) return draw_candidates(access, log, request.draw()).SerializeAsString();
-  if (request.has_count()) return get_collector(log).collect_counts(access).SerializeAsString();
+  if (request.has_count()) return get_collector(access, log).collect_counts(access).SerializeAsString();
   if (request.has_sample()) return collect_reservoir(access, log).SerializeAsString();
 
   RegionSummary& summary = get_summary(access, log);

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/sketch.h"
@@ -36,7 +37,7 @@ class RelayJob {
   [[nodiscard]] proto::DrawReply draw_candidates(SiteAccess& access, const LogView& log,
                                                  const proto::DrawRequest& request);
   // The next three require sites_mutex_.
-  [[nodiscard]] ReservoirCollector& get_collector(const LogView& log);
+  [[nodiscard]] ReservoirCollector& get_collector(const SiteAccess& access, const LogView& log);
   [[nodiscard]] const proto::ReservoirSummary& collect_reservoir(SiteAccess& access, const LogView& log);
   [[nodiscard]] RegionSummary& get_summary(SiteAccess& access, const LogView& log);
 
@@ -51,7 +52,7 @@ class RelayJob {
 
   std::mutex sites_mutex_;  // Held while a request calls sites.
   std::vector<std::optional<proto::SiteVersion>> pinned_versions_;
-  std::uint32_t draw_round_ = 0;
+  std::pair<std::uint64_t, std::uint32_t> draw_position_;  // The latest epoch and its latest round.
   std::vector<std::optional<proto::SiteCandidates>> candidates_;
   std::unique_ptr<ReservoirCollector> collector_;
   Reservoir reservoir_;  // Moves into summary_.

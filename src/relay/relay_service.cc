@@ -18,14 +18,14 @@ struct RelayService::State {
   }
 
   proto::RelayReply release_job(const proto::RelayRequest& request) {
-    if (const auto job = sessions.remove_session(request.job_id())) job->cancel_calls();
+    if (const auto job = sessions.release_session(request.job_id(), request.epoch())) job->cancel_calls();
     const proto::ReleaseRequest& release = request.release();
     const auto get_site_name = [&](std::size_t index) { return release.sites(static_cast<int>(index)); };
     proto::SiteRequest site_request;
     site_request.mutable_release()->set_dataset(release.dataset());
     site_request.mutable_release()->set_release_pins(release.release_pins());
     SiteClient client(request.job_id(), transport, runtime);
-    SiteAccess access{.epoch = request.epoch(), .byte_allowance = std::numeric_limits<std::int64_t>::max()};
+    SiteAccess access{.epoch = request.epoch(), .byte_limit = std::numeric_limits<std::int64_t>::max()};
     std::vector<std::optional<std::string>> confirmations(release.sites_size());
     proto::RelayReply reply;
     try {
@@ -51,12 +51,15 @@ RelayService::RelayService(Transport& transport, Runtime& runtime)
 
 RelayService::~RelayService() = default;
 
+std::size_t RelayService::get_session_count() const { return state_->sessions.get_session_count(); }
+
 std::string RelayService::handle_request(std::string_view request) {
   const auto parsed = parse_message<proto::RelayRequest>(request);
   state_->check_epoch(parsed.epoch());
   if (parsed.has_release()) return state_->release_job(parsed).SerializeAsString();
-  const auto job = state_->sessions.open_session(
-      parsed.job_id(), [&] { return std::make_shared<RelayJob>(parsed.job_id(), state_->transport, state_->runtime); });
+  const auto job = state_->sessions.open_session(parsed.job_id(), parsed.epoch(), [&] {
+    return std::make_shared<RelayJob>(parsed.job_id(), state_->transport, state_->runtime);
+  });
   return job->handle_request(parsed).SerializeAsString();
 }
 

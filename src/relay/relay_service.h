@@ -19,6 +19,9 @@ class RelayService {
   // A RequestHandler.
   [[nodiscard]] std::string handle_request(std::string_view request);
 
+  // Returns the number of jobs that hold memory here.
+  [[nodiscard]] std::size_t get_session_count() const;
+
  private:
   struct State;
   std::unique_ptr<State> state_;

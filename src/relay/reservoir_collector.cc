@@ -11,17 +11,17 @@
 namespace coreset {
 namespace {
 
-// Splits `items` into requests of at most `page_size`, and calls store_row(item, row) for each float32 row returned.
+// Removes `items` in requests of at most one page, and calls store_row(item, row) for each float32 row returned.
 template <typename Item, typename Fetch, typename Store>
-void fetch_float_rows(std::span<const Item> items, const JobPlan& plan, const Fetch& fetch_page,
-                      const Store& store_row) {
-  for (std::size_t first = 0; first < items.size(); first += plan.sample_page_row_count) {
-    const std::span<const Item> page = items.subspan(first, std::min(plan.sample_page_row_count, items.size() - first));
+void fetch_float_rows(std::vector<Item>& items, const JobPlan& plan, const Fetch& fetch_page, const Store& store_row) {
+  while (!items.empty()) {
+    const std::span<const Item> page = std::span(items).last(std::min(plan.sample_page_row_count, items.size()));
     const Matrix rows =
         parse_matrix(fetch_page(page, page.size() * plan.dimension * sizeof(float)), plan.dimension, "exact rows");
     check_argument(rows.get_row_count() == page.size(), "cannot use exact rows: row_count={}, expected {}",
                    rows.get_row_count(), page.size());
     for (std::size_t index = 0; index < page.size(); ++index) store_row(page[index], rows.get_row(index));
+    items.resize(items.size() - page.size());
   }
 }
 

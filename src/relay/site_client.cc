@@ -4,19 +4,19 @@
 
 #include "algorithm/message_bounds.h"
 #include "base/message.h"
+#include "rpc/node_name.h"
 #include "rpc/retry.h"
 
 namespace coreset {
 namespace {
 
 constexpr std::size_t kMaxConcurrentCallCount = 256;
-constexpr Milliseconds kMaxBackoff{200};
 // A blockage report crosses the thin link, so only its first sites carry a reason.
 constexpr int kMaxReasonCount = 4;
 constexpr std::size_t kMaxReasonSize = 600;
 
-struct InsufficientAllowance : std::exception {
-  explicit InsufficientAllowance(std::uint64_t size) : size_bytes(size) {}
+struct DeniedCall : std::exception {
+  explicit DeniedCall(std::uint64_t size) : size_bytes(size) {}
   std::uint64_t size_bytes;
 };
 
@@ -25,8 +25,9 @@ struct TaskOutcome {
   std::uint64_t denied_bytes = 0;
 };
 
-// Protobuf strings must be valid UTF-8, so the cut may not split a character.
-std::string truncate_reason(const std::string& reason) {
+// Protobuf strings must be valid UTF-8, but a message may quote any path, and the cut may not split a character.
+std::string make_reason(const std::string& message) {
+  const std::string reason = escape_name(message);
   std::size_t size = std::min(reason.size(), kMaxReasonSize);
   while (size > 0 && size < reason.size() && (reason[size] & 0xC0) == 0x80) --size;
   return reason.substr(0, size);
@@ -45,30 +46,37 @@ void SiteClient::append_seeds(std::string encoded_seeds) {
 std::string SiteClient::exchange_bytes(SiteAccess& access, const std::string& step, const std::string& site,
                                        const std::string& request, std::uint64_t max_reply_bytes) {
   const std::uint64_t reserved_bytes = compute_call_byte_bound(request.size() + max_reply_bytes);
-  {
-    const std::lock_guard lock(mutex_);
-    if (reserved_bytes > access.byte_allowance) throw InsufficientAllowance(reserved_bytes);
-    access.byte_allowance -= reserved_bytes;
-  }
+  const Milliseconds start_time = runtime_.get_monotonic_time();
+  std::unique_lock lock(mutex_);
+  SiteState& state = sites_[site];
+  if (start_time < state.next_attempt_time) throw Error(ErrorCode::kUnavailable, "{}", state.failure);
+  if (committed_bytes_ + reserved_bytes > access.byte_limit) throw DeniedCall(reserved_bytes);
+  committed_bytes_ += reserved_bytes;
+  lock.unlock();
+
   ByteCount bytes;
-  const auto settle_call = [&](bool has_failed) {
-    const std::lock_guard lock(mutex_);
-    const bool had_failed = std::exchange(sites_[site].has_failed, has_failed);
-    if (has_failed) {
-      bytes.received += bound_lost_reply_bytes(bytes, max_reply_bytes, !had_failed);
-      is_upper_bound_ |= bytes.sent > 0;
-    }
+  const auto settle_call = [&](std::uint64_t lost_bytes) {
     step_bytes_[step].sent += bytes.sent;
-    step_bytes_[step].received += bytes.received;
-    access.byte_allowance += reserved_bytes;
-    access.byte_allowance -= std::min(access.byte_allowance, bytes.sent + bytes.received);
+    step_bytes_[step].received += bytes.received + lost_bytes;
+    committed_bytes_ = committed_bytes_ - reserved_bytes + bytes.sent + bytes.received + lost_bytes;
+    is_upper_bound_ |= lost_bytes > 0;
   };
   try {
     std::string reply = transport_.call(site, request, {max_reply_bytes, stop_source_.get_token()}, bytes);
-    settle_call(false);
+    lock.lock();
+    settle_call(0);
+    state.first_failure_time.reset();
     return reply;
-  } catch (const Error&) {
-    settle_call(true);
+  } catch (const Error& error) {
+    const Milliseconds now = runtime_.get_monotonic_time();
+    lock.lock();
+    settle_call(bound_lost_bytes(bytes, reserved_bytes, !state.first_failure_time));
+    if (!is_retryable(error)) throw;
+    if (!state.first_failure_time) state.first_failure_time = now;
+    state.failure = error.what();
+    state.next_attempt_time = start_time + compute_attempt_interval(bytes, now - *state.first_failure_time);
+    // The seeds may have arrived, and asking costs less than sending them again.
+    state.log_size = std::max(state.log_size, access.seed_log_size);
     throw;
   }
 }
@@ -107,7 +115,7 @@ void SiteClient::complete_tasks(const SiteAccess& access, std::vector<std::size_
     run_concurrently(runtime_, pending.size(), kMaxConcurrentCallCount, [&](std::size_t index) {
       try {
         run_task(pending[index]);
-      } catch (const InsufficientAllowance& denial) {
+      } catch (const DeniedCall& denial) {
         outcomes[index].denied_bytes = denial.size_bytes;
       } catch (const Error& error) {
         if (!is_retryable(error))
@@ -121,19 +129,21 @@ void SiteClient::complete_tasks(const SiteAccess& access, std::vector<std::size_
     for (std::size_t index = 0; index < pending.size(); ++index) {
       const TaskOutcome& outcome = outcomes[index];
       if (outcome.failure || outcome.denied_bytes > 0) remaining.push_back(pending[index]);
-      blockage.set_required_allowance(blockage.required_allowance() + outcome.denied_bytes);
+      blockage.set_denied_bytes(blockage.denied_bytes() + outcome.denied_bytes);
+      blockage.set_max_denied_bytes(std::max(blockage.max_denied_bytes(), outcome.denied_bytes));
       if (!outcome.failure) continue;
       proto::BlockingNode& node = *blockage.add_sites();
       node.set_node(get_site_name(pending[index]));
-      if (blockage.sites_size() <= kMaxReasonCount) node.set_reason(truncate_reason(*outcome.failure));
+      if (blockage.sites_size() <= kMaxReasonCount) node.set_reason(make_reason(*outcome.failure));
     }
     const bool has_progressed = remaining.size() < pending.size();
     pending = std::move(remaining);
     // Completed calls return the unused part of their reservation, which may now suffice for the denied ones.
-    if (pending.empty() || (blockage.required_allowance() > 0 && has_progressed)) continue;
-    if (blockage.required_allowance() > 0 || runtime_.get_monotonic_time() >= deadline)
+    if (pending.empty() || (blockage.denied_bytes() > 0 && has_progressed)) continue;
+    if (blockage.denied_bytes() > 0 || runtime_.get_monotonic_time() >= deadline)
       throw BlockedRequest(std::move(blockage));
-    runtime_.sleep_for(compute_backoff(++failure_count, kMaxBackoff), stop_source_.get_token());
+    runtime_.sleep_for(compute_backoff(++failure_count), stop_source_.get_token());
+    if (stop_source_.stop_requested()) throw Error(ErrorCode::kCancelled, "job_id={} was released", job_id_);
   }
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -23,11 +22,11 @@ struct SiteAccess {
   Milliseconds wait_time{};
   // The number of seed batches on which the request is evaluated.
   std::size_t seed_log_size = 0;
-  // The bytes that remain. Guarded by the SiteClient.
-  std::uint64_t byte_allowance = 0;
+  // On the SiteClient's cumulative bytes.
+  std::uint64_t byte_limit = 0;
 };
 
-// Unwinds a request that sites or the byte allowance keep from completing. RelayService turns it into a reply.
+// Unwinds a request that sites or the byte limit keep from completing. RelayService turns it into a reply.
 struct BlockedRequest : std::exception {
   explicit BlockedRequest(proto::SiteBlockage details) : blockage(std::move(details)) {}
   proto::SiteBlockage blockage;
@@ -66,7 +65,10 @@ class SiteClient {
  private:
   struct SiteState {
     std::size_t log_size = 0;  // As far as known.
-    bool has_failed = false;   // In the last call.
+    // Set from a failed call to the next that succeeds.
+    std::optional<Milliseconds> first_failure_time;
+    std::string failure;
+    Milliseconds next_attempt_time = Milliseconds::min();
   };
 
   void complete_tasks(const SiteAccess& access, std::vector<std::size_t> pending,
@@ -84,6 +86,7 @@ class SiteClient {
   JobLog seed_log_;
   std::map<std::string, SiteState> sites_;
   std::map<std::string, ByteCount> step_bytes_;
+  std::uint64_t committed_bytes_ = 0;  // The sum of step_bytes_ and the open calls' reservations.
   bool is_upper_bound_ = false;
 };
 

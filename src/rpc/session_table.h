@@ -1,51 +1,81 @@
 #pragma once
 
+#include <algorithm>
 #include <chrono>
+#include <cstdint>
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 
+#include "base/error.h"
 #include "base/runtime.h"
 
 namespace coreset {
 
-// A node's cached state per job. A session that was never released, because its coordinator was unreachable, is
-// dropped at a later lookup once it has been idle for an hour. Thread-safe.
+// A node's cached state per job. A released job is remembered, so that a request which its release overtook cannot
+// create the session again. Entries that have been idle for an hour are dropped at a later call. Thread-safe.
 template <typename Session>
 class SessionTable {
  public:
   explicit SessionTable(Runtime& runtime) : runtime_(runtime) {}
 
-  // Returns the session of `job_id`, created by `create_session()` if there is none.
+  // Returns the session of `job_id`, created by `create_session()` if there is none. Throws kCancelled if the job was
+  // released in `epoch` or later. A later epoch may run it again, from a restored job store.
   template <typename Factory>
-  std::shared_ptr<Session> open_session(const std::string& job_id, const Factory& create_session) {
-    const Milliseconds now = runtime_.get_monotonic_time();
+  std::shared_ptr<Session> open_session(const std::string& job_id, std::uint64_t epoch, const Factory& create_session) {
     const std::lock_guard lock(mutex_);
-    std::erase_if(entries_, [&](const auto& entry) {
-      return entry.first != job_id && now - entry.second.last_use > std::chrono::hours(1);
-    });
-    auto position = entries_.find(job_id);
-    if (position == entries_.end()) position = entries_.emplace(job_id, Entry{create_session()}).first;
-    position->second.last_use = now;
-    return position->second.session;
+    Entry& entry = use_unreleased_entry(job_id, epoch);
+    if (!entry.session) entry.session = create_session();
+    return entry.session;
+  }
+
+  // Throws as open_session does.
+  void check_not_released(const std::string& job_id, std::uint64_t epoch) {
+    const std::lock_guard lock(mutex_);
+    use_unreleased_entry(job_id, epoch);
   }
 
   // Returns the removed session, or null. Requests in progress keep it alive.
-  std::shared_ptr<Session> remove_session(const std::string& job_id) {
+  std::shared_ptr<Session> release_session(const std::string& job_id, std::uint64_t epoch) {
     const std::lock_guard lock(mutex_);
-    auto node = entries_.extract(job_id);
-    return node ? std::move(node.mapped().session) : nullptr;
+    Entry& entry = use_entry(job_id);
+    entry.release_epoch = std::max(entry.release_epoch.value_or(0), epoch);
+    return std::move(entry.session);
+  }
+
+  [[nodiscard]] std::size_t get_session_count() const {
+    const std::lock_guard lock(mutex_);
+    return std::ranges::count_if(entries_, [](const auto& entry) { return entry.second.session != nullptr; });
   }
 
  private:
   struct Entry {
     std::shared_ptr<Session> session;
+    std::optional<std::uint64_t> release_epoch;
     Milliseconds last_use{};
   };
 
+  // Both require mutex_.
+  Entry& use_entry(const std::string& job_id) {
+    const Milliseconds now = runtime_.get_monotonic_time();
+    Entry& entry = entries_[job_id];
+    entry.last_use = now;
+    std::erase_if(entries_, [&](const auto& other) { return now - other.second.last_use > std::chrono::hours(1); });
+    return entry;
+  }
+
+  Entry& use_unreleased_entry(const std::string& job_id, std::uint64_t epoch) {
+    Entry& entry = use_entry(job_id);
+    if (entry.release_epoch >= epoch) {
+      throw Error(ErrorCode::kCancelled, "cannot serve job_id={}: it has ended and was released", job_id);
+    }
+    return entry;
+  }
+
   Runtime& runtime_;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::map<std::string, Entry> entries_;
 };
 

@@ -8,10 +8,19 @@
 
 namespace coreset {
 
+// How far a call got, which tells whether the peer may have worked, or sent a reply that never arrived.
+enum class RequestState : std::uint8_t {
+  kUnsent,    // At most a connection and a handshake were attempted.
+  kSent,      // Some or all of the request was written.
+  kAnswered,  // The whole reply, or the handler's error, was read.
+};
+
 // Bytes that a socket carried, including TLS handshakes, TLS records and HTTP headers.
 struct ByteCount {
   std::uint64_t sent = 0;
   std::uint64_t received = 0;
+  // Of the last call that added to the counts.
+  RequestState request_state = RequestState::kUnsent;
 };
 
 struct CallOptions {

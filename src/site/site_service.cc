@@ -32,6 +32,8 @@ struct SiteService::State {
     const proto::PinRequest& pin = request.pin();
     check_argument(pin.required_size() == 1 && pin.required(0).site() == site_name,
                    "cannot pin job_id={}: the request is not addressed to site={}", request.job_id(), site_name);
+    const std::lock_guard lock(pin_mutex);
+    sessions.check_not_released(request.job_id(), request.epoch());
     proto::SiteVersion version = wait_on_error(ErrorCode::kDataLoss, [&] {
       return store.pin_version(request.job_id(), pin.dataset(), &pin.required(0), pin.is_rerun());
     });
@@ -42,7 +44,8 @@ struct SiteService::State {
   }
 
   proto::SiteReply release_job(const proto::SiteRequest& request) {
-    sessions.remove_session(request.job_id());
+    sessions.release_session(request.job_id(), request.epoch());
+    const std::lock_guard lock(pin_mutex);
     if (request.release().release_pins()) store.release_pin(request.job_id(), request.release().dataset());
     proto::SiteReply reply;
     reply.set_payload("");
@@ -53,7 +56,7 @@ struct SiteService::State {
     store.check_epoch(request.epoch());
     if (request.has_pin()) return pin_version(request);
     if (request.has_release()) return release_job(request);
-    const auto session = sessions.open_session(request.job_id(), std::make_shared<SiteSession>);
+    const auto session = sessions.open_session(request.job_id(), request.epoch(), std::make_shared<SiteSession>);
     const std::lock_guard lock(session->mutex);
     if (!session->job) {
       session->job =
@@ -67,12 +70,15 @@ struct SiteService::State {
   std::string site_name;
   SegmentStore& store;
   SessionTable<SiteSession> sessions;
+  std::mutex pin_mutex;  // Keeps a pin in progress from following its release.
 };
 
 SiteService::SiteService(std::string site_name, SegmentStore& store, Runtime& runtime)
     : state_(new State{std::move(site_name), store, SessionTable<SiteSession>(runtime)}) {}
 
 SiteService::~SiteService() = default;
+
+std::size_t SiteService::get_session_count() const { return state_->sessions.get_session_count(); }
 
 std::string SiteService::handle_request(std::string_view request) {
   return wait_on_error(ErrorCode::kResourceExhausted, [&] {

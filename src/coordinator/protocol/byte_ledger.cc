@@ -23,6 +23,16 @@ std::uint64_t subtract_saturating(std::uint64_t left, std::uint64_t right) { ret
 
 }  // namespace
 
+std::uint64_t ByteLedger::Account::get_reported_site_bytes() const { return sum_traffic(stored.session_traffic()); }
+
+std::uint64_t ByteLedger::Account::get_charged_site_bytes() const {
+  return std::max(get_reported_site_bytes(), unanswered_limit);
+}
+
+std::uint64_t ByteLedger::Account::get_reserved_site_bytes() const {
+  return std::max(get_charged_site_bytes(), open_limits.empty() ? 0 : *open_limits.rbegin());
+}
+
 ByteLedger::ByteLedger(const proto::JobSpecification& specification, JobContext& context)
     : job_id_(specification.job_id()), context_(context) {
   for (const proto::Region& region : specification.regions()) {
@@ -51,7 +61,8 @@ void ByteLedger::add_session_bytes(LinkTable& links, const Account& account) {
   for (const proto::LinkBytes& link : account.stored.session_traffic().steps()) {
     add_link_bytes(links, account, true, link.step(), {link.downstream_bytes(), link.upstream_bytes()});
   }
-  add_link_bytes(links, account, true, kUnconfirmedStep, {.received = account.uncertain_site_bytes});
+  add_link_bytes(links, account, true, kUnconfirmedStep,
+                 {.received = account.get_charged_site_bytes() - account.get_reported_site_bytes()});
 }
 
 void ByteLedger::load_stored() {
@@ -63,8 +74,8 @@ void ByteLedger::load_stored() {
   for (const proto::RelayAccount& stored_account : stored.accounts()) {
     Account& account = accounts_[stored_account.relay()];
     account.stored = stored_account;
-    account.uncertain_site_bytes = stored_account.unconfirmed_site_bytes();
-    account.durable_site_bytes = sum_traffic(stored_account.session_traffic()) + account.uncertain_site_bytes;
+    account.unanswered_limit = account.get_reported_site_bytes() + stored_account.unconfirmed_site_bytes();
+    account.durable_limit = account.unanswered_limit;
     add_link_bytes(links_, account, false, kUnconfirmedStep, {.received = stored_account.unconfirmed_link_bytes()});
     is_upper_bound_ |= stored_account.unconfirmed_link_bytes() > 0;
   }
@@ -91,44 +102,44 @@ ByteBudget ByteLedger::sum_bytes(bool includes_reservations) const {
   for (const auto& [key, link] : links_)
     add_bytes(link.downstream_bytes() + link.upstream_bytes(), link.is_cross_region());
   for (const auto& [relay, account] : accounts_) {
-    add_bytes(sum_traffic(account.stored.session_traffic()) + account.uncertain_site_bytes, false);
-    if (!includes_reservations) continue;
-    add_bytes(account.reserved_link_bytes, account.stored.is_cross_region());
-    add_bytes(account.reserved_site_bytes, false);
+    add_bytes(includes_reservations ? account.get_reserved_site_bytes() : account.get_charged_site_bytes(), false);
+    if (includes_reservations) add_bytes(account.reserved_link_bytes, account.stored.is_cross_region());
   }
   return sums;
 }
 
-void ByteLedger::throw_exhausted(std::uint64_t required_bytes) const {
-  const std::lock_guard lock(mutex_);
-  const ByteBudget sums = sum_bytes(true);
-  throw Error(ErrorCode::kResourceExhausted,
-              "job_id={} stopped at its byte budget: required_bytes={} with total={} of {} and cross_region={} of {} "
-              "sent or reserved; repair the failing nodes or links and submit the job again",
-              job_id_, required_bytes, sums.total, budget_.total, sums.cross_region, budget_.cross_region);
-}
-
-ByteReservation ByteLedger::reserve_bytes(const std::string& relay, std::uint64_t link_bytes,
-                                          std::uint64_t site_bytes) {
+std::optional<ByteReservation> ByteLedger::reserve_bytes(const std::string& relay, const ByteDemand& demand) {
   std::unique_lock lock(mutex_);
   Account& account = accounts_.at(relay);
   const ByteBudget sums = sum_bytes(true);
-  if (sums.total + link_bytes > budget_.total ||
-      (account.stored.is_cross_region() && sums.cross_region + link_bytes > budget_.cross_region)) {
-    lock.unlock();
-    throw_exhausted(link_bytes);
+  const std::uint64_t reported_bytes = account.get_reported_site_bytes();
+  const std::uint64_t granted_bytes = account.get_reserved_site_bytes() - reported_bytes;
+  // Each call to an unknown session may reach another process, so only one of them can be given a limit.
+  const bool may_call_sites = account.stored.session_id() != 0 || (demand.may_start_session && granted_bytes == 0);
+  const std::uint64_t min_site_bytes = may_call_sites ? demand.min_site_bytes : 0;
+  const std::uint64_t required_bytes =
+      demand.link_bytes + subtract_saturating(std::min(min_site_bytes, budget_.total), granted_bytes);
+  const std::uint64_t free_bytes = subtract_saturating(budget_.total, sums.total);
+  if (required_bytes > free_bytes ||
+      (account.stored.is_cross_region() &&
+       demand.link_bytes > subtract_saturating(budget_.cross_region, sums.cross_region))) {
+    if (sums.total > sum_bytes(false).total) return std::nullopt;
+    throw Error(ErrorCode::kResourceExhausted,
+                "job_id={} stopped at its byte budget: required_bytes={} with total={} of {} and cross_region={} of {} "
+                "sent or unconfirmed; repair the failing nodes or links and submit the job again",
+                job_id_, required_bytes, sums.total, budget_.total, sums.cross_region, budget_.cross_region);
   }
   // Concurrent calls need their share of what remains. A relay that gets too little asks again.
-  const ByteReservation reservation{relay, link_bytes,
-                                    std::min(site_bytes, (budget_.total - sums.total - link_bytes) / 2)};
+  const std::uint64_t site_bytes =
+      std::max(min_site_bytes, std::min(demand.site_bytes, granted_bytes + (free_bytes - demand.link_bytes) / 2));
+  ByteReservation reservation{relay, account.stored.session_id(), demand.link_bytes,
+                              may_call_sites ? reported_bytes + site_bytes : 0};
   account.reserved_link_bytes += reservation.link_bytes;
-  account.reserved_site_bytes += reservation.site_bytes;
+  account.open_limits.insert(reservation.site_byte_limit);
   const std::uint64_t link_exposure = account.link_bytes + account.reserved_link_bytes;
-  const std::uint64_t site_exposure =
-      sum_traffic(account.stored.session_traffic()) + account.uncertain_site_bytes + account.reserved_site_bytes;
-  if (link_exposure > account.durable_link_bytes || site_exposure > account.durable_site_bytes) {
+  if (link_exposure > account.durable_link_bytes || reservation.site_byte_limit > account.durable_limit) {
     account.durable_link_bytes = link_exposure + kHeadroomBytes;
-    account.durable_site_bytes = site_exposure + kHeadroomBytes;
+    account.durable_limit = std::max(account.get_charged_site_bytes(), *account.open_limits.rbegin() + kHeadroomBytes);
     ++required_version_;
   }
   lock.unlock();
@@ -136,35 +147,46 @@ ByteReservation ByteLedger::reserve_bytes(const std::string& relay, std::uint64_
   return reservation;
 }
 
-void ByteLedger::settle_call(const ByteReservation& reservation, const std::string& step, const ByteCount& link_bytes,
-                             const proto::RelayReply* reply) {
+void ByteLedger::replace_session(Account& account, std::uint64_t session_id) {
+  account.unanswered_limit = account.get_reserved_site_bytes();
+  is_upper_bound_ |= account.unanswered_limit > account.get_reported_site_bytes();
+  add_session_bytes(links_, account);
+  account.stored.set_session_id(session_id);
+  account.stored.clear_session_traffic();
+  account.open_limits.clear();
+  account.unanswered_limit = 0;
+  account.durable_limit = 0;
+}
+
+std::uint64_t ByteLedger::settle_call(const ByteReservation& reservation, const std::string& step,
+                                      const CallOutcome& outcome) {
   const std::lock_guard lock(mutex_);
   Account& account = accounts_.at(reservation.relay);
+  const ByteCount bytes{.sent = outcome.bytes.sent, .received = outcome.bytes.received + outcome.lost_bytes};
   account.reserved_link_bytes -= reservation.link_bytes;
-  account.reserved_site_bytes -= reservation.site_bytes;
-  account.link_bytes += link_bytes.sent + link_bytes.received;
-  add_link_bytes(links_, account, false, step, link_bytes);
-  if (reply == nullptr) {
-    if (link_bytes.sent == 0) return;
-    is_upper_bound_ = true;
-    // A session does the work of a repeated request once, so repeated failures do not add up.
-    account.uncertain_site_bytes = std::max(account.uncertain_site_bytes, reservation.site_bytes);
-    return;
+  account.link_bytes += bytes.sent + bytes.received;
+  add_link_bytes(links_, account, false, step, bytes);
+  is_upper_bound_ |= outcome.lost_bytes > 0;
+
+  // The limit of a call to a replaced session has been charged already, and its reply must not revive that session.
+  const proto::RelayReply* reply = outcome.reply;
+  if (reservation.session_id == account.stored.session_id()) {
+    account.open_limits.extract(reservation.site_byte_limit);
+    if (reply == nullptr && outcome.bytes.request_state != RequestState::kUnsent) {
+      account.unanswered_limit = std::max(account.unanswered_limit, reservation.site_byte_limit);
+    }
+    if (reply != nullptr && reply->session_id() != reservation.session_id)
+      replace_session(account, reply->session_id());
   }
-  if (reply->session_id() != account.stored.session_id()) {
-    add_session_bytes(links_, account);
-    is_upper_bound_ |= account.uncertain_site_bytes > 0;
-    account.stored.set_session_id(reply->session_id());
-    account.stored.clear_session_traffic();
-    account.uncertain_site_bytes = 0;
-    account.durable_site_bytes = 0;
-  }
-  // A reply without a payload may overtake an earlier request that is still calling sites.
-  if (reply->has_payload()) account.uncertain_site_bytes = 0;
-  if (sum_traffic(reply->site_traffic()) > sum_traffic(account.stored.session_traffic())) {
-    *account.stored.mutable_session_traffic() = reply->site_traffic();
-  }
+  if (reply == nullptr || reply->session_id() != account.stored.session_id()) return 0;
+
+  if (reply->has_payload()) account.unanswered_limit = 0;
   is_upper_bound_ |= reply->site_traffic().is_upper_bound();
+  // Replies may arrive out of order.
+  const std::uint64_t added_bytes =
+      subtract_saturating(sum_traffic(reply->site_traffic()), account.get_reported_site_bytes());
+  if (added_bytes > 0) *account.stored.mutable_session_traffic() = reply->site_traffic();
+  return added_bytes;
 }
 
 void ByteLedger::store_if_outdated() {
@@ -178,9 +200,8 @@ void ByteLedger::store_if_outdated() {
   for (const auto& [relay, account] : accounts_) {
     proto::RelayAccount& copy = *stored.add_accounts() = account.stored;
     copy.set_unconfirmed_link_bytes(subtract_saturating(account.durable_link_bytes, account.link_bytes));
-    copy.set_unconfirmed_site_bytes(
-        std::max(account.uncertain_site_bytes + account.reserved_site_bytes,
-                 subtract_saturating(account.durable_site_bytes, sum_traffic(copy.session_traffic()))));
+    copy.set_unconfirmed_site_bytes(std::max(account.durable_limit, account.get_reserved_site_bytes()) -
+                                    account.get_reported_site_bytes());
   }
   lock.unlock();
   context_.store_blob(kLedgerKey, stored.SerializeAsString());
@@ -190,7 +211,7 @@ void ByteLedger::store_if_outdated() {
 void ByteLedger::flush() {
   {
     const std::lock_guard lock(mutex_);
-    for (auto& [relay, account] : accounts_) account.durable_link_bytes = account.durable_site_bytes = 0;
+    for (auto& [relay, account] : accounts_) account.durable_link_bytes = account.durable_limit = 0;
     ++required_version_;
   }
   store_if_outdated();
@@ -210,7 +231,7 @@ void ByteLedger::fill_progress(proto::JobProgress& progress) const {
   progress.mutable_budget()->set_total(budget_.total);
   progress.mutable_budget()->set_cross_region(budget_.cross_region);
   progress.set_bytes_are_upper_bound(is_upper_bound_ || std::ranges::any_of(accounts_, [](const auto& entry) {
-                                       return entry.second.uncertain_site_bytes > 0;
+                                       return entry.second.unanswered_limit > entry.second.get_reported_site_bytes();
                                      }));
 }
 

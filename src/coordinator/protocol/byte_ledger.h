@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <map>
 #include <mutex>
+#include <optional>
+#include <set>
 #include <string>
 #include <tuple>
 
@@ -13,18 +15,37 @@
 
 namespace coreset {
 
-// The bytes set aside for one call to a relay.
+// What one call to a relay needs.
+struct ByteDemand {
+  std::uint64_t link_bytes = 0;      // Between coordinator and relay.
+  std::uint64_t site_bytes = 0;      // An estimate, between the relay and its sites.
+  std::uint64_t min_site_bytes = 0;  // With less, the relay is known to make no progress.
+  // Whether a relay whose session is unknown may call sites. That saves a round trip, but if the call fails, its
+  // site_bytes stay charged for good.
+  bool may_start_session = false;
+};
+
+// The bytes set aside for one call.
 struct ByteReservation {
   std::string relay;
-  std::uint64_t link_bytes = 0;  // Between coordinator and relay.
-  std::uint64_t site_bytes = 0;  // Between the relay and its sites.
+  std::uint64_t session_id = 0;  // 0 if unknown.
+  std::uint64_t link_bytes = 0;
+  // On the session's cumulative site bytes, so that repeated and concurrent calls do not add up.
+  std::uint64_t site_byte_limit = 0;
+};
+
+// How a call ended.
+struct CallOutcome {
+  ByteCount bytes;
+  std::uint64_t lost_bytes = 0;              // A bound on what the relay sent in vain.
+  const proto::RelayReply* reply = nullptr;  // Null if the call failed.
 };
 
 // Counts a job's bytes and enforces its budget across retries and restarts. Thread-safe.
 //
 // Invariant: the stored ledger, including its unconfirmed bytes, is at least what has been sent, because a reservation
-// is stored before its call starts. Bytes whose fate is unknown stay charged, unless the same relay session later
-// reports its exact count.
+// is stored before its call starts. A session with an unanswered call is charged that call's limit until it returns a
+// payload, which shows that no earlier request has a site left to call.
 class ByteLedger {
  public:
   ByteLedger(const proto::JobSpecification& specification, JobContext& context);
@@ -32,14 +53,12 @@ class ByteLedger {
   // Loads the stored ledger on the first call.
   void set_budget(const ByteBudget& budget);
 
-  // Reserves `link_bytes`, and as much of `site_bytes` as the budget can spare. Throws kResourceExhausted if
-  // `link_bytes` do not fit.
-  [[nodiscard]] ByteReservation reserve_bytes(const std::string& relay, std::uint64_t link_bytes,
-                                              std::uint64_t site_bytes);
+  // Reserves link_bytes and min_site_bytes, and as much of site_bytes as the budget can spare. If the first two do not
+  // fit, returns nothing while other reservations are open, and otherwise throws kResourceExhausted.
+  [[nodiscard]] std::optional<ByteReservation> reserve_bytes(const std::string& relay, const ByteDemand& demand);
 
-  // Replaces `reservation` with the call's bytes. `reply` is null if the call failed.
-  void settle_call(const ByteReservation& reservation, const std::string& step, const ByteCount& link_bytes,
-                   const proto::RelayReply* reply);
+  // Replaces `reservation` with the call's bytes. Returns the site bytes that the reply is the first to report.
+  std::uint64_t settle_call(const ByteReservation& reservation, const std::string& step, const CallOutcome& outcome);
 
   // Stores the exact counts. No reservation may be open.
   void flush();
@@ -47,19 +66,23 @@ class ByteLedger {
   // Returns 0 if no session of `relay` has answered.
   [[nodiscard]] std::uint64_t get_session_id(const std::string& relay) const;
 
-  [[noreturn]] void throw_exhausted(std::uint64_t required_bytes) const;
-
   void fill_progress(proto::JobProgress& progress) const;
 
  private:
   struct Account {
+    // The session's cumulative site bytes: as reported, with unanswered calls, and with open calls too.
+    [[nodiscard]] std::uint64_t get_reported_site_bytes() const;
+    [[nodiscard]] std::uint64_t get_charged_site_bytes() const;
+    [[nodiscard]] std::uint64_t get_reserved_site_bytes() const;
+
     proto::RelayAccount stored;    // The unconfirmed bytes are set only in copies.
     std::uint64_t link_bytes = 0;  // Settled since the ledger was loaded.
     std::uint64_t reserved_link_bytes = 0;
-    std::uint64_t reserved_site_bytes = 0;
-    std::uint64_t uncertain_site_bytes = 0;  // Granted to calls that never answered.
-    std::uint64_t durable_link_bytes = 0;    // The stored ledger covers link_bytes up to this value.
-    std::uint64_t durable_site_bytes = 0;    // Likewise for the current session's bytes.
+    std::uint64_t durable_link_bytes = 0;  // The stored ledger covers link_bytes up to this value.
+    // Limits on the current session.
+    std::multiset<std::uint64_t> open_limits;
+    std::uint64_t unanswered_limit = 0;
+    std::uint64_t durable_limit = 0;
   };
   using LinkKey = std::tuple<std::string, bool, std::string>;  // Region, is_site_link, step.
   using LinkTable = std::map<LinkKey, proto::LinkBytes>;
@@ -69,7 +92,8 @@ class ByteLedger {
   static void add_session_bytes(LinkTable& links, const Account& account);
   void load_stored();
   void store_if_outdated();
-  // The next two require mutex_.
+  // The next three require mutex_.
+  void replace_session(Account& account, std::uint64_t session_id);
   [[nodiscard]] LinkTable list_links() const;
   [[nodiscard]] ByteBudget sum_bytes(bool includes_reservations) const;
 

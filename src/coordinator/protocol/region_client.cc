@@ -1,6 +1,7 @@
 #include "coordinator/protocol/region_client.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/message.h"
 #include "rpc/retry.h"
@@ -9,28 +10,47 @@ namespace coreset {
 namespace {
 
 constexpr std::uint64_t kReplyOverheadBytes = 4096;
+// No message is larger, so a relay that asks for more is faulty.
+constexpr std::uint64_t kMaxRequestedBytes = std::uint64_t{1} << 48;
+// How long a relay retries its sites between two reports. It passes kUsualSiteWait only in a long outage.
 constexpr Milliseconds kMinSiteWait{250};
-constexpr Milliseconds kMaxSiteWait{8000};
-// A refused connection costs no bytes, so it is retried sooner than a failure that did.
-constexpr Milliseconds kMaxRefusedBackoff{200};
-constexpr Milliseconds kMaxBackoff{2000};
+constexpr Milliseconds kUsualSiteWait{8000};
+constexpr Milliseconds kMaxSiteWait{45'000};
+constexpr Milliseconds kMaxProbeInterval{20'000};
 // Another relay must fetch the reservoir again, so one failure is no reason to change.
 constexpr std::uint32_t kFailoverFailureCount = 2;
+
+proto::RelayReply parse_reply(const std::string& relay, std::string_view bytes) {
+  auto reply = parse_message<proto::RelayReply>(bytes);
+  const std::uint64_t requested_bytes =
+      std::max({reply.payload_size_bytes(), reply.blockage().denied_bytes(), reply.blockage().max_denied_bytes()});
+  check_argument(reply.session_id() != 0 && reply.outcome_case() != proto::RelayReply::OUTCOME_NOT_SET &&
+                     requested_bytes <= kMaxRequestedBytes,
+                 "cannot use the reply of relay={}: session_id={}, outcome={}, requested_bytes={}", relay,
+                 reply.session_id(), std::to_underlying(reply.outcome_case()), requested_bytes);
+  return reply;
+}
 
 }  // namespace
 
 struct RegionClient::RetryState {
-  Milliseconds attempt_time{};
-  std::optional<Milliseconds> blocked_since;
-  Milliseconds site_wait = kMinSiteWait;
-  std::uint32_t failure_count = 0;  // Consecutive.
-  std::uint64_t granted_site_bytes = 0;
   int relay_index = 0;
+  Milliseconds attempt_time{};
+  // Since the last reply of any relay.
+  std::uint32_t failure_count = 0;
+  Milliseconds first_failure_time{};
+
+  bool has_reported_blockage = false;
+  Milliseconds site_wait = kMinSiteWait;
+  // For each relay, the sites of its last blockage and when each began to block.
+  std::map<int, std::map<std::string, Milliseconds>> blocked_sites;
+  std::uint64_t min_site_bytes = 0;
 };
 
 RegionClient::RegionClient(JobOperation& operation, const proto::Region& region)
     : operation_(operation),
       region_(region),
+      site_timeout_(std::chrono::seconds(operation.specification.parameters().site_timeout_seconds())),
       max_blockage_bytes_(kReplyOverheadBytes),
       relay_log_sizes_(region.relays_size()) {
   for (const std::string& site : region.sites()) max_blockage_bytes_ += site.size() + 8;
@@ -59,12 +79,10 @@ void RegionClient::add_recovery_bytes(std::uint64_t size_bytes) {
   recovery_bytes_ += size_bytes;
 }
 
-void RegionClient::report_blockage(const std::vector<proto::BlockingNode>& nodes, RetryState& retry) {
-  const Milliseconds since = retry.blocked_since.value_or(retry.attempt_time);
-  retry.blocked_since = since;
-  operation_.progress.set_blocking_nodes(region_.name(), nodes, retry.attempt_time);
-  const std::uint32_t timeout_seconds = operation_.specification.parameters().site_timeout_seconds();
-  if (operation_.dependencies.runtime.get_monotonic_time() - since < std::chrono::seconds(timeout_seconds)) return;
+void RegionClient::report_blockage(const std::vector<proto::BlockingNode>& nodes, Milliseconds blocked_since) {
+  const Milliseconds now = operation_.dependencies.runtime.get_monotonic_time();
+  operation_.progress.set_blocking_nodes(region_.name(), nodes, now);
+  if (now - blocked_since < site_timeout_) return;
   proto::JobProgress progress;
   operation_.progress.fill_progress(progress);
   std::string list;
@@ -74,7 +92,69 @@ void RegionClient::report_blockage(const std::vector<proto::BlockingNode>& nodes
   throw Error(ErrorCode::kDeadlineExceeded,
               "job_id={} refused after site_timeout_seconds={}, blocked by: {}; restore these nodes or exclude the "
               "sites, and submit the job again",
-              operation_.specification.job_id(), timeout_seconds, list);
+              operation_.specification.job_id(), site_timeout_ / std::chrono::seconds(1), list);
+}
+
+void RegionClient::handle_relay_failure(const Error& error, const ByteCount& bytes, std::size_t log_size,
+                                        RetryState& retry) {
+  Runtime& runtime = operation_.dependencies.runtime;
+  const Milliseconds now = runtime.get_monotonic_time();
+  if (retry.failure_count++ == 0) retry.first_failure_time = now;
+  proto::BlockingNode relay;
+  relay.set_node(region_.relays(retry.relay_index));
+  relay.set_reason(error.what());
+  retry.has_reported_blockage = true;
+  report_blockage({relay}, retry.first_failure_time);
+  {
+    const std::lock_guard lock(mutex_);
+    // The entries may have arrived, and asking costs less than sending them again.
+    relay_log_sizes_[retry.relay_index] = std::max(relay_log_sizes_[retry.relay_index], log_size);
+    if (retry.failure_count >= kFailoverFailureCount && relay_index_ == retry.relay_index) {
+      relay_index_ = (relay_index_ + 1) % region_.relays_size();
+    }
+  }
+  // The attempts go to each relay in turn.
+  const Milliseconds interval = compute_attempt_interval(bytes, now - retry.first_failure_time) / region_.relays_size();
+  runtime.sleep_for(std::max(compute_backoff(retry.failure_count), retry.attempt_time + interval - now),
+                    operation_.get_stop_token());
+}
+
+void RegionClient::handle_site_blockage(const proto::SiteBlockage& blockage, RetryState& retry) {
+  const Milliseconds now = operation_.dependencies.runtime.get_monotonic_time();
+  std::map<std::string, Milliseconds>& sites = retry.blocked_sites[retry.relay_index];
+  const std::map<std::string, Milliseconds> previous_sites = std::exchange(sites, {});
+  Milliseconds blocked_since = now;
+  for (const proto::BlockingNode& site : blockage.sites()) {
+    const auto previous = previous_sites.find(site.node());
+    sites[site.node()] = previous == previous_sites.end() ? now : previous->second;
+    blocked_since = std::min(blocked_since, sites[site.node()]);
+  }
+  retry.has_reported_blockage = true;
+  report_blockage({blockage.sites().begin(), blockage.sites().end()}, blocked_since);
+  const Milliseconds duration = now - blocked_since;
+  retry.site_wait = std::min({2 * retry.site_wait, std::clamp(duration / 16, kUsualSiteWait, kMaxSiteWait),
+                              std::min(site_timeout_ / 8, site_timeout_ - duration) + kMinSiteWait});
+
+  // The fault may be in the relay's own links. If every relay is blocked, the job returns to the one that has its data.
+  const std::lock_guard lock(mutex_);
+  if (relay_index_ != retry.relay_index || region_.relays_size() == 1) return;
+  if (probe_origin_index_ == relay_index_) probe_origin_index_.reset();
+  if (!probe_origin_index_) {
+    const Milliseconds interval = std::min(site_timeout_ / 4, kMaxProbeInterval);
+    if (duration < interval || now < next_probe_time_) return;
+    probe_origin_index_ = relay_index_;
+    next_probe_time_ = now + std::max(interval, duration / 4);
+  }
+  relay_index_ = (relay_index_ + 1) % region_.relays_size();
+  retry.site_wait = kMinSiteWait;
+}
+
+ByteReservation RegionClient::wait_for_reservation(const std::string& relay, const ByteDemand& demand) {
+  for (std::uint32_t failure_count = 1;; ++failure_count) {
+    operation_.check_running();
+    if (auto reservation = operation_.ledger.reserve_bytes(relay, demand)) return std::move(*reservation);
+    operation_.dependencies.runtime.sleep_for(compute_backoff(failure_count), operation_.get_stop_token());
+  }
 }
 
 std::optional<proto::RelayReply> RegionClient::attempt_call(const std::string& step, RegionCall& call,
@@ -87,75 +167,58 @@ std::optional<proto::RelayReply> RegionClient::attempt_call(const std::string& s
   }
   const std::string& relay = region_.relays(retry.relay_index);
   const std::uint64_t max_reply_bytes = call.payload_bytes + max_blockage_bytes_;
-  request.set_session_id(operation_.ledger.get_session_id(relay));
   request.set_site_wait_ms(static_cast<std::uint32_t>(retry.site_wait.count()));
   request.set_max_payload_bytes(call.payload_bytes);
-  const ByteReservation reservation = operation_.ledger.reserve_bytes(
-      relay, compute_call_byte_bound(request.ByteSizeLong() + max_reply_bytes), call.site_bytes);
-  retry.granted_site_bytes = reservation.site_bytes;
-  request.set_site_byte_allowance(reservation.site_bytes);
+  const ByteReservation reservation =
+      wait_for_reservation(relay, {.link_bytes = compute_call_byte_bound(request.ByteSizeLong() + max_reply_bytes),
+                                   .site_bytes = call.site_bytes,
+                                   .min_site_bytes = retry.min_site_bytes,
+                                   .may_start_session = request.has_pin()});
+  request.set_session_id(reservation.session_id);
+  request.set_site_byte_limit(reservation.site_byte_limit);
 
+  retry.attempt_time = operation_.dependencies.runtime.get_monotonic_time();
   ByteCount bytes;
-  proto::BlockingNode blocking_relay;
+  proto::RelayReply reply;
   try {
-    auto reply = parse_message<proto::RelayReply>(operation_.dependencies.transport.call(
-        relay, request.SerializeAsString(), {max_reply_bytes, operation_.get_stop_token()}, bytes));
-    operation_.ledger.settle_call(reservation, step, bytes, &reply);
-    retry.failure_count = 0;
-    return reply;
+    reply = parse_reply(relay,
+                        operation_.dependencies.transport.call(relay, request.SerializeAsString(),
+                                                               {max_reply_bytes, operation_.get_stop_token()}, bytes));
   } catch (const Error& error) {
-    bytes.received += bound_lost_reply_bytes(bytes, max_reply_bytes, retry.failure_count == 0);
-    operation_.ledger.settle_call(reservation, step, bytes, nullptr);
+    operation_.ledger.settle_call(
+        reservation, step,
+        {.bytes = bytes, .lost_bytes = bound_lost_bytes(bytes, reservation.link_bytes, retry.failure_count == 0)});
     if (!is_retryable(error)) throw;
-    blocking_relay.set_node(relay);
-    blocking_relay.set_reason(error.what());
+    handle_relay_failure(error, bytes, log_size, retry);
+    return std::nullopt;
   }
-  report_blockage({blocking_relay}, retry);
-  if (++retry.failure_count % kFailoverFailureCount == 0) {
-    const std::lock_guard lock(mutex_);
-    if (relay_index_ == retry.relay_index) relay_index_ = (relay_index_ + 1) % region_.relays_size();
-  }
-  operation_.dependencies.runtime.sleep_for(
-      compute_backoff(retry.failure_count, bytes.sent == 0 ? kMaxRefusedBackoff : kMaxBackoff),
-      operation_.get_stop_token());
-  return std::nullopt;
+  const std::uint64_t spent_bytes = operation_.ledger.settle_call(reservation, step, {.bytes = bytes, .reply = &reply});
+  call.site_bytes -= std::min(call.site_bytes, spent_bytes);
+
+  const std::lock_guard lock(mutex_);
+  std::size_t& relay_log_size = relay_log_sizes_[retry.relay_index];
+  relay_log_size = reply.has_log_size() ? reply.log_size() : std::max(relay_log_size, log_size);
+  if (reply.session_id() != reservation.session_id) call.site_bytes = std::max(call.site_bytes, recovery_bytes_);
+  if (reply.has_payload()) probe_origin_index_.reset();
+  return reply;
 }
 
 std::string RegionClient::call_relay(const std::string& step, RegionCall call, std::size_t log_size) {
   call.request.set_job_id(operation_.specification.job_id());
   call.request.set_epoch(operation_.dependencies.epoch);
-  const Milliseconds timeout = std::chrono::seconds(operation_.specification.parameters().site_timeout_seconds());
-  std::uint64_t unmet_allowance = 0;
   for (RetryState retry;;) {
-    operation_.check_running();
-    retry.attempt_time = operation_.dependencies.runtime.get_monotonic_time();
     std::optional<proto::RelayReply> reply = attempt_call(step, call, log_size, retry);
     if (!reply) continue;
-    {
-      const std::lock_guard lock(mutex_);
-      std::size_t& relay_log_size = relay_log_sizes_[retry.relay_index];
-      relay_log_size = reply->has_log_size() ? reply->log_size() : std::max(relay_log_size, log_size);
-      if (reply->has_log_size()) call.site_bytes = std::max(call.site_bytes, recovery_bytes_);
-    }
-    if (reply->has_payload()) {
-      if (retry.blocked_since) operation_.progress.set_blocking_nodes(region_.name(), {}, {});
-      return std::move(*reply->mutable_payload());
-    }
-    call.payload_bytes = std::max(call.payload_bytes, reply->payload_size_bytes());
-
     const proto::SiteBlockage& blockage = reply->blockage();
-    if (blockage.required_allowance() > retry.granted_site_bytes) {
-      // The same need after a grant that the budget had to cut means that no site could be called.
-      const bool was_cut = retry.granted_site_bytes < call.site_bytes;
-      if (was_cut && unmet_allowance == blockage.required_allowance())
-        operation_.ledger.throw_exhausted(unmet_allowance);
-      unmet_allowance = blockage.required_allowance();
-      call.site_bytes = std::max(call.site_bytes, 2 * unmet_allowance);
+    const bool was_relay_blocking = std::exchange(retry.failure_count, 0) > 0;
+    if (was_relay_blocking || (retry.has_reported_blockage && reply->has_payload())) {
+      operation_.progress.set_blocking_nodes(region_.name(), {}, {});
     }
-    if (blockage.sites_size() > 0) {
-      report_blockage({blockage.sites().begin(), blockage.sites().end()}, retry);
-      retry.site_wait = std::min({2 * retry.site_wait, kMaxSiteWait, timeout / 8 + kMinSiteWait});
-    }
+    if (reply->has_payload()) return std::move(*reply->mutable_payload());
+    call.payload_bytes = std::max(call.payload_bytes, reply->payload_size_bytes());
+    call.site_bytes = std::max(call.site_bytes, 2 * blockage.denied_bytes());
+    retry.min_site_bytes = blockage.max_denied_bytes();
+    if (blockage.sites_size() > 0) handle_site_blockage(blockage, retry);
   }
 }
 

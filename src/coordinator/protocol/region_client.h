@@ -43,13 +43,18 @@ class RegionClient {
  private:
   struct RetryState;
 
-  // Returns nothing after a retryable failure, which it records in `retry`.
+  [[nodiscard]] ByteReservation wait_for_reservation(const std::string& relay, const ByteDemand& demand);
+  // Returns nothing after a retryable failure, for which it has waited.
   std::optional<proto::RelayReply> attempt_call(const std::string& step, RegionCall& call, std::size_t log_size,
                                                 RetryState& retry);
-  void report_blockage(const std::vector<proto::BlockingNode>& nodes, RetryState& retry);
+  void handle_relay_failure(const Error& error, const ByteCount& bytes, std::size_t log_size, RetryState& retry);
+  void handle_site_blockage(const proto::SiteBlockage& blockage, RetryState& retry);
+  // Throws kDeadlineExceeded if the site timeout has passed since `blocked_since`.
+  void report_blockage(const std::vector<proto::BlockingNode>& nodes, Milliseconds blocked_since);
 
   JobOperation& operation_;
   const proto::Region& region_;
+  Milliseconds site_timeout_;
   std::uint64_t max_blockage_bytes_;
 
   mutable std::mutex mutex_;
@@ -57,6 +62,9 @@ class RegionClient {
   int relay_index_ = 0;
   std::vector<std::size_t> relay_log_sizes_;  // As far as known.
   std::uint64_t recovery_bytes_ = 0;
+  // Set while the other relays are asked whether they reach the sites that block this one.
+  std::optional<int> probe_origin_index_;
+  Milliseconds next_probe_time_ = Milliseconds::min();
 };
 
 using RegionClients = std::vector<std::unique_ptr<RegionClient>>;
