@@ -8,7 +8,18 @@ from contextlib import contextmanager
 
 from interface_support import wait_until
 
-FLAGS = ["--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-sync", "--disable-component-update", "--remote-debugging-pipe", "--no-proxy-server", "--hide-scrollbars"]
+FLAGS = [
+    "--headless",
+    "--disable-gpu",
+    "--disable-quic",
+    "--no-first-run",
+    "--disable-background-networking",
+    "--disable-sync",
+    "--disable-component-update",
+    "--remote-debugging-pipe",
+    "--no-proxy-server",
+    "--hide-scrollbars",
+]
 
 
 class Page:

@@ -1,0 +1,79 @@
+"""Records histories of clients under faults, and checks them against the promises. See docs/testing.md."""
+
+import argparse
+import json
+import sys
+from dataclasses import fields
+from pathlib import Path
+
+from history.api import ApiClient
+from history.ingest_client import IngestClient
+from history.job_client import JobClient
+from history.local_run import RunOptions, record_local_run
+from history.operations import HistoryWriter
+from history.verdict import check_directory
+from history.workload import read_workload
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser("tests/check-history", description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    run = commands.add_parser("run", help="record a history on this host in a new directory, then check it")
+    for option in fields(RunOptions):
+        run.add_argument(
+            "--" + option.name.replace("_", "-"),
+            type=type(option.default),
+            default=option.default,
+            choices=("sqlite", "postgresql") if option.name == "job_store" else None,
+            help="default: %(default)s",
+        )
+    ingest = commands.add_parser("ingest", help="load one site of a running cluster, then keep changing its data")
+    ingest.add_argument("--site", required=True)
+    jobs = commands.add_parser("jobs", help="run jobs on a running cluster, one at a time")
+    jobs.add_argument("--name", required=True, help="unique among the job clients of a run")
+    audit = commands.add_parser("audit", help="read every job again, after the clients and the faults have ended")
+    check = commands.add_parser("check", help="check the histories in and below a directory")
+    for command in (ingest, jobs, audit):
+        command.add_argument("--config", type=Path, required=True, help="the cluster's TOML file")
+    for command in (run, ingest, jobs, audit, check):
+        command.add_argument("directory", type=Path, help="holds workload.json and the histories")
+    return parser.parse_args()
+
+
+def run_client(arguments: argparse.Namespace) -> None:
+    """`ingest` and `jobs` end once the file `stop` exists in the directory."""
+    workload = read_workload(arguments.directory / "workload.json")
+    should_stop = (arguments.directory / "stop").exists
+    if arguments.command == "ingest":
+        history = HistoryWriter(arguments.directory / f"site-{workload.sites.index(arguments.site)}.history")
+        ingest_client = IngestClient(workload, arguments.config, arguments.site, history)
+        ingest_client.load_datasets()
+        ingest_client.run(should_stop)
+        return
+    name = arguments.name if arguments.command == "jobs" else "audit"
+    history = HistoryWriter(arguments.directory / f"{name}.history")
+    job_client = JobClient(workload, ApiClient(arguments.config), name, history)
+    if arguments.command == "audit":
+        job_client.audit_jobs()
+        return
+    while not should_stop():
+        job_client.run_random_job()
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    if arguments.command == "run":
+        options = RunOptions(**{option.name: getattr(arguments, option.name) for option in fields(RunOptions)})
+        record_local_run(options, arguments.directory.resolve())
+    elif arguments.command != "check":
+        run_client(arguments)
+        return 0
+    verdict = check_directory(arguments.directory)
+    print(json.dumps(verdict.summary, indent=2))
+    for violation in verdict.violations:
+        print(f"{violation.rule}: {violation.message}")
+    print(f"violation_count={len(verdict.violations)}")
+    return 1 if verdict.violations else 0
+
+
+sys.exit(main())

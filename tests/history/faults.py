@@ -1,0 +1,194 @@
+"""Fault drivers for a cluster on this host. Every fault is undone before its operation ends."""
+
+import os
+import shutil
+import signal
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import numpy as np
+
+from history.api import ApiClient, wait_until
+from history.ingest_client import IngestClient
+from history.local_cluster import LocalCluster
+from history.operations import HistoryWriter, Json
+from history.postgresql import PostgresqlServer
+
+MAX_FAULT_SECONDS = 4.0
+ROWS_HEADER_BYTES = 4096
+
+
+class ProcessFaultDriver:
+    """Kills and pauses nodes, cuts and stalls links, and crashes the database. Several drivers may share a cluster."""
+
+    def __init__(
+        self,
+        cluster: LocalCluster,
+        database: PostgresqlServer | None,
+        history: HistoryWriter,
+        random: np.random.Generator,
+    ) -> None:
+        self._cluster = cluster
+        self._database = database
+        self._history = history
+        self._random = random
+        self._api = ApiClient(cluster.config_path)
+        status = cluster.get_status()
+        self._targets = {"region": [region["name"] for region in status["regions"]]}
+        for node in status["nodes"]:
+            self._targets.setdefault(node["role"], []).append(node["name"])
+
+    def run(self, should_stop: Callable[[], bool], interval_seconds: float) -> None:
+        while not should_stop():
+            time.sleep(self._random.uniform(0, 2 * interval_seconds))
+            role = str(self._random.choice(["site", "relay", "region", "coordinator"], p=[0.35, 0.35, 0.15, 0.15]))
+            target = str(self._random.choice(self._targets[role]))
+            seconds = self._random.uniform(0, MAX_FAULT_SECONDS)
+            if role == "coordinator":
+                actions = ["kill", "pause", *(["crash_database"] if self._database else [])]
+                self.fail_leader(str(self._random.choice(actions)), seconds)
+            else:
+                actions = ["cut", "stalled", *([] if role == "region" else ["kill", "kill", "pause"])]
+                self._fail_target(role, target, str(self._random.choice(actions)), seconds)
+
+    def fail_leader(self, action: str, seconds: float) -> None:
+        """Records `takeover_seconds`, the time from the signal until a coordinator is ready, if there is a standby."""
+        with self._cluster.target_locks["coordinators"]:
+            leader = wait_until(self._api.find_leader, "a leader")
+            if self._database is None:
+                self._fail_target("coordinator", leader, action, seconds)
+                return
+            with self._history.record_operation("fault", action=action, role="coordinator", target=leader) as result:
+                if action == "crash_database":
+                    self._database.crash()
+                    time.sleep(seconds)
+                    self._database.start()
+                    wait_until(self._api.find_leader, "a leader after the database's restart")
+                    return
+                is_pause = action == "pause"
+                self._cluster.send_signal(leader, signal.SIGSTOP if is_pause else signal.SIGKILL)
+                start = time.monotonic()
+                wait_until(lambda: self._api.find_leader(leader if is_pause else None), "a takeover")
+                result["takeover_seconds"] = time.monotonic() - start
+                if is_pause:
+                    time.sleep(seconds / 2)
+                    self._cluster.send_signal(leader, signal.SIGCONT)
+
+    def _fail_target(self, role: str, target: str, action: str, seconds: float) -> None:
+        cluster = self._cluster
+        with (
+            cluster.target_locks[target],
+            self._history.record_operation("fault", action=action, role=role, target=target),
+        ):
+            if action == "kill":
+                cluster.restart_node(target)
+            elif action == "pause":
+                cluster.send_signal(target, signal.SIGSTOP)
+                time.sleep(seconds)
+                cluster.send_signal(target, signal.SIGCONT)
+            else:
+                target_kind = "region" if role == "region" else "node"
+                cluster.set_link_state(target_kind, target, action)
+                time.sleep(seconds)
+                cluster.set_link_state(target_kind, target, "up")
+
+
+class DiskFaultDriver:
+    """Damages one site's directory. It runs between that site's ingests, in the thread of their client."""
+
+    def __init__(self, cluster: LocalCluster, client: IngestClient, probability: float) -> None:
+        self._cluster = cluster
+        self._client = client
+        self._probability = probability
+        self._random = client.workload.make_random("disk", client.site)
+        self._store = cluster.get_store_directory(client.site)
+
+    def inject_random_fault(self) -> None:
+        if self._random.random() < self._probability:
+            actions = ["damage_sketches", "damage_rows", "old_disk", "empty_disk"]
+            action = str(self._random.choice(actions, p=[0.4, 0.15, 0.25, 0.2]))
+            self.inject_fault(action, should_accept=self._random.random() < 0.15)
+
+    def inject_fault(self, action: str, should_accept: bool = False) -> None:
+        """With `should_accept`, an old or empty disk stays and is accepted; otherwise the original is restored."""
+        if action == "damage_sketches":
+            self._damage_sketches()
+        elif action == "damage_rows":
+            self._damage_rows()
+        else:
+            self._replace_disk(action, should_accept)
+
+    @contextmanager
+    def _record_fault(self, action: str, **arguments: object) -> Iterator[Json]:
+        site = self._client.site
+        with self._client.history.record_operation(
+            "fault", action=action, role="site", target=site, **arguments
+        ) as result:
+            yield result
+
+    def _damage_sketches(self) -> None:
+        with self._record_fault("damage_sketches"):
+            for path in sorted(self._store.glob("dataset-*/*.sketch")):
+                content = bytearray(path.read_bytes())
+                offset = int(self._random.integers(len(content)))
+                path.unlink()  # Overwriting a sketch in place during a job is documented as unsafe.
+                mode = self._random.choice(["delete", "truncate", "flip"])
+                if mode != "delete":
+                    content[offset] ^= 0x40
+                    damaged_path = self._store.with_name("damaged.sketch")
+                    damaged_path.write_bytes(content[:offset] if mode == "truncate" else content)
+                    damaged_path.replace(path)
+
+    def _damage_rows(self) -> None:
+        def flip_values(paths: list[Path]) -> None:
+            for path in paths:
+                values = np.memmap(path, np.uint32, "r+", offset=ROWS_HEADER_BYTES)
+                values[::1009] ^= 1 << 22  # The top mantissa bit, so the values stay finite.
+
+        with self._record_fault("damage_rows"):
+            paths = list(self._store.glob("dataset-*/*.rows"))
+            flip_values(paths)
+            time.sleep(self._random.uniform(0, MAX_FAULT_SECONDS / 2))
+            flip_values(paths)
+
+    def _replace_disk(self, action: str, should_accept: bool) -> None:
+        datasets = self._client.workload.datasets
+        spare_directory = self._store.with_name("spare")
+        spare_directory.mkdir()
+        if action == "old_disk":
+            # The site is paused, so that the copy is a consistent snapshot.
+            with self._cluster.target_locks[self._client.site], self._record_fault("pause"):
+                self._stop_site()
+                shutil.copytree(self._store, spare_directory, dirs_exist_ok=True)
+                self._cluster.send_signal(self._client.site, signal.SIGCONT)
+        for dataset in datasets:  # The spare disk now lacks the recorded version of every dataset.
+            self._client.ingest_new_batch(dataset, is_replace=False)
+        with self._record_fault(action, is_accepted=should_accept):
+            self._swap_store(spare_directory)
+            self._client.probe_stale_disk(str(self._random.choice(datasets)))
+            time.sleep(self._random.uniform(0, MAX_FAULT_SECONDS))
+            if should_accept:
+                for dataset in datasets:
+                    self._client.accept_disk(dataset)
+            else:
+                self._swap_store(spare_directory)
+        shutil.rmtree(spare_directory)
+
+    def _stop_site(self) -> None:
+        process_id = self._cluster.send_signal(self._client.site, signal.SIGSTOP)
+        task_directory = Path(f"/proc/{process_id}/task")
+        wait_until(
+            lambda: all(") T " in (task_directory / task / "stat").read_text() for task in os.listdir(task_directory)),
+            f"all threads of site={self._client.site} to stop",
+        )
+
+    def _swap_store(self, spare_directory: Path) -> None:
+        """No process of the site sees both disks."""
+        with self._cluster.target_locks[self._client.site]:
+            self._stop_site()
+            temporary_directory = self._store.rename(self._store.with_name("swap"))
+            spare_directory.rename(self._store)
+            temporary_directory.rename(spare_directory)
+            self._cluster.restart_node(self._client.site)

@@ -1,0 +1,96 @@
+"""The client that changes one site's data. It runs on the site's host."""
+
+import tempfile
+import time
+from collections.abc import Callable
+from dataclasses import asdict
+from pathlib import Path
+
+import numpy as np
+
+from history.api import wait_until
+from history.operations import HistoryWriter, Json, read_operations
+from history.programs import try_command
+from history.workload import DATASETS, Batch, Workload
+
+
+def try_ingest(
+    workload: Workload, config_path: Path, batch: Batch, *options: object, kill_after_seconds: float | None = None
+) -> Json:
+    with tempfile.NamedTemporaryFile(suffix=".npy") as file:
+        np.save(file.name, workload.generate_rows(batch))
+        arguments = ("ingest", file.name, "--config", config_path, "--site", batch.site, "--json", *options)
+        return try_command(*arguments, kill_after_seconds=kill_after_seconds)
+
+
+class IngestClient:
+    """Ingests one batch at a time and retries it until it is acknowledged. Not thread-safe.
+
+    A client that was killed continues from its history file, which must not be shared with another client.
+    """
+
+    def __init__(self, workload: Workload, config_path: Path, site: str, history: HistoryWriter) -> None:
+        self.workload = workload
+        self.config_path = config_path
+        self.site = site
+        self.history = history
+        attempts = [operation for operation in read_operations([history.path]) if operation.kind == "ingest"]
+        self.random = workload.make_random("ingest", site, len(attempts))
+        self._next_index = 1 + max((attempt.arguments["batch"]["index"] for attempt in attempts), default=-1)
+        self._acknowledged: list[tuple[Batch, bool]] = []
+        if attempts:
+            self._ingest_batch(Batch(**attempts[-1].arguments["batch"]), attempts[-1].arguments["is_replace"])
+
+    def load_datasets(self) -> None:
+        for dataset in self.workload.datasets[self._next_index :]:
+            self.ingest_new_batch(dataset, is_replace=True)
+
+    def run(self, should_stop: Callable[[], bool], inject_fault: Callable[[], None] = lambda: None) -> None:
+        """Calls `inject_fault` between ingests."""
+        while not should_stop():
+            time.sleep(self.random.uniform(0, 2 * self.workload.ingest_interval_seconds))
+            if self._acknowledged and self.random.random() < 0.2:
+                self._ingest_batch(*self._acknowledged[self.random.integers(len(self._acknowledged))])
+            else:
+                self.ingest_new_batch(str(self.random.choice(self.workload.datasets)), self.random.random() < 0.25)
+            inject_fault()
+
+    def ingest_new_batch(self, dataset: str, is_replace: bool) -> None:
+        batch = self._make_batch(dataset, is_replace)
+        self._ingest_batch(batch, is_replace)
+        self._acknowledged.append((batch, is_replace))
+
+    def probe_stale_disk(self, dataset: str) -> None:
+        """Attempts an ingest that the site must refuse, because its disk lacks the recorded version."""
+        self._attempt_ingest("stale_ingest", self._make_batch(dataset, is_replace=False), is_replace=False)
+
+    def accept_disk(self, dataset: str) -> None:
+        arguments = ("site-accept", "--config", self.config_path, "--site", self.site, "--dataset", dataset, "--json")
+        with self.history.record_operation("accept", site=self.site, dataset=dataset) as result:
+
+            def try_accept() -> bool:
+                result.update(try_command(*arguments))
+                return bool(result["exit_status"] == 0)
+
+            wait_until(try_accept, f"site-accept at site={self.site}")
+        self._acknowledged.clear()  # The keys of lost versions count as new again.
+
+    def _make_batch(self, dataset: str, is_replace: bool) -> Batch:
+        mean_row_count = DATASETS[dataset].row_count / len(self.workload.sites) * (1 if is_replace else 0.1)
+        self._next_index += 1
+        return Batch(dataset, self.site, self._next_index - 1, 1 + int(mean_row_count * self.random.uniform(0.5, 1.5)))
+
+    def _ingest_batch(self, batch: Batch, is_replace: bool) -> None:
+        if self.random.random() < 0.3:
+            self._attempt_ingest("ingest", batch, is_replace, kill_after_seconds=self.random.uniform(0.01, 0.2))
+        wait_until(lambda: self._attempt_ingest("ingest", batch, is_replace), f"the ingest of {batch}")
+
+    def _attempt_ingest(
+        self, kind: str, batch: Batch, is_replace: bool, kill_after_seconds: float | None = None
+    ) -> bool:
+        options = ["--dataset", batch.dataset, "--key", f"batch-{batch.index}", *(["--replace"] if is_replace else [])]
+        with self.history.record_operation(kind, batch=asdict(batch), is_replace=is_replace) as result:
+            result |= try_ingest(
+                self.workload, self.config_path, batch, *options, kill_after_seconds=kill_after_seconds
+            )
+        return bool(result["exit_status"] == 0)

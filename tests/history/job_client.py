@@ -1,0 +1,152 @@
+"""The client that submits, cancels, fetches and reruns jobs. It runs on any host."""
+
+import hashlib
+import io
+import math
+import time
+from collections.abc import Callable
+from http import HTTPStatus
+
+import numpy as np
+
+from history.api import ARRAY_NAMES, FINAL_STATES, ApiClient, wait_until
+from history.operations import HistoryWriter, Json
+from history.workload import DATASETS, Workload
+
+SHORT_SITE_TIMEOUT_SECONDS = 1
+
+
+def compute_digests(files: dict[str, bytes]) -> dict[str, str]:
+    return {name: hashlib.sha256(content).hexdigest() for name, content in files.items()}
+
+
+class JobClient:
+    """Not thread-safe. `name` must be unique in a run, because it is the prefix of the idempotency keys."""
+
+    def __init__(self, workload: Workload, api: ApiClient, name: str, history: HistoryWriter) -> None:
+        self._workload = workload
+        self._api = api
+        self._name = name
+        self._history = history
+        self._random = workload.make_random("jobs", name)
+        self._key_count = 0
+        self._done_job_ids: list[str] = []
+
+    def run_random_job(self) -> None:
+        random = self._random
+        rerun_draw, repeat_draw, cancel_draw, fetch_draw, job_draw = random.random(5)
+        parameters = self.draw_parameters()
+        if rerun_draw < 0.15 and self._done_job_ids:
+            job_id = self.submit_job({}, self._done_job_ids[int(job_draw * len(self._done_job_ids))])
+        else:
+            job_id = self.submit_job(parameters, should_repeat=repeat_draw < 0.3)
+        if job_id is None:
+            return
+        if fetch_draw < 0.2:
+            self.fetch_result(job_id)
+        if cancel_draw < 0.15:
+            time.sleep(3 * job_draw**2)
+            self._call("cancel", "POST", f"/v1/jobs/{job_id}/cancel", job_id=job_id)
+        self.finish_job(job_id)
+
+    def run_metered_job(self, get_emulator_bytes: Callable[[], Json]) -> None:
+        """Records the emulator's byte counts around one job. No other job may run."""
+        with self._history.record_operation("meter") as result:
+            before = get_emulator_bytes()
+            job_id = self.submit_job(self.draw_parameters())
+            assert job_id
+            self._wait_for_job(job_id, lambda job: job["state"] in FINAL_STATES)
+            result |= {
+                "job_id": job_id,
+                "bytes": {key: count - before[key] for key, count in get_emulator_bytes().items()},
+            }
+        self.finish_job(job_id)
+        self._wait_for_job(job_id, lambda job: job["is_released"])
+
+    def draw_parameters(self) -> Json:
+        random = self._random
+        dataset = str(random.choice(self._workload.datasets))
+        timeouts = [self._workload.site_timeout_seconds, SHORT_SITE_TIMEOUT_SECONDS]
+        return {
+            "dataset": dataset,
+            "k": DATASETS[dataset].k - int(random.integers(3)),
+            "epsilon": float(random.choice([0.05, 0.1])),
+            "seed": int(random.integers(2**31)),
+            "excluded_sites": [str(random.choice(self._workload.sites))] if random.random() < 0.15 else [],
+            "site_timeout_seconds": int(random.choice(timeouts, p=[0.88, 0.12])),
+        }
+
+    def submit_job(
+        self, parameters: Json, original_job_id: str | None = None, should_repeat: bool = False
+    ) -> str | None:
+        """Submits a job, or a rerun of `original_job_id`. Returns the job's ID, or None if it was rejected."""
+        self._key_count += 1
+        path = f"/v1/jobs/{original_job_id}/rerun" if original_job_id else "/v1/jobs"
+        body = parameters | {"idempotency_key": f"{self._name}-{self._key_count}"}
+        job_id: str | None = self._call("submit", "POST", path, body, original_job_id=original_job_id).get("job_id")
+        if job_id and should_repeat:
+            self._call("submit", "POST", path, body, original_job_id=original_job_id)
+            self._call("conflicting_submit", "POST", path, body | {"seed": body["seed"] + 1})
+        return job_id
+
+    def finish_job(self, job_id: str) -> None:
+        try:
+            status = self._wait_for_job(job_id, lambda job: job["state"] in FINAL_STATES)
+        except TimeoutError:  # The run continues, so that its history can still be checked.
+            with self._history.record_operation("abandon", job_id=job_id):
+                status = self._call("cancel", "POST", f"/v1/jobs/{job_id}/cancel", job_id=job_id)
+        if status.get("state") == "done":
+            self.fetch_result(job_id)
+            self._done_job_ids.append(job_id)
+
+    def fetch_result(self, job_id: str) -> None:
+        with self._history.record_operation("fetch", job_id=job_id) as result:
+            files = {}
+            for name in ("report.json", *ARRAY_NAMES):
+                response = self._api.call("GET", f"/v1/jobs/{job_id}/{name}")
+                result["status"] = response.status
+                if response.status != HTTPStatus.OK:
+                    result["body"] = response.parse_json()
+                    return
+                if name == "report.json":
+                    result["report"] = response.parse_json()
+                else:
+                    files[name] = response.body
+            weights = np.load(io.BytesIO(files["coreset_weights.npy"]))
+            result |= {"digests": compute_digests(files), "weight_sum": math.fsum(weights), "min_weight": weights.min()}
+
+    def audit_jobs(self) -> None:
+        """Lists every job, waits for its release, and fetches its result. Run it after all faults have ended."""
+        with self._history.record_operation("list") as result:
+            jobs: list[Json] = []
+            query = ""
+            while page := self._api.call("GET", f"/v1/jobs?limit=100{query}").parse_json()["jobs"]:
+                jobs += page
+                query = f"&before_sequence={page[-1]['sequence']}"
+            result["keys"] = {job["job_id"]: job["idempotency_key"] for job in jobs}
+        for job in jobs:
+            self._wait_for_job(job["job_id"], lambda job: job["is_released"])
+            self.fetch_result(job["job_id"])
+
+    def _wait_for_job(self, job_id: str, is_expected: Callable[[Json], bool]) -> Json:
+        """Returns the first status that satisfies `is_expected`, or the first error."""
+        wait_seconds = 0.05
+
+        def poll_job() -> Json | None:
+            nonlocal wait_seconds
+            wait_seconds = min(2 * wait_seconds, 2)  # Early polls bound the end of pinning tightly.
+            job = self._call("status", "GET", f"/v1/jobs/{job_id}?wait_seconds={int(wait_seconds)}", job_id=job_id)
+            if "state" not in job or is_expected(job):
+                return job
+            time.sleep(wait_seconds if wait_seconds < 1 or job["state"] in FINAL_STATES else 0)
+            return None
+
+        return wait_until(poll_job, f"the progress of job_id={job_id}")
+
+    def _call(self, kind: str, method: str, path: str, body: Json | None = None, **arguments: object) -> Json:
+        with self._history.record_operation(kind, body=body, **arguments) as result:
+            response = self._api.call(method, path, body)
+            document = response.parse_json()
+            document.pop("links", None)  # Most of a status; the report has the same list.
+            result |= {"status": response.status, "body": document}
+        return document

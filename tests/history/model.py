@@ -1,0 +1,141 @@
+"""What a history says about each site's versions and about each job."""
+
+import math
+from collections import defaultdict
+from dataclasses import dataclass, field
+from http import HTTPStatus
+
+from history.api import FINAL_STATES
+from history.operations import Json, Operation, Violation
+from history.workload import Batch, Workload
+
+ENVIRONMENT_EXIT_STATUSES = (None, -9, 5)  # The client was killed, the command was killed, or `unavailable`.
+
+
+@dataclass(frozen=True)
+class SiteVersion:
+    """The version became the site's newest at some time between `start` and `end`."""
+
+    number: int
+    digest: str
+    batches: tuple[Batch, ...]
+    start: float
+    end: float
+
+    @property
+    def row_count(self) -> int:
+        return sum(batch.row_count for batch in self.batches)
+
+    def matches_record(self, record: Json) -> bool:
+        return (self.number, self.digest, self.row_count) == (record["version"], record["digest"], record["row_count"])
+
+
+@dataclass
+class Job:
+    job_id: str
+    submit: Operation  # The first request with the job's idempotency key.
+    parameters: Json  # As the client requested them.
+    observations: list[Operation] = field(default_factory=list)  # Operations that returned the job's status.
+    fetches: list[Operation] = field(default_factory=list)
+
+    def get_final_observation(self) -> Operation | None:
+        finals = [status for status in self.observations if status.result["body"]["state"] in FINAL_STATES]
+        return min(finals, key=lambda status: status.end, default=None)
+
+    def get_results(self) -> list[Json]:
+        return [fetch.result for fetch in self.fetches if fetch.result["status"] == HTTPStatus.OK]
+
+
+class Model:
+    """`violations` lists the responses that contradict earlier ones, found while the model was built."""
+
+    def __init__(self, workload: Workload, operations: list[Operation]) -> None:
+        self.workload = workload
+        self.operations = operations
+        self.violations: list[Violation] = []
+        self.jobs: dict[str, Job] = {}
+        # Keyed by (dataset, site), in order of time.
+        self.versions: defaultdict[tuple[str, str], list[SiteVersion]] = defaultdict(
+            lambda: [SiteVersion(0, "", (), -math.inf, -math.inf)]
+        )
+        self._add_versions()
+        self._add_jobs()
+
+    def get_operations(self, *kinds: str) -> list[Operation]:
+        return [operation for operation in self.operations if operation.kind in kinds]
+
+    def find_batches(self, job: Job, report: Json) -> dict[str, tuple[Batch, ...]] | None:
+        """Returns each site's rows according to the report's version list, or None if a version is unknown."""
+        batches = {}
+        for record in report["versions"]:
+            versions = self.versions[job.parameters["dataset"], record["site"]]
+            version = next((version for version in versions if version.matches_record(record)), None)
+            if version is None:
+                return None
+            batches[record["site"]] = version.batches
+        return batches
+
+    def _add_violation(self, rule: str, message: str) -> None:
+        self.violations.append(Violation(rule, message))
+
+    def _add_versions(self) -> None:
+        first_attempt_starts: dict[Batch, float] = {}
+        acknowledged: set[Batch] = set()
+        for operation in self.get_operations("ingest", "accept"):
+            if operation.kind == "accept":
+                self._add_accepted_version(operation)
+                continue
+            batch = Batch(**operation.arguments["batch"])
+            start = first_attempt_starts.setdefault(batch, operation.start)
+            if (exit_status := operation.result.get("exit_status")) != 0:
+                if exit_status not in ENVIRONMENT_EXIT_STATUSES:
+                    self._add_violation("ingest_refused", f"{batch}: {operation.result}")
+                continue
+            record = operation.result["output"]
+            versions = self.versions[batch.dataset, batch.site]
+            if batch not in acknowledged:
+                acknowledged.add(batch)
+                batches = (batch,) if operation.arguments["is_replace"] else (*versions[-1].batches, batch)
+                versions.append(SiteVersion(versions[-1].number + 1, record["digest"], batches, start, operation.end))
+            if not versions[-1].matches_record(record):
+                expected = f"version={versions[-1].number}, row_count={versions[-1].row_count}"
+                self._add_violation("ingest_once", f"{batch} returned {record}, expected {expected}")
+
+    def _add_accepted_version(self, operation: Operation) -> None:
+        record = operation.result["output"]["accepted"]
+        versions = self.versions[operation.arguments["dataset"], operation.arguments["site"]]
+        version = next((version for version in versions if version.matches_record(record)), None)
+        if version is None:
+            self._add_violation("known_version", f"site-accept returned {record}, which no ingest created")
+        else:
+            versions.append(
+                SiteVersion(version.number, version.digest, version.batches, operation.start, operation.end)
+            )
+
+    def _add_jobs(self) -> None:
+        job_ids_by_key: dict[str, str] = {}
+        for operation in self.get_operations("submit", "status", "cancel", "fetch"):
+            if not operation.result:
+                continue
+            body, status = operation.result.get("body", {}), operation.result["status"]
+            if operation.kind == "submit":
+                if status != HTTPStatus.OK:
+                    self._add_violation("submit_refused", f"{operation.arguments}: status={status}, {body}")
+                    continue
+                job_id, request = body["job_id"], dict(operation.arguments["body"])
+                key = request.pop("idempotency_key")
+                if job_ids_by_key.setdefault(key, job_id) != job_id:
+                    self._add_violation("submit_once", f"key={key} returned jobs {job_ids_by_key[key]} and {job_id}")
+                original_job_id = operation.arguments["original_job_id"]
+                parameters = self.jobs[original_job_id].parameters if original_job_id else request
+                self.jobs.setdefault(job_id, Job(job_id, operation, parameters))
+            else:
+                job_id = operation.arguments["job_id"]
+            if job_id not in self.jobs:
+                self._add_violation("submit_once", f"job_id={job_id} exists, but no submit returned it")
+            elif status != HTTPStatus.OK and (operation.kind == "status" or status != HTTPStatus.CONFLICT):
+                self._add_violation("job_durable", f"{operation.kind} of job_id={job_id}: status={status}, {body}")
+            elif operation.kind == "fetch":
+                self.jobs[job_id].fetches.append(operation)
+            elif status == HTTPStatus.OK:
+                self.jobs[job_id].observations.append(operation)

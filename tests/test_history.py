@@ -1,0 +1,246 @@
+"""Seeded runs of the history checker, and planted defects that it must find."""
+
+import io
+import json
+import shutil
+from contextlib import contextmanager
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from history.api import ApiClient, Response
+from history.faults import DiskFaultDriver
+from history.ingest_client import IngestClient, try_ingest
+from history.job_client import JobClient
+from history.local_cluster import LocalCluster
+from history.local_run import RunOptions, record_local_run
+from history.model import Model
+from history.operations import HistoryWriter
+from history.rules import check_history
+from history.verdict import check_directory, read_model
+from history.workload import Batch, Workload, write_workload
+
+SITES = ["east/a", "east/b", "west/c"]
+WORKLOAD = Workload(seed=0, sites=SITES, datasets=["tiny"])
+PARAMETERS = {"dataset": "tiny", "k": 4, "epsilon": 0.05, "seed": 0, "excluded_sites": [], "site_timeout_seconds": 60}
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        RunOptions(seed=1, job_count=15, site_count=5),
+        RunOptions(seed=2, job_count=15, site_count=5, job_store="postgresql"),
+        RunOptions(seed=3, job_count=3, site_count=5, client_count=1),
+    ],
+    ids=["sqlite", "postgresql", "metered"],
+)
+def test_history_under_faults_keeps_every_promise(tmp_path, options):
+    record_local_run(options, tmp_path / "run")
+    verdict = check_directory(tmp_path / "run")
+    assert verdict.violations == []
+    assert verdict.summary["reference_job_count"] > 0
+    assert verdict.summary["faults"]
+
+
+class Scenario:
+    """A loaded cluster without random faults."""
+
+    def __init__(self, directory, cluster):
+        self.directory = directory
+        self.cluster = cluster
+        write_workload(WORKLOAD, directory / "workload.json")
+        self.history = HistoryWriter(directory / "jobs.history")
+        self.ingest_clients = [
+            IngestClient(WORKLOAD, cluster.config_path, site, HistoryWriter(directory / f"site-{index}.history"))
+            for index, site in enumerate(SITES)
+        ]
+        for client in self.ingest_clients:
+            client.load_datasets()
+
+    def make_job_client(self, api_type=ApiClient, name="client"):
+        return JobClient(WORKLOAD, api_type(self.cluster.config_path), name, self.history)
+
+    def find_violated_rules(self, api_type=ApiClient):
+        self.make_job_client(api_type).audit_jobs()
+        return {violation.rule for violation in check_directory(self.directory).violations}
+
+
+@contextmanager
+def open_scenario(directory):
+    with LocalCluster(directory / "cluster", SITES, ["--threads", 1]) as cluster:
+        yield Scenario(directory, cluster)
+
+
+@pytest.fixture
+def scenario(tmp_path):
+    with open_scenario(tmp_path) as scenario:
+        yield scenario
+
+
+@pytest.mark.parametrize(
+    ("action", "should_accept"),
+    [("damage_sketches", False), ("damage_rows", False), ("old_disk", False), ("old_disk", True), ("empty_disk", True)],
+)
+def test_job_after_disk_fault_matches_fault_free_run(scenario, action, should_accept):
+    DiskFaultDriver(scenario.cluster, scenario.ingest_clients[0], probability=0).inject_fault(action, should_accept)
+    client = scenario.make_job_client()
+    client.finish_job(client.submit_job(PARAMETERS))
+    assert scenario.find_violated_rules() == set()
+    assert all(job.get_results() for job in read_model(scenario.directory).jobs.values())
+
+
+class FaultyApi(ApiClient):
+    """Stands between the client and the coordinator, and rewrites JSON responses and the weights."""
+
+    def edit_document(self, document):
+        pass
+
+    def edit_weights(self, weights):
+        return weights
+
+    def call(self, method, path, body=None):
+        response = super().call(method, path, body)
+        if response.status == 200 and path.endswith("coreset_weights.npy"):
+            file = io.BytesIO()
+            np.save(file, self.edit_weights(np.load(io.BytesIO(response.body))))
+            return Response(200, file.getvalue())
+        if response.status == 200 and not path.endswith(".npy"):
+            document = response.parse_json()
+            self.edit_document(document)
+            return Response(200, json.dumps(document).encode())
+        return response
+
+
+def make_concealing_api(scenario, should_rescale_weights):
+    """Returns an API type whose reports claim the current version list, whatever the job reads."""
+    versions = ApiClient(scenario.cluster.config_path).call("GET", "/v1/datasets/tiny").parse_json()["versions"]
+    row_count = sum(version["row_count"] for version in versions)
+
+    class ConcealingApi(FaultyApi):
+        def edit_document(self, document):
+            if "parameters" in document:
+                document["parameters"]["excluded_sites"] = []
+            if "versions" in document:
+                document.update(versions=versions, point_count=row_count)
+
+        def edit_weights(self, weights):
+            return weights * (row_count / weights.sum()) if should_rescale_weights else weights
+
+    return ConcealingApi
+
+
+@pytest.mark.parametrize(
+    ("should_rescale_weights", "expected_rules"),
+    [(False, {"weight_sum", "fault_free_identical"}), (True, {"fault_free_identical"})],
+)
+def test_checker_finds_double_count(scenario, should_rescale_weights, expected_rules):
+    api_type = make_concealing_api(scenario, should_rescale_weights)
+    batch = Batch(**read_model(scenario.directory).get_operations("ingest")[0].arguments["batch"])
+    retry = try_ingest(WORKLOAD, scenario.cluster.config_path, batch, "--dataset", "tiny", "--key", "another-key")
+    assert retry["output"]["row_count"] == 2 * batch.row_count
+    client = scenario.make_job_client(api_type)
+    client.finish_job(client.submit_job(PARAMETERS))
+    assert scenario.find_violated_rules(api_type) == expected_rules
+
+
+@pytest.mark.parametrize(
+    ("should_forge_report", "expected_rule"), [(False, "all_sites"), (True, "fault_free_identical")]
+)
+def test_checker_finds_dropped_site(scenario, should_forge_report, expected_rule):
+    class DroppingApi(make_concealing_api(scenario, should_rescale_weights=True) if should_forge_report else ApiClient):
+        def call(self, method, path, body=None):
+            return super().call(method, path, body and body | {"excluded_sites": [SITES[1]]})
+
+    client = scenario.make_job_client(DroppingApi)
+    client.finish_job(client.submit_job(PARAMETERS))
+    assert expected_rule in scenario.find_violated_rules(DroppingApi)
+
+
+def test_checker_finds_done_before_the_result_exists(scenario):
+    class EarlyDoneApi(FaultyApi):
+        def edit_document(self, document):
+            if document.get("state") == "pinning":
+                document["state"] = "done"
+
+    scenario.cluster.set_link_state("region", "west", "stalled")
+    client = scenario.make_job_client(EarlyDoneApi)
+    client.finish_job(client.submit_job(PARAMETERS))
+    scenario.cluster.set_link_state("region", "west", "up")
+    assert "done_has_result" in scenario.find_violated_rules()
+
+
+def test_checker_finds_done_that_was_not_durable(scenario):
+    cluster = scenario.cluster
+    cluster.stop()
+    shutil.copytree(cluster.directory, scenario.directory / "snapshot")
+    cluster.start()
+    client = scenario.make_job_client()
+    client.finish_job(client.submit_job(PARAMETERS))
+    cluster.stop()
+    shutil.rmtree(cluster.directory)
+    (scenario.directory / "snapshot").rename(cluster.directory)
+    cluster.start()
+    assert scenario.find_violated_rules() == {"job_durable"}
+
+
+@pytest.fixture(scope="module")
+def valid_history_directory(tmp_path_factory):
+    with open_scenario(tmp_path_factory.mktemp("history")) as scenario:
+        client = scenario.make_job_client()
+        client.run_metered_job(lambda: scenario.cluster.get_status()["bytes"])
+        job_id = client.submit_job(PARAMETERS, should_repeat=True)
+        client.finish_job(job_id)
+        scenario.ingest_clients[0].ingest_new_batch("tiny", is_replace=False)
+        client.finish_job(client.submit_job({}, original_job_id=job_id))
+        assert scenario.find_violated_rules() == set()
+    return scenario.directory
+
+
+def move_last_ingest_before_jobs(model):
+    last_ingest = model.get_operations("ingest")[-1]
+    last_ingest.start = last_ingest.end = model.get_operations("submit")[0].start - 1e-3
+
+
+def move_ingests_after_jobs(model):
+    for ingest in model.get_operations("ingest"):
+        ingest.start = ingest.end = model.operations[-1].end
+
+
+def repeat_last_ingest(model):
+    ingest = model.get_operations("ingest")[-1]
+    model.operations.append(
+        replace(ingest, result=ingest.result | {"output": ingest.result["output"] | {"version": 3}})
+    )
+
+
+def get_last_result(model, kind):
+    return model.get_operations(kind)[-1].result
+
+
+def refuse_last_job(model):
+    job = list(model.jobs.values())[-1]
+    model.operations = [operation for operation in model.operations if operation not in job.fetches]
+    for status in job.observations:
+        status.result["body"].update(state="refused", error={"code": "deadline_exceeded", "message": SITES[0]})
+
+
+@pytest.mark.parametrize(
+    ("edit_history", "expected_rule"),
+    [
+        (move_last_ingest_before_jobs, "pinned_version"),
+        (move_ingests_after_jobs, "pinned_version"),
+        (repeat_last_ingest, "ingest_once"),
+        (refuse_last_job, "justified_failure"),
+        (lambda model: get_last_result(model, "conflicting_submit").update(status=200), "submit_once"),
+        (lambda model: get_last_result(model, "status")["body"].update(state="running"), "state_order"),
+        (lambda model: get_last_result(model, "status")["body"]["bytes"].update(total=2**40), "byte_budget"),
+        (lambda model: get_last_result(model, "meter")["bytes"].update(total=2**40), "byte_count"),
+        (lambda model: get_last_result(model, "fetch").update(digests={}), "result_durable"),
+        (lambda model: list(model.jobs.values())[-1].get_results()[0].update(digests={}), "rerun_identical"),
+    ],
+)
+def test_checker_finds_edited_history(valid_history_directory, edit_history, expected_rule):
+    model = read_model(valid_history_directory)
+    edit_history(model)
+    assert expected_rule in {violation.rule for violation in check_history(Model(WORKLOAD, model.operations))}
