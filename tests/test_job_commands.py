@@ -57,9 +57,11 @@ class Cluster:
 
 
 @pytest.fixture
-def cluster(tmp_path, input_directory):
+def cluster(request, tmp_path, input_directory):
+    """An indirect parameter holds further options of `cluster up`."""
     cluster = Cluster(tmp_path / "cluster")
-    command = build_command("cluster", "up", directory=cluster.directory, layout=input_directory, threads=2)
+    options = {"directory": cluster.directory, "layout": input_directory, "threads": 2} | getattr(request, "param", {})
+    command = build_command("cluster", "up", **options)
     with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
         try:
             process.stdout.readline()

@@ -15,6 +15,7 @@
 #include "algorithm/solver_seeding.h"
 #include "base/error.h"
 #include "base/hash.h"
+#include "base/matrix_operations.h"
 #include "base/parallel.h"
 #include "base/random.h"
 #include "kernels/distance.h"
@@ -40,6 +41,12 @@ struct Schedule {
   std::size_t final_iteration_count;
   std::size_t restart_count;
 };
+
+// A warm start relocates a center only for a gain, so that the others keep their rows.
+constexpr Schedule kWarmSchedule{
+    .round_count = 10, .round_iteration_count = 2, .initial_loss_factor = 1, .final_iteration_count = 5};
+// The fraction by which the cost from a warm start may exceed the cost from scratch.
+constexpr double kWarmCostTolerance = 0.002;
 
 // Depends on the problem's shape alone, so that the result is reproducible.
 Schedule make_schedule(MatrixView points, const SolverOptions& options) {
@@ -109,8 +116,15 @@ class LocalSearch {
       : points_(points), weights_(weights), random_(random), tracker_(points) {}
 
   Solution solve(std::size_t k, const Schedule& schedule) {
-    centers_ = seed_centers_greedily(tracker_.get_rows(), weights_, k, schedule.trial_count, random_);
-    if (k == 1 || centers_.get_row_count() < k) return {.centers = std::move(centers_), .cost = 0};
+    Matrix centers = seed_centers_greedily(tracker_.get_rows(), weights_, k, schedule.trial_count, random_);
+    if (k == 1 || centers.get_row_count() < k) return {.centers = std::move(centers), .cost = 0};
+    return improve(std::move(centers), schedule);
+  }
+
+  // `centers` has at least two rows.
+  Solution improve(Matrix centers, const Schedule& schedule) {
+    centers_ = std::move(centers);
+    const std::size_t k = centers_.get_row_count();
     moments_ = {.weights = std::vector<double>(k), .means = centers_, .costs = std::vector<double>(k)};
     run_iterations(1);
     for (std::size_t round = 1; round <= schedule.round_count; ++round) {
@@ -189,6 +203,13 @@ std::vector<double> normalize_weights(std::span<const double> weights) {
   return normalized;
 }
 
+// Repeats the first center. The copies get no rows, so they are the first to be relocated.
+Matrix pad_centers(MatrixView centers, std::size_t k) {
+  std::vector<std::size_t> row_indexes(k, 0);
+  std::ranges::iota(std::span(row_indexes).first(std::min(k, centers.row_count)), 0);
+  return gather_rows(centers, row_indexes);
+}
+
 void check_problem(MatrixView points, std::span<const double> weights, std::size_t k) {
   check_argument(k > 0, "cannot solve k-means: k=0, expected at least 1");
   check_argument(points.row_count <= std::numeric_limits<std::uint32_t>::max(),
@@ -217,9 +238,16 @@ Matrix solve_kmeans(MatrixView points, std::span<const double> weights, const So
     solutions[restart] = LocalSearch(points, normalized_weights, {options.seed, restart}).solve(options.k, schedule);
   });
 
+  Solution& best = *std::ranges::min_element(solutions, {}, &Solution::cost);
+  if (options.initial_centers.row_count > 0 && options.k > 1) {
+    Solution warm = LocalSearch(points, normalized_weights, {options.seed, solutions.size()})
+                        .improve(pad_centers(options.initial_centers, options.k), kWarmSchedule);
+    if (warm.cost <= best.cost * (1 + kWarmCostTolerance)) best = std::move(warm);
+  }
+
   // Centers coincide, or are missing, only if float32 cannot resolve the distances between distinct rows.
   DistinctRows centers;
-  centers.add_rows(std::ranges::min_element(solutions, {}, &Solution::cost)->centers, options.k);
+  centers.add_rows(best.centers, options.k);
   centers.add_rows(points, options.k);
   return centers.copy_rows(points.dimension);
 }

@@ -17,6 +17,9 @@ struct SolverOptions {
   std::size_t k = 0;
   std::uint64_t seed = 0;
   SolverEffort effort = SolverEffort::kFull;
+  // At most k rows, scaled like the points. The solution that starts from them is returned unless the one from scratch
+  // is clearly better.
+  MatrixView initial_centers;
 };
 
 // Solves weighted k-means on the compute threads. Returns min(k, distinct rows) distinct centers; if there are at most

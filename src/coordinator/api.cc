@@ -114,8 +114,9 @@ HttpResponse get_openapi_document(const Call& /*call*/) {
 }
 
 HttpResponse submit_job(const Call& call) {
-  const JsonRequest body(call.request.body, {"dataset", "k", "epsilon", "seed", "excluded_sites",
-                                             "site_timeout_seconds", "idempotency_key"});
+  const JsonRequest body(call.request.body,
+                         {"dataset", "k", "epsilon", "seed", "excluded_sites", "site_timeout_seconds", "standardize",
+                          "metric", "skip_zero_vectors", "warm_start_job_id", "idempotency_key"});
   return make_json_response(
       encode_job(call.get_lifecycle().submit_job(decode_parameters(body), body.get_string("idempotency_key", ""))));
 }
@@ -149,6 +150,19 @@ HttpResponse rerun_job(const Call& call) {
       encode_job(call.get_lifecycle().rerun_job(call.get_job_id(), body.get_string("idempotency_key", ""))));
 }
 
+HttpResponse submit_assign_job(const Call& call) {
+  const JsonRequest body(call.request.body, {"site_timeout_seconds", "idempotency_key"});
+  return make_json_response(encode_job(call.get_lifecycle().submit_assign_job(
+      call.get_job_id(), body.get_uint32("site_timeout_seconds", kDefaultSiteTimeoutSeconds),
+      body.get_string("idempotency_key", ""))));
+}
+
+HttpResponse submit_recluster_job(const Call& call) {
+  const JsonRequest body(call.request.body, {"k", "seed", "idempotency_key"});
+  return make_json_response(encode_job(call.get_lifecycle().submit_recluster_job(
+      call.get_job_id(), body.get_uint32("k"), body.get_uint64("seed", 0), body.get_string("idempotency_key", ""))));
+}
+
 HttpResponse get_report(const Call& call) { return make_json_response(encode_report(call.get_done_job())); }
 
 template <ResultArray array>
@@ -158,9 +172,10 @@ HttpResponse download_array(const Call& call) {
 }
 
 HttpResponse get_estimate(const Call& call) {
-  const JsonRequest body(call.request.body,
-                         {"dataset", "k", "epsilon", "seed", "excluded_sites", "site_timeout_seconds", "link_mbit",
-                          "link_rtt_ms", "row_count", "dimension"});
+  const JsonRequest body(
+      call.request.body,
+      {"dataset", "k", "epsilon", "seed", "excluded_sites", "site_timeout_seconds", "standardize", "metric",
+       "skip_zero_vectors", "warm_start_job_id", "link_mbit", "link_rtt_ms", "row_count", "dimension"});
   EstimateOptions options;
   options.link_mbit = body.get_number("link_mbit", options.link_mbit);
   options.link_rtt_ms = body.get_number("link_rtt_ms", options.link_rtt_ms);
@@ -218,6 +233,8 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/jobs/{job_id}", get_job},
     {"POST", "/v1/jobs/{job_id}/cancel", cancel_job},
     {"POST", "/v1/jobs/{job_id}/rerun", rerun_job},
+    {"POST", "/v1/jobs/{job_id}/assign", submit_assign_job},
+    {"POST", "/v1/jobs/{job_id}/recluster", submit_recluster_job},
     {"GET", "/v1/jobs/{job_id}/report.json", get_report},
     {"GET", "/v1/jobs/{job_id}/coreset_points.npy", download_array<ResultArray::kPoints>},
     {"GET", "/v1/jobs/{job_id}/coreset_weights.npy", download_array<ResultArray::kWeights>},

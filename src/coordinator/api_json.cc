@@ -85,11 +85,29 @@ Json encode_blocking_node(const proto::BlockingNode& node) {
   return {{"node", node.node()}, {"reason", node.reason()}, {"blocked_seconds", node.blocked_seconds()}};
 }
 
+std::string get_kind_name(proto::JobKind kind) {
+  return boost::algorithm::to_lower_copy(proto::JobKind_Name(kind).substr(std::string_view("JOB_KIND_").size()));
+}
+
+// Null unless the job has a source and `is_applicable`.
+Json encode_source_job_id(const proto::JobParameters& parameters, bool is_applicable) {
+  return is_applicable && !parameters.source_job_id().empty() ? Json(parameters.source_job_id()) : Json();
+}
+
+Json encode_drift(const proto::Drift& drift) {
+  return {{"distances", encode_array(drift.distances(), std::identity())},
+          {"previous_cluster_sizes", encode_array(drift.previous_cluster_sizes(), std::identity())},
+          {"relocated_ids", encode_array(drift.relocated_ids(), std::identity())}};
+}
+
 // The members that a job and its report share.
 Json encode_common_members(const proto::JobRecord& record) {
   const proto::JobProgress& progress = record.progress();
+  const proto::JobParameters& parameters = record.specification().parameters();
   Json job = {{"job_id", record.specification().job_id()},
-              {"parameters", encode_parameters(record.specification().parameters())},
+              {"kind", get_kind_name(parameters.kind())},
+              {"source_job_id", encode_source_job_id(parameters, parameters.kind() != proto::JOB_KIND_CLUSTER)},
+              {"parameters", encode_parameters(parameters)},
               {"algorithm_version", record.specification().algorithm_version()},
               {"submit_unix_ms", record.submit_unix_ms()},
               {"start_unix_ms", encode_time(record.start_unix_ms())},
@@ -121,6 +139,8 @@ Json encode_result(const proto::JobResult& result) {
           {"coreset_row_count", result.coreset_row_count()},
           {"reservoir_row_count", result.reservoir_row_count()},
           {"estimated_cost", result.estimated_cost()},
+          {"exact_cost", result.has_exact_cost() ? Json(result.exact_cost()) : Json()},
+          {"zero_vector_count", result.zero_vector_count()},
           {"digest", result.digest()},
           {"seeding",
            {{"seed_count", result.seeding().seed_count()},
@@ -191,6 +211,13 @@ std::string JsonRequest::get_string(const std::string& name, std::optional<std::
   return value.get<std::string>();
 }
 
+bool JsonRequest::get_boolean(const std::string& name) const {
+  if (!has_member(name)) return false;
+  const Json& value = get_member(name);
+  check_member(value.is_boolean(), name, value, "true or false");
+  return value.get<bool>();
+}
+
 std::vector<std::string> JsonRequest::get_strings(const std::string& name) const {
   if (!has_member(name)) return {};
   const Json& value = get_member(name);
@@ -200,6 +227,10 @@ std::vector<std::string> JsonRequest::get_strings(const std::string& name) const
 
 std::string get_state_name(proto::JobState state) {
   return boost::algorithm::to_lower_copy(proto::JobState_Name(state).substr(std::string_view("JOB_STATE_").size()));
+}
+
+std::string_view get_metric_name(const proto::JobParameters& parameters) {
+  return parameters.is_cosine() ? "cosine" : "euclidean";
 }
 
 std::string_view get_error_name(ErrorCode code) { return describe_error(code).name; }
@@ -225,7 +256,11 @@ Json encode_parameters(const proto::JobParameters& parameters) {
           {"epsilon", parameters.epsilon()},
           {"seed", parameters.seed()},
           {"excluded_sites", encode_array(parameters.excluded_sites(), std::identity())},
-          {"site_timeout_seconds", parameters.site_timeout_seconds()}};
+          {"site_timeout_seconds", parameters.site_timeout_seconds()},
+          {"standardize", parameters.should_standardize()},
+          {"metric", get_metric_name(parameters)},
+          {"skip_zero_vectors", parameters.should_skip_zero_vectors()},
+          {"warm_start_job_id", encode_source_job_id(parameters, parameters.kind() == proto::JOB_KIND_CLUSTER)}};
 }
 
 proto::JobParameters decode_parameters(const JsonRequest& request) {
@@ -236,6 +271,15 @@ proto::JobParameters decode_parameters(const JsonRequest& request) {
   parameters.set_seed(request.get_uint64("seed", 0));
   for (const std::string& site : request.get_strings("excluded_sites")) parameters.add_excluded_sites(site);
   parameters.set_site_timeout_seconds(request.get_uint32("site_timeout_seconds", kDefaultSiteTimeoutSeconds));
+  parameters.set_should_standardize(request.get_boolean("standardize"));
+  const std::string metric = request.get_string("metric", "euclidean");
+  check_member(metric == "euclidean" || metric == "cosine", "metric", metric, "euclidean or cosine");
+  parameters.set_is_cosine(metric == "cosine");
+  parameters.set_should_skip_zero_vectors(request.get_boolean("skip_zero_vectors"));
+  if (request.has_member("warm_start_job_id")) {
+    parameters.set_source_job_id(request.get_string("warm_start_job_id"));
+    validate_name("warm_start_job_id", parameters.source_job_id());
+  }
   return parameters;
 }
 
@@ -296,6 +340,10 @@ Json encode_report(const proto::JobRecord& record) {
   report["format_version"] = 1;
   report["versions"] = encode_versions(record.versions());
   report["cluster_sizes"] = encode_array(record.result().cluster_sizes(), std::identity());
+  const proto::RowTransform& transform = record.result().transform();
+  report["feature_mean"] = transform.means().empty() ? Json() : encode_array(transform.means(), std::identity());
+  report["feature_scale"] = transform.means().empty() ? Json() : encode_array(transform.scales(), std::identity());
+  report["drift"] = record.result().has_drift() ? encode_drift(record.result().drift()) : Json();
   // Only `coreset run` ingests as part of a job.
   report["ingest_seconds"] = nullptr;
   return report;

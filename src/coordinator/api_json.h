@@ -33,6 +33,8 @@ class JsonRequest {
                                          std::optional<std::uint32_t> default_value = {}) const;
   [[nodiscard]] double get_number(const std::string& name, std::optional<double> default_value = {}) const;
   [[nodiscard]] std::string get_string(const std::string& name, std::optional<std::string> default_value = {}) const;
+  // False by default.
+  [[nodiscard]] bool get_boolean(const std::string& name) const;
   [[nodiscard]] std::vector<std::string> get_strings(const std::string& name) const;
 
  private:
@@ -43,6 +45,7 @@ class JsonRequest {
 
 // Such as "pinning" and "invalid_argument".
 [[nodiscard]] std::string get_state_name(proto::JobState state);
+[[nodiscard]] std::string_view get_metric_name(const proto::JobParameters& parameters);
 [[nodiscard]] std::string_view get_error_name(ErrorCode code);
 // An unknown name gives kInternal.
 [[nodiscard]] ErrorCode parse_error_name(std::string_view name);

@@ -176,6 +176,15 @@ TEST_F(CoordinatorTest, EveryRouteIsDocumentedAndMatchesItsSchema) {
   call_route("PUT", site_path + "/version", version);
   call_route("POST", site_path + "/accept", version);
   EXPECT_EQ(Json::parse(call_route("GET", site_path + "/version").body).at("version"), version);
+  const auto run_derived_job = [&](const std::string& path, const Json& body) {
+    job_id = Json::parse(call_route("POST", path, body).body).at("job_id");
+    ASSERT_EQ(wait_for_job()["state"], "done");
+    call_route("GET", "/v1/jobs/{job_id}/report.json");
+  };
+  run_derived_job("/v1/jobs/{job_id}/recluster", {{"k", 2}, {"seed", 1}});
+  run_derived_job("/v1/jobs", {{"k", 2}, {"standardize", true}, {"metric", "cosine"}});
+  run_derived_job("/v1/jobs", {{"k", 2}, {"standardize", true}, {"metric", "cosine"}, {"warm_start_job_id", job_id}});
+  run_derived_job("/v1/jobs/{job_id}/assign", {{"site_timeout_seconds", 600}});
   cluster.set_reachable("west/1", false);
   job_id = Json::parse(call_route("POST", "/v1/jobs/{job_id}/rerun", {{"idempotency_key", "key"}}).body).at("job_id");
   call_route("POST", "/v1/jobs/{job_id}/cancel");

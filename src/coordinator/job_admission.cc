@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "algorithm/scan_budget.h"
 #include "base/error.h"
 #include "coordinator/job_runner.h"
 #include "rpc/node_name.h"
@@ -23,6 +24,22 @@ std::map<std::string_view, const proto::SiteVersion*> index_versions(const proto
   return index;
 }
 
+MemoryEstimate estimate_job_memory(const proto::JobSpecification& specification, const JobSize& size) {
+  JobShape shape = size.shape;
+  if (specification.parameters().kind() == proto::JOB_KIND_ASSIGN) {
+    const std::uint64_t center_bytes = std::uint64_t{shape.k} * shape.dimension * sizeof(float);
+    const std::uint64_t call_bytes =
+        3 * std::min<std::uint64_t>(center_bytes, kCenterChunkSizeBytes) + 2 * bound_label_summary_bytes(shape.k);
+    return {.relay_bytes = 4 * center_bytes + shape.site_count * call_bytes,
+            .coordinator_bytes = (3 + shape.region_count) * center_bytes};
+  }
+  if (specification.parameters().kind() == proto::JOB_KIND_CLUSTER) {
+    return estimate_memory(shape, size.largest_region_share);
+  }
+  shape.k = specification.coreset_k();
+  return {.coordinator_bytes = estimate_memory(shape, size.largest_region_share).coordinator_bytes};
+}
+
 }  // namespace
 
 void validate_name(std::string_view parameter, std::string_view value) {
@@ -32,10 +49,16 @@ void validate_name(std::string_view parameter, std::string_view value) {
   check_argument(escaped == value, "{}={}: expected UTF-8 text without control characters", parameter, escaped);
 }
 
+void validate_transform(const proto::JobParameters& parameters) {
+  check_argument(parameters.is_cosine() || !parameters.should_skip_zero_vectors(),
+                 "skip_zero_vectors=true with metric=euclidean, expected metric=cosine");
+}
+
 proto::JobSpecification make_specification(const ClusterConfig& config, proto::JobParameters parameters) {
   validate_parameters(parameters.k(), parameters.epsilon());
   validate_name("dataset", parameters.dataset());
   check_argument(parameters.site_timeout_seconds() > 0, "site_timeout_seconds=0, expected at least 1");
+  validate_transform(parameters);
   std::set<std::string> excluded_sites(parameters.excluded_sites().begin(), parameters.excluded_sites().end());
   parameters.mutable_excluded_sites()->Assign(excluded_sites.begin(), excluded_sites.end());
 
@@ -68,7 +91,7 @@ proto::JobSpecification make_rerun_specification(const ClusterConfig& config, pr
     const auto current = std::ranges::find(config.regions, region.name(), &RegionConfig::name);
     for (const std::string& site : region.sites()) {
       check_argument(current != config.regions.end() && std::ranges::contains(current->sites, site, &NodeConfig::name),
-                     "cannot rerun job_id={}: site={} is no longer in region={}", original.job_id(), site,
+                     "cannot read the rows of job_id={}: site={} is no longer in region={}", original.job_id(), site,
                      region.name());
     }
     set_relays(*current, region);
@@ -107,7 +130,7 @@ JobSize compute_job_size(const proto::JobSpecification& specification, const pro
   }
   if (size.shape.row_count > 0) {
     size.largest_region_share = static_cast<double>(max_region_row_count) / static_cast<double>(size.shape.row_count);
-    size.memory = estimate_memory(size.shape, size.largest_region_share);
+    size.memory = estimate_job_memory(specification, size);
   }
   return size;
 }

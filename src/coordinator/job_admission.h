@@ -15,6 +15,9 @@ inline constexpr std::uint32_t kDefaultSiteTimeoutSeconds = 300;
 // Throws kInvalidArgument unless `value` is non-empty UTF-8 without control characters and of a name's size.
 void validate_name(std::string_view parameter, std::string_view value);
 
+// Throws kInvalidArgument if the options that transform the rows contradict each other.
+void validate_transform(const proto::JobParameters& parameters);
+
 // Returns the specification, without a job_id, of a job on the cluster's current membership. Sorts the excluded sites.
 // Throws kInvalidArgument, naming the parameter.
 [[nodiscard]] proto::JobSpecification make_specification(const ClusterConfig& config, proto::JobParameters parameters);

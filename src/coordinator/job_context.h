@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/matrix.h"
 #include "proto/job.pb.h"
 
 namespace coreset {
@@ -22,6 +23,15 @@ class JobContext : public BlobReader {
  public:
   // Stores or replaces a blob, durably before it returns. Throws kFenced if this coordinator has lost its lease.
   virtual void store_blob(const std::string& key, std::string_view value) = 0;
+};
+
+// The done job on which another job builds.
+struct SourceJob {
+  proto::JobResult result;
+  Matrix centers;
+  // The job that stored the coreset.
+  std::string coreset_job_id;
+  BlobReader& coreset_blobs;
 };
 
 }  // namespace coreset

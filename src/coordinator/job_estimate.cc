@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "algorithm/scan_budget.h"
 #include "coordinator/job_admission.h"
 
 namespace coreset {
@@ -10,6 +11,8 @@ namespace {
 // Planning figures: the sequential round trips of a job, and the rows that one core of a site processes.
 constexpr double kRoundTripCount = 30;
 constexpr double kSiteRowsPerSecond = 2e6;
+// Of one core in a pass that measures or sketches all rows.
+constexpr double kScanValuesPerSecond = 5e8;
 constexpr std::uint32_t kMaxDimension = 1U << 20U;
 
 proto::VersionList apply_overrides(const proto::JobSpecification& specification, proto::VersionList versions,
@@ -52,8 +55,13 @@ Json estimate_job(const proto::JobSpecification& specification, const proto::Ver
   ByteBudget bytes = estimate_bytes(shape);
   JobShape remote_shape = shape;
   remote_shape.region_count = std::max(2U, shape.region_count);
-  const std::uint64_t relay_link_bytes = estimate_bytes(remote_shape).cross_region / (remote_shape.region_count - 1) *
-                                         remote_shape.region_count / shape.region_count;
+  const proto::JobParameters& parameters = specification.parameters();
+  const std::uint64_t transform_bytes =
+      parameters.should_standardize() ? 2 * bound_feature_table_bytes(shape.dimension) : 0;
+  bytes.total += (shape.site_count + shape.region_count) * transform_bytes;
+  const std::uint64_t relay_link_bytes = transform_bytes + estimate_bytes(remote_shape).cross_region /
+                                                               (remote_shape.region_count - 1) *
+                                                               remote_shape.region_count / shape.region_count;
   const std::uint64_t site_link_bytes =
       bytes.total / shape.region_count - std::min(relay_link_bytes, bytes.total / shape.region_count);
   bytes.cross_region = 0;
@@ -69,16 +77,20 @@ Json estimate_job(const proto::JobSpecification& specification, const proto::Ver
   const bool has_thin_link = bytes.cross_region > 0;
   const double transfer_seconds = has_thin_link ? static_cast<double>(relay_link_bytes) * 8e-6 / options.link_mbit : 0;
   const double round_trip_seconds = has_thin_link ? kRoundTripCount * options.link_rtt_ms / 1000 : 0;
+  const int scan_count = parameters.should_standardize() ? 2 : static_cast<int>(parameters.is_cosine());
   const double site_seconds =
-      static_cast<double>(std::ranges::max(versions.versions(), {}, &proto::SiteVersion::row_count).row_count()) /
-      kSiteRowsPerSecond;
+      static_cast<double>(std::ranges::max(versions.versions(), {}, &proto::SiteVersion::row_count).row_count()) *
+      (1 / kSiteRowsPerSecond + scan_count * (shape.dimension / kScanValuesPerSecond));
+  proto::JobParameters assign_parameters;
+  assign_parameters.set_kind(proto::JOB_KIND_ASSIGN);
   return {
       {"parameters", encode_parameters(specification.parameters())},
       {"point_count", shape.row_count},
       {"dimension", shape.dimension},
       {"site_count", shape.site_count},
       {"bytes", encode_bytes(bytes)},
-      {"budget", encode_bytes(compute_byte_budget(shape))},
+      {"budget", encode_bytes(compute_job_budget(parameters, shape))},
+      {"assign_budget", encode_bytes(compute_job_budget(assign_parameters, shape))},
       {"links", links},
       {"memory_bytes", {{"relay", size.memory.relay_bytes}, {"coordinator", size.memory.coordinator_bytes}}},
       {"memory_limit_bytes", {{"relay", limits.relay_memory_bytes}, {"coordinator", limits.coordinator_memory_bytes}}},

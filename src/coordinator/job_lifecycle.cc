@@ -7,6 +7,7 @@
 
 #include "coordinator/active_job.h"
 #include "coordinator/api_json.h"
+#include "coordinator/derived_jobs.h"
 #include "coordinator/job_admission.h"
 #include "rpc/node_name.h"
 
@@ -115,6 +116,9 @@ proto::JobRecord JobLifecycle::submit_job(const proto::JobParameters& parameters
       check_row_count(record.specification(), size.shape);
     }
     check_memory(size, config_.limits);
+    if (!parameters.source_job_id().empty()) {
+      check_warm_start(parameters, size.shape.dimension, get_job(parameters.source_job_id()));
+    }
   });
 }
 
@@ -127,10 +131,25 @@ proto::JobRecord JobLifecycle::rerun_job(const std::string& original_job_id, con
   proto::JobRecord record;
   *record.mutable_specification() = make_rerun_specification(config_, original.specification());
   *record.mutable_versions() = original.versions();
-  record.set_idempotency_key(idempotency_key);
   record.mutable_original()->set_job_id(original_job_id);
   record.mutable_original()->set_digest(original.result().digest());
   record.mutable_original()->set_algorithm_version(original.specification().algorithm_version());
+  return insert_job_with_versions(std::move(record), idempotency_key);
+}
+
+proto::JobRecord JobLifecycle::submit_assign_job(const std::string& source_job_id, std::uint32_t site_timeout_seconds,
+                                                 const std::string& idempotency_key) {
+  return insert_job_with_versions(make_assign_record(config_, get_job(source_job_id), site_timeout_seconds),
+                                  idempotency_key);
+}
+
+proto::JobRecord JobLifecycle::submit_recluster_job(const std::string& source_job_id, std::uint32_t k,
+                                                    std::uint64_t seed, const std::string& idempotency_key) {
+  return insert_job_with_versions(make_recluster_record(get_job(source_job_id), k, seed), idempotency_key);
+}
+
+proto::JobRecord JobLifecycle::insert_job_with_versions(proto::JobRecord record, const std::string& idempotency_key) {
+  record.set_idempotency_key(idempotency_key);
   return insert_job(record,
                     [&] { check_memory(compute_job_size(record.specification(), record.versions()), config_.limits); });
 }

@@ -56,6 +56,11 @@ class JobLifecycle {
   proto::JobRecord submit_job(const proto::JobParameters& parameters, const std::string& idempotency_key);
   // Submits a job that recomputes a done job on its version list. Throws kConflict if the original is not done.
   proto::JobRecord rerun_job(const std::string& original_job_id, const std::string& idempotency_key);
+  // Both submit a job that builds on a done job, and throw as the functions of derived_jobs.h do.
+  proto::JobRecord submit_assign_job(const std::string& source_job_id, std::uint32_t site_timeout_seconds,
+                                     const std::string& idempotency_key);
+  proto::JobRecord submit_recluster_job(const std::string& source_job_id, std::uint32_t k, std::uint64_t seed,
+                                        const std::string& idempotency_key);
   // Idempotent. Throws kConflict if the job has ended in another state.
   proto::JobRecord cancel_job(const std::string& job_id);
 
@@ -85,6 +90,7 @@ class JobLifecycle {
   void cache_record(const proto::JobRecord& record);
 
   proto::JobRecord insert_job(proto::JobRecord record, const std::function<void()>& check_new_job);
+  proto::JobRecord insert_job_with_versions(proto::JobRecord record, const std::string& idempotency_key);
   proto::JobRecord update_job(const std::string& job_id, const RecordUpdate& modify);
   // Retries until the store commits, and does nothing to a job whose state is already final.
   proto::JobRecord update_active_job(ActiveJob& job, const RecordUpdate& modify);
@@ -93,6 +99,7 @@ class JobLifecycle {
   void run_stage(ActiveJob& job, const proto::JobRecord& record);
   void pin_job(ActiveJob& job, const proto::JobRecord& record);
   void compute_job(ActiveJob& job, const proto::JobRecord& record);
+  [[nodiscard]] proto::JobResult compute_result(ActiveJob& job, const proto::JobRecord& record);
   void fail_job(ActiveJob& job, const Error& error);
   void release_job(ActiveJob& job, const proto::JobRecord& record);
 

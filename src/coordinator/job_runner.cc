@@ -5,9 +5,12 @@
 
 #include "algorithm/budget.h"
 #include "algorithm/message_bounds.h"
+#include "algorithm/scan_budget.h"
 #include "algorithm/solver.h"
 #include "base/message.h"
+#include "coordinator/protocol/center_steps.h"
 #include "coordinator/protocol/reservoir_steps.h"
+#include "coordinator/protocol/scan_steps.h"
 #include "coordinator/protocol/summary_steps.h"
 
 namespace coreset {
@@ -37,12 +40,15 @@ proto::JobSetup describe_job(const proto::JobParameters& parameters, const proto
     job.set_row_count(job.row_count() + version.row_count());
     job.set_max_magnitude(std::max(job.max_magnitude(), version.max_magnitude()));
   }
+  job.set_has_transform(parameters.should_standardize() || parameters.is_cosine());
+  // A transformed value is at most the square root of the row count, which needs no value scale.
+  if (job.has_transform()) job.set_max_magnitude(1);
   check_argument(job.k() <= job.row_count(), "k={} is above the row_count={} of dataset={}", job.k(), job.row_count(),
                  job.dataset());
   return job;
 }
 
-ByteBudget compute_job_budget(const proto::JobSpecification& specification, const proto::VersionList& versions) {
+ByteBudget derive_budget(const proto::JobSpecification& specification, const proto::VersionList& versions) {
   JobShape shape{.dimension = 1,
                  .k = specification.parameters().k(),
                  .epsilon = specification.parameters().epsilon(),
@@ -50,7 +56,28 @@ ByteBudget compute_job_budget(const proto::JobSpecification& specification, cons
   for (const proto::Region& region : specification.regions()) shape.site_count += region.sites_size();
   for (const proto::SiteVersion& version : versions.versions())
     shape.dimension = std::max(shape.dimension, version.dimension());
-  return compute_byte_budget(shape);
+  return compute_job_budget(specification.parameters(), shape);
+}
+
+proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, std::vector<proto::RegionSetup>& setups,
+                              const SourceJob* warm_start) {
+  TransformOutcome rows;
+  if (setups.front().job().has_transform()) rows = transform_rows(operation, regions, setups);
+  const proto::JobSetup& job = setups.front().job();
+  const Matrix initial_centers =
+      warm_start == nullptr ? Matrix() : scale_initial_centers(convert_centers(*warm_start, rows.transform), job);
+
+  const ReservoirOutcome outcome = build_reservoirs(operation, regions, setups);
+  proto::JobResult result = summarize_reservoirs(
+      operation, regions, job, outcome.coreset_plans, [&](MatrixView points, std::span<const double> weights) {
+        return solve_kmeans(points, weights, {.k = job.k(), .seed = job.seed(), .initial_centers = initial_centers});
+      });
+  *result.mutable_seeding() = outcome.seeding;
+  result.set_reservoir_row_count(outcome.reservoir_row_count);
+  *result.mutable_transform() = rows.transform;
+  result.set_zero_vector_count(rows.zero_vector_count);
+  finish_centers(operation, warm_start, result);
+  return result;
 }
 
 }  // namespace
@@ -75,7 +102,7 @@ JobRunner::~JobRunner() = default;
 
 proto::VersionList JobRunner::pin_versions(const proto::VersionList& required, bool is_rerun) {
   const proto::JobSpecification& specification = state_->specification;
-  state_->ledger.set_budget(compute_job_budget(specification, required));
+  state_->ledger.set_budget(derive_budget(specification, required));
   JobOperation operation(specification, state_->dependencies, state_->ledger, state_->progress);
   RegionClients regions;
   for (const proto::Region& region : specification.regions())
@@ -104,11 +131,13 @@ proto::VersionList JobRunner::pin_versions(const proto::VersionList& required, b
   return versions;
 }
 
-proto::JobResult JobRunner::compute_result(const proto::VersionList& versions) {
+proto::JobResult JobRunner::compute_result(const proto::VersionList& versions, const SourceJob* source) {
   const proto::JobSpecification& specification = state_->specification;
   const proto::JobSetup job = describe_job(specification.parameters(), versions);
-  state_->ledger.set_budget(compute_job_budget(specification, versions));
+  state_->ledger.set_budget(derive_budget(specification, versions));
   JobOperation operation(specification, state_->dependencies, state_->ledger, state_->progress);
+  const proto::JobKind kind = specification.parameters().kind();
+  if (kind == proto::JOB_KIND_RECLUSTER) return recluster_coreset(operation, job, *source);
 
   // Sites and regions without rows take no further part.
   RegionClients regions;
@@ -128,13 +157,11 @@ proto::JobResult JobRunner::compute_result(const proto::VersionList& versions) {
     regions.push_back(std::make_unique<RegionClient>(operation, region));
   }
 
-  const ReservoirOutcome outcome = build_reservoirs(operation, regions, setups);
-  proto::JobResult result = summarize_reservoirs(
-      operation, regions, job, outcome.coreset_plans, [&](MatrixView points, std::span<const double> weights) {
-        return solve_kmeans(points, weights, {.k = job.k(), .seed = job.seed()});
-      });
-  *result.mutable_seeding() = outcome.seeding;
-  result.set_reservoir_row_count(outcome.reservoir_row_count);
+  proto::JobResult result =
+      kind == proto::JOB_KIND_ASSIGN
+          ? store_assignment(operation, *source,
+                             assign_rows(operation, regions, setups, source->result.transform(), source->centers))
+          : cluster_rows(operation, regions, setups, source);
   state_->ledger.flush();
   return result;
 }

@@ -44,8 +44,9 @@ class JobRunner {
   // version, and otherwise its newest, which must descend from it.
   [[nodiscard]] proto::VersionList pin_versions(const proto::VersionList& required, bool is_rerun);
 
-  // Computes the coreset and centers on the pinned `versions` and stores them as blobs. The caller commits the result.
-  [[nodiscard]] proto::JobResult compute_result(const proto::VersionList& versions);
+  // Computes the job on the pinned `versions` and stores its coreset and centers as blobs. The caller commits the
+  // result. `source` is the job that the parameters name, or null if they name none.
+  [[nodiscard]] proto::JobResult compute_result(const proto::VersionList& versions, const SourceJob* source = nullptr);
 
   // Frees the job's memory on relays and sites, and with `release_pins` its pins. Makes one attempt, ignores
   // stop_token, and returns whether every node confirmed. Idempotent.

@@ -4,8 +4,10 @@
 #include <algorithm>
 
 #include "coordinator/active_job.h"
+#include "coordinator/derived_jobs.h"
 #include "coordinator/job_admission.h"
 #include "coordinator/job_lifecycle.h"
+#include "coordinator/stored_centers.h"
 
 namespace coreset {
 namespace {
@@ -121,11 +123,14 @@ void JobLifecycle::pin_job(ActiveJob& job, const proto::JobRecord& record) {
   const proto::JobSpecification& specification = record.specification();
   const std::string& dataset = specification.parameters().dataset();
   proto::VersionList required = record.versions();
-  if (!record.has_original()) {
+  const proto::JobKind kind = specification.parameters().kind();
+  const bool has_fixed_versions = record.has_original() || kind != proto::JOB_KIND_CLUSTER;
+  if (!has_fixed_versions) {
     job.context.retry_operation([&] { required = select_versions(specification, store_.list_site_versions(dataset)); });
   }
-  const proto::VersionList pinned = job.get_runner()->pin_versions(required, record.has_original());
-  if (!record.has_original()) {
+  const proto::VersionList pinned =
+      kind == proto::JOB_KIND_RECLUSTER ? required : job.get_runner()->pin_versions(required, has_fixed_versions);
+  if (!has_fixed_versions) {
     job.context.retry_operation([&] { store_.record_pinned_versions(dataset, required, pinned); });
   }
   const JobSize size = compute_job_size(specification, pinned);
@@ -138,6 +143,28 @@ void JobLifecycle::pin_job(ActiveJob& job, const proto::JobRecord& record) {
   });
 }
 
+proto::JobResult JobLifecycle::compute_result(ActiveJob& job, const proto::JobRecord& record) {
+  const proto::JobParameters& parameters = record.specification().parameters();
+  if (parameters.source_job_id().empty()) return job.get_runner()->compute_result(record.versions());
+  proto::JobRecord source;
+  proto::JobRecord coreset_source;
+  job.context.retry_operation([&] {
+    source = store_.get_job(parameters.source_job_id());
+    const std::string& coreset_job_id = source.result().coreset_job_id();
+    coreset_source = coreset_job_id.empty() ? source : store_.get_job(coreset_job_id);
+  });
+  if (parameters.kind() == proto::JOB_KIND_CLUSTER) {
+    check_warm_start(parameters, compute_job_size(record.specification(), record.versions()).shape.dimension, source);
+  }
+  StoredJobContext blobs(store_, runtime_, source.specification(), job.stop_source.get_token());
+  StoredJobContext coreset_blobs(store_, runtime_, coreset_source.specification(), job.stop_source.get_token());
+  const SourceJob source_job{.result = source.result(),
+                             .centers = load_centers(blobs, source.result()),
+                             .coreset_job_id = coreset_source.specification().job_id(),
+                             .coreset_blobs = coreset_blobs};
+  return job.get_runner()->compute_result(record.versions(), &source_job);
+}
+
 void JobLifecycle::compute_job(ActiveJob& job, const proto::JobRecord& record) {
   check_memory(compute_job_size(record.specification(), record.versions()), config_.limits);
   if (record.state() == proto::JOB_STATE_QUEUED) {
@@ -147,7 +174,7 @@ void JobLifecycle::compute_job(ActiveJob& job, const proto::JobRecord& record) {
     });
     if (is_final_state(started.state())) return;
   }
-  const proto::JobResult result = job.get_runner()->compute_result(record.versions());
+  const proto::JobResult result = compute_result(job, record);
   check_rerun_digest(record, result);
   proto::JobProgress progress = job.get_progress();
   progress.clear_blocking_nodes();
@@ -177,7 +204,8 @@ void JobLifecycle::fail_job(ActiveJob& job, const Error& error) {
 
 void JobLifecycle::release_job(ActiveJob& job, const proto::JobRecord& record) {
   // A done job keeps its pins for the retention period, so that it can be rerun.
-  const bool is_confirmed = job.get_runner()->release_nodes(record.state() != proto::JOB_STATE_DONE);
+  const bool is_confirmed = record.specification().parameters().kind() == proto::JOB_KIND_RECLUSTER ||
+                            job.get_runner()->release_nodes(record.state() != proto::JOB_STATE_DONE);
   if (is_confirmed || runtime_.get_unix_time() - Milliseconds(record.finish_unix_ms()) > kReleaseTimeout) {
     update_job(job.job_id, [](proto::JobRecord& stored) { stored.set_is_released(true); });
   }

@@ -2,39 +2,34 @@
 
 #include "base/bytes.h"
 #include "coordinator/result_reader.h"
+#include "coordinator/stored_centers.h"
 #include "formats/npy.h"
 
 namespace coreset {
 namespace {
 
-class StoredResult final : public BlobReader {
+class JobBlobs final : public BlobReader {
  public:
-  StoredResult(std::shared_ptr<JobStore> store, std::string job_id)
-      : store_(std::move(store)), job_id_(std::move(job_id)), reader_(*this) {}
+  JobBlobs(std::shared_ptr<JobStore> store, std::string job_id)
+      : store_(std::move(store)), job_id_(std::move(job_id)) {}
 
   std::optional<std::string> load_blob(const std::string& key) override { return store_->load_blob(job_id_, key); }
-
-  [[nodiscard]] const ResultReader& get_reader() const { return reader_; }
 
  private:
   std::shared_ptr<JobStore> store_;
   std::string job_id_;
-  ResultReader reader_;
 };
 
-void write_values(const ResultReader& reader, ResultArray array, const BodySink& sink) {
-  switch (array) {
-    case ResultArray::kPoints:
-      for (std::size_t part_index = 0; part_index < reader.get_part_count(); ++part_index) {
-        sink(view_bytes(reader.decode_part(part_index).get_view().get_values()));
-      }
-      return;
-    case ResultArray::kWeights:
-      sink(view_bytes(reader.get_weights()));
-      return;
-    case ResultArray::kCenters:
-      sink(view_bytes(reader.get_centers().get_values()));
-      return;
+struct StoredCoreset {
+  explicit StoredCoreset(JobBlobs job_blobs) : blobs(std::move(job_blobs)), reader(blobs) {}
+
+  JobBlobs blobs;
+  ResultReader reader;
+};
+
+void write_points(const ResultReader& reader, const BodySink& sink) {
+  for (std::size_t part_index = 0; part_index < reader.get_part_count(); ++part_index) {
+    sink(view_bytes(reader.decode_part(part_index).get_view().get_values()));
   }
 }
 
@@ -42,21 +37,33 @@ void write_values(const ResultReader& reader, ResultArray array, const BodySink&
 
 HttpResponse make_download_response(std::shared_ptr<JobStore> store, const proto::JobRecord& record,
                                     ResultArray array) {
-  const auto result = std::make_shared<StoredResult>(std::move(store), record.specification().job_id());
-  const MatrixView centers = result->get_reader().get_centers();
-  const std::uint64_t row_count =
-      array == ResultArray::kCenters ? centers.row_count : result->get_reader().get_weights().size();
-  const bool is_vector = array == ResultArray::kWeights;
+  const std::string& job_id = record.specification().job_id();
+  const proto::JobResult& result = record.result();
+  HttpResponse response{.headers = {{"content-type", "application/octet-stream"}}};
+  if (array == ResultArray::kCenters) {
+    JobBlobs blobs(std::move(store), job_id);
+    const Matrix centers = load_centers(blobs, result);
+    response.body = make_npy_header("<f4", {centers.get_row_count(), centers.get_dimension()});
+    response.body += view_bytes(centers.get_view().get_values());
+    return response;
+  }
+  const auto coreset = std::make_shared<StoredCoreset>(
+      JobBlobs(std::move(store), result.coreset_job_id().empty() ? job_id : result.coreset_job_id()));
+  const std::uint64_t row_count = coreset->reader.get_weights().size();
+  const bool is_weights = array == ResultArray::kWeights;
   const std::string header =
-      is_vector ? make_npy_header("<f8", {row_count}) : make_npy_header("<f4", {row_count, centers.dimension});
-  return {
-      .headers = {{"content-type", "application/octet-stream"}},
-      .write_body =
-          [result, array, header](const BodySink& sink) {
-            sink(header);
-            write_values(result->get_reader(), array, sink);
-          },
-      .content_length = header.size() + row_count * (is_vector ? sizeof(double) : centers.dimension * sizeof(float))};
+      is_weights ? make_npy_header("<f8", {row_count}) : make_npy_header("<f4", {row_count, result.dimension()});
+  response.content_length =
+      header.size() + row_count * (is_weights ? sizeof(double) : result.dimension() * sizeof(float));
+  response.write_body = [coreset, is_weights, header](const BodySink& sink) {
+    sink(header);
+    if (is_weights) {
+      sink(view_bytes(coreset->reader.get_weights()));
+    } else {
+      write_points(coreset->reader, sink);
+    }
+  };
+  return response;
 }
 
 }  // namespace coreset

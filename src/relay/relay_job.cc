@@ -9,6 +9,8 @@
 namespace coreset {
 
 struct RelayJob::LogView {
+  RegionScan* scan = nullptr;
+  std::vector<std::string_view> center_chunks;
   const RegionSites* sites = nullptr;
   std::size_t seed_log_size = 0;
   std::size_t cell_count = 0;  // Meaningful once seeding has ended.
@@ -25,18 +27,21 @@ std::optional<RelayJob::LogView> RelayJob::merge_log(const proto::LogSuffix& suf
   while (entries_.size() < log_.get_size()) {
     auto entry = std::make_shared<const proto::RelayLogEntry>(
         parse_message<proto::RelayLogEntry>(log_.get_entry(entries_.size())));
-    check_argument(entry->has_setup() == entries_.empty(), "cannot apply log entry {}: only entry 0 is the setup",
-                   entries_.size());
+    check_argument(!(entry->has_setup() && sites_) && !(entry->has_scan_setup() && scan_),
+                   "cannot apply log entry {}: the log already has that setup", entries_.size());
+    if (entry->has_scan_setup()) scan_ = std::make_unique<RegionScan>(client_, entry->scan_setup());
+    if (entry->has_transform()) client_.append_log_entry(entry->transform().SerializeAsString());
     if (entry->has_setup()) sites_ = std::make_unique<RegionSites>(client_, entry->setup());
     if (entry->has_seeds()) {
       decode_seeds(entry->seeds(), seeds_);
-      client_.append_seeds(entry->seeds());
+      client_.append_log_entry(entry->seeds());
     }
     entries_.push_back(std::move(entry));
   }
-  LogView view{.sites = sites_.get(), .cell_count = seeds_.size()};
+  LogView view{.scan = scan_.get(), .sites = sites_.get(), .cell_count = seeds_.size()};
   for (const auto& entry : std::span(entries_).first(get_prefix_size(suffix))) {
-    view.seed_log_size += entry->has_seeds() ? 1 : 0;
+    view.seed_log_size += entry->has_seeds() || entry->has_transform() ? 1 : 0;
+    if (entry->has_center_chunk()) view.center_chunks.emplace_back(entry->center_chunk());
     if (entry->has_rates()) view.rates = &entry->rates();
     if (entry->has_coreset_plan()) view.coreset_plan = &entry->coreset_plan();
     if (entry->has_centers()) view.center_updates.push_back(entry->centers());
@@ -128,6 +133,12 @@ std::string RelayJob::compute_payload(const proto::RelayRequest& request, const 
                     request.site_byte_limit()};
   std::unique_lock lock(sites_mutex_);
   if (request.has_pin()) return pin_versions(access, request.pin()).SerializeAsString();
+  if (request.has_deliver()) return {};
+  if (log.scan != nullptr) {
+    if (request.has_measure()) return log.scan->measure_features(access).SerializeAsString();
+    if (request.has_sketch()) return log.scan->sketch_rows(access).SerializeAsString();
+    if (request.has_assign()) return log.scan->assign_rows(access, log.center_chunks).SerializeAsString();
+  }
   check_argument(log.sites != nullptr, "cannot serve job_id={}: the log has no setup", request.job_id());
   if (request.has_draw()) return draw_candidates(access, log, request.draw()).SerializeAsString();
   if (request.has_count()) return get_collector(access, log).collect_counts(access).SerializeAsString();

@@ -10,6 +10,7 @@
 
 #include "base/sketch.h"
 #include "proto/protocol.pb.h"
+#include "relay/region_scan.h"
 #include "relay/region_summary.h"
 #include "relay/reservoir_collector.h"
 #include "rpc/job_log.h"
@@ -48,6 +49,7 @@ class RelayJob {
   JobLog log_;
   std::vector<std::shared_ptr<const proto::RelayLogEntry>> entries_;
   std::unique_ptr<const RegionSites> sites_;
+  std::unique_ptr<RegionScan> scan_;  // Used under sites_mutex_.
   std::vector<Sketch> seeds_;
 
   std::mutex sites_mutex_;  // Held while a request calls sites.

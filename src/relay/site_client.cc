@@ -38,9 +38,9 @@ std::string make_reason(const std::string& message) {
 SiteClient::SiteClient(std::string job_id, Transport& transport, Runtime& runtime)
     : job_id_(std::move(job_id)), transport_(transport), runtime_(runtime) {}
 
-void SiteClient::append_seeds(std::string encoded_seeds) {
+void SiteClient::append_log_entry(std::string entry) {
   const std::lock_guard lock(mutex_);
-  seed_log_.append_entry(std::move(encoded_seeds));
+  seed_log_.append_entry(std::move(entry));
 }
 
 std::string SiteClient::exchange_bytes(SiteAccess& access, const std::string& step, const std::string& site,

@@ -20,7 +20,7 @@ namespace coreset {
 struct SiteAccess {
   std::uint64_t epoch = 0;
   Milliseconds wait_time{};
-  // The number of seed batches on which the request is evaluated.
+  // The number of entries of the sites' log on which the request is evaluated.
   std::size_t seed_log_size = 0;
   // On the SiteClient's cumulative bytes.
   std::uint64_t byte_limit = 0;
@@ -37,7 +37,7 @@ class SiteClient {
  public:
   SiteClient(std::string job_id, Transport& transport, Runtime& runtime);
 
-  void append_seeds(std::string encoded_seeds);
+  void append_log_entry(std::string entry);
 
   // Makes one attempt, adding the seeds that the site lacks if `request` has a setup, and returns the payload.
   // Call it only from the body given to fill_slots.

@@ -18,16 +18,15 @@ constexpr std::size_t kReadBlockRowCount = 512;
 
 }  // namespace
 
-SiteJob::SiteJob(SegmentStore& store, const proto::SiteRequest& request, std::shared_ptr<const Snapshot> snapshot)
+SiteJob::SiteJob(SegmentStore& store, const proto::SiteRequest& request, const JobRows& rows, const JobLog& log)
     : store_(store),
       setup_(request.setup()),
       plan_(setup_),
       site_key_(compute_checksum(request.version().site())),
       value_scale_(compute_value_scale(setup_.max_magnitude())),
-      snapshot_(std::move(snapshot)) {
-  check_argument(snapshot_->get_version().dimension() == plan_.dimension,
-                 "cannot start job_id={}: dimension={}, expected {}", request.job_id(),
-                 snapshot_->get_version().dimension(), plan_.dimension);
+      rows_(rows),
+      log_(log) {
+  if (setup_.has_transform()) seed_counts_.push_back(0);
 }
 
 void SiteJob::apply_seeds(std::size_t log_size) {
@@ -41,10 +40,9 @@ void SiteJob::apply_seeds(std::size_t log_size) {
   cells_.reset();
   sample_.reset();
   if (!assignment_ || assignment_->get_seed_count() > seed_count) {
-    if (!scratch_)
-      scratch_ = store_.allocate_scratch(CellAssignment::get_state_size_bytes(snapshot_->get_version().row_count()));
+    if (!scratch_) scratch_ = store_.allocate_scratch(CellAssignment::get_state_size_bytes(rows_.get_row_count()));
     assignment_ =
-        std::make_unique<CellAssignment>(snapshot_->get_sketches(), scratch_->get_bytes(), value_scale_ * value_scale_);
+        std::make_unique<CellAssignment>(rows_.get_sketches(), scratch_->get_bytes(), value_scale_ * value_scale_);
   }
   const std::size_t applied_count = assignment_->get_seed_count();
   assignment_->add_seeds(std::span(seeds_).subspan(applied_count, seed_count - applied_count));
@@ -66,7 +64,7 @@ Matrix SiteJob::read_rows(std::span<const std::uint64_t> row_indexes) const {
     ranks[order[rank]] = rank;
   }
   Matrix rows(order.size(), plan_.dimension);
-  snapshot_->read_rows(sorted_indexes, rows.get_mutable_view());
+  rows_.read_rows(sorted_indexes, rows.get_mutable_view());
   scale_values(rows.get_mutable_view(), value_scale_);
   return gather_rows(rows, ranks);
 }
@@ -94,7 +92,7 @@ proto::SampledRows SiteJob::encode_page(std::span<const SampledRow> page) const 
     std::vector<std::uint64_t> row_indexes(end - begin);
     std::ranges::transform(page.subspan(begin, end - begin), row_indexes.begin(), &SampledRow::row_index);
     Matrix rows(row_indexes.size(), plan_.dimension);
-    snapshot_->read_rows(row_indexes, rows.get_mutable_view());
+    rows_.read_rows(row_indexes, rows.get_mutable_view());
     scale_values(rows.get_mutable_view(), value_scale_);
     std::string& payload = payloads[begin / kReadBlockRowCount];
     for (std::size_t index = begin; index < end; ++index) {
@@ -152,10 +150,6 @@ std::string SiteJob::read_sample(const proto::SampleRequest& request) {
 
 proto::SiteReply SiteJob::handle_request(const proto::SiteRequest& request) {
   proto::SiteReply reply;
-  if (!log_.merge_suffix(request.log())) {
-    reply.set_log_size(static_cast<std::uint32_t>(log_.get_size()));
-    return reply;
-  }
   apply_seeds(get_prefix_size(request.log()));
   check_argument(request.has_draw() || assignment_->get_seed_count() > 0, "cannot serve job_id={}: seed_count=0",
                  request.job_id());
@@ -163,9 +157,9 @@ proto::SiteReply SiteJob::handle_request(const proto::SiteRequest& request) {
     const proto::DrawRequest& draw = request.draw();
     check_argument(draw.draws_size() == 1 && draw.draws(0).draw_count() <= plan_.seeding.candidate_count,
                    "cannot draw: expected one entry with draw_count at most {}", plan_.seeding.candidate_count);
-    reply.set_payload(draw_candidates(*assignment_, snapshot_->get_version().row_count(), draw.draws(0), setup_.seed(),
-                                      draw.round(), site_key_)
-                          .SerializeAsString());
+    reply.set_payload(
+        draw_candidates(*assignment_, rows_.get_row_count(), draw.draws(0), setup_.seed(), draw.round(), site_key_)
+            .SerializeAsString());
   } else if (request.has_count()) {
     reply.set_payload(get_cells().counts.SerializeAsString());
   } else if (request.has_reference()) {

@@ -11,6 +11,7 @@
 #include "kernels/cell_assignment.h"
 #include "proto/protocol.pb.h"
 #include "rpc/job_log.h"
+#include "site/job_rows.h"
 #include "storage/segment_store.h"
 
 namespace coreset {
@@ -19,14 +20,14 @@ namespace coreset {
 // Not thread-safe.
 class SiteJob {
  public:
-  // `store` must outlive the job.
-  SiteJob(SegmentStore& store, const proto::SiteRequest& request, std::shared_ptr<const Snapshot> snapshot);
+  // `store`, `rows` and `log` must outlive the job.
+  SiteJob(SegmentStore& store, const proto::SiteRequest& request, const JobRows& rows, const JobLog& log);
 
-  // Serves draw, count, reference and sample requests.
+  // Serves draw, count, reference and sample requests whose log prefix is in `log`.
   [[nodiscard]] proto::SiteReply handle_request(const proto::SiteRequest& request);
 
  private:
-  // Makes assignment_ reflect exactly the first `log_size` seed batches.
+  // Makes assignment_ reflect exactly the seeds in the first `log_size` entries.
   void apply_seeds(std::size_t log_size);
   [[nodiscard]] const SiteCells& get_cells();
   [[nodiscard]] Matrix read_rows(std::span<const std::uint64_t> row_indexes) const;
@@ -39,9 +40,9 @@ class SiteJob {
   JobPlan plan_;
   std::uint64_t site_key_;
   double value_scale_;
-  std::shared_ptr<const Snapshot> snapshot_;
+  const JobRows& rows_;
 
-  JobLog log_;
+  const JobLog& log_;
   std::vector<Sketch> seeds_;
   std::vector<std::size_t> seed_counts_{0};  // After each prefix of log_.
 

@@ -4,15 +4,10 @@
 
 #include "base/message.h"
 #include "rpc/session_table.h"
-#include "site/site_job.h"
+#include "site/site_session.h"
 
 namespace coreset {
 namespace {
-
-struct SiteSession {
-  std::mutex mutex;
-  std::unique_ptr<SiteJob> job;
-};
 
 // Runs `operation` and turns errors with `code`, which an operator can cure, into kUnavailable so that the job waits.
 template <typename Operation>
@@ -44,9 +39,12 @@ struct SiteService::State {
   }
 
   proto::SiteReply release_job(const proto::SiteRequest& request) {
-    sessions.release_session(request.job_id(), request.epoch());
+    if (const auto session = sessions.release_session(request.job_id(), request.epoch())) session->cancel_scans();
     const std::lock_guard lock(pin_mutex);
-    if (request.release().release_pins()) store.release_pin(request.job_id(), request.release().dataset());
+    if (request.release().release_pins()) {
+      store.locate_labels().remove_labels(request.job_id());
+      store.release_pin(request.job_id(), request.release().dataset());
+    }
     proto::SiteReply reply;
     reply.set_payload("");
     return reply;
@@ -56,15 +54,11 @@ struct SiteService::State {
     store.check_epoch(request.epoch());
     if (request.has_pin()) return pin_version(request);
     if (request.has_release()) return release_job(request);
-    const auto session = sessions.open_session(request.job_id(), request.epoch(), std::make_shared<SiteSession>);
-    const std::lock_guard lock(session->mutex);
-    if (!session->job) {
-      session->job =
-          std::make_unique<SiteJob>(store, request, wait_on_error(ErrorCode::kDataLoss, [&] {
-                                      return store.open_snapshot(request.setup().dataset(), request.version());
-                                    }));
-    }
-    return session->job->handle_request(request);
+    const auto open_snapshot = [&] { return store.open_snapshot(request.setup().dataset(), request.version()); };
+    const auto session = sessions.open_session(request.job_id(), request.epoch(), [&] {
+      return std::make_shared<SiteSession>(store, wait_on_error(ErrorCode::kDataLoss, open_snapshot));
+    });
+    return session->handle_request(request);
   }
 
   std::string site_name;

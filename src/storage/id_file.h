@@ -2,14 +2,17 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <memory>
 #include <span>
 #include <string>
-#include <vector>
 
-#include "storage/file_system.h"
+#include "base/bytes.h"
+#include "storage/block_file.h"
 
 namespace coreset {
+
+// An encoded ID is its 32-bit length and its bytes.
+void append_encoded_ids(std::string& bytes, std::span<const std::string> ids);
+[[nodiscard]] std::string_view read_encoded_id(ByteReader& reader);
 
 // Appends row IDs to a new file in checksummed blocks. Not thread-safe.
 class IdFileWriter {
@@ -17,12 +20,10 @@ class IdFileWriter {
   IdFileWriter(FileSystem& file_system, const std::filesystem::path& path, std::uint64_t file_id);
 
   void append_ids(std::span<const std::string> ids);
-  void sync_contents() { file_->sync_contents(); }
+  void sync_contents() { file_.sync_contents(); }
 
  private:
-  std::unique_ptr<File> file_;
-  std::uint64_t file_id_;
-  std::uint64_t offset_;
+  BlockFileWriter file_;
 };
 
 // Reads the IDs back in order. Throws kDataLoss if the file is missing or damaged. Not thread-safe.
@@ -34,12 +35,7 @@ class IdFileReader {
   void read_ids(std::span<std::string> output);
 
  private:
-  void read_block();
-
-  std::filesystem::path path_;
-  std::unique_ptr<File> file_;
-  std::uint64_t file_id_;
-  std::uint64_t offset_;
+  BlockFileReader file_;
   std::string block_;
   std::size_t offset_in_block_ = 0;
 };

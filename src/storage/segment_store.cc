@@ -176,9 +176,14 @@ void SegmentStore::check_epoch(std::uint64_t epoch) {
   for (const std::string& name : superseded_names) file_system_.remove_file(directory_ / name);
 }
 
-std::unique_ptr<ScratchBuffer> SegmentStore::allocate_scratch(std::size_t size_bytes) {
-  return size_bytes <= kMaxAnonymousScratchBytes ? allocate_anonymous_region(size_bytes)
-                                                 : file_system_.map_temporary_file(directory_, size_bytes);
+std::unique_ptr<ScratchBuffer> SegmentStore::allocate_scratch(std::size_t size_bytes, std::size_t total_size_bytes) {
+  return std::max(size_bytes, total_size_bytes) <= kMaxAnonymousScratchBytes
+             ? allocate_anonymous_region(size_bytes)
+             : file_system_.map_temporary_file(directory_, size_bytes);
+}
+
+LabelDirectory SegmentStore::locate_labels() const {
+  return {file_system_, directory_ / "labels", runtime_, options_.retention};
 }
 
 IngestReport SegmentStore::ingest_rows(const IngestRequest& request, VersionRegistry& registry) {
@@ -250,7 +255,7 @@ proto::SiteVersion SegmentStore::accept_state(const std::string& dataset, Versio
 }
 
 CollectionReport SegmentStore::collect_garbage() {
-  CollectionReport report;
+  CollectionReport report{.removed_file_count = locate_labels().remove_expired_labels()};
   for (const DatasetDirectory& directory : DatasetDirectory::list_datasets(file_system_, directory_)) {
     if (const std::unique_ptr<FileLock> lock = directory.try_lock_writer()) {
       collect_dataset_garbage(directory, get_expiry_unix_time(), report);

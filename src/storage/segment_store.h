@@ -16,6 +16,7 @@
 #include "storage/file_system.h"
 #include "storage/garbage_collection.h"
 #include "storage/ingest_request.h"
+#include "storage/label_directory.h"
 #include "storage/snapshot.h"
 
 namespace coreset {
@@ -69,8 +70,12 @@ class SegmentStore {
   void check_epoch(std::uint64_t epoch);
 
   // Returns uninitialized memory aligned to 64 bytes: anonymous when small, otherwise backed by an unnamed file.
+  // A buffer that is one of several with `total_size_bytes` in all is small only if they are together.
   // Throws kResourceExhausted if the disk is full.
-  [[nodiscard]] std::unique_ptr<ScratchBuffer> allocate_scratch(std::size_t size_bytes);
+  [[nodiscard]] std::unique_ptr<ScratchBuffer> allocate_scratch(std::size_t size_bytes,
+                                                                std::size_t total_size_bytes = 0);
+
+  [[nodiscard]] LabelDirectory locate_labels() const;
 
   // Validates and stores `request.inputs` as one new version, records the newest version in `registry`, then collects
   // the dataset's garbage. Waits for any other ingest of the dataset. Whatever the outcome, a retry adds nothing twice.
@@ -85,8 +90,8 @@ class SegmentStore {
   // Replaces the record in `registry` with this store's newest version, and returns that version.
   proto::SiteVersion accept_state(const std::string& dataset, VersionRegistry& registry);
 
-  // Removes expired pins, the rows that neither the newest version nor a pin needs, and the files of crashed ingests.
-  // Skips a dataset that is being ingested, since that ingest collects it.
+  // Removes expired pins and labels, the rows that neither the newest version nor a pin needs, and the files of crashed
+  // ingests. Skips a dataset that is being ingested, since that ingest collects it.
   CollectionReport collect_garbage();
 
   // Returns the datasets that have a version, in ascending order.

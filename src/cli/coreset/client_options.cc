@@ -31,18 +31,38 @@ Json JobOptions::encode_parameters() const {
   parameters.set_seed(seed);
   parameters.mutable_excluded_sites()->Assign(excluded_sites.begin(), excluded_sites.end());
   parameters.set_site_timeout_seconds(site_timeout_seconds);
+  parameters.set_should_standardize(should_standardize);
+  parameters.set_is_cosine(metric == "cosine");
+  parameters.set_should_skip_zero_vectors(should_skip_zero_vectors);
+  validate_transform(parameters);
+  parameters.set_source_job_id(warm_start_job_id);
   return coreset::encode_parameters(parameters);
 }
 
 void add_size_options(CLI::App& command, JobOptions& options) {
   command.add_option("--k", options.k, "Number of centers")->required()->transform(make_decimal_validator());
   command.add_option("--epsilon", options.epsilon, "Bound on the coreset's relative cost error")->capture_default_str();
+  command.add_flag("--standardize", options.should_standardize,
+                   "Scale each feature to mean 0 and variance 1; results are in these units");
+  command.add_option("--metric", options.metric, "Distance between rows")
+      ->check(CLI::IsMember({"euclidean", "cosine"}))
+      ->capture_default_str();
+  command.add_flag("--skip-zero-vectors", options.should_skip_zero_vectors,
+                   "With --metric cosine, leave out and count zero vectors instead of refusing the job");
 }
 
 void add_execution_options(CLI::App& command, JobOptions& options) {
+  add_seed_option(command, options);
+  add_timeout_option(command, options);
+}
+
+void add_seed_option(CLI::App& command, JobOptions& options) {
   command.add_option("--seed", options.seed, "The same seed and data give the identical result")
       ->transform(make_decimal_validator())
       ->capture_default_str();
+}
+
+void add_timeout_option(CLI::App& command, JobOptions& options) {
   command
       .add_option("--site-timeout-seconds", options.site_timeout_seconds,
                   "Refuse the job when a node has blocked it for this long")

@@ -32,15 +32,21 @@ struct JobOptions {
   std::uint64_t seed = 0;
   std::vector<std::string> excluded_sites;
   std::uint32_t site_timeout_seconds = kDefaultSiteTimeoutSeconds;
+  bool should_standardize = false;
+  std::string metric = "euclidean";
+  bool should_skip_zero_vectors = false;
+  std::string warm_start_job_id;
 
   // Returns the API's form. Throws kInvalidArgument, naming the parameter.
   [[nodiscard]] Json encode_parameters() const;
 };
 
-// Adds --k and --epsilon, which decide a job's size.
+// Adds --k, --epsilon and the options that transform the rows, which decide a job's size.
 void add_size_options(CLI::App& command, JobOptions& options);
 // Adds --seed and --site-timeout-seconds.
 void add_execution_options(CLI::App& command, JobOptions& options);
+void add_seed_option(CLI::App& command, JobOptions& options);
+void add_timeout_option(CLI::App& command, JobOptions& options);
 // Adds --dataset and --exclude-site.
 void add_data_options(CLI::App& command, JobOptions& options);
 

@@ -103,8 +103,8 @@ void check_output_directory(const OutputOptions& options) {
   const TemporaryDirectory probe(options.directory, kStagingPrefix);
 }
 
-Json fetch_result(ApiClient& client, const std::string& job_id, const OutputOptions& options,
-                  const Json& extra_report) {
+Json fetch_result(ApiClient& client, const std::string& job_id, const OutputOptions& options, const Json& extra_report,
+                  const ExtraFileWriter& write_extra_files) {
   Json report = client.send_request("GET", make_job_target(job_id) + "/" + kReportFile);
   report.update(extra_report);
   FileSystem& file_system = get_system_file_system();
@@ -119,6 +119,7 @@ Json fetch_result(ApiClient& client, const std::string& job_id, const OutputOpti
                 report.at("center_count").get<std::uint64_t>() * row_size_bytes);
   std::vector<std::string> names = {kPointsFile, kWeightsFile, kCentersFile};
   if (options.format == "parquet") names = convert_to_parquet(directory, report);
+  if (write_extra_files) names.append_range(write_extra_files(directory));
   file_system.create_file(directory / kReportFile)->write_at(0, format_json(report, 2) + "\n");
   names.emplace_back(kReportFile);
   for (const std::string& name : names) {

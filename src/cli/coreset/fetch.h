@@ -2,7 +2,9 @@
 
 #include <CLI/CLI.hpp>
 #include <filesystem>
+#include <functional>
 #include <string>
+#include <vector>
 
 #include "cli/coreset/api_client.h"
 #include "coordinator/api_json.h"
@@ -15,6 +17,8 @@ struct OutputOptions {
   std::string format = "npy";
 };
 
+using ExtraFileWriter = std::function<std::vector<std::string>(const std::filesystem::path& directory)>;
+
 // Adds --output-directory and --format. `options` must outlive `command`.
 void add_output_options(CLI::App& command, OutputOptions& options);
 
@@ -22,8 +26,9 @@ void add_output_options(CLI::App& command, OutputOptions& options);
 void check_output_directory(const OutputOptions& options);
 
 // Writes a done job's coreset, centers and report, and returns the report. `extra_report` holds members to add to it.
+// `write_extra_files`, if set, writes further files into the directory that it is given, and returns their names.
 // The files appear only when all of them are complete and synced, and report.json is the last.
 Json fetch_result(ApiClient& client, const std::string& job_id, const OutputOptions& options,
-                  const Json& extra_report = Json::object());
+                  const Json& extra_report = Json::object(), const ExtraFileWriter& write_extra_files = {});
 
 }  // namespace coreset

@@ -1,4 +1,4 @@
-// The commands submit, rerun, status, cancel and list.
+// The commands submit, rerun, assign, recluster, status, cancel and list.
 #include <fmt/chrono.h>
 
 #include <memory>
@@ -16,6 +16,8 @@ struct JobCommandOptions {
   std::string job_id;
   std::string idempotency_key;
   bool should_wait = false;
+  // With --json, prints a done job's report instead of the job.
+  bool prints_report = false;
   int limit = 50;
 };
 
@@ -31,7 +33,11 @@ void add_job_id_option(CLI::App& command, JobCommandOptions& options) {
 }
 
 void add_wait_option(CLI::App& command, JobCommandOptions& options) {
-  command.add_flag("--wait", options.should_wait, "Wait until the job ends; the exit code tells whether it is done");
+  if (options.should_wait) {
+    command.add_flag("--wait,!--no-wait", options.should_wait, "Wait until the job ends, which is the default");
+  } else {
+    command.add_flag("--wait", options.should_wait, "Wait until the job ends; the exit code tells whether it is done");
+  }
 }
 
 void add_submission_options(CLI::App& command, JobCommandOptions& options) {
@@ -42,6 +48,10 @@ void add_submission_options(CLI::App& command, JobCommandOptions& options) {
 
 void report_job(ApiClient& client, Json job, const JobCommandOptions& options) {
   if (options.should_wait) job = wait_for_job(client, job.at("job_id"));
+  if (options.prints_report && options.should_wait && options.client.is_json && job.at("state") == "done") {
+    print_job(client.send_request("GET", make_job_target(job.at("job_id")) + "/report.json"), true);
+    return;
+  }
   print_job(job, options.client.is_json);
   if (options.should_wait) throw_job_error(job);
 }
@@ -57,14 +67,14 @@ void create_job(const std::string& target, Json body, const JobCommandOptions& o
 }
 
 void print_job_table(const Json& jobs) {
-  constexpr std::string_view kRow = "{:<16}  {:<9}  {:<19}  {:>9}  {:>6}  {:>7}  {}\n";
-  fmt::print(kRow, "JOB_ID", "STATE", "SUBMITTED (UTC)", "SECONDS", "K", "EPSILON", "DATASET");
+  constexpr std::string_view kRow = "{:<16}  {:<9}  {:<9}  {:<19}  {:>9}  {:>6}  {:>7}  {}\n";
+  fmt::print(kRow, "JOB_ID", "KIND", "STATE", "SUBMITTED (UTC)", "SECONDS", "K", "EPSILON", "DATASET");
   for (const Json& job : jobs) {
     const std::chrono::sys_seconds submit_time(
         std::chrono::seconds(job.at("submit_unix_ms").get<std::int64_t>() / 1000));
     const Json& parameters = job.at("parameters");
-    fmt::print(kRow, job.at("job_id").get<std::string>(), job.at("state").get<std::string>(),
-               fmt::format("{:%F %T}", submit_time),
+    fmt::print(kRow, job.at("job_id").get<std::string>(), job.at("kind").get<std::string>(),
+               job.at("state").get<std::string>(), fmt::format("{:%F %T}", submit_time),
                job.at("job_seconds").is_null() ? "-" : job.at("job_seconds").dump(), parameters.at("k").dump(),
                parameters.at("epsilon").dump(), parameters.at("dataset").get<std::string>());
   }
@@ -75,6 +85,11 @@ const CommandRegistration kSubmit("submit", [](CLI::App& command) {
   add_size_options(command, options->job);
   add_execution_options(command, options->job);
   add_data_options(command, options->job);
+  command
+      .add_option("--warm-start", options->job.warm_start_job_id,
+                  "Start from this done job's centers and keep its segment IDs")
+      // An unset shell variable must not give a job with new segment IDs.
+      ->check([](const std::string& value) { return value.empty() ? "warm_start_job_id is empty" : ""; });
   add_submission_options(command, *options);
   command.callback([options] { create_job("/v1/jobs", options->job.encode_parameters(), *options); });
 });
@@ -84,6 +99,34 @@ const CommandRegistration kRerun("rerun", [](CLI::App& command) {
   add_job_id_option(command, *options);
   add_submission_options(command, *options);
   command.callback([options] { create_job(make_job_target(options->job_id) + "/rerun", Json::object(), *options); });
+});
+
+std::shared_ptr<JobCommandOptions> create_derived_job_options(CLI::App& command, const std::string& description) {
+  auto options = create_options(command, description);
+  options->should_wait = options->prints_report = true;
+  add_job_id_option(command, *options);
+  add_submission_options(command, *options);
+  return options;
+}
+
+const CommandRegistration kAssign("assign", [](CLI::App& command) {
+  const auto options =
+      create_derived_job_options(command, "Label a done job's rows at their sites, and compute its exact cost");
+  add_timeout_option(command, options->job);
+  command.callback([options] {
+    create_job(make_job_target(options->job_id) + "/assign",
+               {{"site_timeout_seconds", options->job.site_timeout_seconds}}, *options);
+  });
+});
+
+const CommandRegistration kRecluster("recluster", [](CLI::App& command) {
+  const auto options = create_derived_job_options(command, "Solve for a smaller k on a done job's stored coreset");
+  command.add_option("--k", options->job.k, "Number of centers")->required()->transform(make_decimal_validator());
+  add_seed_option(command, options->job);
+  command.callback([options] {
+    create_job(make_job_target(options->job_id) + "/recluster", {{"k", options->job.k}, {"seed", options->job.seed}},
+               *options);
+  });
 });
 
 const CommandRegistration kStatus("status", [](CLI::App& command) {

@@ -70,6 +70,23 @@ void print_result(const Json& job) {
                                      center_count < job.at("parameters").at("k").get<std::uint64_t>()
                                          ? " (the data has fewer than k distinct rows)"
                                          : ""));
+  if (!result.at("exact_cost").is_null()) print_field("exact cost", result.at("exact_cost").dump());
+  if (result.at("zero_vector_count") != 0)
+    print_field("zero vectors", result.at("zero_vector_count").dump() + " skipped");
+}
+
+void print_optional_parameters(const Json& job) {
+  const Json& parameters = job.at("parameters");
+  if (job.at("kind") != "cluster") {
+    print_field("kind", fmt::format("{} of job {}", get_text(job, "kind"), get_text(job, "source_job_id")));
+  }
+  if (!parameters.at("warm_start_job_id").is_null())
+    print_field("warm start", get_text(parameters, "warm_start_job_id"));
+  if (parameters.at("standardize") == true) {
+    print_field("units", "standardized; the report has feature_mean and feature_scale");
+  }
+  if (parameters.at("metric") != "euclidean") print_field("metric", get_text(parameters, "metric"));
+  for (const Json& site : parameters.at("excluded_sites")) print_field("excluded site", site.get<std::string>());
 }
 
 }  // namespace
@@ -138,7 +155,7 @@ void print_job(const Json& job, bool is_json) {
   print_field("parameters",
               fmt::format("dataset={} k={} epsilon={} seed={}", get_text(parameters, "dataset"),
                           parameters.at("k").dump(), parameters.at("epsilon").dump(), parameters.at("seed").dump()));
-  for (const Json& site : parameters.at("excluded_sites")) print_field("excluded site", site.get<std::string>());
+  print_optional_parameters(job);
   if (!job.at("rerun").is_null()) print_field("rerun", describe_rerun(job));
   if (!job.at("result").is_null()) print_result(job);
   if (job.at("budget").at("total") != 0) {

@@ -12,6 +12,7 @@
 #include "cli/coreset/fetch.h"
 #include "cli/coreset/ingest.h"
 #include "cli/coreset/interrupt.h"
+#include "cli/coreset/label_export.h"
 #include "cli/coreset/progress.h"
 #include "cli/coreset/reader_options.h"
 #include "cli/coreset/run_input.h"
@@ -24,6 +25,7 @@ namespace {
 constexpr std::size_t kConcurrentIngestCount = 32;
 // The local cluster restarts a crashed node at once, so a longer wait would not help.
 constexpr std::uint32_t kLocalSiteTimeoutSeconds = 30;
+constexpr const char* kLabelsFile = "labels.parquet";
 
 struct RunOptions {
   std::filesystem::path input_directory;
@@ -33,6 +35,7 @@ struct RunOptions {
   ReaderOptions reader;
   LinkShape link;
   std::size_t thread_count = 0;
+  bool should_assign = false;
   bool is_json = false;
 };
 
@@ -93,6 +96,17 @@ ClusterLimits make_local_limits() {
   return {.relay_memory_bytes = host_memory_bytes, .coordinator_memory_bytes = host_memory_bytes};
 }
 
+// Returns the report of the assign job.
+Json assign_rows(ApiClient& client, const std::string& job_id, const JobOptions& options) {
+  const std::string assign_job_id = client
+                                        .send_request("POST", make_job_target(job_id) + "/assign",
+                                                      {{"site_timeout_seconds", options.site_timeout_seconds},
+                                                       {"idempotency_key", generate_idempotency_key()}})
+                                        .at("job_id");
+  throw_job_error(wait_for_job(client, assign_job_id));
+  return client.send_request("GET", make_job_target(assign_job_id) + "/report.json");
+}
+
 void run_local_job(const RunOptions& options) {
   Json parameters = options.job.encode_parameters();
   check_argument(std::isfinite(options.link.bandwidth_mbit) && options.link.bandwidth_mbit >= 0,
@@ -127,15 +141,29 @@ void run_local_job(const RunOptions& options) {
   const LocalByteTotals bytes_after = cluster.get_byte_totals();
   throw_job_error(job);
 
+  const Json assignment = options.should_assign ? assign_rows(client, job_id, options.job) : Json();
+  const auto write_labels = [&](const std::filesystem::path& output_directory) -> std::vector<std::string> {
+    if (!options.should_assign) return {};
+    std::vector<std::string> sites;
+    for (const Json& version : assignment.at("versions")) sites.push_back(version.at("site"));
+    export_labels(cluster.get_config(), assignment, sites, output_directory / kLabelsFile, interrupt);
+    return {kLabelsFile};
+  };
   const Json report = fetch_result(client, job_id, options.output,
                                    {{"ingest_seconds", ingest_time.count()},
                                     {"skipped_row_count", totals.skipped_row_count},
                                     {"emulator",
                                      {{"total", bytes_after.total - bytes_before.total},
                                       {"cross_region", bytes_after.cross_region - bytes_before.cross_region}}},
-                                    {"peak_memory_bytes", measure_peak_memory(cluster)}});
+                                    {"peak_memory_bytes", measure_peak_memory(cluster)},
+                                    {"assignment", assignment}},
+                                   write_labels);
   if (totals.skipped_row_count > 0) fmt::print(stderr, "skipped {} invalid rows\n", totals.skipped_row_count);
   print_job(options.is_json ? report : job, options.is_json);
+  if (options.should_assign && !options.is_json) {
+    fmt::print("{:<16} {}, exact cost {}\n", "labels", (options.output.directory / kLabelsFile).string(),
+               assignment.at("exact_cost").dump());
+  }
 }
 
 const CommandRegistration kRun("run", [](CLI::App& command) {
@@ -153,6 +181,7 @@ const CommandRegistration kRun("run", [](CLI::App& command) {
       ->check(CLI::Range(0, 4096));
   command.add_option("--work-directory", options->work_directory,
                      "Parent of the temporary cluster directory; by default the system's temporary directory");
+  command.add_flag("--assign", options->should_assign, "Also write each row's label and distance to labels.parquet");
   command.add_flag("--json", options->is_json, "Print the report");
   add_reader_options(command, options->reader);
   command.callback([options] { run_local_job(*options); });

@@ -139,8 +139,9 @@ TEST_F(ParquetTest, AssignmentsKeepEachTypeOfId) {
                                                                         {IdType::kInteger, {"-5", "9007199254740993"}},
                                                                         {IdType::kString, {"07", "é"}}}) {
     AssignmentWriter writer(get_file_path(), id_type, {});
-    for (const std::string& id : ids) {
-      writer.append_rows(id_type == IdType::kNone ? Ids{} : Ids{id}, std::vector<std::int64_t>{3}, std::vector{0.5F});
+    for (std::size_t row = 0; row < ids.size(); ++row) {
+      writer.append_rows(
+          {"site", row, id_type == IdType::kNone ? Ids{} : Ids{ids[row]}, std::vector{3}, std::vector{0.5F}});
     }
     writer.commit();
     const FileContents contents = read_file({.feature_columns = {"label", "distance"}, .id_column = "id"});
@@ -150,7 +151,7 @@ TEST_F(ParquetTest, AssignmentsKeepEachTypeOfId) {
 }
 
 TEST_F(ParquetTest, UncommittedWriterLeavesNoFile) {
-  AssignmentWriter(get_file_path(), IdType::kNone, {}).append_rows({}, std::vector<std::int64_t>{3}, std::vector{0.5F});
+  AssignmentWriter(get_file_path(), IdType::kNone, {}).append_rows({"site", 0, {}, std::vector{3}, std::vector{0.5F}});
   EXPECT_TRUE(std::filesystem::is_empty(get_path("")));
 }
 

@@ -4,6 +4,7 @@
 #include <arrow/array/builder_binary.h>
 #include <arrow/io/interfaces.h>
 #include <arrow/record_batch.h>
+#include <arrow/scalar.h>
 #include <arrow/util/key_value_metadata.h>
 #include <parquet/arrow/writer.h>
 
@@ -55,9 +56,9 @@ class TableWriter {
     key_values->Append("coreset.format_version", std::to_string(kFormatVersion));
     for (const auto& [key, value] : metadata) key_values->Append(key, value);
     schema_ = arrow::schema(std::move(fields), std::move(key_values));
-    // Floating-point values rarely repeat or compress, so only labels use a dictionary.
+    // Floating-point values rarely repeat or compress, so only sites and labels use a dictionary.
     parquet::WriterProperties::Builder properties;
-    properties.disable_dictionary()->enable_dictionary("label")->enable_page_checksum();
+    properties.disable_dictionary()->enable_dictionary("site")->enable_dictionary("label")->enable_page_checksum();
     properties.max_row_group_length(static_cast<std::int64_t>(kRowGroupValueCount / values_per_row + 1));
     auto result = parquet::arrow::FileWriter::Open(*schema_, arrow::default_memory_pool(), stream_, properties.build(),
                                                    parquet::ArrowWriterProperties::Builder().store_schema()->build());
@@ -132,38 +133,41 @@ void write_centers_parquet(const std::filesystem::path& path, std::span<const st
 struct AssignmentWriter::State {
   TableWriter table;
   IdType id_type;
-  std::int64_t row_count = 0;
 };
 
 AssignmentWriter::AssignmentWriter(const std::filesystem::path& path, IdType id_type, const ParquetMetadata& metadata) {
-  const arrow::FieldVector fields = {make_field("id", id_type == IdType::kString ? arrow::utf8() : arrow::int64()),
+  const arrow::FieldVector fields = {make_field("site", arrow::utf8()),
+                                     make_field("id", id_type == IdType::kString ? arrow::utf8() : arrow::int64()),
                                      make_field("label", arrow::int64()), make_field("distance", arrow::float32())};
   state_ = std::make_unique<State>(TableWriter(path, fields, fields.size(), metadata), id_type);
 }
 
 AssignmentWriter::~AssignmentWriter() = default;
 
-void AssignmentWriter::append_rows(std::span<const std::string> ids, std::span<const std::int64_t> labels,
-                                   std::span<const float> distances) {
-  std::vector<std::int64_t> integers;
-  std::shared_ptr<arrow::Array> id_column;
+void AssignmentWriter::append_rows(const AssignedRows& rows) {
+  TableWriter& table = state_->table;
+  std::vector<std::int64_t> integers(rows.ids.empty() ? rows.labels.size() : rows.ids.size());
+  std::ranges::iota(integers, static_cast<std::int64_t>(rows.first_row_index));
+  std::shared_ptr<arrow::Array> id_column = wrap_values<std::int64_t>(integers);
+  arrow::StringBuilder builder;
   if (state_->id_type == IdType::kString) {
-    arrow::StringBuilder builder;
-    for (const std::string& id : ids) state_->table.check_status(builder.Append(id));
-    state_->table.check_status(builder.Finish(&id_column));
+    for (std::size_t row = 0; row < integers.size(); ++row) {
+      table.check_status(rows.ids.empty() ? builder.Append(std::to_string(integers[row]))
+                                          : builder.Append(rows.ids[row]));
+    }
+    table.check_status(builder.Finish(&id_column));
   } else {
-    for (const std::string_view id : ids) {
-      const std::from_chars_result result = std::from_chars(id.begin(), id.end(), integers.emplace_back());
+    for (std::size_t row = 0; row < rows.ids.size(); ++row) {
+      const std::string_view id = rows.ids[row];
+      const std::from_chars_result result = std::from_chars(id.begin(), id.end(), integers[row]);
       check_argument(result.ptr == id.end() && result.ec == std::errc{}, "cannot write id={:?}: expected an int64", id);
     }
-    if (state_->id_type == IdType::kNone) {
-      integers.resize(labels.size());
-      std::ranges::iota(integers, state_->row_count);
-    }
-    id_column = wrap_values<std::int64_t>(integers);
   }
-  state_->table.append_columns({id_column, wrap_values(labels), wrap_values(distances)});
-  state_->row_count += std::ssize(labels);
+  std::shared_ptr<arrow::Array> site_column;
+  table.check_status(builder.AppendScalar(arrow::StringScalar(std::string(rows.site)), std::ssize(rows.labels)));
+  table.check_status(builder.Finish(&site_column));
+  const std::vector<std::int64_t> labels(rows.labels.begin(), rows.labels.end());
+  table.append_columns({site_column, id_column, wrap_values<std::int64_t>(labels), wrap_values(rows.distances)});
 }
 
 void AssignmentWriter::commit() { state_->table.commit(); }

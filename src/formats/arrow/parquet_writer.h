@@ -24,17 +24,25 @@ void write_coreset_parquet(const std::filesystem::path& path, MatrixView points,
 void write_centers_parquet(const std::filesystem::path& path, std::span<const std::int64_t> ids, MatrixView centers,
                            std::span<const double> cluster_sizes, const ParquetMetadata& metadata);
 
-// Streams the columns id, label (int64) and distance (float32) with bounded memory. The id column is a string for
-// IdType::kString and int64 otherwise; for IdType::kNone it is the row index. Not thread-safe.
+// Consecutive rows of one site.
+struct AssignedRows {
+  std::string_view site;
+  std::uint64_t first_row_index = 0;
+  // If empty, each row's index is its ID.
+  std::span<const std::string> ids;
+  std::span<const std::int32_t> labels;
+  std::span<const float> distances;
+};
+
+// Streams the columns site, id, label (int64) and distance (float32) with bounded memory. The id column is a string for
+// IdType::kString and int64 otherwise. Not thread-safe.
 class AssignmentWriter {
  public:
   AssignmentWriter(const std::filesystem::path& path, IdType id_type, const ParquetMetadata& metadata);
   // Leaves no file unless commit() has succeeded.
   ~AssignmentWriter();
 
-  // `ids` is empty for IdType::kNone.
-  void append_rows(std::span<const std::string> ids, std::span<const std::int64_t> labels,
-                   std::span<const float> distances);
+  void append_rows(const AssignedRows& rows);
   void commit();
 
  private:

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "base/matrix.h"
+
+namespace coreset {
+
+struct CenterMatching {
+  // A permutation: the center at order[id] takes the ID of previous center `id`, or a new ID beyond them.
+  std::vector<std::size_t> order;
+  // In ascending order, the previous IDs whose two centers are not each other's nearest.
+  std::vector<std::uint32_t> relocated_ids;
+};
+
+// Pairs mutually nearest centers, then repeats that among the others. `previous` has at most as many rows as `centers`.
+// Values may have any finite magnitude.
+[[nodiscard]] CenterMatching match_centers(MatrixView previous, MatrixView centers);
+
+}  // namespace coreset

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <vector>
+
+#include "base/matrix.h"
+#include "proto/protocol.pb.h"
+
+// Standardization and normalization of rows. No result depends on the thread count or the instruction set.
+namespace coreset {
+
+// Adds `rows` to `moments`, on the compute threads. A constant column keeps its exact value as mean and a scatter of 0.
+void add_feature_moments(proto::FeatureMoments& moments, MatrixView rows);
+
+// Adds the rows that `part` describes. Throws kInvalidArgument if the dimensions differ.
+void merge_feature_moments(proto::FeatureMoments& moments, const proto::FeatureMoments& part);
+
+// Returns the transform to mean 0 and population variance 1. A constant column gets scale 1.
+[[nodiscard]] proto::RowTransform make_standardization(const proto::FeatureMoments& moments);
+
+// Scales `row` to unit length. Returns false, and leaves the row unchanged, if it is a zero vector.
+bool normalize_row(std::span<float> row);
+
+// Applies a proto::RowTransform. Immutable and thread-safe.
+class RowTransformer {
+ public:
+  // Throws kInvalidArgument if `transform` has another dimension.
+  RowTransformer(proto::RowTransform transform, std::size_t dimension);
+
+  // Transforms `rows` in place, on the compute threads. Returns, in ascending order, the rows that cannot be normalized
+  // because they are zero vectors.
+  std::vector<std::size_t> transform_rows(MutableMatrixView rows) const;
+
+ private:
+  proto::RowTransform transform_;
+  std::vector<double> inverse_scales_;
+};
+
+}  // namespace coreset

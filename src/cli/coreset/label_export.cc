@@ -1,0 +1,100 @@
+#include "cli/coreset/label_export.h"
+
+#include <algorithm>
+#include <memory>
+
+#include "cli/coreset/client_options.h"
+#include "cli/coreset/commands.h"
+#include "cli/coreset/ingest.h"
+#include "cli/coreset/interrupt.h"
+#include "cli/coreset/progress.h"
+#include "formats/arrow/parquet_writer.h"
+
+namespace coreset {
+namespace {
+
+struct ExportOptions {
+  ClientOptions client;
+  std::string job_id;
+  std::string site;
+  std::filesystem::path output_path;
+};
+
+std::uint64_t get_row_count(const Json& report, const std::string& site) {
+  for (const Json& version : report.at("versions")) {
+    if (version.at("site") == site) return version.at("row_count");
+  }
+  throw Error(ErrorCode::kNotFound, "site={} took no part in job_id={}", site, report.at("job_id").get<std::string>());
+}
+
+void run_export(const ExportOptions& options) {
+  const std::stop_token interrupt = watch_interrupts();
+  const Json report =
+      options.client.create_client(interrupt).send_request("GET", make_job_target(options.job_id) + "/report.json");
+  const std::uint64_t row_count = export_labels(load_cluster_config(options.client.config_path), report, {options.site},
+                                                options.output_path, interrupt);
+  if (options.client.is_json) {
+    fmt::print("{}\n", format_json({{"site", options.site}, {"row_count", row_count}}, 2));
+  } else {
+    fmt::print("wrote {} labels to {}\n", row_count, options.output_path.string());
+  }
+}
+
+const CommandRegistration kExportLabels("export-labels", [](CLI::App& command) {
+  command.description("Write a site's labels from an assign job to Parquet; run it on the site's host");
+  const auto options = std::make_shared<ExportOptions>();
+  command.add_option("JOB_ID", options->job_id, "As printed by assign")->required();
+  add_client_options(command, options->client);
+  command.add_option("--site", options->site, "Name of the site")->required();
+  command.add_option("--output", options->output_path, "Parquet file for site, id, label and distance")->required();
+  command.callback([options] { run_export(*options); });
+});
+
+}  // namespace
+
+std::uint64_t export_labels(const ClusterConfig& config, const Json& report, const std::vector<std::string>& sites,
+                            const std::filesystem::path& path, const std::stop_token& stop_token) {
+  const std::string job_id = report.at("job_id");
+  check_argument(report.at("kind") == "assign",
+                 "cannot export labels: job_id={0} has kind={1}, expected assign; run `coreset assign {0}` and export "
+                 "the job that it prints",
+                 job_id, report.at("kind").get<std::string>());
+  const auto open_labels = [&](const std::string& site) {
+    return open_site_store(config, site).locate_labels().open_labels(job_id);
+  };
+  std::vector<std::string> sites_with_rows;
+  std::uint64_t total_row_count = 0;
+  IdType id_type = IdType::kNone;
+  for (const std::string& site : sites) {
+    const std::uint64_t row_count = get_row_count(report, site);
+    if (row_count == 0) continue;
+    sites_with_rows.push_back(site);
+    total_row_count += row_count;
+    id_type = std::max(id_type, open_labels(site).get_id_type());
+  }
+
+  AssignmentWriter writer(path, id_type,
+                          {{"job_id", job_id},
+                           {"source_job_id", report.at("source_job_id")},
+                           {"parameters", report.at("parameters").dump()}});
+  ProgressLine progress;
+  std::uint64_t written_row_count = 0;
+  for (const std::string& site : sites_with_rows) {
+    LabelReader reader = open_labels(site);
+    std::uint64_t row_index = 0;
+    for (LabelBatch batch; reader.read_batch(batch); row_index += batch.labels.size()) {
+      if (stop_token.stop_requested()) throw Error(ErrorCode::kCancelled, "the export was interrupted");
+      writer.append_rows({.site = site,
+                          .first_row_index = row_index,
+                          .ids = batch.ids,
+                          .labels = batch.labels,
+                          .distances = batch.distances});
+      written_row_count += batch.labels.size();
+      progress.show_progress(static_cast<double>(written_row_count) / static_cast<double>(total_row_count), "labels");
+    }
+  }
+  writer.commit();
+  return written_row_count;
+}
+
+}  // namespace coreset

@@ -1,0 +1,158 @@
+#include "coordinator/protocol/center_steps.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "algorithm/center_matching.h"
+#include "algorithm/cluster_moments.h"
+#include "algorithm/solver.h"
+#include "algorithm/spherical_kmeans.h"
+#include "base/matrix_operations.h"
+#include "base/value_scale.h"
+#include "coordinator/result_reader.h"
+#include "coordinator/stored_centers.h"
+
+namespace coreset {
+namespace {
+
+// No scaled row and no standardized row is larger, and squared distances up to it fit float32.
+constexpr double kMaxScaledMagnitude = 0x1p45;
+
+float clamp_magnitude(double value) {
+  return static_cast<float>(std::clamp(value, -kMaxScaledMagnitude, kMaxScaledMagnitude));
+}
+
+WeightedPoints load_coreset(JobOperation& operation, BlobReader& blobs, double value_scale) {
+  const ResultReader reader(blobs);
+  WeightedPoints coreset{Matrix(reader.get_weights().size(), reader.get_centers().dimension),
+                         {reader.get_weights().begin(), reader.get_weights().end()}};
+  std::size_t row_count = 0;
+  for (std::size_t part_index = 0; part_index < reader.get_part_count(); ++part_index) {
+    operation.check_running();
+    const Matrix rows = reader.decode_part(part_index);
+    copy_rows(rows, coreset.points.get_mutable_view().slice_rows(row_count, rows.get_row_count()));
+    row_count += rows.get_row_count();
+  }
+  scale_values(coreset.points.get_mutable_view(), value_scale);
+  return coreset;
+}
+
+// Sets the cluster sizes and the cost, which is `cost_factor` times the sum of squared distances.
+void estimate_clusters(const WeightedPoints& coreset, MatrixView centers, double cost_factor,
+                       proto::JobResult& result) {
+  const ClusterMoments moments =
+      compute_cluster_moments(coreset.points, coreset.weights, find_nearest_centers(coreset.points, centers), centers);
+  result.mutable_cluster_sizes()->Assign(moments.weights.begin(), moments.weights.end());
+  result.set_estimated_cost(std::accumulate(moments.costs.begin(), moments.costs.end(), 0.0) * cost_factor);
+}
+
+Matrix fit_cosine_centers(const WeightedPoints& coreset, Matrix centers, proto::JobResult& result) {
+  centers = fit_unit_centers(coreset.points, coreset.weights, std::move(centers));
+  estimate_clusters(coreset, centers, 0.5, result);
+  return centers;
+}
+
+double compute_drift(std::span<const float> previous, std::span<const float> center, bool is_cosine) {
+  double sum = 0;
+  for (std::size_t column = 0; column < center.size(); ++column) {
+    const double difference = double{center[column]} - previous[column];
+    sum += difference * difference;
+  }
+  return is_cosine ? sum / 2 : std::sqrt(sum);
+}
+
+Matrix keep_segment_ids(MatrixView centers, const SourceJob& source, proto::JobResult& result) {
+  Matrix previous = convert_centers(source, result.transform());
+  previous.resize_rows(std::min(previous.get_row_count(), centers.row_count));
+  const CenterMatching matching = match_centers(previous, centers);
+  const auto cluster_sizes = result.cluster_sizes();
+  result.clear_cluster_sizes();
+  for (const std::size_t center : matching.order) result.add_cluster_sizes(cluster_sizes[static_cast<int>(center)]);
+
+  proto::Drift& drift = *result.mutable_drift();
+  drift.mutable_relocated_ids()->Assign(matching.relocated_ids.begin(), matching.relocated_ids.end());
+  for (std::size_t id = 0; id < previous.get_row_count(); ++id) {
+    drift.add_distances(compute_drift(previous.get_row(id), centers.get_row(matching.order[id]),
+                                      result.transform().should_normalize()));
+    drift.add_previous_cluster_sizes(source.result.cluster_sizes(static_cast<int>(id)));
+  }
+  return gather_rows(centers, matching.order);
+}
+
+// Returns what a job shares with the job whose coreset it uses.
+proto::JobResult inherit_result(const SourceJob& source) {
+  proto::JobResult result = source.result;
+  result.clear_blob_keys();
+  result.clear_drift();
+  result.clear_exact_cost();
+  result.set_coreset_job_id(source.coreset_job_id);
+  return result;
+}
+
+}  // namespace
+
+Matrix convert_centers(const SourceJob& source, const proto::RowTransform& transform) {
+  Matrix centers = source.centers;
+  // Normalization has discarded the length that the conversion needs, so directions are compared as they are.
+  if (transform.means().empty() || transform.should_normalize()) return centers;
+  const proto::RowTransform& previous = source.result.transform();
+  for (std::size_t row = 0; row < centers.get_row_count(); ++row) {
+    for (int column = 0; column < transform.means_size(); ++column) {
+      float& value = centers.get_row(row)[column];
+      value = clamp_magnitude((value * previous.scales(column) + (previous.means(column) - transform.means(column))) /
+                              transform.scales(column));
+    }
+  }
+  return centers;
+}
+
+Matrix scale_initial_centers(MatrixView previous_centers, const proto::JobSetup& job) {
+  const double value_scale = compute_value_scale(job.max_magnitude());
+  Matrix centers(previous_centers);
+  for (float& value : centers.get_mutable_view().get_values()) value = clamp_magnitude(value * value_scale);
+  return centers;
+}
+
+void finish_centers(JobOperation& operation, const SourceJob* warm_start, proto::JobResult& result) {
+  const bool is_cosine = result.transform().should_normalize();
+  if (!is_cosine && warm_start == nullptr) return;
+  operation.progress.start_step("finish");
+  JobContext& context = operation.dependencies.context;
+  Matrix centers = load_centers(context, result);
+  if (is_cosine) centers = fit_cosine_centers(load_coreset(operation, context, 1), std::move(centers), result);
+  if (warm_start != nullptr) centers = keep_segment_ids(centers, *warm_start, result);
+  store_centers(context, centers, result);
+  operation.progress.finish_step("finish");
+}
+
+proto::JobResult recluster_coreset(JobOperation& operation, const proto::JobSetup& job, const SourceJob& source) {
+  operation.progress.start_step("solve");
+  const double value_scale = compute_value_scale(job.max_magnitude());
+  const WeightedPoints coreset = load_coreset(operation, source.coreset_blobs, value_scale);
+  operation.progress.advance_fraction(0.2);
+  proto::JobResult result = inherit_result(source);
+  Matrix centers = solve_kmeans(coreset.points, coreset.weights, {.k = job.k(), .seed = job.seed()});
+  if (result.transform().should_normalize()) {
+    centers = fit_cosine_centers(coreset, std::move(centers), result);
+  } else {
+    estimate_clusters(coreset, centers, 1 / value_scale / value_scale, result);
+    scale_values(centers.get_mutable_view(), 1 / value_scale);
+  }
+  store_centers(operation.dependencies.context, centers, result);
+  operation.progress.finish_step("solve");
+  return result;
+}
+
+proto::JobResult store_assignment(JobOperation& operation, const SourceJob& source,
+                                  const proto::LabelSummary& summary) {
+  proto::JobResult result = inherit_result(source);
+  result.set_exact_cost(summary.cost());
+  result.clear_cluster_sizes();
+  for (const std::uint64_t size : summary.cluster_sizes()) result.add_cluster_sizes(static_cast<double>(size));
+  result.set_digest(fmt::format("{:016x}", summary.digest()));
+  store_centers(operation.dependencies.context, source.centers, result);
+  return result;
+}
+
+}  // namespace coreset

@@ -1,0 +1,38 @@
+#include "coordinator/stored_centers.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+#include "base/matrix_operations.h"
+#include "base/message.h"
+#include "coordinator/protocol/sample_decoder.h"
+#include "coordinator/result_reader.h"
+
+namespace coreset {
+namespace {
+
+constexpr const char* kCentersKey = "centers";
+constexpr std::uint32_t kCentersFormatVersion = 1;
+
+}  // namespace
+
+void store_centers(JobContext& context, MatrixView centers, proto::JobResult& result) {
+  proto::StoredCenters stored;
+  stored.set_format_version(kCentersFormatVersion);
+  stored.set_centers(view_bytes(centers.get_values()));
+  context.store_blob(kCentersKey, stored.SerializeAsString());
+  result.add_blob_keys(kCentersKey);
+  result.set_center_count(centers.row_count);
+  result.set_digest(fmt::format("{:016x}", compute_checksum(stored.centers(), compute_checksum(result.digest()))));
+}
+
+Matrix load_centers(BlobReader& blobs, const proto::JobResult& result) {
+  if (!std::ranges::contains(result.blob_keys(), kCentersKey)) return Matrix(ResultReader(blobs).get_centers());
+  const auto stored = parse_message<proto::StoredCenters>(load_required_blob(blobs, kCentersKey));
+  check_argument(stored.format_version() == kCentersFormatVersion,
+                 "cannot read the stored centers: format_version={}, expected {}; upgrade this program",
+                 stored.format_version(), kCentersFormatVersion);
+  return parse_matrix(stored.centers(), result.dimension(), "stored centers");
+}
+
+}  // namespace coreset

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "relay/region_sites.h"
+
+namespace coreset {
+
+// Has a region's sites read all their rows, and combines the replies in site order. A method that throws BlockedRequest
+// keeps what it has received, and continues when it is called again. Not thread-safe.
+class RegionScan {
+ public:
+  // `client` must outlive the object.
+  RegionScan(SiteClient& client, proto::RegionSetup setup) : sites_(client, std::move(setup)) {}
+
+  [[nodiscard]] proto::FeatureMoments measure_features(SiteAccess& access);
+  [[nodiscard]] proto::RowCounts sketch_rows(SiteAccess& access);
+  // Sends each site the chunks that it lacks.
+  [[nodiscard]] proto::LabelSummary assign_rows(SiteAccess& access, std::span<const std::string_view> center_chunks);
+
+ private:
+  RegionSites sites_;
+  std::vector<std::optional<proto::FeatureMoments>> moments_;
+  std::vector<std::optional<proto::RowCounts>> row_counts_;
+  std::vector<std::optional<proto::LabelSummary>> summaries_;
+};
+
+}  // namespace coreset

@@ -1,0 +1,74 @@
+#include "site/row_labeling.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "algorithm/row_transform.h"
+#include "base/hash.h"
+#include "base/matrix_operations.h"
+#include "kernels/nearest_center.h"
+#include "site/row_scan.h"
+
+namespace coreset {
+namespace {
+
+// Each search prepares the centers again, which costs as much as searching for a few hundred rows.
+constexpr std::size_t kMinBatchRowCount = 8192;
+constexpr std::size_t kMaxBatchValueCount = std::size_t{8} << 20;
+
+// Fills `output`, apart from the IDs, and adds the rows to `summary`.
+void summarize_batch(const Assignment& assignment, std::span<const std::size_t> zero_rows, const LabelingTask& task,
+                     LabelBatch& output, proto::LabelSummary& summary) {
+  output.labels.assign(assignment.labels.begin(), assignment.labels.end());
+  output.distances.assign(assignment.labels.size(), std::numeric_limits<float>::quiet_NaN());
+  for (const std::size_t row : zero_rows) output.labels[row] = kNoLabel;
+  // Between unit vectors, the squared distance is twice the cosine distance.
+  const bool is_cosine = task.transform.should_normalize();
+  const double cost_factor = is_cosine ? 0.5 : 1 / task.value_scale / task.value_scale;
+  auto& cluster_sizes = *summary.mutable_cluster_sizes();
+  double batch_cost = 0;
+  for (std::size_t row = 0; row < output.labels.size(); ++row) {
+    if (output.labels[row] == kNoLabel) continue;
+    const double cost = assignment.costs[row] * cost_factor;
+    output.distances[row] = static_cast<float>(is_cosine ? cost : std::sqrt(cost));
+    ++cluster_sizes[output.labels[row]];
+    batch_cost += cost;
+  }
+  summary.set_cost(summary.cost() + batch_cost);
+  summary.set_zero_vector_count(summary.zero_vector_count() + zero_rows.size());
+  summary.set_digest(compute_checksum(output.distances, compute_checksum(output.labels, summary.digest())));
+}
+
+}  // namespace
+
+proto::LabelSummary label_rows(const Snapshot& snapshot, LabelingTask task, const LabelDirectory& directory,
+                               const std::stop_token& stop_token) {
+  const std::size_t dimension = snapshot.get_version().dimension();
+  const RowTransformer transformer(task.transform, dimension);
+  scale_values(task.centers.get_mutable_view(), task.value_scale);
+  proto::LabelSummary summary;
+  summary.mutable_cluster_sizes()->resize(static_cast<int>(task.centers.get_row_count()), 0);
+  const std::size_t min_batch_row_count =
+      std::min({kMinBatchRowCount, 8 * task.centers.get_row_count(), kMaxBatchValueCount / dimension});
+
+  const std::unique_ptr<RowReader> reader = snapshot.open_reader();
+  directory.write_labels(task.job_id, reader->get_id_type(), [&](const LabelDirectory::BatchSink& append_batch) {
+    LabelBatch output;
+    scan_rows(*reader, min_batch_row_count, stop_token, [&](RowBatch& batch, std::uint64_t /*first_row_index*/) {
+      const std::vector<std::size_t> zero_rows = transformer.transform_rows(batch.rows.get_mutable_view());
+      scale_values(batch.rows.get_mutable_view(), task.value_scale);
+      summarize_batch(find_nearest_centers(batch.rows, task.centers), zero_rows, task, output, summary);
+      output.ids.swap(batch.ids);
+      append_batch(output);
+    });
+  });
+  // A release may have looked for the file just before it appeared.
+  if (stop_token.stop_requested()) {
+    directory.remove_labels(task.job_id);
+    throw Error(ErrorCode::kCancelled, "job_id={} was cancelled", task.job_id);
+  }
+  return summary;
+}
+
+}  // namespace coreset

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <stop_token>
+#include <string>
+
+#include "proto/protocol.pb.h"
+#include "rpc/job_log.h"
+#include "site/job_rows.h"
+#include "site/site_job.h"
+
+namespace coreset {
+
+// Everything that a site caches for one job. Thread-safe; requests run one at a time.
+class SiteSession {
+ public:
+  // `store` must outlive the session.
+  SiteSession(SegmentStore& store, std::shared_ptr<const Snapshot> snapshot)
+      : store_(store), snapshot_(std::move(snapshot)) {}
+
+  // Serves every operation but pin and release.
+  [[nodiscard]] proto::SiteReply handle_request(const proto::SiteRequest& request);
+
+  // Fails current and later scans of the rows with kCancelled.
+  void cancel_scans() { stop_source_.request_stop(); }
+
+ private:
+  // These require mutex_.
+  [[nodiscard]] proto::RowTransform parse_transform() const;
+  [[nodiscard]] const JobRows& get_rows(const proto::JobSetup& setup);
+  [[nodiscard]] const proto::FeatureMoments& get_moments();
+  [[nodiscard]] proto::AssignReply assign_rows(const proto::SiteRequest& request);
+
+  SegmentStore& store_;
+  std::shared_ptr<const Snapshot> snapshot_;
+  std::stop_source stop_source_;
+
+  std::mutex mutex_;
+  JobLog log_;
+  std::optional<proto::FeatureMoments> moments_;
+  std::unique_ptr<const JobRows> rows_;
+  std::unique_ptr<SiteJob> job_;
+  std::string center_bytes_;
+  proto::AssignReply assignment_;
+};
+
+}  // namespace coreset
