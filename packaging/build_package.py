@@ -1,4 +1,4 @@
-"""Builds the relocatable tarball: the programs, the shared libraries that they load, the docs and the systemd units."""
+"""Builds the relocatable tarball: programs, their shared libraries, the Python package, docs and systemd files."""
 
 import argparse
 import json
@@ -10,6 +10,7 @@ from pathlib import Path
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent.parent
 PROGRAM_NAMES = ("coreset", "coresetd")
+PYTHON_BUILD_OUTPUT = shutil.ignore_patterns("__pycache__", "*.egg-info")
 
 
 def run_command(*arguments: str | Path) -> str:
@@ -54,7 +55,9 @@ def build_package(binary_directory: Path, environment: Path, output_directory: P
         root = Path(staging_directory) / f"coreset-{version}"
         shutil.copytree(SOURCE_DIRECTORY / "docs", root / "docs")
         shutil.copytree(SOURCE_DIRECTORY / "packaging/systemd", root / "systemd")
-        shutil.copy(SOURCE_DIRECTORY / "README.md", root)
+        shutil.copytree(SOURCE_DIRECTORY / "python", root / "python", ignore=PYTHON_BUILD_OUTPUT)
+        for name in ("README.md", "pyproject.toml"):
+            shutil.copy(SOURCE_DIRECTORY / name, root)
         for program in programs:
             install_binary(program, root / "bin" / program.name, "$ORIGIN/../lib", environment)
         for name, path in libraries.items():
