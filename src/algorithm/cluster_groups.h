@@ -12,7 +12,7 @@
 
 namespace coreset {
 
-// Items sorted by group with a stable parallel counting sort. Immutable.
+// Items sorted by group with a stable parallel counting sort.
 template <typename Item>
 class Groups {
  public:
@@ -46,6 +46,10 @@ class Groups {
   [[nodiscard]] std::span<const Item> get_items(std::size_t group) const {
     return std::span(items_).subspan(offsets_[group], offsets_[group + 1] - offsets_[group]);
   }
+  [[nodiscard]] std::span<Item> get_mutable_items(std::size_t group) {
+    return std::span(items_).subspan(offsets_[group], offsets_[group + 1] - offsets_[group]);
+  }
+  [[nodiscard]] std::span<const Item> get_all_items() const { return items_; }
 
  private:
   std::vector<std::size_t> offsets_;

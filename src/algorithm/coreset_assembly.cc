@@ -21,7 +21,6 @@ void CoresetAssembly::add_rows(const DecodedRows& rows, MatrixView anchors) {
                  points_.get_row_count());
   copy_rows(rows.points, points_.get_mutable_view().slice_rows(weights_.size(), row_count));
   weights_.append_range(rows.weights);
-  if (anchors.row_count == 0) return;
   for (const std::uint32_t anchor : rows.anchor_indexes) anchors_.push_back(anchors.get_row(anchor).data());
 }
 

@@ -29,7 +29,7 @@ class CoresetAssembly {
   // Memory is touched only as rows are added.
   CoresetAssembly(std::size_t max_row_count, std::size_t dimension) : points_(max_row_count, dimension) {}
 
-  // `anchors` are those of the rows' region, or empty if the rows are the whole reservoir.
+  // `anchors` are those of the rows' region, and must outlive the assembly.
   void add_rows(const DecodedRows& rows, MatrixView anchors);
 
   [[nodiscard]] MatrixView get_points() const { return points_.get_view().slice_rows(0, weights_.size()); }

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "algorithm/balanced_sampling.h"
+#include "algorithm/cluster_groups.h"
 #include "algorithm/cluster_moments.h"
 #include "algorithm/random_step.h"
 #include "algorithm/refinement.h"
@@ -38,7 +40,7 @@ WeightedPoints sample_anchor_rows(const JobPlan& plan, const Reservoir& reservoi
   }
   RandomStream random{seed, kSampleAnchorRows};
   const std::vector<std::size_t> rows =
-      sample_systematically(group_by_label(reservoir.cells, cell_count).order, probabilities, random);
+      sample_systematically(group_rows_by_label(reservoir.cells, cell_count).get_all_items(), probabilities, random);
   WeightedPoints sample{.points = gather_rows(reservoir.points, rows)};
   for (const std::size_t row : rows)
     sample.weights.push_back(reservoir.weights[row] / std::min(1.0, probabilities[row]));
@@ -102,20 +104,19 @@ CoresetSelection select_coreset(const JobPlan& plan, const Reservoir& reservoir,
   const std::vector<CellRate> rates = compute_cell_rates(totals, static_cast<double>(row_quota), kCoresetEqualShare);
 
   std::vector<double> probabilities(row_count);
-  LabelGroups groups = group_by_label(assignment.labels, anchor_count);
-  run_parallel(anchor_count, [&](std::size_t anchor) {
-    const std::span<std::size_t> rows = groups.get_group(anchor);
-    for (const std::size_t row : rows) {
-      probabilities[row] = reservoir.weights[row] * compute_probability(rates[anchor], assignment.costs[row]);
+  CoresetSelection selection{.weights = std::vector<double>(row_count)};
+  run_parallel_blocks(row_count, 16384, [&](std::size_t begin, std::size_t end) {
+    for (std::size_t row = begin; row < end; ++row) {
+      probabilities[row] =
+          reservoir.weights[row] * compute_probability(rates[assignment.labels[row]], assignment.costs[row]);
+      selection.weights[row] = reservoir.weights[row] / std::min(1.0, probabilities[row]);
     }
-    std::ranges::stable_sort(rows, {}, [&](std::size_t row) { return assignment.costs[row]; });
   });
-
-  RandomStream random{seed, kSampleCoreset};
-  CoresetSelection selection{.weights = reservoir.weights};
-  for (const std::size_t row : sample_systematically(groups.order, probabilities, random)) {
-    selection.weights[row] /= std::min(1.0, probabilities[row]);
-    (probabilities[row] >= plan.exact_row_score ? selection.exact_rows : selection.residual_rows).push_back(row);
+  for (const std::size_t row :
+       sample_balanced(reservoir.points, selection.weights, probabilities, assignment, anchor_count, seed)) {
+    const auto tier = std::ranges::find_if(
+        plan.tiers, [&](const PrecisionTier& entry) { return probabilities[row] >= entry.min_score; });
+    selection.tier_rows[tier - plan.tiers.begin()].push_back(row);
   }
   return selection;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -28,8 +29,7 @@ Anchors compute_anchors(const JobPlan& plan, const Reservoir& reservoir, std::si
 
 // One region's coreset rows, as reservoir indexes in ascending order of anchor.
 struct CoresetSelection {
-  std::vector<std::size_t> exact_rows;
-  std::vector<std::size_t> residual_rows;
+  std::array<std::vector<std::size_t>, kTierCount> tier_rows;
   std::vector<double> weights;  // Indexed like the reservoir; meaningful for selected rows.
 };
 

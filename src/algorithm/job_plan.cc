@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 
 #include "base/error.h"
 #include "codec/modulo_codec.h"
@@ -25,6 +26,10 @@ constexpr std::size_t kMaxExactReservoirDimension = 32;
 constexpr std::size_t kMaxExactCoresetDimension = 16;
 constexpr std::size_t kPageValueCount = std::size_t{4} << 20;
 constexpr std::size_t kPartValueCount = std::size_t{6} << 20;
+
+constexpr double kMinDistortion = 1e-4;
+
+std::size_t max_message_row_count = std::numeric_limits<std::uint32_t>::max();
 
 std::uint64_t count_rows(std::size_t k, double rows_per_center) {
   return static_cast<std::uint64_t>(
@@ -74,14 +79,21 @@ JobPlan::JobPlan(const JobShape& shape) : dimension(shape.dimension), k(shape.k)
                                count_rows(k, std::max(kMinCoresetRowsPerCenter, kCoresetRowFactor * inverse_square)));
   solver_row_count = std::max(kMinSolverRowCount, count_rows(k, kSolverRowsPerCenter));
   part_row_count = std::max<std::size_t>(1, kPartValueCount / std::max<std::size_t>(dimension, 128));
-  relative_distortion = choose_distortion(dimension, shape.epsilon);
-  exact_row_size_bytes = float_row_size_bytes + sizeof(double) + sizeof(std::uint32_t);
-  const std::size_t part_size_bytes =
-      relative_distortion == 0 ? get_max_exact_residual_size(part_row_count, dimension)
-                               : get_max_residual_size(part_row_count, dimension, anchor_count, relative_distortion);
-  residual_row_size_bytes = (part_size_bytes + part_row_count - 1) / part_row_count;
-  exact_row_score =
-      std::max(8.0, static_cast<double>(exact_row_size_bytes) / static_cast<double>(residual_row_size_bytes));
+  const double distortion = choose_distortion(dimension, shape.epsilon);
+  tiers = {{{128, 0}, {8, distortion == 0 ? 0 : std::max(distortion / 16, kMinDistortion)}, {0, distortion}}};
+  const auto get_row_size = [&](std::size_t part_size_bytes) {
+    return (part_size_bytes + part_row_count - 1) / part_row_count;
+  };
+  exact_row_size_bytes = get_row_size(get_max_exact_residual_size(part_row_count, dimension));
+  residual_row_size_bytes =
+      distortion == 0 ? exact_row_size_bytes
+                      : get_row_size(get_max_residual_size(part_row_count, dimension, anchor_count, distortion));
+
+  sample_page_row_count = std::min(sample_page_row_count, max_message_row_count);
+  part_row_count = std::min(part_row_count, max_message_row_count);
+  solver_row_count = std::min(solver_row_count, 4 * max_message_row_count);
 }
+
+void limit_message_rows_for_testing(std::size_t row_count) { max_message_row_count = row_count; }
 
 }  // namespace coreset

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 
@@ -47,6 +48,17 @@ inline constexpr double kResendFraction = 0.02;
 // A sampled row's cell, probability and hash.
 inline constexpr std::size_t kSampleHeaderSizeBytes = 3 + 2 + 4;
 
+// A coreset row that stands for many samples has no sampling noise, but its quantization noise does not average out
+// either. It gets a finer quantizer, which costs fewer bytes than those samples would.
+struct PrecisionTier {
+  double min_score = 0;            // The row's expected number of samples.
+  double relative_distortion = 0;  // 0 if rows travel exactly.
+};
+inline constexpr std::size_t kTierCount = 3;
+
+// Lets a small job have several pages and parts. Applies to every later JobPlan of this process.
+void limit_message_rows_for_testing(std::size_t row_count);
+
 // The sizes that every node derives from a job's shape. Only is_reservoir_exact depends on the row count.
 struct JobPlan {
   explicit JobPlan(const JobShape& shape);
@@ -72,13 +84,10 @@ struct JobPlan {
   std::uint64_t coreset_row_count = 0;
   std::uint64_t solver_row_count = 0;
   std::size_t part_row_count = 0;
-  // Of the residual codec; 0 if rows are so short that they travel exactly.
-  double relative_distortion = 0;
-  // Upper bounds on the bytes of one coreset row.
+  std::array<PrecisionTier, kTierCount> tiers;
+  // Upper bounds on the bytes of one coreset row in the last tier and in the first.
   std::size_t residual_row_size_bytes = 0;
   std::size_t exact_row_size_bytes = 0;
-  // A row that stands for this many coreset rows travels exactly, which costs no more than they would.
-  double exact_row_score = 0;
 };
 
 }  // namespace coreset

@@ -4,11 +4,12 @@
 #include <cmath>
 #include <numeric>
 
+#include "algorithm/cluster_groups.h"
 #include "algorithm/random_step.h"
 #include "algorithm/row_hash.h"
-#include "algorithm/sensitivity.h"
 #include "base/bfloat16.h"
 #include "base/matrix_operations.h"
+#include "base/random.h"
 #include "codec/modulo_codec.h"
 
 namespace coreset {
@@ -122,10 +123,10 @@ ReservoirAssembly assemble_reservoir(const JobPlan& plan, std::span<const SitePa
   const auto [entries, cells] = list_entries(sites, payload_size, cell_count);
   const auto get_hash = [&entries](std::size_t index) { return entries[index].hash; };
 
-  LabelGroups groups = group_by_label(cells, cell_count);
+  ClusterRows groups = group_rows_by_label(cells, cell_count);
   std::vector<std::size_t> first_rows(cell_count + 1);
   run_parallel(cell_count, [&](std::size_t cell) {
-    const std::span<std::size_t> group = groups.get_group(cell);
+    const std::span<std::size_t> group = groups.get_mutable_items(cell);
     std::vector<std::uint64_t> keys(group.size());
     std::ranges::transform(group, keys.begin(),
                            [&](std::size_t index) { return std::uint64_t{get_hash(index)} << 32 | index; });
@@ -143,7 +144,7 @@ ReservoirAssembly assemble_reservoir(const JobPlan& plan, std::span<const SitePa
   std::vector<const SampleEntry*> missing_sources(row_count);
   const ModuloCodec codec(plan.dimension, seed);
   run_parallel(cell_count, [&](std::size_t cell) {
-    std::span<const std::size_t> group = groups.get_group(cell);
+    std::span<const std::size_t> group = groups.get_items(cell);
     if (group.empty()) return;
     const std::span<const float> reference =
         plan.is_reservoir_exact ? std::span<const float>() : references.get_row(cell);

@@ -94,13 +94,4 @@ std::vector<std::size_t> sample_systematically(std::span<const std::size_t> orde
   return selected;
 }
 
-LabelGroups group_by_label(std::span<const std::uint32_t> labels, std::size_t label_count) {
-  LabelGroups groups{std::vector<std::size_t>(labels.size()), std::vector<std::size_t>(label_count + 1)};
-  for (const std::uint32_t label : labels) ++groups.offsets[label + 1];
-  std::partial_sum(groups.offsets.begin(), groups.offsets.end(), groups.offsets.begin());
-  std::vector<std::size_t> next = groups.offsets;
-  for (std::size_t index = 0; index < labels.size(); ++index) groups.order[next[labels[index]]++] = index;
-  return groups;
-}
-
 }  // namespace coreset

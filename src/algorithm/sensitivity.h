@@ -48,16 +48,4 @@ std::vector<CellRate> decode_rates(const proto::SamplingRates& rates, std::size_
 std::vector<std::size_t> sample_systematically(std::span<const std::size_t> order,
                                                std::span<const double> probabilities, RandomStream& random);
 
-// Indexes grouped by label: those with label g are order[offsets[g]] to order[offsets[g + 1] - 1], ascending.
-struct LabelGroups {
-  std::vector<std::size_t> order;
-  std::vector<std::size_t> offsets;
-
-  [[nodiscard]] std::span<std::size_t> get_group(std::size_t label) {
-    return std::span(order).subspan(offsets[label], offsets[label + 1] - offsets[label]);
-  }
-};
-
-LabelGroups group_by_label(std::span<const std::uint32_t> labels, std::size_t label_count);
-
 }  // namespace coreset

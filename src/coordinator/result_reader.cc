@@ -55,7 +55,17 @@ Matrix ResultReader::decode_part(std::size_t part_index) const {
     return gather_rows(state_->centers, std::span<const std::uint32_t>(stored.calibration().appended_centers()));
   }
   const proto::StoredPart& part = stored.parts(static_cast<int>(part_index));
-  Matrix rows = std::move(state_->decoders.at(part.sample_index()).decode_part(part.part_index()).rows.points);
+  Matrix rows(0, stored.dimension());
+  for (DecodedRows& tier : state_->decoders.at(part.sample_index()).decode_part(part.part_index())) {
+    const std::size_t first = rows.get_row_count();
+    if (tier.weights.empty()) continue;
+    if (first == 0) {
+      rows = std::move(tier.points);
+      continue;
+    }
+    rows.resize_rows(first + tier.weights.size());
+    copy_rows(tier.points, rows.get_mutable_view().slice_rows(first, tier.weights.size()));
+  }
   if (rows.get_row_count() != part.row_count()) {
     throw Error(ErrorCode::kDataLoss, "cannot read part_index={}: row_count={}, expected {}", part_index,
                 rows.get_row_count(), part.row_count());

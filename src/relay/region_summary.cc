@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "base/matrix_operations.h"
+#include "base/error.h"
 #include "base/random.h"
 
 namespace coreset {
@@ -32,9 +32,12 @@ RegionSummary::RegionSummary(const proto::RegionSetup& setup, Reservoir reservoi
 
 const Anchors& RegionSummary::get_anchors() {
   const std::lock_guard lock(anchors_mutex_);
-  if (!anchors_)
-    anchors_ =
-        std::make_unique<Anchors>(compute_anchors(plan_, reservoir_, coreset_plan_.cell_factors_size(), region_seed_));
+  if (!anchors_) {
+    anchors_ = std::make_unique<Anchors>(
+        coreset_plan_.is_complete()
+            ? Anchors{.points = Matrix(1, plan_.dimension, 0)}
+            : compute_anchors(plan_, reservoir_, coreset_plan_.cell_factors_size(), region_seed_));
+  }
   return *anchors_;
 }
 
@@ -53,19 +56,24 @@ ResidualRows RegionSummary::view_rows(const Sample& sample, std::span<const std:
 const RegionSummary::Sample& RegionSummary::get_sample(std::uint32_t attempt) {
   const std::lock_guard lock(samples_mutex_);
   if (const auto position = samples_.find(attempt); position != samples_.end()) return position->second;
+  const Matrix& anchors = get_anchors().points;
   Sample sample;
   if (coreset_plan_.is_complete()) {
-    sample.selection = {.exact_rows = std::vector<std::size_t>(reservoir_.weights.size()),
-                        .weights = reservoir_.weights};
-    std::iota(sample.selection.exact_rows.begin(), sample.selection.exact_rows.end(), 0);
+    std::vector<std::size_t>& exact_rows = sample.selection.tier_rows.front();
+    exact_rows.resize(reservoir_.weights.size());
+    std::iota(exact_rows.begin(), exact_rows.end(), 0);
+    sample.selection.weights = reservoir_.weights;
   } else {
-    const Matrix& anchors = get_anchors().points;
     sample.selection = select_coreset(plan_, reservoir_, get_anchor_assignment(), anchors.get_row_count(),
                                       coreset_plan_.row_quota(), region_seed_ + attempt);
-    sample.residual_model = train_residual_model(
-        view_rows(sample, sample.selection.residual_rows), anchors,
-        {plan_.relative_distortion, plan_.relative_distortion == 0, sample.selection.residual_rows.size()});
-    sample.codec = std::make_unique<ResidualCodec>(sample.residual_model, anchors);
+  }
+  for (std::size_t tier = 0; tier < kTierCount; ++tier) {
+    const std::vector<std::size_t>& rows = sample.selection.tier_rows[tier];
+    if (rows.empty()) continue;
+    const double distortion = plan_.tiers[tier].relative_distortion;
+    sample.models[tier] =
+        train_residual_model(view_rows(sample, rows), anchors, {distortion, distortion == 0, rows.size()});
+    sample.codecs[tier] = std::make_unique<ResidualCodec>(sample.models[tier], anchors);
   }
   return samples_.emplace(attempt, std::move(sample)).first->second;
 }
@@ -77,20 +85,16 @@ proto::CoresetPart RegionSummary::encode_part(const proto::PartRequest& request)
                  kMaxAttemptCount, coreset_plan_.part_count());
   const Sample& sample = get_sample(request.attempt());
   proto::CoresetPart part;
-  // The solver must see every exact row: each may be a cluster of its own.
-  if (part_index < coreset_plan_.solver_part_count()) {
-    const std::vector<std::size_t> rows =
-        take_strided(sample.selection.exact_rows, part_index, coreset_plan_.solver_part_count());
-    part.set_exact_rows(view_bytes(gather_rows(reservoir_.points, rows).get_view().get_values()));
-    for (const std::size_t row : rows) {
-      part.add_exact_weights(sample.selection.weights[row]);
-      part.add_exact_anchor_indexes(sample.codec ? get_anchor_assignment().labels[row] : 0);
-    }
+  for (std::size_t tier = 0; tier < kTierCount; ++tier) {
+    // The solver must see every row of the finer tiers: each may be a cluster of its own.
+    const std::size_t part_count =
+        tier + 1 < kTierCount ? coreset_plan_.solver_part_count() : coreset_plan_.part_count();
+    const std::vector<std::size_t> rows = part_index < part_count
+                                              ? take_strided(sample.selection.tier_rows[tier], part_index, part_count)
+                                              : std::vector<std::size_t>();
+    if (part_index == 0) part.add_residual_models(sample.models[tier]);
+    part.add_residual_rows(rows.empty() ? "" : sample.codecs[tier]->encode_rows(view_rows(sample, rows)));
   }
-  if (!sample.codec) return part;
-  if (part_index == 0) part.set_residual_model(sample.residual_model);
-  part.set_residual_rows(sample.codec->encode_rows(
-      view_rows(sample, take_strided(sample.selection.residual_rows, part_index, coreset_plan_.part_count()))));
   return part;
 }
 

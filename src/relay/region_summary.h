@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -30,8 +31,9 @@ class RegionSummary {
  private:
   struct Sample {
     CoresetSelection selection;
-    std::string residual_model;
-    std::unique_ptr<ResidualCodec> codec;
+    // Empty for a tier without rows.
+    std::array<std::string, kTierCount> models;
+    std::array<std::unique_ptr<ResidualCodec>, kTierCount> codecs;
   };
 
   [[nodiscard]] const Assignment& get_anchor_assignment();

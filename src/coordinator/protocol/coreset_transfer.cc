@@ -13,7 +13,7 @@ constexpr double kTransferProgressFraction = 0.65;
 std::uint64_t estimate_part_bytes(const JobPlan& plan, const proto::CoresetPlan& coreset_plan,
                                   std::uint32_t part_index) {
   const std::uint64_t row_count = coreset_plan.row_quota() / coreset_plan.part_count() + 2;
-  if (coreset_plan.is_complete()) return row_count * plan.exact_row_size_bytes + 64;
+  if (coreset_plan.is_complete()) return row_count * plan.exact_row_size_bytes + 4096;
   const std::uint64_t size_bytes = row_count * plan.residual_row_size_bytes + 4096;
   return size_bytes + (part_index < coreset_plan.solver_part_count() ? size_bytes / 2 : 0) +
          (part_index == 0 ? get_max_residual_model_size(plan.dimension) : 0);

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "codec/residual_codec.h"
 #include "coordinator/job_context.h"
@@ -13,10 +14,8 @@ namespace coreset {
 // Throws kDataLoss if `key` is missing.
 std::string load_required_blob(BlobReader& blobs, const std::string& key);
 
-struct DecodedPart {
-  DecodedRows rows;
-  std::size_t exact_row_count = 0;  // These come first.
-};
+// One entry per precision tier. The part's rows are their concatenation.
+using DecodedPart = std::vector<DecodedRows>;
 
 // Decodes the stored parts of one region's sample. Thread-safe.
 class SampleDecoder {
@@ -30,9 +29,8 @@ class SampleDecoder {
  private:
   BlobReader& blobs_;
   proto::StoredSample sample_;
-  std::size_t dimension_;
   Matrix anchors_;
-  std::unique_ptr<ResidualCodec> codec_;
+  std::vector<std::unique_ptr<ResidualCodec>> codecs_;  // Null for a tier without rows.
 };
 
 }  // namespace coreset

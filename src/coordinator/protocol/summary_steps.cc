@@ -80,16 +80,18 @@ class SummarySteps {
         const proto::CoresetPlan& plan = coreset_plans_[region];
         if (part_index >= plan.part_count() || (part_index < plan.solver_part_count()) != are_solver_parts) continue;
         const DecodedPart part = transfers_.back().decode_part(region, part_index);
-        assembly_.add_rows(part.rows, transfers_.back().get_decoder(region).get_anchors());
-        if (partition_centers.row_count > 0) assembly_.assign_rows(partition_centers);
         proto::StoredPart& stored_part = *stored_.add_parts();
         stored_part.set_sample_index((transfers_.size() - 1) * regions_.size() + region);
         stored_part.set_part_index(part_index);
-        stored_part.set_row_count(part.rows.weights.size());
-        const double factor = static_cast<double>(plan.part_count()) / plan.solver_part_count();
-        for (std::size_t row = 0; row < part.rows.weights.size(); ++row) {
-          solver_weights.push_back(part.rows.weights[row] * (row < part.exact_row_count ? 1 : factor));
+        for (const DecodedRows& tier : part) {
+          assembly_.add_rows(tier, transfers_.back().get_decoder(region).get_anchors());
+          stored_part.set_row_count(stored_part.row_count() + tier.weights.size());
+          // Only the last tier is spread over all parts.
+          const double factor =
+              &tier == &part.back() ? static_cast<double>(plan.part_count()) / plan.solver_part_count() : 1;
+          for (const double weight : tier.weights) solver_weights.push_back(weight * factor);
         }
+        if (partition_centers.row_count > 0) assembly_.assign_rows(partition_centers);
       }
     }
     return solver_weights;
