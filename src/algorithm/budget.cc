@@ -30,10 +30,9 @@ std::uint64_t bound_cross_region_bytes(const JobShape& shape, const JobPlan& pla
   const std::uint64_t region_bytes =
       bound_seed_bytes(plan.seeding) + 4 * bound_cell_table_bytes(plan.get_max_cell_count()) +
       get_max_difference_size(plan.anchor_count, plan.dimension, kExactBitCount) +
-      kMaxAttemptCount * get_max_residual_model_size(plan.dimension) + refinement_bytes + kRegionOverheadBytes;
+      kTierCount * get_max_residual_model_size(plan.dimension) + refinement_bytes + kRegionOverheadBytes;
   return add_framing(shape.site_count * kSiteCrossRegionBytes + bound_candidate_bytes(plan.seeding.candidate_count) +
-                     shape.region_count * region_bytes +
-                     kMaxAttemptCount * plan.coreset_row_count * plan.residual_row_size_bytes);
+                     shape.region_count * region_bytes + plan.get_max_coreset_size_bytes());
 }
 
 std::uint64_t bound_site_link_bytes(const JobShape& shape, const JobPlan& plan) {
@@ -66,9 +65,10 @@ ByteBudget compute_byte_budget(const JobShape& shape) {
 ByteBudget estimate_bytes(const JobShape& shape) {
   const JobPlan plan(shape);
   const std::uint64_t reservoir_row_count = std::min(shape.row_count, plan.reservoir_row_count);
+  // Typical cells need half the rows and two thirds of the bytes per row that the hardest do.
   const std::uint64_t coreset_bytes =
       std::min(reservoir_row_count * plan.exact_row_size_bytes,
-               std::min(reservoir_row_count, plan.coreset_row_count) * plan.residual_row_size_bytes * 7 / 8);
+               std::min(reservoir_row_count, plan.coreset_row_count / 2) * plan.residual_row_size_bytes * 2 / 3);
   const std::uint64_t seed_bytes = plan.seeding.seed_count * (kOffsetSeedSizeBytes + 10);
   // Anchors, centers and all refinement rounds take about three bytes per coordinate of a center.
   const std::uint64_t relay_link_bytes = coreset_bytes + shape.site_count * kSiteCrossRegionBytes / 8 +
@@ -91,7 +91,8 @@ MemoryEstimate estimate_memory(const JobShape& shape, double largest_region_shar
   return {.relay_bytes =
               static_cast<std::uint64_t>(reservoir_row_count * largest_region_share * row_size_bytes + center_bytes),
           .coordinator_bytes =
-              static_cast<std::uint64_t>((coreset_row_count + solver_row_count) * row_size_bytes + center_bytes)};
+              static_cast<std::uint64_t>(coreset_row_count * (4 * dimension + 48) +
+                                         solver_row_count * (row_size_bytes - 4 * dimension) + center_bytes)};
 }
 
 }  // namespace coreset

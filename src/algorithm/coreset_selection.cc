@@ -4,7 +4,7 @@
 #include <cmath>
 #include <numeric>
 
-#include "algorithm/balanced_sampling.h"
+#include "algorithm/cell_concentration.h"
 #include "algorithm/cluster_groups.h"
 #include "algorithm/cluster_moments.h"
 #include "algorithm/random_step.h"
@@ -21,7 +21,11 @@ constexpr double kRowsPerAnchor = 16;
 constexpr double kMinAnchorRowCount = 4096;
 // An anchor's squared error over its cell's squared radius. Finer anchors would cost more than their residuals save.
 constexpr double kAnchorDistortion = 0.015;
-constexpr double kCoresetEqualShare = 0.5;
+constexpr double kCoresetEqualShare = 0.3;
+constexpr double kPriorityScore = 8;
+// A row that stands for m samples has no sampling noise, but its quantization noise does not average out either. At
+// this distortion times 1/m, it has half the noise of m sampled rows, in far fewer bytes.
+constexpr double kScoreDistortion = 0.5;
 
 // Half of the subsample is spread equally over the region's cells, so that a cell that is rare here has anchors too.
 WeightedPoints sample_anchor_rows(const JobPlan& plan, const Reservoir& reservoir, std::size_t cell_count,
@@ -104,19 +108,28 @@ CoresetSelection select_coreset(const JobPlan& plan, const Reservoir& reservoir,
   const std::vector<CellRate> rates = compute_cell_rates(totals, static_cast<double>(row_quota), kCoresetEqualShare);
 
   std::vector<double> probabilities(row_count);
-  CoresetSelection selection{.weights = std::vector<double>(row_count)};
-  run_parallel_blocks(row_count, 16384, [&](std::size_t begin, std::size_t end) {
-    for (std::size_t row = begin; row < end; ++row) {
-      probabilities[row] =
-          reservoir.weights[row] * compute_probability(rates[assignment.labels[row]], assignment.costs[row]);
-      selection.weights[row] = reservoir.weights[row] / std::min(1.0, probabilities[row]);
+  std::vector<CellPrecision> precisions(anchor_count);
+  ClusterRows groups = group_rows_by_label(assignment.labels, anchor_count);
+  run_parallel(anchor_count, [&](std::size_t anchor) {
+    const std::span<std::size_t> rows = groups.get_mutable_items(anchor);
+    precisions[anchor] = choose_cell_precision(
+        plan, estimate_concentration(reservoir.points, rows, RandomStream{seed, kEstimateConcentration, anchor}));
+    for (const std::size_t row : rows) {
+      probabilities[row] = precisions[anchor].row_fraction * reservoir.weights[row] *
+                           compute_probability(rates[anchor], assignment.costs[row]);
     }
+    std::ranges::stable_sort(rows, {}, [&](std::size_t row) { return assignment.costs[row]; });
   });
-  for (const std::size_t row :
-       sample_balanced(reservoir.points, selection.weights, probabilities, assignment, anchor_count, seed)) {
-    const auto tier = std::ranges::find_if(
-        plan.tiers, [&](const PrecisionTier& entry) { return probabilities[row] >= entry.min_score; });
-    selection.tier_rows[tier - plan.tiers.begin()].push_back(row);
+
+  RandomStream random{seed, kSampleCoreset};
+  CoresetSelection selection{.weights = reservoir.weights};
+  for (const std::size_t row : sample_systematically(groups.get_all_items(), probabilities, random)) {
+    const double score = probabilities[row];
+    selection.weights[row] /= std::min(1.0, score);
+    const double distortion =
+        std::min(precisions[assignment.labels[row]].relative_distortion, kScoreDistortion / score);
+    const auto tier = std::ranges::upper_bound(plan.tier_distortions, distortion) - plan.tier_distortions.begin() - 1;
+    (score >= kPriorityScore ? selection.priority_rows : selection.ordinary_rows)[tier].push_back(row);
   }
   return selection;
 }

@@ -29,11 +29,13 @@ Anchors compute_anchors(const JobPlan& plan, const Reservoir& reservoir, std::si
 
 // One region's coreset rows, as reservoir indexes in ascending order of anchor.
 struct CoresetSelection {
-  std::array<std::vector<std::size_t>, kTierCount> tier_rows;
+  // By tier. A priority row stands for so many samples that the solver must see it.
+  std::array<std::vector<std::size_t>, kTierCount> priority_rows;
+  std::array<std::vector<std::size_t>, kTierCount> ordinary_rows;
   std::vector<double> weights;  // Indexed like the reservoir; meaningful for selected rows.
 };
 
-// Samples about `row_quota` rows by their sensitivity to the anchors. `assignment` excludes quantization noise.
+// Samples at most about `row_quota` rows by their sensitivity to the anchors. `assignment` excludes quantization noise.
 CoresetSelection select_coreset(const JobPlan& plan, const Reservoir& reservoir, const Assignment& assignment,
                                 std::size_t anchor_count, std::uint64_t row_quota, std::uint64_t seed);
 

@@ -13,10 +13,10 @@ namespace {
 
 // Rows per center, times ε². docs/accuracy.md has the measurements behind them.
 constexpr double kReservoirRowFactor = 3.2;
-constexpr double kCoresetRowFactor = 0.9;
+constexpr double kCoresetRowFactor = 1.7;
 constexpr double kMinReservoirRowsPerCenter = 900;
-constexpr double kMinCoresetRowsPerCenter = 64;
-constexpr double kSolverRowsPerCenter = 96;
+constexpr double kMinCoresetRowsPerCenter = 96;
+constexpr double kSolverRowsPerCenter = 160;
 // Sampling errors average out over centers, so a job with fewer centers is sized as if it had this many.
 constexpr std::size_t kMinSizingCenterCount = 20;
 constexpr std::uint64_t kMinCoresetRowCount = 4096;
@@ -25,9 +25,7 @@ constexpr std::uint64_t kMinSolverRowCount = 65536;
 constexpr std::size_t kMaxExactReservoirDimension = 32;
 constexpr std::size_t kMaxExactCoresetDimension = 16;
 constexpr std::size_t kPageValueCount = std::size_t{4} << 20;
-constexpr std::size_t kPartValueCount = std::size_t{6} << 20;
-
-constexpr double kMinDistortion = 1e-4;
+constexpr std::size_t kPartValueCount = std::size_t{12} << 20;
 
 std::size_t max_message_row_count = std::numeric_limits<std::uint32_t>::max();
 
@@ -36,12 +34,14 @@ std::uint64_t count_rows(std::size_t k, double rows_per_center) {
       std::llround(static_cast<double>(std::max(k, kMinSizingCenterCount)) * rows_per_center));
 }
 
-// Noise averages out over coordinates, and short rows are cheap, so they get at least about 32 bytes.
-double choose_distortion(std::size_t dimension, double epsilon) {
-  if (dimension <= kMaxExactCoresetDimension) return 0;
-  const int extra_bit_count = std::clamp(static_cast<int>(256 / dimension) - 2, 0, 3);
-  return std::ldexp(std::min(epsilon, 0.08), -2 * extra_bit_count);
-}
+// Quantization raises the worst cost error by about distortion * sqrt(concentration) / 2, where the concentration of
+// isotropic noise in many dimensions does not count.
+constexpr double kDistortionFactor = 0.24;
+constexpr std::size_t kMinIsotropicDimension = 256;
+// Tier distortions over ε. No cell asks for less than kDensestCellTier; only rows that stand for many samples do.
+constexpr std::array<double, kTierCount> kTierFactors{0, 1.0 / 32, 1.0 / 6, 0.625, 1, 1.6, 2.8, 5};
+constexpr std::size_t kDensestCellTier = 3;
+constexpr double kMaxDistortion = 0.25;
 
 }  // namespace
 
@@ -56,7 +56,7 @@ JobPlan::JobPlan(const proto::JobSetup& setup)
           .row_count = setup.row_count(), .dimension = setup.dimension(), .k = setup.k(), .epsilon = setup.epsilon()}) {
 }
 
-JobPlan::JobPlan(const JobShape& shape) : dimension(shape.dimension), k(shape.k) {
+JobPlan::JobPlan(const JobShape& shape) : dimension(shape.dimension), k(shape.k), epsilon(shape.epsilon) {
   validate_parameters(shape.k, shape.epsilon);
   check_argument(dimension > 0, "cannot plan a job: dimension=0, expected at least 1");
   const double inverse_square = 1 / (shape.epsilon * shape.epsilon);
@@ -79,8 +79,11 @@ JobPlan::JobPlan(const JobShape& shape) : dimension(shape.dimension), k(shape.k)
                                count_rows(k, std::max(kMinCoresetRowsPerCenter, kCoresetRowFactor * inverse_square)));
   solver_row_count = std::max(kMinSolverRowCount, count_rows(k, kSolverRowsPerCenter));
   part_row_count = std::max<std::size_t>(1, kPartValueCount / std::max<std::size_t>(dimension, 128));
-  const double distortion = choose_distortion(dimension, shape.epsilon);
-  tiers = {{{128, 0}, {8, distortion == 0 ? 0 : std::max(distortion / 16, kMinDistortion)}, {0, distortion}}};
+  if (dimension > kMaxExactCoresetDimension) {
+    std::ranges::transform(kTierFactors, tier_distortions.begin(),
+                           [&](double factor) { return std::min(factor * epsilon, kMaxDistortion); });
+  }
+  const double distortion = tier_distortions[kDensestCellTier];
   const auto get_row_size = [&](std::size_t part_size_bytes) {
     return (part_size_bytes + part_row_count - 1) / part_row_count;
   };
@@ -92,6 +95,15 @@ JobPlan::JobPlan(const JobShape& shape) : dimension(shape.dimension), k(shape.k)
   sample_page_row_count = std::min(sample_page_row_count, max_message_row_count);
   part_row_count = std::min(part_row_count, max_message_row_count);
   solver_row_count = std::min(solver_row_count, 4 * max_message_row_count);
+}
+
+CellPrecision choose_cell_precision(const JobPlan& plan, double concentration) {
+  const double isotropic = 1 / static_cast<double>(std::max(plan.dimension, kMinIsotropicDimension));
+  const double distortion = kDistortionFactor * plan.epsilon / std::sqrt(std::max(concentration - isotropic, 1e-6));
+  // The worst sampling error is about 0.75 / sqrt(rows per center) at 256 directions, and 1 / sqrt(rows) at 20 or
+  // fewer.
+  return {.row_fraction = std::clamp(2.15 * std::sqrt(std::sqrt(concentration)), 0.5, 1.0),
+          .relative_distortion = std::max(plan.tier_distortions[kDensestCellTier], distortion)};
 }
 
 void limit_message_rows_for_testing(std::size_t row_count) { max_message_row_count = row_count; }

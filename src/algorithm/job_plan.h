@@ -48,13 +48,8 @@ inline constexpr double kResendFraction = 0.02;
 // A sampled row's cell, probability and hash.
 inline constexpr std::size_t kSampleHeaderSizeBytes = 3 + 2 + 4;
 
-// A coreset row that stands for many samples has no sampling noise, but its quantization noise does not average out
-// either. It gets a finer quantizer, which costs fewer bytes than those samples would.
-struct PrecisionTier {
-  double min_score = 0;            // The row's expected number of samples.
-  double relative_distortion = 0;  // 0 if rows travel exactly.
-};
-inline constexpr std::size_t kTierCount = 3;
+// Each coreset row is quantized at one of this many precisions.
+inline constexpr std::size_t kTierCount = 8;
 
 // Lets a small job have several pages and parts. Applies to every later JobPlan of this process.
 void limit_message_rows_for_testing(std::size_t row_count);
@@ -69,8 +64,14 @@ struct JobPlan {
     return std::uint64_t{seeding.seed_count} + seeding.correction_count;
   }
 
+  // The bytes that the parts of all attempts may take. The first attempt always fits.
+  [[nodiscard]] std::uint64_t get_max_coreset_size_bytes() const {
+    return coreset_row_count * residual_row_size_bytes * 17 / 16;
+  }
+
   std::size_t dimension = 0;
   std::size_t k = 0;
+  double epsilon = 0;
   SeedingLimits seeding;
 
   std::uint64_t reservoir_row_count = 0;
@@ -81,13 +82,25 @@ struct JobPlan {
   std::size_t sample_page_row_count = 0;
 
   std::size_t anchor_count = 0;
+  // For the hardest data. See choose_cell_precision.
   std::uint64_t coreset_row_count = 0;
   std::uint64_t solver_row_count = 0;
   std::size_t part_row_count = 0;
-  std::array<PrecisionTier, kTierCount> tiers;
-  // Upper bounds on the bytes of one coreset row in the last tier and in the first.
+  // Squared error over squared residual norm, ascending. A tier with 0, such as the first, is exact.
+  std::array<double, kTierCount> tier_distortions{};
+  // Upper bounds on the bytes of a coreset row: per unit of its expected sample count, and as float32.
   std::size_t residual_row_size_bytes = 0;
   std::size_t exact_row_size_bytes = 0;
 };
+
+struct CellPrecision {
+  double row_fraction = 1;  // Of the cell's share of JobPlan::coreset_row_count.
+  double relative_distortion = 0;
+};
+
+// Returns how finely to sample and quantize an anchor's cell, given estimate_concentration() of its rows. If a cell's
+// variance is spread over many directions, no center set can exploit much of its sampling noise, and quantization noise
+// resembles the rows' own spread.
+CellPrecision choose_cell_precision(const JobPlan& plan, double concentration);
 
 }  // namespace coreset

@@ -55,20 +55,17 @@ Matrix ResultReader::decode_part(std::size_t part_index) const {
     return gather_rows(state_->centers, std::span<const std::uint32_t>(stored.calibration().appended_centers()));
   }
   const proto::StoredPart& part = stored.parts(static_cast<int>(part_index));
-  Matrix rows(0, stored.dimension());
-  for (DecodedRows& tier : state_->decoders.at(part.sample_index()).decode_part(part.part_index())) {
-    const std::size_t first = rows.get_row_count();
-    if (tier.weights.empty()) continue;
-    if (first == 0) {
-      rows = std::move(tier.points);
-      continue;
-    }
-    rows.resize_rows(first + tier.weights.size());
-    copy_rows(tier.points, rows.get_mutable_view().slice_rows(first, tier.weights.size()));
+  const DecodedPart blocks = state_->decoders.at(part.sample_index()).decode_part(part.part_index());
+  std::size_t row_count = 0;
+  for (const DecodedBlock& block : blocks) row_count += block.rows.weights.size();
+  if (row_count != part.row_count()) {
+    throw Error(ErrorCode::kDataLoss, "cannot read part_index={}: row_count={}, expected {}", part_index, row_count,
+                part.row_count());
   }
-  if (rows.get_row_count() != part.row_count()) {
-    throw Error(ErrorCode::kDataLoss, "cannot read part_index={}: row_count={}, expected {}", part_index,
-                rows.get_row_count(), part.row_count());
+  Matrix rows(row_count, stored.dimension());
+  for (std::size_t first = 0; const DecodedBlock& block : blocks) {
+    copy_rows(block.rows.points, rows.get_mutable_view().slice_rows(first, block.rows.weights.size()));
+    first += block.rows.weights.size();
   }
   if (stored.has_calibration()) {
     const std::span<const std::uint32_t> labels = stored.calibration().labels();

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/error.h"
+#include "base/parallel.h"
 #include "base/random.h"
 
 namespace coreset {
@@ -57,24 +58,26 @@ const RegionSummary::Sample& RegionSummary::get_sample(std::uint32_t attempt) {
   const std::lock_guard lock(samples_mutex_);
   if (const auto position = samples_.find(attempt); position != samples_.end()) return position->second;
   const Matrix& anchors = get_anchors().points;
+  const Assignment& assignment = get_anchor_assignment();
   Sample sample;
   if (coreset_plan_.is_complete()) {
-    std::vector<std::size_t>& exact_rows = sample.selection.tier_rows.front();
+    std::vector<std::size_t>& exact_rows = sample.selection.priority_rows.front();
     exact_rows.resize(reservoir_.weights.size());
     std::iota(exact_rows.begin(), exact_rows.end(), 0);
     sample.selection.weights = reservoir_.weights;
   } else {
-    sample.selection = select_coreset(plan_, reservoir_, get_anchor_assignment(), anchors.get_row_count(),
-                                      coreset_plan_.row_quota(), region_seed_ + attempt);
+    sample.selection = select_coreset(plan_, reservoir_, assignment, anchors.get_row_count(), coreset_plan_.row_quota(),
+                                      region_seed_ + attempt);
   }
-  for (std::size_t tier = 0; tier < kTierCount; ++tier) {
-    const std::vector<std::size_t>& rows = sample.selection.tier_rows[tier];
-    if (rows.empty()) continue;
-    const double distortion = plan_.tiers[tier].relative_distortion;
+  run_parallel(kTierCount, [&](std::size_t tier) {
+    std::vector<std::size_t> rows = sample.selection.priority_rows[tier];
+    rows.append_range(sample.selection.ordinary_rows[tier]);
+    if (rows.empty()) return;
+    const double distortion = plan_.tier_distortions[tier];
     sample.models[tier] =
         train_residual_model(view_rows(sample, rows), anchors, {distortion, distortion == 0, rows.size()});
     sample.codecs[tier] = std::make_unique<ResidualCodec>(sample.models[tier], anchors);
-  }
+  });
   return samples_.emplace(attempt, std::move(sample)).first->second;
 }
 
@@ -85,15 +88,22 @@ proto::CoresetPart RegionSummary::encode_part(const proto::PartRequest& request)
                  kMaxAttemptCount, coreset_plan_.part_count());
   const Sample& sample = get_sample(request.attempt());
   proto::CoresetPart part;
-  for (std::size_t tier = 0; tier < kTierCount; ++tier) {
-    // The solver must see every row of the finer tiers: each may be a cluster of its own.
-    const std::size_t part_count =
-        tier + 1 < kTierCount ? coreset_plan_.solver_part_count() : coreset_plan_.part_count();
-    const std::vector<std::size_t> rows = part_index < part_count
-                                              ? take_strided(sample.selection.tier_rows[tier], part_index, part_count)
-                                              : std::vector<std::size_t>();
-    if (part_index == 0) part.add_residual_models(sample.models[tier]);
-    part.add_residual_rows(rows.empty() ? "" : sample.codecs[tier]->encode_rows(view_rows(sample, rows)));
+  if (part_index == 0) part.mutable_residual_models()->Assign(sample.models.begin(), sample.models.end());
+  std::vector<proto::ResidualBlock> blocks(2 * kTierCount);
+  run_parallel(blocks.size(), [&](std::size_t index) {
+    const std::size_t tier = index % kTierCount;
+    const bool is_priority = index < kTierCount;
+    const std::size_t part_count = is_priority ? coreset_plan_.solver_part_count() : coreset_plan_.part_count();
+    if (part_index >= part_count) return;
+    const std::vector<std::size_t> rows = take_strided(
+        (is_priority ? sample.selection.priority_rows : sample.selection.ordinary_rows)[tier], part_index, part_count);
+    if (rows.empty()) return;
+    blocks[index].set_tier(tier);
+    blocks[index].set_is_priority(is_priority);
+    blocks[index].set_rows(sample.codecs[tier]->encode_rows(view_rows(sample, rows)));
+  });
+  for (proto::ResidualBlock& block : blocks) {
+    if (!block.rows().empty()) *part.add_blocks() = std::move(block);
   }
   return part;
 }

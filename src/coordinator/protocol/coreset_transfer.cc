@@ -6,16 +6,17 @@
 namespace coreset {
 namespace {
 
-// While one connection waits for a round trip and a write to the job store, the other keeps the link full.
-constexpr std::size_t kStreamCount = 2;
+// While one connection waits for a round trip and a write to the job store, the others keep the link full.
+constexpr std::size_t kStreamCount = 3;
 constexpr double kTransferProgressFraction = 0.65;
 
 std::uint64_t estimate_part_bytes(const JobPlan& plan, const proto::CoresetPlan& coreset_plan,
                                   std::uint32_t part_index) {
   const std::uint64_t row_count = coreset_plan.row_quota() / coreset_plan.part_count() + 2;
   if (coreset_plan.is_complete()) return row_count * plan.exact_row_size_bytes + 4096;
-  const std::uint64_t size_bytes = row_count * plan.residual_row_size_bytes + 4096;
-  return size_bytes + (part_index < coreset_plan.solver_part_count() ? size_bytes / 2 : 0) +
+  // Only the hardest data needs all of residual_row_size_bytes, and only the solver's parts hold priority rows.
+  const std::uint64_t size_bytes = row_count * plan.residual_row_size_bytes + 4096 * kTierCount;
+  return size_bytes + (part_index < coreset_plan.solver_part_count() ? size_bytes / 8 : 0) +
          (part_index == 0 ? get_max_residual_model_size(plan.dimension) : 0);
 }
 
@@ -71,6 +72,7 @@ std::shared_future<void> CoresetTransfer::start_download(RegionClient& region, s
       std::optional<std::string> payload = context.load_blob(key);
       if (!payload) context.store_blob(key, payload.emplace(region.call_relay(step, call, log_size)));
       checksum = compute_checksum(*payload);
+      size_bytes_ += payload->size();
       operation_.progress.advance_fraction(kTransferProgressFraction / static_cast<double>(download_count_));
       if (++finished_count_ == download_count_) operation_.progress.finish_step("coreset");
     });

@@ -30,8 +30,9 @@ class CoresetTransfer {
   [[nodiscard]] const SampleDecoder& get_decoder(std::size_t region);
   [[nodiscard]] DecodedPart decode_part(std::size_t region, std::size_t part_index);
 
-  // Returns each blob's checksum by key. Requires that every part has been decoded.
+  // Return each blob's checksum by key, and the blobs' total size. Both require that every part has been decoded.
   [[nodiscard]] const std::map<std::string, std::uint64_t>& list_checksums() const { return checksums_; }
+  [[nodiscard]] std::uint64_t get_size_bytes() const { return size_bytes_; }
 
  private:
   struct RegionStream {
@@ -49,6 +50,7 @@ class CoresetTransfer {
   std::size_t dimension_;
   std::size_t download_count_ = 0;
   std::atomic<std::size_t> finished_count_ = 0;
+  std::atomic<std::uint64_t> size_bytes_ = 0;
   std::map<std::string, std::uint64_t> checksums_;  // Each task writes only its own value.
   std::vector<RegionStream> streams_;
 };

@@ -2,6 +2,7 @@
 
 #include "algorithm/job_plan.h"
 #include "base/message.h"
+#include "base/parallel.h"
 #include "codec/difference_codec.h"
 
 namespace coreset {
@@ -31,14 +32,14 @@ SampleDecoder::SampleDecoder(BlobReader& blobs, proto::StoredSample sample, std:
 DecodedPart SampleDecoder::decode_part(std::size_t part_index) const {
   const std::string& key = sample_.part_keys(static_cast<int>(part_index));
   const auto part = parse_message<proto::CoresetPart>(load_required_blob(blobs_, key));
-  DecodedPart tiers(part.residual_rows_size());
-  for (std::size_t tier = 0; tier < tiers.size(); ++tier) {
-    const std::string& bytes = part.residual_rows(static_cast<int>(tier));
-    if (bytes.empty()) continue;
-    check_argument(tier < codecs_.size() && codecs_[tier], "cannot decode key={}: tier={} has no model", key, tier);
-    tiers[tier] = codecs_[tier]->decode_rows(bytes);
-  }
-  return tiers;
+  DecodedPart blocks(part.blocks_size());
+  run_parallel(blocks.size(), [&](std::size_t index) {
+    const proto::ResidualBlock& block = part.blocks(static_cast<int>(index));
+    check_argument(block.tier() < codecs_.size() && codecs_[block.tier()], "cannot decode key={}: tier={} has no model",
+                   key, block.tier());
+    blocks[index] = {codecs_[block.tier()]->decode_rows(block.rows()), block.is_priority()};
+  });
+  return blocks;
 }
 
 }  // namespace coreset

@@ -14,8 +14,12 @@ namespace coreset {
 // Throws kDataLoss if `key` is missing.
 std::string load_required_blob(BlobReader& blobs, const std::string& key);
 
-// One entry per precision tier. The part's rows are their concatenation.
-using DecodedPart = std::vector<DecodedRows>;
+struct DecodedBlock {
+  DecodedRows rows;
+  bool is_priority = false;
+};
+// A part's rows are the concatenation of its blocks.
+using DecodedPart = std::vector<DecodedBlock>;
 
 // Decodes the stored parts of one region's sample. Thread-safe.
 class SampleDecoder {

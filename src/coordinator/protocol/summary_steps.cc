@@ -83,13 +83,11 @@ class SummarySteps {
         proto::StoredPart& stored_part = *stored_.add_parts();
         stored_part.set_sample_index((transfers_.size() - 1) * regions_.size() + region);
         stored_part.set_part_index(part_index);
-        for (const DecodedRows& tier : part) {
-          assembly_.add_rows(tier, transfers_.back().get_decoder(region).get_anchors());
-          stored_part.set_row_count(stored_part.row_count() + tier.weights.size());
-          // Only the last tier is spread over all parts.
-          const double factor =
-              &tier == &part.back() ? static_cast<double>(plan.part_count()) / plan.solver_part_count() : 1;
-          for (const double weight : tier.weights) solver_weights.push_back(weight * factor);
+        for (const auto& [rows, is_priority] : part) {
+          assembly_.add_rows(rows, transfers_.back().get_decoder(region).get_anchors());
+          stored_part.set_row_count(stored_part.row_count() + rows.weights.size());
+          const double factor = is_priority ? 1 : static_cast<double>(plan.part_count()) / plan.solver_part_count();
+          for (const double weight : rows.weights) solver_weights.push_back(weight * factor);
         }
         if (partition_centers.row_count > 0) assembly_.assign_rows(partition_centers);
       }
@@ -132,7 +130,9 @@ class SummarySteps {
         if (candidate.max_probe_error <= max_error) return candidate;
         errors += fmt::format(" {:.4f}", candidate.max_probe_error);
       }
-      if (transfers_.size() == kMaxAttemptCount) {
+      // Payload sizes do not depend on faults, so neither does this decision.
+      if (transfers_.size() == kMaxAttemptCount ||
+          kMaxAttemptCount * transfers_.back().get_size_bytes() > plan_.get_max_coreset_size_bytes()) {
         throw Error(
             ErrorCode::kInternal,
             "job_id={} failed its accuracy check: probe errors{}, expected at most {}; submit it with another seed",
