@@ -32,27 +32,20 @@ void ProgressTracker::advance_fraction(double fraction) {
   completed_fraction_ = std::min(1.0, completed_fraction_ + fraction);
 }
 
-void ProgressTracker::set_blocking_nodes(const std::string& region, const std::vector<proto::BlockingNode>& nodes,
-                                         Milliseconds since) {
+void ProgressTracker::set_blocking_nodes(const std::string& region, const std::vector<proto::BlockingNode>& nodes) {
   const std::lock_guard lock(mutex_);
-  const std::map<std::string, Blockage> previous = std::exchange(blockages_[region], {});
-  for (const proto::BlockingNode& node : nodes) {
-    const auto position = previous.find(node.node());
-    blockages_[region][node.node()] = {node.reason().empty() ? "unavailable" : node.reason(),
-                                       position == previous.end() ? since : position->second.since};
-  }
+  blockages_[region] = {nodes, runtime_.get_monotonic_time()};
 }
 
 void ProgressTracker::fill_progress(proto::JobProgress& progress) const {
   const std::lock_guard lock(mutex_);
   progress.mutable_steps()->Assign(steps_.begin(), steps_.end());
   progress.set_completed_fraction(completed_fraction_);
-  for (const auto& [region, nodes] : blockages_) {
-    for (const auto& [name, blockage] : nodes) {
-      proto::BlockingNode& node = *progress.add_blocking_nodes();
-      node.set_node(name);
-      node.set_reason(blockage.reason);
-      node.set_blocked_seconds(get_seconds_since(blockage.since));
+  for (const auto& [region, blockage] : blockages_) {
+    for (const proto::BlockingNode& reported : blockage.nodes) {
+      proto::BlockingNode& node = *progress.add_blocking_nodes() = reported;
+      if (node.reason().empty()) node.set_reason("unavailable");
+      node.set_blocked_seconds(node.blocked_seconds() + get_seconds_since(blockage.report_time));
     }
   }
 }

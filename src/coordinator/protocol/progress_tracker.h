@@ -20,15 +20,15 @@ class ProgressTracker {
   void finish_step(const std::string& step);
   void advance_fraction(double fraction);
 
-  // Replaces the nodes that block `region`. A node that is new to the list has been blocking since `since`.
-  void set_blocking_nodes(const std::string& region, const std::vector<proto::BlockingNode>& nodes, Milliseconds since);
+  // Replaces the nodes that block `region`. Their blocked_seconds keep growing from the given values.
+  void set_blocking_nodes(const std::string& region, const std::vector<proto::BlockingNode>& nodes);
 
   void fill_progress(proto::JobProgress& progress) const;
 
  private:
   struct Blockage {
-    std::string reason;
-    Milliseconds since;
+    std::vector<proto::BlockingNode> nodes;
+    Milliseconds report_time;
   };
 
   [[nodiscard]] double get_seconds_since(Milliseconds time) const;
@@ -40,7 +40,7 @@ class ProgressTracker {
   mutable std::mutex mutex_;
   std::vector<proto::StepTime> steps_;
   double completed_fraction_ = 0;
-  std::map<std::string, std::map<std::string, Blockage>> blockages_;  // By region, then node.
+  std::map<std::string, Blockage> blockages_;  // By region.
 };
 
 }  // namespace coreset

@@ -1,7 +1,6 @@
 #include "coordinator/protocol/region_client.h"
 
 #include <algorithm>
-#include <map>
 
 #include "base/message.h"
 #include "rpc/retry.h"
@@ -42,8 +41,6 @@ struct RegionClient::RetryState {
 
   bool has_reported_blockage = false;
   Milliseconds site_wait = kMinSiteWait;
-  // For each relay, the sites of its last blockage and when each began to block.
-  std::map<int, std::map<std::string, Milliseconds>> blocked_sites;
   std::uint64_t min_site_bytes = 0;
 };
 
@@ -52,6 +49,7 @@ RegionClient::RegionClient(JobOperation& operation, const proto::Region& region)
       region_(region),
       site_timeout_(std::chrono::seconds(operation.specification.parameters().site_timeout_seconds())),
       max_blockage_bytes_(kReplyOverheadBytes),
+      blocked_sites_(region.name(), operation.dependencies.context, operation.dependencies.runtime),
       relay_log_sizes_(region.relays_size()) {
   for (const std::string& site : region.sites()) max_blockage_bytes_ += site.size() + 8;
   for (int index = 0; index < region.relays_size(); ++index) {
@@ -79,10 +77,11 @@ void RegionClient::add_recovery_bytes(std::uint64_t size_bytes) {
   recovery_bytes_ += size_bytes;
 }
 
-void RegionClient::report_blockage(const std::vector<proto::BlockingNode>& nodes, Milliseconds blocked_since) {
-  const Milliseconds now = operation_.dependencies.runtime.get_monotonic_time();
-  operation_.progress.set_blocking_nodes(region_.name(), nodes, now);
-  if (now - blocked_since < site_timeout_) return;
+Milliseconds RegionClient::report_blockage(const std::vector<proto::BlockingNode>& nodes) {
+  operation_.progress.set_blocking_nodes(region_.name(), nodes);
+  const std::chrono::duration<double> duration(
+      std::ranges::max_element(nodes, {}, &proto::BlockingNode::blocked_seconds)->blocked_seconds());
+  if (duration < site_timeout_) return std::chrono::round<Milliseconds>(duration);
   proto::JobProgress progress;
   operation_.progress.fill_progress(progress);
   std::string list;
@@ -103,8 +102,9 @@ void RegionClient::handle_relay_failure(const Error& error, const ByteCount& byt
   proto::BlockingNode relay;
   relay.set_node(region_.relays(retry.relay_index));
   relay.set_reason(error.what());
+  relay.set_blocked_seconds(std::chrono::duration<double>(now - retry.first_failure_time).count());
   retry.has_reported_blockage = true;
-  report_blockage({relay}, retry.first_failure_time);
+  report_blockage({relay});
   {
     const std::lock_guard lock(mutex_);
     // The entries may have arrived, and asking costs less than sending them again.
@@ -121,17 +121,8 @@ void RegionClient::handle_relay_failure(const Error& error, const ByteCount& byt
 
 void RegionClient::handle_site_blockage(const proto::SiteBlockage& blockage, RetryState& retry) {
   const Milliseconds now = operation_.dependencies.runtime.get_monotonic_time();
-  std::map<std::string, Milliseconds>& sites = retry.blocked_sites[retry.relay_index];
-  const std::map<std::string, Milliseconds> previous_sites = std::exchange(sites, {});
-  Milliseconds blocked_since = now;
-  for (const proto::BlockingNode& site : blockage.sites()) {
-    const auto previous = previous_sites.find(site.node());
-    sites[site.node()] = previous == previous_sites.end() ? now : previous->second;
-    blocked_since = std::min(blocked_since, sites[site.node()]);
-  }
   retry.has_reported_blockage = true;
-  report_blockage({blockage.sites().begin(), blockage.sites().end()}, blocked_since);
-  const Milliseconds duration = now - blocked_since;
+  const Milliseconds duration = report_blockage(blocked_sites_.record_blockage(retry.relay_index, blockage));
   retry.site_wait = std::min({2 * retry.site_wait, std::clamp(duration / 16, kUsualSiteWait, kMaxSiteWait),
                               std::min(site_timeout_ / 8, site_timeout_ - duration) + kMinSiteWait});
 
@@ -212,9 +203,12 @@ std::string RegionClient::call_relay(const std::string& step, RegionCall call, s
     const proto::SiteBlockage& blockage = reply->blockage();
     const bool was_relay_blocking = std::exchange(retry.failure_count, 0) > 0;
     if (was_relay_blocking || (retry.has_reported_blockage && reply->has_payload())) {
-      operation_.progress.set_blocking_nodes(region_.name(), {}, {});
+      operation_.progress.set_blocking_nodes(region_.name(), {});
     }
-    if (reply->has_payload()) return std::move(*reply->mutable_payload());
+    if (reply->has_payload()) {
+      blocked_sites_.clear_sites();
+      return std::move(*reply->mutable_payload());
+    }
     call.payload_bytes = std::max(call.payload_bytes, reply->payload_size_bytes());
     call.site_bytes = std::max(call.site_bytes, 2 * blockage.denied_bytes());
     retry.min_site_bytes = blockage.max_denied_bytes();

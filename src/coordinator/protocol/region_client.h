@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/protocol/blocked_sites.h"
 #include "coordinator/protocol/job_operation.h"
 #include "proto/protocol.pb.h"
 #include "rpc/job_log.h"
@@ -49,13 +50,14 @@ class RegionClient {
                                                 RetryState& retry);
   void handle_relay_failure(const Error& error, const ByteCount& bytes, std::size_t log_size, RetryState& retry);
   void handle_site_blockage(const proto::SiteBlockage& blockage, RetryState& retry);
-  // Throws kDeadlineExceeded if the site timeout has passed since `blocked_since`.
-  void report_blockage(const std::vector<proto::BlockingNode>& nodes, Milliseconds blocked_since);
+  // Returns the longest time that any of `nodes` has blocked. Throws kDeadlineExceeded if that is the site timeout.
+  Milliseconds report_blockage(const std::vector<proto::BlockingNode>& nodes);
 
   JobOperation& operation_;
   const proto::Region& region_;
   Milliseconds site_timeout_;
   std::uint64_t max_blockage_bytes_;
+  BlockedSites blocked_sites_;
 
   mutable std::mutex mutex_;
   JobLog log_;
