@@ -15,14 +15,14 @@ constexpr std::size_t kMaxConcurrentCallCount = 256;
 constexpr int kMaxReasonCount = 4;
 constexpr std::size_t kMaxReasonSize = 600;
 
-struct DeniedCall : std::exception {
-  explicit DeniedCall(std::uint64_t size) : size_bytes(size) {}
-  std::uint64_t size_bytes;
-};
-
 struct TaskOutcome {
   std::optional<std::string> failure;
   std::uint64_t denied_bytes = 0;
+};
+
+struct DeniedCall : std::exception {
+  explicit DeniedCall(TaskOutcome details) : outcome(std::move(details)) {}
+  TaskOutcome outcome;
 };
 
 // Protobuf strings must be valid UTF-8, but a message may quote any path, and the cut may not split a character.
@@ -50,7 +50,10 @@ std::string SiteClient::exchange_bytes(SiteAccess& access, const std::string& st
   std::unique_lock lock(mutex_);
   SiteState& state = sites_[site];
   if (start_time < state.next_attempt_time) throw Error(ErrorCode::kUnavailable, "{}", state.failure);
-  if (committed_bytes_ + reserved_bytes > access.byte_limit) throw DeniedCall(reserved_bytes);
+  if (committed_bytes_ + reserved_bytes > access.byte_limit) {
+    // A failing site that a report omitted would count as having answered.
+    throw DeniedCall({state.first_failure_time ? std::optional(state.failure) : std::nullopt, reserved_bytes});
+  }
   committed_bytes_ += reserved_bytes;
   lock.unlock();
 
@@ -116,7 +119,7 @@ void SiteClient::complete_tasks(const SiteAccess& access, std::vector<std::size_
       try {
         run_task(pending[index]);
       } catch (const DeniedCall& denial) {
-        outcomes[index].denied_bytes = denial.size_bytes;
+        outcomes[index] = denial.outcome;
       } catch (const Error& error) {
         if (!is_retryable(error))
           throw Error(error.get_code(), "site={}: {}", get_site_name(pending[index]), error.what());

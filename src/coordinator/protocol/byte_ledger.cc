@@ -85,6 +85,10 @@ void ByteLedger::set_budget(const ByteBudget& budget) {
   if (!is_loaded_) load_stored();
   const std::lock_guard lock(mutex_);
   budget_ = budget;
+  // A crash turns the headroom into charged bytes, which must still fit.
+  const std::uint64_t link_headroom_bytes = accounts_.size() * kHeadroomBytes;
+  reservable_bytes_ = {.total = subtract_saturating(budget.total, 2 * link_headroom_bytes),
+                       .cross_region = subtract_saturating(budget.cross_region, link_headroom_bytes)};
 }
 
 ByteLedger::LinkTable ByteLedger::list_links() const {
@@ -119,10 +123,10 @@ std::optional<ByteReservation> ByteLedger::reserve_bytes(const std::string& rela
   const std::uint64_t min_site_bytes = may_call_sites ? demand.min_site_bytes : 0;
   const std::uint64_t required_bytes =
       demand.link_bytes + subtract_saturating(std::min(min_site_bytes, budget_.total), granted_bytes);
-  const std::uint64_t free_bytes = subtract_saturating(budget_.total, sums.total);
+  const std::uint64_t free_bytes = subtract_saturating(reservable_bytes_.total, sums.total);
   if (required_bytes > free_bytes ||
       (account.stored.is_cross_region() &&
-       demand.link_bytes > subtract_saturating(budget_.cross_region, sums.cross_region))) {
+       demand.link_bytes > subtract_saturating(reservable_bytes_.cross_region, sums.cross_region))) {
     if (sums.total > sum_bytes(false).total) return std::nullopt;
     throw Error(ErrorCode::kResourceExhausted,
                 "job_id={} stopped at its byte budget: required_bytes={} with total={} of {} and cross_region={} of {} "
@@ -197,7 +201,11 @@ void ByteLedger::store_if_outdated() {
   if (version == stored_version_) return;
   stored.set_is_upper_bound(is_upper_bound_);
   for (const auto& [key, link] : links_) *stored.add_links() = link;
-  for (const auto& [relay, account] : accounts_) {
+  for (auto& [relay, account] : accounts_) {
+    // Calls that have been settled no longer need their reservations.
+    account.durable_link_bytes =
+        std::min(account.durable_link_bytes, account.link_bytes + account.reserved_link_bytes + kHeadroomBytes);
+    account.durable_limit = std::min(account.durable_limit, account.get_reserved_site_bytes() + kHeadroomBytes);
     proto::RelayAccount& copy = *stored.add_accounts() = account.stored;
     copy.set_unconfirmed_link_bytes(subtract_saturating(account.durable_link_bytes, account.link_bytes));
     copy.set_unconfirmed_site_bytes(std::max(account.durable_limit, account.get_reserved_site_bytes()) -

@@ -103,6 +103,7 @@ class ByteLedger {
   mutable std::mutex mutex_;  // Never held during I/O.
   bool is_loaded_ = false;
   ByteBudget budget_;
+  ByteBudget reservable_bytes_;
   std::map<std::string, Account> accounts_;
   LinkTable links_;  // Without the current sessions' site traffic.
   bool is_upper_bound_ = false;

@@ -141,9 +141,22 @@ TEST_F(ByteLedgerTest, OnlyOneCallToUnknownSessionGetsSiteLimit) {
 
 TEST_F(ByteLedgerTest, EstimateIsCutToHalfOfTheRemainderButMinimumIsNot) {
   open_session(1);
-  EXPECT_NEAR(reserve_site_bytes(500 * kMegabyte).site_byte_limit, 50 * kMegabyte, 1000);
+  EXPECT_NEAR(reserve_site_bytes(500 * kMegabyte).site_byte_limit, 50 * kMegabyte, kSlackBytes);
   EXPECT_EQ(ledger_->reserve_bytes("remote", {.min_site_bytes = 99 * kMegabyte}).value().site_byte_limit,
             99 * kMegabyte);
+}
+
+TEST_F(ByteLedgerTest, ChargedBytesStayWithinTheBudgetWhenCrashesExhaustIt) {
+  const auto crash_repeatedly = [&] {
+    for (std::uint64_t session_id = 1;; ++session_id) {
+      open_session(session_id);
+      std::ignore = reserve_site_bytes(500 * kMegabyte);
+      restart_ledger();
+    }
+  };
+
+  EXPECT_THAT(crash_repeatedly, throws_error(ErrorCode::kResourceExhausted));
+  expect_total_near(99 * kMegabyte, kMegabyte);
 }
 
 TEST_F(ByteLedgerTest, DemandWaitsForOpenReservationsBeforeItIsRefused) {

@@ -109,7 +109,8 @@ void RegionClient::handle_relay_failure(const Error& error, const ByteCount& byt
     const std::lock_guard lock(mutex_);
     // The entries may have arrived, and asking costs less than sending them again.
     relay_log_sizes_[retry.relay_index] = std::max(relay_log_sizes_[retry.relay_index], log_size);
-    if (retry.failure_count >= kFailoverFailureCount && relay_index_ == retry.relay_index) {
+    const bool is_probe = probe_origin_index_.value_or(retry.relay_index) != retry.relay_index;
+    if ((is_probe || retry.failure_count >= kFailoverFailureCount) && relay_index_ == retry.relay_index) {
       relay_index_ = (relay_index_ + 1) % region_.relays_size();
     }
   }
