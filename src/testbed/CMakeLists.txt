@@ -4,3 +4,4 @@ add_coreset_library(testbed LIBRARIES coreset_site coreset_relay coreset_coordin
                                       nlohmann_json::nlohmann_json)
 add_dependencies(testbed_test coresetd)
 target_compile_definitions(testbed_test PRIVATE CORESET_DAEMON_PATH="$<TARGET_FILE:coresetd>")
+add_subdirectory(simulation)

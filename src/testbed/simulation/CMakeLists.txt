@@ -1,0 +1,18 @@
+# One thread gives ThreadSanitizer nothing to check, and it cannot follow fibers.
+if(CORESET_SANITIZERS MATCHES thread)
+  return()
+endif()
+
+find_package(Boost CONFIG REQUIRED COMPONENTS context)
+find_package(CLI11 CONFIG REQUIRED)
+add_coreset_library(simulation
+  LIBRARIES coreset_coordinator coreset_relay coreset_site coreset_memory_file_system Boost::context)
+# scheduler.cc replaces these blocking calls: std::mutex::lock, std::condition_variable::wait and std::future::wait.
+target_link_options(coreset_simulation INTERFACE
+  LINKER:--wrap=pthread_mutex_lock
+  LINKER:--wrap=_ZNSt18condition_variable4waitERSt11unique_lockISt5mutexE
+  LINKER:--wrap=_ZNSt28__atomic_futex_unsigned_base19_M_futex_wait_untilEPjjbNSt6chrono8durationIlSt5ratioILl1ELl1EEEENS2_IlS3_ILl1ELl1000000000EEEE)
+
+add_executable(simulate program/main.cc)
+set_target_properties(simulate PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+target_link_libraries(simulate PRIVATE coreset_simulation CLI11::CLI11)

@@ -1,0 +1,147 @@
+#include "testbed/simulation/invariants.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "base/hash.h"
+#include "coordinator/result_reader.h"
+
+namespace coreset {
+namespace {
+
+class StoredBlobs final : public BlobReader {
+ public:
+  StoredBlobs(JobStore& store, std::string job_id) : store_(store), job_id_(std::move(job_id)) {}
+  std::optional<std::string> load_blob(const std::string& key) override { return store_.load_blob(job_id_, key); }
+
+ private:
+  JobStore& store_;
+  std::string job_id_;
+};
+
+std::vector<SqlRow> run_query(Database& database, const std::string& statement,
+                              std::initializer_list<SqlParameter> parameters = {}) {
+  std::vector<SqlRow> rows;
+  database.run_transaction(Access::kRead,
+                           [&](Transaction& transaction) { rows = transaction.execute(statement, parameters); });
+  return rows;
+}
+
+}  // namespace
+
+InvariantChecker::InvariantChecker(SimulatedCluster& cluster, const FaultInjector& faults, SimulationReport& report)
+    : cluster_(cluster), faults_(faults), report_(report), store_(*cluster.get_database().sqlite, 0) {}
+
+bool InvariantChecker::is_stored(const std::string& job_id, const std::string& payload) {
+  return !run_query(*cluster_.get_database().sqlite, "SELECT 1 FROM blobs WHERE job_id = $1 AND value = $2",
+                    {job_id, SqlBytes{payload}})
+              .empty();
+}
+
+void InvariantChecker::check_payload(const CallRecord& call, const std::string& payload) {
+  if (call.operation != "part" && call.operation != "anchors") return;
+  if (std::cmp_less(call.epoch,
+                    run_query(*cluster_.get_database().sqlite, "SELECT epoch FROM lease")[0].get_integer(0))) {
+    return;
+  }
+  check_condition(!is_stored(call.job_id, payload), "job_id={} fetched a stored {} again from {}", call.job_id,
+                  call.operation, call.server->name);
+  last_parts_[call.job_id] = payload;
+}
+
+std::uint64_t InvariantChecker::check_result(const proto::JobRecord& job) {
+  const std::string& job_id = job.specification().job_id();
+  check_condition(is_stored(job_id, last_parts_[job_id]), "job_id={} did not store its last part as received", job_id);
+  const Workload& workload = cluster_.get_workload();
+  check_condition(std::cmp_equal(job.versions().versions_size(), workload.row_counts.size()),
+                  "job_id={} has version_count={}, expected {}", job_id, job.versions().versions_size(),
+                  workload.row_counts.size());
+  std::uint64_t row_count = 0;
+  for (const proto::SiteVersion& version : job.versions().versions()) {
+    row_count += workload.row_counts.at(version.site());
+    if (version.version() == 3) row_count += workload.get_added_row_count(version.site(), 3);
+  }
+
+  StoredBlobs blobs(store_, job_id);
+  const ResultReader reader(blobs);
+  const double weight_sum = std::accumulate(reader.get_weights().begin(), reader.get_weights().end(), 0.0);
+  check_condition(std::abs(weight_sum / static_cast<double>(row_count) - 1) <= 1e-9,
+                  "job_id={} has weight_sum={}, expected {}", job_id, weight_sum, row_count);
+  std::uint64_t checksum = compute_checksum(job.result().SerializeAsString());
+  checksum = compute_checksum(reader.get_weights(), compute_checksum(reader.get_centers().get_values(), checksum));
+  for (std::size_t part = 0; part < reader.get_part_count(); ++part) {
+    checksum = compute_checksum(reader.decode_part(part).get_view().get_values(), checksum);
+  }
+  return checksum;
+}
+
+void InvariantChecker::check_outcome(const proto::JobRecord& job) {
+  const std::string& lost_site = faults_.get_lost_site();
+  const bool is_refusal_justified = !lost_site.empty() && job.state() == proto::JOB_STATE_REFUSED &&
+                                    job.error_code() == std::to_underlying(ErrorCode::kDeadlineExceeded) &&
+                                    job.error_message().contains(lost_site);
+  check_condition(
+      job.state() == proto::JOB_STATE_DONE || job.state() == proto::JOB_STATE_CANCELLED || is_refusal_justified,
+      "job_id={} has state={}, expected done: {}", job.specification().job_id(), proto::JobState_Name(job.state()),
+      job.error_message());
+}
+
+void InvariantChecker::check_bytes(const proto::JobRecord& job) {
+  const std::string& job_id = job.specification().job_id();
+  const Workload& workload = cluster_.get_workload();
+  const ByteBudget budget =
+      compute_byte_budget({.dimension = workload.dimension,
+                           .k = workload.parameters.k(),
+                           .epsilon = workload.parameters.epsilon(),
+                           .site_count = static_cast<std::uint32_t>(workload.row_counts.size()),
+                           .region_count = static_cast<std::uint32_t>(workload.config.regions.size())});
+  const ByteBudget carried = cluster_.get_network().get_carried_bytes(job_id);
+  const proto::JobProgress& progress = job.progress();
+  const auto check_link = [&](const char* name, std::uint64_t carried_bytes, std::uint64_t reported_bytes,
+                              std::uint64_t budget_bytes) {
+    check_condition(std::max(carried_bytes, reported_bytes) <= budget_bytes,
+                    "job_id={} carried {}={} and reported {}, expected at most the budget of {}", job_id, name,
+                    carried_bytes, reported_bytes, budget_bytes);
+    // The report of any other job is a snapshot, taken while calls may still be open.
+    if (job.state() != proto::JOB_STATE_DONE) return;
+    check_condition(
+        progress.bytes_are_upper_bound() ? reported_bytes >= carried_bytes : reported_bytes == carried_bytes,
+        "job_id={} reported {}={} with bytes_are_upper_bound={}, but the links carried {}", job_id, name,
+        reported_bytes, progress.bytes_are_upper_bound(), carried_bytes);
+    report_.max_budget_fraction =
+        std::max(report_.max_budget_fraction, static_cast<double>(reported_bytes) / static_cast<double>(budget_bytes));
+  };
+  check_link("total", carried.total, progress.bytes().total(), budget.total);
+  check_link("cross_region", carried.cross_region, progress.bytes().cross_region(), budget.cross_region);
+  check_condition(faults_.has_injected_fault() || !progress.bytes_are_upper_bound(),
+                  "job_id={} has bytes_are_upper_bound=true without a fault", job_id);
+}
+
+void InvariantChecker::check_pins(const proto::JobRecord& job) {
+  const std::string& job_id = job.specification().job_id();
+  const std::string job_digest = format_digest(compute_digest(job_id));
+  for (const auto& [site, row_count] : cluster_.get_workload().row_counts) {
+    const DatasetListing listing = DatasetDirectory::locate_dataset(cluster_.get_site(site).get_disk(), kSiteDirectory,
+                                                                    job.specification().parameters().dataset())
+                                       .list_files();
+    const bool has_pin = std::ranges::contains(listing.pins, job_digest, &Pin::job_digest);
+    if (job.state() == proto::JOB_STATE_DONE) {
+      check_condition(has_pin || row_count == 0, "job_id={} is done, but site={} lacks its pin", job_id, site);
+    } else {
+      check_condition(!has_pin || faults_.may_have_restored_pin(site),
+                      "job_id={} has state={}, but site={} holds its pin", job_id, proto::JobState_Name(job.state()),
+                      site);
+    }
+  }
+}
+
+void InvariantChecker::check_sessions_freed() {
+  for (const NodeConfig* node : cluster_.get_workload().config.list_nodes()) {
+    if (node->role == NodeRole::kCoordinator) continue;
+    const std::size_t session_count = cluster_.get_network().get_server(node->name).get_session_count();
+    check_condition(session_count == 0, "node={} has session_count={}, expected 0", node->name, session_count);
+  }
+}
+
+}  // namespace coreset

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "proto/job_record.pb.h"
+#include "testbed/simulation/simulation.h"
+
+namespace coreset {
+
+// Checks a run against the promises, by reading the job store, the disks and the network's counters directly.
+// Not thread-safe.
+class InvariantChecker {
+ public:
+  // The references must outlive the checker, which adds its findings to `report`.
+  InvariantChecker(SimulatedCluster& cluster, const FaultInjector& faults, SimulationReport& report);
+
+  template <typename... Arguments>
+  void check_condition(bool condition, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    if (!condition) report_.violations.push_back(fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+
+  [[nodiscard]] proto::JobRecord load_job(const std::string& job_id) { return store_.get_job(job_id); }
+
+  // Checks that the leader does not receive anchors or a part that the job store holds already.
+  void check_payload(const CallRecord& call, const std::string& payload);
+
+  // Checks a done job's weights, and returns a checksum of its decoded rows, weights, centers and result record.
+  [[nodiscard]] std::uint64_t check_result(const proto::JobRecord& job);
+
+  // The next three require that the job has been released and that no message is in flight.
+  void check_outcome(const proto::JobRecord& job);
+  void check_bytes(const proto::JobRecord& job);
+  void check_pins(const proto::JobRecord& job);
+  void check_sessions_freed();
+
+ private:
+  [[nodiscard]] bool is_stored(const std::string& job_id, const std::string& payload);
+
+  SimulatedCluster& cluster_;
+  const FaultInjector& faults_;
+  SimulationReport& report_;
+  JobStore store_;
+  std::map<std::string, std::string> last_parts_;  // By job.
+};
+
+}  // namespace coreset

@@ -1,0 +1,176 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include "base/message.h"
+#include "base/parallel.h"
+#include "rpc/job_log.h"
+#include "storage/job_store/testing/error_matchers.h"
+#include "testbed/simulation/cluster.h"
+
+namespace coreset {
+namespace {
+
+using google::protobuf::FieldDescriptor;
+using google::protobuf::Message;
+
+void mutate_bytes(std::string& bytes, RandomStream& random) {
+  if (bytes.empty() || random.draw_index(4) == 0) return bytes.resize(random.draw_index(bytes.size() + 16));
+  // Sizes and counts tend to come first.
+  const std::size_t size = random.draw_index(2) == 0 ? std::min<std::size_t>(bytes.size(), 12) : bytes.size();
+  bytes[random.draw_index(size)] = static_cast<char>(random.draw_bits());
+}
+
+// Removes one field or element, or gives it an extreme value. Keeps the epoch, since a higher one deposes the leader.
+void mutate_field(Message& message, RandomStream& random) {
+  const google::protobuf::Reflection& reflection = *message.GetReflection();
+  std::vector<const FieldDescriptor*> fields;
+  reflection.ListFields(message, &fields);
+  std::erase_if(fields, [](const FieldDescriptor* field) { return field->name() == "epoch"; });
+  if (fields.empty()) return;
+  // The last field is the operation or the outcome.
+  const FieldDescriptor* field = random.draw_index(2) == 0 ? fields.back() : fields[random.draw_index(fields.size())];
+  const int index = field->is_repeated() ? random.draw_index(reflection.FieldSize(message, field)) : 0;
+  const std::uint64_t number = UINT64_MAX >> random.draw_index(64);
+  if (random.draw_index(8) == 0) return reflection.ClearField(&message, field);
+  if (field->cpp_type() == FieldDescriptor::CPPTYPE_MESSAGE) {
+    return mutate_field(field->is_repeated() ? *reflection.MutableRepeatedMessage(&message, field, index)
+                                             : *reflection.MutableMessage(&message, field),
+                        random);
+  }
+  if (field->is_repeated() && field->cpp_type() == FieldDescriptor::CPPTYPE_UINT32) {
+    reflection.SetRepeatedUInt32(&message, field, index, number);
+  } else if (field->is_repeated()) {
+    reflection.RemoveLast(&message, field);
+  } else if (field->type() == FieldDescriptor::TYPE_BYTES) {
+    std::string bytes = reflection.GetString(message, field);
+    mutate_bytes(bytes, random);
+    reflection.SetString(&message, field, bytes);
+  } else if (field->cpp_type() == FieldDescriptor::CPPTYPE_UINT32) {
+    reflection.SetUInt32(&message, field, number);
+  } else if (field->cpp_type() == FieldDescriptor::CPPTYPE_UINT64) {
+    reflection.SetUInt64(&message, field, number);
+  } else if (field->cpp_type() == FieldDescriptor::CPPTYPE_DOUBLE) {
+    reflection.SetDouble(&message, field, std::bit_cast<double>(random.draw_bits()));
+  } else {
+    reflection.ClearField(&message, field);
+  }
+}
+
+template <typename Parsed>
+void mutate_message(std::string& bytes, RandomStream& random) {
+  auto message = parse_message<Parsed>(bytes);
+  mutate_field(message, random);
+  bytes = message.SerializeAsString();
+}
+
+// Runs `client` in a task of a cluster that holds the workload's rows.
+void run_cluster(std::uint32_t workload_index, const std::function<void(Scheduler&, SimulatedCluster&)>& client) {
+  set_thread_count(1);
+  spdlog::set_level(spdlog::level::off);
+  const Workload workload = make_workload(workload_index);
+  Scheduler scheduler(0, false);
+  SimulatedCluster cluster(scheduler, workload);
+  scheduler.start_task([&] {
+    cluster.ingest_initial_rows();
+    client(scheduler, cluster);
+    cluster.kill_all_processes();
+  });
+  ASSERT_TRUE(scheduler.run_tasks(10'000'000));
+}
+
+proto::JobRecord run_job(Scheduler& scheduler, SimulatedCluster& cluster) {
+  proto::JobRecord job;
+  cluster.call_leader([&](CoordinatorProcess& leader) {
+    job = leader.get_lifecycle().submit_job(cluster.get_workload().parameters, "");
+  });
+  while (!job.is_released()) {
+    scheduler.sleep_for(Milliseconds(1000));
+    cluster.call_leader(
+        [&](CoordinatorProcess& leader) { job = leader.get_store().get_job(job.specification().job_id()); });
+  }
+  return job;
+}
+
+// TLS protects messages in transit, so only a faulty node sends a damaged one. Damage that leaves a message valid
+// cannot be detected; any other must end the job with an error, and no node may crash, hang or be left unusable.
+TEST(MalformedMessageTest, JobWithOneDamagedMessageEndsAndLeavesTheClusterUsable) {
+  const std::vector<std::string> operations{"pin", "draw", "count", "reference", "sample", "anchors", "part", "refine"};
+  run_cluster(2, [&](Scheduler& scheduler, SimulatedCluster& cluster) {
+    const std::string expected_digest = run_job(scheduler, cluster).result().digest();
+    std::size_t rejected_count = 0;
+    for (std::uint64_t seed = 0; seed < 96; ++seed) {
+      RandomStream random{seed};
+      bool is_damaged = false;
+      cluster.get_network().set_hooks(
+          {.alter_message = [&](const CallRecord& call, bool is_request, std::string& bytes) {
+            if (is_damaged || call.operation != operations[seed % operations.size()] || random.draw_index(4) != 0)
+              return;
+            is_damaged = true;
+            if (call.server->role == NodeRole::kRelay) {
+              (is_request ? mutate_message<proto::RelayRequest> : mutate_message<proto::RelayReply>)(bytes, random);
+            } else {
+              (is_request ? mutate_message<proto::SiteRequest> : mutate_message<proto::SiteReply>)(bytes, random);
+            }
+          }});
+      const proto::JobRecord job = run_job(scheduler, cluster);
+      rejected_count += job.state() == proto::JOB_STATE_DONE ? 0 : 1;
+      EXPECT_EQ(job.error_message().empty(), job.state() == proto::JOB_STATE_DONE) << "seed=" << seed;
+    }
+    cluster.get_network().set_hooks({});
+
+    EXPECT_GT(rejected_count, 0);
+    EXPECT_EQ(run_job(scheduler, cluster).result().digest(), expected_digest);
+  });
+}
+
+TEST(MalformedMessageTest, UnparsableOrEmptyRequestIsRefused) {
+  run_cluster(0, [](Scheduler&, SimulatedCluster& cluster) {
+    proto::RelayRequest empty_request;  // The epoch has the same field number in a SiteRequest.
+    empty_request.set_epoch(1);
+    for (const char* node : {"region0/relay0", "region0/site0"}) {
+      for (const std::string& request : {std::string(1 << 20, '\xff'), empty_request.SerializeAsString()}) {
+        EXPECT_THAT([&] { std::ignore = cluster.get_network().get_server(node).handle_request(request); },
+                    throws_error(ErrorCode::kInvalidArgument));
+      }
+    }
+  });
+}
+
+TEST(MalformedMessageTest, RelayRefusesOperationsThatItsLogDoesNotSupport) {
+  run_cluster(0, [](Scheduler& scheduler, SimulatedCluster& cluster) {
+    proto::RelayLogEntry setup;
+    proto::JobSetup& job = *setup.mutable_setup()->mutable_job();
+    job.set_k(2);
+    job.set_epsilon(0.1);
+    job.set_dimension(4);
+    proto::RelayLogEntry seeds;
+    seeds.set_seeds("not seeds");
+    const auto expect_refusal = [&](std::initializer_list<proto::RelayLogEntry> entries, proto::RelayRequest request,
+                                    const std::string& text) {
+      JobLog log;
+      for (const proto::RelayLogEntry& entry : entries) log.append_entry(entry.SerializeAsString());
+      *request.mutable_log() = log.make_suffix(entries.size(), 0);
+      request.set_job_id(std::to_string(scheduler.get_random().draw_bits()));
+      ServerProcess& relay = cluster.get_network().get_server("region0/relay0");
+      EXPECT_THAT([&] { std::ignore = relay.handle_request(request.SerializeAsString()); },
+                  throws_error(ErrorCode::kInvalidArgument, text));
+    };
+
+    proto::RelayRequest request;
+    request.mutable_sample();
+    expect_refusal({}, request, "no setup");
+    expect_refusal({seeds}, request, "only entry 0 is the setup");
+    expect_refusal({setup, seeds}, request, "seed");
+    expect_refusal({setup}, request, "no sampling rates");
+    request.mutable_part();
+    expect_refusal({setup}, request, "no coreset plan");
+    request.mutable_draw()->add_draws()->set_site_index(7);
+    expect_refusal({setup}, request, "site_index=7");
+    job.set_k(UINT32_MAX);
+    expect_refusal({setup}, request, "k=4294967295");
+  });
+}
+
+}  // namespace
+}  // namespace coreset

@@ -1,0 +1,201 @@
+#include "testbed/simulation/network.h"
+
+#include <boost/scope/scope_exit.hpp>
+#include <optional>
+
+#include "base/hash.h"
+#include "base/message.h"
+
+namespace coreset {
+namespace {
+
+constexpr std::uint64_t kFramingBytes = 80;
+constexpr std::uint64_t kClientHelloBytes = 1500;
+constexpr Milliseconds kMaxMessageDelay{9000};
+constexpr Milliseconds kMaxLateDelay{30'000};
+// 2 Mbit/s, so that a part of a small job takes about as long as a round trip, as one of a large job does.
+constexpr std::size_t kThinLinkBytesPerMs = 250;
+
+template <typename Request>
+void describe_request(std::string_view bytes, CallRecord& call) {
+  const auto request = parse_message<Request>(bytes);
+  call.job_id = request.job_id();
+  call.epoch = request.epoch();
+  call.operation = Request::descriptor()->FindFieldByNumber(request.operation_case())->name();
+}
+
+}  // namespace
+
+struct Network::Exchange {
+  CallRecord call;
+  std::string request;
+  MessageFault fault = MessageFault::kNone;
+  bool is_duplicate = false;
+  std::string reply;  // Or the message of the handler's error.
+  std::optional<ErrorCode> error_code;
+  bool has_arrived = false;
+  bool is_lost = false;
+};
+
+void Network::unblock_link(const std::string& source, const std::string& target) {
+  blocked_links_.erase(blocked_links_.find({source, target}));
+}
+
+bool Network::is_blocked(const NodeConfig& source, const NodeConfig& target) const {
+  return !blocked_links_.empty() && blocked_links_.contains({source.name, target.name});
+}
+
+Milliseconds Network::draw_latency(const CallRecord& call, std::size_t size_bytes) {
+  if (call.server->role == NodeRole::kSite || config_.get_region(call.server->region).is_local) {
+    return scheduler_.draw_delay(Milliseconds(3));
+  }
+  return Milliseconds(70 + size_bytes / kThinLinkBytesPerMs) + scheduler_.draw_delay(Milliseconds(10));
+}
+
+void Network::count_bytes(const CallRecord& call, std::uint64_t size_bytes) {
+  if (call.operation == "release") return;
+  ByteBudget& bytes = carried_bytes_[call.job_id];
+  bytes.total += size_bytes;
+  if (call.server->role == NodeRole::kRelay && !config_.get_region(call.server->region).is_local) {
+    bytes.cross_region += size_bytes;
+  }
+}
+
+void Network::serve_request(ServerProcess& server, Exchange& exchange) {
+  server.pass_fault_point("receive");
+  try {
+    exchange.reply = server.handle_request(exchange.request);
+  } catch (const Error& error) {
+    exchange.error_code = error.get_code();
+    exchange.reply = error.what();
+  }
+  server.pass_fault_point("reply");
+  if (!exchange.is_duplicate) count_bytes(exchange.call, exchange.reply.size() + kFramingBytes);
+}
+
+void Network::deliver_request(const std::shared_ptr<ServerProcess>& server, const std::shared_ptr<Exchange>& exchange,
+                              Milliseconds delay) {
+  // A message belongs to a connection, so it never reaches a later process of the node.
+  scheduler_.start_task([this, server, exchange, delay, &client = exchange->call.caller->get_node()] {
+    try {
+      server->sleep_for(delay, {});
+      serve_request(*server, *exchange);
+    } catch (const ProcessKilled&) {
+      exchange->is_lost = true;
+      return;
+    }
+    scheduler_.sleep_for(draw_latency(exchange->call, exchange->reply.size()));
+    if (exchange->fault == MessageFault::kDelayReply) scheduler_.sleep_for(scheduler_.draw_delay(kMaxMessageDelay));
+    exchange->is_lost |= exchange->fault == MessageFault::kDropReply || is_blocked(server->get_node(), client);
+    exchange->has_arrived = !exchange->is_lost;
+  });
+}
+
+std::string Network::run_exchange(Process& caller, const std::shared_ptr<Exchange>& exchange,
+                                  const CallOptions& options, ByteCount& byte_count) {
+  const CallRecord& call = exchange->call;
+  const std::string& node = call.server->name;
+  const std::shared_ptr<ServerProcess> server = servers_.at(node);
+  RandomStream& random = scheduler_.get_random();
+  const auto check_not_cancelled = [&] {
+    if (options.stop_token.stop_requested()) throw Error(ErrorCode::kCancelled, "the call to {} was cancelled", node);
+  };
+  const auto fail_call = [&](bool is_timeout) {
+    caller.sleep_for(is_timeout ? config_.limits.progress_timeout : draw_latency(call, 0), options.stop_token);
+    check_not_cancelled();
+    return Error(ErrorCode::kUnavailable, "cannot reach {}: {}", node, is_timeout ? "timeout" : "connection failed");
+  };
+  const auto send_bytes = [&](std::uint64_t size_bytes) {
+    byte_count.sent += size_bytes;
+    count_bytes(call, size_bytes);
+  };
+  const auto is_partitioned = [&] {
+    return is_blocked(caller.get_node(), *call.server) || is_blocked(*call.server, caller.get_node());
+  };
+
+  check_not_cancelled();
+  if (!server->is_alive()) {
+    // A proxy in front of a dead node accepts the connection and then closes it.
+    if (compute_checksum(node) % 2 == 0) send_bytes(kClientHelloBytes);
+    throw fail_call(false);
+  }
+  // Only a connection from before the partition gets as far as the request.
+  if (is_partitioned() && random.draw_index(2) == 0) throw fail_call(true);
+
+  send_bytes(exchange->request.size() + kFramingBytes);
+  byte_count.request_state = RequestState::kSent;
+  if (exchange->fault == MessageFault::kDropRequest || is_blocked(caller.get_node(), *call.server)) {
+    throw fail_call(is_partitioned() || random.draw_index(2) == 0);
+  }
+  const Milliseconds latency = draw_latency(call, exchange->request.size());
+  if (exchange->fault == MessageFault::kDeliverLate) {
+    deliver_request(server, exchange, latency + scheduler_.draw_delay(scheduler_.draw_delay(kMaxLateDelay)));
+    throw fail_call(false);
+  }
+  if (exchange->fault == MessageFault::kDuplicateRequest) {
+    const auto duplicate = std::make_shared<Exchange>(*exchange);
+    duplicate->is_duplicate = true;
+    deliver_request(server, duplicate, latency + scheduler_.draw_delay(scheduler_.draw_delay(kMaxMessageDelay)));
+  }
+  const bool is_delayed = exchange->fault == MessageFault::kDelayRequest;
+  deliver_request(server, exchange, is_delayed ? latency + scheduler_.draw_delay(kMaxMessageDelay) : latency);
+
+  // Heartbeats keep the call open for as long as the server runs and the link works.
+  const auto has_ended = [&] {
+    return exchange->has_arrived || exchange->is_lost || options.stop_token.stop_requested();
+  };
+  const auto is_silent = [&] { return server->is_paused() || is_partitioned(); };
+  while (!has_ended()) {
+    caller.wait_until([&] { return has_ended() || is_silent(); });
+    const Milliseconds deadline = scheduler_.get_time() + config_.limits.progress_timeout;
+    caller.wait_until([&] { return has_ended() || !is_silent(); }, deadline);
+    if (!has_ended() && scheduler_.get_time() >= deadline) throw fail_call(false);
+  }
+  check_not_cancelled();
+  if (!exchange->has_arrived) throw fail_call(is_partitioned() || random.draw_index(2) == 0);
+
+  if (!exchange->error_code && exchange->reply.size() > options.max_reply_bytes) {
+    throw Error(ErrorCode::kResourceExhausted, "the reply of {} has size_bytes={}, expected at most {}", node,
+                exchange->reply.size(), options.max_reply_bytes);
+  }
+  byte_count.received += exchange->reply.size() + kFramingBytes;
+  byte_count.request_state = RequestState::kAnswered;
+  if (exchange->error_code) throw Error(*exchange->error_code, "{}", exchange->reply);
+  return std::move(exchange->reply);
+}
+
+std::string Network::call_server(Process& caller, const std::string& node, std::string_view request,
+                                 const CallOptions& options, ByteCount& byte_count) {
+  caller.pass_fault_point("call");
+  const auto exchange =
+      std::make_shared<Exchange>(CallRecord{&caller, &get_server(node).get_node()}, std::string(request));
+  CallRecord& call = exchange->call;
+  const bool is_relay_call = call.server->role == NodeRole::kRelay;
+  (is_relay_call ? describe_request<proto::RelayRequest> : describe_request<proto::SiteRequest>)(request, call);
+  if (hooks_.choose_fault) exchange->fault = hooks_.choose_fault(call);
+  if (hooks_.alter_message) hooks_.alter_message(call, true, exchange->request);
+  const std::string description = fmt::format("{} -> {} {}", caller.get_node().name, node, call.operation);
+  scheduler_.record_event(
+      fmt::format("{}: size_bytes={} checksum={:016x}", description, request.size(), compute_checksum(request)));
+
+  ++open_call_counts_[call.operation];
+  const boost::scope::scope_exit close_call([&] { --open_call_counts_[call.operation]; });
+  std::string reply;
+  try {
+    reply = run_exchange(caller, exchange, options, byte_count);
+  } catch (const Error& error) {
+    scheduler_.record_event(fmt::format("{} failed: {}", description, error.what()));
+    throw;
+  }
+  scheduler_.record_event(
+      fmt::format("{} answered: size_bytes={} checksum={:016x}", description, reply.size(), compute_checksum(reply)));
+  if (hooks_.alter_message) hooks_.alter_message(call, false, reply);
+  if (is_relay_call && hooks_.observe_payload) {
+    const auto parsed = parse_message<proto::RelayReply>(reply);
+    if (parsed.has_payload()) hooks_.observe_payload(call, parsed.payload());
+  }
+  caller.pass_fault_point("return");
+  return reply;
+}
+
+}  // namespace coreset

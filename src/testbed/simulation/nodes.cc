@@ -1,0 +1,78 @@
+#include "testbed/simulation/nodes.h"
+
+#include "storage/job_store/lease.h"
+#include "testbed/simulation/workload.h"
+
+namespace coreset {
+namespace {
+
+constexpr Milliseconds kMaxWriteLatency{4};
+constexpr Milliseconds kPollInterval{250};
+
+}  // namespace
+
+SiteProcess::SiteProcess(Scheduler& scheduler, const NodeConfig& node, FaultHook fault_hook,
+                         const MemoryFileSystem& disk)
+    : ServerProcess(scheduler, node, std::move(fault_hook)),
+      disk_(disk),
+      store_(disk_, kSiteDirectory, *this, {.open_row_source = open_workload_rows}),
+      service_(node.name, store_, *this) {
+  disk_.set_fault_hook([this](FileOperation operation, const std::filesystem::path& path) {
+    // Destructors remove files and handle only Error. The disk of a killed process is discarded in any case.
+    try {
+      sleep_for(scheduler_.draw_delay(kMaxWriteLatency), {});
+      pass_fault_point("write");
+    } catch (const ProcessKilled&) {
+      throw Error(ErrorCode::kUnavailable, "cannot write {}: the process was killed", path.string());
+    }
+    if (is_disk_full_ && (operation == FileOperation::kCreate || operation == FileOperation::kWrite)) {
+      throw Error(ErrorCode::kResourceExhausted, "cannot write {}: the disk is full", path.string());
+    }
+  });
+}
+
+CoordinatorProcess::CoordinatorProcess(Scheduler& scheduler, const ClusterConfig& config, FaultHook fault_hook,
+                                       Network& network, SharedDatabase& database)
+    : Process(scheduler, config.coordinators.front(), std::move(fault_hook)),
+      config_(config),
+      database_(database),
+      transport_(network, *this) {}
+
+SqlDialect CoordinatorProcess::get_dialect() const {
+  SqlDialect dialect = database_.sqlite->get_dialect();
+  dialect.unix_time_ms = "0";
+  return dialect;
+}
+
+void CoordinatorProcess::run_transaction(Access access, const std::function<void(Transaction&)>& body) {
+  pass_fault_point(access == Access::kWrite ? "write" : "read");
+  const bool is_available = database_.outage_count == 0;
+  if (is_available || scheduler_.get_random().draw_index(4) == 0) database_.sqlite->run_transaction(access, body);
+  if (!is_available) throw Error(ErrorCode::kUnavailable, "cannot use the job store: the connection was lost");
+  if (access == Access::kWrite) {
+    sleep_for(scheduler_.draw_delay(kMaxWriteLatency), {});
+    pass_fault_point("commit");
+  }
+}
+
+void CoordinatorProcess::run_term() {
+  while (!lifecycle_ || !lifecycle_->is_stopped()) {
+    has_changed_ = false;
+    try {
+      if (!lifecycle_) {
+        store_.emplace(static_cast<Database&>(*this), *acquire_lease(*this, get_node().name, {}).epoch);
+        lifecycle_.emplace(config_, *store_, transport_, *this, [this] { has_changed_ = true; });
+      }
+      lifecycle_->load_jobs();
+      is_loaded_ = true;
+      for (const std::string& job_id : lifecycle_->list_ready_jobs()) {
+        std::ignore = start_task([this, job_id] { lifecycle_->advance_job(job_id); });
+      }
+    } catch (const Error& error) {
+      scheduler_.record_event(error.what());
+    }
+    wait_until([this] { return has_changed_; }, scheduler_.get_time() + kPollInterval);
+  }
+}
+
+}  // namespace coreset

@@ -1,0 +1,284 @@
+#include "testbed/simulation/simulation.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cstdlib>
+#include <optional>
+
+#include "algorithm/job_plan.h"
+#include "base/parallel.h"
+#include "coordinator/api_json.h"
+#include "testbed/simulation/invariants.h"
+
+namespace coreset {
+namespace {
+
+// The longest run takes about a tenth of this.
+constexpr std::uint64_t kMaxSwitchCount = 1'000'000;
+constexpr std::size_t kMessageRowCount = 500;
+constexpr Milliseconds kPollInterval{500};
+// Longer than any message stays in the network, and than any relay waits for its sites.
+constexpr Milliseconds kDrainTime{120'000};
+
+// One run of a cluster, with a client.
+class Run {
+ public:
+  Run(std::uint64_t seed, std::uint32_t workload_index, bool prints_trace)
+      : seed_(seed),
+        workload_(make_workload(workload_index)),
+        scheduler_(seed, prints_trace),
+        cluster_(scheduler_, workload_),
+        faults_(scheduler_, cluster_, report_.events),
+        checker_(cluster_, faults_, report_) {
+    cluster_.get_network().set_hooks({.choose_fault = std::bind_front(&Run::observe_call, this),
+                                      .observe_payload = std::bind_front(&InvariantChecker::check_payload, &checker_)});
+  }
+
+  // Runs one job, with or without the third version.
+  void run_without_faults(bool ingests_first) {
+    run_client([&] {
+      if (ingests_first) cluster_.ingest_version(workload_.ingest_site, 3);
+      wait_for_job(submit_job("first"));
+    });
+  }
+
+  // `point_counts` come from a run without faults.
+  void run_with_faults(const EventCounts& point_counts) {
+    run_client([&] {
+      RandomStream& random = scheduler_.get_random();
+      faults_.schedule_faults(point_counts);
+      const auto schedule_client = [&](double probability, const std::function<void()>& client) {
+        if (random.draw_uniform() >= probability) return;
+        faults_.schedule_action(point_counts, [this, client] { start_client(client); });
+      };
+      schedule_client(0.3, [this] { ingest_rows(); });
+      schedule_client(0.12, [this] { cancel_job(submit_job("first")); });
+      schedule_client(0.1, [this] { wait_for_job(submit_job("second")); });
+      const proto::JobRecord job = wait_for_job(submit_job("first"));
+      if (job.state() == proto::JOB_STATE_DONE && random.draw_uniform() < 0.15) rerun_job(job);
+    });
+  }
+
+  [[nodiscard]] SimulationReport& get_report() { return report_; }
+  [[nodiscard]] const EventCounts& get_point_counts() const { return faults_.get_point_counts(); }
+
+  struct DoneJob {
+    std::string job_id;
+    bool has_third_version = false;
+    std::uint64_t checksum = 0;
+  };
+  [[nodiscard]] const std::vector<DoneJob>& list_done_jobs() const { return done_jobs_; }
+
+ private:
+  struct Submission {
+    std::string job_id;
+    // The versions of the ingest site that the job may have.
+    std::uint64_t min_version = 2;
+    std::uint64_t max_version = 3;
+    // As a client first saw it.
+    std::optional<proto::JobRecord> final_record;
+    bool is_cancelled = false;
+  };
+
+  MessageFault observe_call(const CallRecord& call) {
+    if (call.operation == "refine" && cluster_.get_network().count_open_calls("part") > 0) {
+      report_.events["path: refinement during a download"] = 1;
+    }
+    if (call.operation == "reference") report_.events["path: modulo-coded reservoir"] = 1;
+    if (call.server->name.ends_with("relay1") && call.operation != "release") report_.events["path: failover"] = 1;
+    return faults_.choose_message_fault(call);
+  }
+
+  void start_client(const std::function<void()>& client) {
+    ++client_count_;
+    scheduler_.start_task([this, client] {
+      try {
+        client();
+      } catch (const Error& error) {
+        checker_.check_condition(false, "a client got an error: {}", error.what());
+      }
+      --client_count_;
+    });
+  }
+
+  Submission& record_submission(const std::string& key, const std::function<proto::JobRecord(JobLifecycle&)>& submit) {
+    Submission& submission =
+        submissions_.try_emplace(key, Submission{.min_version = is_ingested_ ? 3U : 2U}).first->second;
+    std::string job_id;
+    cluster_.call_leader(
+        [&](CoordinatorProcess& leader) { job_id = submit(leader.get_lifecycle()).specification().job_id(); });
+    checker_.check_condition(submission.job_id.empty() || submission.job_id == job_id,
+                             "idempotency_key={} gave job_id={}, expected {}", key, job_id, submission.job_id);
+    submission.job_id = job_id;
+    return submission;
+  }
+
+  Submission& submit_job(const std::string& key) {
+    return record_submission(key, [&](JobLifecycle& jobs) { return jobs.submit_job(workload_.parameters, key); });
+  }
+
+  void rerun_job(const proto::JobRecord& original) {
+    ++report_.events["client: rerun"];
+    Submission& rerun = record_submission(
+        "rerun", [&](JobLifecycle& jobs) { return jobs.rerun_job(original.specification().job_id(), "rerun"); });
+    rerun.min_version = rerun.max_version = get_ingest_version(original);
+    wait_for_job(rerun);
+  }
+
+  void cancel_job(Submission& submission) {
+    try {
+      cluster_.call_leader([&](CoordinatorProcess& leader) { leader.get_lifecycle().cancel_job(submission.job_id); });
+      submission.is_cancelled = true;
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kConflict) throw;
+    }
+  }
+
+  void ingest_rows() {
+    ++report_.events["client: ingest during a job"];
+    for (auto& [key, submission] : submissions_) {
+      if (submission.job_id.empty() || checker_.load_job(submission.job_id).state() == proto::JOB_STATE_PINNING)
+        continue;
+      submission.max_version = 2;
+    }
+    is_ingesting_ = true;
+    --client_count_;  // A lost site blocks the ingest until the jobs have ended.
+    cluster_.ingest_version(workload_.ingest_site, 3);
+    ++client_count_;
+    is_ingesting_ = false;
+    is_ingested_ = true;
+  }
+
+  proto::JobRecord wait_for_job(Submission& submission) {
+    proto::JobRecord job;
+    while (!is_final_state(job.state())) {
+      scheduler_.sleep_for(kPollInterval);
+      cluster_.call_leader(
+          [&](CoordinatorProcess& leader) { job = leader.get_lifecycle().get_job(submission.job_id); });
+    }
+    submission.final_record = job;
+    return job;
+  }
+
+  [[nodiscard]] static std::uint64_t get_ingest_version(const proto::JobRecord& job) {
+    return job.versions().versions(0).version();
+  }
+
+  void check_job(const Submission& submission) {
+    const proto::JobRecord job = checker_.load_job(submission.job_id);
+    ++report_.events[fmt::format("job: {}", get_state_name(job.state()))];
+    proto::JobRecord seen = submission.final_record.value_or(job);
+    seen.set_is_released(true);
+    checker_.check_condition(seen.SerializeAsString() == job.SerializeAsString(),
+                             "job_id={} changed after a client saw its final state", submission.job_id);
+    checker_.check_condition(submission.is_cancelled == (job.state() == proto::JOB_STATE_CANCELLED),
+                             "job_id={} has state={} with is_cancelled={}", submission.job_id,
+                             get_state_name(job.state()), submission.is_cancelled);
+    checker_.check_outcome(job);
+    checker_.check_bytes(job);
+    checker_.check_pins(job);
+    if (job.state() != proto::JOB_STATE_DONE) return;
+    const std::uint64_t version = get_ingest_version(job);
+    checker_.check_condition(version >= submission.min_version && version <= submission.max_version,
+                             "job_id={} has version={} of site={}, expected {} to {}", submission.job_id, version,
+                             workload_.ingest_site, submission.min_version, submission.max_version);
+    ++report_.events[job.result().accuracy().probe_count() == 0 ? "path: exact coreset"
+                     : job.result().accuracy().is_calibrated()  ? "path: calibrated coreset"
+                                                                : "path: uncalibrated coreset"];
+    if (!job.progress().bytes_are_upper_bound()) ++report_.events["path: exact byte report"];
+    done_jobs_.push_back({submission.job_id, version == 3, checker_.check_result(job)});
+  }
+
+  void wait_for_releases() {
+    for (const auto& [key, submission] : submissions_) {
+      while (!checker_.load_job(submission.job_id).is_released()) scheduler_.sleep_for(kPollInterval);
+    }
+  }
+
+  void run_client(const std::function<void()>& client) {
+    scheduler_.start_task([&] {
+      cluster_.ingest_initial_rows();
+      cluster_.set_fault_hook(std::bind_front(&FaultInjector::handle_fault_point, &faults_));
+      start_client(client);
+      scheduler_.wait_until([&] { return client_count_ == 0; });
+      // Faults may also strike the release of the last job.
+      scheduler_.sleep_for(2 * kDoneReleaseDelay);
+      scheduler_.wait_until([&] { return client_count_ == 0; });
+      faults_.restore_nodes();
+      scheduler_.wait_until([&] { return client_count_ == 0 && !is_ingesting_; });
+      wait_for_releases();
+      scheduler_.sleep_for(kDrainTime);
+      try {
+        for (const auto& [key, submission] : submissions_) check_job(submission);
+      } catch (const Error& error) {
+        checker_.check_condition(false, "cannot read a result: {}", error.what());
+      }
+      checker_.check_sessions_freed();
+      cluster_.kill_all_processes();
+    });
+    if (!scheduler_.run_tasks(kMaxSwitchCount)) {
+      // Tasks that wait for each other cannot be unwound.
+      fmt::print("seed={}: deadlock or livelock at time_ms={}\n", seed_, scheduler_.get_time().count());
+      static_cast<void>(std::fflush(stdout));
+      std::_Exit(1);
+    }
+    report_.trace_digest = scheduler_.get_trace_digest();
+  }
+
+  std::uint64_t seed_;
+  Workload workload_;
+  SimulationReport report_;
+  Scheduler scheduler_;
+  SimulatedCluster cluster_;
+  FaultInjector faults_;
+  InvariantChecker checker_;
+  std::map<std::string, Submission> submissions_;  // By idempotency key.
+  std::vector<DoneJob> done_jobs_;
+  std::size_t client_count_ = 0;
+  bool is_ingesting_ = false;
+  bool is_ingested_ = false;
+};
+
+struct FaultFreeResult {
+  std::vector<std::string> violations;
+  EventCounts point_counts;
+  std::uint64_t checksum = 0;
+};
+
+const FaultFreeResult& get_fault_free_result(std::uint32_t workload_index, bool has_third_version) {
+  static std::map<std::pair<std::uint32_t, bool>, FaultFreeResult> cache;
+  const auto [entry, is_new] = cache.try_emplace({workload_index, has_third_version});
+  if (is_new) {
+    Run run(workload_index, workload_index, false);
+    run.run_without_faults(has_third_version);
+    entry->second = {run.get_report().violations, run.get_point_counts(),
+                     run.list_done_jobs().empty() ? 0 : run.list_done_jobs().front().checksum};
+  }
+  return entry->second;
+}
+
+}  // namespace
+
+SimulationReport run_simulation(std::uint64_t seed, bool prints_trace) {
+  set_thread_count(1);
+  spdlog::set_level(spdlog::level::off);
+  limit_message_rows_for_testing(kMessageRowCount);
+  const auto workload_index = static_cast<std::uint32_t>(seed % kWorkloadCount);
+  const EventCounts& point_counts = get_fault_free_result(workload_index, false).point_counts;
+  Run run(seed, workload_index, prints_trace);
+  run.run_with_faults(point_counts);
+  SimulationReport report = std::move(run.get_report());
+  for (const Run::DoneJob& job : run.list_done_jobs()) {
+    const FaultFreeResult& expected = get_fault_free_result(workload_index, job.has_third_version);
+    for (const std::string& violation : expected.violations)
+      report.violations.push_back("without faults: " + violation);
+    if (job.checksum != expected.checksum) {
+      report.violations.push_back(
+          fmt::format("job_id={} has result_checksum={:016x}, expected {:016x} as without faults", job.job_id,
+                      job.checksum, expected.checksum));
+    }
+  }
+  return report;
+}
+
+}  // namespace coreset

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "testbed/simulation/fault_injector.h"
+
+namespace coreset {
+
+struct SimulationReport {
+  // Each names a broken invariant, with the actual and expected values.
+  std::vector<std::string> violations;
+  // The faults, outcomes and code paths that occurred.
+  EventCounts events;
+  std::uint64_t trace_digest = 0;
+  // The largest fraction of its total or cross-region budget that a done job reported.
+  double max_budget_fraction = 0;
+};
+
+// Runs the production coordinator, relays and sites through the jobs and faults that `seed` selects, and checks the
+// invariants of docs/failures.md. A pure function of `seed`. Ends the process, naming the seed, on a deadlock or a
+// livelock. Not thread-safe, and changes the process's thread count, log level and message sizes.
+[[nodiscard]] SimulationReport run_simulation(std::uint64_t seed, bool prints_trace = false);
+
+}  // namespace coreset

@@ -1,0 +1,64 @@
+#include "testbed/simulation/simulation.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace coreset {
+namespace {
+
+constexpr std::uint64_t kSeedCount = 300;
+
+TEST(SimulationTest, SeedsKeepEveryInvariantAndReachEveryFaultAndPath) {
+  EventCounts events;
+  for (std::uint64_t seed = 0; seed < kSeedCount; ++seed) {
+    const SimulationReport report = run_simulation(seed);
+    EXPECT_THAT(report.violations, testing::IsEmpty()) << "replay with: build/tests/simulate " << seed << " --trace";
+    for (const auto& [name, count] : report.events) events[name] += count;
+  }
+
+  for (const char* name : {"client: ingest during a job",
+                           "client: rerun",
+                           "fault: coordinator crash",
+                           "fault: coordinator partition",
+                           "fault: coordinator pause",
+                           "fault: delayed reply",
+                           "fault: delayed request",
+                           "fault: disk rollback",
+                           "fault: dropped reply",
+                           "fault: dropped request",
+                           "fault: duplicated request",
+                           "fault: full disk",
+                           "fault: isolated relay",
+                           "fault: job store outage",
+                           "fault: late request",
+                           "fault: lost relay",
+                           "fault: lost site",
+                           "fault: relay crash",
+                           "fault: relay partition",
+                           "fault: relay pause",
+                           "fault: site crash",
+                           "fault: site partition",
+                           "fault: site pause",
+                           "job: cancelled",
+                           "job: done",
+                           "job: refused",
+                           "path: calibrated coreset",
+                           "path: exact byte report",
+                           "path: exact coreset",
+                           "path: failover",
+                           "path: modulo-coded reservoir",
+                           "path: refinement during a download"}) {
+    EXPECT_GT(events[name], 0) << name;
+  }
+}
+
+TEST(SimulationTest, SeedReplaysItsTrace) {
+  std::vector<std::uint64_t> digests;
+  for (std::uint64_t seed = 0; seed < 12; ++seed) digests.push_back(run_simulation(seed).trace_digest);
+
+  for (std::uint64_t seed = digests.size(); seed-- > 0;) EXPECT_EQ(run_simulation(seed).trace_digest, digests[seed]);
+  EXPECT_NE(run_simulation(kWorkloadCount).trace_digest, digests[0]);
+}
+
+}  // namespace
+}  // namespace coreset

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "formats/row_source.h"
+#include "proto/job.pb.h"
+#include "rpc/cluster_config.h"
+
+namespace coreset {
+
+// Few enough that the fault-free results can be cached.
+inline constexpr std::uint32_t kWorkloadCount = 24;
+
+// A cluster, its rows and a job.
+struct Workload {
+  ClusterConfig config;
+  proto::JobParameters parameters;
+  std::uint32_t dimension = 0;
+  std::uint32_t index = 0;
+  // The rows that each site holds at the start, in two versions. A site may have none.
+  std::map<std::string, std::uint64_t> row_counts;
+  // The site to which a third version may be added.
+  std::string ingest_site;
+
+  [[nodiscard]] std::uint64_t get_added_row_count(const std::string& site, std::uint64_t version) const;
+  // Describes the rows that `version` adds, for open_workload_rows.
+  [[nodiscard]] std::string describe_rows(const std::string& site, std::uint64_t version) const;
+};
+
+// One workload in three is small enough to travel exactly. The others need a residual-coded coreset, refinement and
+// calibration, and half of those a modulo-coded reservoir.
+[[nodiscard]] Workload make_workload(std::uint32_t index);
+
+// A RowSourceFactory: uniform clusters, with duplicates and far outliers.
+[[nodiscard]] std::unique_ptr<RowSource> open_workload_rows(std::string_view description);
+
+}  // namespace coreset
