@@ -109,7 +109,7 @@ def test_missing_input_directory_is_named(tmp_path):
 def test_input_without_files_is_refused(tmp_path):
     (tmp_path / "input/region/site").mkdir(parents=True)
 
-    assert "no file" in get_error_message(tmp_path / "input")
+    assert "input_directory=/input" in get_error_message(tmp_path / "input")
 
 
 def test_input_without_rows_is_refused(tmp_path):
