@@ -1,5 +1,8 @@
 #include "coordinator/result_download.h"
 
+#include <deque>
+#include <future>
+
 #include "base/bytes.h"
 #include "coordinator/result_reader.h"
 #include "coordinator/stored_centers.h"
@@ -7,6 +10,9 @@
 
 namespace coreset {
 namespace {
+
+// One part is sent while the others are decoded. Each takes at most about 64 MiB.
+constexpr std::size_t kPipelinedPartCount = 3;
 
 class JobBlobs final : public BlobReader {
  public:
@@ -28,8 +34,13 @@ struct StoredCoreset {
 };
 
 void write_points(const ResultReader& reader, const BodySink& sink) {
-  for (std::size_t part_index = 0; part_index < reader.get_part_count(); ++part_index) {
-    sink(view_bytes(reader.decode_part(part_index).get_view().get_values()));
+  // If the sink throws, each future's destructor waits for its task.
+  std::deque<std::future<Matrix>> parts;
+  for (std::size_t next_index = 0; next_index < reader.get_part_count() || !parts.empty(); parts.pop_front()) {
+    for (; next_index < reader.get_part_count() && parts.size() < kPipelinedPartCount; ++next_index) {
+      parts.push_back(std::async(std::launch::async, &ResultReader::decode_part, &reader, next_index));
+    }
+    sink(view_bytes(parts.front().get().get_view().get_values()));
   }
 }
 
