@@ -214,6 +214,7 @@ IngestReport SegmentStore::ingest_rows(const IngestRequest& request, VersionRegi
   const proto::Manifest& manifest = staged.get_manifest();
   IngestReport report{.input_row_count = count_added_rows(manifest),
                       .skipped_row_count = staged.get_skipped_row_count()};
+  report.feature_names.assign(manifest.feature_names().begin(), manifest.feature_names().end());
   for (const proto::Extent& extent : manifest.extents()) {
     if (extent.has_registered()) report.registered_row_count += extent.row_count();
   }

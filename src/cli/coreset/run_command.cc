@@ -42,6 +42,7 @@ struct RunOptions {
 struct IngestTotals {
   std::uint64_t row_count = 0;
   std::uint64_t skipped_row_count = 0;
+  std::vector<std::string> feature_names;
 };
 
 // The first failure stops the other sites and is the one that is thrown.
@@ -69,6 +70,7 @@ IngestTotals ingest_sites(const ClusterConfig& config, ApiClient& client, const 
       const std::scoped_lock lock(mutex);
       totals.row_count += report.version.row_count();
       totals.skipped_row_count += report.skipped_row_count;
+      if (!report.feature_names.empty()) totals.feature_names = report.feature_names;
       progress.show_progress(static_cast<double>(++finished_site_count) / static_cast<double>(sites.size()),
                              fmt::format("ingest, {} rows", totals.row_count));
     } catch (const Error& error) {
@@ -152,6 +154,7 @@ void run_local_job(const RunOptions& options) {
   const Json report = fetch_result(client, job_id, options.output,
                                    {{"ingest_seconds", ingest_time.count()},
                                     {"skipped_row_count", totals.skipped_row_count},
+                                    {"feature_names", totals.feature_names},
                                     {"emulator",
                                      {{"total", bytes_after.total - bytes_before.total},
                                       {"cross_region", bytes_after.cross_region - bytes_before.cross_region}}},

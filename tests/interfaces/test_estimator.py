@@ -1,0 +1,126 @@
+import pickle
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from interface_support import compute_squared_distances
+from sklearn.base import clone
+from sklearn.exceptions import NotFittedError
+from sklearn.pipeline import make_pipeline
+from sklearn.preprocessing import StandardScaler, normalize
+
+import coreset
+
+COLUMN_NAMES = list("abcdef")
+
+
+def make_model(**parameters):
+    return coreset.CoresetKMeans(**{"n_clusters": 4, "thread_count": 2, **parameters})
+
+
+def make_table(rows):
+    return pa.table(list(rows.T), names=COLUMN_NAMES)
+
+
+def assert_planted_labels(labels):
+    assert sorted(labels[:4]) == [0, 1, 2, 3]
+    np.testing.assert_array_equal(labels, np.tile(labels[:4], len(labels) // 4))
+
+
+@pytest.mark.parametrize("offset", [0, 1e6])
+def test_attributes_and_methods_match_the_definition(rows, offset, capsys):
+    rows += offset
+    model = make_model(show_progress=True).fit(rows)
+    assert "0% |" in capsys.readouterr().err
+    distances = compute_squared_distances(rows, model.cluster_centers_)
+    assert_planted_labels(model.labels_)
+    np.testing.assert_array_equal(model.labels_, distances.argmin(axis=1))
+    assert model.inertia_ == pytest.approx(distances.min(axis=1).sum(), rel=1e-6)
+    assert model.cluster_sizes_.tolist() == [300] * 4
+    coreset_costs = compute_squared_distances(model.coreset_points_, model.cluster_centers_).min(axis=1)
+    assert model.coreset_weights_ @ coreset_costs == pytest.approx(model.inertia_, rel=0.05)
+
+    restored = pickle.loads(pickle.dumps(model))
+    np.testing.assert_array_equal(restored.predict(rows), model.labels_)
+    np.testing.assert_allclose(restored.transform(rows), np.sqrt(distances), rtol=1e-6)
+    assert restored.score(rows) == pytest.approx(-model.inertia_, rel=1e-6)
+
+
+def test_clone_and_pipeline_work(rows):
+    pipeline = clone(make_pipeline(StandardScaler(), make_model(n_clusters=2)))
+    pipeline.set_params(coresetkmeans__n_clusters=4)
+    labels = pipeline.fit_predict(rows[:, :4])
+    assert_planted_labels(labels)
+    np.testing.assert_array_equal(pipeline.predict(rows[:, :4]), labels)
+
+
+def test_every_local_input_gives_the_same_centers(rows, tmp_path):
+    expected = make_model().fit(rows).cluster_centers_
+    # A site's name seeds its sampling, and this is the name of the estimator's own site.
+    directory = tmp_path / "layout/local/local"
+    directory.mkdir(parents=True)
+    ids = [f"user-{index}" for index in range(len(rows))]
+    table = make_table(rows).append_column("user", pa.array(ids))
+    pq.write_table(table[:500], directory / "1.parquet")
+    pq.write_table(table[500:], directory / "2.parquet")
+    for source in (sorted(directory.iterdir()), directory, str(tmp_path / "layout")):
+        model = make_model().fit(source, id_column="user")
+        np.testing.assert_array_equal(model.cluster_centers_, expected)
+        assert model.ids_.tolist() == ids
+        assert_planted_labels(model.labels_)
+    for fitted in (model, make_model().fit(make_table(rows))):
+        np.testing.assert_array_equal(fitted.cluster_centers_, expected)
+        assert_planted_labels(fitted.predict(make_table(rows)))
+        with pytest.raises(ValueError, match="same order"):
+            fitted.predict(make_table(rows).select(COLUMN_NAMES[::-1]))
+
+
+@pytest.mark.parametrize(("standardize", "metric"), [(True, "euclidean"), (False, "cosine"), (True, "cosine")])
+def test_predict_applies_the_transforms_of_the_job(rows, standardize, metric):
+    rows *= np.arange(1, 7, dtype=np.float32) ** 3
+    model = make_model(standardize=standardize, metric=metric).fit(rows)
+    expected_rows = StandardScaler().fit_transform(rows.astype(np.float64)) if standardize else rows
+    if metric == "cosine":
+        expected_costs = 1 - normalize(expected_rows.astype(np.float64)) @ model.cluster_centers_.T
+    else:
+        expected_costs = compute_squared_distances(expected_rows, model.cluster_centers_)
+    np.testing.assert_array_equal(model.predict(rows), expected_costs.argmin(axis=1))
+    np.testing.assert_array_equal(model.labels_, expected_costs.argmin(axis=1))
+    assert model.inertia_ == pytest.approx(expected_costs.min(axis=1).sum(), rel=1e-4)
+    assert model.score(rows) == pytest.approx(-model.inertia_, rel=1e-4)
+
+
+def test_zero_vectors_are_refused_unless_skipped(rows):
+    strict_model = make_model(metric="cosine").fit(rows)
+    rows[5] = 0
+    with pytest.raises(coreset.InvalidArgumentError, match="row_index=5 is a zero vector"):
+        strict_model.predict(rows)
+    model = make_model(metric="cosine", skip_zero_vectors=True).fit(rows)
+    assert model.labels_[5] == -1
+    np.testing.assert_array_equal(model.predict(rows), model.labels_)
+    assert np.isnan(model.transform(rows)).any(axis=1).nonzero()[0].tolist() == [5]
+
+
+def test_dataset_fit_has_no_labels_and_warm_start_keeps_ids(cluster, rows):
+    dataset = coreset.Dataset(cluster.client)
+    model = make_model().fit(rows).fit(dataset)
+    assert not hasattr(model, "labels_")
+    assert model.inertia_ == pytest.approx(-model.score(rows), rel=0.05)
+    assert_planted_labels(model.predict(rows))
+    next_model = make_model(random_state=1, warm_start_job_id=model.job_id_).fit(dataset)
+    np.testing.assert_array_equal(next_model.predict(rows), model.predict(rows))
+
+
+def test_failed_fit_names_the_cause_and_leaves_no_model(rows, tmp_path):
+    model = make_model(compute_labels=False).fit(rows)
+    with pytest.raises(ValueError, match="k=4 exceeds row_count=3"):
+        model.fit(rows[:3])
+    with pytest.raises(NotFittedError):
+        model.predict(rows)
+    with pytest.raises(TypeError, match="sample_weight"):
+        model.fit(rows, sample_weight=np.ones(len(rows)))
+    with pytest.raises(coreset.InvalidArgumentError, match="ignore_columns"):
+        model.fit(make_table(rows), ignore_columns=["a"])
+    with pytest.raises(coreset.NotFoundError, match=r"missing\.parquet"):
+        model.fit(tmp_path / "missing.parquet")
