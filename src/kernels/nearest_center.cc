@@ -23,14 +23,6 @@ constexpr std::size_t kRescanDivisor = 8;
 // and with every center whose squared movement exceeds this fraction of its rows' mean cost.
 constexpr float kFarMovement = 0.25F;
 
-void check_centers(MatrixView points, MatrixView centers) {
-  check_argument(centers.row_count > 0 && centers.row_count < kNoCenter && centers.dimension == points.dimension &&
-                     points.dimension > 0,
-                 "cannot find nearest centers: center_count={} and center dimension={}, expected at least 1 center of "
-                 "the rows' positive dimension={}",
-                 centers.row_count, centers.dimension, points.dimension);
-}
-
 // Calls search(first_row, visitors) for each block of rows, and then finish(row, visitor) for each of its rows.
 template <typename Visitor, typename Search, typename Finish>
 void search_blocks(MatrixView points, MatrixView centers, const Search& search, const Finish& finish) {
@@ -43,28 +35,7 @@ void search_blocks(MatrixView points, MatrixView centers, const Search& search, 
   });
 }
 
-void store_nearest(const NearestVisitor& visitor, std::size_t row, Assignment& assignment) {
-  assignment.labels[row] = visitor.get_label();
-  assignment.costs[row] = visitor.get_cost();
-}
-
 }  // namespace
-
-Assignment find_nearest_centers(MatrixView points, MatrixView centers) {
-  Assignment assignment{Buffer<std::uint32_t>(points.row_count), Buffer<float>(points.row_count)};
-  if (points.row_count == 0) return assignment;
-  check_centers(points, centers);
-  const QuantizedRows rows(points, ErrorBound::kStrict);
-  const QuantizedRows quantized_centers(centers, rows);
-  const CenterPanels panels(quantized_centers);
-  search_blocks<NearestVisitor>(
-      points, centers,
-      [&](std::size_t first_row, std::span<NearestVisitor> visitors) {
-        RowScan(rows, first_row, visitors).add_all_rows().scan_panels(panels);
-      },
-      [&](std::size_t row, const NearestVisitor& visitor) { store_nearest(visitor, row, assignment); });
-  return assignment;
-}
 
 const Assignment& NearestCenterTracker::assign(MatrixView centers) {
   const MatrixView points = rows_.get_values();

@@ -81,7 +81,10 @@ TEST_P(NearestCenterKindTest, ExactSearchMatchesExhaustiveSearch) {
                                                                       {49, 17, 64},
                                                                       {500, 33, 7},
                                                                       {211, 256, 333},
-                                                                      {50, 1027, 130}}) {
+                                                                      {50, 1027, 130},
+                                                                      {100, 1027, 300},
+                                                                      {60, 2, 4200},
+                                                                      {99, 40, 41}}) {
     SCOPED_TRACE(dimension);
     const Matrix points = make_points(GetParam(), row_count, dimension, 1);
     const Matrix centers = make_points(GetParam(), k, dimension, 2);

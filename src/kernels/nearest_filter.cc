@@ -6,6 +6,7 @@
 #include <numeric>
 #include <utility>
 
+#include "base/matrix_operations.h"
 #include "base/parallel.h"
 #include "kernels/instruction_set.h"
 
@@ -159,41 +160,75 @@ HWY_INLINE void estimate_prefix_tiles(const PrefixRow* rows, const CenterPanel& 
     rows[row].panel_minima[panel_index] = hn::ReduceMin(kFloats, minima[row]);
 }
 
-HWY_INLINE void filter_float32_tile(const FilterInput& input, const CenterPanel& panel, std::size_t first_index,
-                                    std::size_t first_center, FilterOutput& output) {
-  const MatrixView points = input.rows.get_values();
-  const float* row_values[kTileRowCount];
-  FloatVector sums[kTileRowCount][kTileVectorCount];
+// Calls finish(row, vector, estimates) for each vector of the tile.
+template <std::size_t kVectorCount, typename Finish>
+HWY_INLINE void estimate_float32_tile(const float* const (&row_values)[kTileRowCount], const float* center_values,
+                                      std::size_t dimension, const Finish& finish) {
+  FloatVector sums[kTileRowCount][kVectorCount];
 #pragma GCC unroll 8
-  for (std::size_t row = 0; row < kTileRowCount; ++row) {
-    row_values[row] = points.get_row(input.first_row + get_row_offset(input, first_index + row)).data();
+  for (auto& row_sums : sums) {
 #pragma GCC unroll 8
-    for (FloatVector& sum : sums[row]) sum = hn::Zero(kFloats);
+    for (FloatVector& sum : row_sums) sum = hn::Zero(kFloats);
   }
-  const float* center_values = panel.values.data() + first_center;
   std::size_t column = 0;
   do {
-    FloatVector centers[kTileVectorCount];
+    FloatVector centers[kVectorCount];
 #pragma GCC unroll 8
-    for (std::size_t vector = 0; vector < kTileVectorCount; ++vector) {
+    for (std::size_t vector = 0; vector < kVectorCount; ++vector) {
       centers[vector] = hn::Load(kFloats, center_values + column * kPanelSize + vector * kLanes);
     }
 #pragma GCC unroll 8
     for (std::size_t row = 0; row < kTileRowCount; ++row) {
       const FloatVector value = hn::Set(kFloats, row_values[row][column]);
 #pragma GCC unroll 8
-      for (std::size_t vector = 0; vector < kTileVectorCount; ++vector) {
+      for (std::size_t vector = 0; vector < kVectorCount; ++vector) {
         const FloatVector difference = hn::Sub(value, centers[vector]);
         sums[row][vector] = hn::MulAdd(difference, difference, sums[row][vector]);
       }
     }
-  } while (++column < points.dimension);
+  } while (++column < dimension);
 #pragma GCC unroll 8
   for (std::size_t row = 0; row < kTileRowCount; ++row) {
-    const FloatVector radius = hn::Set(kFloats, input.radii[get_row_offset(input, first_index + row)]);
 #pragma GCC unroll 8
-    for (std::size_t vector = 0; vector < kTileVectorCount; ++vector) {
-      store_results(sums[row][vector], radius, first_index + row, first_center + vector * kLanes, output);
+    for (std::size_t vector = 0; vector < kVectorCount; ++vector) finish(row, vector, sums[row][vector]);
+  }
+}
+
+HWY_INLINE void filter_float32_tile(const FilterInput& input, const CenterPanel& panel, std::size_t first_index,
+                                    std::size_t first_center, FilterOutput& output) {
+  const MatrixView points = input.rows.get_values();
+  const float* row_values[kTileRowCount];
+  float radii[kTileRowCount];
+#pragma GCC unroll 8
+  for (std::size_t row = 0; row < kTileRowCount; ++row) {
+    const std::size_t offset = get_row_offset(input, first_index + row);
+    row_values[row] = points.get_row(input.first_row + offset).data();
+    radii[row] = input.radii[offset];
+  }
+  estimate_float32_tile<kTileVectorCount>(row_values, panel.values.data() + first_center, points.dimension,
+                                          [&](std::size_t row, std::size_t vector, FloatVector estimates) HWY_ATTR {
+                                            store_results(estimates, hn::Set(kFloats, radii[row]), first_index + row,
+                                                          first_center + vector * kLanes, output);
+                                          });
+}
+
+void estimate_float32_tiles(MatrixView rows, const float* center_values, std::size_t center_count,
+                            FilterOutput& output) {
+  for (std::size_t first_row = 0; first_row < rows.row_count; first_row += kTileRowCount) {
+    const float* row_values[kTileRowCount];
+#pragma GCC unroll 8
+    for (std::size_t row = 0; row < kTileRowCount; ++row) {
+      row_values[row] = rows.get_row(std::min(first_row + row, rows.row_count - 1)).data();
+    }
+    for (std::size_t center = 0; center < center_count; center += 2 * kLanes) {
+      const auto store_estimates = [&](std::size_t row, std::size_t vector, FloatVector estimates) HWY_ATTR {
+        hn::Store(estimates, kFloats, &output.estimates[first_row + row][center + vector * kLanes]);
+      };
+      if (center + kLanes < center_count) {
+        estimate_float32_tile<2>(row_values, center_values + center, rows.dimension, store_estimates);
+      } else {
+        estimate_float32_tile<1>(row_values, center_values + center, rows.dimension, store_estimates);
+      }
     }
   }
 }
@@ -232,6 +267,7 @@ namespace coreset {
 namespace {
 
 HWY_EXPORT(estimate_prefix_panels);
+HWY_EXPORT(estimate_float32_tiles);
 HWY_EXPORT(filter_int8_tiles);
 HWY_EXPORT(filter_float32_tiles);
 
@@ -294,16 +330,23 @@ void filter_int8(const FilterInput& input, const CenterPanel& panel, FilterOutpu
   HWY_DYNAMIC_DISPATCH(filter_int8_tiles)(input, panel, output);
 }
 
+Buffer<float> transpose_centers(MatrixView centers) {
+  Buffer<float> values(centers.dimension * kPanelSize, std::numeric_limits<float>::infinity());
+  for (std::size_t lane = 0; lane < centers.row_count; ++lane) {
+    const std::span<const float> center = centers.get_row(lane);
+    for (std::size_t column = 0; column < center.size(); ++column) values[column * kPanelSize + lane] = center[column];
+  }
+  return values;
+}
+
+void estimate_float32_costs(MatrixView rows, std::span<const float> transposed_centers, std::size_t center_count,
+                            FilterOutput& output) {
+  HWY_DYNAMIC_DISPATCH(estimate_float32_tiles)(rows, transposed_centers.data(), center_count, output);
+}
+
 void filter_float32(const FilterInput& input, const CenterPanel& panel, MatrixView centers, FilterOutput& output) {
-  std::call_once(panel.values_flag, [&] {
-    panel.values.assign(centers.dimension * kPanelSize, 0);
-    for (std::size_t lane = 0; lane < panel.center_indexes.size(); ++lane) {
-      const std::span<const float> center = centers.get_row(panel.center_indexes[lane]);
-      for (std::size_t column = 0; column < center.size(); ++column) {
-        panel.values[column * kPanelSize + lane] = center[column];
-      }
-    }
-  });
+  std::call_once(panel.values_flag,
+                 [&] { panel.values = transpose_centers(gather_rows(centers, panel.center_indexes)); });
   HWY_DYNAMIC_DISPATCH(filter_float32_tiles)(input, panel, output);
 }
 

@@ -72,6 +72,14 @@ void filter_int8(const FilterInput& input, const CenterPanel& panel, FilterOutpu
 // Computes squared distances from differences, and sets a mask bit if estimate <= radius^2. Four times slower.
 void filter_float32(const FilterInput& input, const CenterPanel& panel, MatrixView centers, FilterOutput& output);
 
+// Returns at most kPanelSize centers in the layout of CenterPanel::values. The missing ones are infinitely far.
+Buffer<float> transpose_centers(MatrixView centers);
+
+// Computes the estimates of filter_float32() for at most kFilterRowCount rows, and for at least `center_count` centers
+// rounded up to a multiple of 8. Sets no mask.
+void estimate_float32_costs(MatrixView rows, std::span<const float> transposed_centers, std::size_t center_count,
+                            FilterOutput& output);
+
 // The rows of one estimate_prefix_costs() call: their estimates for 5,000 centers fit the L2 cache beside the panels.
 inline constexpr std::size_t kPrefixRowCount = 12;
 

@@ -26,16 +26,6 @@ constexpr std::size_t kVisitCost = 12;
 constexpr double kMaxCostExcess = 2e-5;
 constexpr double kMaxExtraWork = 0.5;
 
-// Returns bit i set if values[i] <= threshold, for kPanelSize values.
-std::uint64_t compare_panel(const float* values, float threshold) {
-  std::uint64_t mask = 0;
-  for (std::size_t lane = 0; lane < kPanelSize; lane += kLaneCount) {
-    const __m256 matches = _mm256_cmp_ps(_mm256_load_ps(values + lane), _mm256_set1_ps(threshold), _CMP_LE_OQ);
-    mask |= static_cast<std::uint64_t>(_mm256_movemask_ps(matches)) << lane;
-  }
-  return mask;
-}
-
 // Evaluates the center with the lowest prefix cost, and replaces `close_centers` by those that come close. Returns
 // false if a full scan is cheaper than visiting them.
 bool find_close_centers(const PrefixRow& row, const CenterPanels& prefix_panels, CandidateVisitor& visitor,

@@ -10,6 +10,7 @@
 #include <span>
 #include <utility>
 
+#include "kernels/distance_lanes.h"
 #include "kernels/nearest_filter.h"
 
 namespace coreset {
@@ -28,6 +29,20 @@ inline std::size_t get_scan_row_count(std::size_t row_count) {
 // terms are summed.
 inline float get_cost_radius(float cost, std::size_t dimension) {
   return std::sqrt(cost) * (1 + static_cast<float>(dimension + 32) * 0x1p-23F) + 1e-18F;
+}
+
+// Returns bit i set if values[i] <= threshold. Reads `count` values, rounded up to a multiple of kLaneCount.
+inline std::uint64_t compare_values(const float* values, std::size_t count, float threshold) {
+  std::uint64_t mask = 0;
+  for (std::size_t lane = 0; lane < count; lane += kLaneCount) {
+    const __m256 matches = _mm256_cmp_ps(_mm256_load_ps(values + lane), _mm256_set1_ps(threshold), _CMP_LE_OQ);
+    mask |= static_cast<std::uint64_t>(_mm256_movemask_ps(matches)) << lane;
+  }
+  return mask;
+}
+
+inline std::uint64_t compare_panel(const float* values, float threshold) {
+  return compare_values(values, kPanelSize, threshold);
 }
 
 // A center that passed the filter: sqrt(estimate) <= distance + margin.
@@ -68,9 +83,17 @@ class RowScan {
 
   void add_row(std::size_t offset) {
     const std::size_t dimension = rows_.get_values().dimension;
-    const bool uses_int8 = dimension >= kMinInt8Dimension && dimension <= kMaxInt8Dimension;
-    (uses_int8 ? int8_rows_ : float32_rows_).add_row(offset);
-    radii_[offset] = visitors_[offset].get_radius(uses_int8 ? rows_.get_terms(first_row_ + offset).margin : 0);
+    if (dimension < kMinInt8Dimension || dimension > kMaxInt8Dimension) {
+      add_float32_row(offset);
+      return;
+    }
+    int8_rows_.add_row(offset);
+    radii_[offset] = visitors_[offset].get_radius(rows_.get_terms(first_row_ + offset).margin);
+  }
+
+  void add_float32_row(std::size_t offset) {
+    float32_rows_.add_row(offset);
+    radii_[offset] = visitors_[offset].get_radius(0);
   }
 
   RowScan& add_all_rows() {
@@ -143,8 +166,7 @@ class RowScan {
     const std::size_t row_count = std::exchange(int8_rows_.count, 0);
     for (const std::size_t offset : std::span(int8_rows_.offsets).first(row_count)) {
       if (distance_counts_[offset] > max_distance_count) {
-        float32_rows_.add_row(offset);
-        radii_[offset] = visitors_[offset].get_radius(0);
+        add_float32_row(offset);
       } else {
         int8_rows_.add_row(offset);
       }

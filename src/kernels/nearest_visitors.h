@@ -7,6 +7,7 @@
 #include <limits>
 #include <span>
 
+#include "base/error.h"
 #include "kernels/distance.h"
 #include "kernels/distance_lanes.h"
 #include "kernels/nearest_center.h"
@@ -16,6 +17,14 @@
 namespace coreset {
 
 inline constexpr float kInfiniteCost = std::numeric_limits<float>::infinity();
+
+inline void check_centers(MatrixView points, MatrixView centers) {
+  check_argument(centers.row_count > 0 && centers.row_count < NearestCenterTracker::kNoCenter &&
+                     centers.dimension == points.dimension && points.dimension > 0,
+                 "cannot find nearest centers: center_count={} and center dimension={}, expected at least 1 center of "
+                 "the rows' positive dimension={}",
+                 centers.row_count, centers.dimension, points.dimension);
+}
 
 // Finds one row's nearest center by computing the exact distance of every hit that may be the nearest so far.
 class NearestVisitor {
@@ -53,6 +62,11 @@ class NearestVisitor {
   float cost_ = kInfiniteCost;
   float radius_ = kInfiniteCost;
 };
+
+inline void store_nearest(const NearestVisitor& visitor, std::size_t row, Assignment& assignment) {
+  assignment.labels[row] = visitor.get_label();
+  assignment.costs[row] = visitor.get_cost();
+}
 
 // Also keeps the row's candidates, sorted in two vectors.
 class CandidateVisitor {
