@@ -107,9 +107,14 @@ def test_wait_outlasts_a_coordinator_crash(cluster):
     assert cluster.client.wait_for_job(job_id)["result"]["point_count"] == 1200
 
 
+def encode_npy(array):
+    np.save(file := BytesIO(), array)
+    return file.getvalue()
+
+
 @contextmanager
 def serve_responses(cluster, responses):
-    """Yields a client of a coordinator that sends each (status, body, content_length) in turn, and its requests."""
+    """Sends each (status, body, content_length) in turn as a coordinator. Yields its URL, a client and the requests."""
     request_bodies = []
 
     class Handler(BaseHTTPRequestHandler):
@@ -117,6 +122,7 @@ def serve_responses(cluster, responses):
             request_bodies.append(self.rfile.read(int(self.headers.get("content-length", 0))))
             status, body, content_length = responses[min(len(request_bodies), len(responses)) - 1]
             self.send_response(status)
+            self.send_header("connection", "close")
             self.send_header("content-length", content_length or len(body))
             self.end_headers()
             self.wfile.write(body)
@@ -132,7 +138,7 @@ def serve_responses(cluster, responses):
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
         try:
             url, token = f"https://127.0.0.1:{server.server_port}", (credentials / "api_token").read_text()
-            yield coreset.Client(url, ca_file=credentials / "ca.crt", token=token, retry_seconds=2), request_bodies
+            yield url, coreset.Client(url, ca_file=credentials / "ca.crt", token=token, retry_seconds=2), request_bodies
         finally:
             server.shutdown()
 
@@ -140,19 +146,37 @@ def serve_responses(cluster, responses):
 def test_retry_goes_to_the_named_leader_with_the_same_key(cluster):
     refusal = {"error": {"code": "unavailable", "message": "not the leader"}, "leader": {"url": cluster.urls[0]}}
     responses = [(200, b"{", 100), (503, json.dumps(refusal).encode(), None)]
-    with serve_responses(cluster, responses) as (client, request_bodies):
+    with serve_responses(cluster, responses) as (_, client, request_bodies):
         job = run_job(client)
     assert [json.loads(body)["idempotency_key"] for body in request_bodies] == 2 * [job["idempotency_key"]]
 
 
 def test_truncated_download_is_repeated_and_never_returned(cluster, rows):
-    np.save(file := BytesIO(), rows)
-    body = file.getvalue()
+    body = encode_npy(rows)
     truncations = [(200, body[:size], len(body)) for size in (0, 20, len(body) - 1)]
-    with serve_responses(cluster, [*truncations, (200, body, None), truncations[-1]]) as (client, _):
+    with serve_responses(cluster, [*truncations, (200, body, None), truncations[-1]]) as (_, client, _):
         np.testing.assert_array_equal(client.fetch_centers("job"), rows, strict=True)
         with pytest.raises(coreset.UnavailableError, match="the body ended"):
             client.fetch_centers("job")
+
+
+def test_parquet_fetch_resumes_a_truncated_download(cluster, tmp_path):
+    points = np.random.default_rng(0).random((100_000, 7), dtype=np.float32)
+    weights = np.arange(1.0, len(points) + 1)
+    report = cluster.client.fetch_report(run_job(cluster.client)["job_id"])
+    bodies = [json.dumps(cluster.client.get_job(report["job_id"])).encode(), json.dumps(report).encode()]
+    bodies += map(encode_npy, (weights, points[:4], points))
+    responses = [(200, body, None) for body in bodies]
+    responses[-1:-1] = [(200, bodies[-1][:size], len(bodies[-1])) for size in (1_500_001, 600_003)]
+    config_path = cluster.config_path.with_name("mock.toml")
+    with serve_responses(cluster, responses) as (url, _, request_bodies):
+        addresses = (url.removeprefix("https://") for url in (cluster.urls[0], url))
+        config_path.write_text(cluster.config_path.read_text().replace(*addresses))
+        run_command("fetch", report["job_id"], config=config_path, output_directory=tmp_path, format="parquet")
+    assert len(request_bodies) == len(responses)
+    table = pq.read_table(tmp_path / "coreset.parquet")
+    np.testing.assert_array_equal(table["vector"].combine_chunks().flatten(), points.ravel())
+    np.testing.assert_array_equal(table["weight"], weights)
 
 
 def test_arrays_tables_and_files_ingest_the_same_rows(cluster, rows, tmp_path):

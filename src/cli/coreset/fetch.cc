@@ -22,19 +22,19 @@ constexpr const char* kWeightsFile = "coreset_weights.npy";
 constexpr const char* kCentersFile = "centers.npy";
 constexpr const char* kReportFile = "report.json";
 constexpr std::uint64_t kProgressIntervalBytes = std::uint64_t{8} << 20U;
+constexpr std::size_t kBatchSizeBytes = std::size_t{1} << 20U;
 
+// Passes the bytes of one array, and their offset in its .npy file, to `write_bytes`. A retry starts again at offset 0.
 // `expected_size_bytes` only scales the progress display.
-void download_file(ApiClient& client, const std::string& job_id, const std::filesystem::path& path,
-                   std::uint64_t expected_size_bytes) {
-  const std::string name = path.filename().string();
-  const std::unique_ptr<File> file = get_system_file_system().create_file(path);
+void download_array(ApiClient& client, const std::string& job_id, const std::string& name,
+                    std::uint64_t expected_size_bytes,
+                    const std::function<void(std::uint64_t, std::string_view)>& write_bytes) {
   ProgressLine progress;
   std::uint64_t offset = 0;
-  // Every attempt yields the same bytes, so a retry overwrites the file in place.
   client.download(
       make_job_target(job_id) + "/" + name, [&] { offset = 0; },
       [&](std::string_view bytes) {
-        file->write_at(offset, bytes);
+        write_bytes(offset, bytes);
         offset += bytes.size();
         if (offset % kProgressIntervalBytes < bytes.size()) {
           progress.show_progress(static_cast<double>(offset) / static_cast<double>(expected_size_bytes),
@@ -43,15 +43,56 @@ void download_file(ApiClient& client, const std::string& job_id, const std::file
       });
 }
 
-// Returns the names of the files that it wrote beside the .npy files in `directory`.
-std::vector<std::string> convert_to_parquet(const std::filesystem::path& directory, const Json& report) {
+void download_file(ApiClient& client, const std::string& job_id, const std::filesystem::path& path,
+                   std::uint64_t expected_size_bytes) {
+  const std::unique_ptr<File> file = get_system_file_system().create_file(path);
+  // Every attempt yields the same bytes, so a retry overwrites the file in place.
+  download_array(client, job_id, path.filename().string(), expected_size_bytes,
+                 [&](std::uint64_t offset, std::string_view bytes) { file->write_at(offset, bytes); });
+}
+
+// Converts the points as they arrive, one batch at a time.
+void download_coreset_parquet(ApiClient& client, const std::string& job_id, const std::filesystem::path& path,
+                              std::span<const double> weights, std::size_t dimension, const ParquetMetadata& metadata) {
+  const std::string header = make_npy_header("<f4", {weights.size(), dimension});
+  const std::size_t row_size_bytes = dimension * sizeof(float);
+  const std::uint64_t size_bytes = header.size() + weights.size() * row_size_bytes;
+  CoresetWriter writer(path, dimension, metadata);
+  Matrix batch(kBatchSizeBytes / row_size_bytes + 1, dimension);
+  std::uint64_t next_offset = header.size();
+  download_array(client, job_id, kPointsFile, size_bytes, [&](std::uint64_t offset, std::string_view bytes) {
+    if (offset + bytes.size() > size_bytes ||
+        (offset < header.size() && !bytes.starts_with(header.substr(offset, bytes.size())))) {
+      throw Error(ErrorCode::kDataLoss, "cannot convert {}: expected float32 values of shape=({}, {})", kPointsFile,
+                  weights.size(), dimension);
+    }
+    // This skips the header, and what an earlier attempt has delivered.
+    while (next_offset < offset + bytes.size()) {
+      const std::size_t first_row =
+          (next_offset - header.size()) / row_size_bytes / batch.get_row_count() * batch.get_row_count();
+      const std::size_t row_count = std::min(batch.get_row_count(), weights.size() - first_row);
+      const std::size_t batch_offset = next_offset - header.size() - first_row * row_size_bytes;
+      const std::size_t missing_size = row_count * row_size_bytes - batch_offset;
+      const std::size_t copied_size = bytes.copy(reinterpret_cast<char*>(batch.get_mutable_view().data) + batch_offset,
+                                                 missing_size, next_offset - offset);
+      next_offset += copied_size;
+      if (copied_size == missing_size)
+        writer.append_rows(batch.get_view().slice_rows(0, row_count), weights.subspan(first_row, row_count));
+    }
+  });
+  writer.commit();
+}
+
+// Needs the weights and the centers as .npy files in `directory`. Returns the names of the files that it wrote there.
+std::vector<std::string> write_parquet_files(ApiClient& client, const std::filesystem::path& directory,
+                                             const Json& report) {
   const ParquetMetadata metadata = {{"job_id", report.at("job_id")},
                                     {"parameters", report.at("parameters").dump()},
                                     {"versions", report.at("versions").dump()}};
   std::vector<std::string> names = {"coreset.parquet", "centers.parquet"};
-  write_coreset_parquet(directory / names[0], read_npy_matrix(directory / kPointsFile),
-                        read_npy_vector(directory / kWeightsFile), metadata);
   const Matrix centers = read_npy_matrix(directory / kCentersFile);
+  download_coreset_parquet(client, report.at("job_id"), directory / names[0], read_npy_vector(directory / kWeightsFile),
+                           centers.get_dimension(), metadata);
   std::vector<std::int64_t> ids(centers.get_row_count());
   std::ranges::iota(ids, 0);
   write_centers_parquet(directory / names[1], ids, centers, report.at("cluster_sizes").get<std::vector<double>>(),
@@ -113,12 +154,15 @@ Json fetch_result(ApiClient& client, const std::string& job_id, const OutputOpti
 
   const auto row_count = report.at("coreset_row_count").get<std::uint64_t>();
   const std::uint64_t row_size_bytes = report.at("dimension").get<std::uint64_t>() * sizeof(float);
-  download_file(client, job_id, directory / kPointsFile, row_count * row_size_bytes);
   download_file(client, job_id, directory / kWeightsFile, row_count * sizeof(double));
   download_file(client, job_id, directory / kCentersFile,
                 report.at("center_count").get<std::uint64_t>() * row_size_bytes);
   std::vector<std::string> names = {kPointsFile, kWeightsFile, kCentersFile};
-  if (options.format == "parquet") names = convert_to_parquet(directory, report);
+  if (options.format == "parquet") {
+    names = write_parquet_files(client, directory, report);
+  } else {
+    download_file(client, job_id, directory / kPointsFile, row_count * row_size_bytes);
+  }
   if (write_extra_files) names.append_range(write_extra_files(directory));
   file_system.create_file(directory / kReportFile)->write_at(0, format_json(report, 2) + "\n");
   names.emplace_back(kReportFile);

@@ -116,7 +116,10 @@ TEST_F(ParquetTest, TruncatedFileIsRefused) {
 TEST_F(ParquetTest, CoresetRoundTripsAcrossRowGroupsWithItsMetadata) {
   Matrix points(50'000, 100);
   std::ranges::iota(points.get_mutable_view().get_values(), 0);
-  write_coreset_parquet(get_file_path(), points, std::vector<double>(50'000, 2.5), {{"versions", "[1]"}});
+  CoresetWriter writer(get_file_path(), 100, {{"versions", "[1]"}});
+  writer.append_rows(points.get_view().slice_rows(0, 1), std::vector{2.5});
+  writer.append_rows(points.get_view().slice_rows(1, 49'999), std::vector<double>(49'999, 2.5));
+  writer.commit();
   EXPECT_TRUE(std::ranges::equal(read_file().values, points.get_view().get_values()));
   EXPECT_TRUE(read_file({.feature_columns = {"weight"}}).values == std::vector<float>(50'000, 2.5F));
   const auto metadata = parquet::ParquetFileReader::OpenFile(get_file_path())->metadata();

@@ -59,6 +59,8 @@ class TableWriter {
     // Floating-point values rarely repeat or compress, so only sites and labels use a dictionary.
     parquet::WriterProperties::Builder properties;
     properties.disable_dictionary()->enable_dictionary("site")->enable_dictionary("label")->enable_page_checksum();
+    // A range over all coordinates would let no reader skip a page.
+    properties.disable_statistics("vector.list.element");
     properties.max_row_group_length(static_cast<std::int64_t>(kRowGroupValueCount / values_per_row + 1));
     auto result = parquet::arrow::FileWriter::Open(*schema_, arrow::default_memory_pool(), stream_, properties.build(),
                                                    parquet::ArrowWriterProperties::Builder().store_schema()->build());
@@ -96,38 +98,49 @@ std::shared_ptr<arrow::Array> wrap_values(std::span<const T> values) {
                                                                      arrow::Buffer::Wrap(values.data(), values.size()));
 }
 
+std::shared_ptr<arrow::DataType> make_vector_type(std::size_t dimension) {
+  return arrow::fixed_size_list(arrow::field("element", arrow::float32(), /*nullable=*/false),
+                                static_cast<std::int32_t>(dimension));
+}
+
 std::shared_ptr<arrow::Array> wrap_rows(MatrixView rows) {
-  const auto type = arrow::fixed_size_list(arrow::field("element", arrow::float32(), /*nullable=*/false),
-                                           static_cast<std::int32_t>(rows.dimension));
-  return std::make_shared<arrow::FixedSizeListArray>(type, rows.row_count, wrap_values(rows.get_values()));
+  return std::make_shared<arrow::FixedSizeListArray>(make_vector_type(rows.dimension), rows.row_count,
+                                                     wrap_values(rows.get_values()));
 }
 
 std::shared_ptr<arrow::Field> make_field(const char* name, std::shared_ptr<arrow::DataType> type) {
   return arrow::field(name, std::move(type), /*nullable=*/false);
 }
 
-void write_table(const std::filesystem::path& path, const std::vector<const char*>& names,
-                 const arrow::ArrayVector& columns, std::size_t dimension, const ParquetMetadata& metadata) {
-  arrow::FieldVector fields;
-  for (std::size_t index = 0; index < names.size(); ++index) {
-    fields.push_back(make_field(names[index], columns[index]->type()));
-  }
-  TableWriter writer(path, std::move(fields), dimension + names.size(), metadata);
-  writer.append_columns(columns);
-  writer.commit();
-}
-
 }  // namespace
 
-void write_coreset_parquet(const std::filesystem::path& path, MatrixView points, std::span<const double> weights,
-                           const ParquetMetadata& metadata) {
-  write_table(path, {"vector", "weight"}, {wrap_rows(points), wrap_values(weights)}, points.dimension, metadata);
+struct CoresetWriter::State {
+  TableWriter table;
+};
+
+CoresetWriter::CoresetWriter(const std::filesystem::path& path, std::size_t dimension,
+                             const ParquetMetadata& metadata) {
+  const arrow::FieldVector fields = {make_field("vector", make_vector_type(dimension)),
+                                     make_field("weight", arrow::float64())};
+  state_ = std::make_unique<State>(TableWriter(path, fields, dimension + fields.size(), metadata));
 }
+
+CoresetWriter::~CoresetWriter() = default;
+
+void CoresetWriter::append_rows(MatrixView points, std::span<const double> weights) {
+  state_->table.append_columns({wrap_rows(points), wrap_values(weights)});
+}
+
+void CoresetWriter::commit() { state_->table.commit(); }
 
 void write_centers_parquet(const std::filesystem::path& path, std::span<const std::int64_t> ids, MatrixView centers,
                            std::span<const double> cluster_sizes, const ParquetMetadata& metadata) {
-  write_table(path, {"id", "vector", "cluster_size"},
-              {wrap_values(ids), wrap_rows(centers), wrap_values(cluster_sizes)}, centers.dimension, metadata);
+  const arrow::FieldVector fields = {make_field("id", arrow::int64()),
+                                     make_field("vector", make_vector_type(centers.dimension)),
+                                     make_field("cluster_size", arrow::float64())};
+  TableWriter writer(path, fields, centers.dimension + fields.size(), metadata);
+  writer.append_columns({wrap_values(ids), wrap_rows(centers), wrap_values(cluster_sizes)});
+  writer.commit();
 }
 
 struct AssignmentWriter::State {

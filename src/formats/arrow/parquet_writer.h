@@ -16,9 +16,20 @@ namespace coreset {
 // Stored as the file's key-value metadata, for example the version list.
 using ParquetMetadata = std::map<std::string, std::string>;
 
-// Columns: vector (fixed-size list of float32), weight (float64).
-void write_coreset_parquet(const std::filesystem::path& path, MatrixView points, std::span<const double> weights,
-                           const ParquetMetadata& metadata);
+// Streams the columns vector (fixed-size list of float32) and weight (float64) with bounded memory. Not thread-safe.
+class CoresetWriter {
+ public:
+  CoresetWriter(const std::filesystem::path& path, std::size_t dimension, const ParquetMetadata& metadata);
+  // Leaves no file unless commit() has succeeded.
+  ~CoresetWriter();
+
+  void append_rows(MatrixView points, std::span<const double> weights);
+  void commit();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
 
 // Columns: id (int64), vector (fixed-size list of float32), cluster_size (float64).
 void write_centers_parquet(const std::filesystem::path& path, std::span<const std::int64_t> ids, MatrixView centers,
