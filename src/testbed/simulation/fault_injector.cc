@@ -54,9 +54,9 @@ void FaultInjector::add_trigger(const EventCounts& point_counts, const std::stri
   const auto points = std::ranges::to<std::vector<EventCounts::value_type>>(
       point_counts | std::views::filter([&](const auto& entry) { return entry.first.starts_with(prefix); }));
   const auto& [point, count] = points[random_.draw_index(points.size())];
-  // Retries and a rerun pass more points than the fault-free run did.
+  // Retries pass more points than the fault-free run did.
   const std::uint64_t max_count = random_.draw_index(4) == 0 ? 2 * count : count;
-  triggers_.push_back({point, 1 + random_.draw_index(max_count), std::move(action)});
+  triggers_.push_back({point, point_counts_[point] + 1 + random_.draw_index(max_count), std::move(action)});
 }
 
 void FaultInjector::schedule_action(const EventCounts& point_counts, const std::function<void()>& action) {

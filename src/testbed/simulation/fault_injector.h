@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "testbed/simulation/cluster.h"
@@ -33,7 +34,7 @@ class FaultInjector {
   // The references must outlive the injector. Adds each fault to `events`.
   FaultInjector(Scheduler& scheduler, SimulatedCluster& cluster, EventCounts& events);
 
-  // These two draw a fault point from `point_counts`, the result of get_point_counts in a fault-free run.
+  // These two draw fault points of the next job from `point_counts`, which are that job's in a fault-free run.
   void schedule_faults(const EventCounts& point_counts);
   void schedule_action(const EventCounts& point_counts, const std::function<void()>& action);
 
@@ -44,12 +45,13 @@ class FaultInjector {
   // Ends the permanent outages, starts no further fault, and waits until every node is back.
   void restore_nodes();
 
-  [[nodiscard]] const EventCounts& get_point_counts() const { return point_counts_; }
+  // Returns the fault points passed since the last call. Requires that nothing is scheduled.
+  [[nodiscard]] EventCounts take_point_counts() { return std::exchange(point_counts_, {}); }
   [[nodiscard]] bool has_injected_fault() const { return has_injected_fault_; }
   // Empty unless kLoseSite has struck.
   [[nodiscard]] const std::string& get_lost_site() const { return lost_site_; }
-  // Whether the site lost power or changed disks after a release was sent to it, which may restore a pin.
-  [[nodiscard]] bool may_have_restored_pin(const std::string& site) const { return restored_sites_.contains(site); }
+  // Whether the site lost power or changed disks after a release was sent to it, which may restore a pin or labels.
+  [[nodiscard]] bool may_have_restored_files(const std::string& site) const { return restored_sites_.contains(site); }
 
  private:
   struct Trigger {

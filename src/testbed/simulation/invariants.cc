@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "algorithm/scan_budget.h"
 #include "base/hash.h"
 #include "coordinator/result_reader.h"
 
@@ -26,6 +27,16 @@ std::vector<SqlRow> run_query(Database& database, const std::string& statement,
   database.run_transaction(Access::kRead,
                            [&](Transaction& transaction) { rows = transaction.execute(statement, parameters); });
   return rows;
+}
+
+bool has_labels(SegmentStore& store, const std::string& job_id) {
+  try {
+    std::ignore = store.locate_labels().open_labels(job_id);
+    return true;
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kNotFound) throw;
+    return false;
+  }
 }
 
 }  // namespace
@@ -76,6 +87,24 @@ std::uint64_t InvariantChecker::check_result(const proto::JobRecord& job) {
   return checksum;
 }
 
+std::uint64_t InvariantChecker::check_labels(const proto::JobRecord& job) {
+  const std::string& job_id = job.specification().job_id();
+  proto::JobResult result = job.result();
+  result.clear_coreset_job_id();
+  std::uint64_t checksum = compute_checksum(result.SerializeAsString());
+  for (const proto::SiteVersion& version : job.versions().versions()) {
+    if (version.row_count() == 0) continue;
+    LabelReader reader = cluster_.get_site(version.site()).get_store().locate_labels().open_labels(job_id);
+    std::uint64_t row_count = 0;
+    for (LabelBatch batch; reader.read_batch(batch); row_count += batch.labels.size()) {
+      checksum = compute_checksum(batch.labels, compute_checksum(batch.distances, checksum));
+    }
+    check_condition(row_count == version.row_count(), "job_id={} labeled row_count={} at site={}, expected {}", job_id,
+                    row_count, version.site(), version.row_count());
+  }
+  return checksum;
+}
+
 void InvariantChecker::check_outcome(const proto::JobRecord& job) {
   const std::string& lost_site = faults_.get_lost_site();
   const bool is_refusal_justified = !lost_site.empty() && job.state() == proto::JOB_STATE_REFUSED &&
@@ -90,12 +119,12 @@ void InvariantChecker::check_outcome(const proto::JobRecord& job) {
 void InvariantChecker::check_bytes(const proto::JobRecord& job) {
   const std::string& job_id = job.specification().job_id();
   const Workload& workload = cluster_.get_workload();
-  const ByteBudget budget =
-      compute_byte_budget({.dimension = workload.dimension,
-                           .k = workload.parameters.k(),
-                           .epsilon = workload.parameters.epsilon(),
-                           .site_count = static_cast<std::uint32_t>(workload.row_counts.size()),
-                           .region_count = static_cast<std::uint32_t>(workload.config.regions.size())});
+  const ByteBudget budget = compute_job_budget(
+      job.specification().parameters(), {.dimension = workload.dimension,
+                                         .k = workload.parameters.k(),
+                                         .epsilon = workload.parameters.epsilon(),
+                                         .site_count = static_cast<std::uint32_t>(workload.row_counts.size()),
+                                         .region_count = static_cast<std::uint32_t>(workload.config.regions.size())});
   const ByteBudget carried = cluster_.get_network().get_carried_bytes(job_id);
   const proto::JobProgress& progress = job.progress();
   const auto check_link = [&](const char* name, std::uint64_t carried_bytes, std::uint64_t reported_bytes,
@@ -118,7 +147,7 @@ void InvariantChecker::check_bytes(const proto::JobRecord& job) {
                   "job_id={} has bytes_are_upper_bound=true without a fault", job_id);
 }
 
-void InvariantChecker::check_pins(const proto::JobRecord& job) {
+void InvariantChecker::check_site_files(const proto::JobRecord& job) {
   const std::string& job_id = job.specification().job_id();
   const std::string job_digest = format_digest(compute_digest(job_id));
   for (const auto& [site, row_count] : cluster_.get_workload().row_counts) {
@@ -128,10 +157,10 @@ void InvariantChecker::check_pins(const proto::JobRecord& job) {
     const bool has_pin = std::ranges::contains(listing.pins, job_digest, &Pin::job_digest);
     if (job.state() == proto::JOB_STATE_DONE) {
       check_condition(has_pin || row_count == 0, "job_id={} is done, but site={} lacks its pin", job_id, site);
-    } else {
-      check_condition(!has_pin || faults_.may_have_restored_pin(site),
-                      "job_id={} has state={}, but site={} holds its pin", job_id, proto::JobState_Name(job.state()),
-                      site);
+    } else if (!faults_.may_have_restored_files(site)) {
+      check_condition(!has_pin, "job_id={} is not done, but site={} holds its pin", job_id, site);
+      check_condition(!has_labels(cluster_.get_site(site).get_store(), job_id),
+                      "job_id={} is not done, but site={} holds its labels", job_id, site);
     }
   }
 }

@@ -27,11 +27,13 @@ class InvariantChecker {
 
   // Checks a done job's weights, and returns a checksum of its decoded rows, weights, centers and result record.
   [[nodiscard]] std::uint64_t check_result(const proto::JobRecord& job);
+  // Checks that a done assign job labeled every row, and returns a checksum of the labels, distances and result record.
+  [[nodiscard]] std::uint64_t check_labels(const proto::JobRecord& job);
 
-  // The next three require that the job has been released and that no message is in flight.
+  // The next four require that the job has been released and that no message is in flight.
   void check_outcome(const proto::JobRecord& job);
   void check_bytes(const proto::JobRecord& job);
-  void check_pins(const proto::JobRecord& job);
+  void check_site_files(const proto::JobRecord& job);
   void check_sessions_freed();
 
  private:

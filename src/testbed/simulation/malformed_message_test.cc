@@ -160,7 +160,7 @@ TEST(MalformedMessageTest, RelayRefusesOperationsThatItsLogDoesNotSupport) {
     proto::RelayRequest request;
     request.mutable_sample();
     expect_refusal({}, request, "no setup");
-    expect_refusal({seeds}, request, "only entry 0 is the setup");
+    expect_refusal({setup, setup}, request, "already has that setup");
     expect_refusal({setup, seeds}, request, "seed");
     expect_refusal({setup}, request, "no sampling rates");
     request.mutable_part();

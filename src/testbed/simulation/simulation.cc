@@ -20,6 +20,11 @@ constexpr Milliseconds kPollInterval{500};
 // Longer than any message stays in the network, and than any relay waits for its sites.
 constexpr Milliseconds kDrainTime{120'000};
 
+struct FaultPointCounts {
+  EventCounts cluster_job;
+  EventCounts assign_job;
+};
+
 // One run of a cluster, with a client.
 class Run {
  public:
@@ -34,36 +39,49 @@ class Run {
                                       .observe_payload = std::bind_front(&InvariantChecker::check_payload, &checker_)});
   }
 
-  // Runs one job, with or without the third version.
-  void run_without_faults(bool ingests_first) {
+  // Runs a cluster job, with or without the third version, and an assign job.
+  FaultPointCounts run_without_faults(bool ingests_first) {
+    FaultPointCounts point_counts;
     run_client([&] {
       if (ingests_first) cluster_.ingest_version(workload_.ingest_site, 3);
-      wait_for_job(submit_job("first"));
+      const proto::JobRecord job = wait_for_job(submit_job("first"));
+      wait_for_releases();
+      point_counts.cluster_job = faults_.take_point_counts();
+      wait_for_job(submit_derived_job(job, "assign"));
+      wait_for_releases();
+      point_counts.assign_job = faults_.take_point_counts();
     });
+    return point_counts;
   }
 
-  // `point_counts` come from a run without faults.
-  void run_with_faults(const EventCounts& point_counts) {
+  void run_with_faults(const FaultPointCounts& point_counts) {
     run_client([&] {
       RandomStream& random = scheduler_.get_random();
-      faults_.schedule_faults(point_counts);
-      const auto schedule_client = [&](double probability, const std::function<void()>& client) {
-        if (random.draw_uniform() >= probability) return;
-        faults_.schedule_action(point_counts, [this, client] { start_client(client); });
+      const auto schedule_client = [&](const EventCounts& counts, double probability,
+                                       const std::function<void()>& client) {
+        if (random.draw_uniform() < probability)
+          faults_.schedule_action(counts, [this, client] { start_client(client); });
       };
-      schedule_client(0.3, [this] { ingest_rows(); });
-      schedule_client(0.12, [this] { cancel_job(submit_job("first")); });
-      schedule_client(0.1, [this] { wait_for_job(submit_job("second")); });
+      faults_.schedule_faults(point_counts.cluster_job);
+      schedule_client(point_counts.cluster_job, 0.3, [this] { ingest_rows(); });
+      schedule_client(point_counts.cluster_job, 0.12, [this] { cancel_job(submit_job("first")); });
+      schedule_client(point_counts.cluster_job, 0.1, [this] { wait_for_job(submit_job("second")); });
       const proto::JobRecord job = wait_for_job(submit_job("first"));
-      if (job.state() == proto::JOB_STATE_DONE && random.draw_uniform() < 0.15) rerun_job(job);
+      if (job.state() != proto::JOB_STATE_DONE || random.draw_uniform() >= 0.35) return;
+
+      const std::string key = random.draw_index(3) == 0 ? "rerun" : "assign";
+      const EventCounts& counts = key == "rerun" ? point_counts.cluster_job : point_counts.assign_job;
+      faults_.schedule_faults(counts);
+      schedule_client(counts, 0.2, [this, job, key] { cancel_job(submit_derived_job(job, key)); });
+      wait_for_job(submit_derived_job(job, key));
     });
   }
 
   [[nodiscard]] SimulationReport& get_report() { return report_; }
-  [[nodiscard]] const EventCounts& get_point_counts() const { return faults_.get_point_counts(); }
 
   struct DoneJob {
     std::string job_id;
+    proto::JobKind kind{};
     bool has_third_version = false;
     std::uint64_t checksum = 0;
   };
@@ -117,12 +135,16 @@ class Run {
     return record_submission(key, [&](JobLifecycle& jobs) { return jobs.submit_job(workload_.parameters, key); });
   }
 
-  void rerun_job(const proto::JobRecord& original) {
-    ++report_.events["client: rerun"];
-    Submission& rerun = record_submission(
-        "rerun", [&](JobLifecycle& jobs) { return jobs.rerun_job(original.specification().job_id(), "rerun"); });
-    rerun.min_version = rerun.max_version = get_ingest_version(original);
-    wait_for_job(rerun);
+  // `key` is "rerun" or "assign".
+  Submission& submit_derived_job(const proto::JobRecord& source, const std::string& key) {
+    report_.events["client: " + key] = 1;
+    const std::string& job_id = source.specification().job_id();
+    Submission& submission = record_submission(key, [&](JobLifecycle& jobs) {
+      return key == "rerun" ? jobs.rerun_job(job_id, key)
+                            : jobs.submit_assign_job(job_id, workload_.parameters.site_timeout_seconds(), key);
+    });
+    submission.min_version = submission.max_version = get_ingest_version(source);
+    return submission;
   }
 
   void cancel_job(Submission& submission) {
@@ -176,17 +198,22 @@ class Run {
                              get_state_name(job.state()), submission.is_cancelled);
     checker_.check_outcome(job);
     checker_.check_bytes(job);
-    checker_.check_pins(job);
+    checker_.check_site_files(job);
     if (job.state() != proto::JOB_STATE_DONE) return;
     const std::uint64_t version = get_ingest_version(job);
     checker_.check_condition(version >= submission.min_version && version <= submission.max_version,
                              "job_id={} has version={} of site={}, expected {} to {}", submission.job_id, version,
                              workload_.ingest_site, submission.min_version, submission.max_version);
+    const proto::JobKind kind = job.specification().parameters().kind();
+    if (kind == proto::JOB_KIND_ASSIGN) {
+      done_jobs_.push_back({submission.job_id, kind, version == 3, checker_.check_labels(job)});
+      return;
+    }
     ++report_.events[job.result().accuracy().probe_count() == 0 ? "path: exact coreset"
                      : job.result().accuracy().is_calibrated()  ? "path: calibrated coreset"
                                                                 : "path: uncalibrated coreset"];
     if (!job.progress().bytes_are_upper_bound()) ++report_.events["path: exact byte report"];
-    done_jobs_.push_back({submission.job_id, version == 3, checker_.check_result(job)});
+    done_jobs_.push_back({submission.job_id, kind, version == 3, checker_.check_result(job)});
   }
 
   void wait_for_releases() {
@@ -241,8 +268,8 @@ class Run {
 
 struct FaultFreeResult {
   std::vector<std::string> violations;
-  EventCounts point_counts;
-  std::uint64_t checksum = 0;
+  FaultPointCounts point_counts;
+  std::map<proto::JobKind, std::uint64_t> checksums;
 };
 
 const FaultFreeResult& get_fault_free_result(std::uint32_t workload_index, bool has_third_version) {
@@ -250,9 +277,9 @@ const FaultFreeResult& get_fault_free_result(std::uint32_t workload_index, bool 
   const auto [entry, is_new] = cache.try_emplace({workload_index, has_third_version});
   if (is_new) {
     Run run(workload_index, workload_index, false);
-    run.run_without_faults(has_third_version);
-    entry->second = {run.get_report().violations, run.get_point_counts(),
-                     run.list_done_jobs().empty() ? 0 : run.list_done_jobs().front().checksum};
+    entry->second.point_counts = run.run_without_faults(has_third_version);
+    entry->second.violations = run.get_report().violations;
+    for (const Run::DoneJob& job : run.list_done_jobs()) entry->second.checksums[job.kind] = job.checksum;
   }
   return entry->second;
 }
@@ -264,18 +291,20 @@ SimulationReport run_simulation(std::uint64_t seed, bool prints_trace) {
   spdlog::set_level(spdlog::level::off);
   limit_message_rows_for_testing(kMessageRowCount);
   const auto workload_index = static_cast<std::uint32_t>(seed % kWorkloadCount);
-  const EventCounts& point_counts = get_fault_free_result(workload_index, false).point_counts;
+  const FaultFreeResult& fault_free = get_fault_free_result(workload_index, false);
+  if (!fault_free.violations.empty()) return {.violations = fault_free.violations};
   Run run(seed, workload_index, prints_trace);
-  run.run_with_faults(point_counts);
+  run.run_with_faults(fault_free.point_counts);
   SimulationReport report = std::move(run.get_report());
   for (const Run::DoneJob& job : run.list_done_jobs()) {
     const FaultFreeResult& expected = get_fault_free_result(workload_index, job.has_third_version);
     for (const std::string& violation : expected.violations)
       report.violations.push_back("without faults: " + violation);
-    if (job.checksum != expected.checksum) {
+    const std::uint64_t expected_checksum = expected.checksums.contains(job.kind) ? expected.checksums.at(job.kind) : 0;
+    if (job.checksum != expected_checksum) {
       report.violations.push_back(
           fmt::format("job_id={} has result_checksum={:016x}, expected {:016x} as without faults", job.job_id,
-                      job.checksum, expected.checksum));
+                      job.checksum, expected_checksum));
     }
   }
   return report;

@@ -17,6 +17,7 @@ TEST(SimulationTest, SeedsKeepEveryInvariantAndReachEveryFaultAndPath) {
   }
 
   for (const char* name : {"client: ingest during a job",
+                           "client: assign",
                            "client: rerun",
                            "fault: coordinator crash",
                            "fault: coordinator partition",

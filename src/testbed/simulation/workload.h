@@ -32,7 +32,7 @@ struct Workload {
 };
 
 // One workload in three is small enough to travel exactly. The others need a residual-coded coreset, refinement and
-// calibration, and half of those a modulo-coded reservoir.
+// calibration, and half of those a modulo-coded reservoir. Some standardize or normalize their rows.
 [[nodiscard]] Workload make_workload(std::uint32_t index);
 
 // A RowSourceFactory: uniform clusters, with duplicates and far outliers.
