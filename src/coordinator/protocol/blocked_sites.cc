@@ -18,36 +18,48 @@ BlockedSites::BlockedSites(const std::string& region, JobContext& context, Runti
     outages_[site.node()].start_time =
         runtime.get_monotonic_time() - std::chrono::round<Milliseconds>(Seconds(site.blocked_seconds()));
   }
-  is_stored_ = !outages_.empty();
 }
 
-std::vector<proto::BlockingNode> BlockedSites::record_blockage(int relay_index, const proto::SiteBlockage& blockage) {
+Milliseconds BlockedSites::record_blockage(int relay_index, const proto::SiteBlockage& blockage) {
   const std::lock_guard lock(mutex_);
   const Milliseconds now = runtime_.get_monotonic_time();
-  std::vector<proto::BlockingNode> sites(blockage.sites().begin(), blockage.sites().end());
+  Milliseconds start_time = now;
   std::map<std::string, Outage> previous = std::exchange(outages_, {});
-  for (proto::BlockingNode& site : sites) {
+  for (const proto::BlockingNode& site : blockage.sites()) {
     auto node = previous.extract(site.node());
     Outage& outage = outages_[site.node()] = node ? std::move(node.mapped()) : Outage{now};
+    outage.reason = site.reason();
     outage.relay_indexes.insert(relay_index);
-    site.set_blocked_seconds(Seconds(now - outage.start_time).count());
+    start_time = std::min(start_time, outage.start_time);
   }
   std::erase_if(previous, [&](const auto& entry) {
     return entry.second.relay_indexes.empty() || entry.second.relay_indexes.contains(relay_index);
   });
   outages_.merge(previous);
+  context_.store_blob(key_, describe_outages().SerializeAsString());
+  return now - start_time;
+}
 
-  proto::SiteBlockage stored;
-  stored.mutable_sites()->Assign(sites.begin(), sites.end());
-  is_stored_ = true;
-  context_.store_blob(key_, stored.SerializeAsString());
-  return sites;
+proto::SiteBlockage BlockedSites::describe_outages() const {
+  proto::SiteBlockage blockage;
+  for (const auto& [name, outage] : outages_) {
+    proto::BlockingNode& site = *blockage.add_sites();
+    site.set_node(name);
+    site.set_reason(outage.reason);
+    site.set_blocked_seconds(Seconds(runtime_.get_monotonic_time() - outage.start_time).count());
+  }
+  return blockage;
+}
+
+std::vector<proto::BlockingNode> BlockedSites::list_sites() const {
+  const std::lock_guard lock(mutex_);
+  const proto::SiteBlockage blockage = describe_outages();
+  return {blockage.sites().begin(), blockage.sites().end()};
 }
 
 void BlockedSites::clear_sites() {
   const std::lock_guard lock(mutex_);
-  outages_.clear();
-  if (std::exchange(is_stored_, false)) context_.store_blob(key_, "");
+  if (!std::exchange(outages_, {}).empty()) context_.store_blob(key_, "");
 }
 
 }  // namespace coreset

@@ -19,9 +19,12 @@ class BlockedSites {
   // Loads the stored durations. `context` and `runtime` must outlive the object.
   BlockedSites(const std::string& region, JobContext& context, Runtime& runtime);
 
-  // Returns the sites of a relay's `blockage`, with blocked_seconds set. A site that this relay reported earlier and
-  // omits now has answered.
-  [[nodiscard]] std::vector<proto::BlockingNode> record_blockage(int relay_index, const proto::SiteBlockage& blockage);
+  // Returns the longest time that a site of `blockage` has blocked. A site that this relay reported earlier and omits
+  // now has answered.
+  Milliseconds record_blockage(int relay_index, const proto::SiteBlockage& blockage);
+
+  // Includes the sites that only another relay has reported.
+  [[nodiscard]] std::vector<proto::BlockingNode> list_sites() const;
 
   // Records that every site has answered.
   void clear_sites();
@@ -29,15 +32,18 @@ class BlockedSites {
  private:
   struct Outage {
     Milliseconds start_time;
+    std::string reason;
     std::set<int> relay_indexes;  // Those that reported it.
   };
+
+  // Requires mutex_.
+  [[nodiscard]] proto::SiteBlockage describe_outages() const;
 
   std::string key_;
   JobContext& context_;
   Runtime& runtime_;
-  std::mutex mutex_;  // Held across writes, to keep their order.
+  mutable std::mutex mutex_;  // Held across writes, to keep their order.
   std::map<std::string, Outage> outages_;
-  bool is_stored_ = false;
 };
 
 }  // namespace coreset

@@ -77,11 +77,9 @@ void RegionClient::add_recovery_bytes(std::uint64_t size_bytes) {
   recovery_bytes_ += size_bytes;
 }
 
-Milliseconds RegionClient::report_blockage(const std::vector<proto::BlockingNode>& nodes) {
+void RegionClient::report_blockage(const std::vector<proto::BlockingNode>& nodes, Milliseconds duration) {
   operation_.progress.set_blocking_nodes(region_.name(), nodes);
-  const std::chrono::duration<double> duration(
-      std::ranges::max_element(nodes, {}, &proto::BlockingNode::blocked_seconds)->blocked_seconds());
-  if (duration < site_timeout_) return std::chrono::round<Milliseconds>(duration);
+  if (duration < site_timeout_) return;
   proto::JobProgress progress;
   operation_.progress.fill_progress(progress);
   std::string list;
@@ -104,7 +102,7 @@ void RegionClient::handle_relay_failure(const Error& error, const ByteCount& byt
   relay.set_reason(error.what());
   relay.set_blocked_seconds(std::chrono::duration<double>(now - retry.first_failure_time).count());
   retry.has_reported_blockage = true;
-  report_blockage({relay});
+  report_blockage({relay}, now - retry.first_failure_time);
   {
     const std::lock_guard lock(mutex_);
     // The entries may have arrived, and asking costs less than sending them again.
@@ -123,7 +121,8 @@ void RegionClient::handle_relay_failure(const Error& error, const ByteCount& byt
 void RegionClient::handle_site_blockage(const proto::SiteBlockage& blockage, RetryState& retry) {
   const Milliseconds now = operation_.dependencies.runtime.get_monotonic_time();
   retry.has_reported_blockage = true;
-  const Milliseconds duration = report_blockage(blocked_sites_.record_blockage(retry.relay_index, blockage));
+  const Milliseconds duration = blocked_sites_.record_blockage(retry.relay_index, blockage);
+  report_blockage(blocked_sites_.list_sites(), duration);
   retry.site_wait = std::min({2 * retry.site_wait, std::clamp(duration / 16, kUsualSiteWait, kMaxSiteWait),
                               std::min(site_timeout_ / 8, site_timeout_ - duration) + kMinSiteWait});
 

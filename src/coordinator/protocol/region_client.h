@@ -50,8 +50,8 @@ class RegionClient {
                                                 RetryState& retry);
   void handle_relay_failure(const Error& error, const ByteCount& bytes, std::size_t log_size, RetryState& retry);
   void handle_site_blockage(const proto::SiteBlockage& blockage, RetryState& retry);
-  // Returns the longest time that any of `nodes` has blocked. Throws kDeadlineExceeded if that is the site timeout.
-  Milliseconds report_blockage(const std::vector<proto::BlockingNode>& nodes);
+  // Throws kDeadlineExceeded if `duration` has reached the site timeout.
+  void report_blockage(const std::vector<proto::BlockingNode>& nodes, Milliseconds duration);
 
   JobOperation& operation_;
   const proto::Region& region_;
