@@ -23,6 +23,7 @@ constexpr double kMinAnchorRowCount = 4096;
 constexpr double kAnchorDistortion = 0.015;
 constexpr double kCoresetEqualShare = 0.3;
 constexpr double kPriorityScore = 8;
+constexpr double kMinPartRowCount = 12288;
 // A row that stands for m samples has no sampling noise, but its quantization noise does not average out either. At
 // this distortion times 1/m, it has half the noise of m sampled rows, in far fewer bytes.
 constexpr double kScoreDistortion = 0.5;
@@ -51,7 +52,37 @@ WeightedPoints sample_anchor_rows(const JobPlan& plan, const Reservoir& reservoi
   return sample;
 }
 
+// Connections that share a link finish equal parts together and then all wait a round trip. The first parts grow in
+// size, so that one connection is always sending.
+void divide_into_parts(proto::CoresetPlan& plan, double row_count, double solver_fraction, double max_part_row_count) {
+  const auto add_parts = [&](double first, double last, double part_row_count) {
+    for (double end = first; end < last;) {
+      const double size = part_row_count / row_count * std::min(1.0, (plan.part_ends_size() + 1.0) / kStreamCount);
+      end = end + 1.25 * size < last ? end + size : last;
+      plan.add_part_ends(end);
+    }
+  };
+  add_parts(0, solver_fraction,
+            std::min(max_part_row_count, std::max(kMinPartRowCount, row_count * solver_fraction / 2)));
+  plan.set_solver_part_count(plan.part_ends_size());
+  add_parts(solver_fraction, 1, max_part_row_count);
+}
+
 }  // namespace
+
+std::vector<std::size_t> select_part_rows(const proto::CoresetPlan& plan, int part_index,
+                                          std::span<const std::size_t> rows, bool is_priority) {
+  const double scale = is_priority ? get_solver_fraction(plan) : 1;
+  const double begin = part_index == 0 ? 0 : plan.part_ends(part_index - 1) / scale;
+  const double end = plan.part_ends(part_index) / scale;
+  std::vector<std::size_t> selected;
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    // Multiples of the golden ratio cover [0, 1) evenly over any run of indexes.
+    const double position = static_cast<double>((index * 0x9e3779b97f4a7c15) >> 11) * 0x1p-53;
+    if (position >= begin && position < end) selected.push_back(rows[index]);
+  }
+  return selected;
+}
 
 std::vector<proto::CoresetPlan> plan_coreset(const JobPlan& plan, std::span<const double> sample_sizes,
                                              std::span<const std::uint64_t> reservoir_row_counts) {
@@ -71,15 +102,12 @@ std::vector<proto::CoresetPlan> plan_coreset(const JobPlan& plan, std::span<cons
     const auto share = static_cast<std::uint64_t>(
         std::ceil(static_cast<double>(plan.coreset_row_count) * sample_sizes[region] / total_size));
     const std::uint64_t quota = is_complete ? reservoir_row_counts[region] : share;
-    const std::uint64_t part_row_count = is_complete ? plan.part_row_count / 4 + 1 : plan.part_row_count;
-    const auto part_count =
-        static_cast<std::uint32_t>(std::min(quota, reservoir_row_counts[region]) / part_row_count + 1);
     proto::CoresetPlan& region_plan = region_plans[region];
     region_plan.set_is_complete(is_complete);
     region_plan.set_row_quota(quota);
-    region_plan.set_part_count(part_count);
-    region_plan.set_solver_part_count(
-        is_complete ? part_count : static_cast<std::uint32_t>(std::ceil(solver_fraction * part_count)));
+    divide_into_parts(region_plan, static_cast<double>(std::min(quota, reservoir_row_counts[region]) + 1),
+                      is_complete ? 1 : solver_fraction,
+                      static_cast<double>(is_complete ? plan.part_row_count / 8 + 1 : plan.part_row_count));
   }
   return region_plans;
 }

@@ -15,9 +15,18 @@
 namespace coreset {
 
 // Divides the coreset among regions in proportion to `sample_sizes`, their expected reservoir sizes before capping.
-// Leaves cell_factors empty. A region's part_count is positive.
+// Leaves cell_factors empty. Every region has at least one part.
 std::vector<proto::CoresetPlan> plan_coreset(const JobPlan& plan, std::span<const double> sample_sizes,
                                              std::span<const std::uint64_t> reservoir_row_counts);
+
+// Returns the fraction of the ordinary rows that the solver's parts hold.
+inline double get_solver_fraction(const proto::CoresetPlan& plan) {
+  return plan.part_ends(static_cast<int>(plan.solver_part_count()) - 1);
+}
+
+// Returns those of `rows` that belong to a part. Every part is a stratified sample by itself.
+std::vector<std::size_t> select_part_rows(const proto::CoresetPlan& plan, int part_index,
+                                          std::span<const std::size_t> rows, bool is_priority);
 
 struct Anchors {
   proto::EncodedAnchors encoded;

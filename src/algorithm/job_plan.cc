@@ -20,7 +20,7 @@ constexpr double kSolverRowsPerCenter = 160;
 // Sampling errors average out over centers, so a job with fewer centers is sized as if it had this many.
 constexpr std::size_t kMinSizingCenterCount = 20;
 constexpr std::uint64_t kMinCoresetRowCount = 4096;
-constexpr std::uint64_t kMinSolverRowCount = 65536;
+constexpr std::uint64_t kMinSolverRowCount = 32768;
 
 constexpr std::size_t kMaxExactReservoirDimension = 32;
 constexpr std::size_t kMaxExactCoresetDimension = 16;

@@ -36,6 +36,8 @@ struct SeedingLimits {
 
 // A job samples its coreset at most this many times; each attempt adds to the last.
 inline constexpr std::uint32_t kMaxAttemptCount = 2;
+// Concurrent downloads per region: while one waits for a round trip, the others keep the link full.
+inline constexpr int kStreamCount = 3;
 inline constexpr std::uint32_t kMaxRefinementRoundCount = 8;
 // Bit limits of the center and mean differences.
 inline constexpr int kExactBitCount = 32;

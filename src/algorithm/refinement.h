@@ -63,6 +63,8 @@ class CenterRefinement {
   CenterRefinement(MatrixView centers, const ClusterMoments& moments, std::size_t region_count);
 
   [[nodiscard]] const proto::CenterUpdate& get_update() const { return update_; }
+  // The centers that get_update() encodes. They no longer change once that is final.
+  [[nodiscard]] MatrixView get_centers() const { return centers_; }
 
   // Takes every region's reply to get_update(). Returns the result after the final round, and otherwise prepares the
   // next update.

@@ -14,7 +14,7 @@ namespace {
 
 // Round 0 draws one row uniformly, and round 1 learns every site's cost against it.
 constexpr std::uint32_t kFirstAdaptiveRound = 2;
-constexpr double kMinBatchSize = 128;
+constexpr double kMinBatchSize = 640;
 constexpr double kBatchGrowth = 12;
 constexpr double kMinAcceptanceRate = 1.0 / 16;
 constexpr std::size_t kCandidateBlockSize = 256;

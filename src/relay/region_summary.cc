@@ -7,16 +7,6 @@
 #include "base/random.h"
 
 namespace coreset {
-namespace {
-
-// Every part gets every `stride`-th row, so each is a stratified sample by itself.
-std::vector<std::size_t> take_strided(std::span<const std::size_t> rows, std::size_t first, std::size_t stride) {
-  std::vector<std::size_t> taken;
-  for (std::size_t index = first; index < rows.size(); index += stride) taken.push_back(rows[index]);
-  return taken;
-}
-
-}  // namespace
 
 RegionSummary::RegionSummary(const proto::RegionSetup& setup, Reservoir reservoir, proto::CoresetPlan coreset_plan)
     : plan_(setup.job()),
@@ -26,6 +16,10 @@ RegionSummary::RegionSummary(const proto::RegionSetup& setup, Reservoir reservoi
       reservoir_(std::move(reservoir)),
       tracker_(reservoir_.points),
       refinement_(reservoir_, tracker_, job_seed_) {
+  check_argument(coreset_plan_.solver_part_count() >= 1 &&
+                     std::cmp_less_equal(coreset_plan_.solver_part_count(), coreset_plan_.part_ends_size()),
+                 "cannot use the coreset plan: solver_part_count={}, expected 1 to {}",
+                 coreset_plan_.solver_part_count(), coreset_plan_.part_ends_size());
   for (std::size_t row = 0; row < reservoir_.weights.size(); ++row) {
     reservoir_.weights[row] *= coreset_plan_.cell_factors(static_cast<int>(reservoir_.cells[row]));
   }
@@ -82,10 +76,10 @@ const RegionSummary::Sample& RegionSummary::get_sample(std::uint32_t attempt) {
 }
 
 proto::CoresetPart RegionSummary::encode_part(const proto::PartRequest& request) {
-  const std::uint32_t part_index = request.part_index();
-  check_argument(request.attempt() < kMaxAttemptCount && part_index < coreset_plan_.part_count(),
+  const auto part_index = static_cast<int>(request.part_index());
+  check_argument(request.attempt() < kMaxAttemptCount && part_index >= 0 && part_index < coreset_plan_.part_ends_size(),
                  "cannot encode attempt={}, part_index={}: expected below {} and {}", request.attempt(), part_index,
-                 kMaxAttemptCount, coreset_plan_.part_count());
+                 kMaxAttemptCount, coreset_plan_.part_ends_size());
   const Sample& sample = get_sample(request.attempt());
   proto::CoresetPart part;
   if (part_index == 0) part.mutable_residual_models()->Assign(sample.models.begin(), sample.models.end());
@@ -93,10 +87,8 @@ proto::CoresetPart RegionSummary::encode_part(const proto::PartRequest& request)
   run_parallel(blocks.size(), [&](std::size_t index) {
     const std::size_t tier = index % kTierCount;
     const bool is_priority = index < kTierCount;
-    const std::size_t part_count = is_priority ? coreset_plan_.solver_part_count() : coreset_plan_.part_count();
-    if (part_index >= part_count) return;
-    const std::vector<std::size_t> rows = take_strided(
-        (is_priority ? sample.selection.priority_rows : sample.selection.ordinary_rows)[tier], part_index, part_count);
+    const auto& tier_rows = is_priority ? sample.selection.priority_rows : sample.selection.ordinary_rows;
+    const std::vector<std::size_t> rows = select_part_rows(coreset_plan_, part_index, tier_rows[tier], is_priority);
     if (rows.empty()) return;
     blocks[index].set_tier(tier);
     blocks[index].set_is_priority(is_priority);

@@ -6,18 +6,15 @@
 namespace coreset {
 namespace {
 
-// While one connection waits for a round trip and a write to the job store, the others keep the link full.
-constexpr std::size_t kStreamCount = 3;
 constexpr double kTransferProgressFraction = 0.65;
 
-std::uint64_t estimate_part_bytes(const JobPlan& plan, const proto::CoresetPlan& coreset_plan,
-                                  std::uint32_t part_index) {
-  const std::uint64_t row_count = coreset_plan.row_quota() / coreset_plan.part_count() + 2;
-  if (coreset_plan.is_complete()) return row_count * plan.exact_row_size_bytes + 4096;
-  // Only the hardest data needs all of residual_row_size_bytes, and only the solver's parts hold priority rows.
-  const std::uint64_t size_bytes = row_count * plan.residual_row_size_bytes + 4096 * kTierCount;
-  return size_bytes + (part_index < coreset_plan.solver_part_count() ? size_bytes / 8 : 0) +
-         (part_index == 0 ? get_max_residual_model_size(plan.dimension) : 0);
+// Only the hardest data needs this much, unless the part has many priority rows.
+std::uint64_t estimate_part_bytes(const JobPlan& plan, const proto::CoresetPlan& coreset_plan, int part_index) {
+  const double fraction =
+      coreset_plan.part_ends(part_index) - (part_index == 0 ? 0 : coreset_plan.part_ends(part_index - 1));
+  const auto row_count = static_cast<std::uint64_t>(static_cast<double>(coreset_plan.row_quota()) * fraction) + 16;
+  return row_count * (coreset_plan.is_complete() ? plan.exact_row_size_bytes : plan.residual_row_size_bytes) +
+         4096 * kTierCount + (part_index == 0 ? get_max_residual_model_size(plan.dimension) : 0);
 }
 
 }  // namespace
@@ -28,7 +25,7 @@ CoresetTransfer::CoresetTransfer(JobOperation& operation, const RegionClients& r
     : operation_(operation), dimension_(plan.dimension), streams_(regions.size()) {
   operation.progress.start_step("coreset");
   for (const proto::CoresetPlan& coreset_plan : coreset_plans) {
-    download_count_ += coreset_plan.part_count() + (coreset_plan.is_complete() ? 0 : 1);
+    download_count_ += coreset_plan.part_ends_size() + (coreset_plan.is_complete() ? 0 : 1);
   }
   for (std::size_t region = 0; region < regions.size(); ++region) {
     const proto::CoresetPlan& coreset_plan = coreset_plans[region];
@@ -40,7 +37,7 @@ CoresetTransfer::CoresetTransfer(JobOperation& operation, const RegionClients& r
       stream.anchors =
           start_download(*regions[region], log_sizes[region], "anchors", stream.sample.anchors_key(), call, {});
     }
-    for (std::uint32_t part = 0; part < coreset_plan.part_count(); ++part) {
+    for (int part = 0; part < coreset_plan.part_ends_size(); ++part) {
       RegionCall call{.payload_bytes = estimate_part_bytes(plan, coreset_plan, part)};
       call.request.mutable_part()->set_attempt(attempt);
       call.request.mutable_part()->set_part_index(part);

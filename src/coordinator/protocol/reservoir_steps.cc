@@ -1,6 +1,7 @@
 #include "coordinator/protocol/reservoir_steps.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "algorithm/coreset_selection.h"
 #include "algorithm/message_bounds.h"
@@ -13,6 +14,7 @@ namespace coreset {
 namespace {
 
 constexpr double kReservoirEqualShare = 0.5;
+constexpr const char* kStartedKey = "started";
 // What a relay reserves for one site call apart from its payloads.
 constexpr std::uint64_t kSiteCallBytes = compute_call_byte_bound(2 * kEnvelopeSizeBytes);
 
@@ -27,25 +29,51 @@ class ReservoirSteps {
       *entry.mutable_setup() = setups_[region];
       regions_[region]->append_entry(entry);
     }
-    draw_seeds();
-    sample_reservoirs(count_cells());
+    const auto run_all = [&] {
+      draw_seeds();
+      sample_reservoirs(count_cells());
+    };
+    // A resumed job sends no empty request, since a reply to it would restart the timeout of a blocked site.
+    if (operation_.dependencies.context.load_blob(kStartedKey)) {
+      run_all();
+    } else {
+      operation_.dependencies.context.store_blob(kStartedKey, "");
+      open_connections_during(run_all);
+    }
     return outcome_;
   }
 
  private:
+  // Runs `task` beside empty requests, which leave connections open for the coreset's concurrent downloads. A new
+  // connection would otherwise delay those by two round trips.
+  void open_connections_during(const std::function<void()>& task) {
+    const std::size_t call_count = regions_.size() * kStreamCount;
+    run_concurrently(operation_.dependencies.runtime, call_count + 1, call_count + 1, [&](std::size_t index) {
+      operation_.run_task([&] {
+        if (index == 0) return task();
+        // Lets `task` take the connection that is already open.
+        operation_.dependencies.runtime.sleep_for(Milliseconds(30), operation_.get_stop_token());
+        RegionCall call;
+        call.request.mutable_deliver();
+        std::ignore = regions_[index % regions_.size()]->call_relay("seed", call, 0);
+      });
+    });
+  }
+
   void append_everywhere(const proto::RelayLogEntry& entry) {
     for (const auto& region : regions_) region->append_entry(entry);
   }
 
   std::vector<proto::SiteCandidates> fetch_candidates(std::uint32_t round, std::span<const proto::SiteDraw> draws) {
-    std::vector<std::optional<RegionCall>> calls(regions_.size());
+    // A region without draws is called too: it costs no time, and delivers the seeds ahead of need.
+    std::vector<RegionCall> calls(regions_.size());
+    for (RegionCall& call : calls) call.request.mutable_draw()->set_round(round);
     std::size_t region = 0;
     std::uint32_t first_site = 0;
     for (const proto::SiteDraw& draw : draws) {
       while (draw.site_index() >= first_site + setups_[region].versions_size())
         first_site += setups_[region++].versions_size();
-      RegionCall& call = calls[region] ? calls[region].value() : calls[region].emplace();
-      call.request.mutable_draw()->set_round(round);
+      RegionCall& call = calls[region];
       (*call.request.mutable_draw()->add_draws() = draw).set_site_index(draw.site_index() - first_site);
       call.payload_bytes += bound_candidate_bytes(draw.draw_count()) + 32;
       call.site_bytes += bound_candidate_bytes(draw.draw_count()) + seed_size_bytes_ + kSiteCallBytes;

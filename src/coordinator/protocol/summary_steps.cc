@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "algorithm/coreset_assembly.h"
+#include "algorithm/coreset_selection.h"
 #include "algorithm/message_bounds.h"
 #include "base/bytes.h"
 #include "base/hash.h"
@@ -73,12 +74,14 @@ class SummarySteps {
   // `partition_centers` if there are any. Returns the weights that make these parts stand for all rows.
   std::vector<double> receive_parts(bool are_solver_parts, MatrixView partition_centers) {
     std::vector<double> solver_weights;
-    const std::uint32_t max_part_count =
-        std::ranges::max(coreset_plans_, {}, &proto::CoresetPlan::part_count).part_count();
-    for (std::uint32_t part_index = 0; part_index < max_part_count; ++part_index) {
+    const int max_part_count =
+        std::ranges::max_element(coreset_plans_, {}, &proto::CoresetPlan::part_ends_size)->part_ends_size();
+    for (int part_index = 0; part_index < max_part_count; ++part_index) {
       for (std::size_t region = 0; region < regions_.size(); ++region) {
         const proto::CoresetPlan& plan = coreset_plans_[region];
-        if (part_index >= plan.part_count() || (part_index < plan.solver_part_count()) != are_solver_parts) continue;
+        if (part_index >= plan.part_ends_size() ||
+            std::cmp_less(part_index, plan.solver_part_count()) != are_solver_parts)
+          continue;
         const DecodedPart part = transfers_.back().decode_part(region, part_index);
         proto::StoredPart& stored_part = *stored_.add_parts();
         stored_part.set_sample_index((transfers_.size() - 1) * regions_.size() + region);
@@ -86,7 +89,7 @@ class SummarySteps {
         for (const auto& [rows, is_priority] : part) {
           assembly_.add_rows(rows, transfers_.back().get_decoder(region).get_anchors());
           stored_part.set_row_count(stored_part.row_count() + rows.weights.size());
-          const double factor = is_priority ? 1 : static_cast<double>(plan.part_count()) / plan.solver_part_count();
+          const double factor = is_priority ? 1 : 1 / get_solver_fraction(plan);
           for (const double weight : rows.weights) solver_weights.push_back(weight * factor);
         }
         if (partition_centers.row_count > 0) assembly_.assign_rows(partition_centers);
@@ -95,33 +98,45 @@ class SummarySteps {
     return solver_weights;
   }
 
+  std::optional<RefinementResult> run_round(CenterRefinement& refinement, std::uint32_t round) {
+    proto::RelayLogEntry entry;
+    *entry.mutable_centers() = refinement.get_update();
+    for (const auto& region : regions_) region->append_entry(entry);
+    RegionCall call{.payload_bytes = bound_moment_bytes(plan_, entry.centers().is_final()) + kEnvelopeSizeBytes};
+    call.request.mutable_refine();
+    std::vector<proto::RegionMoments> replies;
+    for (const std::string& payload : call_regions(operation_, regions_, "refine", fmt::format("refine/{}", round),
+                                                   [&](std::size_t) { return call; })) {
+      replies.push_back(parse_message<proto::RegionMoments>(payload));
+    }
+    return refinement.finish_round(replies);
+  }
+
+  // Also receives the remaining parts, and assigns every row to the final round's centers while that round runs.
   RefinementResult refine_centers(MatrixView centers, const ClusterMoments& moments) {
     operation_.progress.start_step("refine");
     CenterRefinement refinement(centers, moments, regions_.size());
-    for (std::uint32_t round = 0;; ++round) {
-      proto::RelayLogEntry entry;
-      *entry.mutable_centers() = refinement.get_update();
-      for (const auto& region : regions_) region->append_entry(entry);
-      RegionCall call{.payload_bytes = bound_moment_bytes(plan_, entry.centers().is_final()) + kEnvelopeSizeBytes};
-      call.request.mutable_refine();
-      std::vector<proto::RegionMoments> replies;
-      for (const std::string& payload : call_regions(operation_, regions_, "refine", fmt::format("refine/{}", round),
-                                                     [&](std::size_t) { return call; })) {
-        replies.push_back(parse_message<proto::RegionMoments>(payload));
-      }
-      if (std::optional<RefinementResult> result = refinement.finish_round(replies)) {
-        operation_.progress.finish_step("refine");
-        return std::move(*result);
-      }
-    }
+    std::uint32_t round = 0;
+    while (!refinement.get_update().is_final()) run_round(refinement, round++);
+    std::optional<RefinementResult> result;
+    run_concurrently(operation_.dependencies.runtime, 2, 2, [&](std::size_t task) {
+      operation_.run_task([&] {
+        if (task == 0) {
+          result = run_round(refinement, round);
+          operation_.progress.finish_step("refine");
+        } else {
+          assembly_.assign_rows(refinement.get_centers());
+          receive_parts(false, refinement.get_centers());
+        }
+      });
+    });
+    return std::move(result).value();
   }
 
   // Tries the sample with and without calibration, then a second sample added to the first.
   CoresetCandidate choose_candidate(const RefinementResult& reservoirs) {
     const double max_error = kProbeErrorFraction * job_.epsilon();
-    assembly_.assign_rows(reservoirs.partition_centers);
     for (std::string errors;;) {
-      std::ignore = receive_parts(false, reservoirs.partition_centers);
       operation_.progress.start_step("check");
       for (const bool is_calibrated : {true, false}) {
         CoresetCandidate candidate =
@@ -139,7 +154,8 @@ class SummarySteps {
             operation_.specification.job_id(), errors, max_error);
       }
       start_attempt();
-      std::ignore = receive_parts(true, reservoirs.partition_centers);
+      receive_parts(true, reservoirs.partition_centers);
+      receive_parts(false, reservoirs.partition_centers);
     }
   }
 
