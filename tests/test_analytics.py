@@ -340,3 +340,18 @@ def test_recluster_needs_no_site(cluster, rows, metric):
     report = cluster.run_json("assign", output.report["job_id"])
     check_labels(export_labels(cluster, report["job_id"]), report, rows, output.centers)
     assert output.report["estimated_cost"] == pytest.approx(report["exact_cost"], rel=0.02)
+
+
+def test_transformed_job_spans_segments_and_ignores_threads_and_instruction_set(tmp_path):
+    rows = make_rows(make_means(0, dimension=3), 1_200_000, 0)
+    rows[::11] = 0
+    input_directory = write_sites(tmp_path / "input", rows)
+    variants = ({"threads": 1, "environment": {"CORESET_INSTRUCTION_SET": "avx2"}}, {"threads": 4})
+    for options in ({"standardize": True}, {"metric": "cosine", "skip_zero_vectors": True}):
+        first, second = (
+            run_job(input_directory, tmp_path / "output", k=K, assign=True, **options, **variant) for variant in variants
+        )
+        assert first.report["digest"] == second.report["digest"]
+        for name in ("digest", "exact_cost", "feature_mean", "feature_scale"):
+            assert first.report["assignment"][name] == second.report["assignment"][name]
+        assert first.report["estimated_cost"] == pytest.approx(first.report["assignment"]["exact_cost"], rel=0.03)

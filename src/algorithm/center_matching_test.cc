@@ -1,0 +1,36 @@
+#include "algorithm/center_matching.h"
+
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+namespace coreset {
+namespace {
+
+using testing::ElementsAre;
+
+Matrix make_column(const std::vector<float>& values) { return Matrix(MatrixView{values.data(), values.size(), 1}); }
+
+TEST(CenterMatchingTest, MutuallyNearestCentersKeepTheirIdsAtAnyScale) {
+  for (const float scale : {1.0F, 1e-35F, 1e35F}) {
+    const CenterMatching matching = match_centers(make_column({0, 10 * scale, 20 * scale}),
+                                                  make_column({21 * scale, 90 * scale, 60 * scale, scale}));
+    EXPECT_THAT(matching.order, ElementsAre(3, 2, 0, 1));
+    EXPECT_THAT(matching.relocated_ids, ElementsAre(1));
+  }
+}
+
+TEST(CenterMatchingTest, OrderIsPermutationWhenEachRoundPairsOneCenter) {
+  std::vector<float> previous(100);
+  std::vector<float> centers(100);
+  std::ranges::iota(previous, -1000);
+  std::ranges::iota(centers, 1000);
+  const CenterMatching matching = match_centers(make_column(previous), make_column(centers));
+  std::vector<std::size_t> expected_indexes(100);
+  std::ranges::iota(expected_indexes, 0);
+  EXPECT_TRUE(std::ranges::is_permutation(matching.order, expected_indexes));
+  EXPECT_EQ(matching.relocated_ids.size(), 99);
+}
+
+}  // namespace
+}  // namespace coreset
