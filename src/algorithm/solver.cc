@@ -28,6 +28,8 @@ namespace {
 constexpr float kOverRelaxation = 0.7F;
 // Lloyd's iteration has converged when it changes the cost by less than this fraction.
 constexpr double kCostTolerance = 2e-5;
+// A cost that falls below this fraction when a center moves to its mean is lost in the difference's rounding error.
+constexpr double kMinResolvedCostFraction = 0x1p-10;
 
 struct Schedule {
   // Seeding candidates per center.
@@ -45,8 +47,8 @@ struct Schedule {
 // A warm start relocates a center only for a gain, so that the others keep their rows.
 constexpr Schedule kWarmSchedule{
     .round_count = 10, .round_iteration_count = 2, .initial_loss_factor = 1, .final_iteration_count = 5};
-// The fraction by which the cost from a warm start may exceed the cost from scratch.
-constexpr double kWarmCostTolerance = 0.002;
+// The fraction by which the cost from a warm start may exceed the cost from scratch, which fits a sample more closely.
+constexpr double kWarmCostTolerance = 0.005;
 
 // Depends on the problem's shape alone, so that the result is reproducible.
 Schedule make_schedule(MatrixView points, const SolverOptions& options) {
@@ -161,7 +163,13 @@ class LocalSearch {
     const double previous_weight = moments_.weights[cluster];
     std::ranges::copy(center, mean.begin());
     compute_moments_of_cluster(points_, weights_, assignment.costs, clusters_->get_items(cluster), cluster, moments_);
-    const double cost = moments_.costs[cluster] - moments_.weights[cluster] * compute_squared_distance(center, mean);
+    double cost = moments_.costs[cluster] - moments_.weights[cluster] * compute_squared_distance(center, mean);
+    if (cost < kMinResolvedCostFraction * moments_.costs[cluster]) {
+      cost = 0;
+      for (const std::size_t row : clusters_->get_items(cluster)) {
+        cost += weights_[row] * compute_squared_distance(points_.get_row(row), mean);
+      }
+    }
 
     // An unchanged cluster is at rest, and one that changed much has just been relocated or received rows.
     const double weight_change = std::abs(moments_.weights[cluster] - previous_weight);
@@ -169,7 +177,7 @@ class LocalSearch {
     for (std::size_t column = 0; column < center.size(); ++column) {
       center[column] = mean[column] + overshoot * (mean[column] - center[column]);
     }
-    return std::max(cost, 0.0);
+    return cost;
   }
 
   std::size_t relocate(double loss_factor) {
