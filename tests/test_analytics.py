@@ -149,7 +149,12 @@ def test_sites_with_other_feature_columns_are_refused(cluster, tmp_path):
         run_job(tmp_path / "csv", tmp_path / "output", k=2)
     cluster.run_command("ingest", tmp_path / "csv" / SITES[0] / "rows.csv", site=SITES[0], dataset="named")
     cluster.expect_failure(
-        8, "west/c.*east/a", "ingest", tmp_path / "csv" / SITES[2] / "rows.csv", site=SITES[2], dataset="named"
+        8,
+        'west/c.*east/a.*"income", "age"',
+        "ingest",
+        tmp_path / "csv" / SITES[2] / "rows.csv",
+        site=SITES[2],
+        dataset="named",
     )
 
 
@@ -349,7 +354,8 @@ def test_transformed_job_spans_segments_and_ignores_threads_and_instruction_set(
     variants = ({"threads": 1, "environment": {"CORESET_INSTRUCTION_SET": "avx2"}}, {"threads": 4})
     for options in ({"standardize": True}, {"metric": "cosine", "skip_zero_vectors": True}):
         first, second = (
-            run_job(input_directory, tmp_path / "output", k=K, assign=True, **options, **variant) for variant in variants
+            run_job(input_directory, tmp_path / "output", k=K, assign=True, **options, **variant)
+            for variant in variants
         )
         assert first.report["digest"] == second.report["digest"]
         for name in ("digest", "exact_cost", "feature_mean", "feature_scale"):

@@ -1,5 +1,6 @@
 #include "storage/segment_store.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -37,6 +38,18 @@ void check_not_collected(const DatasetListing& listing, const proto::Manifest& m
               "version={} of dataset={:?} was garbage collected: it was replaced, and no job pinned it within "
               "retention_days={:g}; submit a new job",
               manifest.version(), manifest.dataset(), std::chrono::duration<double>(retention) / std::chrono::days(1));
+}
+
+void reserve_features(VersionRegistry& registry, const proto::Manifest& manifest) {
+  try {
+    registry.reserve_dimension(manifest.dimension(), manifest.projection_seed(),
+                               compute_feature_name_checksum(manifest));
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kConflict || manifest.feature_names().empty()) throw;
+    // The registry knows only a checksum of the names.
+    throw Error(ErrorCode::kConflict, "{}; this site has the feature columns {:.1000}", error.what(),
+                fmt::format("{}", manifest.feature_names()));
+  }
 }
 
 }  // namespace
@@ -225,8 +238,7 @@ IngestReport SegmentStore::ingest_rows(const IngestRequest& request, VersionRegi
   const bool changes_rows = report.input_row_count > 0 || (options.should_replace && !chain.empty());
   if (changes_rows && !report.duplicate_version) {
     staged.sync_rows();
-    registry.reserve_dimension(manifest.dimension(), manifest.projection_seed(),
-                               compute_feature_name_checksum(manifest));
+    reserve_features(registry, manifest);
     report.version = make_site_version(staged.commit_manifest());
   } else if (!chain.empty()) {
     // An earlier attempt may have died between its rename and its record.
