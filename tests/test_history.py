@@ -3,13 +3,14 @@
 import io
 import json
 import shutil
+import time
 from contextlib import contextmanager
 from dataclasses import replace
 
 import numpy as np
 import pytest
 
-from history.api import ApiClient, Response
+from history.api import ApiClient, Response, wait_until
 from history.faults import DiskFaultDriver
 from history.ingest_client import IngestClient, try_ingest
 from history.job_client import JobClient
@@ -88,6 +89,32 @@ def test_job_after_disk_fault_matches_fault_free_run(scenario, action, should_ac
     client.finish_job(client.submit_job(PARAMETERS))
     assert scenario.find_violated_rules() == set()
     assert all(job.get_results() for job in read_model(scenario.directory).jobs.values())
+
+
+def test_rerun_of_a_version_that_site_accept_gave_up_is_refused(scenario):
+    client = scenario.make_job_client()
+    job_id = client.submit_job(PARAMETERS | {"site_timeout_seconds": 3})
+    client.finish_job(job_id)
+    DiskFaultDriver(scenario.cluster, scenario.ingest_clients[0], probability=0).inject_fault("empty_disk", True)
+    rerun_job_id = client.submit_job({}, original_job_id=job_id)
+    client.finish_job(rerun_job_id)
+    assert scenario.find_violated_rules() == set()
+    assert read_model(scenario.directory).jobs[rerun_job_id].observations[-1].result["body"]["state"] == "refused"
+
+
+def test_site_timeout_continues_across_restarts_of_the_coordinator(scenario):
+    scenario.cluster.set_link_state("node", "west/c", "cut")
+    job_id = scenario.make_job_client().submit_job(PARAMETERS | {"site_timeout_seconds": 6})
+    api = ApiClient(scenario.cluster.config_path)
+
+    def restart_coordinator_of_blocked_job():
+        job = api.call("GET", f"/v1/jobs/{job_id}").parse_json()
+        if not job["error"] and job["blocking_nodes"]:
+            time.sleep(2)
+            scenario.cluster.restart_node("coordinator-0")
+        return job["error"]
+
+    assert wait_until(restart_coordinator_of_blocked_job, "the refusal")["code"] == "deadline_exceeded"
 
 
 class FaultyApi(ApiClient):
