@@ -9,6 +9,7 @@ from typing import Any
 from harness.evaluation import MAX_COST_RATIO, MAX_LLOYD_GAIN, check_output
 from harness.oracle import compute_cost
 from harness.product import DEFAULT_EPSILON, JobOutput, run_job
+from harness.roofline import compute_roofline
 from harness.workload import EQUAL_SHARES, SITE_COUNT, K, ReferenceSample, Workload
 
 EMULATOR_TOLERANCE = 0.001
@@ -18,8 +19,10 @@ BYTE_CAP_KEYS = (("bytes", "cross_region"), ("bytes", "total"), ("budget", "cros
 BYTE_CAPS = {0.05: (200e6, 2.7e9, 450e6, 4e9), 0.1: (75e6, 1.5e9, 200e6, 2.5e9)}
 
 
-def print_steps(report: dict[str, Any]) -> None:
-    print(f"\n{'step':<16}{'start, s':>10}{'end, s':>10}{'all links, MB':>16}{'cross-region, MB':>18}")
+def print_steps(report: dict[str, Any], roofline: dict[str, float]) -> None:
+    print(
+        f"\n{'step':<16}{'start, s':>10}{'end, s':>10}{'roofline, s':>13}{'all links, MB':>16}{'cross-region, MB':>18}"
+    )
     for step in report["steps"]:
         total, cross_region = 0, 0
         for link in (link for link in report["links"] if link["step"] == step["step"]):
@@ -28,7 +31,7 @@ def print_steps(report: dict[str, Any]) -> None:
             cross_region += size_bytes * link["is_cross_region"]
         print(
             f"{step['step']:<16}{step['start_seconds']:>10.2f}{step['end_seconds']:>10.2f}"
-            f"{total / 1e6:>16.2f}{cross_region / 1e6:>18.2f}"
+            f"{roofline[step['step']]:>13.2f}{total / 1e6:>16.2f}{cross_region / 1e6:>18.2f}"
         )
 
 
@@ -104,7 +107,8 @@ def main() -> None:
         reference = ReferenceSample(input_directory, workload.seed)
 
     report = output.report
-    print_steps(report)
+    roofline = compute_roofline(report, workload.link_mbit, workload.link_rtt_ms)
+    print_steps(report, roofline)
     violations = check_output(output, workload.row_count, workload.k)
     violations += check_traffic(report, workload, arguments.epsilon)
     print(f"coreset: {len(output.points):,} rows, weight sum {output.weights.sum():,.3f}")
@@ -114,6 +118,7 @@ def main() -> None:
     for role, size_bytes in report.get("peak_memory_bytes", {}).items():
         print(f"peak memory, {role}: {size_bytes / 2**20:,.0f} MiB")
     print(f"ingest time: {report['ingest_seconds']:.2f} s")
+    print(f"roofline: {roofline['job']:.2f} s")
     print(f"job time: {report['job_seconds']:.2f} s")
     sys.exit(bool(violations))
 

@@ -48,6 +48,7 @@ class TestCluster {
 
   SeedingRun run_seeding(const SeedingLimits& limits, std::uint64_t seed) {
     std::vector<CellAssignment> assignments;
+    assignments.reserve(sites_.size());
     for (TestSite& site : sites_) assignments.push_back(site.create_assignment());
     LazySeeding seeding(limits, row_counts_, 1, seed);
     SeedingRun run;
@@ -176,6 +177,7 @@ TEST_P(PlantedSeedingTest, CellsCostSmallMultipleOfPlantedCostInAllDimensions) {
                              .run_seeding(JobPlan({.dimension = kDimension, .k = kClusterCount}).seeding, 3);
 
   std::vector<std::size_t> seed_rows;
+  seed_rows.reserve(run.seeds.size());
   for (const Sketch& seed : run.seeds) seed_rows.push_back(find_nearest(sketches, seed));
   double cost = 0;
   for (std::size_t row = 0; row < sketches.size(); ++row) {
