@@ -54,8 +54,8 @@ TEST(SimulationTest, SeedsKeepEveryInvariantAndReachEveryFaultAndPath) {
 }
 
 TEST(SimulationTest, SeedReplaysItsTrace) {
-  std::vector<std::uint64_t> digests;
-  for (std::uint64_t seed = 0; seed < 12; ++seed) digests.push_back(run_simulation(seed).trace_digest);
+  std::vector<std::uint64_t> digests(12);
+  for (std::uint64_t seed = 0; seed < digests.size(); ++seed) digests[seed] = run_simulation(seed).trace_digest;
 
   for (std::uint64_t seed = digests.size(); seed-- > 0;) EXPECT_EQ(run_simulation(seed).trace_digest, digests[seed]);
   EXPECT_NE(run_simulation(kWorkloadCount).trace_digest, digests[0]);
