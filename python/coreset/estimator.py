@@ -1,16 +1,13 @@
 """The scikit-learn estimator."""
 
 import numbers
-from collections.abc import Iterator
 from contextlib import suppress
 from typing import Any, Self, Unpack
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 from sklearn.base import BaseEstimator, ClassNamePrefixFeaturesOutMixin, ClusterMixin, TransformerMixin
-from sklearn.metrics import euclidean_distances, pairwise_distances_argmin
-from sklearn.preprocessing import normalize
-from sklearn.utils import check_random_state, gen_batches
+from sklearn.utils import check_random_state
 from sklearn.utils.validation import check_is_fitted, validate_data
 
 from coreset.client import Dataset
@@ -18,10 +15,8 @@ from coreset.documents import JobOutput, Metric, ReaderOptions
 from coreset.errors import CoresetError, InvalidArgumentError
 from coreset.input_files import RowSource, list_paths
 from coreset.local_run import run_local_job
+from coreset.prediction import Predictor
 from coreset.program import format_flags, format_reader_flags
-
-# Bounds the float64 copy of the rows that predict, transform and score work on.
-BATCH_VALUE_COUNT = 1 << 22
 
 
 class CoresetKMeans(ClassNamePrefixFeaturesOutMixin, TransformerMixin, ClusterMixin, BaseEstimator):  # type: ignore[misc]
@@ -37,7 +32,7 @@ class CoresetKMeans(ClassNamePrefixFeaturesOutMixin, TransformerMixin, ClusterMi
     skip_zero_vectors : With the cosine metric, give zero vectors the label -1 instead of refusing them.
     warm_start_job_id : An earlier job of the same running cluster, whose segment IDs the result keeps.
     compute_labels : Label every row of local data, which also makes inertia_ and cluster_sizes_ exact.
-    thread_count : Compute threads per process for local data; by default one per core.
+    thread_count : Compute threads per local process, and of predict; by default one per core.
     show_progress : By default, a progress bar appears on a terminal and in a notebook.
 
     Attributes
@@ -101,24 +96,18 @@ class CoresetKMeans(ClassNamePrefixFeaturesOutMixin, TransformerMixin, ClusterMi
 
     def predict(self, X: ArrayLike) -> NDArray[np.int64]:
         """Returns the index of each row's nearest center. It needs neither a cluster nor the `coreset` program."""
-        return np.concatenate([labels for labels, _, _ in self._assign_batches(X)])
+        rows = self._validate_new_rows(X)
+        return self._predictor.compute_labels(rows)
 
     def score(self, X: ArrayLike, y: object = None) -> float:
         """Returns the negative cost of the centers on `X`."""
-        cost = sum(
-            float(np.square(rows - centers[labels])[labels >= 0].sum())
-            for labels, rows, centers in self._assign_batches(X)
-        )
-        return -cost / 2 if self._is_cosine else -cost
+        rows = self._validate_new_rows(X)
+        return -float(np.nansum(self._predictor.compute_costs(rows)))
 
     def transform(self, X: ArrayLike) -> NDArray[np.float64]:
         """Returns each row's distance to each center, which is NaN for a skipped zero vector."""
-        batches = []
-        for rows, centers, is_skipped in self._prepare_batches(X):
-            distances = euclidean_distances(rows, centers, squared=self._is_cosine)
-            distances[is_skipped] = np.nan
-            batches.append(distances / 2 if self._is_cosine else distances)
-        return np.concatenate(batches)
+        rows = self._validate_new_rows(X)
+        return self._predictor.compute_distances(rows)
 
     def __sklearn_is_fitted__(self) -> bool:
         return hasattr(self, "cluster_centers_")
@@ -190,7 +179,7 @@ class CoresetKMeans(ClassNamePrefixFeaturesOutMixin, TransformerMixin, ClusterMi
         self.feature_mean_ = None if report["feature_mean"] is None else np.array(report["feature_mean"])
         self.feature_scale_ = None if report["feature_scale"] is None else np.array(report["feature_scale"])
         self._n_features_out, self.n_features_in_ = output.centers.shape
-        self._is_cosine = report["parameters"]["metric"] == "cosine"
+        self._predictor = Predictor(output.centers, report, self.thread_count)
 
     def _validate_rows(self, X: Any, *, reset: bool) -> NDArray[Any]:
         if np.ma.is_masked(X):
@@ -198,31 +187,6 @@ class CoresetKMeans(ClassNamePrefixFeaturesOutMixin, TransformerMixin, ClusterMi
         rows: NDArray[Any] = validate_data(self, X, dtype=[np.float64, np.float32], reset=reset)
         return rows
 
-    def _prepare_batches(self, X: ArrayLike) -> Iterator[tuple[NDArray[Any], NDArray[Any], NDArray[np.bool_]]]:
-        """Yields rows in the job's units, the centers, and which rows are skipped zero vectors.
-
-        Both are float64 and relative to the centers' mean, since dot products lose precision far from the origin.
-        """
+    def _validate_new_rows(self, X: ArrayLike) -> NDArray[Any]:
         check_is_fitted(self)
-        all_rows = self._validate_rows(X, reset=False)
-        origin = self.cluster_centers_.mean(axis=0, dtype=np.float64)
-        centers = self.cluster_centers_ - origin
-        for batch in gen_batches(len(all_rows), max(1, BATCH_VALUE_COUNT // self.n_features_in_)):
-            rows = all_rows[batch].astype(np.float64)
-            if self.feature_mean_ is not None:
-                rows -= self.feature_mean_
-                rows /= self.feature_scale_
-            is_skipped = ~rows.any(axis=1) if self._is_cosine else np.zeros(len(rows), dtype=bool)
-            if is_skipped.any() and not self.report_["parameters"]["skip_zero_vectors"]:
-                raise InvalidArgumentError(
-                    f"row_index={batch.start + is_skipped.argmax()} is a zero vector, which has no cosine distance; "
-                    "remove it, or fit with skip_zero_vectors=True"
-                )
-            if self._is_cosine:
-                rows = normalize(rows, copy=False)
-            rows -= origin
-            yield rows, centers, is_skipped
-
-    def _assign_batches(self, X: ArrayLike) -> Iterator[tuple[NDArray[np.int64], NDArray[Any], NDArray[Any]]]:
-        for rows, centers, is_skipped in self._prepare_batches(X):
-            yield np.where(is_skipped, -1, pairwise_distances_argmin(rows, centers)), rows, centers
+        return self._validate_rows(X, reset=False)

@@ -40,7 +40,13 @@ def write_rows(rows: Any, directory: Path) -> Path:
         import pyarrow as pa
         import pyarrow.parquet as pq
 
-        pq.write_table(pa.table(rows), directory / "table.parquet", compression="none", use_dictionary=False)
+        try:
+            table = pa.table(rows)
+        except pa.ArrowException as error:
+            raise InvalidArgumentError(
+                f"cannot convert type={type(rows).__name__} to an Arrow table: {error}"
+            ) from None
+        pq.write_table(table, directory / "table.parquet", compression="none", use_dictionary=False)
         return directory / "table.parquet"
     if np.ma.is_masked(rows):
         raise InvalidArgumentError(f"the array has masked_count={np.sum(rows.mask)}, expected 0")

@@ -42,7 +42,7 @@ def test_attributes_and_methods_match_the_definition(rows, offset, capsys):
     assert model.coreset_weights_ @ coreset_costs == pytest.approx(model.inertia_, rel=0.05)
 
     restored = pickle.loads(pickle.dumps(model))
-    np.testing.assert_array_equal(restored.predict(rows), model.labels_)
+    np.testing.assert_array_equal(restored.predict(np.tile(rows, (400, 1))), np.tile(model.labels_, 400))
     np.testing.assert_allclose(restored.transform(rows), np.sqrt(distances), rtol=1e-6)
     assert restored.score(rows) == pytest.approx(-model.inertia_, rel=1e-6)
 
