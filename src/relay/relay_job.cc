@@ -158,6 +158,9 @@ proto::RelayReply RelayJob::handle_request(const proto::RelayRequest& request) {
   std::optional<LogView> log;
   {
     const std::lock_guard lock(log_mutex_);
+    if (!call_ids_.insert(request.call_id()).second) {
+      throw Error(ErrorCode::kUnavailable, "call_id={:016x} was received twice", request.call_id());
+    }
     if (request.session_id() == 0 || request.session_id() == session_id_) log = merge_log(request.log());
     reply.set_log_size(static_cast<std::uint32_t>(log_.get_size()));
   }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -46,6 +47,7 @@ class RelayJob {
   SiteClient client_;
 
   std::mutex log_mutex_;
+  std::set<std::uint64_t> call_ids_;
   JobLog log_;
   std::vector<std::shared_ptr<const proto::RelayLogEntry>> entries_;
   std::unique_ptr<const RegionSites> sites_;

@@ -128,7 +128,8 @@ void RegionClient::handle_site_blockage(const proto::SiteBlockage& blockage, Ret
 
   // The fault may be in the relay's own links. If every relay is blocked, the job returns to the one that has its data.
   const std::lock_guard lock(mutex_);
-  if (relay_index_ != retry.relay_index || region_.relays_size() == 1) return;
+  // A relay whose calls were denied has not tried yet.
+  if (relay_index_ != retry.relay_index || region_.relays_size() == 1 || blockage.denied_bytes() > 0) return;
   if (probe_origin_index_ == relay_index_) probe_origin_index_.reset();
   if (!probe_origin_index_) {
     const Milliseconds interval = std::min(site_timeout_ / 4, kMaxProbeInterval);
@@ -159,6 +160,7 @@ std::optional<proto::RelayReply> RegionClient::attempt_call(const std::string& s
   const std::string& relay = region_.relays(retry.relay_index);
   const std::uint64_t max_reply_bytes = call.payload_bytes + max_blockage_bytes_;
   request.set_site_wait_ms(static_cast<std::uint32_t>(retry.site_wait.count()));
+  request.set_call_id(operation_.dependencies.runtime.generate_identifier());
   request.set_max_payload_bytes(call.payload_bytes);
   const ByteReservation reservation =
       wait_for_reservation(relay, {.link_bytes = compute_call_byte_bound(request.ByteSizeLong() + max_reply_bytes),

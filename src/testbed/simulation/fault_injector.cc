@@ -86,7 +86,9 @@ void FaultInjector::handle_fault_point(Process& process, std::string_view fault_
 }
 
 MessageFault FaultInjector::choose_message_fault(const CallRecord& call) {
-  if (call.operation == "release") released_sites_.insert(call.server->name);
+  if (call.operation == "release") released_nodes_.insert(call.server->name);
+  max_epoch_ = std::max(max_epoch_, call.epoch);
+  if (call.epoch < max_epoch_ && restarted_nodes_.contains(call.server->name)) stale_nodes_.insert(call.server->name);
   if (is_restoring_ || remaining_message_fault_count_ == 0 || random_.draw_uniform() >= message_fault_rate_) {
     return MessageFault::kNone;
   }
@@ -130,8 +132,8 @@ void FaultInjector::crash_process(Process& process, bool is_permanent) {
   if (node.role == NodeRole::kSite) {
     disk = std::make_shared<MemoryFileSystem>(cluster_.get_site(node.name).get_disk());
     disk->simulate_crash(0.5 * static_cast<double>(random_.draw_index(3)), random_.draw_bits());
-    if (released_sites_.contains(node.name)) restored_sites_.insert(node.name);
   }
+  if (released_nodes_.contains(node.name)) restarted_nodes_.insert(node.name);
   start_outage(is_permanent, [this, &node, disk] {
     cluster_.start_process(node, disk.get());
     if (is_restoring_ || random_.draw_index(4) != 0) return;
@@ -183,7 +185,7 @@ void FaultInjector::roll_back_disk(SiteProcess& site) {
     cluster_.get_process(node).kill_process();
     cluster_.start_process(node, current_disk.get());
     rolled_back_sites_.erase(node.name);
-    if (released_sites_.contains(node.name)) restored_sites_.insert(node.name);
+    if (released_nodes_.contains(node.name)) restarted_nodes_.insert(node.name);
   });
 }
 

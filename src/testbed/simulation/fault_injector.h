@@ -51,7 +51,9 @@ class FaultInjector {
   // Empty unless kLoseSite has struck.
   [[nodiscard]] const std::string& get_lost_site() const { return lost_site_; }
   // Whether the site lost power or changed disks after a release was sent to it, which may restore a pin or labels.
-  [[nodiscard]] bool may_have_restored_files(const std::string& site) const { return restored_sites_.contains(site); }
+  [[nodiscard]] bool may_have_restored_files(const std::string& site) const { return restarted_nodes_.contains(site); }
+  // Whether a former leader's request reached the node after a restart had made it forget a release and the epoch.
+  [[nodiscard]] bool may_have_restored_session(const std::string& node) const { return stale_nodes_.contains(node); }
 
  private:
   struct Trigger {
@@ -86,8 +88,10 @@ class FaultInjector {
   std::string lost_site_;
   std::set<std::string> regions_without_standby_;
   std::set<std::string> rolled_back_sites_;
-  std::set<std::string> released_sites_;
-  std::set<std::string> restored_sites_;
+  std::set<std::string> released_nodes_;
+  std::set<std::string> restarted_nodes_;  // After a release.
+  std::set<std::string> stale_nodes_;
+  std::uint64_t max_epoch_ = 0;
 };
 
 }  // namespace coreset

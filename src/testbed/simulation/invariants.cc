@@ -167,7 +167,7 @@ void InvariantChecker::check_site_files(const proto::JobRecord& job) {
 
 void InvariantChecker::check_sessions_freed() {
   for (const NodeConfig* node : cluster_.get_workload().config.list_nodes()) {
-    if (node->role == NodeRole::kCoordinator) continue;
+    if (node->role == NodeRole::kCoordinator || faults_.may_have_restored_session(node->name)) continue;
     const std::size_t session_count = cluster_.get_network().get_server(node->name).get_session_count();
     check_condition(session_count == 0, "node={} has session_count={}, expected 0", node->name, session_count);
   }
