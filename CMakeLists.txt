@@ -19,7 +19,9 @@ add_link_options(-Wl,--as-needed)
 
 set(CORESET_SANITIZERS "" CACHE STRING "Value of -fsanitize=, such as address,undefined or thread")
 if(CORESET_SANITIZERS)
-  add_compile_options(-fsanitize=${CORESET_SANITIZERS} -fno-sanitize-recover=all -fno-omit-frame-pointer)
+  add_compile_options(-fsanitize=${CORESET_SANITIZERS} -fno-sanitize-recover=all -fno-omit-frame-pointer -O1)
+  # NDEBUG_SANITIZER keeps Abseil's hash tables in the layout of the uninstrumented libraries.
+  add_compile_definitions(_GLIBCXX_ASSERTIONS NDEBUG_SANITIZER)
   add_link_options(-fsanitize=${CORESET_SANITIZERS})
 endif()
 

@@ -6,7 +6,7 @@ ENVIRONMENT_STAMP := $(ENVIRONMENT_DIRECTORY)/environment.yml
 export PATH := $(ENVIRONMENT_DIRECTORY)/bin:$(PATH)
 export CCACHE_BASEDIR := $(CURDIR)
 
-.PHONY: build build-tests configure demo environment format lint package test
+.PHONY: build build-tests configure demo environment format lint package test test-asan test-sanitizers test-tsan
 
 # Tests and benchmarks run the programs of this build.
 export CORESET_BINARY_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/bin
@@ -23,6 +23,14 @@ build-tests: configure
 test: build-tests
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(CORE_COUNT) --output-on-failure
 	python -m pytest --numprocesses $(TEST_WORKER_COUNT) --dist worksteal $(PYTEST_FLAGS)
+
+test-sanitizers: test-asan test-tsan
+
+test-asan: SANITIZERS := address,undefined
+test-tsan: SANITIZERS := thread
+test-asan test-tsan: test-%:
+	$(MAKE) build-tests BUILD_DIRECTORY=build-$* CMAKE_FLAGS=-DCORESET_SANITIZERS=$(SANITIZERS)
+	tests/run-sanitized build-$*
 
 package: build
 	python packaging/build_package.py --binary-directory $(BUILD_DIRECTORY)/bin \

@@ -7,6 +7,8 @@
 #include <atomic>
 #include <optional>
 
+#include "base/runtime.h"
+
 namespace coreset {
 namespace {
 
@@ -26,7 +28,13 @@ void run_parallel(std::size_t count, const std::function<void(std::size_t)>& bod
     for (std::size_t index = 0; index < count; ++index) body(index);
     return;
   }
+#ifdef __SANITIZE_THREAD__
+  // TBB is not instrumented, so ThreadSanitizer would see none of its synchronization. Plain threads let it check the
+  // loop bodies without suppressions.
+  run_concurrently(get_system_runtime(), count, 3, body);
+#else
   tbb::this_task_arena::isolate([&] { tbb::parallel_for(std::size_t{0}, count, body); });
+#endif
 }
 
 }  // namespace coreset

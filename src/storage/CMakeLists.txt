@@ -5,3 +5,7 @@ add_subdirectory(memory)
 if(CORESET_FUZZ)
   add_subdirectory(fuzz)
 endif()
+
+# GCC cannot compile Abseil's hash tables with UBSan's null pointer checks.
+set_source_files_properties(duplicate_detection.cc PROPERTIES
+  COMPILE_OPTIONS -fno-sanitize=null,nonnull-attribute,returns-nonnull-attribute)
