@@ -62,6 +62,17 @@ def test_recluster_assign_and_export_give_exact_labels(cluster, rows, tmp_path):
     assert pq.read_table(path)["label"].to_pylist() == distances[600:].argmin(axis=1).tolist()
 
 
+def test_ids_are_stored_only_at_their_site(cluster, rows):
+    table = pa.table({"user": [f"private-{index}" for index in range(len(rows))], "vector": list(rows)})
+    options = {"site": cluster.site_names[1], "config_path": cluster.config_path}
+    coreset.ingest_rows(table, dataset="users", id_column="user", **options)
+    job_id = run_job(cluster.client, dataset="users")["job_id"]
+    cluster.client.wait_for_job(cluster.client.assign_labels(job_id)["job_id"])
+    site_directory = next(node["directory"] for node in list_nodes(cluster) if node["name"] == options["site"])
+    files = filter(Path.is_file, cluster.config_path.parent.rglob("*"))
+    assert {path.is_relative_to(site_directory) for path in files if b"private-" in path.read_bytes()} == {True}
+
+
 def test_errors_have_their_types(cluster):
     client = cluster.client
     with pytest.raises(coreset.InvalidArgumentError, match="epsilon=7"):

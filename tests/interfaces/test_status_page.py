@@ -64,6 +64,10 @@ def test_page_follows_a_blocked_job_and_shows_names_as_text(page, cluster, token
     assert page.get_text("#bytes td:first-child") == "region-0\nregion-1"
     assert page.get_text("#summary h2") == page.get_text("#jobs strong") == MARKUP
     assert page.evaluate_script("document.querySelectorAll('main img, main script').length") == 0
+
+    cluster.client.wait_for_job(cluster.client.assign_labels(job_id)["job_id"])
+    page.wait_for_text("#summary", "Exact cost")
+    assert page.get_text("#summary h2") == f"{MARKUP} (assign)"
     assert page.list_events("Runtime.exceptionThrown") == page.list_events("Log.entryAdded") == []
 
 
