@@ -176,7 +176,7 @@ std::uint64_t ByteLedger::settle_call(const ByteReservation& reservation, const 
   const proto::RelayReply* reply = outcome.reply;
   if (reservation.session_id == account.stored.session_id()) {
     account.open_limits.extract(reservation.site_byte_limit);
-    if (reply == nullptr && outcome.bytes.request_state != RequestState::kUnsent) {
+    if (outcome.bytes.was_repeated || (reply == nullptr && outcome.bytes.request_state != RequestState::kUnsent)) {
       account.unanswered_limit = std::max(account.unanswered_limit, reservation.site_byte_limit);
     }
     if (reply != nullptr && reply->session_id() != reservation.session_id)

@@ -101,6 +101,17 @@ TEST_F(ByteLedgerTest, RepeatedCrashesAndLostCallsChargeOneSiteLimit) {
   expect_total_near(35 * kMegabyte, 10 * kSlackBytes);
 }
 
+TEST_F(ByteLedgerTest, SessionLostDuringRepeatedRequestIsChargedItsLimit) {
+  open_session(1);
+  proto::RelayReply reply;
+  reply.set_session_id(2);
+  ledger_->settle_call(reserve_site_bytes(20 * kMegabyte), "sample",
+                       {.bytes = {.request_state = RequestState::kAnswered, .was_repeated = true}, .reply = &reply});
+
+  expect_total_near(20 * kMegabyte);
+  EXPECT_TRUE(get_progress().bytes_are_upper_bound());
+}
+
 TEST_F(ByteLedgerTest, LostSessionIsChargedItsLimit) {
   open_session(1);
   ledger_->settle_call(reserve_site_bytes(20 * kMegabyte), "sample", {.bytes = kUnansweredCall});
