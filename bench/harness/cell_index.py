@@ -27,7 +27,7 @@ class ClusterMoments:
 
 @dataclass(frozen=True)
 class _Block:
-    """Rows of one cell: row = anchor + radius * residual, with |residual| <= 1."""
+    """Rows of one cell: row = anchor + radius * residual, with |residual| <= 1. `residuals` has a last column of 1."""
 
     anchor: FloatArray
     radius: float
@@ -46,16 +46,18 @@ class _Block:
         if len(candidates) == 1 or self.radius == 0:
             labels = np.zeros(row_count, np.int64)
         else:
-            scores = self.residuals @ (offsets.T * (-2 / self.radius)).astype(np.float32)
-            scores += ((norms - norms.min()) / self.radius**2).astype(np.float32)
-            labels = scores.argmin(axis=1)
+            factors = np.empty((len(candidates), self.residuals.shape[1]), np.float32)
+            factors[:, :-1], factors[:, -1] = offsets * (-2 / self.radius), (norms - norms.min()) / self.radius**2
+            chunk_size = max(256, 2**19 // len(candidates))  # Keeps the scores in the cache.
+            chunks = (self.residuals[start : start + chunk_size] for start in range(0, row_count, chunk_size))
+            labels = np.concatenate([(chunk @ factors.T).argmin(axis=1) for chunk in chunks])
         membership = csc_array(
             (self.weights.astype(np.float32), labels, np.arange(row_count + 1)), (len(candidates), row_count)
         )
         weights = np.asarray(np.bincount(labels, self.weights, len(candidates)), np.float64)
         owners = np.flatnonzero(weights)
         weights, offsets = weights[owners], offsets[owners]
-        sums = (membership @ self.residuals)[owners].astype(np.float64) * self.radius
+        sums = (membership @ self.residuals)[owners, :-1].astype(np.float64) * self.radius
         costs = np.bincount(labels, self.weighted_costs)[owners] + weights * norms[owners]
         costs -= 2 * np.einsum("ij,ij->i", sums, offsets)
         return candidates[owners], ClusterMoments(weights, sums - weights[:, None] * offsets, np.maximum(costs, 0))
@@ -77,7 +79,8 @@ class CellIndex:
 
         def build_block(row_indexes: IndexArray) -> _Block:
             anchor, radius = anchors[labels[row_indexes[0]]], float(np.sqrt(costs[row_indexes[-1]]))
-            residuals = ((points[row_indexes] - anchor) / (radius or 1)).astype(np.float32)
+            residuals = np.ones((len(row_indexes), len(anchor) + 1), np.float32)
+            residuals[:, :-1] = (points[row_indexes] - anchor) / (radius or 1)
             row_weights = np.ones(len(row_indexes)) if weights is None else weights[row_indexes]
             return _Block(anchor, radius, residuals, row_weights, row_weights * costs[row_indexes])
 
