@@ -3,13 +3,16 @@
 import numpy as np
 import pytest
 
-from harness.data_kinds import DATA_KINDS, Shape, generate_dataset
+from harness.data_kinds import DATA_KINDS, generate_dataset
+from harness.datasets import Shape
 from harness.evaluation import ATTACK_STEP_COUNT, check_output, evaluate_output
 from harness.product import DEFAULT_EPSILON
+from harness.structured_kinds import STRUCTURED_KINDS
 
 SEEDS = range(20)
 ZERO_COST_KINDS = ["fewer_distinct_rows_than_k", "one_distinct_row"]
-SYNTHETIC_KINDS = [kind for kind in DATA_KINDS if kind not in (*ZERO_COST_KINDS, "fashion_mnist", "image_patches")]
+SEPARATELY_TESTED_KINDS = [*ZERO_COST_KINDS, *STRUCTURED_KINDS, "fashion_mnist", "image_patches", "nightly"]
+SYNTHETIC_KINDS = [kind for kind in DATA_KINDS if kind not in SEPARATELY_TESTED_KINDS]
 SWEEP_KINDS = ["unclustered", "outlier_site"]
 
 

@@ -6,8 +6,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from harness.data_kinds import Shape, generate_dataset
-from harness.datasets import FASHION_MNIST_DIRECTORY, Dataset, split_unevenly
+from harness.data_kinds import generate_dataset
+from harness.datasets import FASHION_MNIST_DIRECTORY, Dataset, Shape, split_unevenly
 from harness.evaluation import check_output, evaluate_output
 from harness.product import ARRAY_FILE_NAMES, DEFAULT_EPSILON, read_input, run_command, run_job
 

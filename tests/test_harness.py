@@ -7,13 +7,14 @@ from sklearn.cluster import KMeans
 
 from harness.baseline import fit_centers, run_lloyd
 from harness.cell_index import CellIndex
-from harness.data_kinds import DATA_KINDS, Shape, generate_dataset
+from harness.data_kinds import DATA_KINDS, generate_dataset
+from harness.datasets import Shape
 from harness.evaluation import evaluate_output
 from harness.oracle import assign_rows, compute_cost
 from harness.product import JobOutput
 
 SMALL_SHAPE = Shape(row_count=4000, dimension=16, k=12)
-SYNTHETIC_KINDS = [kind for kind in DATA_KINDS if kind != "fashion_mnist"]
+SYNTHETIC_KINDS = [kind for kind in DATA_KINDS if kind not in ("fashion_mnist", "nightly")]
 
 
 @pytest.mark.parametrize("kind", SYNTHETIC_KINDS)

@@ -5,7 +5,8 @@ import pytest
 from sklearn.cluster import KMeans
 
 from harness.baseline import fit_centers
-from harness.data_kinds import Shape, generate_dataset
+from harness.data_kinds import generate_dataset
+from harness.datasets import Shape
 from harness.evaluation import MAX_COST_RATIO
 from harness.oracle import compute_cost
 from harness.product import DEFAULT_EPSILON, run_command

@@ -2,33 +2,27 @@
 
 import argparse
 from collections.abc import Callable
-from dataclasses import dataclass, replace
+from dataclasses import replace
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import numpy as np
 
 from harness.arrays import FloatArray, compute_squared_norms
 from harness.datasets import (
     Dataset,
+    Random,
+    Shape,
     compute_zipf_shares,
     divide_rows,
     load_fashion_mnist,
     load_image_patches,
     split_unevenly,
 )
+from harness.product import read_input, run_command
+from harness.structured_kinds import STRUCTURED_KINDS
 
-
-@dataclass(frozen=True)
-class Shape:
-    """The defaults give 10,000 rows per center, so that rows are sampled, and a dimension above the sketch's."""
-
-    row_count: int = 120_000
-    dimension: int = 48
-    k: int = 12
-
-
-Random = np.random.Generator
-DATA_KINDS: dict[str, Callable[[Shape, Random], Dataset]] = {}
+DATA_KINDS: dict[str, Callable[[Shape, Random], Dataset]] = dict(STRUCTURED_KINDS)
 
 
 def _register_kind(generator: Callable[[Shape, Random], Dataset]) -> Callable[[Shape, Random], Dataset]:
@@ -243,6 +237,19 @@ def generate_fashion_mnist(shape: Shape, _random: Random) -> Dataset:
 def generate_image_patches(shape: Shape, random: Random) -> Dataset:
     """The dimension is rounded to a square."""
     return split_unevenly(load_image_patches(shape.row_count, random, round(shape.dimension**0.5)), shape.k)
+
+
+@_register_kind
+def generate_nightly(shape: Shape, random: Random) -> Dataset:
+    """The output of `coreset generate` on 16 sites."""
+    with TemporaryDirectory() as directory:
+        options = {"rows": shape.row_count, "dimension": shape.dimension, "k": shape.k, "seed": random.integers(2**31)}
+        run_command("generate", sites=16, output_directory=directory, environment=None, **options)
+        site_sizes = [
+            [len(np.load(path, mmap_mode="r")) for path in sorted(region.glob("*/rows.npy"))]
+            for region in sorted(Path(directory).glob("*/"))
+        ]
+        return Dataset(read_input(Path(directory)), site_sizes, shape.k)
 
 
 def main() -> None:

@@ -16,6 +16,17 @@ PHOTOGRAPH_NAMES = (
     *("hubble_deep_field", "immunohistochemistry", "moon", "retina", "rocket"),
 )
 
+Random = np.random.Generator
+
+
+@dataclass(frozen=True)
+class Shape:
+    """The defaults give 10,000 rows per center, so that rows are sampled, and a dimension above the sketch's."""
+
+    row_count: int = 120_000
+    dimension: int = 48
+    k: int = 12
+
 
 @dataclass(frozen=True)
 class Dataset:

@@ -6,11 +6,13 @@ import subprocess
 from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import Any
 
 import numpy as np
 
-from harness.arrays import FloatArray
+from harness.arrays import FloatArray, get_thread_count
+from harness.datasets import Dataset
 
 BINARY_DIRECTORY = Path(os.environ.get("CORESET_BINARY_DIRECTORY", Path(__file__).parents[2] / "build" / "bin"))
 ARRAY_FILE_NAMES = ("coreset_points.npy", "coreset_weights.npy", "centers.npy")
@@ -62,6 +64,14 @@ def read_output(output_directory: Path) -> JobOutput:
 def run_job(input_directory: Path, output_directory: Path, **options: Any) -> JobOutput:
     run_command("run", input_directory, output_directory=output_directory, **options)
     return read_output(output_directory)
+
+
+def run_dataset(dataset: Dataset, **options: Any) -> JobOutput:
+    """Runs one job on `dataset` in a temporary directory."""
+    with TemporaryDirectory() as directory:
+        dataset.write_sites(Path(directory, "input"))
+        defaults = {"k": dataset.k, "threads": max(2, get_thread_count())}
+        return run_job(Path(directory, "input"), Path(directory, "output"), **(defaults | options))
 
 
 def read_input(input_directory: Path) -> FloatArray:

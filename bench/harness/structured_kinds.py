@@ -1,0 +1,83 @@
+"""Data with fine structure inside a k-means cluster, which a quantizer or a sample size chosen per cluster can miss."""
+
+from collections.abc import Callable
+from functools import partial
+
+import numpy as np
+
+from harness.arrays import FloatArray
+from harness.datasets import Dataset, Random, Shape, compute_zipf_shares, split_unevenly
+
+
+def _draw_normal(random: Random, row_count: int, dimension: int) -> FloatArray:
+    return random.standard_normal((row_count, dimension), np.float32)
+
+
+def generate_subspaces(rank: int, centers_per_cluster: int, shape: Shape, random: Random) -> Dataset:
+    """Separated clusters of equal size, each Gaussian in its own random subspace."""
+    rank, clusters = min(rank, shape.dimension), []
+    for indexes in np.array_split(np.arange(shape.row_count), max(1, shape.k // centers_per_cluster)):
+        basis = _draw_normal(random, rank, shape.dimension) / rank**0.5
+        clusters.append(_draw_normal(random, len(indexes), rank) @ basis + 3 * _draw_normal(random, 1, shape.dimension))
+    return split_unevenly(random.permutation(np.concatenate(clusters)), shape.k)
+
+
+def generate_equidistant_clusters(clusters_per_center: float, radius: float, shape: Shape, random: Random) -> Dataset:
+    """Nearly equidistant clusters of equal size. With radius=0 they are duplicates.
+
+    A good solution gives k - 1 clusters their own center and merges all others into one cell, which looks isotropic.
+    Any other choice of k - 1 clusters is about as good, and exposes the quantization error of that cell's rows.
+    """
+    means = _draw_normal(random, round(clusters_per_center * shape.k), shape.dimension)
+    means *= shape.dimension**0.5 / np.linalg.norm(means, axis=1, keepdims=True)
+    points = means[random.integers(len(means), size=shape.row_count)]
+    return split_unevenly(points + radius * _draw_normal(random, shape.row_count, shape.dimension), shape.k)
+
+
+def generate_nested_clusters(subcluster_count: int, shape: Shape, random: Random) -> Dataset:
+    """k / 2 separated clusters, each made of `subcluster_count` tight ones."""
+    means = np.repeat(3 * _draw_normal(random, max(1, shape.k // 2), shape.dimension), subcluster_count, axis=0)
+    means += _draw_normal(random, len(means), shape.dimension)
+    points = means[random.integers(len(means), size=shape.row_count)]
+    return split_unevenly(points + 0.02 * _draw_normal(random, shape.row_count, shape.dimension), shape.k)
+
+
+def generate_structured_minority(share: float, shape: Shape, random: Random) -> Dataset:
+    """Isotropic rows, and a `share` of rows in 2k tight clusters that hold half of the cost."""
+    points = _draw_normal(random, shape.row_count, shape.dimension)
+    means = _draw_normal(random, 2 * shape.k, shape.dimension) * ((1 - share) / share) ** 0.5
+    indexes = np.flatnonzero(random.random(shape.row_count) < share)
+    points[indexes] = 0.05 * points[indexes] + means[random.integers(len(means), size=len(indexes))]
+    return split_unevenly(points, shape.k)
+
+
+def generate_one_hot(field_count: int, noise: float, shape: Shape, random: Random) -> Dataset:
+    """`field_count` one-hot fields with mildly skewed categories, plus Gaussian noise of norm `noise`."""
+    points = _draw_normal(random, shape.row_count, shape.dimension) * (noise / shape.dimension**0.5)
+    for columns in np.array_split(np.arange(shape.dimension), min(field_count, shape.dimension)):
+        categories = random.choice(columns, shape.row_count, p=compute_zipf_shares(len(columns), 0.25))
+        points[np.arange(shape.row_count), categories] += 1
+    return split_unevenly(points, shape.k)
+
+
+def generate_ulp_clusters(ulp_count: float, shape: Shape, random: Random) -> Dataset:
+    """Clusters whose standard deviation is `ulp_count` float32 units in the last place, which is 1 in [2^23, 2^24)."""
+    means = random.uniform(1.1, 1.9, (max(1, shape.k * 4 // 5), shape.dimension)) * 2**23
+    points = means[random.integers(len(means), size=shape.row_count)]
+    return split_unevenly(points + ulp_count * _draw_normal(random, shape.row_count, shape.dimension), shape.k)
+
+
+STRUCTURED_KINDS: dict[str, Callable[[Shape, Random], Dataset]] = {
+    **{
+        f"rank_{rank}_split_{count}": partial(generate_subspaces, rank, count)
+        for rank in (2, 8, 32, 128)
+        for count in (2, 16)
+    },
+    **{f"equidistant_{count:g}k": partial(generate_equidistant_clusters, count, 0.02) for count in (1.25, 2, 4, 16)},
+    **{f"distinct_rows_{count}k": partial(generate_equidistant_clusters, count, 0) for count in (2, 10, 50)},
+    **{f"nested_{count}": partial(generate_nested_clusters, count) for count in (4, 32, 256)},
+    **{f"minority_{percent}_percent": partial(generate_structured_minority, percent / 100) for percent in (1, 20)},
+    "one_hot_noisy": partial(generate_one_hot, 1, 0.05),
+    **{f"one_hot_{count}_fields": partial(generate_one_hot, count, 0) for count in (2, 8)},
+    **{f"ulp_{count:g}": partial(generate_ulp_clusters, count) for count in (0.5, 1, 3)},
+}
