@@ -233,6 +233,8 @@ class Run {
       scheduler_.wait_until([&] { return client_count_ == 0; });
       faults_.restore_nodes();
       scheduler_.wait_until([&] { return client_count_ == 0 && !is_ingesting_; });
+      // A submission that got an error has been reported already.
+      std::erase_if(submissions_, [](const auto& entry) { return entry.second.job_id.empty(); });
       wait_for_releases();
       scheduler_.sleep_for(kDrainTime);
       try {
