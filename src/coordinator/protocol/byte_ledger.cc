@@ -184,7 +184,7 @@ std::uint64_t ByteLedger::settle_call(const ByteReservation& reservation, const 
   }
   if (reply == nullptr || reply->session_id() != account.stored.session_id()) return 0;
 
-  if (reply->has_payload()) account.unanswered_limit = 0;
+  if (outcome.has_finished_sites) account.unanswered_limit = 0;
   is_upper_bound_ |= reply->site_traffic().is_upper_bound();
   // Replies may arrive out of order.
   const std::uint64_t added_bytes =

@@ -39,13 +39,15 @@ struct CallOutcome {
   ByteCount bytes;
   std::uint64_t lost_bytes = 0;              // A bound on what the relay sent in vain.
   const proto::RelayReply* reply = nullptr;  // Null if the call failed.
+  // Whether the reply shows that no earlier request has a site left to call.
+  bool has_finished_sites = false;
 };
 
 // Counts a job's bytes and enforces its budget across retries and restarts. Thread-safe.
 //
 // Invariant: the stored ledger, including its unconfirmed bytes, is at least what has been sent, because a reservation
-// is stored before its call starts. A session with an unanswered call is charged that call's limit until it returns a
-// payload, which shows that no earlier request has a site left to call.
+// is stored before its call starts. A session with an unanswered call is charged that call's limit until a later call
+// ends with has_finished_sites.
 class ByteLedger {
  public:
   ByteLedger(const proto::JobSpecification& specification, JobContext& context);

@@ -43,7 +43,9 @@ class ByteLedgerTest : public testing::Test {
     proto::LinkBytes& link = *reply.mutable_site_traffic()->add_steps();
     link.set_step("sample");
     link.set_upstream_bytes(site_bytes);
-    ledger_->settle_call(reservation, "sample", {.bytes = {100, 200, RequestState::kAnswered}, .reply = &reply});
+    ledger_->settle_call(
+        reservation, "sample",
+        {.bytes = {100, 200, RequestState::kAnswered}, .reply = &reply, .has_finished_sites = has_payload});
   }
 
   void open_session(std::uint64_t session_id) { answer_call(reserve_site_bytes(0), session_id, 0, false); }

@@ -19,6 +19,11 @@ constexpr Milliseconds kMaxProbeInterval{20'000};
 // Another relay must fetch the reservoir again, so one failure is no reason to change.
 constexpr std::uint32_t kFailoverFailureCount = 2;
 
+// Every operation but deliver needs what all earlier ones needed from the sites.
+bool has_finished_sites(const proto::RelayRequest& request, const proto::RelayReply& reply) {
+  return reply.has_payload() && !request.has_deliver();
+}
+
 proto::RelayReply parse_reply(const std::string& relay, std::string_view bytes) {
   auto reply = parse_message<proto::RelayReply>(bytes);
   const std::uint64_t requested_bytes =
@@ -185,14 +190,15 @@ std::optional<proto::RelayReply> RegionClient::attempt_call(const std::string& s
     handle_relay_failure(error, bytes, log_size, retry);
     return std::nullopt;
   }
-  const std::uint64_t spent_bytes = operation_.ledger.settle_call(reservation, step, {.bytes = bytes, .reply = &reply});
+  const std::uint64_t spent_bytes = operation_.ledger.settle_call(
+      reservation, step, {.bytes = bytes, .reply = &reply, .has_finished_sites = has_finished_sites(request, reply)});
   call.site_bytes -= std::min(call.site_bytes, spent_bytes);
 
   const std::lock_guard lock(mutex_);
   std::size_t& relay_log_size = relay_log_sizes_[retry.relay_index];
   relay_log_size = reply.has_log_size() ? reply.log_size() : std::max(relay_log_size, log_size);
   if (reply.session_id() != reservation.session_id) call.site_bytes = std::max(call.site_bytes, recovery_bytes_);
-  if (reply.has_payload()) probe_origin_index_.reset();
+  if (has_finished_sites(request, reply)) probe_origin_index_.reset();
   return reply;
 }
 
@@ -207,10 +213,8 @@ std::string RegionClient::call_relay(const std::string& step, RegionCall call, s
     if (was_relay_blocking || (retry.has_reported_blockage && reply->has_payload())) {
       operation_.progress.set_blocking_nodes(region_.name(), {});
     }
-    if (reply->has_payload()) {
-      blocked_sites_.clear_sites();
-      return std::move(*reply->mutable_payload());
-    }
+    if (has_finished_sites(call.request, *reply)) blocked_sites_.clear_sites();
+    if (reply->has_payload()) return std::move(*reply->mutable_payload());
     call.payload_bytes = std::max(call.payload_bytes, reply->payload_size_bytes());
     call.site_bytes = std::max(call.site_bytes, 2 * blockage.denied_bytes());
     retry.min_site_bytes = blockage.max_denied_bytes();

@@ -101,6 +101,7 @@ std::string Network::run_exchange(Process& caller, const std::shared_ptr<Exchang
     if (options.stop_token.stop_requested()) throw Error(ErrorCode::kCancelled, "the call to {} was cancelled", node);
   };
   const auto fail_call = [&](bool is_timeout) {
+    connections_.erase({caller.get_node().name, node});
     caller.sleep_for(is_timeout ? config_.limits.progress_timeout : draw_latency(call, 0), options.stop_token);
     check_not_cancelled();
     return Error(ErrorCode::kUnavailable, "cannot reach {}: {}", node, is_timeout ? "timeout" : "connection failed");
@@ -119,8 +120,11 @@ std::string Network::run_exchange(Process& caller, const std::shared_ptr<Exchang
     if (compute_checksum(node) % 2 == 0) send_bytes(kClientHelloBytes);
     throw fail_call(false);
   }
-  // Only a connection from before the partition gets as far as the request.
-  if (is_partitioned() && random.draw_index(2) == 0) throw fail_call(true);
+  // A new connection to a silent node fails in its handshake, so only a pooled one gets as far as the request.
+  if ((server->is_paused() || is_partitioned()) && !connections_.contains({caller.get_node().name, node})) {
+    if (!is_partitioned()) send_bytes(kClientHelloBytes);
+    throw fail_call(true);
+  }
 
   send_bytes(exchange->request.size() + kFramingBytes);
   byte_count.request_state = RequestState::kSent;
@@ -160,6 +164,7 @@ std::string Network::run_exchange(Process& caller, const std::shared_ptr<Exchang
   }
   byte_count.received += exchange->reply.size() + kFramingBytes;
   byte_count.request_state = RequestState::kAnswered;
+  connections_.emplace(caller.get_node().name, node);
   if (exchange->error_code) throw Error(*exchange->error_code, "{}", exchange->reply);
   return std::move(exchange->reply);
 }

@@ -84,6 +84,7 @@ class Network {
   Hooks hooks_;
   std::map<std::string, std::shared_ptr<ServerProcess>> servers_;
   std::multiset<std::pair<std::string, std::string>> blocked_links_;
+  std::set<std::pair<std::string, std::string>> connections_;  // A failed call closes its caller's pool for the node.
   std::map<std::string, ByteBudget> carried_bytes_;
   std::map<std::string, std::size_t> open_call_counts_;
 };
