@@ -132,10 +132,10 @@ class DiskFaultDriver:
         with self._record_fault("damage_sketches"):
             for path in sorted(self._store.glob("dataset-*/*.sketch")):
                 content = bytearray(path.read_bytes())
-                offset = int(self._random.integers(len(content)))
+                offset = int(self._random.random() * len(content))
                 path.unlink()  # Overwriting a sketch in place during a job is documented as unsafe.
                 mode = self._random.choice(["delete", "truncate", "flip"])
-                if mode != "delete":
+                if mode != "delete" and content:  # An earlier fault may have left the file empty.
                     content[offset] ^= 0x40
                     damaged_path = self._store.with_name("damaged.sketch")
                     damaged_path.write_bytes(content[:offset] if mode == "truncate" else content)
