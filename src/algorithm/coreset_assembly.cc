@@ -11,6 +11,7 @@ namespace coreset {
 namespace {
 
 constexpr std::size_t kBlockRowCount = 8192;
+constexpr std::size_t kBatchRowCount = 65536;
 
 }  // namespace
 
@@ -24,13 +25,15 @@ void CoresetAssembly::add_rows(const DecodedRows& rows, MatrixView anchors) {
   for (const std::uint32_t anchor : rows.anchor_indexes) anchors_.push_back(anchors.get_row(anchor).data());
 }
 
-void CoresetAssembly::assign_rows(MatrixView partition_centers) {
-  const std::size_t first = assignment_.labels.size();
-  if (first == weights_.size()) return;
-  NearestCenterTracker tracker(get_points().slice_rows(first, weights_.size() - first));
-  const Assignment& added = tracker.assign(partition_centers);
-  assignment_.labels.append_range(added.labels);
-  assignment_.costs.append_range(added.costs);
+void CoresetAssembly::assign_rows(MatrixView partition_centers, bool includes_remainder) {
+  for (std::size_t first = assignment_.labels.size(); first < weights_.size(); first += kBatchRowCount) {
+    const std::size_t row_count = std::min(kBatchRowCount, weights_.size() - first);
+    if (row_count < kBatchRowCount && !includes_remainder) return;
+    NearestCenterTracker tracker(get_points().slice_rows(first, row_count));
+    const Assignment& added = tracker.assign(partition_centers);
+    assignment_.labels.append_range(added.labels);
+    assignment_.costs.append_range(added.costs);
+  }
 }
 
 std::vector<double> CoresetAssembly::measure_costs(const CoresetCandidate& candidate,

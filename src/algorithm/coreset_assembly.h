@@ -36,9 +36,9 @@ class CoresetAssembly {
   [[nodiscard]] const std::vector<double>& get_weights() const { return weights_; }
   [[nodiscard]] const Assignment& get_assignment() const { return assignment_; }
 
-  // Assigns the rows added since the last call, which had the same centers unless clear_assignment came between.
-  void assign_rows(MatrixView partition_centers);
-  void clear_assignment() { assignment_ = {}; }
+  // Assigns added rows in batches of a fixed size, so that the result does not depend on when it is called. A last,
+  // smaller batch waits until `includes_remainder`. Every call has the same `partition_centers`.
+  void assign_rows(MatrixView partition_centers, bool includes_remainder);
 
   // Requires that all rows are assigned. The weights sum to `point_count`.
   [[nodiscard]] CoresetCandidate build_candidate(const RefinementResult& reservoirs, bool is_calibrated,

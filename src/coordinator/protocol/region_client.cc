@@ -224,7 +224,7 @@ std::string RegionClient::call_relay(const std::string& step, RegionCall call, s
 
 std::vector<std::string> call_regions(JobOperation& operation, const RegionClients& regions, const std::string& step,
                                       const std::string& checkpoint_key,
-                                      const std::function<std::optional<RegionCall>(std::size_t)>& make_call) {
+                                      const std::function<RegionCall(std::size_t)>& make_call) {
   JobContext& context = operation.dependencies.context;
   operation.check_running();
   if (const auto stored = checkpoint_key.empty() ? std::nullopt : context.load_blob(checkpoint_key)) {
@@ -234,11 +234,8 @@ std::vector<std::string> call_regions(JobOperation& operation, const RegionClien
   }
   std::vector<std::string> payloads(regions.size());
   run_concurrently(operation.dependencies.runtime, regions.size(), regions.size(), [&](std::size_t index) {
-    operation.run_task([&] {
-      if (std::optional<RegionCall> call = make_call(index)) {
-        payloads[index] = regions[index]->call_relay(step, std::move(*call), regions[index]->get_log_size());
-      }
-    });
+    operation.run_task(
+        [&] { payloads[index] = regions[index]->call_relay(step, make_call(index), regions[index]->get_log_size()); });
   });
   if (!checkpoint_key.empty()) {
     proto::StepCheckpoint checkpoint;

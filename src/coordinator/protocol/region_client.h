@@ -71,11 +71,10 @@ class RegionClient {
 
 using RegionClients = std::vector<std::unique_ptr<RegionClient>>;
 
-// Calls every region for which make_call(region_index) returns a call, concurrently, and returns the payloads; a
-// region that was not called has an empty one. The payloads are stored under `checkpoint_key`, and a job that resumes
-// takes them from there. An empty key stores nothing.
+// Sends make_call(region_index) to every region, concurrently, and returns the payloads. They are stored under
+// `checkpoint_key`, and a job that resumes takes them from there. An empty key stores nothing.
 std::vector<std::string> call_regions(JobOperation& operation, const RegionClients& regions, const std::string& step,
                                       const std::string& checkpoint_key,
-                                      const std::function<std::optional<RegionCall>(std::size_t)>& make_call);
+                                      const std::function<RegionCall(std::size_t)>& make_call);
 
 }  // namespace coreset

@@ -1,6 +1,7 @@
 #include "coordinator/protocol/summary_steps.h"
 
 #include <algorithm>
+#include <atomic>
 #include <deque>
 #include <numeric>
 
@@ -41,12 +42,12 @@ class SummarySteps {
 
   proto::JobResult run_steps(const CenterSolver& solve_centers) {
     start_attempt();
-    const std::vector<double> solver_weights = receive_parts(true, {});
+    const std::vector<double> solver_weights = receive_parts(true);
     operation_.progress.start_step("solve");
     const MatrixView points = assembly_.get_points();
     const Matrix centers = solve_centers(points, solver_weights);
-    assembly_.assign_rows(centers);
-    ClusterMoments moments = compute_cluster_moments(points, solver_weights, assembly_.get_assignment(), centers);
+    const ClusterMoments moments =
+        compute_cluster_moments(points, solver_weights, NearestCenterTracker(points).assign(centers), centers);
     operation_.progress.finish_step("solve");
 
     if (coreset_plans_.front().is_complete()) {
@@ -55,7 +56,6 @@ class SummarySteps {
       normalize_weights(candidate.weights, static_cast<double>(job_.row_count()));
       return store_result(candidate, centers, moments.weights, moments.costs);
     }
-    assembly_.clear_assignment();
     const RefinementResult reservoirs = refine_centers(centers, moments);
     const CoresetCandidate candidate = choose_candidate(reservoirs);
     return store_result(candidate, reservoirs.moments.means, reservoirs.moments.weights,
@@ -70,9 +70,9 @@ class SummarySteps {
       *stored_.add_samples() = transfer.get_sample(region);
   }
 
-  // Adds the current attempt's solver parts, or its other parts, as they arrive, and assigns them to
-  // `partition_centers` if there are any. Returns the weights that make these parts stand for all rows.
-  std::vector<double> receive_parts(bool are_solver_parts, MatrixView partition_centers) {
+  // Adds the current attempt's solver parts, or its other parts, as they arrive. Returns the weights that make the
+  // solver parts stand for all rows.
+  std::vector<double> receive_parts(bool are_solver_parts) {
     std::vector<double> solver_weights;
     const int max_part_count =
         std::ranges::max_element(coreset_plans_, {}, &proto::CoresetPlan::part_ends_size)->part_ends_size();
@@ -92,7 +92,7 @@ class SummarySteps {
           const double factor = is_priority ? 1 : 1 / get_solver_fraction(plan);
           for (const double weight : rows.weights) solver_weights.push_back(weight * factor);
         }
-        if (partition_centers.row_count > 0) assembly_.assign_rows(partition_centers);
+        if (has_partition_centers_) assembly_.assign_rows(partition_centers_, false);
       }
     }
     return solver_weights;
@@ -112,21 +112,30 @@ class SummarySteps {
     return refinement.finish_round(replies);
   }
 
-  // Also receives the remaining parts, and assigns every row to the final round's centers while that round runs.
+  // Meanwhile decodes the remaining parts, and assigns their rows as soon as the final round's centers are known.
   RefinementResult refine_centers(MatrixView centers, const ClusterMoments& moments) {
     operation_.progress.start_step("refine");
     CenterRefinement refinement(centers, moments, regions_.size());
+    Runtime& runtime = operation_.dependencies.runtime;
     std::uint32_t round = 0;
-    while (!refinement.get_update().is_final()) run_round(refinement, round++);
+    const std::shared_future<void> early_rounds = runtime.start_task([&] {
+      operation_.run_task([&] {
+        while (!refinement.get_update().is_final()) run_round(refinement, round++);
+        partition_centers_ = Matrix(refinement.get_centers());
+        has_partition_centers_ = true;
+      });
+    });
     std::optional<RefinementResult> result;
-    run_concurrently(operation_.dependencies.runtime, 2, 2, [&](std::size_t task) {
+    run_concurrently(runtime, 2, 2, [&](std::size_t task) {
       operation_.run_task([&] {
         if (task == 0) {
+          early_rounds.get();
           result = run_round(refinement, round);
           operation_.progress.finish_step("refine");
         } else {
-          assembly_.assign_rows(refinement.get_centers());
-          receive_parts(false, refinement.get_centers());
+          receive_parts(false);
+          early_rounds.get();
+          assembly_.assign_rows(partition_centers_, true);
         }
       });
     });
@@ -154,8 +163,9 @@ class SummarySteps {
             operation_.specification.job_id(), errors, max_error);
       }
       start_attempt();
-      receive_parts(true, reservoirs.partition_centers);
-      receive_parts(false, reservoirs.partition_centers);
+      receive_parts(true);
+      receive_parts(false);
+      assembly_.assign_rows(partition_centers_, true);
     }
   }
 
@@ -216,6 +226,8 @@ class SummarySteps {
   std::vector<std::size_t> log_sizes_;
   std::deque<CoresetTransfer> transfers_;  // One per attempt.
   CoresetAssembly assembly_;
+  Matrix partition_centers_;  // Constant once has_partition_centers_ is set.
+  std::atomic<bool> has_partition_centers_ = false;
   proto::StoredResult stored_;
 };
 
