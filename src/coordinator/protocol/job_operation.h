@@ -26,9 +26,12 @@ class JobOperation {
   [[nodiscard]] std::stop_token get_stop_token() const { return stop_source_.get_token(); }
   void stop_tasks() { stop_source_.request_stop(); }
 
+  // Once the operation has stopped, rethrows its first failure, or throws kCancelled if there was none.
   void check_running() const {
-    if (stop_source_.stop_requested())
-      throw Error(ErrorCode::kCancelled, "job_id={} was cancelled", specification.job_id());
+    if (!stop_source_.stop_requested()) return;
+    const std::lock_guard lock(mutex_);
+    if (first_failure_) std::rethrow_exception(first_failure_);
+    throw Error(ErrorCode::kCancelled, "job_id={} was cancelled", specification.job_id());
   }
 
   // Runs `task`. If it throws, stops the other tasks and rethrows the operation's first failure.
@@ -53,7 +56,7 @@ class JobOperation {
  private:
   std::stop_source stop_source_;
   std::stop_callback<std::function<void()>> stop_callback_;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::exception_ptr first_failure_;
 };
 

@@ -155,5 +155,20 @@ TEST_F(RegionClientTest, ReplyWithoutOutcomeOrWithImpossibleSizeIsRefused) {
   EXPECT_THAT(call_once, throws_error(ErrorCode::kResourceExhausted, "byte budget"));
 }
 
+TEST(JobOperationTest, FailureOfBackgroundTaskIsReportedInsteadOfCancellation) {
+  const proto::JobSpecification specification;
+  VirtualTimeRuntime runtime;
+  TestCluster cluster(runtime);
+  MemoryJobContext context;
+  const JobDependencies dependencies{.transport = cluster, .runtime = runtime, .context = context};
+  ByteLedger ledger(specification, context);
+  ProgressTracker progress(runtime);
+  JobOperation operation(specification, dependencies, ledger, progress);
+
+  EXPECT_THROW(operation.run_task([] { throw Error(ErrorCode::kDeadlineExceeded, "blocked"); }), Error);
+
+  EXPECT_THAT([&] { operation.check_running(); }, throws_error(ErrorCode::kDeadlineExceeded, "blocked"));
+}
+
 }  // namespace
 }  // namespace coreset
