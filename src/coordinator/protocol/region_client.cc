@@ -133,9 +133,10 @@ void RegionClient::handle_site_blockage(const proto::SiteBlockage& blockage, Ret
 
   // The fault may be in the relay's own links. If every relay is blocked, the job returns to the one that has its data.
   const std::lock_guard lock(mutex_);
-  // A relay whose calls were denied has not tried yet.
-  if (relay_index_ != retry.relay_index || region_.relays_size() == 1 || blockage.denied_bytes() > 0) return;
+  if (relay_index_ != retry.relay_index || region_.relays_size() == 1) return;
   if (probe_origin_index_ == relay_index_) probe_origin_index_.reset();
+  // A probed relay whose calls were denied has not tried yet.
+  if (probe_origin_index_ && blockage.denied_bytes() > 0) return;
   if (!probe_origin_index_) {
     const Milliseconds interval = std::min(site_timeout_ / 4, kMaxProbeInterval);
     if (duration < interval || now < next_probe_time_) return;
@@ -216,7 +217,8 @@ std::string RegionClient::call_relay(const std::string& step, RegionCall call, s
     if (has_finished_sites(call.request, *reply)) blocked_sites_.clear_sites();
     if (reply->has_payload()) return std::move(*reply->mutable_payload());
     call.payload_bytes = std::max(call.payload_bytes, reply->payload_size_bytes());
-    call.site_bytes = std::max(call.site_bytes, 2 * blockage.denied_bytes());
+    // Added, because calls to dead sites may hold all of the previous limit again.
+    call.site_bytes += 2 * blockage.denied_bytes();
     retry.min_site_bytes = blockage.max_denied_bytes();
     if (blockage.sites_size() > 0) handle_site_blockage(blockage, retry);
   }
