@@ -11,6 +11,7 @@ from typing import Any
 
 from harness.accuracy_case import Case, measure_case
 from harness.accuracy_suites import SUITES
+from harness.product import CommandError
 
 TABLE_HEADER = (
     "| Data | Rows x d | k | ε | Search | Coreset rows | Worst error | Cost ratio | Lloyd gain |\n"
@@ -21,7 +22,10 @@ TABLE_HEADER = (
 def load_or_measure(output_directory: Path, case: Case) -> dict[str, Any]:
     path = output_directory / f"{case.name}.json"
     if not path.exists():
-        path.write_text(json.dumps(measure_case(case, output_directory / "baselines")))
+        try:
+            path.write_text(json.dumps(measure_case(case, output_directory / "baselines")))
+        except CommandError as error:  # It cannot be pickled, and does not name the case.
+            raise RuntimeError(f"case={case.name}: {error}") from None
     result: dict[str, Any] = json.loads(path.read_text())
     return result
 

@@ -61,8 +61,11 @@ def generate_one_hot(field_count: int, noise: float, shape: Shape, random: Rando
 
 
 def generate_ulp_clusters(ulp_count: float, shape: Shape, random: Random) -> Dataset:
-    """Clusters whose standard deviation is `ulp_count` float32 units in the last place, which is 1 in [2^23, 2^24)."""
-    means = random.uniform(1.1, 1.9, (max(1, shape.k * 4 // 5), shape.dimension)) * 2**23
+    """Clusters whose standard deviation is `ulp_count` float32 units in the last place, which is 1 in [2^23, 2^24).
+
+    The means are integers, so that float32 centers can represent them.
+    """
+    means = random.integers(9_000_000, 16_000_000, (max(1, shape.k * 4 // 5), shape.dimension))
     points = means[random.integers(len(means), size=shape.row_count)]
     return split_unevenly(points + ulp_count * _draw_normal(random, shape.row_count, shape.dimension), shape.k)
 
