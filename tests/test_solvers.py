@@ -1,5 +1,7 @@
 """`coreset solve` on its own, and another library's solver on an exported coreset."""
 
+import re
+
 import numpy as np
 import pytest
 from sklearn.cluster import KMeans
@@ -9,7 +11,7 @@ from harness.data_kinds import generate_dataset
 from harness.datasets import Shape
 from harness.evaluation import MAX_COST_RATIO
 from harness.oracle import compute_cost
-from harness.product import DEFAULT_EPSILON, run_command
+from harness.product import DEFAULT_EPSILON, CommandError, run_command
 
 
 @pytest.mark.parametrize("kind", ["mixture", "overlapping_clusters", "distant_tight_clusters", "overflowing_squares"])
@@ -27,6 +29,27 @@ def test_solve_matches_the_weighted_baseline(tmp_path, kind):
     baseline_costs = [compute_cost(points, fit_centers(points, weights, k, random), weights) for _ in range(3)]
     assert len(np.unique(centers, axis=0)) == k
     assert compute_cost(points, centers, weights) <= MAX_COST_RATIO * np.median(baseline_costs)
+
+
+@pytest.mark.parametrize(
+    ("points", "expected_message"),
+    [
+        (np.array([[0.0], [np.nan], [2.0]]), "row 1: column 0 is NaN"),
+        (1e12 + np.random.default_rng(0).random((1000, 1)), "float32 cannot resolve"),
+        (np.zeros((1, 1)), "k=2 exceeds row_count=1"),
+    ],
+)
+def test_solve_refuses_invalid_points_and_suggests_only_its_own_options(tmp_path, points, expected_message):
+    np.save(tmp_path / "points.npy", points)
+
+    with pytest.raises(CommandError, match=expected_message) as error:
+        run_command("solve", k=2, points=tmp_path / "points.npy", output=tmp_path / "centers.npy")
+
+    option_pattern = r"--[a-z-]+"
+    own_options = re.findall(option_pattern, run_command("solve", help=True))
+    assert set(re.findall(option_pattern, error.value.stderr)) <= set(own_options)
+    assert error.value.exit_status == 2
+    assert not (tmp_path / "centers.npy").exists()
 
 
 @pytest.mark.parametrize("kind", ["overlapping_clusters", "outlier_site", "image_patches"])

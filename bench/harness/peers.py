@@ -84,17 +84,20 @@ def dequantize_rows(payload: bytes, dimension: int) -> FloatArray:
     return rows
 
 
-def sum_clusters(rows: FloatArray, centers: FloatArray, use_openmp: bool) -> FloatArray:
-    """Returns each cluster's row sum and, in the last column, row count."""
+def sum_clusters(
+    rows: FloatArray, centers: FloatArray, use_openmp: bool, weights: FloatArray | None = None
+) -> FloatArray:
+    """Returns each cluster's weighted row sum and, in the last column, weight. The default weights are 1."""
+    weights = np.ones(len(rows), np.float32) if weights is None else weights
     k = len(centers)
     if use_openmp:
         labels = faiss.knn(rows, centers, 1)[1].ravel()
     else:
         blocks = np.array_split(rows, get_thread_count() * -(-len(rows) // (2048 * get_thread_count())))
         labels = np.concatenate(list(map_parallel(lambda block: faiss.knn(block, centers, 1)[1].ravel(), blocks)))
-    membership = csc_array((np.ones(len(rows), np.float32), labels, np.arange(len(rows) + 1)), (k, len(rows))).tocsr()
+    membership = csc_array((weights, labels, np.arange(len(rows) + 1)), (k, len(rows))).tocsr()
     totals = np.empty((k, rows.shape[1] + 1), np.float32)
-    totals[:, -1] = np.diff(membership.indptr)
+    totals[:, -1] = membership.sum(axis=1)
 
     def sum_range(clusters: slice) -> None:
         totals[clusters, :-1] = membership[clusters] @ rows

@@ -20,7 +20,7 @@ void write_array(const std::filesystem::path& path, std::string_view header, std
 }  // namespace
 
 Matrix read_npy_matrix(const std::filesystem::path& path) {
-  const std::unique_ptr<RowReader> reader = open_npy_reader(path);
+  const std::unique_ptr<RowReader> reader = open_npy_reader(path, {.suggests_options = false});
   Matrix matrix(read_npy_header(InputFile(path), path).row_count, reader->get_dimension());
   std::span<float> remainder = matrix.get_mutable_view().get_values();
   for (RowBatch batch; reader->read_batch(batch);) {

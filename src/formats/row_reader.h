@@ -25,6 +25,8 @@ struct ReaderOptions {
   bool skip_invalid_rows = false;
   // Accepts columns whose spread float32 cannot resolve.
   bool allow_precision_loss = false;
+  // Whether error messages suggest the command-line options for the two fields above.
+  bool suggests_options = true;
 };
 
 enum class IdType : std::uint8_t { kNone, kInteger, kString };

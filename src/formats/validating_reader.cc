@@ -23,8 +23,8 @@ bool ValidatingReader::read_batch(RowBatch& batch) {
     const std::size_t row_count = batch.rows.get_row_count();
     reject_non_finite_rows(batch.rows);
     if (first_rejection_ && !options_.skip_invalid_rows) {
-      refuse_file("{}: {}; correct the row, or pass --skip-invalid-rows",
-                  describe_row(decoded_row_count_ + first_rejection_->first), first_rejection_->second);
+      refuse_file("{}: {}; correct the row{}", describe_row(decoded_row_count_ + first_rejection_->first),
+                  first_rejection_->second, options_.suggests_options ? ", or pass --skip-invalid-rows" : "");
     }
     if (!rounding_errors_.empty() && !options_.allow_precision_loss) {
       if (!precision_checker_) precision_checker_.emplace(dimension_);
@@ -106,9 +106,9 @@ void ValidatingReader::check_precision() const {
   if (!precision_checker_) return;
   if (const std::optional<PrecisionLoss> loss = precision_checker_->find_loss()) {
     refuse_file(
-        "float32 cannot resolve the spread of {}: {}; subtract the same offset from this column in every file, or "
-        "pass --allow-precision-loss",
-        describe_column(loss->column_index), loss->description);
+        "float32 cannot resolve the spread of {}: {}; subtract the same offset from this column in every file{}",
+        describe_column(loss->column_index), loss->description,
+        options_.suggests_options ? ", or pass --allow-precision-loss" : "");
   }
 }
 

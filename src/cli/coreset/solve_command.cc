@@ -8,6 +8,7 @@
 #include "algorithm/solver.h"
 #include "base/error.h"
 #include "base/matrix_operations.h"
+#include "base/parallel.h"
 #include "base/value_scale.h"
 #include "cli/coreset/commands.h"
 #include "formats/npy.h"
@@ -21,6 +22,7 @@ struct SolveArguments {
   std::filesystem::path output_path;
   std::int64_t k = 0;
   std::uint64_t seed = 0;
+  std::size_t thread_count = 0;
 };
 
 void check_output_path(const SolveArguments& arguments) {
@@ -62,6 +64,7 @@ WeightedPoints read_problem(const SolveArguments& arguments) {
 void run_solve(const SolveArguments& arguments) {
   check_argument(arguments.k > 0, "cannot solve k-means: k={}, expected at least 1", arguments.k);
   check_output_path(arguments);
+  set_thread_count(arguments.thread_count);
   const auto k = static_cast<std::size_t>(arguments.k);
   WeightedPoints problem = read_problem(arguments);
   check_argument(k <= problem.weights.size(),
@@ -91,6 +94,8 @@ void define_solve_command(CLI::App& command) {
   command.add_option("--weights", arguments->weights_path, ".npy file of n non-negative weights (default: all 1)");
   command.add_option("--k", arguments->k, "Number of centers")->required();
   command.add_option("--seed", arguments->seed, "The same seed gives the same centers")->capture_default_str();
+  command.add_option("--threads", arguments->thread_count, "Compute threads; by default one per core")
+      ->check(CLI::Range(0, 4096));
   command.add_option("--output", arguments->output_path, ".npy file for the float32 centers")->required();
   command.callback([arguments] { run_solve(*arguments); });
 }
