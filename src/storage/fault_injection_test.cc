@@ -38,7 +38,7 @@ class Workload : public SiteFixture {
         [&] { pin_job("second"); },
         [&] { ingest_step({registered_input_}, {.should_replace = true, .should_register = true}, 4); },
         [&] { release_job("second"); },
-        [&] { open_store().collect_garbage(); },
+        [&] { collect_garbage(); },
         [&] { expire_pins(); },
         [&] { ingest_step({flat_input_}, {}, 5); },
         [&] { raise_epoch(2); }};
@@ -98,7 +98,7 @@ class Workload : public SiteFixture {
   void expire_pins() {
     pins_.clear();
     runtime.unix_time += std::chrono::days(31);
-    open_store().collect_garbage();
+    collect_garbage();
   }
   void raise_epoch(std::uint64_t epoch) {
     open_store().check_epoch(epoch);
@@ -156,7 +156,7 @@ bool run_with_fault(FaultKind kind, std::size_t fault_index, std::uint64_t seed)
     }
     if (is_acknowledged) ++step;
   }
-  workload.open_store().collect_garbage();
+  workload.collect_garbage();
   EXPECT_THAT(workload.find_files(".rows"), testing::SizeIs(1));
   EXPECT_THAT(workload.find_files(".ids"), testing::IsEmpty());
   EXPECT_THAT(workload.find_files(".temporary"), testing::IsEmpty());
@@ -205,7 +205,7 @@ TEST(DoubleFaultTest, PowerLossDuringCollectionAfterKilledReplacementKeepsOneVer
     site.disk.set_fault_hook([&](FileOperation, const std::filesystem::path&) {
       if (mutation_count++ == seed % 4) site.disk.simulate_crash(0.5, seed);
     });
-    EXPECT_ERROR(site.open_store().collect_garbage(), ErrorCode::kUnavailable);
+    EXPECT_ERROR(site.collect_garbage(), ErrorCode::kUnavailable);
     const proto::SiteVersion version = site.pin_newest("job");
     ASSERT_EQ(site.read_version(version), make_rows(10, version.version())) << seed;
   }

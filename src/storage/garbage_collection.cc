@@ -43,11 +43,11 @@ std::set<std::uint64_t> mark_unneeded_versions(const DatasetDirectory& directory
 
 }  // namespace
 
-void collect_dataset_garbage(const DatasetDirectory& directory, Milliseconds expiry_unix_time,
-                             CollectionReport& report) {
+void collect_dataset_garbage(const DatasetDirectory& directory, std::uint64_t newest_version,
+                             Milliseconds expiry_unix_time, CollectionReport& report) {
   DatasetListing listing = directory.list_files();
   const std::set<std::uint64_t> needed_file_ids =
-      mark_unneeded_versions(directory, directory.load_chain(1, listing.newest_version), expiry_unix_time, report);
+      mark_unneeded_versions(directory, directory.load_chain(1, newest_version), expiry_unix_time, report);
   std::erase_if(listing.data_files,
                 [&](const DataFile& file) { return !file.is_temporary && needed_file_ids.contains(file.file_id); });
   if (listing.data_files.empty()) return;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 #include "base/runtime.h"
 #include "storage/dataset_directory.h"
@@ -15,7 +16,10 @@ struct CollectionReport {
 
 // Removes the pins made at or before `expiry_unix_time`, then every data file that neither the newest version nor a
 // pinned one needs, and adds the counts to `report`. The caller holds the writer lock. Safe to interrupt at any point.
-void collect_dataset_garbage(const DatasetDirectory& directory, Milliseconds expiry_unix_time,
-                             CollectionReport& report);
+//
+// The rows of a lost manifest look like those of a crashed ingest, so the caller must have checked that the chain up to
+// `newest_version` includes the job store's record.
+void collect_dataset_garbage(const DatasetDirectory& directory, std::uint64_t newest_version,
+                             Milliseconds expiry_unix_time, CollectionReport& report);
 
 }  // namespace coreset

@@ -226,7 +226,7 @@ TEST_F(IngestTest, PinProceedsWhileAnIngestRuns) {
   ingest_rows(make_rows(100, 1));
   registry.on_reserve = [&] {
     EXPECT_EQ(read_version(pin_newest("job")), make_rows(100, 1));
-    EXPECT_EQ(open_store().collect_garbage().removed_file_count, 0);
+    EXPECT_EQ(collect_garbage().removed_file_count, 0);
   };
   EXPECT_EQ(read_version(ingest_rows(make_rows(100, 2)).version).get_row_count(), 200);
   EXPECT_EQ(pin_newest("job").version(), 2);

@@ -209,17 +209,17 @@ IngestReport SegmentStore::ingest_rows(const IngestRequest& request, VersionRegi
   if (const std::optional<proto::SiteVersion> recorded = registry.get_recorded_version()) {
     directory.check_chain_includes(options.dataset, *recorded, newest_version);
   }
-  const auto try_collect_garbage = [&] {
+  const auto try_collect_garbage = [&](std::uint64_t last_version) {
     try {
       CollectionReport collection;
-      collect_dataset_garbage(directory, get_expiry_unix_time(), collection);
+      collect_dataset_garbage(directory, last_version, get_expiry_unix_time(), collection);
     } catch (const Error& error) {
       spdlog::warn("garbage collection of dataset={:?} failed: {}", options.dataset, error.what());
     }
   };
   const std::vector<StoredManifest> chain = directory.load_chain(1, newest_version);
   // Frees the space of a crashed attempt before this one needs it.
-  try_collect_garbage();
+  try_collect_garbage(newest_version);
 
   StagedVersion staged(directory, chain.empty() ? nullptr : &chain.back(), options, runtime_, options_.open_row_source);
   for (const IngestInput& input : request.inputs) staged.add_input(input);
@@ -251,7 +251,7 @@ IngestReport SegmentStore::ingest_rows(const IngestRequest& request, VersionRegi
     throw Error(error.get_code(), "version={} of dataset={:?} is stored but may not be recorded; repeat the ingest: {}",
                 report.version.version(), options.dataset, error.what());
   }
-  if (options.should_replace) try_collect_garbage();
+  if (options.should_replace) try_collect_garbage(report.version.version());
   return report;
 }
 
@@ -267,12 +267,18 @@ proto::SiteVersion SegmentStore::accept_state(const std::string& dataset, Versio
   return version;
 }
 
-CollectionReport SegmentStore::collect_garbage() {
+CollectionReport SegmentStore::collect_garbage(const RecordLookup& get_recorded_version) {
   CollectionReport report{.removed_file_count = locate_labels().remove_expired_labels()};
   for (const DatasetDirectory& directory : DatasetDirectory::list_datasets(file_system_, directory_)) {
-    if (const std::unique_ptr<FileLock> lock = directory.try_lock_writer()) {
-      collect_dataset_garbage(directory, get_expiry_unix_time(), report);
+    const std::unique_ptr<FileLock> lock = directory.try_lock_writer();
+    const std::uint64_t newest_version = lock ? directory.list_files().newest_version : 0;
+    // Without a manifest, the dataset's name is unknown, and so is its record.
+    if (newest_version == 0) continue;
+    const std::string dataset(directory.load_manifest(newest_version).contents.dataset());
+    if (const std::optional<proto::SiteVersion> recorded = get_recorded_version(dataset)) {
+      directory.check_chain_includes(dataset, *recorded, newest_version);
     }
+    collect_dataset_garbage(directory, newest_version, get_expiry_unix_time(), report);
   }
   return report;
 }

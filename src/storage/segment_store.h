@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -22,6 +23,8 @@
 namespace coreset {
 
 using ScratchBuffer = MappedRegion;
+// Returns the job store's record of a dataset at this site.
+using RecordLookup = std::function<std::optional<proto::SiteVersion>(const std::string& dataset)>;
 
 struct SegmentStoreOptions {
   // Required only for datasets with generated rows.
@@ -91,8 +94,9 @@ class SegmentStore {
   proto::SiteVersion accept_state(const std::string& dataset, VersionRegistry& registry);
 
   // Removes expired pins and labels, the rows that neither the newest version nor a pin needs, and the files of crashed
-  // ingests. Skips a dataset that is being ingested, since that ingest collects it.
-  CollectionReport collect_garbage();
+  // ingests. Skips a dataset that is being ingested or has no manifest; the ingest collects it. Throws kDataLoss,
+  // and removes nothing of that dataset, if a manifest chain lacks the recorded version.
+  CollectionReport collect_garbage(const RecordLookup& get_recorded_version);
 
   // Returns the datasets that have a version, in ascending order.
   [[nodiscard]] std::vector<std::string> list_datasets();

@@ -52,17 +52,17 @@ TEST_F(SegmentStoreTest, PinnedVersionIsKeptUntilRetentionEnds) {
   EXPECT_ERROR(pin_exact("rerun", version_3), ErrorCode::kNotFound, "version=3 of dataset=\"default\" was garbage");
 
   runtime.unix_time += days(29);
-  open_store().collect_garbage();
+  collect_garbage();
   EXPECT_EQ(read_version(version_2), concatenate_rows({make_rows(10, 1), make_rows(10, 2)}));
   pin_exact("rerun", version_1);
 
   runtime.unix_time += days(2);
-  EXPECT_EQ(open_store().collect_garbage().expired_pin_count, 1);
+  EXPECT_EQ(collect_garbage().expired_pin_count, 1);
   EXPECT_ERROR(open_snapshot(version_2), ErrorCode::kNotFound, "retention_days=30");
   EXPECT_EQ(read_version(version_1), make_rows(10, 1));
 
   runtime.unix_time += days(1000);
-  open_store().collect_garbage();
+  collect_garbage();
   EXPECT_EQ(read_version(version_4), make_rows(10, 4));
   EXPECT_THAT(find_files("data-"), testing::SizeIs(2));
 }
@@ -98,8 +98,40 @@ TEST_F(SegmentStoreTest, EveryDamagedManifestByteIsDetectedAndNothingIsCollected
     flip_bit(path, offset);
   }
   disk.remove_file(path);
-  EXPECT_ERROR(open_store().collect_garbage(), ErrorCode::kDataLoss, "is missing");
+  EXPECT_ERROR(collect_garbage(), ErrorCode::kDataLoss, "is missing");
   EXPECT_THAT(find_files(".rows"), testing::SizeIs(2));
+}
+
+TEST_F(SegmentStoreTest, RowsOfLostNewestManifestAreNotCollected) {
+  for (std::uint64_t seed = 1; seed <= 2; ++seed) {
+    const proto::SiteVersion version = ingest_rows(make_rows(10, seed)).version;
+    const Matrix expected = read_version(version);
+    const std::filesystem::path path = find_files("manifest-").back();
+    const std::string backup = read_whole_file(disk, path);
+    disk.remove_file(path);
+    if (version.version() == 1) {
+      EXPECT_EQ(collect_garbage().removed_file_count, 0);
+    } else {
+      EXPECT_ERROR(collect_garbage(), ErrorCode::kDataLoss, "lacks recorded version=2");
+    }
+    EXPECT_ERROR(ingest_rows(make_rows(10, 9)), ErrorCode::kDataLoss, "lacks recorded version");
+    disk.create_file(path)->write_at(0, backup);
+    EXPECT_EQ(read_version(version), expected);
+  }
+}
+
+TEST_F(SegmentStoreTest, CollectionWithoutTheRecordRemovesNothing) {
+  ingest_rows(make_rows(10, 1));
+  ingest_rows(make_rows(10, 2));
+  disk.remove_file(find_files("manifest-").back());
+  const auto fail_lookup = [](const std::string& /*dataset*/) -> std::optional<proto::SiteVersion> {
+    throw Error(ErrorCode::kUnavailable, "injected fault");
+  };
+  EXPECT_ERROR(open_store().collect_garbage(fail_lookup), ErrorCode::kUnavailable);
+  EXPECT_THAT(find_files(".rows"), testing::SizeIs(2));
+  open_store().accept_state("default", registry);
+  collect_garbage();
+  EXPECT_THAT(find_files(".rows"), testing::SizeIs(1));
 }
 
 TEST_F(SegmentStoreTest, MissingDamagedOrMisplacedSketchFileIsRebuilt) {
@@ -125,7 +157,7 @@ TEST_F(SegmentStoreTest, RebuildSurvivesConcurrentCollection) {
   disk.remove_file(find_files(".sketch").at(0));
   disk.set_fault_hook([&](FileOperation operation, const auto&) {
     if (operation == FileOperation::kRename) {
-      EXPECT_EQ(open_store().collect_garbage().removed_file_count, 1);
+      EXPECT_EQ(collect_garbage().removed_file_count, 1);
     }
   });
   EXPECT_EQ(read_version(version), make_rows(10, 1));

@@ -180,6 +180,9 @@ struct SiteFixture {
   IngestReport ingest_rows(const Matrix& rows, IngestOptions options = {}) {
     return ingest_inputs({make_input({.rows = rows})}, std::move(options));
   }
+  CollectionReport collect_garbage() {
+    return open_store().collect_garbage([&](const std::string& /*dataset*/) { return registry.recorded; });
+  }
   proto::SiteVersion pin_newest(const std::string& job_id) {
     return open_store().pin_version(job_id, "default", registry.get_required(), false);
   }

@@ -71,7 +71,10 @@ void accept_state(const SiteCommandOptions& options) {
 }
 
 void collect_garbage(const SiteCommandOptions& options) {
-  const CollectionReport report = options.open_store().collect_garbage();
+  SegmentStore store = options.open_store();
+  ApiClient client = options.client.create_client();
+  const CollectionReport report =
+      store.collect_garbage([&](const std::string& dataset) { return client.get_site_version(dataset, options.site); });
   if (options.client.is_json) {
     const Json document{{"expired_pin_count", report.expired_pin_count},
                         {"collected_version_count", report.collected_version_count},

@@ -57,7 +57,7 @@ void read_manifest(std::string_view added_fields) {
   std::uint64_t row_count = 0;
   for (RowBatch batch; reader->read_batch(batch);) row_count += batch.rows.get_row_count();
   if (row_count != version.row_count()) std::abort();
-  store.collect_garbage();
+  store.collect_garbage([&](const std::string& /*dataset*/) { return version; });
 }
 
 }  // namespace
