@@ -21,7 +21,8 @@ class SiteSession {
   SiteSession(SegmentStore& store, std::shared_ptr<const Snapshot> snapshot)
       : store_(store), snapshot_(std::move(snapshot)) {}
 
-  // Serves every operation but pin and release.
+  // Serves every operation but pin and release. If a sketch file has changed, discards what was derived from it and
+  // throws kUnavailable; the retry rebuilds the file.
   [[nodiscard]] proto::SiteReply handle_request(const proto::SiteRequest& request);
 
   // Fails current and later scans of the rows with kCancelled.
@@ -29,16 +30,18 @@ class SiteSession {
 
  private:
   // These require mutex_.
+  [[nodiscard]] proto::SiteReply compute_reply(const proto::SiteRequest& request);
+  void check_sketches(const proto::SiteRequest& request, SketchCheck check);
   [[nodiscard]] proto::RowTransform parse_transform() const;
   [[nodiscard]] const JobRows& get_rows(const proto::JobSetup& setup);
   [[nodiscard]] const proto::FeatureMoments& get_moments();
   [[nodiscard]] proto::AssignReply assign_rows(const proto::SiteRequest& request);
 
   SegmentStore& store_;
-  std::shared_ptr<const Snapshot> snapshot_;
   std::stop_source stop_source_;
 
   std::mutex mutex_;
+  std::shared_ptr<const Snapshot> snapshot_;
   JobLog log_;
   std::optional<proto::FeatureMoments> moments_;
   std::unique_ptr<const JobRows> rows_;

@@ -41,7 +41,7 @@ class File {
   virtual void write_at(std::uint64_t offset, std::string_view bytes) = 0;
   // Makes the contents durable, but not the directory entry.
   virtual void sync_contents() = 0;
-  // Maps the whole file read-only. The region may outlive this object. Map only files that are never truncated.
+  // Maps the whole file read-only. The region may outlive this object. Reading beyond a truncation raises SIGBUS.
   [[nodiscard]] virtual std::unique_ptr<MappedRegion> map_contents() = 0;
 };
 

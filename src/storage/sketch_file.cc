@@ -45,26 +45,38 @@ std::string_view find_row_checksums(std::string_view bytes, const proto::Manifes
   return bytes.substr(bytes.size() - size_bytes);
 }
 
+std::string_view find_sketches(std::string_view bytes, std::string_view row_checksums) {
+  return bytes.substr(kBodyOffset, bytes.size() - kBodyOffset - row_checksums.size());
+}
+
+bool has_valid_header(std::string_view bytes, std::string_view row_checksums, const proto::Manifest& manifest,
+                      const proto::Segment& segment) {
+  return bytes.starts_with(make_header(manifest, segment.digest(), find_sketches(bytes, row_checksums), row_checksums));
+}
+
 std::string_view verify_sketches(std::string_view bytes, std::string_view row_checksums,
                                  const proto::Manifest& manifest, const proto::Segment& segment) {
-  const std::string_view sketches = bytes.substr(kBodyOffset, bytes.size() - kBodyOffset - row_checksums.size());
-  if (!bytes.starts_with(make_header(manifest, segment.digest(), sketches, row_checksums))) {
+  if (!has_valid_header(bytes, row_checksums, manifest, segment)) {
     throw Error(ErrorCode::kDataLoss, "sketch file has a wrong checksum or a format other than {:?}", kHeader);
   }
-  return sketches;
+  return find_sketches(bytes, row_checksums);
 }
 
 }  // namespace
 
-SketchFile::SketchFile(std::unique_ptr<MappedRegion> region, const proto::Manifest& manifest,
-                       const proto::Segment& segment)
-    : region_(std::move(region)),
+SketchFile::SketchFile(File& file, const proto::Manifest& manifest, const proto::Segment& segment)
+    : verified_status_(file.get_status()),
+      region_(file.map_contents()),
       row_checksums_(find_row_checksums(view_bytes(region_->get_bytes()), manifest, segment)),
       sketches_(verify_sketches(view_bytes(region_->get_bytes()), row_checksums_, manifest, segment)) {
   if (sketches_.get_row_count() != segment.row_count()) {
     throw Error(ErrorCode::kDataLoss, "sketch file has row_count={}, expected {}", sketches_.get_row_count(),
                 segment.row_count());
   }
+}
+
+bool SketchFile::is_checksum_valid(const proto::Manifest& manifest, const proto::Segment& segment) const {
+  return has_valid_header(view_bytes(region_->get_bytes()), row_checksums_, manifest, segment);
 }
 
 bool SketchFile::is_row_intact(std::size_t row_index, std::span<const float> row) const {

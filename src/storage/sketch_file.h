@@ -17,8 +17,13 @@ namespace coreset {
 // Immutable and thread-safe.
 class SketchFile {
  public:
-  // Throws kDataLoss unless `region` is undamaged and was written for this segment and the manifest's projection.
-  SketchFile(std::unique_ptr<MappedRegion> region, const proto::Manifest& manifest, const proto::Segment& segment);
+  // Throws kDataLoss unless `file` is undamaged and was written for this segment and the manifest's projection.
+  SketchFile(File& file, const proto::Manifest& manifest, const proto::Segment& segment);
+
+  // Returns the file's status just before it was verified.
+  [[nodiscard]] const FileStatus& get_verified_status() const { return verified_status_; }
+  // Reads the mapped bytes again. The arguments are the constructor's.
+  [[nodiscard]] bool is_checksum_valid(const proto::Manifest& manifest, const proto::Segment& segment) const;
 
   [[nodiscard]] const SketchSegment& get_sketches() const { return sketches_; }
 
@@ -27,6 +32,7 @@ class SketchFile {
   [[nodiscard]] bool is_row_intact(std::size_t row_index, std::span<const float> row) const;
 
  private:
+  FileStatus verified_status_;
   std::unique_ptr<MappedRegion> region_;
   std::string_view row_checksums_;
   SketchSegment sketches_;

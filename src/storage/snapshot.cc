@@ -65,6 +65,10 @@ std::vector<SketchSegment> Snapshot::get_sketches() const {
   return sketches;
 }
 
+bool Snapshot::are_sketches_intact(SketchCheck check) const {
+  return std::ranges::all_of(parts_, [&](const auto& part) { return part->are_sketches_intact(check); });
+}
+
 void Snapshot::read_rows(std::span<const std::uint64_t> row_indexes, MutableMatrixView output) const {
   if (row_indexes.empty()) return;
   check_argument(output.row_count == row_indexes.size() && output.dimension == version_.dimension(),

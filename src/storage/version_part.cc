@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/error.h"
 #include "base/parallel.h"
@@ -119,8 +120,8 @@ const std::vector<std::unique_ptr<SketchFile>>& VersionPart::load_sketch_files()
   run_parallel(files.size(), [&](std::size_t index) {
     const std::filesystem::path path = directory_.get_sketch_path(manifest_.file_id(), index);
     try {
-      files[index] = std::make_unique<SketchFile>(directory_.get_file_system().open_file(path)->map_contents(),
-                                                  manifest_, get_segment(index));
+      files[index] =
+          std::make_unique<SketchFile>(*directory_.get_file_system().open_file(path), manifest_, get_segment(index));
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::kNotFound && error.get_code() != ErrorCode::kDataLoss) throw;
       spdlog::warn("rebuilding {}: {}", path.string(), error.what());
@@ -132,6 +133,26 @@ const std::vector<std::unique_ptr<SketchFile>>& VersionPart::load_sketch_files()
   }
   sketch_files_ = std::move(files);
   return sketch_files_;
+}
+
+bool VersionPart::are_sketches_intact(SketchCheck check) const {
+  const std::scoped_lock lock(sketch_mutex_);
+  // The status comes first, because reading the mapping of a truncated file raises SIGBUS.
+  for (std::size_t index = 0; index < sketch_files_.size(); ++index) {
+    try {
+      const auto file = directory_.get_file_system().open_file(directory_.get_sketch_path(manifest_.file_id(), index));
+      if (file->get_status() != sketch_files_[index]->get_verified_status()) return false;
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kNotFound) throw;
+      return false;
+    }
+  }
+  if (check == SketchCheck::kStatus) return true;
+  std::atomic<bool> is_intact = true;
+  run_parallel(sketch_files_.size(), [&](std::size_t index) {
+    if (!sketch_files_[index]->is_checksum_valid(manifest_, get_segment(index))) is_intact = false;
+  });
+  return is_intact;
 }
 
 std::unique_ptr<SketchFile> VersionPart::rebuild_sketch_file(std::size_t segment_index) const {
@@ -151,7 +172,7 @@ std::unique_ptr<SketchFile> VersionPart::rebuild_sketch_file(std::size_t segment
       throw;
     }
   }
-  return std::make_unique<SketchFile>(file->map_contents(), manifest_, get_segment(segment_index));
+  return std::make_unique<SketchFile>(*file, manifest_, get_segment(segment_index));
 }
 
 void VersionPart::check_row(std::uint64_t row_index, std::span<const float> row) const {

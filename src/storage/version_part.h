@@ -13,6 +13,7 @@
 #include "storage/id_file.h"
 #include "storage/row_table.h"
 #include "storage/sketch_file.h"
+#include "storage/snapshot.h"
 
 namespace coreset {
 
@@ -34,6 +35,8 @@ class VersionPart {
 
   // Verifies the sketch files on the first call, and rebuilds those that are missing or damaged.
   const std::vector<std::unique_ptr<SketchFile>>& load_sketch_files() const;
+  // Like Snapshot's.
+  [[nodiscard]] bool are_sketches_intact(SketchCheck check) const;
 
   // `row_indexes` must not descend, and row i of `output` receives row `row_indexes[i] - first_index`.
   // Call load_sketch_files first, outside any parallel loop.
