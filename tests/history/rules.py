@@ -184,8 +184,14 @@ def check_metered_bytes(model: Model) -> Iterator[Violation]:
     for meter in model.get_operations("meter"):
         for result in model.jobs[meter.result["job_id"]].get_results()[:1]:
             report = result["report"]
-            # Reports omit the release, which the emulator has counted if it was read late.
-            is_late = meter.end > report["finish_unix_ms"] / 1000 + RELEASE_DELAY_SECONDS
+            # Reports omit the release, which the emulator has counted if it was read late or after a restart.
+            finish = report["finish_unix_ms"] / 1000
+            is_late = meter.end > finish + RELEASE_DELAY_SECONDS or any(
+                (fault.arguments["role"], fault.arguments["action"]) == ("coordinator", "kill")
+                and fault.start < meter.end
+                and fault.end > finish
+                for fault in model.get_operations("fault")
+            )
             allowance = RELEASE_BYTES_PER_SITE * len(model.workload.sites) if is_late else 0
             if any(report["bytes"][key] + allowance < meter.result["bytes"][key] for key in BYTE_COUNTERS):
                 counts = f"bytes={report['bytes']}, but the emulator counted {meter.result['bytes']}"
