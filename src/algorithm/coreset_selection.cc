@@ -4,7 +4,7 @@
 #include <cmath>
 #include <numeric>
 
-#include "algorithm/cell_concentration.h"
+#include "algorithm/cell_structure.h"
 #include "algorithm/cluster_groups.h"
 #include "algorithm/cluster_moments.h"
 #include "algorithm/random_step.h"
@@ -136,17 +136,30 @@ CoresetSelection select_coreset(const JobPlan& plan, const Reservoir& reservoir,
   const std::vector<CellRate> rates = compute_cell_rates(totals, static_cast<double>(row_quota), kCoresetEqualShare);
 
   std::vector<double> probabilities(row_count);
+  const double total_cost = std::accumulate(totals.costs.begin(), totals.costs.end(), 0.0);
   std::vector<CellPrecision> precisions(anchor_count);
+  std::vector<std::uint8_t> coincident_groups(row_count);
+  const CellPrecision coincident_precision = choose_coincident_precision(plan);
+  const auto get_precision = [&](std::size_t row) {
+    return coincident_groups[row] > 0 ? coincident_precision : precisions[assignment.labels[row]];
+  };
   ClusterRows groups = group_rows_by_label(assignment.labels, anchor_count);
   run_parallel(anchor_count, [&](std::size_t anchor) {
     const std::span<std::size_t> rows = groups.get_mutable_items(anchor);
-    precisions[anchor] = choose_cell_precision(
-        plan, estimate_concentration(reservoir.points, rows, RandomStream{seed, kEstimateConcentration, anchor}));
+    // A center set can give a cell about twice the centers that its share of the cost suggests.
+    const double cost_share = total_cost > 0 ? totals.costs[anchor] / total_cost : 0;
+    const auto center_count = static_cast<std::size_t>(2 * cost_share * static_cast<double>(plan.k));
+    const RandomStream cell_random{seed, kEstimateStructure, anchor};
+    const CellStructure structure =
+        estimate_cell_structure(reservoir.points, assignment.costs, rows, center_count, cell_random);
+    find_coincident_groups(reservoir.points, assignment.costs, rows, structure, cell_random, coincident_groups);
+    precisions[anchor] = choose_cell_precision(plan, structure);
     for (const std::size_t row : rows) {
-      probabilities[row] = precisions[anchor].row_fraction * reservoir.weights[row] *
+      probabilities[row] = get_precision(row).row_fraction * reservoir.weights[row] *
                            compute_probability(rates[anchor], assignment.costs[row]);
     }
-    std::ranges::stable_sort(rows, {}, [&](std::size_t row) { return assignment.costs[row]; });
+    std::ranges::stable_sort(rows, {},
+                             [&](std::size_t row) { return std::pair(coincident_groups[row], assignment.costs[row]); });
   });
 
   RandomStream random{seed, kSampleCoreset};
@@ -154,8 +167,7 @@ CoresetSelection select_coreset(const JobPlan& plan, const Reservoir& reservoir,
   for (const std::size_t row : sample_systematically(groups.get_all_items(), probabilities, random)) {
     const double score = probabilities[row];
     selection.weights[row] /= std::min(1.0, score);
-    const double distortion =
-        std::min(precisions[assignment.labels[row]].relative_distortion, kScoreDistortion / score);
+    const double distortion = std::min(get_precision(row).relative_distortion, kScoreDistortion / score);
     const auto tier = std::ranges::upper_bound(plan.tier_distortions, distortion) - plan.tier_distortions.begin() - 1;
     (score >= kPriorityScore ? selection.priority_rows : selection.ordinary_rows)[tier].push_back(row);
   }

@@ -97,13 +97,19 @@ JobPlan::JobPlan(const JobShape& shape) : dimension(shape.dimension), k(shape.k)
   solver_row_count = std::min(solver_row_count, 4 * max_message_row_count);
 }
 
-CellPrecision choose_cell_precision(const JobPlan& plan, double concentration) {
+CellPrecision choose_cell_precision(const JobPlan& plan, const CellStructure& structure) {
+  const double concentration = structure.concentration;
   const double isotropic = 1 / static_cast<double>(std::max(plan.dimension, kMinIsotropicDimension));
-  const double distortion = kDistortionFactor * plan.epsilon / std::sqrt(std::max(concentration - isotropic, 1e-6));
+  const double distortion = kDistortionFactor * plan.epsilon /
+                            std::max(structure.subcluster_share, std::sqrt(std::max(concentration - isotropic, 1e-6)));
   // The worst sampling error is about 0.75 / sqrt(rows per center) at 256 directions, and 1 / sqrt(rows) at 20 or
   // fewer.
   return {.row_fraction = std::clamp(2.15 * std::sqrt(std::sqrt(concentration)), 0.5, 1.0),
           .relative_distortion = std::max(plan.tier_distortions[kDensestCellTier], distortion)};
+}
+
+CellPrecision choose_coincident_precision(const JobPlan& plan) {
+  return {.row_fraction = 1.0 / 3, .relative_distortion = plan.tier_distortions[1]};
 }
 
 void limit_message_rows_for_testing(std::size_t row_count) { max_message_row_count = row_count; }

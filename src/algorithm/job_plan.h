@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "algorithm/cell_structure.h"
 #include "proto/protocol.pb.h"
 
 namespace coreset {
@@ -100,9 +101,11 @@ struct CellPrecision {
   double relative_distortion = 0;
 };
 
-// Returns how finely to sample and quantize an anchor's cell, given estimate_concentration() of its rows. If a cell's
-// variance is spread over many directions, no center set can exploit much of its sampling noise, and quantization noise
-// resembles the rows' own spread.
-CellPrecision choose_cell_precision(const JobPlan& plan, double concentration);
+// Returns how finely to sample and quantize an anchor's cell. If its variance is spread over many directions, no center
+// set can exploit much of its sampling noise, and quantization noise resembles the rows' own spread.
+CellPrecision choose_cell_precision(const JobPlan& plan, const CellStructure& structure);
+
+// Coincident rows need few samples, but share one quantization error. Their bytes are no more than other rows'.
+CellPrecision choose_coincident_precision(const JobPlan& plan);
 
 }  // namespace coreset

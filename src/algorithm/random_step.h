@@ -14,7 +14,7 @@ enum RandomStep : std::uint8_t {
   kSampleAnchorRows = 6,
   kSampleCoreset = 7,
   kChooseProbes = 8,
-  kEstimateConcentration = 9,
+  kEstimateStructure = 9,
 };
 
 }  // namespace coreset

@@ -168,7 +168,7 @@ ReservoirAssembly assemble_reservoir(const JobPlan& plan, std::span<const SitePa
         std::memcpy(point.data(), entry.payload, payload_size);
         noise_cost = 0;
       } else if (entry.payload != nullptr && reservoir.scores[row] < kHeavyRowScore) {
-        noise_cost = codec.decode_row({entry.payload, payload_size}, reference, prepared, point);
+        noise_cost = codec.decode_row({entry.payload, payload_size}, entry.hash, reference, prepared, point);
       }
       reservoir.noise_costs[row] = noise_cost.value_or(0);
       if (!noise_cost) missing_sources[row] = &entry;

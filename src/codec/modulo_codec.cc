@@ -70,6 +70,11 @@ void unpack_digits(std::string_view bytes, Scratch& scratch) {
   }
 }
 
+// The shift of the quantizer's grid, within half a step.
+double compute_dither(std::uint32_t dither_key, double step) {
+  return static_cast<std::int32_t>(dither_key) * 0x1p-32 * step;
+}
+
 }  // namespace
 
 ModuloCodec::ModuloCodec(std::size_t dimension, std::uint64_t seed)
@@ -79,7 +84,8 @@ std::size_t ModuloCodec::get_row_size_bytes(std::size_t dimension) {
   return kHeaderSize + (dimension * kValueBits + 7) / 8;
 }
 
-void ModuloCodec::encode_row(std::span<const float> row, double sketch_cost, std::span<char> output) const {
+void ModuloCodec::encode_row(std::span<const float> row, double sketch_cost, std::uint32_t dither_key,
+                             std::span<char> output) const {
   const std::size_t dimension = dimension_;
   check_argument(row.size() == dimension && output.size() == get_row_size_bytes(dimension),
                  "cannot encode reservoir row: dimension={} and output_size_bytes={}, expected {} and {}", row.size(),
@@ -94,9 +100,10 @@ void ModuloCodec::encode_row(std::span<const float> row, double sketch_cost, std
   std::uint8_t* __restrict const digits = scratch.digits.data();
   std::ranges::copy(row, values);
   rotation_.rotate({values, dimension});
+  const double dither = compute_dither(dither_key, step);
   std::uint64_t range_bits = 0;
   for (std::size_t index = 0; index < dimension; ++index) {
-    values[index] = std::fma(values[index], inverse_step, kRoundingOffset);
+    values[index] = std::fma(values[index] - dither, inverse_step, kRoundingOffset);
     const auto bits = std::bit_cast<std::uint64_t>(values[index]);
     range_bits |= bits - std::bit_cast<std::uint64_t>(kRoundingOffset) + kMaxInteger;
     digits[index] = static_cast<std::uint8_t>(bits);
@@ -119,8 +126,9 @@ std::vector<double> ModuloCodec::prepare_reference(std::span<const float> refere
   return prepared;
 }
 
-std::optional<float> ModuloCodec::decode_row(std::string_view bytes, std::span<const float> reference,
-                                             std::span<const double> prepared, std::span<float> output) const {
+std::optional<float> ModuloCodec::decode_row(std::string_view bytes, std::uint32_t dither_key,
+                                             std::span<const float> reference, std::span<const double> prepared,
+                                             std::span<float> output) const {
   const std::size_t dimension = dimension_;
   check_argument(bytes.size() == get_row_size_bytes(dimension),
                  "cannot decode reservoir row: size_bytes={}, expected {} (dimension={})", bytes.size(),
@@ -148,8 +156,9 @@ std::optional<float> ModuloCodec::decode_row(std::string_view bytes, std::span<c
   values[dimension] = step;
   if (static_cast<std::uint32_t>(compute_checksum(scratch.values)) != checksum) return std::nullopt;
 
+  const double dither = compute_dither(dither_key, step);
   for (std::size_t index = 0; index < dimension; ++index) {
-    values[index] = std::fma(values[index] - kRoundingOffset, step, -prepared[index]);
+    values[index] = std::fma(values[index] - kRoundingOffset, step, -prepared[index]) + dither;
   }
   rotation_.rotate_back({values, dimension});
 

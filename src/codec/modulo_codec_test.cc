@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "base/error.h"
+#include "base/hash.h"
+#include "base/random.h"
 #include "codec/test_rows.h"
 
 namespace coreset {
@@ -14,11 +16,12 @@ struct RoundTrip {
 };
 
 RoundTrip run_round_trip(const ModuloCodec& codec, std::span<const float> row, std::span<const float> reference,
-                         double sketch_cost) {
+                         double sketch_cost, std::uint32_t dither_key = 0) {
   std::string bytes(ModuloCodec::get_row_size_bytes(row.size()), 0);
-  codec.encode_row(row, sketch_cost, bytes);
+  codec.encode_row(row, sketch_cost, dither_key, bytes);
   RoundTrip result{.row = std::vector<float>(row.size())};
-  result.reported_error = codec.decode_row(bytes, reference, codec.prepare_reference(reference), result.row);
+  result.reported_error =
+      codec.decode_row(bytes, dither_key, reference, codec.prepare_reference(reference), result.row);
   return result;
 }
 
@@ -33,7 +36,7 @@ TEST(ModuloCodecTest, ErrorMatchesTheReportedErrorAtAnyDistanceFromTheOrigin) {
       double error = 0;
       double reported_error = 0;
       for (std::size_t row = 0; row < rows.get_row_count(); ++row) {
-        const RoundTrip result = run_round_trip(codec, rows.get_row(row), reference, dimension);
+        const RoundTrip result = run_round_trip(codec, rows.get_row(row), reference, dimension, mix_bits(row));
         ASSERT_TRUE(result.reported_error);
         error += measure_squared_error(result.row, rows.get_row(row));
         reported_error += *result.reported_error;
@@ -85,14 +88,36 @@ TEST(ModuloCodecTest, EveryFlippedBitIsDetected) {
   const Matrix rows = generate_rows(RowKind::kGaussian, 2, 20, 3);
   const std::vector<double> prepared = codec.prepare_reference(rows.get_row(1));
   std::string bytes(ModuloCodec::get_row_size_bytes(20), 0);
-  codec.encode_row(rows.get_row(0), 40, bytes);
+  codec.encode_row(rows.get_row(0), 40, 0, bytes);
   std::vector<float> output(20);
   for (std::size_t bit = 0; bit < 8 * bytes.size(); ++bit) {
     std::string damaged = bytes;
     damaged[bit / 8] ^= static_cast<char>(1 << (bit % 8));
-    EXPECT_FALSE(codec.decode_row(damaged, rows.get_row(1), prepared, output)) << bit;
+    EXPECT_FALSE(codec.decode_row(damaged, 0, rows.get_row(1), prepared, output)) << bit;
   }
-  EXPECT_THROW((void)codec.decode_row(bytes.substr(1), rows.get_row(1), prepared, output), Error);
+  EXPECT_THROW((void)codec.decode_row(bytes.substr(1), 0, rows.get_row(1), prepared, output), Error);
+}
+
+TEST(ModuloCodecTest, ErrorsOfNearlyIdenticalRowsAverageOut) {
+  constexpr std::size_t kDimension = 64;
+  constexpr int kRowCount = 400;
+  const ModuloCodec codec(kDimension, 1);
+  const std::vector<float> reference(kDimension, 0);
+  std::vector<float> row(kDimension, 0);
+  std::vector<float> decoded(kDimension);
+  std::vector<float> mean_error(kDimension, 0);
+  std::string bytes(ModuloCodec::get_row_size_bytes(kDimension), 0);
+  float noise_cost = 0;
+  for (int index = 0; index < kRowCount; ++index) {
+    row[0] = 1 + static_cast<float>(index) * 1e-6F;
+    const auto dither_key = static_cast<std::uint32_t>(compute_checksum(row));
+    codec.encode_row(row, 1, dither_key, bytes);
+    noise_cost =
+        codec.decode_row(bytes, dither_key, reference, codec.prepare_reference(reference), decoded).value_or(0);
+    for (std::size_t column = 0; column < kDimension; ++column)
+      mean_error[column] += (decoded[column] - row[column]) / kRowCount;
+  }
+  EXPECT_LT(measure_squared_error(mean_error, reference), noise_cost / 50);
 }
 
 }  // namespace

@@ -113,7 +113,7 @@ proto::SampledRows SiteJob::encode_page(std::span<const SampledRow> page) const 
         continue;
       }
       payload.resize(payload.size() + encoded_size);
-      codec.encode_row(row, reference_cost, std::span(payload).last(encoded_size));
+      codec.encode_row(row, reference_cost, hashes[index], std::span(payload).last(encoded_size));
     }
   });
 

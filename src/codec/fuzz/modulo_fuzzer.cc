@@ -9,10 +9,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const Matrix rows = generate_rows(kRowKinds[input.message_index % kRowKinds.size()], 2, dimension, 1);
   const ModuloCodec codec(dimension, 1);
   std::string bytes(ModuloCodec::get_row_size_bytes(dimension), 0);
-  codec.encode_row(rows.get_row(0), measure_squared_error(rows.get_row(0), rows.get_row(1)), bytes);
+  codec.encode_row(rows.get_row(0), measure_squared_error(rows.get_row(0), rows.get_row(1)), 0, bytes);
   Matrix output(1, dimension);
   try {
-    const std::optional<float> error = codec.decode_row(input.mutate_message(bytes), rows.get_row(1),
+    const std::optional<float> error = codec.decode_row(input.mutate_message(bytes), 0, rows.get_row(1),
                                                         codec.prepare_reference(rows.get_row(1)), output.get_row(0));
     check_invariant(!error || (std::isfinite(*error) && are_values_finite(output)));
   } catch (const Error& error) {

@@ -1,0 +1,97 @@
+#include "algorithm/cell_structure.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <vector>
+
+#include "base/parallel.h"
+#include "kernels/distance.h"
+
+namespace coreset {
+namespace {
+
+constexpr std::size_t kMinRowCount = 12;
+constexpr int kTrialCount = 192;
+constexpr std::size_t kProbeRowCount = 96;
+// Independent residuals in 256 dimensions rarely have a higher cosine.
+constexpr double kMinSubclusterCosine = 0.4;
+// The concentration already bounds what fewer centers can find in a cell.
+constexpr std::size_t kMinSubclusterCenterCount = 4;
+// A squared distance over the squared residual norm, below the finest distortion of an ordinary row.
+constexpr double kMaxCoincidentDistance = 0.02;
+// Below this, a cell has over a hundred independent quantization errors.
+constexpr double kMinCoincidence = 0.01;
+constexpr std::size_t kGroupCount = 48;
+constexpr std::size_t kMinGroupSize = 4;
+
+double estimate_subcluster_share(MatrixView points, std::span<const float> costs, std::span<const std::size_t> order,
+                                 std::size_t center_count) {
+  // Random rows stand in for the centers. The cosine between two residuals is the share of cost that they have in
+  // common.
+  const std::span<const std::size_t> centers = order.first(std::min(center_count, order.size() / 2));
+  const std::span<const std::size_t> probes = order.last(std::min(kProbeRowCount, order.size() / 2));
+  std::vector<double> shares(probes.size());
+  run_parallel_blocks(probes.size(), 16, [&](std::size_t begin, std::size_t end) {
+    for (const std::size_t center : centers) {
+      for (std::size_t index = begin; index < end; ++index) {
+        const double distance = compute_squared_distance(points.get_row(probes[index]), points.get_row(center));
+        const double product = (double{costs[probes[index]]} + costs[center] - distance) / 2;
+        const double norms = std::sqrt(double{costs[probes[index]]} * costs[center]);
+        if (product > kMinSubclusterCosine * norms)
+          shares[index] = std::max(shares[index], std::min(1.0, product / norms));
+      }
+    }
+  });
+  return std::accumulate(shares.begin(), shares.end(), 0.0) / static_cast<double>(shares.size());
+}
+
+}  // namespace
+
+CellStructure estimate_cell_structure(MatrixView points, std::span<const float> costs,
+                                      std::span<const std::size_t> rows, std::size_t center_count,
+                                      RandomStream random) {
+  if (rows.size() < kMinRowCount) return {};
+  std::vector<std::size_t> order(rows.begin(), rows.end());
+  std::vector<float> difference(points.dimension);
+  CellStructure structure{.concentration = 0};
+  for (int trial = 0; trial < kTrialCount; ++trial) {
+    for (std::size_t index = 0; index < 4; ++index)
+      std::swap(order[index], order[index + random.draw_index(order.size() - index)]);
+    const auto get_row = [&](std::size_t index) { return points.get_row(order[index]); };
+    double norms = 1;
+    for (const std::size_t first : {0, 2}) {
+      const double distance = compute_squared_distance(get_row(first), get_row(first + 1));
+      if (distance < kMaxCoincidentDistance * costs[order[first]]) structure.coincidence += 0.5 / kTrialCount;
+      norms *= distance;
+    }
+    std::ranges::transform(get_row(2), get_row(3), difference.begin(), std::minus());
+    const double product = compute_centered_product(get_row(0), get_row(1), difference);
+    structure.concentration += (norms > 0 ? product * product / norms : 1) / kTrialCount;
+  }
+  if (center_count >= kMinSubclusterCenterCount) {
+    random.shuffle(std::span(order));
+    structure.subcluster_share = estimate_subcluster_share(points, costs, order, center_count);
+  }
+  return structure;
+}
+
+void find_coincident_groups(MatrixView points, std::span<const float> costs, std::span<const std::size_t> rows,
+                            const CellStructure& structure, RandomStream random, std::span<std::uint8_t> groups) {
+  if (structure.coincidence < kMinCoincidence) return;
+  std::vector<std::size_t> remaining(rows.begin(), rows.end());
+  for (std::size_t group = 1; group <= kGroupCount && !remaining.empty(); ++group) {
+    const std::size_t leader = remaining[random.draw_index(remaining.size())];
+    const std::size_t member_count = std::erase_if(remaining, [&](std::size_t row) {
+      const bool is_member = compute_squared_distance(points.get_row(row), points.get_row(leader)) <=
+                             kMaxCoincidentDistance * costs[leader];
+      if (is_member) groups[row] = static_cast<std::uint8_t>(group);
+      return is_member;
+    });
+    if (member_count < kMinGroupSize) {
+      for (const std::size_t row : rows) groups[row] = groups[row] == group ? 0 : groups[row];
+    }
+  }
+}
+
+}  // namespace coreset
