@@ -130,6 +130,23 @@ TEST(CellAssignmentTest, ManyOutliersAroundDenseSeedsMatchScalarSearch) {
   }
 }
 
+// The largest norms on the grid, at which scores no longer fit in int16.
+TEST(CellAssignmentTest, RowsNearCornersOfCubeMatchScalarSearch) {
+  for (const std::size_t dimension : {7, 8, 9, 16}) {
+    Matrix rows(5000, dimension);
+    RandomStream random({dimension});
+    for (std::size_t row = 0; row < rows.get_row_count(); ++row) {
+      const bool is_negated = random.draw_index(2) == 0;
+      for (float& value : rows.get_row(row)) {
+        const double sign = (random.draw_index(8) == 0) == is_negated ? 1 : -1;
+        value = static_cast<float>(sign + 0.02 * random.draw_uniform());
+      }
+    }
+    TestSite site(rows);
+    expect_exact_assignment(site, site.draw_seeds(300), 1);
+  }
+}
+
 TEST(CellAssignmentTest, DrawsAreProportionalToCost) {
   TestSite site(make_sketch_test_rows("duplicates", 9000, 4, 20), {100});
   CellAssignment assignment = site.make_assignment();

@@ -16,6 +16,7 @@
 // foreach_target.h must come first.
 #include <hwy/highway.h>
 
+#include "kernels/sketch_scores-inl.h"
 #include "kernels/sketch_simd-inl.h"
 
 // Distances here are in steps of the grid. The distance between a quantized row and seed differs from the true one by
@@ -27,7 +28,6 @@ namespace {
 
 using namespace sketch_simd;
 
-constexpr std::size_t kGroupSize = 16;       // Seeds that share one stored score per row.
 constexpr std::size_t kListCapacity = 1024;  // A candidate list is processed when it reaches this size.
 constexpr int kSeedShift = 8;                // A candidate is (seed << kSeedShift) + the row's index in the tile.
 constexpr float kMaxDistance = 40'000;       // Exceeds the diameter of any grid, and its square fits in int32.
@@ -117,7 +117,8 @@ class TileFilter {
         workspace_(workspace),
         rows_(workspace.rows),
         seed_error_(quantize_sketches(SketchSpan(update.seeds), seed_indexes, grid_, workspace.seeds) +
-                    kRoundingMargin) {
+                    kRoundingMargin),
+        max_seed_norm_(find_max_norm(Arrays(workspace.seeds))) {
     workspace.group_scores.resize((update.seeds.size() / kGroupSize + 1) * kSketchTileSize);
     const double steps_per_root_cost = grid_.inverse_step / std::sqrt(update.cost_scale);
     // At either limit, the distance of any positive finite cost is overestimated or exceeds kMaxDistance.
@@ -265,35 +266,17 @@ class TileFilter {
   }
 
   // Stores each row's best score in each group of seeds, and derives its threshold from the best of all.
-  HWY_NOINLINE void score_groups(const Arrays seeds) {
-    const std::size_t seed_count = seeds.size;
-    for (std::size_t first = 0; first < kSketchTileSize; first += Traits::kResidentVectorCount * kLaneCount) {
-      Words<Coordinate> row_words[Traits::kResidentVectorCount];
-      IntVector best_scores[Traits::kResidentVectorCount];
-      for (std::size_t part = 0; part < Traits::kResidentVectorCount; ++part) {
-        row_words[part] = add_row_offset(Arrays(rows_).load_words(first + part * kLaneCount));
-        best_scores[part] = hn::Set(kIntTag, kPaddingBias);
-      }
-      std::int32_t* output = workspace_.group_scores.data() + first;
-      for (std::size_t first_seed = 0; first_seed < seed_count; first_seed += kGroupSize, output += kSketchTileSize) {
-        IntVector group_scores[Traits::kResidentVectorCount];
-        for (auto& scores : group_scores) scores = hn::Set(kIntTag, kPaddingBias);
-        HWY_UNROLL(2)
-        for (std::size_t seed = first_seed; seed < first_seed + kGroupSize; ++seed) {
-          const Words<Coordinate> seed_words = seeds.broadcast_words(seed);
-          const IntVector bias = seeds.broadcast_value(QuantizedSketches::kBiasArray, seed);
-          for (std::size_t part = 0; part < Traits::kResidentVectorCount; ++part) {
-            group_scores[part] = hn::Max(group_scores[part], compute_scores(row_words[part], seed_words, bias));
-          }
-        }
-        for (std::size_t part = 0; part < Traits::kResidentVectorCount; ++part) {
-          hn::Store(group_scores[part], kIntTag, output + part * kLaneCount);
-          best_scores[part] = hn::Max(best_scores[part], group_scores[part]);
-        }
-      }
-      for (std::size_t part = 0; part < Traits::kResidentVectorCount; ++part)
-        store_thresholds(best_scores[part], first + part * kLaneCount);
+  HWY_INLINE void score_groups(const Arrays seeds) {
+    HWY_ALIGN std::int32_t best_scores[kSketchTileSize];
+    const GroupScores output{.by_group = workspace_.group_scores.data(), .best = best_scores};
+    if constexpr (Traits::kIsInt8 && !kHasVnni) {
+      if (!try_score_groups_in_int16(Arrays(rows_), seeds, max_seed_norm_, output))
+        score_groups_in_int32(Arrays(rows_), seeds, output);
+    } else {
+      score_groups_in_int32(Arrays(rows_), seeds, output);
     }
+    for (std::size_t first = 0; first < kSketchTileSize; first += kLaneCount)
+      store_thresholds(hn::Load(kIntTag, best_scores + first), first);
   }
 
   HWY_INLINE void store_thresholds(IntVector best_scores, std::size_t first) {
@@ -364,6 +347,7 @@ class TileFilter {
   std::span<const std::uint32_t> row_indexes_;
   std::ptrdiff_t excess_work_ = 0;
   float seed_error_;
+  std::int32_t max_seed_norm_;
   float steps_per_root_cost_;
   float tie_distance_;  // Distances that differ by less may round to the same subnormal cost.
 };
