@@ -118,7 +118,8 @@ class TileFilter {
         rows_(workspace.rows),
         seed_error_(quantize_sketches(SketchSpan(update.seeds), seed_indexes, grid_, workspace.seeds) +
                     kRoundingMargin),
-        max_seed_norm_(find_max_norm(Arrays(workspace.seeds))) {
+        max_seed_norm_(find_max_norm(Arrays(workspace.seeds))),
+        seed_mean_(compute_mean(Arrays(workspace.seeds))) {
     workspace.group_scores.resize((update.seeds.size() / kGroupSize + 1) * kSketchTileSize);
     const double steps_per_root_cost = grid_.inverse_step / std::sqrt(update.cost_scale);
     // At either limit, the distance of any positive finite cost is overestimated or exceeds kMaxDistance.
@@ -145,6 +146,13 @@ class TileFilter {
  private:
   using Traits = GridTraits<Coordinate>;
   using Arrays = QuantizedArrays<Coordinate>;
+  using Point = std::array<Coordinate, kSketchDimension>;
+
+  // Contains the seeds whose score for the center exceeds the threshold.
+  struct Ball {
+    Words<Coordinate> offset_center;
+    IntVector threshold;
+  };
 
   void apply_to_tile(std::span<const std::uint32_t> row_indexes) {
     row_indexes_ = row_indexes;
@@ -190,29 +198,8 @@ class TileFilter {
     }
   }
 
-  // Returns the grid point nearest to the mean of the rows.
-  HWY_INLINE std::array<Coordinate, kSketchDimension> compute_center() const {
-    std::array<Coordinate, kSketchDimension> center;
-    constexpr int kBitCount = 8 * sizeof(Coordinate);
-    const float inverse_count = 1.0F / static_cast<float>(row_indexes_.size());
-    for (std::size_t axis = 0; axis < kSketchDimension; ++axis) {
-      IntVector sums = hn::Zero(kIntTag);
-      for (std::size_t first = 0; first < kSketchTileSize; first += kLaneCount) {
-        const IntVector words = load_row_array(QuantizedSketches::kFirstWordArray + axis * kBitCount / 32, first);
-        sums = hn::Add(
-            sums, hn::ShiftRight<32 - kBitCount>(hn::ShiftLeftSame(words, 32 - kBitCount - axis * kBitCount % 32)));
-      }
-      center[axis] = static_cast<Coordinate>(std::lrint(hn::ReduceSum(kIntTag, sums) * inverse_count));
-    }
-    return center;
-  }
-
-  // Drops the seeds that, by the triangle inequality through the tile's center, are beyond every row's limit.
-  HWY_NOINLINE Arrays select_nearby_seeds() {
-    const Arrays seeds(workspace_.seeds);
-    const std::size_t seed_count = seeds.size;
-    if (seed_count <= 2 * kGroupSize) return seeds;
-    const auto center = compute_center();
+  // Returns a ball around `center` that contains every seed within some row's limit, by the triangle inequality.
+  HWY_INLINE Ball make_ball(const Point& center) const {
     std::int32_t center_sum = 0;
     std::int32_t center_norm = 0;
     for (const std::int32_t coordinate : center) {
@@ -231,18 +218,34 @@ class TileFilter {
       radii = hn::Max(radii, hn::IfThenElseZero(hn::RebindMask(kFloatTag, get_row_mask(first)),
                                                 hn::Add(distances, hn::Load(kFloatTag, limits_ + first))));
     }
-    const IntVector threshold = compute_thresholds(hn::Set(kIntTag, center_norm), hn::MaxOfLanes(kFloatTag, radii));
-    center_words = add_row_offset(center_words);
-    const auto find_nearby = [&](std::size_t first) HWY_ATTR {
+    return {.offset_center = add_row_offset(center_words),
+            .threshold = compute_thresholds(hn::Set(kIntTag, center_norm), hn::MaxOfLanes(kFloatTag, radii))};
+  }
+
+  // Drops the seeds that are outside either of two balls. One is centered on the tile. The other is centered beyond
+  // it, as seen from the seeds' mean, so it extends less far into the region where most seeds are.
+  HWY_NOINLINE Arrays select_nearby_seeds() {
+    const Arrays seeds(workspace_.seeds);
+    const std::size_t seed_count = seeds.size;
+    if (seed_count <= 2 * kGroupSize) return seeds;
+    const Point center = compute_mean(Arrays(rows_));
+    Point outer_center;
+    for (std::size_t axis = 0; axis < kSketchDimension; ++axis) {
+      outer_center[axis] = static_cast<Coordinate>(
+          std::clamp(2 * center[axis] - seed_mean_[axis], -Traits::kMaxCoordinate, Traits::kMaxCoordinate));
+    }
+    const Ball inner_ball = make_ball(center);
+    const Ball outer_ball = make_ball(outer_center);
+    const auto find_inside = [&](const Ball& ball, std::size_t first) HWY_ATTR {
       const IntVector biases = seeds.load_vector(QuantizedSketches::kBiasArray, first);
-      return hn::Gt(compute_scores(center_words, seeds.load_words(first), biases), threshold);
+      return hn::Gt(compute_scores(ball.offset_center, seeds.load_words(first), biases), ball.threshold);
     };
 
     // Copying costs about a tenth of scoring, so a sample decides whether it pays.
     const std::size_t sample_size = std::min<std::size_t>(seed_count, 128);
     std::size_t count = 0;
     for (std::size_t first = 0; first < sample_size; first += kLaneCount)
-      count += hn::CountTrue(kIntTag, find_nearby(first));
+      count += hn::CountTrue(kIntTag, hn::And(find_inside(inner_ball, first), find_inside(outer_ball, first)));
     if (count * 8 >= sample_size * 7) return seeds;
     const bool is_sparse = count * 64 <= sample_size;  // Otherwise the branch below is unpredictable.
 
@@ -252,8 +255,9 @@ class TileFilter {
     const std::size_t output_stride = Arrays(nearby_seeds).stride;
     count = 0;
     for (std::size_t first = 0; first < seed_count; first += kLaneCount) {
-      const auto is_nearby = find_nearby(first);
-      if (is_sparse && hn::AllFalse(kIntTag, is_nearby)) continue;
+      const auto is_in_inner_ball = find_inside(inner_ball, first);
+      if (is_sparse && hn::AllFalse(kIntTag, is_in_inner_ball)) continue;
+      const auto is_nearby = hn::And(is_in_inner_ball, find_inside(outer_ball, first));
       for (std::size_t array = QuantizedSketches::kIndexArray;
            array < QuantizedSketches::kFirstWordArray + Traits::kWordCount; ++array) {
         append_selected(seeds.load_vector(array, first), is_nearby, output + array * output_stride + count);
@@ -348,6 +352,7 @@ class TileFilter {
   std::ptrdiff_t excess_work_ = 0;
   float seed_error_;
   std::int32_t max_seed_norm_;
+  Point seed_mean_;
   float steps_per_root_cost_;
   float tie_distance_;  // Distances that differ by less may round to the same subnormal cost.
 };

@@ -8,6 +8,8 @@
 
 #include <hwy/highway.h>
 
+#include <array>
+#include <cmath>
 #include <type_traits>
 
 #include "kernels/sketch_grid.h"
@@ -111,6 +113,29 @@ HWY_INLINE IntVector compute_scores(const Words<Coordinate>& offset_rows, const 
     }
   }
   return bias;
+}
+
+// Returns the grid point nearest to the mean of `sketches`, which must not be empty and must be padded with zeros.
+template <typename Coordinate>
+HWY_INLINE std::array<Coordinate, kSketchDimension> compute_mean(const QuantizedArrays<Coordinate> sketches) {
+  constexpr int kBitCount = 8 * sizeof(Coordinate);
+  constexpr std::size_t kAxesPerWord = 32 / kBitCount;
+  std::array<Coordinate, kSketchDimension> mean;
+  const float inverse_count = 1.0F / static_cast<float>(sketches.size);
+  for (std::size_t word = 0; word < GridTraits<Coordinate>::kWordCount; ++word) {
+    std::array<IntVector, kAxesPerWord> sums;
+    sums.fill(hn::Zero(kIntTag));
+    for (std::size_t first = 0; first < sketches.size; first += kLaneCount) {
+      const IntVector words = sketches.load_vector(QuantizedSketches::kFirstWordArray + word, first);
+      for (std::size_t axis = 0; axis < kAxesPerWord; ++axis)
+        sums[axis] =
+            hn::Add(sums[axis], hn::ShiftRight<32 - kBitCount>(hn::ShiftLeftSame(words, 32 - (axis + 1) * kBitCount)));
+    }
+    for (std::size_t axis = 0; axis < kAxesPerWord; ++axis)
+      mean[word * kAxesPerWord + axis] =
+          static_cast<Coordinate>(std::lrint(hn::ReduceSum(kIntTag, sums[axis]) * inverse_count));
+  }
+  return mean;
 }
 
 template <typename Tag, typename Value>
