@@ -4,6 +4,7 @@
 #include <cstring>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/error.h"
 #include "base/parallel.h"
 #include "kernels/sketch_order.h"
@@ -32,25 +33,37 @@ std::size_t get_size_bytes(const Header& header) {
          header.float64_count * (sizeof(Sketch) + sizeof(PackedRowIndex));
 }
 
-// Writes the sketches at `row_indexes` to `output`, and returns the end of what it wrote.
 template <typename StoredSketch>
-char* write_sketches(std::span<const Sketch> sketches, std::span<const std::uint32_t> row_indexes, char* output) {
+void write_sketches(std::span<const Sketch> sketches, std::span<const std::uint32_t> row_indexes,
+                    const ByteSink& write_bytes) {
+  constexpr std::size_t kChunkRowCount = 1 << 16;
+  constexpr std::size_t kBlockRowCount = 1 << 12;
   constexpr std::size_t kPrefetchDistance = 16;
-  auto* stored_sketches = reinterpret_cast<StoredSketch*>(output);
-  run_parallel_blocks(row_indexes.size(), 1 << 15, [&](std::size_t begin, std::size_t end) {
-    for (std::size_t position = begin; position < end; ++position) {
-      const Sketch& upcoming = sketches[row_indexes[std::min(position + kPrefetchDistance, end - 1)]];
-      __builtin_prefetch(&upcoming.front());
-      __builtin_prefetch(&upcoming.back());
-      std::ranges::copy(sketches[row_indexes[position]], stored_sketches[position].begin());
-    }
-  });
-  return output + row_indexes.size() * sizeof(StoredSketch);
+  Buffer<StoredSketch> chunk;
+  for (; !row_indexes.empty(); row_indexes = row_indexes.subspan(chunk.size())) {
+    chunk.resize(std::min(kChunkRowCount, row_indexes.size()));
+    run_parallel_blocks(chunk.size(), kBlockRowCount, [&](std::size_t begin, std::size_t end) {
+      for (std::size_t position = begin; position < end; ++position) {
+        const Sketch& upcoming = sketches[row_indexes[std::min(position + kPrefetchDistance, end - 1)]];
+        __builtin_prefetch(&upcoming.front());
+        __builtin_prefetch(&upcoming.back());
+        std::ranges::copy(sketches[row_indexes[position]], chunk[position].begin());
+      }
+    });
+    write_bytes(view_bytes(chunk));
+  }
+}
+
+void write_row_indexes(std::span<const std::uint32_t> row_indexes, const ByteSink& write_bytes) {
+  Buffer<PackedRowIndex> packed_indexes(row_indexes.size());
+  for (std::size_t position = 0; position < row_indexes.size(); ++position)
+    std::memcpy(&packed_indexes[position], &row_indexes[position], sizeof(PackedRowIndex));
+  write_bytes(view_bytes(packed_indexes));
 }
 
 }  // namespace
 
-Buffer<char> build_sketch_segment(std::span<const Sketch> sketches, std::size_t dimension) {
+void write_sketch_segment(std::span<const Sketch> sketches, std::size_t dimension, const ByteSink& write_bytes) {
   check_argument(sketches.size() <= kMaxSegmentRowCount,
                  "cannot build sketch segment: row_count={}, expected at most {}", sketches.size(),
                  kMaxSegmentRowCount);
@@ -63,16 +76,20 @@ Buffer<char> build_sketch_segment(std::span<const Sketch> sketches, std::size_t 
   const Header header{.dimension = dimension,
                       .float32_count = static_cast<std::uint32_t>(row_indexes[0].size()),
                       .float64_count = static_cast<std::uint32_t>(row_indexes[1].size())};
-  Buffer<char> bytes(get_size_bytes(header));
-  std::memcpy(bytes.data(), &header, sizeof(header));
-  char* output = write_sketches<Float32Sketch>(sketches, row_indexes[0], bytes.data() + sizeof(header));
-  output = write_sketches<Sketch>(sketches, row_indexes[1], output);
-  for (const auto& indexes : row_indexes) {
-    for (const std::uint32_t row : indexes) {
-      std::memcpy(output, &row, sizeof(PackedRowIndex));
-      output += sizeof(PackedRowIndex);
-    }
-  }
+  write_bytes(view_bytes(std::span(&header, 1)));
+  write_sketches<Float32Sketch>(sketches, row_indexes[0], write_bytes);
+  write_sketches<Sketch>(sketches, row_indexes[1], write_bytes);
+  for (const auto& indexes : row_indexes) write_row_indexes(indexes, write_bytes);
+}
+
+Buffer<char> build_sketch_segment(std::span<const Sketch> sketches, std::size_t dimension) {
+  // The upper bound; pages that are never written take no memory.
+  Buffer<char> bytes(get_size_bytes({.float64_count = static_cast<std::uint32_t>(sketches.size())}));
+  std::size_t size_bytes = 0;
+  write_sketch_segment(sketches, dimension, [&](std::string_view chunk) {
+    size_bytes += chunk.copy(bytes.data() + size_bytes, chunk.size());
+  });
+  bytes.resize(size_bytes);
   return bytes;
 }
 

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <string_view>
 
@@ -19,6 +20,11 @@ inline constexpr std::size_t kMaxSegmentRowCount = std::size_t{1} << 20;
 // `dimension` values. It is lossless and a pure function of the arguments, and takes 67 bytes for a sketch that float32
 // represents and 131 for any other. Parallel. Throws kInvalidArgument above kMaxSegmentRowCount sketches.
 [[nodiscard]] Buffer<char> build_sketch_segment(std::span<const Sketch> sketches, std::size_t dimension);
+
+using ByteSink = std::function<void(std::string_view bytes)>;
+
+// Passes the same bytes to `write_bytes`, in order and a few MB at a time, on the calling thread.
+void write_sketch_segment(std::span<const Sketch> sketches, std::size_t dimension, const ByteSink& write_bytes);
 
 // A view of the bytes that build_sketch_segment returned. A position is a row's index in the stored order, in which
 // nearby sketches are adjacent. Cheap to copy; thread-safe.

@@ -22,16 +22,15 @@ bool has_row_checksums(const proto::Manifest& manifest) {
 }
 
 // The checksum also covers what the body was computed from, so that another segment's file is refused.
-std::string make_header(const proto::Manifest& manifest, std::string_view segment_digest, std::string_view sketches,
-                        std::string_view row_checksums) {
-  std::uint64_t checksum =
-      compute_checksum(std::array<std::uint64_t, 2>{manifest.dimension(), manifest.projection_seed()});
-  for (const std::string_view bytes : {segment_digest, sketches, row_checksums}) {
-    checksum = compute_checksum(bytes, checksum);
-  }
+std::uint64_t compute_checksum_seed(const proto::Manifest& manifest, std::string_view segment_digest) {
+  return compute_checksum(
+      segment_digest, compute_checksum(std::array<std::uint64_t, 2>{manifest.dimension(), manifest.projection_seed()}));
+}
+
+std::string make_header(std::uint64_t sketch_checksum, std::string_view row_checksums) {
   std::string header(kHeader);
-  header.resize(kBodyOffset - sizeof(checksum));
-  append_value(header, checksum);
+  header.resize(kBodyOffset - sizeof(sketch_checksum));
+  append_value(header, compute_checksum(row_checksums, sketch_checksum));
   return header;
 }
 
@@ -51,7 +50,9 @@ std::string_view find_sketches(std::string_view bytes, std::string_view row_chec
 
 bool has_valid_header(std::string_view bytes, std::string_view row_checksums, const proto::Manifest& manifest,
                       const proto::Segment& segment) {
-  return bytes.starts_with(make_header(manifest, segment.digest(), find_sketches(bytes, row_checksums), row_checksums));
+  const std::uint64_t sketch_checksum =
+      compute_checksum(find_sketches(bytes, row_checksums), compute_checksum_seed(manifest, segment.digest()));
+  return bytes.starts_with(make_header(sketch_checksum, row_checksums));
 }
 
 std::string_view verify_sketches(std::string_view bytes, std::string_view row_checksums,
@@ -87,12 +88,18 @@ bool SketchFile::is_row_intact(std::size_t row_index, std::span<const float> row
 }
 
 void write_sketch_file(File& file, const proto::Manifest& manifest, const SegmentScan& scan) {
-  const Buffer<char> sketches = build_sketch_segment(scan.sketches, manifest.dimension());
+  XXH3_state_t checksum_state{};
+  XXH3_64bits_reset_withSeed(&checksum_state, compute_checksum_seed(manifest, scan.digest));
+  std::uint64_t offset = kBodyOffset;
+  write_sketch_segment(scan.sketches, manifest.dimension(), [&](std::string_view bytes) {
+    XXH3_64bits_update(&checksum_state, bytes.data(), bytes.size());
+    file.write_at(offset, bytes);
+    offset += bytes.size();
+  });
   Buffer<RowChecksum> row_checksums;
   if (has_row_checksums(manifest)) row_checksums.assign(scan.row_checksums.begin(), scan.row_checksums.end());
-  file.write_at(0, make_header(manifest, scan.digest, view_bytes(sketches), view_bytes(row_checksums)));
-  file.write_at(kBodyOffset, view_bytes(sketches));
-  file.write_at(kBodyOffset + sketches.size(), view_bytes(row_checksums));
+  file.write_at(offset, view_bytes(row_checksums));
+  file.write_at(0, make_header(XXH3_64bits_digest(&checksum_state), view_bytes(row_checksums)));
 }
 
 }  // namespace coreset
