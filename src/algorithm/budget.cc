@@ -14,7 +14,7 @@ namespace {
 // Handshakes, pins and seeding requests of one site, on its own link and on its relay's.
 constexpr std::uint64_t kSiteOverheadBytes = 48 << 10;
 constexpr std::uint64_t kSiteCrossRegionBytes = 4 << 10;
-// Handshakes and envelopes of one region, and the retry allowance of small jobs.
+// Handshakes and envelopes of one region, and the allowance of small jobs for retries and kMinResendBytes.
 constexpr std::uint64_t kRegionOverheadBytes = 2 << 20;
 constexpr std::uint64_t kRegionRetryBytes = 4 << 20;
 

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "base/float_rounding.h"
 #include "base/parallel.h"
 
 namespace coreset {
@@ -28,7 +29,7 @@ void Calibration::transform_rows(std::span<const std::uint32_t> labels, MutableM
   });
 }
 
-Calibration compute_calibration(const ClusterMoments& sample, const RefinementResult& reservoirs) {
+Calibration compute_calibration(const ClusterMoments& sample, const RefinementResult& reservoirs, double epsilon) {
   const ClusterMoments& target = reservoirs.moments;
   const std::vector<double> sample_scatters = compute_scatters(sample, reservoirs.partition_centers);
   const std::vector<double> target_scatters = compute_scatters(target, reservoirs.partition_centers);
@@ -37,6 +38,13 @@ Calibration compute_calibration(const ClusterMoments& sample, const RefinementRe
     if (target.weights[cluster] == 0) {
       std::ranges::copy(target.means.get_row(cluster), calibration.sample_means.get_row(cluster).begin());
       continue;
+    }
+    const std::span<const float> target_mean = target.means.get_row(cluster);
+    const double variance =
+        target_scatters[cluster] / target.weights[cluster] / static_cast<double>(target_mean.size());
+    for (std::size_t column = 0; column < target_mean.size(); ++column) {
+      if (is_mean_too_coarse(target_mean[column], variance, epsilon))
+        calibration.sample_means.get_row(cluster)[column] = target_mean[column];
     }
     if (sample_scatters[cluster] == 0) continue;
     const double variance_ratio =

@@ -22,7 +22,7 @@ struct Calibration {
 };
 
 // `sample` holds the coreset's moments around reservoirs.partition_centers.
-Calibration compute_calibration(const ClusterMoments& sample, const RefinementResult& reservoirs);
+Calibration compute_calibration(const ClusterMoments& sample, const RefinementResult& reservoirs, double epsilon);
 
 // Scales `weights` so that they sum to `total`.
 void normalize_weights(std::span<double> weights, double total);

@@ -22,8 +22,20 @@ constexpr std::size_t kMinSubclusterCenterCount = 4;
 constexpr double kMaxCoincidentDistance = 0.02;
 // Below this, a cell has over a hundred independent quantization errors.
 constexpr double kMinCoincidence = 0.01;
+constexpr double kSparsityFactor = 0.8;
 constexpr std::size_t kGroupCount = 48;
 constexpr std::size_t kMinGroupSize = 4;
+
+// Returns the sum of each coordinate's squared share of the squared norm: 1/m if m coordinates share it equally.
+double compute_peakedness(std::span<const float> values) {
+  double second_moment = 0;
+  double fourth_moment = 0;
+  for (const double value : values) {
+    second_moment += value * value;
+    fourth_moment += value * value * value * value;
+  }
+  return second_moment > 0 ? fourth_moment / (second_moment * second_moment) : 0;
+}
 
 double estimate_subcluster_share(MatrixView points, std::span<const float> costs, std::span<const std::size_t> order,
                                  std::size_t center_count) {
@@ -55,6 +67,7 @@ CellStructure estimate_cell_structure(MatrixView points, std::span<const float> 
   std::vector<std::size_t> order(rows.begin(), rows.end());
   std::vector<float> difference(points.dimension);
   CellStructure structure{.concentration = 0};
+  double peakedness = 0;
   for (int trial = 0; trial < kTrialCount; ++trial) {
     for (std::size_t index = 0; index < 4; ++index)
       std::swap(order[index], order[index + random.draw_index(order.size() - index)]);
@@ -68,7 +81,11 @@ CellStructure estimate_cell_structure(MatrixView points, std::span<const float> 
     std::ranges::transform(get_row(2), get_row(3), difference.begin(), std::minus());
     const double product = compute_centered_product(get_row(0), get_row(1), difference);
     structure.concentration += (norms > 0 ? product * product / norms : 1) / kTrialCount;
+    peakedness += compute_peakedness(difference) / kTrialCount;
   }
+  // Dense rows have a peakedness of about three times their concentration, or a little more.
+  const double sparsity = peakedness - 3 * structure.concentration - 2 / static_cast<double>(points.dimension);
+  structure.concentration = std::max(structure.concentration, kSparsityFactor * sparsity);
   if (center_count >= kMinSubclusterCenterCount) {
     random.shuffle(std::span(order));
     structure.subcluster_share = estimate_subcluster_share(points, costs, order, center_count);

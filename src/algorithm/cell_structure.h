@@ -12,7 +12,8 @@ namespace coreset {
 // What sampling and quantization errors a center set could exploit in one anchor's cell. Each value is in [0, 1].
 struct CellStructure {
   // The mean squared cosine between differences of random rows: about 1/m if the variance is spread over m directions,
-  // and at least s² if one direction has the share s.
+  // and at least s² if one direction has the share s. Sparse rows count as concentrated too: a center can
+  // take the share of one large coordinate from many of them.
   double concentration = 1;
   // The fraction of the cost that further centers could remove because the rows form sub-clusters. Hundreds of those
   // have a low concentration.

@@ -73,13 +73,13 @@ std::vector<double> CoresetAssembly::measure_costs(const CoresetCandidate& candi
 }
 
 CoresetCandidate CoresetAssembly::build_candidate(const RefinementResult& reservoirs, bool is_calibrated,
-                                                  std::uint64_t point_count, std::uint64_t seed) const {
+                                                  const proto::JobSetup& job) const {
   CoresetCandidate candidate{.weights = weights_};
   if (is_calibrated) {
     const std::vector<double>& target_weights = reservoirs.moments.weights;
     const ClusterMoments sample =
         compute_cluster_moments(get_points(), weights_, assignment_, reservoirs.partition_centers);
-    candidate.calibration = compute_calibration(sample, reservoirs);
+    candidate.calibration = compute_calibration(sample, reservoirs, job.epsilon());
     for (std::size_t row = 0; row < weights_.size(); ++row) {
       const std::uint32_t label = assignment_.labels[row];
       // The factor is the same for a whole cluster, so the attempts' samples need no separate scaling.
@@ -91,12 +91,12 @@ CoresetCandidate CoresetAssembly::build_candidate(const RefinementResult& reserv
       candidate.weights.push_back(target_weights[cluster]);
     }
   }
-  normalize_weights(candidate.weights, static_cast<double>(point_count));
+  normalize_weights(candidate.weights, static_cast<double>(job.row_count()));
 
   const double partition_cost = std::accumulate(reservoirs.moments.costs.begin(), reservoirs.moments.costs.end(), 0.0);
   std::vector<double> expected_costs = reservoirs.probe_costs;
   expected_costs.append_range(std::array{partition_cost, reservoirs.anchor_cost});
-  const std::vector<double> costs = measure_costs(candidate, reservoirs, seed);
+  const std::vector<double> costs = measure_costs(candidate, reservoirs, job.seed());
   check_argument(costs.size() == expected_costs.size(), "cannot check the coreset: probe_count={}, expected {}",
                  expected_costs.size(), costs.size());
   candidate.probe_count = static_cast<std::uint32_t>(costs.size());

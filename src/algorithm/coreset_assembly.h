@@ -40,9 +40,9 @@ class CoresetAssembly {
   // smaller batch waits until `includes_remainder`. Every call has the same `partition_centers`.
   void assign_rows(MatrixView partition_centers, bool includes_remainder);
 
-  // Requires that all rows are assigned. The weights sum to `point_count`.
+  // Requires that all rows are assigned. The weights sum to the job's row count.
   [[nodiscard]] CoresetCandidate build_candidate(const RefinementResult& reservoirs, bool is_calibrated,
-                                                 std::uint64_t point_count, std::uint64_t seed) const;
+                                                 const proto::JobSetup& job) const;
 
  private:
   // Returns the candidate's cost on each probe subset, on the partition centers, and on the anchors.

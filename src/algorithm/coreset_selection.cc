@@ -11,6 +11,7 @@
 #include "algorithm/refinement.h"
 #include "algorithm/sensitivity.h"
 #include "algorithm/solver.h"
+#include "base/float_rounding.h"
 #include "base/matrix_operations.h"
 #include "codec/difference_codec.h"
 
@@ -50,6 +51,21 @@ WeightedPoints sample_anchor_rows(const JobPlan& plan, const Reservoir& reservoi
   for (const std::size_t row : rows)
     sample.weights.push_back(reservoir.weights[row] / std::min(1.0, probabilities[row]));
   return sample;
+}
+
+// Returns what rounding to float32 adds to the cost of a row that is decoded near `anchor` with `error_variance` per
+// coordinate: nothing where it restores the original value, and spacing² / 12 where the error is larger than the
+// spacing.
+float estimate_rounding_cost(std::span<const float> anchor, double error_variance) {
+  double cost = 0;
+  for (const float value : anchor) {
+    const double spacing = get_float_spacing(value);
+    const double uniform_cost = spacing * spacing / 12;
+    if (uniform_cost > 0)
+      cost +=
+          uniform_cost * compute_rounded_noise(std::sqrt(error_variance), spacing) / (error_variance + uniform_cost);
+  }
+  return static_cast<float>(cost);
 }
 
 // Connections that share a link finish equal parts together and then all wait a round trip. The first parts grow in
@@ -126,7 +142,8 @@ Anchors compute_anchors(const JobPlan& plan, const Reservoir& reservoir, std::si
 }
 
 CoresetSelection select_coreset(const JobPlan& plan, const Reservoir& reservoir, const Assignment& assignment,
-                                std::size_t anchor_count, std::uint64_t row_quota, std::uint64_t seed) {
+                                MatrixView anchors, std::uint64_t row_quota, std::uint64_t seed) {
+  const std::size_t anchor_count = anchors.row_count;
   const std::size_t row_count = reservoir.weights.size();
   CellTotals totals(anchor_count);
   for (std::size_t row = 0; row < row_count; ++row) {
@@ -138,6 +155,7 @@ CoresetSelection select_coreset(const JobPlan& plan, const Reservoir& reservoir,
   std::vector<double> probabilities(row_count);
   const double total_cost = std::accumulate(totals.costs.begin(), totals.costs.end(), 0.0);
   std::vector<CellPrecision> precisions(anchor_count);
+  std::vector<float> rounding_costs(anchor_count);
   std::vector<std::uint8_t> coincident_groups(row_count);
   const CellPrecision coincident_precision = choose_coincident_precision(plan);
   const auto get_precision = [&](std::size_t row) {
@@ -153,7 +171,16 @@ CoresetSelection select_coreset(const JobPlan& plan, const Reservoir& reservoir,
     const CellStructure structure =
         estimate_cell_structure(reservoir.points, assignment.costs, rows, center_count, cell_random);
     find_coincident_groups(reservoir.points, assignment.costs, rows, structure, cell_random, coincident_groups);
-    precisions[anchor] = choose_cell_precision(plan, structure);
+    const std::span<const float> anchor_row = anchors.get_row(anchor);
+    const double variance = rates[anchor].mean_cost / static_cast<double>(plan.dimension);
+    // Calibration cannot shift the coordinates that float32 resolves coarsely, so such a cell is of the hardest kind.
+    const bool is_coarse =
+        10 * static_cast<std::size_t>(std::ranges::count_if(
+                 anchor_row, [&](float value) { return is_mean_too_coarse(value, variance, plan.epsilon); })) >
+        plan.dimension;
+    precisions[anchor] = choose_cell_precision(plan, is_coarse ? CellStructure() : structure);
+    if (is_coarse)
+      rounding_costs[anchor] = estimate_rounding_cost(anchor_row, variance * precisions[anchor].relative_distortion);
     for (const std::size_t row : rows) {
       probabilities[row] = get_precision(row).row_fraction * reservoir.weights[row] *
                            compute_probability(rates[anchor], assignment.costs[row]);
@@ -163,12 +190,14 @@ CoresetSelection select_coreset(const JobPlan& plan, const Reservoir& reservoir,
   });
 
   RandomStream random{seed, kSampleCoreset};
-  CoresetSelection selection{.weights = reservoir.weights};
+  CoresetSelection selection{.weights = reservoir.weights, .noise_costs = reservoir.noise_costs};
   for (const std::size_t row : sample_systematically(groups.get_all_items(), probabilities, random)) {
     const double score = probabilities[row];
     selection.weights[row] /= std::min(1.0, score);
     const double distortion = std::min(get_precision(row).relative_distortion, kScoreDistortion / score);
     const auto tier = std::ranges::upper_bound(plan.tier_distortions, distortion) - plan.tier_distortions.begin() - 1;
+    if (std::cmp_greater_equal(tier, kDensestCellTier))
+      selection.noise_costs[row] += rounding_costs[assignment.labels[row]];
     (score >= kPriorityScore ? selection.priority_rows : selection.ordinary_rows)[tier].push_back(row);
   }
   return selection;

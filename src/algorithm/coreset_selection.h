@@ -41,11 +41,13 @@ struct CoresetSelection {
   // By tier. A priority row stands for so many samples that the solver must see it.
   std::array<std::vector<std::size_t>, kTierCount> priority_rows;
   std::array<std::vector<std::size_t>, kTierCount> ordinary_rows;
-  std::vector<double> weights;  // Indexed like the reservoir; meaningful for selected rows.
+  // Both are indexed like the reservoir, and meaningful for selected rows.
+  std::vector<double> weights;
+  std::vector<float> noise_costs;  // The reservoir's, and what rounding the decoded row will add.
 };
 
 // Samples at most about `row_quota` rows by their sensitivity to the anchors. `assignment` excludes quantization noise.
 CoresetSelection select_coreset(const JobPlan& plan, const Reservoir& reservoir, const Assignment& assignment,
-                                std::size_t anchor_count, std::uint64_t row_quota, std::uint64_t seed);
+                                MatrixView anchors, std::uint64_t row_quota, std::uint64_t seed);
 
 }  // namespace coreset

@@ -38,9 +38,8 @@ std::uint64_t count_rows(std::size_t k, double rows_per_center) {
 // isotropic noise in many dimensions does not count.
 constexpr double kDistortionFactor = 0.24;
 constexpr std::size_t kMinIsotropicDimension = 256;
-// Tier distortions over ε. No cell asks for less than kDensestCellTier; only rows that stand for many samples do.
-constexpr std::array<double, kTierCount> kTierFactors{0, 1.0 / 32, 1.0 / 6, 0.625, 1, 1.6, 2.8, 5};
-constexpr std::size_t kDensestCellTier = 3;
+// Tier distortions over ε.
+constexpr std::array<double, kTierCount> kTierFactors{0, 1.0 / 32, 1.0 / 6, 0.625, 0.9, 1.3, 1.9, 2.8};
 constexpr double kMaxDistortion = 0.25;
 
 }  // namespace

@@ -48,11 +48,14 @@ inline constexpr int kFinalMeanBitCount = 6;
 inline constexpr double kHeavyRowScore = 32;
 // The fraction of a reservoir that may be resent exactly because it could not be decoded.
 inline constexpr double kResendFraction = 0.02;
+inline constexpr std::size_t kMinResendBytes = 3 << 20;  // Per region, beyond that fraction.
 // A sampled row's cell, probability and hash.
 inline constexpr std::size_t kSampleHeaderSizeBytes = 3 + 2 + 4;
 
 // Each coreset row is quantized at one of this many precisions.
 inline constexpr std::size_t kTierCount = 8;
+// The finest that a whole cell gets. Only coincident rows and rows that stand for many samples get finer ones.
+inline constexpr std::size_t kDensestCellTier = 3;
 
 // Lets a small job have several pages and parts. Applies to every later JobPlan of this process.
 void limit_message_rows_for_testing(std::size_t row_count);

@@ -17,7 +17,9 @@ namespace {
 // Squared errors relative to the cost. Only the final means reach the result; the others merely steer the partition.
 constexpr double kCenterDistortion = 2e-3;
 constexpr double kMeanDistortion = 2e-3;
-constexpr double kFinalMeanDistortion = 3e-4;
+constexpr double kMaxFinalMeanDistortion = 3e-4;
+// Times ε². Calibration moves the coreset by a mean's error, which a center set can exploit in proportion to its root.
+constexpr double kFinalMeanDistortionFactor = 0.08;
 // A round that gains less than this fraction of the cost is followed by the final one.
 constexpr double kMinRelativeGain = 4e-4;
 // Lloyd's step is too short where clusters overlap, because rows change sides as the centers move.
@@ -69,8 +71,13 @@ std::vector<double> compute_scatters(const ClusterMoments& moments, MatrixView c
   return scatters;
 }
 
-RegionRefinement::RegionRefinement(const Reservoir& reservoir, NearestCenterTracker& tracker, std::uint64_t seed)
-    : reservoir_(reservoir), tracker_(tracker), seed_(seed) {}
+RegionRefinement::RegionRefinement(const Reservoir& reservoir, NearestCenterTracker& tracker,
+                                   const proto::JobSetup& job)
+    : reservoir_(reservoir),
+      tracker_(tracker),
+      seed_(job.seed()),
+      final_distortion_(std::min(kMaxFinalMeanDistortion, kFinalMeanDistortionFactor * job.epsilon() * job.epsilon())) {
+}
 
 proto::RegionMoments RegionRefinement::run_round(const proto::CenterUpdate& update) {
   const bool is_first = centers_.get_row_count() == 0;
@@ -89,7 +96,7 @@ proto::RegionMoments RegionRefinement::run_round(const proto::CenterUpdate& upda
     if (weight == 0) std::ranges::copy(sent_means_.get_row(cluster), moments.means.get_row(cluster).begin());
   }
   reply.set_mean_differences(encode_differences(
-      moments.means, compute_tolerances(moments, update.is_final() ? kFinalMeanDistortion : kMeanDistortion),
+      moments.means, compute_tolerances(moments, update.is_final() ? final_distortion_ : kMeanDistortion),
       update.is_final() ? kFinalMeanBitCount : kRefinementBitCount, sent_means_.get_mutable_view()));
   if (update.is_final()) {
     for (const Matrix& probe : choose_probe_centers(centers_, seed_)) {

@@ -32,7 +32,7 @@ Assignment remove_noise(Assignment assignment, const Reservoir& reservoir);
 class RegionRefinement {
  public:
   // `tracker` tracks reservoir.points and is not used elsewhere from now on. Both outlive the object.
-  RegionRefinement(const Reservoir& reservoir, NearestCenterTracker& tracker, std::uint64_t seed);
+  RegionRefinement(const Reservoir& reservoir, NearestCenterTracker& tracker, const proto::JobSetup& job);
 
   // Applies the next update and returns the reservoir's moments around the new centers.
   [[nodiscard]] proto::RegionMoments run_round(const proto::CenterUpdate& update);
@@ -41,6 +41,7 @@ class RegionRefinement {
   const Reservoir& reservoir_;
   NearestCenterTracker& tracker_;
   std::uint64_t seed_;
+  double final_distortion_;
   Matrix centers_;
   Matrix sent_means_;
 };

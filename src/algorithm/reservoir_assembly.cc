@@ -15,6 +15,9 @@
 namespace coreset {
 namespace {
 
+// The sampling variance that thinning may add, as a fraction of the reservoir's own.
+constexpr double kMaxAddedVariance = 0.5;
+
 struct SampleEntry {
   const char* payload;  // Null if the site withheld it.
   std::uint32_t site;
@@ -92,9 +95,17 @@ ReservoirAssembly list_missing_rows(Reservoir reservoir, std::vector<const Sampl
   for (std::size_t row = 0; row < sources.size(); ++row) {
     if (sources[row] != nullptr && reservoir.scores[row] < kHeavyRowScore) light_rows.push_back(row);
   }
-  const double fraction =
-      (kResendFraction * static_cast<double>(sample_size) + 64) / static_cast<double>(light_rows.size() + 1);
+  const double allowed_count =
+      kResendFraction * static_cast<double>(sample_size) +
+      static_cast<double>(kMinResendBytes / (reservoir.points.get_dimension() * sizeof(float) + 4));
+  const double fraction = allowed_count / static_cast<double>(light_rows.size() + 1);
   if (fraction < 1) {
+    const double failed_share = static_cast<double>(light_rows.size()) / static_cast<double>(sample_size);
+    check_argument(
+        failed_share * (1 / fraction - 1) <= kMaxAddedVariance,
+        "cannot sample accurately: {} of {} sampled rows differ from their neighbors only in digits that their "
+        "sketches do not resolve; subtract the large offsets from the columns, or use --standardize",
+        light_rows.size(), sample_size);
     thin_rows(reservoir, light_rows, fraction, RandomStream{seed, kThinResends});
     std::vector<std::size_t> kept_rows;
     for (std::size_t row = 0; row < sources.size(); ++row) {

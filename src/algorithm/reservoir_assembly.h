@@ -26,7 +26,7 @@ struct ReservoirAssembly {
 
 // Merges identical rows and decodes the rest against `references`, one per cell (none if the plan's rows are exact).
 // If more than kResendFraction of the rows cannot be decoded, those are subsampled within each cell.
-// Throws kInvalidArgument if a page is malformed.
+// Throws kInvalidArgument if that would cost the accuracy bound, or if a page is malformed.
 ReservoirAssembly assemble_reservoir(const JobPlan& plan, std::span<const SitePages> sites, MatrixView references,
                                      std::size_t cell_count, std::uint64_t seed);
 

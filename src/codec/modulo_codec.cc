@@ -9,6 +9,7 @@
 #include <limits>
 
 #include "base/error.h"
+#include "base/float_rounding.h"
 #include "base/hash.h"
 #include "codec/logarithmic_code.h"
 
@@ -162,19 +163,19 @@ std::optional<float> ModuloCodec::decode_row(std::string_view bytes, std::uint32
   }
   rotation_.rotate_back({values, dimension});
 
-  // Where the float32 spacing is well above the step, rounding restores the original value and removes the error.
-  constexpr double kMaxFloat = std::numeric_limits<float>::max();
-  const auto exact_magnitude = static_cast<float>(std::min(std::ldexp(1.0, std::ilogb(1.3 * step) + 24), kMaxFloat));
-  std::uint32_t inexact_count = 0;
-  std::uint32_t finite_count = 0;
+  std::uint32_t max_magnitude_bits = 0;
   for (std::size_t index = 0; index < dimension; ++index) {
-    const auto value = static_cast<float>(reference[index] + values[index]);
-    output[index] = value;
-    inexact_count += std::abs(value) < exact_magnitude ? 1 : 0;
-    finite_count += std::isfinite(value) ? 1 : 0;
+    output[index] = static_cast<float>(reference[index] + values[index]);
+    max_magnitude_bits = std::max(max_magnitude_bits, std::bit_cast<std::uint32_t>(output[index]) & 0x7fffffffU);
   }
-  const double squared_error = inexact_count * step * step / 12;
-  if (finite_count < dimension || squared_error > kMaxFloat) return std::nullopt;
+  const auto max_magnitude = std::bit_cast<float>(max_magnitude_bits);
+  double squared_error = static_cast<double>(dimension) * step * step / 12;
+  if (get_float_spacing(max_magnitude) > step / 16) {
+    const double deviation = step / std::sqrt(12.0);
+    squared_error = 0;
+    for (const float value : output) squared_error += compute_rounded_noise(deviation, get_float_spacing(value));
+  }
+  if (!std::isfinite(max_magnitude) || squared_error > std::numeric_limits<float>::max()) return std::nullopt;
   return static_cast<float>(squared_error);
 }
 

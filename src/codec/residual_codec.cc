@@ -13,6 +13,7 @@
 #include "codec/ordered_sum.h"
 #include "codec/reflector_basis.h"
 #include "codec/row_attributes.h"
+#include "kernels/rotation.h"
 
 namespace coreset {
 
@@ -28,6 +29,9 @@ constexpr std::size_t kModelHeaderSize = 1 + 4 + 8 + 2;
 constexpr double kMinRelativeDistortion = 1e-4;
 constexpr double kMaxRelativeDistortion = 0.5;
 constexpr std::size_t kRowBlockSize = 256;
+// Directions are rotated before they are quantized. On sparse or integer data, the error would otherwise follow the
+// values instead of averaging out. The seed is part of the stored format.
+constexpr std::uint64_t kRotationSeed = 1;
 // The budget for a row's anchor index, weight and norm. Rows that need more take it from their directions.
 constexpr double kAttributeBits = 24;
 
@@ -43,7 +47,8 @@ std::size_t get_min_size(std::size_t row_count, std::size_t dimension) { return 
 // Validated access to the residuals of ResidualRows, by position in row_indexes.
 class ResidualReader {
  public:
-  ResidualReader(const ResidualRows& rows, MatrixView anchors) : rows_(rows), anchors_(anchors) {
+  ResidualReader(const ResidualRows& rows, MatrixView anchors)
+      : rows_(rows), anchors_(anchors), rotation_(anchors.dimension, kRotationSeed) {
     const std::size_t count = rows.points.row_count;
     check_argument(rows.row_indexes.empty() || rows.points.dimension == anchors.dimension,
                    "cannot encode residual rows: dimension={}, expected {}", rows.points.dimension, anchors.dimension);
@@ -85,20 +90,24 @@ class ResidualReader {
     return squared_norms;
   }
 
-  // Writes the residual, scaled to a mean squared value of 1.
+  // Writes the rotated residual, scaled to a mean squared value of 1.
   void read_direction(std::size_t position, double squared_norm, std::span<float> output) const {
     const std::size_t row = rows_.row_indexes[position];
     const std::span<const float> point = rows_.points.get_row(row);
     const std::span<const float> anchor = anchors_.get_row(rows_.anchor_indexes[row]);
     const double scale = std::sqrt(static_cast<double>(output.size()) / squared_norm);
-    for (std::size_t index = 0; index < output.size(); ++index) {
-      output[index] = static_cast<float>((double{point[index]} - anchor[index]) * scale);
-    }
+    thread_local std::vector<double> values;
+    values.resize(output.size());
+    for (std::size_t index = 0; index < output.size(); ++index)
+      values[index] = (double{point[index]} - anchor[index]) * scale;
+    rotation_.rotate(values);
+    std::ranges::transform(values, output.begin(), [](double value) { return static_cast<float>(value); });
   }
 
  private:
   ResidualRows rows_;
   MatrixView anchors_;
+  Rotation rotation_;
 };
 
 std::vector<std::size_t> list_nonzero_positions(std::span<const double> squared_norms) {
@@ -156,11 +165,15 @@ DecodedRows read_exact_rows(ByteReader& reader, std::size_t row_count, MatrixVie
   return rows;
 }
 
-void restore_row(std::span<const float> anchor, std::span<const float> direction, double squared_norm,
-                 std::span<float> output) {
+void restore_row(const Rotation& rotation, std::span<const float> anchor, std::span<const float> rotated,
+                 double squared_norm, std::span<float> output) {
   constexpr double kMaxFloat = std::numeric_limits<float>::max();
-  const double direction_norm = std::sqrt(
-      sum_terms(direction.size(), [&](std::size_t index) { return double{direction[index]} * direction[index]; }));
+  thread_local std::vector<double> values;
+  values.assign(rotated.begin(), rotated.end());
+  const std::span<double> direction = values;
+  rotation.rotate_back(direction);
+  const double direction_norm =
+      std::sqrt(sum_terms(direction.size(), [&](std::size_t index) { return direction[index] * direction[index]; }));
   const double scale = std::sqrt(squared_norm) / direction_norm;
   for (std::size_t index = 0; index < output.size(); ++index) {
     output[index] = static_cast<float>(std::clamp(anchor[index] + scale * direction[index], -kMaxFloat, kMaxFloat));
@@ -180,10 +193,12 @@ DecodedRows read_lossy_rows(ByteReader& reader, std::size_t row_count, MatrixVie
     if (attributes.squared_norms[row] == 0) std::ranges::copy(get_anchor(row), points.get_row(row).begin());
   }
   const std::vector<std::size_t> positions = list_nonzero_positions(attributes.squared_norms);
+  const Rotation rotation(anchors.dimension, kRotationSeed);
   decode_directions(reader, {positions.size(), anchors.dimension}, model.basis,
                     [&](std::size_t index, std::span<const float> direction) {
                       const std::size_t row = positions[index];
-                      restore_row(get_anchor(row), direction, attributes.squared_norms[row], points.get_row(row));
+                      restore_row(rotation, get_anchor(row), direction, attributes.squared_norms[row],
+                                  points.get_row(row));
                     });
   if (size_bytes > min_size) reader.check_end();
   return {std::move(points), std::move(attributes.weights), std::move(attributes.anchor_indexes)};

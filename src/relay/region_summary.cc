@@ -10,12 +10,11 @@ namespace coreset {
 
 RegionSummary::RegionSummary(const proto::RegionSetup& setup, Reservoir reservoir, proto::CoresetPlan coreset_plan)
     : plan_(setup.job()),
-      job_seed_(setup.job().seed()),
-      region_seed_(RandomStream{job_seed_, setup.region_index()}.draw_bits()),
+      region_seed_(RandomStream{setup.job().seed(), setup.region_index()}.draw_bits()),
       coreset_plan_(std::move(coreset_plan)),
       reservoir_(std::move(reservoir)),
       tracker_(reservoir_.points),
-      refinement_(reservoir_, tracker_, job_seed_) {
+      refinement_(reservoir_, tracker_, setup.job()) {
   check_argument(coreset_plan_.solver_part_count() >= 1 &&
                      std::cmp_less_equal(coreset_plan_.solver_part_count(), coreset_plan_.part_ends_size()),
                  "cannot use the coreset plan: solver_part_count={}, expected 1 to {}",
@@ -45,7 +44,7 @@ const Assignment& RegionSummary::get_anchor_assignment() {
 
 ResidualRows RegionSummary::view_rows(const Sample& sample, std::span<const std::size_t> row_indexes) {
   return {reservoir_.points, row_indexes, get_anchor_assignment().labels, sample.selection.weights,
-          reservoir_.noise_costs};
+          sample.selection.noise_costs};
 }
 
 const RegionSummary::Sample& RegionSummary::get_sample(std::uint32_t attempt) {
@@ -60,8 +59,8 @@ const RegionSummary::Sample& RegionSummary::get_sample(std::uint32_t attempt) {
     std::iota(exact_rows.begin(), exact_rows.end(), 0);
     sample.selection.weights = reservoir_.weights;
   } else {
-    sample.selection = select_coreset(plan_, reservoir_, assignment, anchors.get_row_count(), coreset_plan_.row_quota(),
-                                      region_seed_ + attempt);
+    sample.selection =
+        select_coreset(plan_, reservoir_, assignment, anchors, coreset_plan_.row_quota(), region_seed_ + attempt);
   }
   run_parallel(kTierCount, [&](std::size_t tier) {
     std::vector<std::size_t> rows = sample.selection.priority_rows[tier];

@@ -41,7 +41,6 @@ class RegionSummary {
   [[nodiscard]] ResidualRows view_rows(const Sample& sample, std::span<const std::size_t> row_indexes);
 
   JobPlan plan_;
-  std::uint64_t job_seed_;
   std::uint64_t region_seed_;
   proto::CoresetPlan coreset_plan_;
   Reservoir reservoir_;

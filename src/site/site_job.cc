@@ -1,6 +1,7 @@
 #include "site/site_job.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "algorithm/random_step.h"
@@ -15,6 +16,31 @@ namespace coreset {
 namespace {
 
 constexpr std::size_t kReadBlockRowCount = 512;
+
+// Returns the squared distance of one typical float32 spacing in every coordinate, by the mean exponent.
+double compute_resolution_cost(std::span<const float> row) {
+  int exponent_sum = 0;
+  int value_count = 0;
+  for (const float value : row) {
+    if (value == 0) continue;
+    exponent_sum += std::ilogb(value);
+    ++value_count;
+  }
+  return std::ldexp(static_cast<double>(row.size()), 2 * (exponent_sum / std::max(value_count, 1) - 23));
+}
+
+// Returns the cost that sets the quantizer's step. A cost that is mostly the sketch's rounding error says only that the
+// distance is small, and noise cannot be subtracted from rows a few float32 values apart. Both get a lossless step.
+double limit_reference_cost(double cost, double rounding_cost, std::span<const float> row) {
+  constexpr double kMaxLosslessRatio = 9;
+  // A step of 0.39 spacings. One that divides the spacing would concentrate the error in a few coordinates.
+  constexpr double kLosslessFactor = 0.61;
+  if (cost >= kMaxLosslessRatio * rounding_cost) return cost;
+  const double resolution_cost = compute_resolution_cost(row);
+  return cost < std::max(rounding_cost, kMaxLosslessRatio * resolution_cost)
+             ? std::min(cost, kLosslessFactor * resolution_cost)
+             : cost;
+}
 
 }  // namespace
 
@@ -106,9 +132,11 @@ proto::SampledRows SiteJob::encode_page(std::span<const SampledRow> page) const 
       // The reference is another row of the cell, so the distance to it follows both the row's and the cell's cost.
       const std::uint64_t position = page[index].position;
       const double cost = assignment_->get_costs()[position];
-      const double reference_cost = (cost + rates_[assignment_->get_cells()[position]].mean_cost) / 2;
+      const double reference_cost =
+          limit_reference_cost((cost + rates_[assignment_->get_cells()[position]].mean_cost) / 2,
+                               assignment_->get_rounding_cost(position), row);
       const float probability = widen_bfloat16(page[index].probability);
-      if (cost == 0 || probability >= kHeavyRowScore || reference_cost < assignment_->get_rounding_cost(position)) {
+      if (cost == 0 || probability >= kHeavyRowScore) {
         probabilities[index] = round_to_bfloat16(-probability);
         continue;
       }

@@ -148,8 +148,7 @@ class SummarySteps {
     for (std::string errors;;) {
       operation_.progress.start_step("check");
       for (const bool is_calibrated : {true, false}) {
-        CoresetCandidate candidate =
-            assembly_.build_candidate(reservoirs, is_calibrated, job_.row_count(), job_.seed());
+        CoresetCandidate candidate = assembly_.build_candidate(reservoirs, is_calibrated, job_);
         operation_.progress.finish_step("check");
         if (candidate.max_probe_error <= max_error) return candidate;
         errors += fmt::format(" {:.4f}", candidate.max_probe_error);
