@@ -38,6 +38,7 @@ struct ApiClient::State {
   std::string exchange(HttpRequest request, Milliseconds wait_time, const std::function<void()>& begin_attempt = {},
                        const BodySink& body_sink = {}) {
     request.headers = {{"authorization", authorization}, {"content-type", "application/json"}};
+    if (!options.keeps_connections) request.headers.emplace("connection", "close");
     const HttpCallOptions call_options{
         .progress_timeout = progress_timeout + wait_time, .body_sink = body_sink, .stop_token = options.stop_token};
     Runtime& runtime = get_system_runtime();

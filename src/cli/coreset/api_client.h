@@ -19,6 +19,8 @@ struct ApiClientOptions {
   double retry_seconds = 20;
   // Aborts requests with kCancelled.
   std::stop_token stop_token;
+  // If false, each request closes its connection, which would otherwise count against the coordinator's limit.
+  bool keeps_connections = true;
 };
 
 // A client of the coordinators' API (docs/api.md). Thread-safe.

@@ -37,7 +37,10 @@ IngestReport ingest_with_progress(const IngestCommandOptions& options) {
     }
   };
   const ClusterConfig config = load_cluster_config(options.client.config_path);
-  ApiClient client(config, {.retry_seconds = options.client.retry_seconds, .stop_token = ingest.stop_token});
+  // Every site may ingest at once, and a cluster may have more sites than the coordinator has connections.
+  ApiClient client(
+      config,
+      {.retry_seconds = options.client.retry_seconds, .stop_token = ingest.stop_token, .keeps_connections = false});
   return ingest_site(config, client, options.site, options.files, ingest);
 }
 
