@@ -129,7 +129,7 @@ def monitor_nodes(nodes: list[Node], state_directory: Path) -> None:
     """Prints a JSON line whenever a counter has changed, until a signal ends the process."""
     process_ids = {node.name: int((state_directory / f"{node.name}.pid").read_text()) for node in nodes}
     socket_bytes: dict[tuple[str, str], int] = {}
-    last_record = {}
+    last_record: object = None
     while True:
         usages: dict[str, tuple[float, int]] = {}
         for _ in range(SAMPLES_PER_RECORD):

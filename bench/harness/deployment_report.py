@@ -10,7 +10,7 @@ from typing import Any
 
 from harness.deployment import Node, read_nodes
 from harness.evaluation import check_output
-from harness.nightly import check_accuracy, print_steps
+from harness.nightly import check_accuracy
 from harness.product import read_output
 from harness.workload import ReferenceSample
 
@@ -57,7 +57,8 @@ def main() -> None:
     arguments = parser.parse_args()
     nodes = read_nodes(arguments.directory)
     report = json.loads((arguments.output_directory / "report.json").read_text())
-    print_steps(report)
+    for step in report["steps"]:
+        print("{step:<10}{start_seconds:>8.1f}{end_seconds:>8.1f}".format(**step))
     print(f"job time: {report['job_seconds']:.2f} s")
     if arguments.monitors:
         print_usage(report, nodes, arguments.monitors)
