@@ -66,9 +66,12 @@ ByteBudget estimate_bytes(const JobShape& shape) {
   const JobPlan plan(shape);
   const std::uint64_t reservoir_row_count = std::min(shape.row_count, plan.reservoir_row_count);
   // Typical cells need half the rows and two thirds of the bytes per row that the hardest do.
+  const std::uint64_t encoded_bytes =
+      std::min(reservoir_row_count, plan.coreset_row_count / 2) * plan.residual_row_size_bytes * 2 / 3;
+  const std::uint64_t exact_bytes = reservoir_row_count * plan.exact_row_size_bytes;
+  // Reservoirs that fit the hardest data's bytes are sent exactly.
   const std::uint64_t coreset_bytes =
-      std::min(reservoir_row_count * plan.exact_row_size_bytes,
-               std::min(reservoir_row_count, plan.coreset_row_count / 2) * plan.residual_row_size_bytes * 2 / 3);
+      exact_bytes <= plan.coreset_row_count * plan.residual_row_size_bytes ? exact_bytes : encoded_bytes;
   const std::uint64_t seed_bytes = plan.seeding.seed_count * (kOffsetSeedSizeBytes + 10);
   // Anchors, centers and all refinement rounds take about three bytes per coordinate of a center.
   const std::uint64_t relay_link_bytes = coreset_bytes + shape.site_count * kSiteCrossRegionBytes / 8 +

@@ -37,6 +37,13 @@ TEST(BudgetTest, BytesPerAdditionalSiteDoNotGrowWithDimension) {
   EXPECT_NEAR(get_site_bytes(4096), get_site_bytes(32), 1);
 }
 
+TEST(BudgetTest, EstimateCountsFloat32RowsWhenReservoirIsSentExactly) {
+  const JobShape shape{.row_count = 400'000, .dimension = 1024, .k = 20'000, .site_count = 100, .region_count = 4};
+  const std::uint64_t remote_size_bytes = shape.row_count * shape.dimension * sizeof(float) * 3 / 4;
+  EXPECT_GE(estimate_bytes(shape).cross_region, remote_size_bytes);
+  EXPECT_LE(estimate_bytes(shape).cross_region, remote_size_bytes * 5 / 4);
+}
+
 TEST(BudgetTest, ParametersOutOfRangeAreRefused) {
   EXPECT_THROW(validate_parameters(0, 0.05), Error);
   EXPECT_THROW(validate_parameters(kMaxCenterCount + 1, 0.05), Error);

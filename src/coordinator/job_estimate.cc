@@ -8,9 +8,10 @@
 namespace coreset {
 namespace {
 
-// Planning figures: the sequential round trips of a job, and the rows that one core of a site processes.
+// Planning figures: the sequential round trips of a job, and one core's time for each row of a site.
 constexpr double kRoundTripCount = 30;
-constexpr double kSiteRowsPerSecond = 2e6;
+constexpr double kSiteRowSeconds = 8e-8;
+constexpr double kSiteRowSecondsPerCenter = 1e-10;
 // Of one core in a pass that measures or sketches all rows.
 constexpr double kScanValuesPerSecond = 5e8;
 constexpr std::uint32_t kMaxDimension = 1U << 20U;
@@ -80,7 +81,7 @@ Json estimate_job(const proto::JobSpecification& specification, const proto::Ver
   const int scan_count = parameters.should_standardize() ? 2 : static_cast<int>(parameters.is_cosine());
   const double site_seconds =
       static_cast<double>(std::ranges::max(versions.versions(), {}, &proto::SiteVersion::row_count).row_count()) *
-      (1 / kSiteRowsPerSecond + scan_count * (shape.dimension / kScanValuesPerSecond));
+      (kSiteRowSeconds + kSiteRowSecondsPerCenter * shape.k + scan_count * (shape.dimension / kScanValuesPerSecond));
   proto::JobParameters assign_parameters;
   assign_parameters.set_kind(proto::JOB_KIND_ASSIGN);
   return {
