@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 
+from harness.product import build_command
 from history.api import ARRAY_NAMES, FINAL_STATES, ApiClient, wait_until
 from history.ingest_client import try_ingest
 from history.local_cluster import LocalCluster
@@ -202,3 +203,23 @@ def test_full_disk_refuses_ingest_and_submit_and_loses_nothing(small_disk):
         wait_until(lambda: all(job["state"] in FINAL_STATES for job in service.list_jobs()), "all jobs")
         assert service.run_job()["result"]["digest"] == job["result"]["digest"]
         assert service.ingest_batch("east/a", index=1)["output"]["row_count"] == 2 * SITE_ROW_COUNT
+
+
+def test_ingest_holds_no_connection_while_it_reads_rows(service, tmp_path):
+    """More sites may ingest at once than the coordinator has connections."""
+    subprocess.run(
+        build_command("generate", on_read=True, sites=1, rows=10**9, output_directory=tmp_path / "input"), check=True
+    )
+    (rows_path,) = (tmp_path / "input").rglob("rows.synthetic")
+    sketch_paths = set(tmp_path.rglob("*.sketch"))
+    command = build_command("ingest", rows_path, config=service.cluster.config_path, site=SITES[0], dataset="other")
+    with subprocess.Popen(command) as ingest:
+        try:
+            wait_until(lambda: set(tmp_path.rglob("*.sketch")) - sketch_paths, "the first segment")
+            ingest.send_signal(signal.SIGSTOP)
+            os.waitpid(ingest.pid, os.WUNTRACED)
+            targets = [os.readlink(path) for path in Path(f"/proc/{ingest.pid}/fd").iterdir() if int(path.name) > 2]
+        finally:
+            ingest.kill()
+    assert targets
+    assert [target for target in targets if target.startswith("socket:")] == []
