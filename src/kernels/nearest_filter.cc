@@ -29,31 +29,9 @@ using IntegerVector = hn::Vec<decltype(kIntegers)>;
 using ByteVector = hn::Vec<decltype(kBytes)>;
 constexpr std::size_t kLanes = hn::MaxLanes(kFloats);
 
-// A tile's accumulators stay in registers: 24 of 32, or 8 of 16.
-#if HWY_TARGET <= HWY_AVX3_DL
+// A tile's accumulators stay in registers: 24 of 32, or 12 of 16.
 constexpr std::size_t kTileRowCount = 6;
-constexpr std::size_t kTileVectorCount = 4;
-
-// VNNI multiplies unsigned by signed bytes, so each product contains 128 times the row's code.
-constexpr std::int32_t kCenterCodeOffset = 128;
-
-HWY_INLINE void add_products(ByteVector centers, IntegerVector row, IntegerVector& sums) {
-  // With the intrinsic, GCC copies every accumulator in every iteration.
-  asm("vpdpbusd %2, %1, %0" : "+v"(sums.raw) : "v"(centers.raw), "v"(row.raw));
-}
-#else
-constexpr std::size_t kTileRowCount = 4;
-constexpr std::size_t kTileVectorCount = 2;
-constexpr std::int32_t kCenterCodeOffset = 0;
-
-HWY_INLINE void add_products(ByteVector centers, IntegerVector row, IntegerVector& sums) {
-  // maddubs saturates on unsigned 8-bit factors. Moving the sign to the row leaves 7 bits.
-  const __m256i codes = _mm256_xor_si256(centers.raw, _mm256_set1_epi8(-128));
-  const __m256i pairs = _mm256_maddubs_epi16(_mm256_abs_epi8(codes), _mm256_sign_epi8(row.raw, codes));
-  sums.raw = _mm256_add_epi32(sums.raw, _mm256_madd_epi16(pairs, _mm256_set1_epi16(1)));
-}
-#endif
-
+constexpr std::size_t kTileVectorCount = HWY_TARGET <= HWY_AVX3_DL ? 4 : 2;
 constexpr std::size_t kTileCenterCount = kTileVectorCount * kLanes;
 static_assert(kFilterRowCount % kTileRowCount == 0 && kPanelSize % kTileCenterCount == 0);
 
@@ -70,20 +48,30 @@ HWY_INLINE void store_results(FloatVector estimates, FloatVector radii, std::siz
 }
 
 // NOLINTBEGIN(modernize-avoid-c-arrays): std::array drops the attributes of vector types.
-// Calls finish(row, center, estimates) for each vector of the tile.
-template <typename Finish>
-HWY_INLINE void estimate_tile(const std::int8_t* const (&row_codes)[kTileRowCount],
-                              const QuantizationTerms* const (&row_terms)[kTileRowCount], const CenterPanel& panel,
-                              std::size_t first_center, const Finish& finish) {
-  IntegerVector sums[kTileRowCount][kTileVectorCount];
+using TileSums = IntegerVector[kTileRowCount][kTileVectorCount];
+using TileCodes = const std::uint8_t* [kTileRowCount];
+
+// Adds four products to each int32 lane with VNNI, and otherwise two to each int16 lane. With intrinsics, GCC copies or
+// spills the accumulators in every iteration.
+HWY_INLINE void add_products(IntegerVector row, ByteVector centers, IntegerVector& sums) {
+#if HWY_TARGET <= HWY_AVX3_DL
+  asm("vpdpbusd %2, %1, %0" : "+v"(sums.raw) : "v"(row.raw), "v"(centers.raw));
+#else
+  IntegerVector pairs;
+  asm("vpmaddubsw %3, %2, %1\n\tvpaddw %1, %0, %0" : "+x"(sums.raw), "=&x"(pairs.raw) : "x"(row.raw), "x"(centers.raw));
+#endif
+}
+
+// Sets each row's `sums` to the vectors at `initial_sums` plus the products on columns [column, end_column).
+HWY_INLINE void multiply_columns(const TileCodes& row_codes, const std::uint8_t* center_codes, std::size_t column,
+                                 std::size_t end_column, const void* initial_sums, TileSums& sums) {
 #pragma GCC unroll 8
-  for (std::size_t row = 0; row < kTileRowCount; ++row) {
+  for (auto& row_sums : sums) {
 #pragma GCC unroll 8
-    for (IntegerVector& sum : sums[row]) sum = hn::Set(kIntegers, -kCenterCodeOffset * row_terms[row]->code_sum);
+    for (std::size_t vector = 0; vector < kTileVectorCount; ++vector) {
+      row_sums[vector] = hn::Load(kIntegers, static_cast<const std::int32_t*>(initial_sums) + vector * kLanes);
+    }
   }
-  const std::size_t column_count = panel.column_count;
-  const std::uint8_t* center_codes = panel.codes.data() + 4 * first_center;
-  std::size_t column = 0;
   do {
     ByteVector centers[kTileVectorCount];
 #pragma GCC unroll 8
@@ -96,11 +84,45 @@ HWY_INLINE void estimate_tile(const std::int8_t* const (&row_codes)[kTileRowCoun
       std::memcpy(&four_codes, row_codes[row] + column, sizeof(four_codes));
 #pragma GCC unroll 8
       for (std::size_t vector = 0; vector < kTileVectorCount; ++vector) {
-        add_products(centers[vector], hn::Set(kIntegers, four_codes), sums[row][vector]);
+        add_products(hn::Set(kIntegers, four_codes), centers[vector], sums[row][vector]);
       }
     }
     column += 4;
-  } while (column < column_count);
+  } while (column < end_column);
+}
+
+// Sets `sums` to the products of the codes.
+HWY_INLINE void multiply_tile(const TileCodes& row_codes, const CenterPanel& panel, std::size_t first_center,
+                              TileSums& sums) {
+  const std::uint8_t* center_codes = panel.codes.data() + 4 * first_center;
+  const std::size_t column_count = panel.column_count;
+#if HWY_TARGET <= HWY_AVX3_DL
+  multiply_columns(row_codes, center_codes, 0, column_count, &panel.initial_sums[first_center], sums);
+#else
+  const auto multiply_chunk = [&](std::size_t column, bool is_first) HWY_ATTR __attribute__((always_inline)) {
+    TileSums chunk_sums;
+    multiply_columns(row_codes, center_codes, column, std::min(column + kChunkSize, column_count),
+                     &panel.initial_chunk_sums[2 * (column / kChunkSize * kPanelSize + first_center)], chunk_sums);
+#pragma GCC unroll 8
+    for (std::size_t row = 0; row < kTileRowCount; ++row) {
+#pragma GCC unroll 8
+      for (std::size_t vector = 0; vector < kTileVectorCount; ++vector) {
+        const IntegerVector sum{_mm256_madd_epi16(chunk_sums[row][vector].raw, _mm256_set1_epi16(1))};
+        sums[row][vector] = is_first ? sum : hn::Add(sums[row][vector], sum);
+      }
+    }
+  };
+  multiply_chunk(0, true);
+  for (std::size_t column = kChunkSize; column < column_count; column += kChunkSize) multiply_chunk(column, false);
+#endif
+}
+
+// Calls finish(row, center, estimates) for each vector of the tile.
+template <typename Finish>
+HWY_INLINE void estimate_tile(const TileCodes& row_codes, const QuantizationTerms* const (&row_terms)[kTileRowCount],
+                              const CenterPanel& panel, std::size_t first_center, const Finish& finish) {
+  TileSums sums;
+  multiply_tile(row_codes, panel, first_center, sums);
 #pragma GCC unroll 8
   for (std::size_t row = 0; row < kTileRowCount; ++row) {
     const FloatVector factor = hn::Set(kFloats, -2 * row_terms[row]->scale);
@@ -118,7 +140,7 @@ HWY_INLINE void estimate_tile(const std::int8_t* const (&row_codes)[kTileRowCoun
 
 HWY_INLINE void filter_int8_tile(const FilterInput& input, const CenterPanel& panel, std::size_t first_index,
                                  std::size_t first_center, FilterOutput& output) {
-  const std::int8_t* row_codes[kTileRowCount];
+  TileCodes row_codes;
   const QuantizationTerms* row_terms[kTileRowCount];
   float radii[kTileRowCount];
 #pragma GCC unroll 8
@@ -137,7 +159,7 @@ HWY_INLINE void filter_int8_tile(const FilterInput& input, const CenterPanel& pa
 }
 
 HWY_INLINE void estimate_prefix_tiles(const PrefixRow* rows, const CenterPanel& panel, std::size_t panel_index) {
-  const std::int8_t* row_codes[kTileRowCount];
+  TileCodes row_codes;
   const QuantizationTerms* row_terms[kTileRowCount];
   float* outputs[kTileRowCount];
   FloatVector minima[kTileRowCount];
@@ -277,11 +299,21 @@ std::vector<std::uint32_t> list_indexes(std::size_t count) {
   return indexes;
 }
 
+void store_initial_chunk_sums(const std::uint8_t* chunk, std::int16_t* initial_sums) {
+  const __m256i pairs = _mm256_maddubs_epi16(_mm256_set1_epi8(static_cast<char>(kRowCodeOffset)),
+                                             _mm256_load_si256(reinterpret_cast<const __m256i*>(chunk)));
+  __m128i sums = _mm_add_epi16(_mm256_castsi256_si128(pairs), _mm256_extracti128_si256(pairs, 1));
+  sums = _mm_add_epi16(sums, _mm_unpackhi_epi64(sums, sums));
+  sums = _mm_add_epi16(sums, _mm_srli_epi64(sums, 32));
+  _mm_storeu_si32(initial_sums, _mm_sub_epi16(_mm_setzero_si128(), sums));
+}
+
 void fill_panel(const QuantizedRows& centers, CenterPanel& panel) {
   const std::size_t padded_dimension = (panel.column_count + 3) / 4 * 4;
   const bool is_prefix = panel.column_count < centers.get_values().dimension;
   panel.squared_norms.fill(std::numeric_limits<float>::infinity());
   panel.codes.assign(padded_dimension * kPanelSize, 0);
+  panel.initial_chunk_sums.assign(2 * kPanelSize * ((padded_dimension + kChunkSize - 1) / kChunkSize), 0);
   for (std::size_t lane = 0; lane < panel.center_indexes.size(); ++lane) {
     const std::uint32_t center = panel.center_indexes[lane];
     const QuantizationTerms terms =
@@ -289,12 +321,14 @@ void fill_panel(const QuantizedRows& centers, CenterPanel& panel) {
     panel.scales[lane] = terms.scale;
     panel.squared_norms[lane] = terms.squared_norm;
     panel.margins[lane] = terms.margin;
-    const std::span<const std::int8_t> codes = centers.get_codes(center);
+    panel.initial_sums[lane] = -kRowCodeOffset * terms.code_sum;
+    const std::span<const std::uint8_t> codes = centers.get_codes(center);
     for (std::size_t column = 0; column < padded_dimension; column += 4) {
-      std::uint32_t four_codes = 0;
-      std::memcpy(&four_codes, &codes[column], sizeof(four_codes));
-      four_codes ^= 0x80808080U;
-      std::memcpy(&panel.codes[column * kPanelSize + 4 * lane], &four_codes, sizeof(four_codes));
+      std::memcpy(&panel.codes[column * kPanelSize + 4 * lane], &codes[column], 4);
+    }
+    for (std::size_t column = 0; column < padded_dimension; column += kChunkSize) {
+      store_initial_chunk_sums(&codes[column],
+                               &panel.initial_chunk_sums[2 * (column / kChunkSize * kPanelSize + lane)]);
     }
   }
 }

@@ -25,8 +25,11 @@ struct CenterPanel {
   alignas(64) std::array<float, kPanelSize> margins{};
   std::span<const std::uint32_t> center_indexes;
   std::size_t column_count = 0;
-  // Indexed by [column / 4][center][column % 4], with 128 added to each code.
+  // Indexed by [column / 4][center][column % 4].
   Buffer<std::uint8_t> codes;
+  // The initial sums that cancel kRowCodeOffset: for all columns, and indexed by [chunk][center][half] modulo 2^16.
+  alignas(64) std::array<std::int32_t, kPanelSize> initial_sums{};
+  Buffer<std::int16_t> initial_chunk_sums;
   // Indexed by [column][center]. Most searches never need it, so filter_float32() fills it on first use.
   mutable Buffer<float> values;
   mutable std::once_flag values_flag;
@@ -84,7 +87,7 @@ void estimate_float32_costs(MatrixView rows, std::span<const float> transposed_c
 inline constexpr std::size_t kPrefixRowCount = 12;
 
 struct PrefixRow {
-  const std::int8_t* codes;
+  const std::uint8_t* codes;
   QuantizationTerms terms;
   float* estimates;     // Output: kPanelSize per panel, aligned to 64 bytes. Infinite where there is no center.
   float* panel_minima;  // Output: one per panel.

@@ -43,7 +43,8 @@ bool find_close_centers(const PrefixRow& row, const CenterPanels& prefix_panels,
   const MatrixView centers = prefix_panels.get_centers().get_values();
   const std::size_t column_count = prefix_panels.get_panels().front().column_count;
   const float share = static_cast<float>(column_count) / static_cast<float>(centers.dimension);
-  const float quantization_cost = row.terms.scale * row.terms.scale * static_cast<float>(column_count) / 2;
+  // Bounds the estimate of a center that equals the row. Its step is twice the row's, and each error half a step.
+  const float quantization_cost = 2.5F * row.terms.scale * row.terms.scale * static_cast<float>(column_count);
   // The second lowest minimum gives every row a second candidate.
   const float threshold = std::max(
       kCloseFactor * std::max(lowest, share * visitor.get_nearest().get_cost()) + quantization_cost, second_lowest);
@@ -124,7 +125,7 @@ bool PrefixSearch::passes_sample_test() const {
   for (std::size_t row = 0; row < kSampleRowCount; ++row) {
     std::ranges::copy(points.get_row(random.draw_index(points.row_count)), sample.get_row(row).begin());
   }
-  const QuantizedRows sample_rows(sample, rows_);
+  const QuantizedRows sample_rows(sample, rows_, CodeRole::kRow);
 
   struct Totals {
     double cost = 0;

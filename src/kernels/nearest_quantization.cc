@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 #include <utility>
 
 #include "base/parallel.h"
@@ -11,8 +10,17 @@
 namespace coreset {
 namespace {
 
-constexpr std::size_t kCodeVectorSize = 32;
-constexpr float kMaxCode = 127;
+struct CodeRange {
+  float max_code;
+  // On half a chunk, before rounding, which adds at most 2. (252 + 2) * (126 + 2) fits int16.
+  float max_norm;
+  std::uint8_t offset;
+};
+
+constexpr CodeRange get_code_range(CodeRole role) {
+  return role == CodeRole::kRow ? CodeRange{127, 252, kRowCodeOffset} : CodeRange{63, 126, 0};
+}
+
 // Smaller rows are quantized to zero, so that the inverse scale is finite.
 constexpr float kMinMagnitude = 1e-30F;
 // Covers the float32 rounding of an estimate, relative to the squared norms.
@@ -41,15 +49,21 @@ std::int32_t sum_integer_lanes(__m256i lanes) {
   return _mm_cvtsi128_si32(_mm_add_epi32(sums, _mm_srli_epi64(sums, 32)));
 }
 
-std::int32_t multiply_codes(std::span<const std::int8_t> first, std::span<const std::int8_t> second) {
+// Returns the product of the stored bytes. A pair of products is at most 2 * 255 * 63, which does not saturate.
+std::int32_t multiply_codes(std::span<const std::uint8_t> row, std::span<const std::uint8_t> center) {
   __m256i sums = _mm256_setzero_si256();
-  for (std::size_t index = 0; index < first.size(); index += kCodeVectorSize) {
-    const __m256i left = _mm256_load_si256(reinterpret_cast<const __m256i*>(&first[index]));
-    const __m256i right = _mm256_load_si256(reinterpret_cast<const __m256i*>(&second[index]));
-    const __m256i pairs = _mm256_maddubs_epi16(_mm256_abs_epi8(left), _mm256_sign_epi8(right, left));
+  for (std::size_t index = 0; index < row.size(); index += kChunkSize) {
+    const __m256i pairs = _mm256_maddubs_epi16(_mm256_load_si256(reinterpret_cast<const __m256i*>(&row[index])),
+                                               _mm256_load_si256(reinterpret_cast<const __m256i*>(&center[index])));
     sums = _mm256_add_epi32(sums, _mm256_madd_epi16(pairs, _mm256_set1_epi16(1)));
   }
   return sum_integer_lanes(sums);
+}
+
+float find_max_lane(__m256 lanes) {
+  float maximum = 0;
+  for (std::size_t lane = 0; lane < kLaneCount; ++lane) maximum = std::max(maximum, lanes[lane]);
+  return maximum;
 }
 
 float find_max_difference(std::span<const float> row, std::span<const float> origin) {
@@ -59,24 +73,46 @@ float find_max_difference(std::span<const float> row, std::span<const float> ori
     const __m256 difference = load_lanes(&row[index], count) - load_lanes(&origin[index], count);
     maxima = _mm256_max_ps(maxima, _mm256_andnot_ps(_mm256_set1_ps(-0.0F), difference));
   }
-  float maximum = 0;
-  for (std::size_t lane = 0; lane < kLaneCount; ++lane) maximum = std::max(maximum, maxima[lane]);
-  return maximum;
+  return find_max_lane(maxima);
+}
+
+// Returns the largest norm of (row - origin) * factor on half a chunk.
+float find_max_chunk_norm(std::span<const float> row, std::span<const float> origin, float factor) {
+  __m256 maxima = _mm256_setzero_ps();
+  for (std::size_t begin = 0; begin < row.size(); begin += kChunkSize) {
+    __m256 sums = _mm256_setzero_ps();
+    for (std::size_t index = begin; index < std::min(begin + kChunkSize, row.size()); index += kLaneCount) {
+      const std::size_t count = row.size() - index;
+      const __m256 difference = (load_lanes(&row[index], count) - load_lanes(&origin[index], count)) * factor;
+      sums = _mm256_fmadd_ps(difference, difference, sums);
+    }
+    sums += _mm256_permute2f128_ps(sums, sums, 1);
+    maxima = _mm256_max_ps(maxima, _mm256_hadd_ps(sums, sums));
+  }
+  return std::sqrt(find_max_lane(maxima));
+}
+
+float compute_scale(std::span<const float> row, std::span<const float> origin, const CodeRange& range) {
+  const float magnitude = find_max_difference(row, origin);
+  if (magnitude < kMinMagnitude) return 0;
+  // The norm is relative to `magnitude`, so that its squares do not underflow.
+  return magnitude * std::max(1 / range.max_code, find_max_chunk_norm(row, origin, 1 / magnitude) / range.max_norm);
 }
 
 }  // namespace
 
 QuantizedRows::QuantizedRows(MatrixView values, ErrorBound bound)
-    : QuantizedRows(values, bound, compute_sample_median(values)) {}
+    : QuantizedRows(values, bound, CodeRole::kRow, compute_sample_median(values)) {}
 
-QuantizedRows::QuantizedRows(MatrixView values, const QuantizedRows& reference)
-    : QuantizedRows(values, reference.bound_, reference.origin_) {}
+QuantizedRows::QuantizedRows(MatrixView values, const QuantizedRows& reference, CodeRole role)
+    : QuantizedRows(values, reference.bound_, role, reference.origin_) {}
 
-QuantizedRows::QuantizedRows(MatrixView values, ErrorBound bound, std::vector<float> origin)
+QuantizedRows::QuantizedRows(MatrixView values, ErrorBound bound, CodeRole role, std::vector<float> origin)
     : values_(values),
       bound_(bound),
+      role_(role),
       origin_(std::move(origin)),
-      stride_((values.dimension + kCodeVectorSize - 1) / kCodeVectorSize * kCodeVectorSize),
+      stride_((values.dimension + kChunkSize - 1) / kChunkSize * kChunkSize),
       codes_(values.row_count * stride_),
       terms_(values.row_count) {
   run_parallel_blocks(values.row_count, 256, [&](std::size_t begin, std::size_t end) {
@@ -89,25 +125,29 @@ QuantizedRows::QuantizedRows(MatrixView values, ErrorBound bound, std::vector<fl
 
 void QuantizedRows::quantize_row(std::size_t row) {
   const std::span<const float> values = values_.get_row(row);
-  std::int8_t* codes = codes_.data() + row * stride_;
-  std::fill_n(codes + stride_ - kCodeVectorSize, kCodeVectorSize, 0);
+  const CodeRange range = get_code_range(role_);
+  std::uint8_t* codes = codes_.data() + row * stride_;
+  std::fill_n(codes + stride_ - kChunkSize, kChunkSize, range.offset);
 
-  const float magnitude = find_max_difference(values, origin_);
-  const float scale = magnitude < kMinMagnitude ? 0 : magnitude / kMaxCode;
+  const float scale = compute_scale(values, origin_, range);
+  const __m128i offsets = _mm_set1_epi8(static_cast<char>(range.offset));
   const __m256 inverse_scale = _mm256_set1_ps(scale == 0 ? 0 : 1 / scale);
   const float* origin = origin_.data();
   __m256i code_sums = _mm256_setzero_si256();
+  __m128i squared_code_sums = _mm_setzero_si128();
   const float squared_error = sum_terms(values.size(), [&](std::size_t index, std::size_t count, __m256 sums) {
     const __m256 difference = load_lanes(&values[index], count) - load_lanes(origin + index, count);
     const __m256i integers = _mm256_cvtps_epi32(difference * inverse_scale);
     const __m128i words = _mm_packs_epi32(_mm256_castsi256_si128(integers), _mm256_extracti128_si256(integers, 1));
-    _mm_storeu_si64(codes + index, _mm_packs_epi16(words, words));
+    _mm_storeu_si64(codes + index, _mm_add_epi8(_mm_packs_epi16(words, words), offsets));
+    squared_code_sums = _mm_add_epi32(squared_code_sums, _mm_madd_epi16(words, words));
     code_sums = _mm256_add_epi32(code_sums, integers);
     const __m256 error = _mm256_fnmadd_ps(_mm256_cvtepi32_ps(integers), _mm256_set1_ps(scale), difference);
     return _mm256_fmadd_ps(error, error, sums);
   });
 
-  const float squared_norm = static_cast<float>(multiply_codes(get_codes(row), get_codes(row))) * scale * scale;
+  const float squared_norm =
+      static_cast<float>(sum_integer_lanes(_mm256_zextsi128_si256(squared_code_sums))) * scale * scale;
   // The last two terms cover the rounding of `difference` and of `squared_error`, and underflow.
   const float error = std::sqrt(squared_error) * 1.001F + std::sqrt(squared_norm) * kRoundingError + 1e-16F;
   QuantizationTerms terms{.scale = scale,
@@ -115,25 +155,33 @@ void QuantizedRows::quantize_row(std::size_t row) {
                           .margin = error,
                           .code_sum = sum_integer_lanes(code_sums)};
   if (bound_ == ErrorBound::kProbable) {
-    terms.squared_norm -= squared_error;  // Independent errors add their squared norms to the expected estimate.
+    // Independent errors add their squared norms to the expected estimate, and any errors at most twice that. So the
+    // estimate for a row that equals the center is never positive.
+    terms.squared_norm -= 2 * squared_error;
     terms.margin = std::min(error, kProbableErrorSteps * scale);
   }
   terms_[row] = terms;
 }
 
 QuantizationTerms QuantizedRows::compute_prefix_terms(std::size_t row, std::size_t column_count) const {
-  const std::span<const std::int8_t> codes = get_codes(row).first(column_count);
+  const std::uint8_t offset = get_code_range(role_).offset;
   QuantizationTerms terms = terms_[row];
-  terms.squared_norm =
-      static_cast<float>(multiply_codes(codes, codes)) * terms.scale * terms.scale * (1 - kRoundingError);
-  terms.code_sum = std::accumulate(codes.begin(), codes.end(), 0);
+  terms.code_sum = 0;
+  std::int32_t squared_code_sum = 0;
+  for (const std::uint8_t stored_code : get_codes(row).first(column_count)) {
+    const auto code = static_cast<std::int8_t>(stored_code - offset);
+    terms.code_sum += code;
+    squared_code_sum += code * code;
+  }
+  terms.squared_norm = static_cast<float>(squared_code_sum) * terms.scale * terms.scale * (1 - kRoundingError);
   return terms;
 }
 
 float QuantizedRows::estimate_cost(std::size_t row, const QuantizedRows& centers, std::size_t center) const {
   const QuantizationTerms& row_terms = terms_[row];
   const QuantizationTerms& center_terms = centers.terms_[center];
-  const auto product = static_cast<float>(multiply_codes(get_codes(row), centers.get_codes(center)));
+  const auto product = static_cast<float>(multiply_codes(get_codes(row), centers.get_codes(center)) -
+                                          kRowCodeOffset * center_terms.code_sum);
   return std::fma(product * center_terms.scale, -2 * row_terms.scale,
                   center_terms.squared_norm + row_terms.squared_norm);
 }
