@@ -85,7 +85,7 @@ proto::RegionMoments RegionRefinement::run_round(const proto::CenterUpdate& upda
   apply_differences(update.differences(), centers_.get_mutable_view());
   if (is_first) sent_means_ = centers_;
   const Assignment assignment =
-      remove_noise(is_first ? tracker_.assign(centers_) : tracker_.update(centers_), reservoir_);
+      remove_noise(is_first ? tracker_.reassign(centers_) : tracker_.update(centers_), reservoir_);
   ClusterMoments moments = compute_cluster_moments(reservoir_.points, reservoir_.weights, assignment, centers_);
 
   proto::RegionMoments reply;

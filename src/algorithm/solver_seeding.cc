@@ -150,7 +150,7 @@ class GreedySeeding {
       std::vector<ImprovementVisitor> visitors;
       visitors.reserve(end - begin);
       for (std::size_t row = begin; row < end; ++row) visitors.emplace_back(block, row, assignment_.costs[row]);
-      RowScan<ImprovementVisitor>(rows_, begin, visitors).add_all_rows().scan_panels(panels);
+      RowScan<ImprovementVisitor>(rows_, list_rows(begin, end), visitors).add_all_rows().scan_panels(panels);
       total_count += block.entries.size();
       blocks[begin / block_size] = std::move(block);
     });

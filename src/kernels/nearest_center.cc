@@ -9,6 +9,7 @@
 #include "base/parallel.h"
 #include "kernels/distance.h"
 #include "kernels/distance_lanes.h"
+#include "kernels/nearest_pivot_search.h"
 #include "kernels/nearest_prefix_search.h"
 #include "kernels/nearest_scan.h"
 #include "kernels/nearest_visitors.h"
@@ -23,14 +24,19 @@ constexpr std::size_t kRescanDivisor = 8;
 // and with every center whose squared movement exceeds this fraction of its rows' mean cost.
 constexpr float kFarMovement = 0.25F;
 
-// Calls search(first_row, visitors) for each block of rows, and then finish(row, visitor) for each of its rows.
-template <typename Visitor, typename Search, typename Finish>
-void search_blocks(MatrixView points, MatrixView centers, const Search& search, const Finish& finish) {
+// A prefix search costs about this percentage of a full scan.
+constexpr std::size_t kPrefixCostPercent = 40;
+
+// Calls start(row, visitor) for each row of a block, then search(row_indexes, visitors), then finish(row, visitor).
+template <typename Start, typename Search, typename Finish>
+void search_blocks(MatrixView points, MatrixView centers, const Start& start, const Search& search,
+                   const Finish& finish) {
   run_parallel_blocks(points.row_count, get_scan_row_count(points.row_count), [&](std::size_t begin, std::size_t end) {
-    std::vector<Visitor> visitors;
+    std::vector<CandidateVisitor> visitors;
     visitors.reserve(end - begin);
-    for (std::size_t row = begin; row < end; ++row) visitors.emplace_back(points.get_row(row), centers.data);
-    search(begin, std::span(visitors));
+    for (std::size_t row = begin; row < end; ++row)
+      start(row, visitors.emplace_back(points.get_row(row), centers.data));
+    search(list_rows(begin, end), std::span(visitors));
     for (std::size_t row = begin; row < end; ++row) finish(row, visitors[row - begin]);
   });
 }
@@ -38,6 +44,15 @@ void search_blocks(MatrixView points, MatrixView centers, const Search& search, 
 }  // namespace
 
 const Assignment& NearestCenterTracker::assign(MatrixView centers) {
+  return search_all_centers(centers, /*uses_pivots=*/false);
+}
+
+const Assignment& NearestCenterTracker::reassign(MatrixView centers) {
+  return search_all_centers(centers, previous_centers_.get_row_count() > 0 &&
+                                         is_pivot_search_worthwhile(rows_.get_values(), centers.row_count));
+}
+
+const Assignment& NearestCenterTracker::search_all_centers(MatrixView centers, bool uses_pivots) {
   const MatrixView points = rows_.get_values();
   if (points.row_count == 0) return assignment_;
   check_centers(points, centers);
@@ -46,11 +61,25 @@ const Assignment& NearestCenterTracker::assign(MatrixView centers) {
   candidates_.resize(points.row_count);
   const QuantizedRows quantized_centers(centers, rows_);
   const CenterPanels panels(quantized_centers);
-  const PrefixSearch search(rows_, panels);
-  search_blocks<CandidateVisitor>(
-      points, centers,
-      [&](std::size_t first_row, std::span<CandidateVisitor> visitors) { search.search_rows(first_row, visitors); },
-      [&](std::size_t row, const CandidateVisitor& visitor) { store_result(row, visitor); });
+  const PrefixSearch prefix_search(rows_, panels);
+  const auto search = std::bind_front(&PrefixSearch::search_rows, &prefix_search);
+  const auto finish = std::bind_front(&NearestCenterTracker::store_result, this);
+  if (uses_pivots) {
+    const Assignment successors = find_nearest_centers(previous_centers_, centers);
+    for (std::uint32_t& label : assignment_.labels) label = successors.labels[label];
+    run_pivot_search(
+        {.rows = rows_,
+         .panels = panels,
+         .pivots = assignment_.labels,
+         .start = [&](std::size_t row,
+                      CandidateVisitor& visitor) { return visitor.evaluate_center(assignment_.labels[row]); },
+         .fall_back = search,
+         .fallback_panel_count =
+             panels.get_panels().size() * (prefix_search.uses_prefix() ? kPrefixCostPercent : 100) / 100,
+         .finish = finish});
+  } else {
+    search_blocks(points, centers, [](std::size_t /*row*/, CandidateVisitor& /*visitor*/) {}, search, finish);
+  }
   previous_centers_ = Matrix(centers);
   scanned_centers_ = Matrix(centers);
   return assignment_;
@@ -68,6 +97,7 @@ const Assignment& NearestCenterTracker::update(MatrixView centers) {
     }
   });
   const QuantizedRows quantized_centers(centers, rows_);
+  const CenterPanels moved_panels(quantized_centers, select_moved_centers(centers));
   const auto visit_candidates = [&](std::size_t row, CandidateVisitor& visitor) {
     const std::uint32_t label = assignment_.labels[row];
     if (has_moved[label] != 0) {
@@ -81,15 +111,11 @@ const Assignment& NearestCenterTracker::update(MatrixView centers) {
       visitor.visit(estimate_hit(rows_, row, quantized_centers, center));
     }
   };
-  const CenterPanels panels(quantized_centers, select_moved_centers(centers));
-  search_blocks<CandidateVisitor>(
-      points, centers,
-      [&](std::size_t first_row, std::span<CandidateVisitor> visitors) {
-        for (std::size_t offset = 0; offset < visitors.size(); ++offset)
-          visit_candidates(first_row + offset, visitors[offset]);
-        RowScan(rows_, first_row, visitors).add_all_rows().scan_panels(panels);
-      },
-      [&](std::size_t row, const CandidateVisitor& visitor) { store_result(row, visitor); });
+  const auto scan_moved_centers = [&](std::span<const std::size_t> row_indexes, std::span<CandidateVisitor> visitors) {
+    RowScan(rows_, row_indexes, visitors).add_all_rows().scan_panels(moved_panels);
+  };
+  search_blocks(points, centers, visit_candidates, scan_moved_centers,
+                std::bind_front(&NearestCenterTracker::store_result, this));
   return assignment_;
 }
 

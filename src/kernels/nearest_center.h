@@ -41,6 +41,10 @@ class NearestCenterTracker {
   // ErrorBound::kProbable and PrefixSearch), and a row that equals a center has cost 0.
   const Assignment& assign(MatrixView centers);
 
+  // For any number of centers that resemble the previous call's. As accurate as assign(), and faster if most rows are
+  // near the center nearest to their previous one (see PivotSearch). The result depends on the previous calls.
+  const Assignment& reassign(MatrixView centers);
+
   // For the previous call's centers after they moved. Compares each row with its candidates, with the eighth of the
   // centers that moved most since they were last compared with all rows, and with any center that moved far. The
   // result is a pure function of the calls since the last assign(). With a different center count, same as assign().
@@ -53,6 +57,7 @@ class NearestCenterTracker {
   [[nodiscard]] const QuantizedRows& get_rows() const { return rows_; }
 
  private:
+  const Assignment& search_all_centers(MatrixView centers, bool uses_pivots);
   void store_result(std::size_t row, const CandidateVisitor& visitor);
   std::vector<std::uint32_t> select_moved_centers(MatrixView centers);
 

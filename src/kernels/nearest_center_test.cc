@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "kernels/distance.h"
+#include "kernels/nearest_pivot_search.h"
 #include "kernels/nearest_prefix_search.h"
 #include "kernels/nearest_test_data.h"
 
@@ -129,6 +130,38 @@ TEST_P(NearestCenterKindTest, UpdateFollowsMovedCentersIdenticallyInEachConfigur
     }
     EXPECT_EQ(actual.labels, expected->labels);
   });
+}
+
+TEST_P(NearestCenterKindTest, ReassignIsNearExactAndIdenticalInEachConfiguration) {
+  const Matrix points = make_points(GetParam(), 70000, 128, 11);
+  const Matrix previous_centers = make_points(GetParam(), 500, 128, 12);
+  const MatrixView centers = points.get_view().slice_rows(0, 1030);
+  ASSERT_TRUE(is_pivot_search_worthwhile(points, centers.row_count));
+  std::optional<Assignment> expected;
+  run_in_each_configuration([&] {
+    NearestCenterTracker tracker(points);
+    tracker.assign(previous_centers);
+    const Assignment& actual = tracker.reassign(centers);
+    if (!expected) {
+      expect_near_exact(actual, points, centers, 1e-4);
+      EXPECT_EQ(std::ranges::max(std::span(actual.costs).first(centers.row_count)), 0);
+      expected = actual;
+    }
+    EXPECT_EQ(actual.labels, expected->labels);
+  });
+}
+
+TEST(PivotSearchTest, RowsOnALineFindTheCenterOppositeTheirPivot) {
+  const auto make_line = [](std::size_t row_count, std::uint64_t seed) {
+    Matrix points = make_points(PointKind::kUnclustered, row_count, 128, seed);
+    for (std::size_t row = 0; row < row_count; ++row) std::ranges::fill(points.get_row(row), points.get_row(row)[0]);
+    return points;
+  };
+  const Matrix points = make_line(70000, 13);
+  const Matrix centers = make_line(1030, 14);
+  NearestCenterTracker tracker(points);
+  tracker.assign(make_line(20, 15));
+  expect_near_exact(tracker.reassign(centers), points, centers, 1e-4);
 }
 
 bool uses_prefix_search(MatrixView points, MatrixView centers) {

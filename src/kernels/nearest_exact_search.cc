@@ -85,25 +85,26 @@ class Int8Search {
     for (std::size_t row = first_row; row < end_row; ++row) {
       visitors.emplace_back(rows_.get_values().get_row(row), centers_.get_values().data);
     }
-    if (leading_count_ > 0) search_leading_centers(first_row, visitors);
+    const std::vector<std::size_t> row_indexes = list_rows(first_row, end_row);
+    if (leading_count_ > 0) search_leading_centers(row_indexes, visitors);
     if (!trailing_panels_.get_panels().empty()) {
-      RowScan(rows_, first_row, std::span(visitors)).add_all_rows().scan_panels(trailing_panels_);
+      RowScan(rows_, row_indexes, std::span(visitors)).add_all_rows().scan_panels(trailing_panels_);
     }
     for (std::size_t row = first_row; row < end_row; ++row) store_nearest(visitors[row - first_row], row, assignment);
   }
 
  private:
-  void search_leading_centers(std::size_t first_row, std::span<NearestVisitor> visitors) const {
+  void search_leading_centers(std::span<const std::size_t> row_indexes, std::span<NearestVisitor> visitors) const {
     const std::size_t panel_count = max_margins_.size();
     const std::size_t minimum_stride = (panel_count + kLaneCount - 1) / kLaneCount * kLaneCount;
     Buffer<float> estimates(kPrefixRowCount * panel_count * kPanelSize);
     Buffer<float> minima(kPrefixRowCount * minimum_stride, kInfiniteCost);
-    RowScan fallback_scan(rows_, first_row, visitors);
+    RowScan fallback_scan(rows_, row_indexes, visitors);
     for (std::size_t begin = 0; begin < visitors.size(); begin += kPrefixRowCount) {
       const std::size_t end = std::min(begin + kPrefixRowCount, visitors.size());
       std::array<PrefixRow, kPrefixRowCount> rows{};
       for (std::size_t index = 0; index < kPrefixRowCount; ++index) {
-        const std::size_t row = first_row + std::min(begin + index, end - 1);
+        const std::size_t row = row_indexes[std::min(begin + index, end - 1)];
         rows[index] = {.codes = rows_.get_codes(row).data(),
                        .terms = rows_.get_terms(row),
                        .estimates = &estimates[index * panel_count * kPanelSize],

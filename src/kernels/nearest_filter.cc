@@ -146,8 +146,8 @@ HWY_INLINE void filter_int8_tile(const FilterInput& input, const CenterPanel& pa
 #pragma GCC unroll 8
   for (std::size_t row = 0; row < kTileRowCount; ++row) {
     const std::size_t offset = get_row_offset(input, first_index + row);
-    row_codes[row] = input.rows.get_codes(input.first_row + offset).data();
-    row_terms[row] = &input.rows.get_terms(input.first_row + offset);
+    row_codes[row] = input.rows.get_codes(input.row_indexes[offset]).data();
+    row_terms[row] = &input.rows.get_terms(input.row_indexes[offset]);
     radii[row] = input.radii[offset];
   }
   estimate_tile(row_codes, row_terms, panel, first_center,
@@ -224,7 +224,7 @@ HWY_INLINE void filter_float32_tile(const FilterInput& input, const CenterPanel&
 #pragma GCC unroll 8
   for (std::size_t row = 0; row < kTileRowCount; ++row) {
     const std::size_t offset = get_row_offset(input, first_index + row);
-    row_values[row] = points.get_row(input.first_row + offset).data();
+    row_values[row] = points.get_row(input.row_indexes[offset]).data();
     radii[row] = input.radii[offset];
   }
   estimate_float32_tile<kTileVectorCount>(row_values, panel.values.data() + first_center, points.dimension,

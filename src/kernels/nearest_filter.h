@@ -55,10 +55,10 @@ class CenterPanels {
   std::vector<CenterPanel> panels_;
 };
 
-// Between 1 and kFilterRowCount rows. Row i is first_row + row_offsets[i], and its radius is radii[row_offsets[i]].
+// Between 1 and kFilterRowCount rows. Row i is row_indexes[row_offsets[i]], and its radius is radii[row_offsets[i]].
 struct FilterInput {
   const QuantizedRows& rows;
-  std::size_t first_row;
+  const std::size_t* row_indexes;
   std::span<const std::uint16_t> row_offsets;
   const float* radii;
 };

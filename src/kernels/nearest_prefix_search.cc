@@ -72,15 +72,15 @@ PrefixSearch::PrefixSearch(const QuantizedRows& rows, const CenterPanels& panels
   if (!passes_sample_test()) prefix_panels_.reset();
 }
 
-void PrefixSearch::search_rows(std::size_t first_row, std::span<CandidateVisitor> visitors) const {
+void PrefixSearch::search_rows(std::span<const std::size_t> row_indexes, std::span<CandidateVisitor> visitors) const {
   if (uses_prefix()) {
-    search_with_prefix(rows_, first_row, visitors);
+    search_with_prefix(rows_, row_indexes, visitors);
   } else {
-    RowScan(rows_, first_row, visitors).add_all_rows().scan_panels(panels_);
+    RowScan(rows_, row_indexes, visitors).add_all_rows().scan_panels(panels_);
   }
 }
 
-double PrefixSearch::search_with_prefix(const QuantizedRows& rows, std::size_t first_row,
+double PrefixSearch::search_with_prefix(const QuantizedRows& rows, std::span<const std::size_t> row_indexes,
                                         std::span<CandidateVisitor> visitors) const {
   const QuantizedRows& centers = panels_.get_centers();
   const std::size_t panel_count = prefix_panels_->get_panels().size();
@@ -88,13 +88,13 @@ double PrefixSearch::search_with_prefix(const QuantizedRows& rows, std::size_t f
   Buffer<float> estimates(kPrefixRowCount * panel_count * kPanelSize);
   Buffer<float> minima(kPrefixRowCount * panel_count);
   std::vector<std::uint32_t> close_centers;
-  RowScan full_scan(rows, first_row, visitors);
+  RowScan full_scan(rows, row_indexes, visitors);
   std::size_t extra_work = 0;
   for (std::size_t begin = 0; begin < visitors.size(); begin += kPrefixRowCount) {
     const std::size_t end = std::min(begin + kPrefixRowCount, visitors.size());
     std::array<PrefixRow, kPrefixRowCount> prefix_rows{};
     for (std::size_t index = 0; index < kPrefixRowCount; ++index) {
-      const std::size_t row = first_row + std::min(begin + index, end - 1);
+      const std::size_t row = row_indexes[std::min(begin + index, end - 1)];
       prefix_rows[index] = {.codes = rows.get_codes(row).data(),
                             .terms = rows.compute_prefix_terms(row, column_count),
                             .estimates = &estimates[index * panel_count * kPanelSize],
@@ -102,8 +102,8 @@ double PrefixSearch::search_with_prefix(const QuantizedRows& rows, std::size_t f
     }
     estimate_prefix_costs(prefix_rows, *prefix_panels_);
     for (std::size_t offset = begin; offset < end; ++offset) {
-      const std::size_t row = first_row + offset;
-      prefetch_values(rows.get_values().get_row(std::min(row + 1, rows.get_values().row_count - 1)));
+      const std::size_t row = row_indexes[offset];
+      prefetch_values(rows.get_values().get_row(row_indexes[std::min(offset + 1, visitors.size() - 1)]));
       if (!find_close_centers(prefix_rows[offset - begin], *prefix_panels_, visitors[offset], close_centers)) {
         full_scan.add_row(offset);
         extra_work += centers.get_values().row_count;
@@ -139,9 +139,10 @@ bool PrefixSearch::passes_sample_test() const {
     for (std::size_t row = begin; row < end; ++row) {
       visitors.emplace_back(sample.get_row(row), panels_.get_centers().get_values().data);
     }
-    block.extra_work = search_with_prefix(sample_rows, begin, visitors);
+    const std::vector<std::size_t> row_indexes = list_rows(begin, end);
+    block.extra_work = search_with_prefix(sample_rows, row_indexes, visitors);
     for (const CandidateVisitor& visitor : visitors) block.prefix_cost += visitor.get_nearest().get_cost();
-    RowScan(sample_rows, begin, std::span(visitors)).add_all_rows().scan_panels(panels_);
+    RowScan(sample_rows, row_indexes, std::span(visitors)).add_all_rows().scan_panels(panels_);
     for (const CandidateVisitor& visitor : visitors) block.cost += visitor.get_nearest().get_cost();
   });
   Totals total;

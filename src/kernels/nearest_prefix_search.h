@@ -21,12 +21,12 @@ class PrefixSearch {
 
   [[nodiscard]] bool uses_prefix() const { return prefix_panels_.has_value(); }
 
-  // visitors[i] belongs to row first_row + i; there are at most kMaxScanRowCount.
-  void search_rows(std::size_t first_row, std::span<CandidateVisitor> visitors) const;
+  // visitors[i] belongs to row row_indexes[i]; there are at most kMaxScanRowCount.
+  void search_rows(std::span<const std::size_t> row_indexes, std::span<CandidateVisitor> visitors) const;
 
  private:
   // Returns the work beyond the prefix, in full scans of one row.
-  double search_with_prefix(const QuantizedRows& rows, std::size_t first_row,
+  double search_with_prefix(const QuantizedRows& rows, std::span<const std::size_t> row_indexes,
                             std::span<CandidateVisitor> visitors) const;
   [[nodiscard]] bool passes_sample_test() const;
 

@@ -7,8 +7,10 @@
 #include <concepts>
 #include <cstddef>
 #include <cstdint>
+#include <numeric>
 #include <span>
 #include <utility>
+#include <vector>
 
 #include "kernels/distance_lanes.h"
 #include "kernels/nearest_filter.h"
@@ -23,6 +25,12 @@ inline constexpr std::size_t kMaxInt8Dimension = 65536;
 // Returns the rows per scan: enough to amortize loading the panels, and few enough to occupy every thread.
 inline std::size_t get_scan_row_count(std::size_t row_count) {
   return std::clamp<std::size_t>(row_count / (128 * kFilterRowCount), 2, 8) * kFilterRowCount;
+}
+
+inline std::vector<std::size_t> list_rows(std::size_t begin, std::size_t end) {
+  std::vector<std::size_t> rows(end - begin);
+  std::ranges::iota(rows, begin);
+  return rows;
 }
 
 // Returns an upper bound on the distance of any pair whose compute_squared_distance() is at most `cost`, however its
@@ -71,15 +79,15 @@ concept RowVisitor = requires(T visitor, const ScanHit& hit) {
   { visitor.visit(hit) } -> std::same_as<bool>;
 };
 
-// Compares up to kMaxScanRowCount consecutive rows with a list of centers, and visits the hits of each row in list
+// Compares up to kMaxScanRowCount rows with a list of centers, and visits the hits of each row in list
 // order. A row starts on the int8 filter, and changes to the float32 filter if the first is too coarse for it, as in a
 // tight cluster far from the origin. A row's hits do not depend on the other rows of the scan.
 template <RowVisitor Visitor>
 class RowScan {
  public:
-  // visitors[i] belongs to row first_row + i. No row is scanned until it is added.
-  RowScan(const QuantizedRows& rows, std::size_t first_row, std::span<Visitor> visitors)
-      : rows_(rows), first_row_(first_row), visitors_(visitors) {}
+  // visitors[i] belongs to row row_indexes[i]. The arguments outlive the scan. No row is scanned until it is added.
+  RowScan(const QuantizedRows& rows, std::span<const std::size_t> row_indexes, std::span<Visitor> visitors)
+      : rows_(rows), row_indexes_(row_indexes), visitors_(visitors) {}
 
   void add_row(std::size_t offset) {
     const std::size_t dimension = rows_.get_values().dimension;
@@ -88,7 +96,7 @@ class RowScan {
       return;
     }
     int8_rows_.add_row(offset);
-    radii_[offset] = visitors_[offset].get_radius(rows_.get_terms(first_row_ + offset).margin);
+    radii_[offset] = visitors_[offset].get_radius(rows_.get_terms(row_indexes_[offset]).margin);
   }
 
   void add_float32_row(std::size_t offset) {
@@ -101,9 +109,11 @@ class RowScan {
     return *this;
   }
 
-  void scan_panels(const CenterPanels& panels) {
+  // If `panel_counts` is not empty, row i is compared only with the first panel_counts[i] panels, at least one.
+  void scan_panels(const CenterPanels& panels, std::span<const std::size_t> panel_counts = {}) {
     // An exact distance costs as much as 8 pairs in the float32 filter. Any row needs about ln(k) of them.
     std::size_t max_distance_count = 24;
+    std::size_t scanned_count = 0;
     for (const CenterPanel& panel : panels.get_panels()) {
       max_distance_count += kPanelSize / 8;
       for (std::size_t index = 0; index < float32_rows_.count; index += kFilterRowCount) {
@@ -117,6 +127,10 @@ class RowScan {
         visit_hits<true>(input, panel);
       }
       if (highest_distance_count_ > max_distance_count) move_rows_to_float32(max_distance_count);
+      if (panel_counts.empty()) continue;
+      ++scanned_count;
+      int8_rows_.remove_finished_rows(panel_counts, scanned_count);
+      float32_rows_.remove_finished_rows(panel_counts, scanned_count);
     }
   }
 
@@ -126,11 +140,17 @@ class RowScan {
     std::size_t count = 0;
 
     void add_row(std::size_t offset) { offsets[count++] = static_cast<std::uint16_t>(offset); }
+
+    void remove_finished_rows(std::span<const std::size_t> panel_counts, std::size_t scanned_count) {
+      count -= std::ranges::remove_if(std::span(offsets).first(count), [&](std::size_t offset) {
+                 return panel_counts[offset] <= scanned_count;
+               }).size();
+    }
   };
 
   [[nodiscard]] FilterInput make_input(const RowList& list, std::size_t index) const {
     return {.rows = rows_,
-            .first_row = first_row_,
+            .row_indexes = row_indexes_.data(),
             .row_offsets = std::span(list.offsets).subspan(index, std::min(kFilterRowCount, list.count - index)),
             .radii = radii_.data()};
   }
@@ -145,7 +165,7 @@ class RowScan {
     for (; row_mask != 0; row_mask &= row_mask - 1) {
       const auto index = static_cast<std::size_t>(std::countr_zero(row_mask));
       const std::size_t offset = input.row_offsets[index];
-      const float row_margin = kIsInt8 ? rows_.get_terms(first_row_ + offset).margin : 0;
+      const float row_margin = kIsInt8 ? rows_.get_terms(row_indexes_[offset]).margin : 0;
       Visitor& visitor = visitors_[offset];
       std::size_t distance_count = distance_counts_[offset];
       for (std::uint64_t mask = output_.masks[index] & center_mask; mask != 0; mask &= mask - 1) {
@@ -176,7 +196,7 @@ class RowScan {
 
   FilterOutput output_{};
   const QuantizedRows& rows_;
-  std::size_t first_row_;
+  std::span<const std::size_t> row_indexes_;
   std::span<Visitor> visitors_;
   RowList int8_rows_;
   RowList float32_rows_;

@@ -82,14 +82,18 @@ class CandidateVisitor {
   }
 
   bool visit(const ScanHit& hit) {
-    const __m256i matches = _mm256_cmpeq_epi32(centers_, _mm256_set1_epi32(static_cast<int>(hit.center)));
-    if (_mm256_movemask_epi8(matches) != 0) return false;
+    if (has_candidate(hit.center)) return false;
     const bool needs_distance = nearest_.may_be_nearest(hit);
     insert_candidate(hit.center, needs_distance ? nearest_.evaluate_center(hit.center) : hit.estimate);
     return needs_distance;
   }
 
-  void evaluate_center(std::uint32_t center) { insert_candidate(center, nearest_.evaluate_center(center)); }
+  // Computes the exact cost, even of a center that is already a candidate.
+  float evaluate_center(std::uint32_t center) {
+    const float cost = nearest_.evaluate_center(center);
+    if (!has_candidate(center)) insert_candidate(center, cost);
+    return cost;
+  }
 
   void offer_center(std::uint32_t center, float cost) {
     nearest_.offer_center(center, cost);
@@ -97,6 +101,10 @@ class CandidateVisitor {
   }
 
  private:
+  [[nodiscard]] bool has_candidate(std::uint32_t center) const {
+    return _mm256_movemask_epi8(_mm256_cmpeq_epi32(centers_, _mm256_set1_epi32(static_cast<int>(center)))) != 0;
+  }
+
   // Lanes with a higher cost shift up by one, and the first of them takes the new candidate.
   void insert_candidate(std::uint32_t center, float cost) {
     const __m256i shift = _mm256_setr_epi32(0, 0, 1, 2, 3, 4, 5, 6);
