@@ -32,6 +32,19 @@ def test_solve_matches_the_weighted_baseline(tmp_path, kind):
 
 
 @pytest.mark.parametrize(
+    ("kind", "shape", "k"), [("equidistant_1.25k", Shape(16_000, 128, 160), 160), ("mixture", Shape(30_000, 32, 12), 5)]
+)
+def test_solve_matches_the_best_baseline_run_with_fewer_centers_than_clusters(tmp_path, kind, shape, k):
+    points, random = generate_dataset(kind, shape, seed=100).points, np.random.default_rng(0)
+    np.save(tmp_path / "points.npy", points)
+    expected_cost = min(compute_cost(points, fit_centers(points, None, k, random)) for _ in range(3))
+
+    for seed in range(3):
+        run_command("solve", k=k, seed=seed, points=tmp_path / "points.npy", output=tmp_path / "centers.npy")
+        assert compute_cost(points, np.load(tmp_path / "centers.npy")) <= MAX_COST_RATIO * expected_cost
+
+
+@pytest.mark.parametrize(
     ("points", "expected_message"),
     [
         (np.array([[0.0], [np.nan], [2.0]]), "row 1: column 0 is NaN"),

@@ -30,6 +30,13 @@ constexpr float kOverRelaxation = 0.7F;
 constexpr double kCostTolerance = 2e-5;
 // A cost that falls below this fraction when a center moves to its mean is lost in the difference's rounding error.
 constexpr double kMinResolvedCostFraction = 0x1p-10;
+// A round has stalled if it lowers the cost by less than this fraction.
+constexpr double kMinRoundGain = 2e-3;
+constexpr std::size_t kMinAnnealingRoundCount = 4;
+// A cluster splits once per round, so after a split that gains this multiple of the mean cluster cost, a separated
+// cluster may still lack a center. Extra rounds then follow the schedule.
+constexpr double kLargeSplitGain = 3;
+constexpr std::size_t kMaxExtraRoundCount = 6;
 
 struct Schedule {
   // Seeding candidates per center.
@@ -37,11 +44,13 @@ struct Schedule {
   // Each round is one relocation step and up to `round_iteration_count` Lloyd iterations.
   std::size_t round_count;
   std::size_t round_iteration_count;
-  // The loss_factor of relocate_centers() rises from this value to 1 in the last round. Its estimates ignore that the
-  // neighbors adapt, so relocations that appear to lose often gain.
+  // The loss_factor of relocate_centers() starts at 1. After a round stalls, it rises from this value to 1 in the last
+  // round. Its estimates ignore that the neighbors adapt, so relocations that appear to lose often gain.
   double initial_loss_factor;
   std::size_t final_iteration_count;
   std::size_t restart_count;
+  // Further starts, each on its own subsample. The best is then improved on all rows.
+  std::size_t subsample_start_count;
 };
 
 // A warm start relocates a center only for a gain, so that the others keep their rows.
@@ -49,6 +58,12 @@ constexpr Schedule kWarmSchedule{
     .round_count = 10, .round_iteration_count = 2, .initial_loss_factor = 1, .final_iteration_count = 5};
 // The fraction by which the cost from a warm start may exceed the cost from scratch, which fits a sample more closely.
 constexpr double kWarmCostTolerance = 0.005;
+
+// With few centers the losses of a local optimum do not average out, and one start can end several percent above the
+// best. Up to this k, the solver therefore makes kSmallKStartCount starts.
+constexpr std::size_t kMaxSmallK = 32;
+constexpr std::size_t kSmallKStartCount = 16;
+constexpr std::size_t kMaxSubsampleRowCount = 4096;
 
 // Depends on the problem's shape alone, so that the result is reproducible.
 Schedule make_schedule(MatrixView points, const SolverOptions& options) {
@@ -63,12 +78,14 @@ Schedule make_schedule(MatrixView points, const SolverOptions& options) {
   // Small problems are solved several times, up to about 0.2 s of CPU time.
   constexpr std::size_t kRestartWork = 2'500'000;
   const std::size_t work = points.row_count * (points.dimension + 96) * (1 + options.k / 256);
+  const std::size_t restart_count = std::clamp<std::size_t>(kRestartWork / work, 1, 8);
   return {.trial_count = 2,
           .round_count = 10,
           .round_iteration_count = 2,
           .initial_loss_factor = 0.3,
           .final_iteration_count = 5,
-          .restart_count = std::clamp<std::size_t>(kRestartWork / work, 1, 8)};
+          .restart_count = restart_count,
+          .subsample_start_count = options.k > 1 && options.k <= kMaxSmallK ? kSmallKStartCount - restart_count : 0};
 }
 
 // Collects rows without duplicates. 0 and -0 are equal.
@@ -129,19 +146,39 @@ class LocalSearch {
     const std::size_t k = centers_.get_row_count();
     moments_ = {.weights = std::vector<double>(k), .means = centers_, .costs = std::vector<double>(k)};
     run_iterations(1);
-    for (std::size_t round = 1; round <= schedule.round_count; ++round) {
-      const double progress = static_cast<double>(round) / static_cast<double>(schedule.round_count);
-      const std::size_t relocation_count =
-          relocate(schedule.initial_loss_factor + (1 - schedule.initial_loss_factor) * progress);
-      if (relocation_count == 0 && has_converged_) break;
-      has_converged_ = false;
-      run_iterations(schedule.round_iteration_count);
-    }
+    run_rounds(schedule);
     run_iterations(schedule.final_iteration_count);
     return std::move(best_);
   }
 
  private:
+  void run_rounds(const Schedule& schedule) {
+    // Rounds that accept losses start once the others gain little. They can end worse, and best_ then keeps the result.
+    std::size_t round = 0;
+    while (round < schedule.round_count) {
+      const double previous_cost = cost_;
+      ++round;
+      if (!run_round(/*loss_factor=*/1, schedule) && schedule.initial_loss_factor == 1) return;
+      const bool has_stalled = cost_ > previous_cost * (1 - kMinRoundGain);
+      if (has_stalled && round + kMinAnnealingRoundCount <= schedule.round_count) break;
+    }
+    const std::size_t annealing_round_count = schedule.round_count - round;
+    for (std::size_t step = 1; step <= annealing_round_count; ++step) {
+      const double progress = static_cast<double>(step) / static_cast<double>(annealing_round_count);
+      if (!run_round(schedule.initial_loss_factor + (1 - schedule.initial_loss_factor) * progress, schedule)) return;
+    }
+    for (std::size_t step = 0; step < kMaxExtraRoundCount && has_large_split_; ++step)
+      run_round(/*loss_factor=*/1, schedule);
+  }
+
+  // Returns false if nothing was relocated and Lloyd's iteration has converged.
+  bool run_round(double loss_factor, const Schedule& schedule) {
+    if (relocate(loss_factor) == 0 && has_converged_) return false;
+    has_converged_ = false;
+    run_iterations(schedule.round_iteration_count);
+    return true;
+  }
+
   void run_iterations(std::size_t max_iteration_count) {
     const std::size_t k = centers_.get_row_count();
     for (std::size_t iteration = 0; iteration < max_iteration_count && !has_converged_; ++iteration) {
@@ -182,13 +219,19 @@ class LocalSearch {
 
   std::size_t relocate(double loss_factor) {
     const std::size_t k = centers_.get_row_count();
-    const ClusteringView clustering{.points = points_, .weights = weights_, .tracker = tracker_, .moments = moments_};
+    NearestCenterTracker mean_tracker(moments_.means);
+    mean_tracker.assign(moments_.means);
+    const ClusteringView clustering{
+        .points = points_, .weights = weights_, .tracker = tracker_, .moments = moments_, .mean_tracker = mean_tracker};
     const std::uint64_t key = random_.draw_bits();
     std::vector<RelocationEstimate> estimates(k);
     run_parallel(k, [&](std::size_t cluster) {
       estimates[cluster] = estimate_relocation(clustering, cluster, clusters_->get_items(cluster), {key, cluster});
     });
-    return relocate_centers(estimates, loss_factor, centers_.get_mutable_view());
+    const std::size_t relocation_count = relocate_centers(estimates, loss_factor, centers_.get_mutable_view());
+    const double max_gain = std::ranges::max_element(estimates, {}, &RelocationEstimate::split_gain)->split_gain;
+    has_large_split_ = relocation_count > 0 && max_gain * static_cast<double>(k) > kLargeSplitGain * cost_;
+    return relocation_count;
   }
 
   MatrixView points_;
@@ -200,6 +243,7 @@ class LocalSearch {
   ClusterMoments moments_;
   double cost_ = std::numeric_limits<double>::infinity();
   bool has_converged_ = false;
+  bool has_large_split_ = false;
   Solution best_;
 };
 
@@ -216,6 +260,34 @@ Matrix pad_centers(MatrixView centers, std::size_t k) {
   std::vector<std::size_t> row_indexes(k, 0);
   std::ranges::iota(std::span(row_indexes).first(std::min(k, centers.row_count)), 0);
   return gather_rows(centers, row_indexes);
+}
+
+// Solves on one random row of every `stride`, and returns the cost on all rows.
+Solution solve_on_subsample(MatrixView points, std::span<const double> weights, std::size_t k, const Schedule& schedule,
+                            RandomStream random) {
+  const std::size_t stride = (points.row_count + kMaxSubsampleRowCount - 1) / kMaxSubsampleRowCount;
+  std::vector<std::size_t> row_indexes;
+  std::vector<double> sample_weights;
+  for (std::size_t first = 0; first + stride <= points.row_count; first += stride) {
+    row_indexes.push_back(first + random.draw_index(stride));
+    sample_weights.push_back(weights[row_indexes.back()]);
+  }
+  const Matrix sample = gather_rows(points, row_indexes);
+  Solution solution = LocalSearch(sample, sample_weights, random).solve(k, schedule);
+  const Assignment assignment = find_nearest_centers(points, solution.centers);
+  solution.cost = std::inner_product(weights.begin(), weights.end(), assignment.costs.begin(), 0.0);
+  return solution;
+}
+
+Solution improve_best_subsample_start(MatrixView points, std::span<const double> weights, std::size_t k,
+                                      const Schedule& schedule, RandomStream random) {
+  const std::uint64_t key = random.draw_bits();
+  std::vector<Solution> starts(schedule.subsample_start_count);
+  run_parallel(starts.size(), [&](std::size_t start) {
+    starts[start] = solve_on_subsample(points, weights, k, schedule, {key, start});
+  });
+  const Solution& best = *std::ranges::min_element(starts, {}, &Solution::cost);
+  return LocalSearch(points, weights, random).improve(pad_centers(best.centers, k), kWarmSchedule);
 }
 
 void check_problem(MatrixView points, std::span<const double> weights, std::size_t k) {
@@ -241,9 +313,12 @@ Matrix solve_kmeans(MatrixView points, std::span<const double> weights, const So
 
   const Schedule schedule = make_schedule(points, options);
   const std::vector<double> normalized_weights = normalize_weights(weights);
-  std::vector<Solution> solutions(schedule.restart_count);
+  std::vector<Solution> solutions(schedule.restart_count + (schedule.subsample_start_count > 0 ? 1 : 0));
   run_parallel(solutions.size(), [&](std::size_t restart) {
-    solutions[restart] = LocalSearch(points, normalized_weights, {options.seed, restart}).solve(options.k, schedule);
+    const RandomStream random{options.seed, restart};
+    solutions[restart] = restart < schedule.restart_count
+                             ? LocalSearch(points, normalized_weights, random).solve(options.k, schedule)
+                             : improve_best_subsample_start(points, normalized_weights, options.k, schedule, random);
   });
 
   Solution& best = *std::ranges::min_element(solutions, {}, &Solution::cost);

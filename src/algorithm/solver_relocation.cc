@@ -171,6 +171,26 @@ class ClusterAnalysis {
   std::vector<float> direction_;
 };
 
+// A row's second center is often that of a heavy, wide cluster, which cannot move toward it. Merging with a light
+// cluster that is farther away can then cost less.
+void estimate_merge(const ClusteringView& clustering, std::size_t cluster, RelocationEstimate& estimate) {
+  const ClusterMoments& moments = clustering.moments;
+  const std::span<const float> mean = moments.means.get_row(cluster);
+  // Where all rows have the same second center, the two losses differ only by rounding.
+  double max_loss = 0.99 * estimate.removal_loss;
+  for (const std::uint32_t partner : clustering.mean_tracker.get_candidates(cluster)) {
+    if (partner == cluster || partner == NearestCenterTracker::kNoCenter || moments.weights[partner] == 0) continue;
+    const std::span<const float> partner_mean = moments.means.get_row(partner);
+    const double share = moments.weights[cluster] / (moments.weights[cluster] + moments.weights[partner]);
+    const double loss = share * moments.weights[partner] * compute_squared_distance(mean, partner_mean);
+    if (loss >= max_loss) continue;
+    max_loss = estimate.removal_loss = loss;
+    estimate.receiver = partner;
+    estimate.merged_mean.assign(partner_mean.begin(), partner_mean.end());
+    add_difference(mean, partner_mean, static_cast<float>(share), estimate.merged_mean);
+  }
+}
+
 template <typename Key>
 std::vector<std::uint32_t> sort_clusters(std::span<const RelocationEstimate> estimates, const Key& get_key) {
   std::vector<std::uint32_t> clusters(estimates.size());
@@ -188,6 +208,7 @@ RelocationEstimate estimate_relocation(const ClusteringView& clustering, std::si
   ClusterAnalysis analysis(clustering, cluster, rows, random);
   analysis.estimate_split(estimate);
   analysis.estimate_removal(estimate);
+  estimate_merge(clustering, cluster, estimate);
   return estimate;
 }
 
@@ -207,6 +228,10 @@ std::size_t relocate_centers(std::span<const RelocationEstimate> estimates, doub
     while (split != splits.end() && roles[*split] != Role::kNone) ++split;
     if (split == splits.end() || estimates[*split].split_gain <= loss_factor * estimates[removed].removal_loss) break;
     if (*split == removed) continue;
+    if (!estimates[removed].merged_mean.empty()) {
+      if (roles[receiver] != Role::kNone || *split == receiver) continue;
+      std::ranges::copy(estimates[removed].merged_mean, centers.get_row(receiver).begin());
+    }
     roles[removed] = Role::kRemoved;
     if (has_receiver) roles[receiver] = Role::kReceiver;
     roles[*split] = Role::kSplit;

@@ -22,6 +22,9 @@ struct RelocationEstimate {
   double removal_loss = 0;
   // The center that would receive most of the weight.
   std::uint32_t receiver = NearestCenterTracker::kNoCenter;
+  // If not empty, merging the whole cluster with the receiver's costs less. That is then removal_loss, and this is the
+  // mean of the two clusters.
+  std::vector<float> merged_mean;
 };
 
 // The state after an assignment to at least two centers.
@@ -30,6 +33,8 @@ struct ClusteringView {
   std::span<const double> weights;
   const NearestCenterTracker& tracker;
   const ClusterMoments& moments;
+  // Has assigned moments.means to themselves.
+  const NearestCenterTracker& mean_tracker;
 };
 
 RelocationEstimate estimate_relocation(const ClusteringView& clustering, std::size_t cluster,

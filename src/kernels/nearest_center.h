@@ -50,6 +50,7 @@ class NearestCenterTracker {
   // result is a pure function of the calls since the last assign(). With a different center count, same as assign().
   const Assignment& update(MatrixView centers);
 
+  [[nodiscard]] const Candidates& get_candidates(std::size_t row) const { return candidates_[row]; }
   // Returns the candidate after the row's own center, or kNoCenter if there is only one center.
   [[nodiscard]] std::uint32_t get_second_center(std::size_t row) const {
     return candidates_[row][candidates_[row][0] == assignment_.labels[row] ? 1 : 0];

@@ -6,7 +6,7 @@
 
 #include "algorithm/center_matching.h"
 #include "algorithm/cluster_moments.h"
-#include "algorithm/solver_restarts.h"
+#include "algorithm/solver.h"
 #include "algorithm/spherical_kmeans.h"
 #include "base/matrix_operations.h"
 #include "base/value_scale.h"
@@ -132,7 +132,7 @@ proto::JobResult recluster_coreset(JobOperation& operation, const proto::JobSetu
   const WeightedPoints coreset = load_coreset(operation, source.coreset_blobs, value_scale);
   operation.progress.advance_fraction(0.2);
   proto::JobResult result = inherit_result(source);
-  Matrix centers = solve_kmeans_with_restarts(coreset.points, coreset.weights, job.k(), job.seed());
+  Matrix centers = solve_kmeans(coreset.points, coreset.weights, {.k = job.k(), .seed = job.seed()});
   if (result.transform().should_normalize()) {
     centers = fit_cosine_centers(coreset, std::move(centers), result);
   } else {
