@@ -186,6 +186,23 @@ TEST(PrefixSearchTest, UnclusteredRowsGetTheFullScan) {
                                   make_points(PointKind::kUnclustered, 700, 200, 10)));
 }
 
+TEST(NearestCenterTest, AssignIsNearExactOnRepeatedColumns) {
+  for (const std::size_t distinct_count : {1, 2, 3, 8}) {
+    SCOPED_TRACE(distinct_count);
+    const auto make_repeated_columns = [&](std::size_t row_count, std::uint64_t seed) {
+      Matrix points = make_points(PointKind::kUnclustered, row_count, 256, seed);
+      for (std::size_t row = 0; row < row_count; ++row) {
+        const std::span<float> values = points.get_row(row);
+        for (std::size_t column = 0; column < values.size(); ++column) values[column] = values[column % distinct_count];
+      }
+      return points;
+    };
+    const Matrix points = make_repeated_columns(5000, 16);
+    const Matrix centers = make_repeated_columns(1000, 17);
+    expect_near_exact(NearestCenterTracker(points).assign(centers), points, centers, 1e-4);
+  }
+}
+
 TEST(NearestCenterTest, NoRowsGiveAnEmptyAssignment) {
   const Matrix empty(0, 4);
   EXPECT_TRUE(find_nearest_centers(empty, empty).labels.empty());

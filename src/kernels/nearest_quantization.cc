@@ -25,8 +25,8 @@ constexpr CodeRange get_code_range(CodeRole role) {
 constexpr float kMinMagnitude = 1e-30F;
 // Covers the float32 rounding of an estimate, relative to the squared norms.
 constexpr float kRoundingError = 0x1p-19F;
-// 2.5 standard deviations of a uniform rounding error, in quantization steps. A row's and a center's margins add up.
-constexpr float kProbableErrorSteps = 0.72F;
+// A row's and a center's margins add up.
+constexpr double kProbableErrorDeviations = 2.5;
 
 std::vector<float> compute_sample_median(MatrixView values) {
   const std::size_t sample_size = std::min<std::size_t>(values.row_count, 63);
@@ -41,6 +41,36 @@ std::vector<float> compute_sample_median(MatrixView values) {
     median[column] = sample[sample_size / 2];
   }
   return median;
+}
+
+// Returns the margin of ErrorBound::kProbable in quantization steps. Repeated columns have equal rounding errors, which
+// add up along the differences between rows, so the standard deviation along those is measured on a sample.
+float measure_probable_error(MatrixView values, std::span<const float> origin) {
+  constexpr std::size_t kPairCount = 32;
+  constexpr double kUniformVariance = 1.0 / 12;
+  double variance = 0;
+  std::vector<double> point(values.dimension);
+  for (std::size_t pair = 0; pair < kPairCount && values.row_count > 0; ++pair) {
+    const std::span<const float> first = values.get_row(pair * values.row_count / (2 * kPairCount));
+    const std::span<const float> second = values.get_row((pair + kPairCount) * values.row_count / (2 * kPairCount));
+    // Like a center, a point between two rows has rounding errors even if the rows have none.
+    double magnitude = kMinMagnitude;
+    for (std::size_t column = 0; column < point.size(); ++column) {
+      point[column] = first[column] + 0.37 * (double{second[column]} - first[column]) - origin[column];
+      magnitude = std::max(magnitude, std::abs(point[column]));
+    }
+    const double inverse_step = (50 + 0.618 * static_cast<double>(pair)) / magnitude;
+    double product = 0;
+    double squared_length = 0;
+    for (std::size_t column = 0; column < point.size(); ++column) {
+      const double difference = double{second[column]} - first[column];
+      const double code = point[column] * inverse_step;
+      product += (code - std::nearbyint(code)) * difference;
+      squared_length += difference * difference;
+    }
+    if (squared_length > 0) variance += product * product / squared_length / kPairCount;
+  }
+  return static_cast<float>(kProbableErrorDeviations * std::sqrt(std::max(variance, kUniformVariance)));
 }
 
 std::int32_t sum_integer_lanes(__m256i lanes) {
@@ -95,23 +125,30 @@ float find_max_chunk_norm(std::span<const float> row, std::span<const float> ori
 float compute_scale(std::span<const float> row, std::span<const float> origin, const CodeRange& range) {
   const float magnitude = find_max_difference(row, origin);
   if (magnitude < kMinMagnitude) return 0;
-  // The norm is relative to `magnitude`, so that its squares do not underflow.
-  return magnitude * std::max(1 / range.max_code, find_max_chunk_norm(row, origin, 1 / magnitude) / range.max_norm);
+  // The norm is relative to `magnitude`, so that its squares do not underflow. An integer code for `magnitude` keeps
+  // two-valued rows exact.
+  const float max_code = range.max_norm / find_max_chunk_norm(row, origin, 1 / magnitude);
+  return magnitude / std::floor(std::min(range.max_code, max_code));
 }
 
 }  // namespace
 
+QuantizedRows::ErrorModel QuantizedRows::make_error_model(MatrixView values, ErrorBound bound) {
+  ErrorModel model{.bound = bound, .origin = compute_sample_median(values), .probable_error_steps = 0};
+  if (bound == ErrorBound::kProbable) model.probable_error_steps = measure_probable_error(values, model.origin);
+  return model;
+}
+
 QuantizedRows::QuantizedRows(MatrixView values, ErrorBound bound)
-    : QuantizedRows(values, bound, CodeRole::kRow, compute_sample_median(values)) {}
+    : QuantizedRows(values, CodeRole::kRow, make_error_model(values, bound)) {}
 
 QuantizedRows::QuantizedRows(MatrixView values, const QuantizedRows& reference, CodeRole role)
-    : QuantizedRows(values, reference.bound_, role, reference.origin_) {}
+    : QuantizedRows(values, role, reference.error_model_) {}
 
-QuantizedRows::QuantizedRows(MatrixView values, ErrorBound bound, CodeRole role, std::vector<float> origin)
+QuantizedRows::QuantizedRows(MatrixView values, CodeRole role, ErrorModel error_model)
     : values_(values),
-      bound_(bound),
       role_(role),
-      origin_(std::move(origin)),
+      error_model_(std::move(error_model)),
       stride_((values.dimension + kChunkSize - 1) / kChunkSize * kChunkSize),
       codes_(values.row_count * stride_),
       terms_(values.row_count) {
@@ -129,10 +166,10 @@ void QuantizedRows::quantize_row(std::size_t row) {
   std::uint8_t* codes = codes_.data() + row * stride_;
   std::fill_n(codes + stride_ - kChunkSize, kChunkSize, range.offset);
 
-  const float scale = compute_scale(values, origin_, range);
+  const float scale = compute_scale(values, error_model_.origin, range);
   const __m128i offsets = _mm_set1_epi8(static_cast<char>(range.offset));
   const __m256 inverse_scale = _mm256_set1_ps(scale == 0 ? 0 : 1 / scale);
-  const float* origin = origin_.data();
+  const float* origin = error_model_.origin.data();
   __m256i code_sums = _mm256_setzero_si256();
   __m128i squared_code_sums = _mm_setzero_si128();
   const float squared_error = sum_terms(values.size(), [&](std::size_t index, std::size_t count, __m256 sums) {
@@ -154,11 +191,11 @@ void QuantizedRows::quantize_row(std::size_t row) {
                           .squared_norm = squared_norm * (1 - kRoundingError),
                           .margin = error,
                           .code_sum = sum_integer_lanes(code_sums)};
-  if (bound_ == ErrorBound::kProbable) {
+  if (error_model_.bound == ErrorBound::kProbable) {
     // Independent errors add their squared norms to the expected estimate, and any errors at most twice that. So the
     // estimate for a row that equals the center is never positive.
     terms.squared_norm -= 2 * squared_error;
-    terms.margin = std::min(error, kProbableErrorSteps * scale);
+    terms.margin = std::min(error, error_model_.probable_error_steps * scale);
   }
   terms_[row] = terms;
 }

@@ -13,7 +13,7 @@ namespace coreset {
 // How the margins of a QuantizedRows bound its quantization errors.
 enum class ErrorBound : std::uint8_t {
   kStrict,    // By the triangle inequality.
-  kProbable,  // At about 3.5 standard deviations of independent rounding errors: 6 times tighter at d = 256.
+  kProbable,  // At about 3.5 standard deviations of the rounding errors: 6 times tighter at d = 256.
 };
 
 // The ranges of the codes let AVX2 add products in int16. A chunk is kChunkSize consecutive columns, and its halves are
@@ -59,13 +59,19 @@ class QuantizedRows {
   [[nodiscard]] float estimate_cost(std::size_t row, const QuantizedRows& centers, std::size_t center) const;
 
  private:
-  QuantizedRows(MatrixView values, ErrorBound bound, CodeRole role, std::vector<float> origin);
+  struct ErrorModel {
+    ErrorBound bound;
+    std::vector<float> origin;
+    float probable_error_steps;
+  };
+
+  static ErrorModel make_error_model(MatrixView values, ErrorBound bound);
+  QuantizedRows(MatrixView values, CodeRole role, ErrorModel error_model);
   void quantize_row(std::size_t row);
 
   MatrixView values_;
-  ErrorBound bound_;
   CodeRole role_;
-  std::vector<float> origin_;
+  ErrorModel error_model_;
   std::size_t stride_;
   Buffer<std::uint8_t> codes_;
   Buffer<QuantizationTerms> terms_;
