@@ -49,9 +49,16 @@ struct Schedule {
   double initial_loss_factor;
   std::size_t final_iteration_count;
   std::size_t restart_count;
-  // Further starts, each on its own subsample. The best is then improved on all rows.
-  std::size_t subsample_start_count;
+  // See solve_from_summary().
+  std::size_t summary_start_count;
 };
+
+// Seeding without greedy selection and a long schedule make the starts on a summary differ more.
+constexpr Schedule kSummarySchedule{.trial_count = 1,
+                                    .round_count = 30,
+                                    .round_iteration_count = 2,
+                                    .initial_loss_factor = 0.3,
+                                    .final_iteration_count = 5};
 
 // A warm start relocates a center only for a gain, so that the others keep their rows.
 constexpr Schedule kWarmSchedule{
@@ -60,10 +67,12 @@ constexpr Schedule kWarmSchedule{
 constexpr double kWarmCostTolerance = 0.005;
 
 // With few centers the losses of a local optimum do not average out, and one start can end several percent above the
-// best. Up to this k, the solver therefore makes kSmallKStartCount starts.
+// best. Up to this k, the solver therefore makes further starts on a summary of the rows.
 constexpr std::size_t kMaxSmallK = 32;
-constexpr std::size_t kSmallKStartCount = 16;
-constexpr std::size_t kMaxSubsampleRowCount = 4096;
+constexpr std::size_t kMaxSummaryStartCount = 64;
+constexpr std::size_t kSummaryRowCount = 256;
+// Keeps the time of those starts proportional to the row count.
+constexpr std::size_t kRowsPerSummaryStart = 32;
 
 // Depends on the problem's shape alone, so that the result is reproducible.
 Schedule make_schedule(MatrixView points, const SolverOptions& options) {
@@ -85,7 +94,9 @@ Schedule make_schedule(MatrixView points, const SolverOptions& options) {
           .initial_loss_factor = 0.3,
           .final_iteration_count = 5,
           .restart_count = restart_count,
-          .subsample_start_count = options.k > 1 && options.k <= kMaxSmallK ? kSmallKStartCount - restart_count : 0};
+          .summary_start_count = options.k > 1 && options.k <= kMaxSmallK
+                                     ? std::min(kMaxSummaryStartCount, points.row_count / kRowsPerSummaryStart)
+                                     : 0};
 }
 
 // Collects rows without duplicates. 0 and -0 are equal.
@@ -262,29 +273,17 @@ Matrix pad_centers(MatrixView centers, std::size_t k) {
   return gather_rows(centers, row_indexes);
 }
 
-// Solves on one random row of every `stride`, and returns the cost on all rows.
-Solution solve_on_subsample(MatrixView points, std::span<const double> weights, std::size_t k, const Schedule& schedule,
+// Makes many starts on the means of a fine partition, and improves the best on all rows. Unlike a subsample, those
+// means keep each cluster's weight exactly, so they rank nearly equal optima correctly.
+Solution solve_from_summary(MatrixView points, std::span<const double> weights, std::size_t k, std::size_t start_count,
                             RandomStream random) {
-  const std::size_t stride = (points.row_count + kMaxSubsampleRowCount - 1) / kMaxSubsampleRowCount;
-  std::vector<std::size_t> row_indexes;
-  std::vector<double> sample_weights;
-  for (std::size_t first = 0; first + stride <= points.row_count; first += stride) {
-    row_indexes.push_back(first + random.draw_index(stride));
-    sample_weights.push_back(weights[row_indexes.back()]);
-  }
-  const Matrix sample = gather_rows(points, row_indexes);
-  Solution solution = LocalSearch(sample, sample_weights, random).solve(k, schedule);
-  const Assignment assignment = find_nearest_centers(points, solution.centers);
-  solution.cost = std::inner_product(weights.begin(), weights.end(), assignment.costs.begin(), 0.0);
-  return solution;
-}
-
-Solution improve_best_subsample_start(MatrixView points, std::span<const double> weights, std::size_t k,
-                                      const Schedule& schedule, RandomStream random) {
+  NearestCenterTracker tracker(points);
+  const Matrix seeds = seed_centers_greedily(tracker.get_rows(), weights, kSummaryRowCount, /*trial_count=*/1, random);
+  const ClusterMoments summary = compute_cluster_moments(points, weights, tracker.assign(seeds), seeds);
   const std::uint64_t key = random.draw_bits();
-  std::vector<Solution> starts(schedule.subsample_start_count);
+  std::vector<Solution> starts(start_count);
   run_parallel(starts.size(), [&](std::size_t start) {
-    starts[start] = solve_on_subsample(points, weights, k, schedule, {key, start});
+    starts[start] = LocalSearch(summary.means, summary.weights, {key, start}).solve(k, kSummarySchedule);
   });
   const Solution& best = *std::ranges::min_element(starts, {}, &Solution::cost);
   return LocalSearch(points, weights, random).improve(pad_centers(best.centers, k), kWarmSchedule);
@@ -313,12 +312,13 @@ Matrix solve_kmeans(MatrixView points, std::span<const double> weights, const So
 
   const Schedule schedule = make_schedule(points, options);
   const std::vector<double> normalized_weights = normalize_weights(weights);
-  std::vector<Solution> solutions(schedule.restart_count + (schedule.subsample_start_count > 0 ? 1 : 0));
+  std::vector<Solution> solutions(schedule.restart_count + (schedule.summary_start_count > 0 ? 1 : 0));
   run_parallel(solutions.size(), [&](std::size_t restart) {
     const RandomStream random{options.seed, restart};
-    solutions[restart] = restart < schedule.restart_count
-                             ? LocalSearch(points, normalized_weights, random).solve(options.k, schedule)
-                             : improve_best_subsample_start(points, normalized_weights, options.k, schedule, random);
+    solutions[restart] =
+        restart < schedule.restart_count
+            ? LocalSearch(points, normalized_weights, random).solve(options.k, schedule)
+            : solve_from_summary(points, normalized_weights, options.k, schedule.summary_start_count, random);
   });
 
   Solution& best = *std::ranges::min_element(solutions, {}, &Solution::cost);
