@@ -101,6 +101,23 @@ def test_floor_holds_on_larger_data(assert_floor, kind, shape):
     assert_floor(kind, shape, attack_step_count=ATTACK_STEP_COUNT if kind == "image_patches" else 0)
 
 
+@pytest.mark.parametrize(
+    ("kind", "shape", "epsilon", "attack_step_count"),
+    [
+        mark_large("equidistant_4k", Shape(120_000, 256, 24), 0.05, 100),
+        ("one_hot_noisy", Shape(150_000, 128, 64), 0.1, 0),
+        ("one_hot_noisy", Shape(100_000, 256, 24), 0.05, 10),
+        ("one_hot_8_fields", Shape(100_000, 256, 24), 0.05, 0),
+        ("ulp_0.5", Shape(100_000, 64, 24), 0.05, 10),
+        ("ulp_1", Shape(100_000, 64, 24), 0.05, 10),
+        ("ulp_3", Shape(100_000, 64, 24), 0.05, 10),
+    ],
+    ids=str,
+)
+def test_floor_holds_with_structure_inside_clusters(assert_floor, kind, shape, epsilon, attack_step_count):
+    assert_floor(kind, shape, seed=100, epsilon=epsilon, attack_step_count=attack_step_count)
+
+
 @pytest.mark.large
 @pytest.mark.parametrize("epsilon", [0.05, 0.1])
 @pytest.mark.parametrize(

@@ -44,11 +44,7 @@ SUITES: dict[str, list[Case]] = {
             (Shape(100_000, 1024, 24), 0.05, 100, 3),
         )
     ],
-    "structure": [
-        Case(kind, shape, step_count=step_count)
-        for shape, step_count in ((Shape(200_000, 256, 48), 10),)
-        for kind in STRUCTURED_KINDS
-    ],
+    "structure": [Case(kind, Shape(100_000, 256, 24), step_count=30) for kind in STRUCTURED_KINDS],
     "20m": [
         *(make_ascent_case("nightly", Shape(20_000_000, 36, 200), epsilon, step_count=30) for epsilon in (0.05, 0.1)),
         *(

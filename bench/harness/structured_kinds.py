@@ -51,6 +51,15 @@ def generate_structured_minority(share: float, shape: Shape, random: Random) -> 
     return split_unevenly(points, shape.k)
 
 
+def generate_peaked_subspaces(shape: Shape, random: Random) -> Dataset:
+    """Clusters of rank 8, in which half of the rows are near-duplicates of 2k rows."""
+    points = generate_subspaces(8, 4, shape, random).points
+    indexes = np.flatnonzero(random.random(shape.row_count) < 0.5)
+    noise = 0.01 * _draw_normal(random, len(indexes), shape.dimension)
+    points[indexes] = points[random.integers(2 * shape.k, size=len(indexes))] + noise
+    return split_unevenly(points, shape.k)
+
+
 def generate_one_hot(field_count: int, noise: float, shape: Shape, random: Random) -> Dataset:
     """`field_count` one-hot fields with mildly skewed categories, plus Gaussian noise of norm `noise`."""
     points = _draw_normal(random, shape.row_count, shape.dimension) * (noise / shape.dimension**0.5)
@@ -80,6 +89,7 @@ STRUCTURED_KINDS: dict[str, Callable[[Shape, Random], Dataset]] = {
     **{f"distinct_rows_{count}k": partial(generate_equidistant_clusters, count, 0) for count in (2, 10, 50)},
     **{f"nested_{count}": partial(generate_nested_clusters, count) for count in (4, 32, 256)},
     **{f"minority_{percent}_percent": partial(generate_structured_minority, percent / 100) for percent in (1, 20)},
+    "peaked_subspaces": generate_peaked_subspaces,
     "one_hot_noisy": partial(generate_one_hot, 1, 0.05),
     **{f"one_hot_{count}_fields": partial(generate_one_hot, count, 0) for count in (2, 8)},
     **{f"ulp_{count:g}": partial(generate_ulp_clusters, count) for count in (0.5, 1, 3)},
