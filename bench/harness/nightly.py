@@ -2,6 +2,7 @@
 
 import argparse
 import sys
+from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any
@@ -10,6 +11,7 @@ from harness.evaluation import MAX_COST_RATIO, MAX_LLOYD_GAIN, check_output
 from harness.oracle import compute_cost
 from harness.product import DEFAULT_EPSILON, JobOutput, run_job
 from harness.roofline import compute_roofline
+from harness.site_fault import SITE_STEPS, run_job_with_site_crash
 from harness.workload import EQUAL_SHARES, SITE_COUNT, K, ReferenceSample, Workload
 
 EMULATOR_TOLERANCE = 0.001
@@ -35,14 +37,18 @@ def print_steps(report: dict[str, Any], roofline: dict[str, float]) -> None:
         )
 
 
-def check_traffic(report: dict[str, Any], workload: Workload, epsilon: float) -> list[str]:
+def check_traffic(report: dict[str, Any], workload: Workload, epsilon: float, has_fault: bool) -> list[str]:
     """Prints the byte and request counts, and returns the violations."""
     violations = []
     print()
     for key in ("total", "cross_region"):
         actual, expected, budget = report["bytes"][key], report["emulator"][key], report["budget"][key]
         print(f"bytes.{key}: {actual / 1e6:,.2f} MB (emulator {expected / 1e6:,.2f}, budget {budget / 1e6:,.2f})")
-        if abs(actual - expected) > EMULATOR_TOLERANCE * expected:
+        if has_fault:
+            # A failed call is charged for bytes that may not have been sent.
+            if not expected <= actual <= budget:
+                violations.append(f"bytes.{key}={actual}, expected from emulator.{key}={expected} to budget={budget}")
+        elif abs(actual - expected) > EMULATOR_TOLERANCE * expected:
             violations.append(f"bytes.{key}={actual}, expected emulator.{key}={expected} within 0.1%")
     print("seeding: {round_count} rounds, {site_request_count:,} site requests".format(**report["seeding"]))
 
@@ -88,6 +94,7 @@ def main() -> None:
     Workload.add_arguments(parser)
     parser.add_argument("--epsilon", type=float, default=DEFAULT_EPSILON)
     parser.add_argument("--output-directory", type=Path, help="keeps the job's output")
+    parser.add_argument("--kill-site-in", choices=SITE_STEPS, help="the step in which the largest site gets SIGKILL")
     arguments = parser.parse_args()
     workload = Workload.from_arguments(arguments)
     print(f"{workload}, epsilon {arguments.epsilon}", flush=True)
@@ -95,7 +102,10 @@ def main() -> None:
     with TemporaryDirectory(prefix="coreset-nightly-") as directory:
         input_directory = Path(directory) / "input"
         workload.generate_input(input_directory)
-        output = run_job(
+        run_workload = (
+            partial(run_job_with_site_crash, step=arguments.kill_site_in) if arguments.kill_site_in else run_job
+        )
+        output = run_workload(
             input_directory,
             arguments.output_directory or Path(directory) / "output",
             k=workload.k,
@@ -110,8 +120,9 @@ def main() -> None:
     roofline = compute_roofline(report, workload.link_mbit, workload.link_rtt_ms)
     print_steps(report, roofline)
     violations = check_output(output, workload.row_count, workload.k)
-    violations += check_traffic(report, workload, arguments.epsilon)
+    violations += check_traffic(report, workload, arguments.epsilon, has_fault=bool(arguments.kill_site_in))
     print(f"coreset: {len(output.points):,} rows, weight sum {output.weights.sum():,.3f}")
+    print(f"digest: {report['digest']}")
     violations += check_accuracy(output, reference, arguments.epsilon)
     print()
     print("\n".join(f"FAILED: {violation}" for violation in violations) or "all checks passed")

@@ -1,10 +1,13 @@
 """Lower bounds on each step's time, from the links and from this host's peak rates."""
 
 import os
+from pathlib import Path
 from typing import Any
 
-# Peak rates of one Zen 5 core: two 512-bit VNNI instructions a cycle at 3.3 GHz, and its share of memory bandwidth.
-INT8_PRODUCTS_PER_CORE_SECOND = 128 * 3.3e9
+# Peak rates of one core at 3.3 GHz: two 512-bit VNNI instructions a cycle or, with AVX2, 32 int8 products a cycle; and
+# its share of memory bandwidth.
+INT8_PRODUCTS_PER_CYCLE = 128 if "avx512_vnni" in Path("/proc/cpuinfo").read_text() else 32
+INT8_PRODUCTS_PER_CORE_SECOND = INT8_PRODUCTS_PER_CYCLE * 3.3e9
 MEMORY_BYTES_PER_CORE_SECOND = 6e9
 SKETCH_DIMENSION = 16
 # The solver sees about this many rows per center, and makes about this many unpruned passes' worth of products.
