@@ -1,0 +1,66 @@
+"""Every release must read every fixture. No test compares a recomputed result with a stored one."""
+
+import json
+import shutil
+from pathlib import Path
+
+import numpy as np
+import pytest
+from fixture_values import SITE_COUNT, read_job, read_labels
+
+import coreset
+from harness.product import BINARY_DIRECTORY
+
+
+@pytest.fixture(params=sorted(path.parent.name for path in Path(__file__).parent.glob("*/expected.json")))
+def fixture_directory(request):
+    return Path(__file__).parent / request.param
+
+
+@pytest.fixture
+def expected(fixture_directory):
+    return json.loads((fixture_directory / "expected.json").read_text())
+
+
+@pytest.fixture
+def cluster(fixture_directory, tmp_path, monkeypatch):
+    monkeypatch.setenv("CORESET_PROGRAM", str(BINARY_DIRECTORY / "coreset"))
+    directory = shutil.copytree(fixture_directory / "cluster", tmp_path / "cluster")
+    with coreset.LocalCluster(directory, site_count=SITE_COUNT, thread_count=2) as cluster:
+        yield cluster
+
+
+def select_members(actual, expected):
+    """Drops the members of `actual` that `expected` lacks, at any depth, so that a report may gain members."""
+    if isinstance(expected, dict):
+        return {key: select_members(actual[key], value) for key, value in expected.items()}
+    if isinstance(expected, list):
+        return [select_members(*pair) for pair in zip(actual, expected, strict=True)]
+    return actual
+
+
+def test_stored_jobs_decode_to_the_recorded_values(cluster, expected):
+    states = {job["job_id"]: job["state"] for job in cluster.client.list_jobs()}
+    assert states == {job["job_id"]: "done" for job in expected["jobs"].values()}
+    assert expected["jobs"]["lossy"]["values"]["report"]["accuracy"]["is_calibrated"]
+    for name, job in expected["jobs"].items():
+        assert select_members(read_job(cluster.client, job["job_id"]), job["values"]) == job["values"], name
+
+
+def test_stored_labels_equal_the_recorded_values(cluster, expected, tmp_path):
+    assert expected["labels"]
+    for job_id, labels in expected["labels"].items():
+        assert select_members(read_labels(cluster, job_id, expected["site"], tmp_path), labels) == labels
+
+
+@pytest.mark.parametrize("dataset", ["strings", "integers"])
+def test_stored_versions_hold_the_ingested_rows_and_ids(cluster, expected, dataset, tmp_path):
+    client, versions = cluster.client, expected["versions"][dataset]
+    assert select_members(client.list_versions(dataset), versions) == versions
+    ids, rows = zip(*expected["rows"][dataset], strict=True)
+    # With k equal to the row count, each row is its own center.
+    job_id = client.wait_for_job(client.submit_job(len(rows), dataset=dataset)["job_id"])["job_id"]
+    assign_job_id = client.wait_for_job(client.assign_labels(job_id)["job_id"])["job_id"]
+    labels = read_labels(cluster, assign_job_id, expected["site"], tmp_path)
+    assert labels["id"] == list(ids)
+    np.testing.assert_array_equal(client.fetch_centers(job_id)[labels["label"]], rows)
