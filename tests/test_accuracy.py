@@ -105,6 +105,7 @@ def test_floor_holds_on_larger_data(assert_floor, kind, shape):
     ("kind", "shape", "epsilon", "attack_step_count"),
     [
         mark_large("equidistant_4k", Shape(120_000, 256, 24), 0.05, 100),
+        ("equidistant_4k", Shape(120_000, 256, 24), 0.1, 0),
         ("one_hot_noisy", Shape(150_000, 128, 64), 0.1, 0),
         ("one_hot_noisy", Shape(100_000, 256, 24), 0.05, 10),
         ("one_hot_8_fields", Shape(100_000, 256, 24), 0.05, 0),

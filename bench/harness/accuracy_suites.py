@@ -44,7 +44,10 @@ SUITES: dict[str, list[Case]] = {
             (Shape(100_000, 1024, 24), 0.05, 100, 3),
         )
     ],
-    "structure": [Case(kind, Shape(100_000, 256, 24), step_count=30) for kind in STRUCTURED_KINDS],
+    "structure": [
+        *(Case(kind, Shape(100_000, 256, 24), step_count=30) for kind in STRUCTURED_KINDS),
+        Case("rank_8_split_16", Shape(100_000, 256, 24)),
+    ],
     "20m": [
         *(make_ascent_case("nightly", Shape(20_000_000, 36, 200), epsilon, step_count=30) for epsilon in (0.05, 0.1)),
         *(
@@ -52,11 +55,11 @@ SUITES: dict[str, list[Case]] = {
                 "nightly",
                 Shape(20_000_000, 36, 5000),
                 epsilon,
-                step_count=step_count,
+                step_count=0,
                 baseline_run_count=1,
                 seeding_row_count=1_000_000,
             )
-            for epsilon, step_count in ((0.1, 0), (0.05, 12))
+            for epsilon in (0.05, 0.1)
         ),
     ],
 }
