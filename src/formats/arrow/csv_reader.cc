@@ -19,11 +19,15 @@ namespace coreset {
 namespace {
 
 constexpr std::int64_t kSampleRowCount = 100;
+// Empty lines that are appended to every file. Arrow ignores them, unless a quote is still open: it then accepts the
+// rest of the file as one field, which includes them.
+constexpr std::string_view kEndMarker = "\n\r\r\n\n\r\r\r\n\n\r\n";
 
 // The rows that Arrow dropped for a wrong field count. Arrow may parse ahead on its own threads.
 struct RaggedRows {
   std::mutex mutex;
   std::uint64_t count = 0;
+  bool has_open_quote = false;
   std::int64_t blank_line_count = 0;            // Lines of only spaces, which are ignored like empty lines.
   std::optional<arrow::csv::InvalidRow> first;  // Its text is dangling.
 };
@@ -32,11 +36,11 @@ std::string_view get_field(const arrow::Array& column, std::int64_t row) {
   return trim_field(static_cast<const arrow::BinaryArray&>(column).GetView(row));
 }
 
-// Arrow cannot count the columns of an only line that lacks its line break. An extra empty line is ignored.
-std::shared_ptr<arrow::io::InputStream> append_line_break(std::shared_ptr<arrow::io::InputStream> input) {
+// The marker also ends an only line that lacks its line break, whose columns Arrow could not count.
+std::shared_ptr<arrow::io::InputStream> append_end_marker(std::shared_ptr<arrow::io::InputStream> input) {
   auto transform = [has_ended = false](const std::shared_ptr<arrow::Buffer>& buffer) mutable {
     const bool is_first_end = buffer->size() == 0 && !std::exchange(has_ended, true);
-    return arrow::Result(is_first_end ? arrow::Buffer::FromString("\n") : buffer);
+    return arrow::Result(is_first_end ? arrow::Buffer::FromString(fmt::format("{}\n", kEndMarker)) : buffer);
   };
   return std::make_shared<arrow::io::TransformInputStream>(std::move(input), transform);
 }
@@ -46,7 +50,7 @@ class CsvReader final : public RecordBatchReader {
   CsvReader(const std::filesystem::path& path, const ReaderOptions& options, CsvDialect dialect)
       : RecordBatchReader(path, options) {
     open_records(dialect);
-    first_records_ = unwrap_result(records_->Next());
+    first_records_ = read_records();
     if (!first_records_) refuse_file("the file has no complete line");
 
     std::vector<std::vector<std::string_view>> sample;
@@ -89,6 +93,7 @@ class CsvReader final : public RecordBatchReader {
     parse_options.newlines_in_values = true;
     parse_options.invalid_row_handler = [rows = ragged_rows_](const arrow::csv::InvalidRow& row) {
       const std::scoped_lock lock(rows->mutex);
+      rows->has_open_quote |= row.text.contains(kEndMarker);
       if (trim_field(row.text).empty()) {
         ++rows->blank_line_count;
       } else if (rows->count++ == 0) {
@@ -98,9 +103,31 @@ class CsvReader final : public RecordBatchReader {
     };
     auto convert_options = arrow::csv::ConvertOptions::Defaults();
     convert_options.default_column_type = arrow::binary();
-    auto result = arrow::csv::StreamingReader::Make(arrow::io::default_io_context(), append_line_break(input),
+    auto result = arrow::csv::StreamingReader::Make(arrow::io::default_io_context(), append_end_marker(input),
                                                     read_options, parse_options, convert_options);
+    check_line_length(result.status());
     records_ = unwrap_result(std::move(result));
+  }
+
+  // Arrow has no status code for a line that exceeds its block size.
+  void check_line_length(const arrow::Status& status) const {
+    if (status.message().contains("straddling object") || status.message().contains("Empty CSV file or block")) {
+      refuse_file("found no complete line within 1 MiB: the file is blank, a line is longer, or a quote is not closed");
+    }
+  }
+
+  std::shared_ptr<arrow::RecordBatch> read_records() {
+    auto result = records_->Next();
+    check_line_length(result.status());
+    std::shared_ptr<arrow::RecordBatch> records = unwrap_result(std::move(result));
+    const std::scoped_lock lock(ragged_rows_->mutex);
+    bool has_open_quote = ragged_rows_->has_open_quote;
+    if (records && records->num_rows() > 0) {
+      const auto& last_column = static_cast<const arrow::BinaryArray&>(*records->columns().back());
+      has_open_quote |= last_column.GetView(records->num_rows() - 1).contains(kEndMarker);
+    }
+    if (has_open_quote) refuse_file("a quote is not closed before the end of the file; close or remove it");
+    return records;
   }
 
   void check_ragged_rows() const {
@@ -118,7 +145,7 @@ class CsvReader final : public RecordBatchReader {
 
   std::shared_ptr<arrow::RecordBatch> load_records() override {
     if (first_records_) return std::move(first_records_);
-    std::shared_ptr<arrow::RecordBatch> records = unwrap_result(records_->Next());
+    std::shared_ptr<arrow::RecordBatch> records = read_records();
     check_ragged_rows();
     return records;
   }

@@ -97,6 +97,22 @@ TEST_F(CsvReaderTest, UnreadableFilesAreRefusedWithTheCause) {
   EXPECT_THAT(get_refusal("time\n1000000000000000001\n1000000000000000002\n"), HasSubstr("spread of column \"time\""));
 }
 
+TEST_F(CsvReaderTest, OpenQuoteIsRefusedInsteadOfHidingLaterRows) {
+  for (const char* text : {"x,y,id\n1,2,a\n3,4,\"b\n5,6,c\n", "x,id,y\n1,a,2\n3,\"b,4\n5,c,6", "x,id\n1,a\n2,\"b"}) {
+    ReaderOptions options;
+    options.id_column = "id";
+    EXPECT_THAT(get_refusal(text, options), HasSubstr("quote is not closed")) << text;
+    options.skip_invalid_rows = true;
+    EXPECT_THAT(get_refusal(text, options), HasSubstr("quote is not closed")) << text;
+  }
+}
+
+TEST_F(CsvReaderTest, LineAboveTheSizeLimitIsRefusedWithTheLimit) {
+  const std::string line = "1," + std::string(std::size_t{3} << 20U, '0') + "\n";
+  EXPECT_THAT(get_refusal(line), HasSubstr("1 MiB"));
+  EXPECT_THAT(get_refusal("1,2\n" + line), HasSubstr("1 MiB"));
+}
+
 TEST_F(CsvReaderTest, GzipFileIsReadUnlessTruncated) {
   const std::filesystem::path path = get_path("rows.csv.gz");
   const auto codec = arrow::util::Codec::Create(arrow::Compression::GZIP).ValueOrDie();
