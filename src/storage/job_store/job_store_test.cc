@@ -296,6 +296,19 @@ TEST_P(PostgresqlJobStoreTest, LeaderPausedBeforeCommitCannotBlockTakeoverOrComm
   EXPECT_EQ(store->list_unreleased_jobs().size(), 1);
 }
 
+TEST_P(PostgresqlJobStoreTest, SessionWaitsForSynchronousReplicasAtEveryConfiguredLevel) {
+  for (const auto& [level, expected_level] :
+       {std::pair("off", "on"), {"local", "on"}, {"on", "on"}, {"remote_apply", "remote_apply"}}) {
+    const std::string options = fmt::format("{} options='-c synchronous_commit={}'", connection_string, level);
+    open_postgresql_database(options)->run_transaction(Access::kWrite, [&](Transaction& transaction) {
+      const SqlRow row =
+          transaction.execute("SELECT setting, source FROM pg_settings WHERE name = 'synchronous_commit'").at(0);
+      EXPECT_EQ(row.get_string(0), expected_level);
+      EXPECT_EQ(row.get_string(1), "session");
+    });
+  }
+}
+
 TEST_P(PostgresqlJobStoreTest, ReconnectsAfterServerCrash) {
   store->insert_job(make_record("job"));
   EXPECT_EQ(store->list_unreleased_jobs().size(), 1);

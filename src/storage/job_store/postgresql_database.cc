@@ -23,10 +23,14 @@ constexpr auto kConnectionParameters = std::to_array<std::pair<const char*, cons
 
 // The server ends the transactions of a paused client, whose locks would block a takeover. A client that is paused in
 // the middle of a statement does not count as idle, and needs the second timeout.
+//
+// A commit at level `local` does not wait for synchronous replicas. Any other level is set for the session too, so that
+// reloading the server's configuration cannot lower it.
 constexpr const char* kSessionSettings =
     "SET idle_in_transaction_session_timeout = '3s'; SET transaction_timeout = '30s';"
     "SET client_min_messages = error; SET default_transaction_isolation = 'read committed';"
-    "SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off'";
+    "SELECT set_config('synchronous_commit', CASE WHEN level IN ('off', 'local') THEN 'on' ELSE level END, false)"
+    " FROM current_setting('synchronous_commit') AS level";
 
 class PostgresqlTransaction final : public Transaction {
  public:
