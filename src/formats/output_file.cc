@@ -29,7 +29,10 @@ void OutputFile::append_bytes(std::string_view bytes) {
   check_success(bytes.empty() || std::fwrite(bytes.data(), bytes.size(), 1, stream_) == 1);
 }
 
-void OutputFile::commit() {
+void OutputFile::commit(Durability durability) {
+  if (durability == Durability::kSynced && !temporary_path_.empty()) {
+    check_success(std::fflush(stream_) == 0 && ::fsync(::fileno(stream_)) == 0);
+  }
   check_success(std::fclose(std::exchange(stream_, nullptr)) == 0);
   check_success(temporary_path_.empty() || std::rename(temporary_path_.c_str(), path_.c_str()) == 0);
   temporary_path_.clear();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <cstdio>
 #include <filesystem>
 #include <string_view>
@@ -10,6 +11,9 @@ namespace coreset {
 // device, pipe or symbolic link, such as /dev/stdout, is written directly. Errors throw kUnavailable. Not thread-safe.
 class OutputFile {
  public:
+  // Whether the contents are synced before the rename. If not, a power loss can leave a truncated file at `path`.
+  enum class Durability : std::uint8_t { kSynced, kUnsynced };
+
   explicit OutputFile(std::filesystem::path path);
   // Removes the temporary file unless commit() has succeeded.
   ~OutputFile();
@@ -17,7 +21,7 @@ class OutputFile {
   OutputFile& operator=(const OutputFile&) = delete;
 
   void append_bytes(std::string_view bytes);
-  void commit();
+  void commit(Durability durability = Durability::kSynced);
 
  private:
   void check_success(bool has_succeeded) const;

@@ -40,6 +40,7 @@ class TemporaryDirectory {
   }
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+  [[nodiscard]] const std::vector<std::filesystem::path>& get_created_ancestors() const { return created_ancestors_; }
 
  private:
   std::filesystem::path path_;

@@ -97,7 +97,7 @@ class ShuffledSource final : public RowSource {
 void write_text(const std::filesystem::path& path, std::string_view text) {
   OutputFile file(path);
   file.append_bytes(text);
-  file.commit();
+  file.commit(OutputFile::Durability::kUnsynced);
 }
 
 void prepare_directory(const std::filesystem::path& directory, double required_size_bytes) {
@@ -159,7 +159,7 @@ void export_rows(const RowSource& source, std::uint64_t first_row, std::uint64_t
     });
     file.append_bytes(view_bytes(batch.get_view().get_values()));
   }
-  file.commit();
+  file.commit(OutputFile::Durability::kUnsynced);
 }
 
 }  // namespace coreset

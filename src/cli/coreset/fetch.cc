@@ -10,6 +10,7 @@
 #include "cli/coreset/progress.h"
 #include "formats/arrow/parquet_writer.h"
 #include "formats/npy.h"
+#include "storage/file_set.h"
 #include "storage/file_system.h"
 #include "storage/temporary_directory.h"
 
@@ -166,16 +167,16 @@ Json fetch_result(ApiClient& client, const std::string& job_id, const OutputOpti
   if (write_extra_files) names.append_range(write_extra_files(directory));
   file_system.create_file(directory / kReportFile)->write_at(0, format_json(report, 2) + "\n");
   names.emplace_back(kReportFile);
+  std::vector<StagedFile> files;
   for (const std::string& name : names) {
     check_argument(!std::filesystem::is_directory(options.directory / name), "cannot write path={}: it is a directory",
                    (options.directory / name).string());
-    file_system.open_file(directory / name)->sync_contents();
+    files.push_back({.source = directory / name, .target = options.directory / name});
   }
-
-  // An earlier job's report must not describe this job's arrays if the process dies between two renames.
-  file_system.remove_file(options.directory / kReportFile);
-  for (const std::string& name : names) std::filesystem::rename(directory / name, options.directory / name);
-  file_system.sync_directory(options.directory);
+  publish_file_set(file_system, files);
+  for (const std::filesystem::path& path : staging.get_created_ancestors()) {
+    file_system.sync_directory(path.parent_path());
+  }
   return report;
 }
 
