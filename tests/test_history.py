@@ -99,7 +99,8 @@ def test_rerun_of_a_version_that_site_accept_gave_up_is_refused(scenario):
     rerun_job_id = client.submit_job({}, original_job_id=job_id)
     client.finish_job(rerun_job_id)
     assert scenario.find_violated_rules() == set()
-    assert read_model(scenario.directory).jobs[rerun_job_id].observations[-1].result["body"]["state"] == "refused"
+    status = read_model(scenario.directory).jobs[rerun_job_id].observations[-1].result["body"]
+    assert (status["state"], status["error"]["code"]) == ("refused", "not_found")
 
 
 def test_site_timeout_continues_across_restarts_of_the_coordinator(scenario):

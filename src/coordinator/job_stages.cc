@@ -38,6 +38,23 @@ void check_rerun_digest(const proto::JobRecord& record, const proto::JobResult& 
   }
 }
 
+// Throws kNotFound if `recorded` proves that `coreset site-accept` discarded a `required` version. A lower version of
+// the same store proves nothing: a job can pin a version whose ingest was never recorded.
+void check_versions_not_discarded(const proto::VersionList& required, const proto::VersionList& recorded) {
+  for (const proto::SiteVersion& version : required.versions()) {
+    const auto entry = std::ranges::find(recorded.versions(), version.site(), &proto::SiteVersion::site);
+    if (version.version() == 0 || entry == recorded.versions().end()) continue;
+    const proto::SiteVersion& record = *entry;
+    if (record.store_id() != version.store_id() ||
+        (record.version() == version.version() && record.digest() != version.digest())) {
+      throw Error(ErrorCode::kNotFound,
+                  "version={} of site={} was discarded by `coreset site-accept`; submit a new job, or restore the "
+                  "site's disk and run that command again",
+                  version.version(), version.site());
+    }
+  }
+}
+
 }  // namespace
 
 bool JobLifecycle::advance_job(const std::string& job_id) {
@@ -127,6 +144,10 @@ void JobLifecycle::pin_job(ActiveJob& job, const proto::JobRecord& record) {
   const bool has_fixed_versions = record.has_original() || kind != proto::JOB_KIND_CLUSTER;
   if (!has_fixed_versions) {
     job.context.retry_operation([&] { required = select_versions(specification, store_.list_site_versions(dataset)); });
+  } else if (kind != proto::JOB_KIND_RECLUSTER) {
+    proto::VersionList recorded;
+    job.context.retry_operation([&] { recorded = store_.list_site_versions(dataset); });
+    check_versions_not_discarded(required, recorded);
   }
   const proto::VersionList pinned =
       kind == proto::JOB_KIND_RECLUSTER ? required : job.get_runner()->pin_versions(required, has_fixed_versions);
