@@ -169,8 +169,11 @@ void print_job(const Json& job, bool is_json) {
 void throw_job_error(const Json& job) {
   const Json& error = job.at("error");
   if (error.is_null()) return;
-  throw Error(parse_error_name(get_text(error, "code")), "job_id={} {}: {}", get_text(job, "job_id"),
-              get_text(job, "state"), get_text(error, "message"));
+  const ErrorCode code = parse_error_name(get_text(error, "code"));
+  const std::string message = get_text(error, "message");
+  const std::string prefix = fmt::format("job_id={} ", get_text(job, "job_id"));
+  if (message.starts_with(prefix)) throw Error(code, "{}", message);
+  throw Error(code, "{}{}: {}", prefix, get_text(job, "state"), message);
 }
 
 }  // namespace coreset
