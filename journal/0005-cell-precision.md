@@ -62,3 +62,10 @@ At ε = 0.01 the error had a floor of 1.0%, because the final means' precision d
 
 Still open: rows that are sparse in a rotated basis look dense. Before the sparsity rule, one-hot data reached 4.7 to 5.3%, and
 rotated one-hot data should behave like that.
+
+One Gaussian of rank 8 in 256 dimensions then reached +5.11% after 200 steps, against 3.9% in its own 8 dimensions. The
+reservoir's isotropic noise stays in the coreset even though its cost is subtracted. With 0.6 times that noise and a densest
+tier of ε/2 instead of 0.625ε, measured together, the 30-step error fell from 4.75% to 4.18% for 1% more bytes.
+
+Also open: up to about 60 rows per center, reservoirs travel exactly, which is slow at large k. Encoding them from 14 rows per
+center on gave 3.4% in the one case that was evaluated, too little evidence to change the default.

@@ -39,7 +39,7 @@ std::uint64_t count_rows(std::size_t k, double rows_per_center) {
 constexpr double kDistortionFactor = 0.24;
 constexpr std::size_t kMinIsotropicDimension = 256;
 // Tier distortions over ε.
-constexpr std::array<double, kTierCount> kTierFactors{0, 1.0 / 32, 1.0 / 6, 0.625, 0.9, 1.3, 1.9, 2.8};
+constexpr std::array<double, kTierCount> kTierFactors{0, 1.0 / 32, 1.0 / 6, 0.5, 0.85, 1.3, 1.9, 2.8};
 constexpr double kMaxDistortion = 0.25;
 
 }  // namespace

@@ -35,11 +35,14 @@ double limit_reference_cost(double cost, double rounding_cost, std::span<const f
   constexpr double kMaxLosslessRatio = 9;
   // A step of 0.39 spacings. One that divides the spacing would concentrate the error in a few coordinates.
   constexpr double kLosslessFactor = 0.61;
-  if (cost >= kMaxLosslessRatio * rounding_cost) return cost;
+  // The noise is isotropic, so it blurs a cell of low rank even after its cost is subtracted. A finer step than this
+  // would make too many rows fail to decode.
+  constexpr double kLossyFactor = 0.6;
+  if (cost >= kMaxLosslessRatio * rounding_cost) return kLossyFactor * cost;
   const double resolution_cost = compute_resolution_cost(row);
   return cost < std::max(rounding_cost, kMaxLosslessRatio * resolution_cost)
              ? std::min(cost, kLosslessFactor * resolution_cost)
-             : cost;
+             : kLossyFactor * cost;
 }
 
 }  // namespace
