@@ -5,23 +5,16 @@ import os
 import pty
 import signal
 import subprocess
-import time
 
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
 from harness.product import ARRAY_FILE_NAMES, CommandError, build_command, read_output, run_command, run_job
+from polling import wait_until
 
 SITES = ("east/a", "east/b", "west/c")
 SITE_ROW_COUNT = 500
-
-
-def wait_until(condition):
-    deadline = time.monotonic() + 120
-    while not condition():
-        assert time.monotonic() < deadline
-        time.sleep(0.02)
 
 
 @pytest.fixture

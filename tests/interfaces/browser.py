@@ -6,7 +6,7 @@ import os
 import subprocess
 from contextlib import contextmanager
 
-from interface_support import wait_until
+from polling import wait_until
 
 FLAGS = [
     "--headless",

@@ -1,5 +1,4 @@
 import json
-import time
 from pathlib import Path
 
 import numpy as np
@@ -7,15 +6,6 @@ import numpy as np
 from harness.product import run_command
 
 REPOSITORY = Path(__file__).parents[2]
-
-
-def wait_until(get_value):
-    """Returns the first true value."""
-    deadline = time.monotonic() + 120
-    while not (value := get_value()):
-        assert time.monotonic() < deadline
-        time.sleep(0.02)
-    return value
 
 
 def run_job(client, k=4, **options):

@@ -14,11 +14,12 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from interface_support import REPOSITORY, compute_squared_distances, list_nodes, run_job, set_node_state, wait_until
+from interface_support import REPOSITORY, compute_squared_distances, list_nodes, run_job, set_node_state
 
 import coreset
 from coreset.documents import JobParameters, JobResult
 from harness.product import read_output, run_command
+from polling import wait_until
 
 
 def test_output_equals_that_of_the_fetch_command(cluster, tmp_path):

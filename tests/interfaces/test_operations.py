@@ -10,10 +10,11 @@ from contextlib import closing
 
 import numpy as np
 import pytest
-from interface_support import REPOSITORY, run_job, wait_until
+from interface_support import REPOSITORY, run_job
 
 import coreset
 from harness.product import BINARY_DIRECTORY, run_command
+from polling import wait_until
 
 ROLES = {"main": "coordinator", "relay": "relay", "a": "site", "b": "site", "c": "site"}
 

@@ -2,9 +2,10 @@ import shutil
 
 import pytest
 from browser import open_page
-from interface_support import run_job, set_node_state, wait_until
+from interface_support import run_job, set_node_state
 
 import coreset
+from polling import wait_until
 
 MARKUP = "<img src=x onerror=alert(1)>&amp;\"'</script>"
 
