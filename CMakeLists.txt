@@ -17,6 +17,7 @@ add_compile_options(-march=x86-64-v3 -maes -mpclmul -ffp-contract=off -fno-math-
                     -Wall -Wextra -Wno-missing-field-initializers)
 add_link_options(-Wl,--as-needed)
 
+option(CORESET_FUZZ "Build the libFuzzer targets; requires Clang" OFF)
 set(CORESET_SANITIZERS "" CACHE STRING "Value of -fsanitize=, such as address,undefined or thread")
 if(CORESET_SANITIZERS)
   add_compile_options(-fsanitize=${CORESET_SANITIZERS} -fno-sanitize-recover=all -fno-omit-frame-pointer -O1)

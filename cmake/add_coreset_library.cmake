@@ -26,3 +26,16 @@ function(add_coreset_library name)
     add_test(NAME ${name}_test COMMAND ${name}_test)
   endif()
 endfunction()
+
+# add_coreset_fuzzers(library NAME...)
+#
+# Builds the libFuzzer program fuzz/NAME_fuzzer from NAME_fuzzer.cc and `library`. docs/testing.md has the commands.
+function(add_coreset_fuzzers library)
+  foreach(name ${ARGN})
+    add_executable(${name}_fuzzer ${name}_fuzzer.cc)
+    set_target_properties(${name}_fuzzer PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/fuzz)
+    target_compile_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
+    target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
+    target_link_libraries(${name}_fuzzer PRIVATE ${library})
+  endforeach()
+endfunction()

@@ -6,7 +6,6 @@ target_compile_definitions(coreset_codec PRIVATE EIGEN_NO_CPUID EIGEN_DONT_PARAL
 # Changes no result, and lets the compiler vectorize loops that compare floating-point values.
 target_compile_options(coreset_codec PRIVATE -fno-trapping-math)
 
-option(CORESET_FUZZ "Build the libFuzzer targets of the decoders; requires Clang" OFF)
 if(CORESET_FUZZ)
   add_subdirectory(fuzz)
 endif()

@@ -1,10 +1,3 @@
-# docs/data-versions.md has the commands.
 target_compile_options(coreset_storage PRIVATE -fsanitize=fuzzer-no-link)
 target_compile_options(coreset_kernels PRIVATE -fsanitize=fuzzer-no-link)
-foreach(name manifest sketch_segment)
-  add_executable(${name}_fuzzer ${name}_fuzzer.cc)
-  set_target_properties(${name}_fuzzer PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/fuzz)
-  target_compile_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
-  target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
-  target_link_libraries(${name}_fuzzer PRIVATE coreset_memory_file_system)
-endforeach()
+add_coreset_fuzzers(coreset_memory_file_system manifest sketch_segment)
