@@ -1,7 +1,6 @@
 #include "coordinator/job_admission.h"
 
 #include <algorithm>
-#include <map>
 #include <set>
 
 #include "algorithm/scan_budget.h"
@@ -16,12 +15,6 @@ void set_relays(const RegionConfig& source, proto::Region& region) {
   region.clear_relays();
   for (const NodeConfig& relay : source.relays) region.add_relays(relay.name);
   region.set_is_local(source.is_local);
-}
-
-std::map<std::string_view, const proto::SiteVersion*> index_versions(const proto::VersionList& versions) {
-  std::map<std::string_view, const proto::SiteVersion*> index;
-  for (const proto::SiteVersion& version : versions.versions()) index[version.site()] = &version;
-  return index;
 }
 
 MemoryEstimate estimate_job_memory(const proto::JobSpecification& specification, const JobSize& size) {
@@ -98,6 +91,12 @@ proto::JobSpecification make_rerun_specification(const ClusterConfig& config, pr
   }
   original.set_algorithm_version(kAlgorithmVersion);
   return original;
+}
+
+std::map<std::string_view, const proto::SiteVersion*> index_versions(const proto::VersionList& versions) {
+  std::map<std::string_view, const proto::SiteVersion*> index;
+  for (const proto::SiteVersion& version : versions.versions()) index[version.site()] = &version;
+  return index;
 }
 
 proto::VersionList select_versions(const proto::JobSpecification& specification, const proto::VersionList& versions) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string_view>
 
 #include "algorithm/budget.h"
@@ -26,6 +27,9 @@ void validate_transform(const proto::JobParameters& parameters);
 // kInvalidArgument if one of its sites is no longer in its region.
 [[nodiscard]] proto::JobSpecification make_rerun_specification(const ClusterConfig& config,
                                                                proto::JobSpecification original);
+
+// Maps each site's name to its version. Keys and values point into `versions`, which must outlive the map.
+[[nodiscard]] std::map<std::string_view, const proto::SiteVersion*> index_versions(const proto::VersionList& versions);
 
 // Returns the versions that belong to the job's sites.
 [[nodiscard]] proto::VersionList select_versions(const proto::JobSpecification& specification,

@@ -1,13 +1,13 @@
 #include "coordinator/job_runner.h"
 
 #include <algorithm>
-#include <map>
 
 #include "algorithm/budget.h"
 #include "algorithm/message_bounds.h"
 #include "algorithm/scan_budget.h"
 #include "algorithm/solver.h"
 #include "base/message.h"
+#include "coordinator/job_admission.h"
 #include "coordinator/protocol/center_steps.h"
 #include "coordinator/protocol/reservoir_steps.h"
 #include "coordinator/protocol/scan_steps.h"
@@ -15,12 +15,6 @@
 
 namespace coreset {
 namespace {
-
-std::map<std::string, const proto::SiteVersion*> index_versions(const proto::VersionList& versions) {
-  std::map<std::string, const proto::SiteVersion*> index;
-  for (const proto::SiteVersion& version : versions.versions()) index[version.site()] = &version;
-  return index;
-}
 
 proto::JobSetup describe_job(const proto::JobParameters& parameters, const proto::VersionList& versions) {
   proto::JobSetup job;

@@ -2,37 +2,19 @@
 
 #include <gmock/gmock.h>
 
-#include <cstdlib>
 #include <filesystem>
 #include <string>
 
-#include "base/error.h"
 #include "rpc/cluster_config.h"
 #include "rpc/credentials.h"
+#include "storage/job_store/testing/error_matchers.h"
+#include "storage/temporary_directory.h"
 
 namespace coreset {
 
-// Matches a callable that throws an Error with `code` and a message that contains `text`.
-inline auto throws_error(ErrorCode code, const std::string& text = "") {
-  return testing::Throws<Error>(testing::AllOf(testing::Property(&Error::get_code, code),
-                                               testing::Property(&Error::what, testing::HasSubstr(text))));
-}
-
-// A temporary directory for one test.
-class TestDirectory {
- public:
-  TestDirectory() {
-    std::string path = testing::TempDir() + "coreset test XXXXXX";
-    path_ = std::filesystem::canonical(::mkdtemp(path.data()));
-  }
-  TestDirectory(const TestDirectory&) = delete;
-  TestDirectory& operator=(const TestDirectory&) = delete;
-  ~TestDirectory() { std::filesystem::remove_all(path_); }
-
-  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
-
- private:
-  std::filesystem::path path_;
+// A temporary directory for one test. Its path has spaces and no symbolic link.
+struct TestDirectory : TemporaryDirectory {
+  TestDirectory() : TemporaryDirectory(std::filesystem::canonical(testing::TempDir()), "coreset test ") {}
 };
 
 // The configuration and credentials of a coordinator and two regions with one relay and one site each. Every address
