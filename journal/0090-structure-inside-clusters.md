@@ -41,3 +41,10 @@ per coordinate: up to 25% of the cost against a float64 baseline, for any algori
 Greedy k-means++ converted and shifted every row at every step. It now keeps the shifted rows, with their norms as an extra
 column, so that a step is one matrix product. At k = 5,000 on 20,000,000 × 36, a Lloyd pass takes 95 core-seconds, which
 is why that case has one baseline run and a short ascent.
+
+## After the fixes
+
+A single rank-8 Gaussian in 256 dimensions (k = 24) gave 4.75% after 30 steps and 5.11% after 200, against 3.9% for a
+shorter search on an 8-dimensional Gaussian with as many coreset rows. So low-rank data was a valid suspect after all, and
+10 steps had been too few to show it. Commit `7de07d0` lowered it to 4.64%. The solver's merge moves took the equidistant
+kinds' centers from 1.011 to 1.029 times the baseline to 0.982 to 0.999.

@@ -46,7 +46,7 @@ SUITES: dict[str, list[Case]] = {
     ],
     "structure": [
         *(Case(kind, Shape(100_000, 256, 24), step_count=30) for kind in STRUCTURED_KINDS),
-        Case("rank_8_split_16", Shape(100_000, 256, 24)),
+        *(Case(kind, Shape(100_000, 256, 24)) for kind in ("rank_8_split_16", "rank_32_split_16", "distinct_rows_50k")),
     ],
     "20m": [
         *(make_ascent_case("nightly", Shape(20_000_000, 36, 200), epsilon, step_count=30) for epsilon in (0.05, 0.1)),
