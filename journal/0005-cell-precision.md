@@ -60,8 +60,9 @@ Wrong guesses along the way:
 
 At ε = 0.01 the error had a floor of 1.0%, because the final means' precision did not scale with ε. It now does.
 
-Still open: rows that are sparse in a rotated basis look dense. Before the sparsity rule, one-hot data reached 4.7 to 5.3%, and
-rotated one-hot data should behave like that.
+Rows that are sparse in a rotated basis still looked dense: rotated one-hot data reached +4.86% (d = 128) and +4.79% (d = 256)
+after only 30 steps. The kurtosis of the cosines between a cell's rows finds them in any basis, for 3% more bytes on generated
+data. At d = 128 it is too weak (+4.57%), so rows shorter than 256 values, which are cheap, also get more samples.
 
 One Gaussian of rank 8 in 256 dimensions then reached +5.11% after 200 steps, against 3.9% in its own 8 dimensions. The
 reservoir's isotropic noise stays in the coreset even though its cost is subtracted. With 0.6 times that noise and a densest

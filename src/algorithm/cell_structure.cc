@@ -23,6 +23,10 @@ constexpr double kMaxCoincidentDistance = 0.02;
 // Below this, a cell has over a hundred independent quantization errors.
 constexpr double kMinCoincidence = 0.01;
 constexpr double kSparsityFactor = 0.8;
+constexpr std::size_t kKurtosisRowCount = 48;
+constexpr double kMaxExcessKurtosis = 1;
+// Rows with heavy-tailed cosines are sampled like a cell of about 30 directions.
+constexpr double kHeavyTailConcentration = 0.035;
 constexpr std::size_t kGroupCount = 48;
 constexpr std::size_t kMinGroupSize = 4;
 
@@ -37,21 +41,41 @@ double compute_peakedness(std::span<const float> values) {
   return second_moment > 0 ? fourth_moment / (second_moment * second_moment) : 0;
 }
 
+// The cosine between the residuals of two rows, which is the share of cost that they have in common.
+double compute_cosine(MatrixView points, std::span<const float> costs, std::size_t left, std::size_t right) {
+  const double distance = compute_squared_distance(points.get_row(left), points.get_row(right));
+  const double norms = std::sqrt(double{costs[left]} * costs[right]);
+  return norms > 0 ? (double{costs[left]} + costs[right] - distance) / (2 * norms) : 0;
+}
+
+// Returns the kurtosis of the cosines between `rows`, less the most that Gaussian rows of this `concentration` have.
+// It is positive if rows are sparse in any basis: most pairs then have nothing in common, and a few have much.
+double compute_excess_kurtosis(MatrixView points, std::span<const float> costs, std::span<const std::size_t> rows,
+                               double concentration) {
+  std::vector<double> cosines;
+  for (std::size_t left = 0; left < rows.size(); ++left) {
+    for (const std::size_t right : rows.first(left))
+      cosines.push_back(compute_cosine(points, costs, rows[left], right));
+  }
+  const auto count = static_cast<double>(cosines.size());
+  const double mean = std::accumulate(cosines.begin(), cosines.end(), 0.0) / count;
+  std::vector<float> deviations(cosines.size());
+  std::ranges::transform(cosines, deviations.begin(), [&](double cosine) { return static_cast<float>(cosine - mean); });
+  const double anisotropic_share = std::max(0.0, 1 - 1 / (concentration * static_cast<double>(points.dimension)));
+  return count * compute_peakedness(deviations) - 3 - 6 * anisotropic_share * anisotropic_share;
+}
+
 double estimate_subcluster_share(MatrixView points, std::span<const float> costs, std::span<const std::size_t> order,
                                  std::size_t center_count) {
-  // Random rows stand in for the centers. The cosine between two residuals is the share of cost that they have in
-  // common.
+  // Random rows stand in for the centers.
   const std::span<const std::size_t> centers = order.first(std::min(center_count, order.size() / 2));
   const std::span<const std::size_t> probes = order.last(std::min(kProbeRowCount, order.size() / 2));
   std::vector<double> shares(probes.size());
   run_parallel_blocks(probes.size(), 16, [&](std::size_t begin, std::size_t end) {
     for (const std::size_t center : centers) {
       for (std::size_t index = begin; index < end; ++index) {
-        const double distance = compute_squared_distance(points.get_row(probes[index]), points.get_row(center));
-        const double product = (double{costs[probes[index]]} + costs[center] - distance) / 2;
-        const double norms = std::sqrt(double{costs[probes[index]]} * costs[center]);
-        if (product > kMinSubclusterCosine * norms)
-          shares[index] = std::max(shares[index], std::min(1.0, product / norms));
+        const double cosine = compute_cosine(points, costs, probes[index], center);
+        if (cosine > kMinSubclusterCosine) shares[index] = std::max(shares[index], std::min(1.0, cosine));
       }
     }
   });
@@ -83,11 +107,14 @@ CellStructure estimate_cell_structure(MatrixView points, std::span<const float> 
     structure.concentration += (norms > 0 ? product * product / norms : 1) / kTrialCount;
     peakedness += compute_peakedness(difference) / kTrialCount;
   }
+  random.shuffle(std::span(order));
+  const double kurtosis = compute_excess_kurtosis(
+      points, costs, std::span(order).first(std::min(kKurtosisRowCount, order.size())), structure.concentration);
   // Dense rows have a peakedness of about three times their concentration, or a little more.
   const double sparsity = peakedness - 3 * structure.concentration - 2 / static_cast<double>(points.dimension);
-  structure.concentration = std::max(structure.concentration, kSparsityFactor * sparsity);
+  structure.concentration = std::max({structure.concentration, kSparsityFactor * sparsity,
+                                      kurtosis > kMaxExcessKurtosis ? kHeavyTailConcentration : 0});
   if (center_count >= kMinSubclusterCenterCount) {
-    random.shuffle(std::span(order));
     structure.subcluster_share = estimate_subcluster_share(points, costs, order, center_count);
   }
   return structure;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "algorithm/job_plan.h"
+#include "kernels/rotation.h"
 
 namespace coreset {
 namespace {
@@ -38,6 +39,22 @@ TEST(CellStructureTest, ConcentrationIsInverseOfRank) {
 TEST(CellStructureTest, SubclustersAreFoundInCellThatLooksIsotropic) {
   EXPECT_LT(estimate_structure(kDimension, kRowCount, 100).subcluster_share, 0.01);
   EXPECT_GT(estimate_structure(kDimension, 200, 100).subcluster_share, 0.25);
+}
+
+TEST(CellStructureTest, RowsThatAreSparseInRotatedBasisCountAsConcentrated) {
+  Matrix points(kRowCount, kDimension);
+  const Rotation rotation(kDimension, 1);
+  RandomStream random{1};
+  for (std::size_t row = 0; row < kRowCount; ++row) {
+    std::vector<double> values(kDimension);
+    for (std::size_t first = 0; first < kDimension; first += 32)
+      values[first + random.draw_index(32)] = random.draw_index(2) == 0 ? 1 : -1;
+    rotation.rotate(values);
+    std::ranges::transform(values, points.get_row(row).begin(), [](double value) { return static_cast<float>(value); });
+  }
+  std::vector<std::size_t> rows(kRowCount);
+  std::ranges::iota(rows, 0);
+  EXPECT_GT(estimate_cell_structure(points, std::vector<float>(kRowCount, 8), rows, 1, {1}).concentration, 0.03);
 }
 
 TEST(CellStructureTest, FewAtomsCoincide) {

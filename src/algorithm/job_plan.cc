@@ -101,9 +101,12 @@ CellPrecision choose_cell_precision(const JobPlan& plan, const CellStructure& st
   const double isotropic = 1 / static_cast<double>(std::max(plan.dimension, kMinIsotropicDimension));
   const double distortion = kDistortionFactor * plan.epsilon /
                             std::max(structure.subcluster_share, std::sqrt(std::max(concentration - isotropic, 1e-6)));
+  // Short rows hide sparsity from the estimates, and are cheap, so they count as more concentrated than they look.
+  const double shortness = static_cast<double>(kMinIsotropicDimension) / static_cast<double>(plan.dimension);
+  const double sampling_concentration = std::max(concentration, shortness * shortness / kMinIsotropicDimension);
   // The worst sampling error is about 0.75 / sqrt(rows per center) at 256 directions, and 1 / sqrt(rows) at 20 or
   // fewer.
-  return {.row_fraction = std::clamp(2.15 * std::sqrt(std::sqrt(concentration)), 0.5, 1.0),
+  return {.row_fraction = std::clamp(2.15 * std::sqrt(std::sqrt(sampling_concentration)), 0.5, 1.0),
           .relative_distortion = std::max(plan.tier_distortions[kDensestCellTier], distortion)};
 }
 

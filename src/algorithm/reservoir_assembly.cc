@@ -97,7 +97,7 @@ ReservoirAssembly list_missing_rows(Reservoir reservoir, std::vector<const Sampl
   }
   const double allowed_count =
       kResendFraction * static_cast<double>(sample_size) +
-      static_cast<double>(kMinResendBytes / (reservoir.points.get_dimension() * sizeof(float) + 4));
+      kMinResendBytes / static_cast<double>(reservoir.points.get_dimension() * sizeof(float) + 4);
   const double fraction = allowed_count / static_cast<double>(light_rows.size() + 1);
   if (fraction < 1) {
     const double failed_share = static_cast<double>(light_rows.size()) / static_cast<double>(sample_size);
