@@ -10,10 +10,12 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from history.analytics import RowTransform, check_assignment, check_drift
 from history.api import ApiClient, Response, wait_until
 from history.faults import DiskFaultDriver
 from history.ingest_client import IngestClient, try_ingest
 from history.job_client import JobClient
+from history.labels import Labels, audit_labels
 from history.local_cluster import LocalCluster
 from history.local_run import RunOptions, record_local_run
 from history.model import Model
@@ -64,6 +66,8 @@ class Scenario:
 
     def find_violated_rules(self, api_type=ApiClient):
         self.make_job_client(api_type).audit_jobs()
+        for site in SITES:
+            audit_labels(self.cluster.config_path, site, self.history)
         return {violation.rule for violation in check_directory(self.directory).violations}
 
 
@@ -220,6 +224,9 @@ def valid_history_directory(tmp_path_factory):
         job_id = client.submit_job(PARAMETERS, should_repeat=True)
         client.finish_job(job_id)
         scenario.ingest_clients[0].ingest_new_batch("tiny", is_replace=False)
+        client.finish_job(client.submit_job(PARAMETERS | {"warm_start_job_id": job_id}))
+        client.finish_job(client.submit_derived_job("recluster", job_id, {"k": 2, "seed": 1}))
+        client.finish_job(client.submit_derived_job("assign", job_id, {"site_timeout_seconds": 60}))
         client.finish_job(client.submit_job({}, original_job_id=job_id))
         assert scenario.find_violated_rules() == set()
     return scenario.directory
@@ -266,9 +273,45 @@ def refuse_last_job(model):
         (lambda model: get_last_result(model, "meter")["bytes"].update(total=2**40), "byte_count"),
         (lambda model: get_last_result(model, "fetch").update(digests={}), "result_durable"),
         (lambda model: list(model.jobs.values())[-1].get_results()[0].update(digests={}), "rerun_identical"),
+        (lambda model: get_last_result(model, "export").pop("digest"), "labels_durable"),
+        (
+            lambda model: list(model.jobs.values())[-2].get_results()[0]["report"].update(versions=[]),
+            "source_inherited",
+        ),
     ],
 )
 def test_checker_finds_edited_history(valid_history_directory, edit_history, expected_rule):
     model = read_model(valid_history_directory)
     edit_history(model)
     assert expected_rule in {violation.rule for violation in check_history(Model(WORKLOAD, model.operations))}
+
+
+@pytest.mark.parametrize(
+    ("labels", "distances", "report", "expected_rules"),
+    [
+        ([0, 0, 1], [0, 1, 2], {}, set()),
+        ([0, 1, 0], [0, 1, 2], {}, {"labels_exact"}),
+        ([0, 0, 1], [0, 1, 4], {}, {"labels_exact"}),
+        ([0, 0, 1], [0, 1, 2], {"cluster_sizes": [1, 2]}, {"assign_totals"}),
+        ([0, 0, 1], [0, 1, 2], {"exact_cost": 5.001}, {"assign_totals"}),
+    ],
+)
+def test_checker_finds_wrong_assignment(labels, distances, report, expected_rules):
+    report = {"versions": [{"site": "a", "row_count": 3}], "cluster_sizes": [2, 1], "exact_cost": 5} | report
+    rows, centers = np.array([[0.0], [1.0], [8.0]]), np.array([[0.0], [10.0]])
+    site_labels = {"a": Labels(np.arange(3), np.array(labels), np.array(distances))}
+    violations = check_assignment(RowTransform.fit(rows, {}), report, rows, centers, site_labels)
+    assert {violation.rule for violation in violations} == expected_rules
+
+
+@pytest.mark.parametrize(
+    ("centers", "distances", "relocated_ids", "expected_rules"),
+    [([1, 10], [1, 0], [], set()), ([1, 10], [2, 0], [], {"drift"}), ([10, 1], [10, 9], [0, 1], {"stable_ids"})],
+)
+def test_checker_finds_wrong_warm_start(centers, distances, relocated_ids, expected_rules):
+    drift = {"distances": distances, "relocated_ids": relocated_ids, "previous_cluster_sizes": [2, 1]}
+    centers, earlier_centers = np.array(centers, dtype=float)[:, None], np.array([[0.0], [10.0]])
+    violations = check_drift(
+        RowTransform.fit(centers, {}), {"drift": drift}, centers, {"cluster_sizes": [2, 1]}, earlier_centers
+    )
+    assert {violation.rule for violation in violations} == expected_rules

@@ -81,6 +81,14 @@ class ApiClient:
 
         return wait_until(try_coordinator, f"a response to {method} {path}")
 
+    def list_jobs(self) -> list[Json]:
+        jobs: list[Json] = []
+        query = ""
+        while page := self.call("GET", f"/v1/jobs?limit=100{query}").parse_json()["jobs"]:
+            jobs += page
+            query = f"&before_sequence={page[-1]['sequence']}"
+        return jobs
+
     def find_leader(self, excluded_coordinator: str | None = None) -> str | None:
         for coordinator in self.addresses.keys() - {excluded_coordinator}:
             response = self.send_request(coordinator, "GET", "/v1/ready", None, timeout_seconds=1)

@@ -14,6 +14,7 @@ from history.operations import HistoryWriter, Json
 from history.workload import DATASETS, Workload
 
 SHORT_SITE_TIMEOUT_SECONDS = 1
+ACTION_PROBABILITIES = {"cluster": 0.35, "warm_start": 0.18, "assign": 0.25, "recluster": 0.07, "rerun": 0.15}
 
 
 def compute_digests(files: dict[str, bytes]) -> dict[str, str]:
@@ -30,22 +31,18 @@ class JobClient:
         self._history = history
         self._random = workload.make_random("jobs", name)
         self._key_count = 0
-        self._done_job_ids: list[str] = []
+        self._done_jobs: list[Json] = []
 
     def run_random_job(self) -> None:
         random = self._random
-        rerun_draw, repeat_draw, cancel_draw, fetch_draw, job_draw = random.random(5)
-        parameters = self.draw_parameters()
-        if rerun_draw < 0.15 and self._done_job_ids:
-            job_id = self.submit_job({}, self._done_job_ids[int(job_draw * len(self._done_job_ids))])
-        else:
-            job_id = self.submit_job(parameters, should_repeat=repeat_draw < 0.3)
+        repeat_draw, cancel_draw, fetch_draw, delay_draw = random.random(4)
+        job_id = self._submit_random_job(should_repeat=repeat_draw < 0.3)
         if job_id is None:
             return
         if fetch_draw < 0.2:
             self.fetch_result(job_id)
         if cancel_draw < 0.15:
-            time.sleep(3 * job_draw**2)
+            time.sleep(3 * delay_draw**2)
             self._call("cancel", "POST", f"/v1/jobs/{job_id}/cancel", job_id=job_id)
         self.finish_job(job_id)
 
@@ -53,7 +50,7 @@ class JobClient:
         """Records the emulator's byte counts around one job. No other job may run."""
         with self._history.record_operation("meter") as result:
             before = get_emulator_bytes()
-            job_id = self.submit_job(self.draw_parameters())
+            job_id = self._submit_random_job(should_repeat=False)
             assert job_id
             self._wait_for_job(job_id, lambda job: job["state"] in FINAL_STATES)
             result |= {
@@ -63,9 +60,30 @@ class JobClient:
         self.finish_job(job_id)
         self._wait_for_job(job_id, lambda job: job["is_released"])
 
-    def draw_parameters(self) -> Json:
+    def _submit_random_job(self, should_repeat: bool) -> str | None:
+        """Any done job may be the source of the new one, whatever its kind."""
         random = self._random
-        dataset = str(random.choice(self._workload.datasets))
+        action = random.choice(list(ACTION_PROBABILITIES), p=list(ACTION_PROBABILITIES.values()))
+        if action == "cluster" or not self._done_jobs:
+            return self.submit_job(self.draw_parameters(), should_repeat=should_repeat)
+        source = self._done_jobs[random.integers(len(self._done_jobs))]
+        source_k = source["parameters"]["k"]
+        parameters = self.draw_parameters(source["parameters"]["dataset"])
+        if action == "rerun":
+            return self.submit_job({}, original_job_id=source["job_id"])
+        if action == "warm_start":
+            parameters |= {key: source["parameters"][key] for key in ("standardize", "metric")}
+            parameters |= {"k": max(parameters["k"], source_k), "warm_start_job_id": source["job_id"]}
+            return self.submit_job(parameters, should_repeat=should_repeat)
+        if action == "assign":
+            body = {"site_timeout_seconds": parameters["site_timeout_seconds"]}
+        else:
+            body = {"k": int(random.integers((source_k + 1) // 2, source_k + 1)), "seed": parameters["seed"]}
+        return self.submit_derived_job(str(action), source["job_id"], body, should_repeat)
+
+    def draw_parameters(self, dataset: str | None = None) -> Json:
+        random = self._random
+        dataset = dataset or str(random.choice(self._workload.datasets))
         timeouts = [self._workload.site_timeout_seconds, SHORT_SITE_TIMEOUT_SECONDS]
         return {
             "dataset": dataset,
@@ -74,19 +92,34 @@ class JobClient:
             "seed": int(random.integers(2**31)),
             "excluded_sites": [str(random.choice(self._workload.sites))] if random.random() < 0.15 else [],
             "site_timeout_seconds": int(random.choice(timeouts, p=[0.88, 0.12])),
+            "standardize": random.random() < 0.2,
+            "metric": "cosine" if random.random() < 0.2 else "euclidean",
         }
 
     def submit_job(
         self, parameters: Json, original_job_id: str | None = None, should_repeat: bool = False
     ) -> str | None:
         """Submits a job, or a rerun of `original_job_id`. Returns the job's ID, or None if it was rejected."""
-        self._key_count += 1
         path = f"/v1/jobs/{original_job_id}/rerun" if original_job_id else "/v1/jobs"
+        return self._submit(path, parameters, should_repeat, original_job_id=original_job_id)
+
+    def submit_derived_job(
+        self, job_kind: str, source_job_id: str, parameters: Json, should_repeat: bool = False
+    ) -> str | None:
+        """`job_kind` is `assign` or `recluster`. Returns the job's ID, or None if it was rejected."""
+        path = f"/v1/jobs/{source_job_id}/{job_kind}"
+        return self._submit(
+            path, parameters, should_repeat, original_job_id=None, job_kind=job_kind, source_job_id=source_job_id
+        )
+
+    def _submit(self, path: str, parameters: Json, should_repeat: bool, **arguments: object) -> str | None:
+        self._key_count += 1
         body = parameters | {"idempotency_key": f"{self._name}-{self._key_count}"}
-        job_id: str | None = self._call("submit", "POST", path, body, original_job_id=original_job_id).get("job_id")
+        job_id: str | None = self._call("submit", "POST", path, body, **arguments).get("job_id")
         if job_id and should_repeat:
-            self._call("submit", "POST", path, body, original_job_id=original_job_id)
-            self._call("conflicting_submit", "POST", path, body | {"seed": body["seed"] + 1})
+            self._call("submit", "POST", path, body, **arguments)
+            changed_key = "seed" if "seed" in body else "site_timeout_seconds"
+            self._call("conflicting_submit", "POST", path, body | {changed_key: body[changed_key] + 1})
         return job_id
 
     def finish_job(self, job_id: str) -> None:
@@ -97,7 +130,7 @@ class JobClient:
                 status = self._call("cancel", "POST", f"/v1/jobs/{job_id}/cancel", job_id=job_id)
         if status.get("state") == "done":
             self.fetch_result(job_id)
-            self._done_job_ids.append(job_id)
+            self._done_jobs.append(status)
 
     def fetch_result(self, job_id: str) -> None:
         with self._history.record_operation("fetch", job_id=job_id) as result:
@@ -118,11 +151,7 @@ class JobClient:
     def audit_jobs(self) -> None:
         """Lists every job, waits for its release, and fetches its result. Run it after all faults have ended."""
         with self._history.record_operation("list") as result:
-            jobs: list[Json] = []
-            query = ""
-            while page := self._api.call("GET", f"/v1/jobs?limit=100{query}").parse_json()["jobs"]:
-                jobs += page
-                query = f"&before_sequence={page[-1]['sequence']}"
+            jobs = self._api.list_jobs()
             result["keys"] = {job["job_id"]: job["idempotency_key"] for job in jobs}
         for job in jobs:
             self._wait_for_job(job["job_id"], lambda job: job["is_released"])

@@ -10,6 +10,7 @@ from history.api import ApiClient
 from history.faults import DiskFaultDriver, ProcessFaultDriver
 from history.ingest_client import IngestClient
 from history.job_client import JobClient
+from history.labels import audit_labels
 from history.local_cluster import LocalCluster
 from history.operations import HistoryWriter
 from history.postgresql import PostgresqlServer
@@ -54,6 +55,8 @@ def record_local_run(options: RunOptions, output_directory: Path) -> None:
             database.crash()
             database.start()
         JobClient(workload, ApiClient(cluster.config_path), "audit", history).audit_jobs()
+        with ThreadPoolExecutor(4) as executor:
+            list(executor.map(lambda site: audit_labels(cluster.config_path, site, history), sites))
 
 
 def run_clients(

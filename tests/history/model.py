@@ -34,9 +34,15 @@ class SiteVersion:
 class Job:
     job_id: str
     submit: Operation  # The first request with the job's idempotency key.
-    parameters: Json  # As the client requested them.
+    parameters: Json  # As the client requested them, or as inherited from the source.
+    kind: str = "cluster"
+    source_job_id: str | None = None  # Of an `assign` or `recluster` job, and of its reruns.
     observations: list[Operation] = field(default_factory=list)  # Operations that returned the job's status.
     fetches: list[Operation] = field(default_factory=list)
+
+    def get_parent_job_id(self) -> str | None:
+        """Returns the job whose version list this one inherits."""
+        return self.submit.arguments["original_job_id"] or self.source_job_id
 
     def get_final_observation(self) -> Operation | None:
         finals = [status for status in self.observations if status.result["body"]["state"] in FINAL_STATES]
@@ -63,6 +69,11 @@ class Model:
 
     def get_operations(self, *kinds: str) -> list[Operation]:
         return [operation for operation in self.operations if operation.kind in kinds]
+
+    def get_label_exports(self, job: Job) -> dict[str, Json]:
+        """Returns the result of each site's last `export-labels` for the job."""
+        exports = [export for export in self.get_operations("export") if export.arguments["job_id"] == job.job_id]
+        return {export.arguments["site"]: export.result for export in exports}
 
     def find_batches(self, job: Job, report: Json) -> dict[str, tuple[Batch, ...]] | None:
         """Returns each site's rows according to the report's version list, or None if a version is unknown."""
@@ -112,6 +123,16 @@ class Model:
                 SiteVersion(version.number, version.digest, version.batches, operation.start, operation.end)
             )
 
+    def _make_job(self, job_id: str, submit: Operation, request: Json) -> Job:
+        if original_job_id := submit.arguments["original_job_id"]:
+            original = self.jobs[original_job_id]
+            return Job(job_id, submit, original.parameters, original.kind, original.source_job_id)
+        if source_job_id := submit.arguments.get("source_job_id"):
+            parameters = self.jobs[source_job_id].parameters | request
+            parameters.pop("warm_start_job_id", None)
+            return Job(job_id, submit, parameters, submit.arguments["job_kind"], source_job_id)
+        return Job(job_id, submit, request)
+
     def _add_jobs(self) -> None:
         job_ids_by_key: dict[str, str] = {}
         for operation in self.get_operations("submit", "status", "cancel", "fetch"):
@@ -126,9 +147,7 @@ class Model:
                 key = request.pop("idempotency_key")
                 if job_ids_by_key.setdefault(key, job_id) != job_id:
                     self._add_violation("submit_once", f"key={key} returned jobs {job_ids_by_key[key]} and {job_id}")
-                original_job_id = operation.arguments["original_job_id"]
-                parameters = self.jobs[original_job_id].parameters if original_job_id else request
-                self.jobs.setdefault(job_id, Job(job_id, operation, parameters))
+                self.jobs.setdefault(job_id, self._make_job(job_id, operation, request))
             else:
                 job_id = operation.arguments["job_id"]
             if job_id not in self.jobs:

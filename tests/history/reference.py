@@ -1,4 +1,4 @@
-"""The rules that need the rows: identity with a fault-free run, and the coreset's cost error."""
+"""The rules that need the rows: identity with a fault-free run, the analytics, and the coreset's cost error."""
 
 import io
 from collections.abc import Iterator, Mapping
@@ -7,17 +7,25 @@ from functools import partial
 from pathlib import Path
 
 import numpy as np
-from numpy.typing import NDArray
 
+from history.analytics import (
+    Matrix,
+    RowTransform,
+    check_assignment,
+    check_drift,
+    check_transform,
+    compute_squared_distances,
+)
 from history.api import ARRAY_NAMES, FINAL_STATES, ApiClient, wait_until
 from history.ingest_client import try_ingest
 from history.job_client import compute_digests
+from history.labels import Labels, try_export_labels
 from history.local_cluster import LocalCluster
 from history.model import Job, Model
 from history.operations import Json, Violation
+from history.rules import DETERMINISTIC_REPORT_KEYS
 from history.workload import Batch, Workload
 
-Matrix = NDArray[np.float64]
 SiteBatches = Mapping[str, tuple[Batch, ...]]
 
 
@@ -28,25 +36,56 @@ class ReferenceCluster:
         self._workload = workload
         self._config_path = cluster.config_path
         self._api = ApiClient(cluster.config_path)
+        self.job_ids: dict[str, str] = {}  # From the history's job ID to this cluster's.
         self._contents: dict[str, dict[str, tuple[Batch, ...]]] = {}
 
-    def run_job(self, parameters: Json, batches: SiteBatches) -> tuple[Json, dict[str, bytes]]:
-        """Returns the job's final status and, if it is done, its arrays."""
-        # An ingest cannot empty a site, so each set of empty sites has its own dataset.
-        dataset = " ".join([parameters["dataset"], *(site for site in batches if not batches[site])])
-        self._contents.setdefault(dataset, {})
-        with ThreadPoolExecutor(4) as executor:
-            list(executor.map(partial(self._load_site, dataset), batches.keys(), batches.values()))
-        body = parameters | {"dataset": dataset, "site_timeout_seconds": self._workload.site_timeout_seconds}
-        path = "/v1/jobs/" + self._api.call("POST", "/v1/jobs", body).parse_json()["job_id"]
+    def run_job(self, job: Job, batches: SiteBatches) -> tuple[Json, dict[str, bytes]]:
+        """Returns the job's report and arrays, or its status and no arrays if it is not done."""
+        if job.source_job_id:
+            request = job.submit.arguments["body"].copy()
+            if job.kind == "assign":
+                request["site_timeout_seconds"] = self._workload.site_timeout_seconds
+            path = f"/v1/jobs/{self.job_ids[job.source_job_id]}/{job.kind}"
+        else:
+            request, path = self._load_job_input(job.parameters, batches), "/v1/jobs"
+        self.job_ids[job.job_id] = self._api.call("POST", path, request).parse_json()["job_id"]
+        path = f"/v1/jobs/{self.job_ids[job.job_id]}"
 
         def poll_job() -> Json | None:
             status = self._api.call("GET", f"{path}?wait_seconds=2").parse_json()
             return status if status["state"] in FINAL_STATES else None
 
         status = wait_until(poll_job, f"the reference job {path}")
-        names = ARRAY_NAMES if status["state"] == "done" else ()
-        return status, {name: self._api.call("GET", f"{path}/{name}").body for name in names}
+        if status["state"] != "done":
+            return status, {}
+        report = self._api.call("GET", f"{path}/report.json").parse_json()
+        return report, {name: self.fetch_file(job.job_id, name) for name in ARRAY_NAMES}
+
+    def fetch_file(self, job_id: str, name: str) -> bytes:
+        return self._api.call("GET", f"/v1/jobs/{self.job_ids[job_id]}/{name}").body
+
+    def export_labels(self, job_id: str, site: str) -> Labels:
+        result, labels = try_export_labels(self._config_path, self.job_ids[job_id], site)
+        if labels is None:
+            raise RuntimeError(f"the reference export of job_id={job_id} at site={site} failed: {result}")
+        return labels
+
+    def _load_job_input(self, parameters: Json, batches: SiteBatches) -> Json:
+        """Returns the body of the submit request."""
+        # An ingest cannot empty a site, so each set of empty sites has its own dataset.
+        dataset = " ".join([parameters["dataset"], *(site for site in batches if not batches[site])])
+        self._contents.setdefault(dataset, {})
+        with ThreadPoolExecutor(4) as executor:
+            list(executor.map(partial(self._load_site, dataset), batches.keys(), batches.values()))
+        request = parameters | {
+            "dataset": dataset,
+            "site_timeout_seconds": self._workload.site_timeout_seconds,
+            # `check_history` reports a version list that omits a site.
+            "excluded_sites": [site for site in self._workload.sites if site not in batches],
+        }
+        if earlier_job_id := parameters.get("warm_start_job_id"):
+            request["warm_start_job_id"] = self.job_ids[earlier_job_id]
+        return request
 
     def _load_site(self, dataset: str, site: str, batches: tuple[Batch, ...]) -> None:
         stored = self._contents[dataset].get(site, ())
@@ -58,9 +97,8 @@ class ReferenceCluster:
         self._contents[dataset][site] = batches
 
 
-def compute_squared_distances(points: Matrix, centers: Matrix) -> Matrix:
-    norms = np.einsum("ij,ij->i", points, points)
-    return np.asarray(norms[:, None] - 2 * (points @ centers.T) + np.square(centers).sum(axis=1))
+def load_matrix(content: bytes) -> Matrix:
+    return np.asarray(np.load(io.BytesIO(content)), dtype=np.float64)
 
 
 def fit_centers(points: Matrix, weights: Matrix, centers: Matrix) -> Matrix:
@@ -73,15 +111,14 @@ def fit_centers(points: Matrix, weights: Matrix, centers: Matrix) -> Matrix:
     return centers
 
 
-def compute_cost_error(workload: Workload, job: Job, batches: SiteBatches, files: Mapping[str, bytes]) -> float:
+def compute_cost_error(
+    workload: Workload, job: Job, rows: Matrix, transform: RowTransform, files: Mapping[str, bytes]
+) -> float:
     """Returns the largest relative difference between the coreset's cost and the rows' over several center sets."""
-    points, weights, centers = (np.load(io.BytesIO(files[name])).astype(np.float64) for name in ARRAY_NAMES)
-    rows = np.concatenate(
-        [workload.generate_rows(batch) for site in batches for batch in batches[site]], dtype=np.float64
-    )
+    points, weights, centers = (load_matrix(files[name]) for name in ARRAY_NAMES)
     k = job.parameters["k"]
     random_rows = workload.make_random("probe", job.parameters["seed"]).choice(rows, k, replace=False)
-    planted_centers = workload.generate_centers(job.parameters["dataset"])[:k]
+    planted_centers = transform.apply(workload.generate_centers(job.parameters["dataset"])[:k])
     center_sets = [centers, centers[::2], centers[:1], planted_centers, random_rows]
     center_sets += [fit_centers(points, weights, start) for start in (centers, random_rows)]
     errors = []
@@ -96,25 +133,57 @@ def check_against_reference(model: Model, directory: Path, cost_errors: list[flo
     with LocalCluster(directory, model.workload.sites, ["--threads", 2]) as cluster:
         reference = ReferenceCluster(model.workload, cluster)
         for job in model.jobs.values():
-            if job.submit.arguments["original_job_id"] or not job.get_results():
-                continue
-            result = job.get_results()[0]
-            if (batches := model.find_batches(job, result["report"])) is None:
-                continue
-            # `check_history` reports a version list that omits a site.
-            missing_sites = [site for site in model.workload.sites if site not in batches]
-            status, files = reference.run_job(job.parameters | {"excluded_sites": missing_sites}, batches)
-            prefix = f"job_id={job.job_id}, parameters={job.parameters}"
-            if compute_digests(files) != result["digests"]:
-                outcome = f"state={status['state']}, error={status['error']}, result={status['result']}"
+            for violation in check_job(model, reference, job, cost_errors):
                 yield Violation(
-                    "fault_free_identical", f"{prefix}: the arrays differ from a fault-free run's ({outcome})"
+                    violation.rule, f"job_id={job.job_id}, parameters={job.parameters}: {violation.message}"
                 )
-                continue
-            if status["budget"] != result["report"]["budget"]:
-                yield Violation(
-                    "byte_budget", f"{prefix}: budget={result['report']['budget']}, expected {status['budget']}"
-                )
-            cost_errors.append(compute_cost_error(model.workload, job, batches, files))
-            if not cost_errors[-1] <= job.parameters["epsilon"]:
-                yield Violation("cost_error", f"{prefix}: cost_error={cost_errors[-1]}")
+
+
+def check_job(model: Model, reference: ReferenceCluster, job: Job, cost_errors: list[float]) -> Iterator[Violation]:
+    if not job.get_results():
+        return
+    result = job.get_results()[0]
+    report = result["report"]
+    earlier_job_id = job.parameters.get("warm_start_job_id")
+    input_job_id = job.get_parent_job_id() or earlier_job_id
+    # `check_history` reports an unknown version, and so explains every job that is skipped here.
+    if (batches := model.find_batches(job, report)) is None or (input_job_id and input_job_id not in reference.job_ids):
+        return
+    is_rerun = bool(job.submit.arguments["original_job_id"])
+    if is_rerun:
+        reference.job_ids[job.job_id] = reference.job_ids[job.submit.arguments["original_job_id"]]
+    else:
+        expected_report, files = reference.run_job(job, batches)
+        if compute_digests(files) != result["digests"]:
+            outcome = f"error={expected_report.get('error')}, digest={expected_report.get('digest')}"
+            yield Violation("fault_free_identical", f"the arrays differ from a fault-free run's ({outcome})")
+            del reference.job_ids[job.job_id]
+            return
+        if keys := [key for key in DETERMINISTIC_REPORT_KEYS if report[key] != expected_report[key]]:
+            yield Violation("fault_free_identical", f"the report differs from a fault-free run's in {keys}")
+        if report["budget"] != expected_report["budget"]:
+            yield Violation("byte_budget", f"budget={report['budget']}, expected {expected_report['budget']}")
+    labels = {site: reference.export_labels(job.job_id, site) for site in batches if job.kind == "assign"}
+    for site, export in model.get_label_exports(job).items():
+        if site in labels and "digest" in export and export["digest"] != labels[site].compute_digest():
+            yield Violation("labels_identical", f"the labels of site={site} differ from a fault-free run's")
+    if is_rerun:
+        return
+    workload = model.workload
+    rows = np.concatenate(
+        [workload.generate_rows(batch) for site in batches for batch in batches[site]], dtype=np.float64
+    )
+    transform = RowTransform.fit(rows, job.parameters)
+    rows = transform.apply(rows)
+    centers = load_matrix(files["centers.npy"])
+    yield from check_transform(transform, report, centers)
+    if job.kind == "assign":
+        yield from check_assignment(transform, report, rows, centers, labels)
+        return
+    if earlier_job_id:
+        earlier_report = model.jobs[earlier_job_id].get_results()[0]["report"]
+        earlier_centers = load_matrix(reference.fetch_file(earlier_job_id, "centers.npy"))
+        yield from check_drift(transform, report, centers, earlier_report, earlier_centers)
+    cost_errors.append(compute_cost_error(workload, job, rows, transform, files))
+    if not cost_errors[-1] <= job.parameters["epsilon"]:
+        yield Violation("cost_error", f"cost_error={cost_errors[-1]}")

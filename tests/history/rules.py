@@ -4,13 +4,14 @@ import math
 from collections.abc import Iterator
 from http import HTTPStatus
 
-from history.api import FINAL_STATES, LIVENESS_TIMEOUT_SECONDS
+from history.api import ARRAY_NAMES, FINAL_STATES, LIVENESS_TIMEOUT_SECONDS
 from history.job_client import SHORT_SITE_TIMEOUT_SECONDS
 from history.model import ENVIRONMENT_EXIT_STATUSES, Job, Model
 from history.operations import Json, Operation, Violation
 
 STATE_RANKS = {"pinning": 0, "queued": 1, "running": 1} | dict.fromkeys(FINAL_STATES, 2)
 BYTE_COUNTERS = ("total", "cross_region")
+DETERMINISTIC_REPORT_KEYS = ("digest", "cluster_sizes", "exact_cost", "feature_mean", "feature_scale", "drift")
 DATA_LOSS_EXIT_STATUS = 9
 RELEASE_DELAY_SECONDS = 2
 RELEASE_BYTES_PER_SITE = 8192  # A release, with new TLS connections, to a site and to its share of the relays.
@@ -24,7 +25,7 @@ def check_history(model: Model) -> Iterator[Violation]:
     yield from check_audit(model)
     yield from check_metered_bytes(model)
     for job in model.jobs.values():
-        for check in (check_states, check_outcome, check_results):
+        for check in (check_states, check_outcome, check_results, check_label_exports):
             for violation in check(model, job):
                 yield Violation(violation.rule, f"job_id={job.job_id}: {violation.message}")
 
@@ -64,6 +65,8 @@ def check_states(model: Model, job: Job) -> Iterator[Violation]:
         status = observation.result["body"]
         if any(status["parameters"][key] != value for key, value in job.parameters.items()):
             yield Violation("parameters", f"parameters={status['parameters']}, expected {job.parameters}")
+        if (actual := (status["kind"], status["source_job_id"])) != (expected := (job.kind, job.source_job_id)):
+            yield Violation("parameters", f"(kind, source_job_id)={actual}, expected {expected}")
         if any(status["bytes"][key] > status["budget"][key] for key in BYTE_COUNTERS if status["budget"]):
             yield Violation("byte_budget", f"bytes={status['bytes']} exceed budget={status['budget']}")
         max_blocked_seconds = job.parameters["site_timeout_seconds"] + RECOVERY_SECONDS
@@ -109,11 +112,14 @@ def is_failure_justified(model: Model, job: Job, final: Operation) -> bool:
     code, message = status["error"]["code"], status["error"]["message"]
     if status["state"] == "cancelled":
         return any(cancel.arguments["job_id"] == job.job_id for cancel in model.get_operations("cancel"))
+    if job.kind == "recluster":
+        return False  # It contacts no relay or site.
     all_faults = [fault for fault in model.get_operations("fault") if fault.start < final.end]
     faults = [fault for fault in all_faults if fault.end + RECOVERY_SECONDS > job.submit.start]
-    first_submit = job.submit
-    while original_job_id := first_submit.arguments["original_job_id"]:
-        first_submit = model.jobs[original_job_id].submit
+    root_job = job
+    while parent_job_id := root_job.get_parent_job_id():
+        root_job = model.jobs[parent_job_id]
+    first_submit = root_job.submit
     if code in ("data_loss", "not_found", "deadline_exceeded") and any(
         fault.arguments.get("is_accepted") and fault.end > first_submit.start and fault.arguments["target"] in message
         for fault in all_faults
@@ -147,17 +153,50 @@ def check_results(model: Model, job: Job) -> Iterator[Violation]:
         yield Violation("weight_sum", f"{totals}, expected row_count={row_count}")
     if not result["min_weight"] > 0:
         yield Violation("weight_sum", f"min_weight={result['min_weight']}, expected a positive value")
-    if not all(0 < report["bytes"][key] <= report["budget"][key] for key in BYTE_COUNTERS):
+    if job.kind == "recluster":
+        if any(report["bytes"][key] for key in BYTE_COUNTERS):
+            yield Violation("byte_budget", f"bytes={report['bytes']}, expected 0 for kind=recluster")
+    elif not all(0 < report["bytes"][key] <= report["budget"][key] for key in BYTE_COUNTERS):
         yield Violation("byte_budget", f"bytes={report['bytes']}, expected at most budget={report['budget']}")
     if original_job_id := job.submit.arguments["original_job_id"]:
         for original in model.jobs[original_job_id].get_results()[:1]:
-            if (original["digests"], original["report"]["versions"]) != (result["digests"], report["versions"]):
-                yield Violation("rerun_identical", f"arrays or versions differ from job_id={original_job_id}")
+            if original["digests"] != result["digests"] or any(
+                original["report"][key] != report[key] for key in ("versions", *DETERMINISTIC_REPORT_KEYS)
+            ):
+                yield Violation("rerun_identical", f"arrays or reports differ from job_id={original_job_id}")
         if not report["rerun"]["is_identical"]:
             yield Violation("rerun_identical", f"rerun={report['rerun']}")
+    elif job.source_job_id:
+        inherited_names = ARRAY_NAMES if job.kind == "assign" else ARRAY_NAMES[:2]
+        for source in model.jobs[job.source_job_id].get_results()[:1]:
+            if source["report"]["versions"] != report["versions"] or any(
+                source["digests"][name] != result["digests"][name] for name in inherited_names
+            ):
+                yield Violation("source_inherited", f"versions or {inherited_names} differ from the source's")
     else:
         for record in report["versions"]:
             yield from check_pinned_version(model, job, record)
+
+
+def check_label_exports(model: Model, job: Job) -> Iterator[Violation]:
+    """Exactly the done `assign` jobs have labels, at every site whose disk was not replaced."""
+    if job.kind != "assign" or (final := job.get_final_observation()) is None:
+        return
+    exports = model.get_label_exports(job)
+    if final.result["body"]["state"] != "done":
+        if sites := [site for site, export in exports.items() if "digest" in export]:
+            yield Violation("labels_durable", f"the job is not done, but sites={sites} exported labels")
+        return
+    for site in sorted(set(model.workload.sites) - set(job.parameters["excluded_sites"])):
+        is_disk_replaced = any(
+            fault.arguments["target"] == site
+            and fault.arguments["action"] in ("old_disk", "empty_disk")
+            and fault.end > job.submit.start
+            and (fault.arguments["is_accepted"] or fault.start < final.end)
+            for fault in model.get_operations("fault")
+        )
+        if "digest" not in exports.get(site, {}) and not is_disk_replaced:
+            yield Violation("labels_durable", f"site={site} exported no labels: {exports.get(site)}")
 
 
 def check_pinned_version(model: Model, job: Job, record: Json) -> Iterator[Violation]:

@@ -48,6 +48,13 @@ def summarize_history(model: Model) -> Json:
     return {
         "job_count": len(model.jobs),
         "outcomes": Counter(job["state"] + (f" ({job['error']['code']})" if job["error"] else "") for job in finals),
+        "done_kinds": Counter(job["kind"] for job in done_jobs),
+        "done_warm_start_count": sum(
+            job["kind"] == "cluster" and bool(job["parameters"]["warm_start_job_id"]) for job in done_jobs
+        ),
+        "done_standardized_count": sum(job["parameters"]["standardize"] for job in done_jobs),
+        "done_cosine_count": sum(job["parameters"]["metric"] == "cosine" for job in done_jobs),
+        "export_exit_statuses": Counter(export.result.get("exit_status") for export in model.get_operations("export")),
         "done_rerun_count": sum(job["rerun"] is not None for job in done_jobs),
         "done_sampled_count": sum(
             job["result"]["reservoir_row_count"] < job["result"]["point_count"] for job in done_jobs
@@ -62,6 +69,9 @@ def summarize_history(model: Model) -> Json:
             for fault in faults
             if step["start_seconds"] <= fault.start - job["submit_unix_ms"] / 1000 <= (step["end_seconds"] or 0)
         ),
-        "max_budget_fraction": max((job["bytes"]["total"] / job["budget"]["total"] for job in done_jobs), default=None),
+        "max_budget_fraction": max(
+            (job["bytes"]["total"] / job["budget"]["total"] for job in done_jobs if job["kind"] != "recluster"),
+            default=None,
+        ),
         "takeover_seconds": takeover_seconds,
     }

@@ -1,0 +1,109 @@
+"""Recomputes what docs/analytics.md promises with NumPy, in float64."""
+
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+from typing import Self
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from history.labels import Labels
+from history.operations import Json, Violation
+
+Matrix = NDArray[np.float64]
+
+FLOAT32_TOLERANCE = 1e-5  # Transformed rows, centers and distances are rounded to float32.
+FLOAT64_TOLERANCE = 1e-9
+
+
+@dataclass(frozen=True)
+class RowTransform:
+    """`mean` and `scale` are None unless the job standardizes."""
+
+    mean: Matrix | None
+    scale: Matrix | None
+    is_cosine: bool
+
+    @classmethod
+    def fit(cls, rows: Matrix, parameters: Json) -> Self:
+        is_cosine = parameters.get("metric") == "cosine"
+        if parameters.get("standardize"):
+            return cls(rows.mean(axis=0), rows.std(axis=0), is_cosine)
+        return cls(None, None, is_cosine)
+
+    def apply(self, rows: Matrix) -> Matrix:
+        if self.mean is not None and self.scale is not None:
+            rows = (rows - self.mean) / self.scale
+        return rows / np.linalg.norm(rows, axis=1, keepdims=True) if self.is_cosine else rows
+
+    def convert_to_distances(self, squared_distances: Matrix) -> Matrix:
+        """For unit vectors, `1 - cos` is half the squared distance."""
+        return squared_distances / 2 if self.is_cosine else np.sqrt(np.maximum(squared_distances, 0))
+
+
+def compute_squared_distances(points: Matrix, centers: Matrix) -> Matrix:
+    norms = np.einsum("ij,ij->i", points, points)
+    return np.asarray(norms[:, None] - 2 * (points @ centers.T) + np.square(centers).sum(axis=1))
+
+
+def is_close(actual: ArrayLike, expected: ArrayLike, tolerance: float = FLOAT32_TOLERANCE) -> bool:
+    return np.shape(actual) == np.shape(expected) and np.allclose(actual, expected, rtol=tolerance, atol=tolerance)
+
+
+def check_transform(transform: RowTransform, report: Json, centers: Matrix) -> Iterator[Violation]:
+    for key, expected in (("feature_mean", transform.mean), ("feature_scale", transform.scale)):
+        if not (report[key] is None if expected is None else is_close(report[key], expected, FLOAT64_TOLERANCE)):
+            yield Violation("transform", f"{key}={report[key]}, expected {expected}")
+    norms = np.linalg.norm(centers, axis=1)
+    if transform.is_cosine and not is_close(norms, np.ones(len(centers))):
+        yield Violation("transform", f"center norms={norms}, expected 1")
+
+
+def check_assignment(
+    transform: RowTransform, report: Json, rows: Matrix, centers: Matrix, site_labels: Mapping[str, Labels]
+) -> Iterator[Violation]:
+    """`rows` are transformed, and concatenated in the order of `site_labels`."""
+    for record in report["versions"]:
+        if not np.array_equal(site_labels[record["site"]].ids, np.arange(record["row_count"])):
+            yield Violation("labels_exact", f"site={record['site']}: expected the IDs 0 to {record['row_count'] - 1}")
+            return
+    labels = np.concatenate([site.labels for site in site_labels.values()])
+    squared_distances = compute_squared_distances(rows, centers)
+    minimums = squared_distances.min(axis=1)
+    is_transformed = transform.is_cosine or transform.mean is not None
+    tolerance = FLOAT32_TOLERANCE if is_transformed else FLOAT64_TOLERANCE
+    if not is_close(squared_distances[np.arange(len(rows)), labels], minimums, tolerance):
+        mismatch_count = np.count_nonzero(labels != squared_distances.argmin(axis=1))
+        yield Violation("labels_exact", f"row_count={mismatch_count} rows lack the label of their nearest center")
+    distances = transform.convert_to_distances(minimums)
+    if not is_close(np.concatenate([site.distances for site in site_labels.values()]), distances):
+        yield Violation("labels_exact", "the exported distances differ from those to the nearest centers")
+    if report["cluster_sizes"] != (sizes := np.bincount(labels, minlength=len(centers)).tolist()):
+        yield Violation("assign_totals", f"cluster_sizes={report['cluster_sizes']}, expected {sizes}")
+    cost = (distances if transform.is_cosine else minimums).sum()
+    if not is_close(report["exact_cost"], cost):
+        yield Violation("assign_totals", f"exact_cost={report['exact_cost']}, expected {cost}")
+
+
+def check_drift(
+    transform: RowTransform, report: Json, centers: Matrix, earlier_report: Json, earlier_centers: Matrix
+) -> Iterator[Violation]:
+    drift = report["drift"]
+    if drift["previous_cluster_sizes"] != earlier_report["cluster_sizes"]:
+        sizes = drift["previous_cluster_sizes"]
+        yield Violation("drift", f"previous_cluster_sizes={sizes}, expected {earlier_report['cluster_sizes']}")
+    if transform.mean is not None:
+        if transform.is_cosine:
+            return  # A direction in the earlier job's units has no unique counterpart in this job's.
+        earlier_centers = earlier_centers * earlier_report["feature_scale"] + earlier_report["feature_mean"]
+    squared_distances = compute_squared_distances(transform.apply(earlier_centers), centers)
+    if not is_close(drift["distances"], distances := transform.convert_to_distances(squared_distances.diagonal())):
+        yield Violation("drift", f"distances={drift['distances']}, expected {distances}")
+    ids = np.arange(len(earlier_centers))
+    is_relocated = (squared_distances.argmin(axis=1) != ids) | (squared_distances.argmin(axis=0)[ids] != ids)
+    if drift["relocated_ids"] != (relocated_ids := ids[is_relocated].tolist()):
+        yield Violation("drift", f"relocated_ids={drift['relocated_ids']}, expected {relocated_ids}")
+    # Every pair of mutually nearest centers is an unambiguous match, and so must share its ID.
+    nearest_ids = squared_distances.argmin(axis=1)
+    if len(lost_ids := ids[(squared_distances.argmin(axis=0)[nearest_ids] == ids) & (nearest_ids != ids)]):
+        yield Violation("stable_ids", f"the centers that match earlier ids={lost_ids} have ids={nearest_ids[lost_ids]}")
