@@ -70,3 +70,5 @@ tier of ε/2 instead of 0.625ε, measured together, the 30-step error fell from 
 
 Also open: up to about 60 rows per center, reservoirs travel exactly, which is slow at large k. Encoding them from 14 rows per
 center on gave 3.4% in the one case that was evaluated, too little evidence to change the default.
+
+After 200 steps, the rotated one-hot rows reach +4.82% at d = 128 and +4.08% at d = 256.

@@ -7,6 +7,7 @@
 #include "cli/coreset/commands.h"
 #include "cli/coreset/interrupt.h"
 #include "cli/coreset/supervision.h"
+#include "cli/exit_process.h"
 
 namespace coreset {
 namespace {
@@ -72,10 +73,10 @@ int run_program(int argument_count, char** arguments) {
 
 int main(int argument_count, char** arguments) {
   try {
-    return coreset::run_program(argument_count, arguments);
+    coreset::exit_process(coreset::run_program(argument_count, arguments));
   } catch (const coreset::Error& error) {
-    return coreset::report_failure(error.get_code(), error.what());
+    coreset::exit_process(coreset::report_failure(error.get_code(), error.what()));
   } catch (const std::exception& error) {
-    return coreset::report_failure(coreset::ErrorCode::kInternal, error.what());
+    coreset::exit_process(coreset::report_failure(coreset::ErrorCode::kInternal, error.what()));
   }
 }

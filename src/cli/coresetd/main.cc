@@ -9,6 +9,7 @@
 #include "cli/coreset/interrupt.h"
 #include "cli/coreset/wait_for_stop.h"
 #include "cli/coresetd/json_log.h"
+#include "cli/exit_process.h"
 #include "coordinator/coordinator.h"
 #include "relay/relay_service.h"
 #include "rpc/rpc_server.h"
@@ -116,9 +117,9 @@ int main(int argument_count, char** arguments) {
     add_role_command(app, NodeRole::kCoordinator, "Run jobs and serve the API", options);
     CLI11_PARSE(app, argument_count, arguments);
     coreset::run_node(options);
-    return 0;
+    coreset::exit_process(0);
   } catch (const std::exception& error) {
     spdlog::critical("{}", error.what());
-    return 1;
+    coreset::exit_process(1);
   }
 }
