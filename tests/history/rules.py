@@ -14,7 +14,8 @@ BYTE_COUNTERS = ("total", "cross_region")
 DETERMINISTIC_REPORT_KEYS = ("digest", "cluster_sizes", "exact_cost", "feature_mean", "feature_scale", "drift")
 DATA_LOSS_EXIT_STATUS = 9
 RELEASE_DELAY_SECONDS = 2
-RELEASE_BYTES_PER_SITE = 8192  # A release, with new TLS connections, to a site and to its share of the relays.
+# A release, with new TLS connections, to a site and to its share of the relays.
+RELEASE_BYTES_PER_SITE = {"total": 8192, "cross_region": 2048}
 RECOVERY_SECONDS = 10  # A fault's effects, such as a retry backoff, may outlast it by this long.
 MIN_FAULT_COUNT_OVER_BUDGET = 3
 
@@ -231,7 +232,10 @@ def check_metered_bytes(model: Model) -> Iterator[Violation]:
                 and fault.end > finish
                 for fault in model.get_operations("fault")
             )
-            allowance = RELEASE_BYTES_PER_SITE * len(model.workload.sites) if is_late else 0
-            if any(report["bytes"][key] + allowance < meter.result["bytes"][key] for key in BYTE_COUNTERS):
+            released_site_count = len(model.workload.sites) if is_late else 0
+            if any(
+                report["bytes"][key] + RELEASE_BYTES_PER_SITE[key] * released_site_count < meter.result["bytes"][key]
+                for key in BYTE_COUNTERS
+            ):
                 counts = f"bytes={report['bytes']}, but the emulator counted {meter.result['bytes']}"
                 yield Violation("byte_count", f"job_id={report['job_id']}: {counts}")
