@@ -23,3 +23,5 @@ It already has the compact encodings. Building float32 transport first and repla
 
 The emulator counted the same bytes. Peak memory was 1,742 MiB at the coordinator, 2,236 MiB at a relay and 69 MiB at a site.
 Ingest took 13 s.
+
+On a quiet 32-core Zen 3 host with AVX2, three runs took 30.22 s (29.81 to 34.16), with 85.7 MB between regions.
