@@ -22,3 +22,9 @@ ahead of the rest would start them an estimated 1.4 s earlier on 32 cores with V
 cell weights and merges across the two samples.
 
 On a host with only AVX2 the job is bound by the nearest-center kernels instead of the links.
+
+## A side effect on the budget
+
+A failed call is charged its whole reservation, and parts became larger. In a later run of 20,000 simulated seeds, two small
+jobs (seeds 10458 and 18666) were refused at their cross-region budget after about ten faults. The allowance per region is
+now 4 MiB instead of 2. Both seeds and the default 300 pass; the 20,000 were not completed again.

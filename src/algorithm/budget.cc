@@ -15,7 +15,7 @@ namespace {
 constexpr std::uint64_t kSiteOverheadBytes = 48 << 10;
 constexpr std::uint64_t kSiteCrossRegionBytes = 4 << 10;
 // Handshakes and envelopes of one region, and the allowance of small jobs for retries and kMinResendBytes.
-constexpr std::uint64_t kRegionOverheadBytes = 2 << 20;
+constexpr std::uint64_t kRegionOverheadBytes = 4 << 20;
 constexpr std::uint64_t kRegionRetryBytes = 4 << 20;
 
 // TLS records add under 0.4%.
