@@ -81,6 +81,23 @@ def test_fetch_and_rerun_give_the_result_of_run(cluster, input_directory, tmp_pa
         assert (tmp_path / "fetched" / name).read_bytes() == (tmp_path / "run" / name).read_bytes()
 
 
+def test_delete_removes_a_job_and_its_labels_but_changes_no_other_job(cluster, tmp_path):
+    job_id = cluster.run_json("submit", k=4, wait=True)["job_id"]
+    assign_id = cluster.run_json("assign", job_id)["job_id"]
+    cluster.run_command("fetch", job_id, output_directory=tmp_path / "before")
+    assert cluster.run_json("delete", job_id) == {"job_id": job_id, "dependent_job_ids": [assign_id]}
+    cluster.kill_coordinator()
+    cluster.expect_failure(7, "was deleted", "fetch", job_id, output_directory=tmp_path / "after")
+    cluster.run_command("fetch", assign_id, output_directory=tmp_path / "after")
+    for name in ARRAY_FILE_NAMES:
+        assert (tmp_path / "after" / name).read_bytes() == (tmp_path / "before" / name).read_bytes()
+
+    assert len(list(cluster.directory.rglob("*.labels"))) == len(SITES)
+    assert cluster.run_command("delete", assign_id) == f"deleted job {assign_id}\n"
+    assert cluster.run_json("list") == {"jobs": []}
+    wait_until(lambda: not [*cluster.directory.rglob("*.labels"), *cluster.directory.rglob("pin1-*")])
+
+
 def test_parquet_output_holds_the_same_values(cluster, tmp_path):
     job_id = cluster.run_json("submit", k=4)["job_id"]
     cluster.run_command("fetch", job_id, wait=True, output_directory=tmp_path / "npy")

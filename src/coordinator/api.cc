@@ -125,11 +125,9 @@ HttpResponse list_jobs(const Call& call) {
   constexpr std::int64_t kMaxSequence = std::numeric_limits<std::int64_t>::max();
   Json jobs = Json::array();
   for (const proto::JobRecord& record :
-       call.get_store().list_jobs(call.get_number("before_sequence", kMaxSequence, kMaxSequence),
-                                  call.get_number("limit", kDefaultListLimit, kMaxListLimit))) {
-    // Only the life cycle knows the progress of an active job.
-    const bool is_active = !is_final_state(record.state());
-    jobs.push_back(encode_job(is_active ? call.get_lifecycle().get_job(record.specification().job_id()) : record));
+       call.get_lifecycle().list_jobs(call.get_number("before_sequence", kMaxSequence, kMaxSequence),
+                                      call.get_number("limit", kDefaultListLimit, kMaxListLimit))) {
+    jobs.push_back(encode_job(record));
   }
   return make_json_response({{"jobs", jobs}});
 }
@@ -142,6 +140,11 @@ HttpResponse get_job(const Call& call) {
 
 HttpResponse cancel_job(const Call& call) {
   return make_json_response(encode_job(call.get_lifecycle().cancel_job(call.get_job_id())));
+}
+
+HttpResponse delete_job(const Call& call) {
+  const std::vector<std::string> dependent_job_ids = call.get_lifecycle().delete_job(call.get_job_id());
+  return make_json_response({{"job_id", call.get_job_id()}, {"dependent_job_ids", dependent_job_ids}});
 }
 
 HttpResponse rerun_job(const Call& call) {
@@ -231,6 +234,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"POST", "/v1/jobs", submit_job},
     {"GET", "/v1/jobs", list_jobs},
     {"GET", "/v1/jobs/{job_id}", get_job},
+    {"DELETE", "/v1/jobs/{job_id}", delete_job},
     {"POST", "/v1/jobs/{job_id}/cancel", cancel_job},
     {"POST", "/v1/jobs/{job_id}/rerun", rerun_job},
     {"POST", "/v1/jobs/{job_id}/assign", submit_assign_job},

@@ -188,6 +188,7 @@ TEST_F(CoordinatorTest, EveryRouteIsDocumentedAndMatchesItsSchema) {
   cluster.set_reachable("west/1", false);
   job_id = Json::parse(call_route("POST", "/v1/jobs/{job_id}/rerun", {{"idempotency_key", "key"}}).body).at("job_id");
   call_route("POST", "/v1/jobs/{job_id}/cancel");
+  call_route("DELETE", "/v1/jobs/{job_id}");
 
   std::vector<std::string> documented_routes;
   for (const auto& [path, operations] : document.at("paths").items()) {

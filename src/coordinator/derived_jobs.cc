@@ -26,6 +26,17 @@ proto::JobRecord derive_record(const proto::JobRecord& source, proto::JobKind ki
 
 }  // namespace
 
+proto::JobRecord make_rerun_record(const ClusterConfig& config, const proto::JobRecord& source) {
+  check_done(source, "rerun");
+  proto::JobRecord record;
+  *record.mutable_specification() = make_rerun_specification(config, source.specification());
+  *record.mutable_versions() = source.versions();
+  record.mutable_original()->set_job_id(source.specification().job_id());
+  record.mutable_original()->set_digest(source.result().digest());
+  record.mutable_original()->set_algorithm_version(source.specification().algorithm_version());
+  return record;
+}
+
 proto::JobRecord make_assign_record(const ClusterConfig& config, const proto::JobRecord& source,
                                     std::uint32_t site_timeout_seconds) {
   check_done(source, "assign");

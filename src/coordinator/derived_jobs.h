@@ -9,7 +9,8 @@
 // kInvalidArgument, naming the parameter, if the new job does not fit it.
 namespace coreset {
 
-// Both return a new job on the sites and versions of `source`, without its job_id and state.
+// These return a new job on the sites and versions of `source`, without its job_id and state.
+[[nodiscard]] proto::JobRecord make_rerun_record(const ClusterConfig& config, const proto::JobRecord& source);
 [[nodiscard]] proto::JobRecord make_assign_record(const ClusterConfig& config, const proto::JobRecord& source,
                                                   std::uint32_t site_timeout_seconds);
 [[nodiscard]] proto::JobRecord make_recluster_record(const proto::JobRecord& source, std::uint32_t k,

@@ -9,6 +9,7 @@
 #include "coordinator/api_json.h"
 #include "coordinator/derived_jobs.h"
 #include "coordinator/job_admission.h"
+#include "coordinator/job_dependents.h"
 #include "rpc/node_name.h"
 
 namespace coreset {
@@ -21,6 +22,10 @@ bool is_same_request(const proto::JobRecord& left, const proto::JobRecord& right
   return left.original().job_id() == right.original().job_id() &&
          left.specification().parameters().SerializeAsString() ==
              right.specification().parameters().SerializeAsString();
+}
+
+void check_not_deleted(const proto::JobRecord& record) {
+  if (record.is_deleted()) throw Error(ErrorCode::kNotFound, "job_id={} was deleted", record.specification().job_id());
 }
 
 // The jobs that count against the limits.
@@ -123,35 +128,36 @@ proto::JobRecord JobLifecycle::submit_job(const proto::JobParameters& parameters
 }
 
 proto::JobRecord JobLifecycle::rerun_job(const std::string& original_job_id, const std::string& idempotency_key) {
-  const proto::JobRecord original = get_job(original_job_id);
-  if (original.state() != proto::JOB_STATE_DONE) {
-    throw Error(ErrorCode::kConflict, "cannot rerun job_id={}: state={}, expected done", original_job_id,
-                get_state_name(original.state()));
-  }
-  proto::JobRecord record;
-  *record.mutable_specification() = make_rerun_specification(config_, original.specification());
-  *record.mutable_versions() = original.versions();
-  record.mutable_original()->set_job_id(original_job_id);
-  record.mutable_original()->set_digest(original.result().digest());
-  record.mutable_original()->set_algorithm_version(original.specification().algorithm_version());
-  return insert_job_with_versions(std::move(record), idempotency_key);
+  return insert_derived_job(original_job_id, idempotency_key,
+                            [&](const proto::JobRecord& original) { return make_rerun_record(config_, original); });
 }
 
 proto::JobRecord JobLifecycle::submit_assign_job(const std::string& source_job_id, std::uint32_t site_timeout_seconds,
                                                  const std::string& idempotency_key) {
-  return insert_job_with_versions(make_assign_record(config_, get_job(source_job_id), site_timeout_seconds),
-                                  idempotency_key);
+  return insert_derived_job(source_job_id, idempotency_key, [&](const proto::JobRecord& source) {
+    return make_assign_record(config_, source, site_timeout_seconds);
+  });
 }
 
 proto::JobRecord JobLifecycle::submit_recluster_job(const std::string& source_job_id, std::uint32_t k,
                                                     std::uint64_t seed, const std::string& idempotency_key) {
-  return insert_job_with_versions(make_recluster_record(get_job(source_job_id), k, seed), idempotency_key);
+  return insert_derived_job(source_job_id, idempotency_key,
+                            [&](const proto::JobRecord& source) { return make_recluster_record(source, k, seed); });
 }
 
-proto::JobRecord JobLifecycle::insert_job_with_versions(proto::JobRecord record, const std::string& idempotency_key) {
+proto::JobRecord JobLifecycle::insert_derived_job(
+    const std::string& parent_job_id, const std::string& idempotency_key,
+    const std::function<proto::JobRecord(const proto::JobRecord&)>& derive_record) {
+  const proto::JobRecord parent = get_record(parent_job_id);
+  // A repeated request must find its job even if the parent, which was done, has since been deleted.
+  if (parent.state() != proto::JOB_STATE_DONE) check_not_deleted(parent);
+  proto::JobRecord record = derive_record(parent);
   record.set_idempotency_key(idempotency_key);
-  return insert_job(record,
-                    [&] { check_memory(compute_job_size(record.specification(), record.versions()), config_.limits); });
+  return insert_job(record, [&] {
+    // This runs under write_mutex_, so no purge can come between it and the insert.
+    check_not_deleted(get_record(parent_job_id));
+    check_memory(compute_job_size(record.specification(), record.versions()), config_.limits);
+  });
 }
 
 proto::JobRecord JobLifecycle::insert_job(proto::JobRecord record, const std::function<void()>& check_new_job) {
@@ -160,9 +166,9 @@ proto::JobRecord JobLifecycle::insert_job(proto::JobRecord record, const std::fu
   const std::scoped_lock lock(write_mutex_);
   load_jobs_locked();
   if (const auto earlier = key.empty() ? std::nullopt : store_.find_job_by_key(key)) {
-    if (!is_same_request(*earlier, record)) {
-      throw Error(ErrorCode::kConflict, "idempotency_key={} belongs to job_id={}, which has other parameters", key,
-                  earlier->specification().job_id());
+    if (earlier->is_deleted() || !is_same_request(*earlier, record)) {
+      throw Error(ErrorCode::kConflict, "idempotency_key={} belongs to job_id={}, which {}; use another key", key,
+                  earlier->specification().job_id(), earlier->is_deleted() ? "was deleted" : "has other parameters");
     }
     return write_record([&] { return *earlier; });
   }
@@ -219,7 +225,46 @@ proto::JobRecord JobLifecycle::cancel_job(const std::string& job_id) {
   return record;
 }
 
+std::vector<std::string> JobLifecycle::delete_job(const std::string& job_id) {
+  const std::scoped_lock lock(write_mutex_);
+  if (const proto::JobState state = get_record(job_id).state(); !is_final_state(state)) {
+    throw Error(ErrorCode::kConflict, "cannot delete job_id={}: state={}, expected a final state; cancel it first",
+                job_id, get_state_name(state));
+  }
+  write_record(
+      [&] { return store_.update_job(job_id, [](proto::JobRecord& stored) { stored.set_is_deleted(true); }); });
+  std::map<std::string, std::vector<std::string>> dependents = find_dependents_of_deleted_jobs(store_);
+  const auto purge_record = [&](proto::JobRecord& stored) {
+    stored.set_purge_unix_ms(runtime_.get_unix_time().count());
+    stored.set_is_released(false);
+    stored.clear_result();
+    stored.clear_versions();
+    stored.clear_progress();
+  };
+  for (const auto& [deleted_job_id, dependent_job_ids] : dependents) {
+    if (dependent_job_ids.empty()) write_record([&] { return store_.update_job(deleted_job_id, purge_record); });
+  }
+  return dependents[job_id];
+}
+
 proto::JobRecord JobLifecycle::get_job(const std::string& job_id) {
+  proto::JobRecord record = get_record(job_id);
+  check_not_deleted(record);
+  return record;
+}
+
+std::vector<proto::JobRecord> JobLifecycle::list_jobs(std::int64_t before_sequence, std::int64_t limit) {
+  std::vector<proto::JobRecord> records;
+  if (limit == 0) return records;
+  store_.visit_jobs(before_sequence, [&](proto::JobRecord record) {
+    if (!is_final_state(record.state())) record = get_record(record.specification().job_id());
+    if (!record.is_deleted()) records.push_back(std::move(record));
+    return std::ssize(records) < limit;
+  });
+  return records;
+}
+
+proto::JobRecord JobLifecycle::get_record(const std::string& job_id) {
   std::unique_lock lock(mutex_);
   const auto entry = jobs_.find(job_id);
   if (entry == jobs_.end()) {

@@ -51,8 +51,8 @@ class JobLifecycle {
   void load_jobs();
 
   // Stores a new job. With the `idempotency_key` of an earlier job, returns that job, or throws kConflict if it was a
-  // different request. Throws kInvalidArgument for bad parameters, and kResourceExhausted if the queue is full or the
-  // job cannot fit in memory.
+  // different request or is deleted. Throws kInvalidArgument for bad parameters, and kResourceExhausted if the queue
+  // is full or the job cannot fit in memory.
   proto::JobRecord submit_job(const proto::JobParameters& parameters, const std::string& idempotency_key);
   // Submits a job that recomputes a done job on its version list. Throws kConflict if the original is not done.
   proto::JobRecord rerun_job(const std::string& original_job_id, const std::string& idempotency_key);
@@ -63,9 +63,16 @@ class JobLifecycle {
                                         const std::string& idempotency_key);
   // Idempotent. Throws kConflict if the job has ended in another state.
   proto::JobRecord cancel_job(const std::string& job_id);
+  // Makes a job unknown to every other method, and purges each deleted job on which no remaining job depends: its next
+  // release removes its blobs, pins and labels. Returns the jobs that still depend on this one, newest first.
+  // Idempotent. Throws kConflict unless the job's state is final.
+  std::vector<std::string> delete_job(const std::string& job_id);
 
-  // Returns the record with the job's current progress. Does not use the store for an unreleased job.
+  // Returns the record with the job's current progress. Does not use the store for an unreleased job. Throws kNotFound
+  // for an unknown or deleted job.
   [[nodiscard]] proto::JobRecord get_job(const std::string& job_id);
+  // Returns at most `limit` such records whose sequence is below `before_sequence`, newest first.
+  [[nodiscard]] std::vector<proto::JobRecord> list_jobs(std::int64_t before_sequence, std::int64_t limit);
   [[nodiscard]] LifecycleStatistics get_statistics() const;
   [[nodiscard]] bool has_unreleased_jobs() const;
 
@@ -90,7 +97,11 @@ class JobLifecycle {
   void cache_record(const proto::JobRecord& record);
 
   proto::JobRecord insert_job(proto::JobRecord record, const std::function<void()>& check_new_job);
-  proto::JobRecord insert_job_with_versions(proto::JobRecord record, const std::string& idempotency_key);
+  // Inserts the job that `derive_record` makes from the record of `parent_job_id`.
+  proto::JobRecord insert_derived_job(const std::string& parent_job_id, const std::string& idempotency_key,
+                                      const std::function<proto::JobRecord(const proto::JobRecord&)>& derive_record);
+  // Like get_job, but also returns a deleted job.
+  [[nodiscard]] proto::JobRecord get_record(const std::string& job_id);
   proto::JobRecord update_job(const std::string& job_id, const RecordUpdate& modify);
   // Retries until the store commits, and does nothing to a job whose state is already final.
   proto::JobRecord update_active_job(ActiveJob& job, const RecordUpdate& modify);

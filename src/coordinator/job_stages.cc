@@ -225,11 +225,16 @@ void JobLifecycle::fail_job(ActiveJob& job, const Error& error) {
 
 void JobLifecycle::release_job(ActiveJob& job, const proto::JobRecord& record) {
   // A done job keeps its pins for the retention period, so that it can be rerun.
+  const bool is_purged = record.has_purge_unix_ms();
   const bool is_confirmed = record.specification().parameters().kind() == proto::JOB_KIND_RECLUSTER ||
-                            job.get_runner()->release_nodes(record.state() != proto::JOB_STATE_DONE);
-  if (is_confirmed || runtime_.get_unix_time() - Milliseconds(record.finish_unix_ms()) > kReleaseTimeout) {
-    update_job(job.job_id, [](proto::JobRecord& stored) { stored.set_is_released(true); });
-  }
+                            job.get_runner()->release_nodes(record.state() != proto::JOB_STATE_DONE || is_purged);
+  const Milliseconds start_unix_time(is_purged ? record.purge_unix_ms() : record.finish_unix_ms());
+  if (!is_confirmed && runtime_.get_unix_time() - start_unix_time <= kReleaseTimeout) return;
+  update_job(job.job_id, [&](proto::JobRecord& stored) {
+    // A purge during this release needs a release of its own.
+    stored.set_is_released(stored.has_purge_unix_ms() == is_purged);
+    if (is_purged) stored.mutable_specification()->clear_regions();
+  });
 }
 
 }  // namespace coreset

@@ -39,6 +39,8 @@ def test_output_equals_that_of_the_fetch_command(cluster, tmp_path):
     rerun = client.wait_for_job(client.rerun_job(job["job_id"])["job_id"])
     assert rerun["rerun"]["is_identical"]
     assert [entry["job_id"] for entry in client.list_jobs(before_sequence=rerun["sequence"])] == [job["job_id"]]
+    assert client.delete_job(job["job_id"]) == []
+    assert [entry["job_id"] for entry in client.list_jobs()] == [rerun["job_id"]]
 
 
 def test_types_list_the_members_that_the_service_returns(cluster, rows):

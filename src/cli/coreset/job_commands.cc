@@ -1,5 +1,6 @@
-// The commands submit, rerun, assign, recluster, status, cancel and list.
+// The commands submit, rerun, assign, recluster, status, cancel, delete and list.
 #include <fmt/chrono.h>
+#include <fmt/ranges.h>
 
 #include <memory>
 
@@ -145,6 +146,23 @@ const CommandRegistration kCancel("cancel", [](CLI::App& command) {
   command.callback([options] {
     print_job(options->client.create_client().send_request("POST", make_job_target(options->job_id) + "/cancel"),
               options->client.is_json);
+  });
+});
+
+const CommandRegistration kDelete("delete", [](CLI::App& command) {
+  const auto options = create_options(command, "Delete a job that has ended, with its result, pins and labels");
+  add_job_id_option(command, *options);
+  command.callback([options] {
+    const Json deletion = options->client.create_client().send_request("DELETE", make_job_target(options->job_id));
+    const auto dependent_job_ids = deletion.at("dependent_job_ids").get<std::vector<std::string>>();
+    if (options->client.is_json) {
+      fmt::print("{}\n", format_json(deletion, 2));
+    } else if (dependent_job_ids.empty()) {
+      fmt::print("deleted job {}\n", options->job_id);
+    } else {
+      fmt::print("deleted job {}; its data stays stored until its dependent jobs are deleted: {}\n", options->job_id,
+                 fmt::join(dependent_job_ids, " "));
+    }
   });
 });
 

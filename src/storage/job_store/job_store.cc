@@ -12,6 +12,9 @@
 namespace coreset {
 namespace {
 
+// The record of a job with 800 sites and 5,000 centers has about 250 KB.
+constexpr std::int64_t kPageJobCount = 32;
+
 std::int64_t compute_sql_checksum(std::string_view value) {
   return std::bit_cast<std::int64_t>(compute_checksum(value));
 }
@@ -186,6 +189,17 @@ std::optional<proto::JobRecord> JobStore::find_job_by_key(const std::string& ide
 std::vector<proto::JobRecord> JobStore::list_jobs(std::int64_t before_sequence, std::int64_t limit) {
   return parse_jobs(run_query(fmt::format("{} WHERE sequence < $1 ORDER BY sequence DESC LIMIT $2", kSelectJobs),
                               {before_sequence, limit}));
+}
+
+void JobStore::visit_jobs(std::int64_t before_sequence, const std::function<bool(proto::JobRecord)>& visit_job) {
+  for (bool has_more = true; has_more;) {
+    std::vector<proto::JobRecord> records = list_jobs(before_sequence, kPageJobCount);
+    has_more = std::ssize(records) == kPageJobCount;
+    for (proto::JobRecord& record : records) {
+      before_sequence = static_cast<std::int64_t>(record.sequence());
+      if (!visit_job(std::move(record))) return;
+    }
+  }
 }
 
 std::vector<proto::JobRecord> JobStore::list_unreleased_jobs() {

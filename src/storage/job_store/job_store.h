@@ -38,6 +38,8 @@ class JobStore {
   [[nodiscard]] std::optional<proto::JobRecord> find_job_by_key(const std::string& idempotency_key);
   // Returns at most `limit` jobs whose sequence is below `before_sequence`, newest first.
   [[nodiscard]] std::vector<proto::JobRecord> list_jobs(std::int64_t before_sequence, std::int64_t limit);
+  // Passes those jobs to `visit_job` until it returns false. Reads them in pages, each in its own transaction.
+  void visit_jobs(std::int64_t before_sequence, const std::function<bool(proto::JobRecord)>& visit_job);
   // Returns the jobs that are not released, oldest first.
   [[nodiscard]] std::vector<proto::JobRecord> list_unreleased_jobs();
 

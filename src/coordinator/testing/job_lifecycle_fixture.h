@@ -1,0 +1,87 @@
+#pragma once
+
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "coordinator/api_json.h"
+#include "coordinator/job_lifecycle.h"
+#include "coordinator/testing/test_cluster.h"
+#include "storage/job_store/lease.h"
+#include "storage/job_store/testing/error_matchers.h"
+#include "storage/temporary_directory.h"
+
+namespace coreset {
+
+inline constexpr std::uint64_t kSiteRowCount = 100;
+
+// Calls hooks around each write transaction. One that throws after the commit makes a successful write look failed.
+class HookedDatabase final : public Database {
+ public:
+  explicit HookedDatabase(const std::filesystem::path& path) : database_(open_sqlite_database(path)) {}
+
+  [[nodiscard]] SqlDialect get_dialect() const override { return database_->get_dialect(); }
+  ProcessLock try_lock_process() override { return database_->try_lock_process(); }
+  void run_transaction(Access access, const std::function<void(Transaction&)>& body) override {
+    if (access == Access::kWrite && before_write) before_write();
+    database_->run_transaction(access, body);
+    if (access == Access::kWrite && after_write) after_write();
+  }
+
+  std::function<void()> before_write;
+  std::function<void()> after_write;
+
+ private:
+  std::unique_ptr<Database> database_;
+};
+
+inline proto::JobParameters make_parameters(std::uint32_t k = 3) {
+  return decode_parameters(
+      JsonRequest(fmt::format(R"({{"k": {}, "site_timeout_seconds": 20}})", k), {"k", "site_timeout_seconds"}));
+}
+
+class JobLifecycleTest : public testing::Test {
+ protected:
+  JobLifecycleTest() {
+    spdlog::set_level(spdlog::level::err);
+    restart_coordinator();
+    for (const char* site : {"east/0", "east/1", "west/0", "west/1"}) cluster.ingest_rows(*store, site, kSiteRowCount);
+  }
+
+  void restart_coordinator() {
+    lifecycle.reset();
+    database.before_write = database.after_write = nullptr;
+    store.emplace(database, acquire_lease(database, "coordinator", Milliseconds(0)).epoch.value());
+    lifecycle.emplace(config, *store, cluster, runtime);
+    lifecycle->load_jobs();
+  }
+
+  std::string submit_job(const proto::JobParameters& parameters = make_parameters(), const std::string& key = "") {
+    return lifecycle->submit_job(parameters, key).specification().job_id();
+  }
+
+  // Advances jobs until none is ready, with enough time between stages for any release to become due.
+  void run_jobs() {
+    for (int round = 0; round < 10; ++round) {
+      for (const std::string& job_id : lifecycle->list_ready_jobs()) lifecycle->advance_job(job_id);
+      runtime.sleep_for(std::chrono::minutes(1), {});
+    }
+  }
+
+  proto::JobRecord run_job(const proto::JobParameters& parameters = make_parameters()) {
+    const std::string job_id = submit_job(parameters);
+    run_jobs();
+    return store->get_job(job_id);
+  }
+
+  std::string get_state(const std::string& job_id) { return get_state_name(lifecycle->get_job(job_id).state()); }
+
+  TemporaryDirectory directory{testing::TempDir(), "lifecycle-"};
+  VirtualTimeRuntime runtime;
+  TestCluster cluster{runtime};
+  ClusterConfig config = cluster.get_config();
+  HookedDatabase database{directory.get_path() / "jobs.sqlite"};
+  std::optional<JobStore> store;
+  std::optional<JobLifecycle> lifecycle;
+};
+
+}  // namespace coreset
