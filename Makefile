@@ -15,7 +15,7 @@ TEST_WORKER_COUNT ?= $(CORE_COUNT)
 CPP_FILES = $(shell find src tests bench -name '*.cc' -o -name '*.h')
 
 build: configure
-	cmake --build $(BUILD_DIRECTORY) --target coreset coresetd
+	cmake --build $(BUILD_DIRECTORY) --target coreset coresetd harness_native
 
 build-tests: configure
 	cmake --build $(BUILD_DIRECTORY)

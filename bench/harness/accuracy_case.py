@@ -47,7 +47,7 @@ def _compute_baseline_cost(case: Case, points: FloatArray, index: CellIndex, cac
         random, costs = np.random.default_rng([case.seed, 0xBA]), []
         for _ in range(case.baseline_run_count):
             rows = points[random.choice(len(points), size, False)] if (size := case.seeding_row_count) else points
-            seeds = seed_centers(rows, None, case.shape.k, random, np.float32)
+            seeds = seed_centers(rows, None, case.shape.k, random)
             costs.append(index.compute_moments(run_lloyd(index, seeds, LLOYD_ITERATION_COUNT)).total_cost)
         cache_directory.mkdir(exist_ok=True)
         path.write_text(json.dumps(costs))

@@ -1,62 +1,72 @@
 """The single-machine baseline: greedy k-means++ and Lloyd iterations."""
 
-from functools import partial
+from collections.abc import Iterator
+from itertools import islice
 
 import numpy as np
-from numpy.typing import DTypeLike
+from numpy.typing import NDArray
+from scipy.sparse import csr_array
 
-from harness.arrays import FloatArray, compute_squared_norms, map_parallel, split_rows
+from harness import native
+from harness.arrays import FloatArray, IndexArray, map_parallel, split_rows
 from harness.cell_index import CellIndex
+from harness.oracle import assign_rows
 
 LLOYD_ITERATION_COUNT = 25
+MAX_PROPOSAL_COUNT = 512
 
 
-def seed_centers(
-    points: FloatArray, weights: FloatArray | None, k: int, random: np.random.Generator, dtype: DTypeLike = np.float64
-) -> FloatArray:
-    """Greedy k-means++ with scikit-learn's 2 + ln k trials per center. Stops early when the cost reaches 0.
+def _find_improvements(points: FloatArray, costs: FloatArray, centers: FloatArray) -> csr_array:
+    """Returns the (center, row) matrix of those squared distances that are below the row's cost, zeros included."""
 
-    dtype=float32 is twice as fast, and requires clusters whose radii are at least 1% of their distances.
+    def search_block(block: slice) -> NDArray[np.void]:
+        found = native.find_improvements(points[block], costs[block], centers)
+        found["row_index"] += block.start
+        return found
+
+    found = np.concatenate(list(map_parallel(search_block, split_rows(len(points), max(128, len(centers))))))
+    return csr_array((found["cost"], (found["center_index"], found["row_index"])), (len(centers), len(points)))
+
+
+def _draw_trials(
+    points: FloatArray, weights: FloatArray, costs: FloatArray, proposal_count: int, random: np.random.Generator
+) -> Iterator[tuple[int, IndexArray, FloatArray]]:
+    """Yields a row index, the rows whose cost it may lower as a center, and their squared distances from it.
+
+    One pass over the rows serves all proposals. The caller may lower `costs` between trials: rejection keeps the
+    probability of each trial proportional to weights * costs at the time when it is yielded.
     """
+    probabilities = weights * costs
+    proposals = random.choice(len(points), proposal_count, p=probabilities / probabilities.sum())
+    thresholds = random.random(proposal_count) * costs[proposals]
+    matrix = _find_improvements(points, costs, points[proposals].astype(np.float64))
+    for index, proposal in enumerate(proposals):
+        if thresholds[index] < costs[proposal]:
+            entries = slice(*matrix.indptr[index : index + 2])
+            yield proposal, matrix.indices[entries], matrix.data[entries]
+
+
+def seed_centers(points: FloatArray, weights: FloatArray | None, k: int, random: np.random.Generator) -> FloatArray:
+    """Greedy k-means++ on float32 rows, with scikit-learn's 2 + ln k trials per center. Stops early at cost 0."""
+    points = np.ascontiguousarray(points, np.float32)
     weights = np.ones(len(points)) if weights is None else weights
     trial_count = 2 + int(np.log(k))
-    origin = points[random.choice(len(points), p=weights / weights.sum())].astype(np.float64)
+    center_indexes = [random.choice(len(points), p=weights / weights.sum())]
+    costs = assign_rows(points, points[center_indexes])[1]
 
-    def build_columns(block: slice) -> FloatArray:
-        """A column is (x, |x|^2, 1), so its product with (-2c, 1, |c|^2) is |x - c|^2."""
-        rows = points[block] - origin
-        return np.array([*rows.T, compute_squared_norms(rows), np.ones(len(rows))], dtype)
+    def compute_gain(trial: tuple[int, IndexArray, FloatArray]) -> float:
+        _, rows, distances = trial
+        return float((np.maximum(costs[rows] - distances, 0) * weights[rows]).sum())
 
-    blocks = split_rows(len(points), 2 * points.shape[1] + 16)
-    columns = list(map_parallel(build_columns, blocks))
-    costs = np.concatenate([block_columns[-2] for block_columns in columns])
-    block_weights = [weights[block].astype(dtype) for block in blocks]
-    trial_costs = [np.empty((trial_count, len(item)), dtype) for item in block_weights]
-
-    def evaluate_trials(factors: FloatArray, index: int) -> FloatArray:
-        distances = np.matmul(factors, columns[index], out=trial_costs[index])
-        totals: FloatArray = np.minimum(distances, costs[blocks[index]], out=distances) @ block_weights[index]
-        return totals.astype(np.float64)
-
-    def accept_trial(trial_index: int, index: int) -> float:
-        return float(np.maximum(trial_costs[index][trial_index], 0, out=costs[blocks[index]]) @ block_weights[index])
-
-    def draw_rows(index: int, row_count: int) -> FloatArray:
-        cumulative_costs = np.cumsum(costs[blocks[index]] * weights[blocks[index]])
-        thresholds = random.random(row_count) * cumulative_costs[-1]
-        rows: FloatArray = points[blocks[index]][cumulative_costs.searchsorted(thresholds)]
-        return rows
-
-    centers, block_costs = [origin], np.array([costs[block] @ weights[block] for block in blocks])
-    while len(centers) < k and block_costs.any():
-        counts = random.multinomial(trial_count, block_costs / block_costs.sum())
-        trials = np.concatenate([draw_rows(index, count) for index, count in enumerate(counts) if count], dtype=float)
-        offsets = trials - origin
-        factors = np.column_stack([-2 * offsets, np.ones(trial_count), compute_squared_norms(offsets)]).astype(dtype)
-        best = int(np.argmin(sum(map_parallel(partial(evaluate_trials, factors), range(len(blocks))))))
-        block_costs = np.array([accept_trial(best, index) for index in range(len(blocks))])
-        centers.append(trials[best])
-    return np.array(centers)
+    while len(center_indexes) < k and costs.any():
+        # A proposal improves about 1 / len(center_indexes) of the rows, so this count bounds the memory.
+        proposal_count = min(max(2 * len(center_indexes), trial_count), MAX_PROPOSAL_COUNT)
+        stream = _draw_trials(points, weights, costs, proposal_count, random)
+        while len(center_indexes) < k and len(trials := list(islice(stream, trial_count))) == trial_count:
+            center_index, rows, distances = max(trials, key=compute_gain)
+            costs[rows] = np.minimum(costs[rows], distances)
+            center_indexes.append(center_index)
+    return points[center_indexes].astype(np.float64)
 
 
 def run_lloyd(index: CellIndex, centers: FloatArray, iteration_count: int) -> FloatArray:
