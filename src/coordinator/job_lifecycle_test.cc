@@ -146,6 +146,32 @@ TEST_F(JobLifecycleTest, RerunRecomputesOnTheOldVersionsAndComparesDigests) {
   EXPECT_EQ(rerun["rerun"]["is_identical"], false);
 }
 
+TEST_F(JobLifecycleTest, RerunWaitsForAnOlderDiskUntilItIsAcceptedAndIsThenRefusedAtOnce) {
+  const MemoryFileSystem older_disk = cluster.get_disk("west/1");
+  cluster.ingest_rows(*store, "west/1", 50);
+  const std::string original_id = run_job().specification().job_id();
+  const MemoryFileSystem current_disk = cluster.get_disk("west/1");
+  const auto rerun_job = [&] {
+    const std::string job_id = lifecycle->rerun_job(original_id, "").specification().job_id();
+    run_jobs();
+    return encode_job(lifecycle->get_job(job_id));
+  };
+  cluster.get_disk("west/1") = older_disk;
+  EXPECT_EQ(rerun_job()["error"]["code"], "deadline_exceeded");
+
+  cluster.accept_state(*store, "west/1");
+  // The recorded version is first below the discarded one, then equal to it, and then above it.
+  for (int ingest_count = 0; ingest_count < 3; ++ingest_count) {
+    Json error = rerun_job()["error"];
+    EXPECT_EQ(error["code"], "not_found");
+    EXPECT_THAT(error["message"].dump(), testing::AllOf(HasSubstr("west/1"), HasSubstr("version=2")));
+    cluster.ingest_rows(*store, "west/1", 10);
+  }
+
+  cluster.get_disk("west/1") = current_disk;
+  EXPECT_EQ(rerun_job()["rerun"]["is_identical"], true);
+}
+
 TEST_F(JobLifecycleTest, PinningRecordsVersionsThatTheStoreHasForgotten) {
   database.run_transaction(Access::kWrite, [](Transaction& sql) { sql.execute("DELETE FROM site_versions"); });
   EXPECT_EQ(run_job().result().point_count(), 4 * kSiteRowCount);

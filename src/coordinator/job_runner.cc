@@ -42,6 +42,14 @@ proto::JobSetup describe_job(const proto::JobParameters& parameters, const proto
   return job;
 }
 
+proto::SiteVersion extract_identity(const proto::SiteVersion& version) {
+  proto::SiteVersion identity;
+  identity.set_store_id(version.store_id());
+  identity.set_version(version.version());
+  identity.set_digest(version.digest());
+  return identity;
+}
+
 ByteBudget derive_budget(const proto::JobSpecification& specification, const proto::VersionList& versions) {
   JobShape shape{.dimension = 1,
                  .k = specification.parameters().k(),
@@ -94,8 +102,9 @@ JobRunner::JobRunner(proto::JobSpecification specification, JobDependencies depe
 
 JobRunner::~JobRunner() = default;
 
-proto::VersionList JobRunner::pin_versions(const proto::VersionList& required, bool is_rerun) {
+proto::VersionList JobRunner::pin_versions(const proto::VersionList& recorded, const proto::VersionList* fixed) {
   const proto::JobSpecification& specification = state_->specification;
+  const proto::VersionList& required = fixed != nullptr ? *fixed : recorded;
   state_->ledger.set_budget(derive_budget(specification, required));
   JobOperation operation(specification, state_->dependencies, state_->ledger, state_->progress);
   RegionClients regions;
@@ -104,15 +113,20 @@ proto::VersionList JobRunner::pin_versions(const proto::VersionList& required, b
 
   operation.progress.start_step("pin");
   const auto required_versions = index_versions(required);
+  const auto recorded_versions = index_versions(recorded);
   const std::vector<std::string> payloads = call_regions(operation, regions, "pin", "", [&](std::size_t region) {
     RegionCall call;
     proto::PinRequest& pin = *call.request.mutable_pin();
     pin.set_dataset(specification.parameters().dataset());
-    pin.set_is_rerun(is_rerun);
+    pin.set_is_rerun(fixed != nullptr);
     for (const std::string& site : regions[region]->get_region().sites()) {
       proto::SiteVersion& version = *pin.add_required();
       if (required_versions.contains(site)) version = *required_versions.at(site);
       version.set_site(site);
+      if (fixed != nullptr) {
+        *pin.add_recorded() =
+            recorded_versions.contains(site) ? extract_identity(*recorded_versions.at(site)) : proto::SiteVersion();
+      }
       call.payload_bytes += kSiteEntrySizeBytes + site.size();
       call.site_bytes += compute_call_byte_bound(2 * kEnvelopeSizeBytes);
     }

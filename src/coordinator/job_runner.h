@@ -30,7 +30,7 @@ struct JobDependencies {
 // Every method retries faults itself, and throws only when the job cannot complete:
 //   kDeadlineExceeded   nodes blocked the job for site_timeout_seconds; the message lists them.
 //   kInvalidArgument    the parameters do not fit the data, or the sites' dimensions differ.
-//   kNotFound           a version to rerun is past its retention period.
+//   kNotFound           a version to rerun is past its retention period, or was discarded.
 //   kResourceExhausted  the job would pass its byte budget.
 //   kCancelled          stop_token was signaled.
 //   kFenced             another coordinator took over; the job itself has not failed.
@@ -40,10 +40,10 @@ class JobRunner {
   JobRunner(proto::JobSpecification specification, JobDependencies dependencies);
   ~JobRunner();
 
-  // Durably pins one version at every site and returns them in the specification's order. `required` holds the
-  // versions that the job store has recorded; a site may be absent from it. With `is_rerun` each site pins exactly that
-  // version, and otherwise its newest, which must descend from it.
-  [[nodiscard]] proto::VersionList pin_versions(const proto::VersionList& required, bool is_rerun);
+  // Durably pins one version at every site and returns them in the specification's order. `recorded` holds the
+  // versions that the job store has recorded; a site may be absent from it. Each site pins its version in `fixed`, or
+  // if that is null its newest, which must descend from the recorded one.
+  [[nodiscard]] proto::VersionList pin_versions(const proto::VersionList& recorded, const proto::VersionList* fixed);
 
   // Computes the job on the pinned `versions` and stores its coreset and centers as blobs. The caller commits the
   // result. `source` is the job that the parameters name, or null if they name none.

@@ -38,23 +38,6 @@ void check_rerun_digest(const proto::JobRecord& record, const proto::JobResult& 
   }
 }
 
-// Throws kNotFound if `recorded` proves that `coreset site-accept` discarded a `required` version. A lower version of
-// the same store proves nothing: a job can pin a version whose ingest was never recorded.
-void check_versions_not_discarded(const proto::VersionList& required, const proto::VersionList& recorded) {
-  for (const proto::SiteVersion& version : required.versions()) {
-    const auto entry = std::ranges::find(recorded.versions(), version.site(), &proto::SiteVersion::site);
-    if (version.version() == 0 || entry == recorded.versions().end()) continue;
-    const proto::SiteVersion& record = *entry;
-    if (record.store_id() != version.store_id() ||
-        (record.version() == version.version() && record.digest() != version.digest())) {
-      throw Error(ErrorCode::kNotFound,
-                  "version={} of site={} was discarded by `coreset site-accept`; submit a new job, or restore the "
-                  "site's disk and run that command again",
-                  version.version(), version.site());
-    }
-  }
-}
-
 }  // namespace
 
 bool JobLifecycle::advance_job(const std::string& job_id) {
@@ -139,20 +122,16 @@ proto::JobRecord JobLifecycle::update_active_job(ActiveJob& job, const RecordUpd
 void JobLifecycle::pin_job(ActiveJob& job, const proto::JobRecord& record) {
   const proto::JobSpecification& specification = record.specification();
   const std::string& dataset = specification.parameters().dataset();
-  proto::VersionList required = record.versions();
   const proto::JobKind kind = specification.parameters().kind();
-  const bool has_fixed_versions = record.has_original() || kind != proto::JOB_KIND_CLUSTER;
-  if (!has_fixed_versions) {
-    job.context.retry_operation([&] { required = select_versions(specification, store_.list_site_versions(dataset)); });
-  } else if (kind != proto::JOB_KIND_RECLUSTER) {
+  proto::VersionList pinned = record.versions();
+  if (kind != proto::JOB_KIND_RECLUSTER) {
+    const bool has_fixed_versions = record.has_original() || kind == proto::JOB_KIND_ASSIGN;
     proto::VersionList recorded;
-    job.context.retry_operation([&] { recorded = store_.list_site_versions(dataset); });
-    check_versions_not_discarded(required, recorded);
-  }
-  const proto::VersionList pinned =
-      kind == proto::JOB_KIND_RECLUSTER ? required : job.get_runner()->pin_versions(required, has_fixed_versions);
-  if (!has_fixed_versions) {
-    job.context.retry_operation([&] { store_.record_pinned_versions(dataset, required, pinned); });
+    job.context.retry_operation([&] { recorded = select_versions(specification, store_.list_site_versions(dataset)); });
+    pinned = job.get_runner()->pin_versions(recorded, has_fixed_versions ? &record.versions() : nullptr);
+    if (!has_fixed_versions) {
+      job.context.retry_operation([&] { store_.record_pinned_versions(dataset, recorded, pinned); });
+    }
   }
   const JobSize size = compute_job_size(specification, pinned);
   check_row_count(specification, size.shape);

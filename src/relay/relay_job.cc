@@ -59,6 +59,9 @@ proto::VersionList RelayJob::pin_versions(SiteAccess& access, const proto::PinRe
         site_request.mutable_pin()->set_dataset(request.dataset());
         site_request.mutable_pin()->set_is_rerun(request.is_rerun());
         *site_request.mutable_pin()->add_required() = get_required(index);
+        if (std::cmp_less(index, request.recorded_size())) {
+          *site_request.mutable_pin()->add_recorded() = request.recorded(static_cast<int>(index));
+        }
         return parse_message<proto::SiteVersion>(
             client_.call_site(access, "pin", get_required(index).site(), site_request, kSiteEntrySizeBytes));
       });

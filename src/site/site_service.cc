@@ -30,6 +30,9 @@ struct SiteService::State {
     const std::lock_guard lock(pin_mutex);
     sessions.check_not_released(request.job_id(), request.epoch());
     proto::SiteVersion version = wait_on_error(ErrorCode::kDataLoss, [&] {
+      for (const proto::SiteVersion& recorded : pin.recorded()) {
+        store.check_not_discarded(pin.dataset(), pin.required(0), recorded);
+      }
       return store.pin_version(request.job_id(), pin.dataset(), &pin.required(0), pin.is_rerun());
     });
     version.set_site(site_name);

@@ -130,6 +130,21 @@ proto::SiteVersion SegmentStore::pin_version(const std::string& job_id, const st
   return version;
 }
 
+void SegmentStore::check_not_discarded(const std::string& dataset, const proto::SiteVersion& version,
+                                       const proto::SiteVersion& recorded) const {
+  if (version.version() == 0) return;
+  const DatasetDirectory directory = locate_dataset(dataset);
+  const std::uint64_t newest_version = directory.list_files().newest_version;
+  if (version.version() <= newest_version && directory.load_manifest(version.version()).digest == version.digest()) {
+    return;
+  }
+  directory.check_chain_includes(dataset, recorded, newest_version);
+  throw Error(ErrorCode::kNotFound,
+              "version={} of dataset={:?} was discarded, as by `coreset site-accept` on an empty or older disk; submit "
+              "a new job, or restore a copy of the disk that has it",
+              version.version(), dataset);
+}
+
 void SegmentStore::release_pin(const std::string& job_id, const std::string& dataset) {
   const DatasetDirectory directory = locate_dataset(dataset);
   const std::string job_digest = get_job_digest(job_id);

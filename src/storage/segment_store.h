@@ -61,6 +61,11 @@ class SegmentStore {
   proto::SiteVersion pin_version(const std::string& job_id, const std::string& dataset,
                                  const proto::SiteVersion* required, bool is_exact);
 
+  // Throws kNotFound if the manifest chain lacks `version` but includes `recorded`, the job store's record: an operator
+  // has then accepted its loss. Throws kDataLoss if the chain lacks both.
+  void check_not_discarded(const std::string& dataset, const proto::SiteVersion& version,
+                           const proto::SiteVersion& recorded) const;
+
   // Does nothing without such a pin. A crash may restore the pin, which then expires.
   void release_pin(const std::string& job_id, const std::string& dataset);
 

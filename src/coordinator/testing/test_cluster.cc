@@ -88,6 +88,13 @@ void TestCluster::ingest_rows(JobStore& store, const std::string& site, std::uin
       {.inputs = {{.name = "rows", .generator = fmt::format("{} {}", ++ingest_count_, row_count)}}}, registry);
 }
 
+void TestCluster::accept_state(JobStore& store, const std::string& site) {
+  StoreRegistry registry(store, site);
+  sites_.at(site)->store.accept_state(std::string(kDefaultDataset), registry);
+}
+
+MemoryFileSystem& TestCluster::get_disk(const std::string& site) { return sites_.at(site)->file_system; }
+
 std::size_t TestCluster::count_pins() {
   std::size_t pin_count = 0;
   for (const auto& [name, site] : sites_) {

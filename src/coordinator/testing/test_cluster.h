@@ -46,6 +46,9 @@ class TestCluster final : public Transport {
 
   // Appends random rows to the default dataset, and records the version in `store`.
   void ingest_rows(JobStore& store, const std::string& site, std::uint64_t row_count);
+  // Like `coreset site-accept` on the default dataset.
+  void accept_state(JobStore& store, const std::string& site);
+  [[nodiscard]] MemoryFileSystem& get_disk(const std::string& site);
   // Returns the pins of all sites.
   [[nodiscard]] std::size_t count_pins();
 
