@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from harness.application_kinds import APPLICATION_KINDS
 from harness.data_kinds import DATA_KINDS, generate_dataset
 from harness.datasets import Shape
 from harness.evaluation import ATTACK_STEP_COUNT, check_output, evaluate_output
@@ -11,7 +12,14 @@ from harness.structured_kinds import STRUCTURED_KINDS
 
 SEEDS = range(20)
 ZERO_COST_KINDS = ["fewer_distinct_rows_than_k", "one_distinct_row"]
-SEPARATELY_TESTED_KINDS = [*ZERO_COST_KINDS, *STRUCTURED_KINDS, "fashion_mnist", "image_patches", "nightly"]
+SEPARATELY_TESTED_KINDS = [
+    *ZERO_COST_KINDS,
+    *STRUCTURED_KINDS,
+    *APPLICATION_KINDS,
+    "fashion_mnist",
+    "image_patches",
+    "nightly",
+]
 SYNTHETIC_KINDS = [kind for kind in DATA_KINDS if kind not in SEPARATELY_TESTED_KINDS]
 SWEEP_KINDS = ["unclustered", "outlier_site"]
 

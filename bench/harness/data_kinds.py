@@ -8,6 +8,7 @@ from tempfile import TemporaryDirectory
 
 import numpy as np
 
+from harness.application_kinds import APPLICATION_KINDS
 from harness.arrays import FloatArray, compute_squared_norms
 from harness.datasets import (
     Dataset,
@@ -22,7 +23,7 @@ from harness.datasets import (
 from harness.product import read_input, run_command
 from harness.structured_kinds import STRUCTURED_KINDS
 
-DATA_KINDS: dict[str, Callable[[Shape, Random], Dataset]] = dict(STRUCTURED_KINDS)
+DATA_KINDS: dict[str, Callable[[Shape, Random], Dataset]] = STRUCTURED_KINDS | APPLICATION_KINDS
 
 
 def _register_kind(generator: Callable[[Shape, Random], Dataset]) -> Callable[[Shape, Random], Dataset]:

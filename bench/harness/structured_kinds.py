@@ -1,16 +1,26 @@
 """Data with fine structure inside a k-means cluster, which a quantizer or a sample size chosen per cluster can miss."""
 
 from collections.abc import Callable
-from functools import partial
+from functools import partial, reduce
 
 import numpy as np
 
 from harness.arrays import FloatArray
-from harness.datasets import Dataset, Random, Shape, compute_zipf_shares, split_unevenly
+from harness.datasets import Dataset, Random, Shape, compute_zipf_shares, divide_rows, split_unevenly
 
 
 def _draw_normal(random: Random, row_count: int, dimension: int) -> FloatArray:
     return random.standard_normal((row_count, dimension), np.float32)
+
+
+def _draw_rotation(random: Random, dimension: int) -> FloatArray:
+    return np.linalg.qr(_draw_normal(random, dimension, dimension)).Q
+
+
+def _draw_low_rank(rank: int, shape: Shape, random: Random) -> FloatArray:
+    """One Gaussian with equal variances in a random subspace, and a mean squared norm of 1."""
+    basis = _draw_rotation(random, shape.dimension)[:rank]
+    return _draw_normal(random, shape.row_count, len(basis)) @ (basis / len(basis) ** 0.5)
 
 
 def generate_subspaces(rank: int, centers_per_cluster: int, shape: Shape, random: Random) -> Dataset:
@@ -69,6 +79,41 @@ def generate_one_hot(field_count: int, noise: float, shape: Shape, random: Rando
     return split_unevenly(points, shape.k)
 
 
+def generate_rotated_one_hot(field_count: int, shape: Shape, random: Random) -> Dataset:
+    """Rows that are sparse, but not in the basis of their columns."""
+    points = generate_one_hot(field_count, 0, shape, random).points
+    return split_unevenly(points @ _draw_rotation(random, shape.dimension), shape.k)
+
+
+def generate_token_sums(tokens_per_center: int, term_count: int, shape: Shape, random: Random) -> Dataset:
+    """Each row is the sum of `term_count` out of tokens_per_center * k random vectors, like a pooled text embedding."""
+    tokens = _draw_normal(random, tokens_per_center * shape.k, shape.dimension)
+    terms = (tokens[random.integers(len(tokens), size=shape.row_count)] for _ in range(term_count))
+    return split_unevenly(reduce(np.add, terms), shape.k)
+
+
+def generate_sphere(rank: int, shape: Shape, random: Random) -> Dataset:
+    """Uniform on the unit sphere of a subspace. All rows cost about the same, so sampling by cost gains nothing."""
+    points = _draw_low_rank(rank, shape, random)
+    return split_unevenly(points / np.linalg.norm(points, axis=1, keepdims=True), shape.k)
+
+
+def generate_cheap_regions(shape: Shape, random: Random) -> Dataset:
+    """One cluster of rank 16. Three regions hold half of the rows, at a tenth of the first region's radius."""
+    points = _draw_low_rank(16, shape, random)
+    points[shape.row_count // 2 :] *= 0.1
+    return Dataset(points, [[size] for size in divide_rows(shape.row_count, np.array([3.0, 1, 1, 1]))], shape.k)
+
+
+def generate_cheap_cells(shape: Shape, random: Random) -> Dataset:
+    """One cluster of rank 16, and k tiny distant ones that attract anchors and samples, yet cost only 3% if omitted."""
+    points = _draw_low_rank(16, shape, random)
+    indexes = np.flatnonzero(random.random(shape.row_count) < 0.002)
+    means = _draw_normal(random, shape.k, shape.dimension) * (0.03 / 0.002 / shape.dimension) ** 0.5
+    points[indexes] = 0.05 * points[indexes] + means[random.integers(shape.k, size=len(indexes))]
+    return split_unevenly(points, shape.k)
+
+
 def generate_ulp_clusters(ulp_count: float, shape: Shape, random: Random) -> Dataset:
     """Clusters whose standard deviation is `ulp_count` float32 units in the last place, which is 1 in [2^23, 2^24).
 
@@ -91,6 +136,13 @@ STRUCTURED_KINDS: dict[str, Callable[[Shape, Random], Dataset]] = {
     **{f"minority_{percent}_percent": partial(generate_structured_minority, percent / 100) for percent in (1, 20)},
     "peaked_subspaces": generate_peaked_subspaces,
     "one_hot_noisy": partial(generate_one_hot, 1, 0.05),
-    **{f"one_hot_{count}_fields": partial(generate_one_hot, count, 0) for count in (2, 8)},
+    **{f"one_hot_{count}_fields": partial(generate_one_hot, count, 0) for count in (2, 4, 8)},
+    **{f"rotated_one_hot_{count}_fields": partial(generate_rotated_one_hot, count) for count in (2, 4, 8, 16)},
+    **{
+        f"sums_of_{terms}_in_{count}k": partial(generate_token_sums, count, terms) for count, terms in ((3, 3), (10, 4))
+    },
+    "sphere_16": partial(generate_sphere, 16),
+    "cheap_regions": generate_cheap_regions,
+    "cheap_cells": generate_cheap_cells,
     **{f"ulp_{count:g}": partial(generate_ulp_clusters, count) for count in (0.5, 1, 3)},
 }
