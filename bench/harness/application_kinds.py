@@ -16,7 +16,7 @@ def _draw_latent_rows(shape: Shape, random: Random, rank: int) -> FloatArray:
     labels = random.choice(4 * shape.k, shape.row_count, p=compute_zipf_shares(4 * shape.k, 0.7))
     latent_rows = random.standard_normal((shape.row_count, rank), np.float32)
     latent_rows += 0.7 * random.standard_normal((4 * shape.k, rank), np.float32)[labels]
-    return latent_rows @ random.standard_normal((rank, shape.dimension), np.float32) / (1.5 * rank) ** 0.5
+    return np.asarray(latent_rows @ random.standard_normal((rank, shape.dimension), np.float32) / (1.5 * rank) ** 0.5)
 
 
 def _normalize_rows(rows: FloatArray) -> FloatArray:
@@ -94,7 +94,7 @@ def draw_random_walk(shape: Shape, random: Random) -> FloatArray:
     """Noisy readings of a drifting state, in time order."""
     steps = random.standard_normal((shape.row_count, shape.dimension), np.float32)
     noise = random.standard_normal(steps.shape, np.float32)
-    return np.cumsum(steps, axis=0) * (4 * shape.k / shape.row_count) ** 0.5 + noise / 2
+    return np.asarray(np.cumsum(steps, axis=0) * (4 * shape.k / shape.row_count) ** 0.5 + noise / 2)
 
 
 def draw_signal_windows(shape: Shape, random: Random) -> FloatArray:
@@ -108,7 +108,7 @@ def draw_manifold(rank: int, shape: Shape, random: Random) -> FloatArray:
     """Random Fourier features of a cube of `rank` dimensions."""
     frequencies = random.standard_normal((rank, shape.dimension), np.float32) * (24 / rank**1.5)
     phases = random.uniform(0, 2 * np.pi, shape.dimension).astype(np.float32)
-    return np.cos(random.random((shape.row_count, rank), np.float32) @ frequencies + phases)
+    return np.asarray(np.cos(random.random((shape.row_count, rank), np.float32) @ frequencies + phases))
 
 
 def draw_uniform_cube(shape: Shape, random: Random) -> FloatArray:

@@ -20,7 +20,7 @@ def _draw_rotation(random: Random, dimension: int) -> FloatArray:
 def _draw_low_rank(rank: int, shape: Shape, random: Random) -> FloatArray:
     """One Gaussian with equal variances in a random subspace, and a mean squared norm of 1."""
     basis = _draw_rotation(random, shape.dimension)[:rank]
-    return _draw_normal(random, shape.row_count, len(basis)) @ (basis / len(basis) ** 0.5)
+    return np.asarray(_draw_normal(random, shape.row_count, len(basis)) @ basis / len(basis) ** 0.5)
 
 
 def generate_subspaces(rank: int, centers_per_cluster: int, shape: Shape, random: Random) -> Dataset:
