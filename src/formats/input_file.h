@@ -4,16 +4,15 @@
 #include <filesystem>
 #include <span>
 
+#include "base/file_descriptor.h"
+
 namespace coreset {
 
 // A regular file that is open for reading. Thread-safe.
 class InputFile {
  public:
-  // Throws kInvalidArgument if `path` is missing, unreadable or not a regular file.
+  // Throws kInvalidArgument if `path` is missing or not a regular file, and kPermissionDenied if it is unreadable.
   explicit InputFile(std::filesystem::path path);
-  ~InputFile();
-  InputFile(const InputFile&) = delete;
-  InputFile& operator=(const InputFile&) = delete;
 
   [[nodiscard]] std::uint64_t get_size_bytes() const { return size_bytes_; }
 
@@ -30,7 +29,7 @@ class InputFile {
  private:
   std::filesystem::path path_;
   std::uint64_t size_bytes_ = 0;
-  int descriptor_ = -1;
+  FileDescriptor descriptor_;
 };
 
 }  // namespace coreset

@@ -21,7 +21,7 @@ std::vector<double> read_npy_vector(const std::filesystem::path& path);
 // Returns the bytes that precede C-order values, a multiple of 64. `dtype` is NumPy's type string, such as "<f4".
 std::string make_npy_header(std::string_view dtype, const std::vector<std::uint64_t>& shape);
 
-// These replace `path` atomically, and throw kUnavailable if it cannot be written.
+// These replace `path` atomically, and throw like OutputFile.
 void write_npy(const std::filesystem::path& path, MatrixView values);
 void write_npy(const std::filesystem::path& path, std::span<const double> values);
 

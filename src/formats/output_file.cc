@@ -1,12 +1,13 @@
 #include "formats/output_file.h"
 
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <system_error>
 #include <utility>
 
-#include "base/error.h"
+#include "base/file_descriptor.h"
 
 namespace coreset {
 
@@ -39,9 +40,7 @@ void OutputFile::commit(Durability durability) {
 }
 
 void OutputFile::check_success(bool has_succeeded) const {
-  if (has_succeeded) return;
-  const std::string reason = std::generic_category().message(errno);
-  throw Error(ErrorCode::kUnavailable, "cannot write {}: {}", path_.string(), reason);
+  if (!has_succeeded) check_error_number(errno, "write", path_);
 }
 
 }  // namespace coreset

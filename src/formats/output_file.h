@@ -8,7 +8,8 @@
 namespace coreset {
 
 // Writes a temporary file beside `path` and renames it on commit(), so that `path` never holds partial output. A
-// device, pipe or symbolic link, such as /dev/stdout, is written directly. Errors throw kUnavailable. Not thread-safe.
+// device, pipe or symbolic link, such as /dev/stdout, is written directly. Throws like check_error_number. Not
+// thread-safe.
 class OutputFile {
  public:
   // Whether the contents are synced before the rename. If not, a power loss can leave a truncated file at `path`.

@@ -1,7 +1,7 @@
 #include "rpc/cluster_config.h"
 
-#include "rpc/file_descriptor.h"
 #include "rpc/node_name.h"
+#include "rpc/small_file.h"
 #include "rpc/test_cluster.h"
 
 namespace coreset {

@@ -11,10 +11,11 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/file_descriptor.h"
 #include "base/parallel.h"
 #include "rpc/certificate.h"
-#include "rpc/file_descriptor.h"
 #include "rpc/node_name.h"
+#include "rpc/small_file.h"
 
 namespace coreset {
 namespace {
@@ -64,7 +65,7 @@ IssueReport issue_credentials(const ClusterConfig& config, const IssueOptions& o
   fs::create_directories(config.credentials_directory / "nodes");
   // Two concurrent runs must not create two CAs.
   const FileDescriptor lock(::open(config.credentials_directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  ::flock(lock.get(), LOCK_EX);
+  check_system_call(::flock(lock.get(), LOCK_EX), "lock", config.credentials_directory);
 
   const fs::path authority_path = get_authority_certificate_path(config);
   IssueReport report{.is_authority_created = !fs::exists(authority_path),

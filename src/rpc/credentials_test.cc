@@ -1,6 +1,6 @@
 #include "rpc/credentials.h"
 
-#include "rpc/file_descriptor.h"
+#include "rpc/small_file.h"
 #include "rpc/test_cluster.h"
 #include "rpc/tls_stream.h"
 

@@ -8,9 +8,9 @@
 #include <string>
 #include <string_view>
 
+#include "base/file_descriptor.h"
 #include "base/runtime.h"
 #include "rpc/address.h"
-#include "rpc/file_descriptor.h"
 #include "rpc/transport.h"
 
 namespace coreset {

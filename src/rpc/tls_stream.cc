@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "rpc/credentials.h"
+#include "rpc/small_file.h"
 
 namespace coreset {
 namespace {

@@ -4,6 +4,8 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <thread>
+
 #include "codec/seed_codec.h"
 #include "storage/temporary_directory.h"
 #include "storage/test_fixture.h"
@@ -69,6 +71,28 @@ class SiteSessionTest : public testing::Test {
 
 TEST_F(SiteSessionTest, SketchFileTruncatedDuringJobIsRebuilt) {
   expect_recovery([&] { std::filesystem::resize_file(sketch_path_, 100); });
+}
+
+TEST_F(SiteSessionTest, SketchFileTruncatedDuringARequestNeverGivesOtherCounts) {
+  for (int delay_us = 0; delay_us < 400; delay_us += 2) {
+    const std::unique_ptr<SiteSession> session = open_session();
+    count_cells(*session, 1);
+    std::jthread truncation([&] {
+      std::this_thread::sleep_for(std::chrono::microseconds(delay_us));
+      std::filesystem::resize_file(sketch_path_, 100);
+    });
+    try {
+      // Alternating log sizes make each request read all sketches.
+      while (true) {
+        count_cells(*session, 1);
+        ASSERT_EQ(count_cells(*session, 2), expected_counts_);
+      }
+    } catch (const Error& error) {
+      ASSERT_EQ(error.get_code(), ErrorCode::kUnavailable) << error.what();
+    }
+    truncation.join();
+    ASSERT_EQ(count_cells(*session, 2), expected_counts_);
+  }
 }
 
 TEST_F(SiteSessionTest, SketchFileRemovedDuringJobIsRebuilt) {

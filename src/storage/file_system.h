@@ -25,6 +25,8 @@ class MappedRegion {
  public:
   virtual ~MappedRegion() = default;
   [[nodiscard]] virtual std::span<char> get_bytes() const = 0;
+  // Whether a read met a truncation or an I/O error of the mapped file. All bytes are zeros from then on.
+  [[nodiscard]] virtual bool has_faulted() const { return false; }
 };
 
 // An open file. Thread-safe.
@@ -41,7 +43,7 @@ class File {
   virtual void write_at(std::uint64_t offset, std::string_view bytes) = 0;
   // Makes the contents durable, but not the directory entry.
   virtual void sync_contents() = 0;
-  // Maps the whole file read-only. The region may outlive this object. Reading beyond a truncation raises SIGBUS.
+  // Maps the whole file read-only. The region may outlive this object.
   [[nodiscard]] virtual std::unique_ptr<MappedRegion> map_contents() = 0;
 };
 

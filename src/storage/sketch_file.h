@@ -22,6 +22,8 @@ class SketchFile {
 
   // Returns the file's status just before it was verified.
   [[nodiscard]] const FileStatus& get_verified_status() const { return verified_status_; }
+  // See MappedRegion.
+  [[nodiscard]] bool has_faulted() const { return region_->has_faulted(); }
   // Reads the mapped bytes again. The arguments are the constructor's.
   [[nodiscard]] bool is_checksum_valid(const proto::Manifest& manifest, const proto::Segment& segment) const;
 

@@ -1,6 +1,5 @@
 #include <fcntl.h>
 #include <sys/file.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -13,6 +12,8 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/file_descriptor.h"
+#include "storage/file_mapping.h"
 #include "storage/file_system.h"
 
 namespace coreset {
@@ -20,69 +21,17 @@ namespace {
 
 using Path = std::filesystem::path;
 
-ErrorCode classify_error(int error_number) {
-  switch (error_number) {
-    case ENOENT:
-      return ErrorCode::kNotFound;
-    case ENOSPC:
-    case EDQUOT:
-    case EFBIG:
-      return ErrorCode::kResourceExhausted;
-    case EACCES:
-    case EPERM:
-      return ErrorCode::kPermissionDenied;
-    default:
-      return ErrorCode::kUnavailable;
-  }
-}
-
-void check_error_number(int error_number, std::string_view operation, const Path& path) {
-  if (error_number == 0) return;
-  throw Error(classify_error(error_number), "cannot {} {}: {}", operation, path.string(),
-              std::generic_category().message(error_number));
-}
-
-// Returns the result of a system call that sets errno when it returns a negative value.
-template <typename T>
-T check_result(T result, std::string_view operation, const Path& path) {
-  if (result < 0) check_error_number(errno, operation, path);
-  return result;
-}
-
-class SystemRegion final : public MappedRegion {
- public:
-  SystemRegion(int descriptor, std::size_t size_bytes, int protection, int flags, const Path& path) {
-    if (size_bytes == 0) return;
-    void* address = mmap(nullptr, size_bytes, protection, flags, descriptor, 0);
-    if (address == MAP_FAILED) check_error_number(errno, "map", path);
-    bytes_ = {static_cast<char*>(address), size_bytes};
-  }
-  SystemRegion(const SystemRegion&) = delete;
-  SystemRegion& operator=(const SystemRegion&) = delete;
-  ~SystemRegion() override {
-    if (!bytes_.empty()) munmap(bytes_.data(), bytes_.size());
-  }
-
-  [[nodiscard]] std::span<char> get_bytes() const override { return bytes_; }
-
- private:
-  std::span<char> bytes_;
-};
-
 // Closing the descriptor also releases its flock.
 class SystemFile final : public File, public FileLock {
  public:
-  SystemFile(int descriptor, Path path, bool should_sync)
-      : descriptor_(descriptor), path_(std::move(path)), should_sync_(should_sync) {}
-  SystemFile(const SystemFile&) = delete;
-  SystemFile& operator=(const SystemFile&) = delete;
-  ~SystemFile() override { close(descriptor_); }
+  SystemFile(FileDescriptor descriptor, Path path, bool should_sync)
+      : descriptor_(std::move(descriptor)), path_(std::move(path)), should_sync_(should_sync) {}
 
-  [[nodiscard]] int get_descriptor() const { return descriptor_; }
+  [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
 
   FileStatus get_status() override {
     struct stat status{};
-    check_result(fstat(descriptor_, &status), "stat", path_);
+    check_system_call(fstat(descriptor_.get(), &status), "stat", path_);
     // Unlike the modification time, the change time cannot be set back by a program.
     return {.size_bytes = static_cast<std::uint64_t>(status.st_size),
             .inode = status.st_ino,
@@ -90,23 +39,15 @@ class SystemFile final : public File, public FileLock {
   }
 
   void read_at(std::uint64_t offset, std::span<char> output) override {
-    while (!output.empty()) {
-      const auto size = static_cast<std::size_t>(
-          check_result(TEMP_FAILURE_RETRY(pread(descriptor_, output.data(), output.size(), static_cast<off_t>(offset))),
-                       "read", path_));
-      if (size == 0) {
-        throw Error(ErrorCode::kDataLoss, "cannot read {}: the file is truncated, size_bytes={}, expected at least {}",
-                    path_.string(), get_status().size_bytes, offset + output.size());
-      }
-      offset += size;
-      output = output.subspan(size);
-    }
+    if (read_file_range(descriptor_, offset, std::as_writable_bytes(output), path_)) return;
+    throw Error(ErrorCode::kDataLoss, "cannot read {}: the file is truncated, size_bytes={}, expected at least {}",
+                path_.string(), get_status().size_bytes, offset + output.size());
   }
 
   void read_scattered(std::span<const std::uint64_t> offsets, std::span<char> output) override {
     if (offsets.empty()) return;
     const std::size_t record_size = output.size() / offsets.size();
-    posix_fadvise(descriptor_, 0, 0, POSIX_FADV_RANDOM);
+    posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_RANDOM);
     // A cached run of records costs one system call. The others are all queued before the first is waited for.
     std::vector<std::pair<std::uint64_t, std::span<char>>> uncached_runs;
     for (std::size_t begin = 0, end = 1; begin < offsets.size(); begin = end++) {
@@ -114,8 +55,8 @@ class SystemFile final : public File, public FileLock {
       const std::span<char> run = output.subspan(begin * record_size, (end - begin) * record_size);
       const iovec vector{.iov_base = run.data(), .iov_len = run.size()};
       const auto offset = static_cast<off_t>(offsets[begin]);
-      if (std::cmp_equal(preadv2(descriptor_, &vector, 1, offset, RWF_NOWAIT), run.size())) continue;
-      posix_fadvise(descriptor_, offset, static_cast<off_t>(run.size()), POSIX_FADV_WILLNEED);
+      if (std::cmp_equal(preadv2(descriptor_.get(), &vector, 1, offset, RWF_NOWAIT), run.size())) continue;
+      posix_fadvise(descriptor_.get(), offset, static_cast<off_t>(run.size()), POSIX_FADV_WILLNEED);
       uncached_runs.emplace_back(offsets[begin], run);
     }
     for (const auto& [offset, run] : uncached_runs) read_at(offset, run);
@@ -124,27 +65,20 @@ class SystemFile final : public File, public FileLock {
   void write_at(std::uint64_t offset, std::string_view bytes) override {
     // The kernel serializes buffered writes to a file too, but its waiting threads spin.
     const std::scoped_lock lock(write_mutex_);
-    while (!bytes.empty()) {
-      const auto size = static_cast<std::size_t>(
-          check_result(TEMP_FAILURE_RETRY(pwrite(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset))),
-                       "write", path_));
-      offset += size;
-      bytes.remove_prefix(size);
-    }
+    write_file_range(descriptor_, offset, bytes, path_);
   }
 
   void sync_contents() override {
     // A read-only file system, which may hold a registered file, has nothing to sync and may say so with an error.
-    if (should_sync_ && fsync(descriptor_) != 0 && errno != EINVAL) check_error_number(errno, "sync", path_);
+    if (should_sync_ && fsync(descriptor_.get()) != 0 && errno != EINVAL) check_error_number(errno, "sync", path_);
   }
 
   std::unique_ptr<MappedRegion> map_contents() override {
-    return std::make_unique<SystemRegion>(descriptor_, get_status().size_bytes, PROT_READ, MAP_SHARED | MAP_POPULATE,
-                                          path_);
+    return map_file_for_reading(descriptor_, get_status().size_bytes, path_);
   }
 
  private:
-  int descriptor_;
+  FileDescriptor descriptor_;
   Path path_;
   std::mutex write_mutex_;
   bool should_sync_;
@@ -158,7 +92,7 @@ class SystemFileSystem final : public FileSystem {
   std::unique_ptr<File> create_file(const Path& path) override { return open_path(path, O_RDWR | O_CREAT); }
 
   void rename_file(const Path& source, const Path& target) override {
-    check_result(rename(source.c_str(), target.c_str()), "rename", source);
+    check_system_call(rename(source.c_str(), target.c_str()), "rename", source);
   }
 
   void remove_file(const Path& path) override {
@@ -208,18 +142,18 @@ class SystemFileSystem final : public FileSystem {
 
   std::unique_ptr<MappedRegion> map_temporary_file(const Path& directory, std::size_t size_bytes) override {
     std::string name = (directory / "scratch-XXXXXX").string();
-    const int descriptor = check_result(mkostemp(name.data(), O_CLOEXEC), "create a scratch file in", directory);
-    const SystemFile file(descriptor, name, should_sync_);
+    const FileDescriptor file(
+        check_system_call(mkostemp(name.data(), O_CLOEXEC), "create a scratch file in", directory));
     remove_file(name);
-    check_error_number(posix_fallocate(descriptor, 0, static_cast<off_t>(size_bytes)),
+    check_error_number(posix_fallocate(file.get(), 0, static_cast<off_t>(size_bytes)),
                        fmt::format("reserve size_bytes={} of scratch space in", size_bytes), directory);
-    return std::make_unique<SystemRegion>(descriptor, size_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, name);
+    return map_file_for_writing(file, size_bytes, name);
   }
 
  private:
   [[nodiscard]] std::unique_ptr<SystemFile> open_path(const Path& path, int flags) const {
-    const int descriptor = check_result(open(path.c_str(), flags | O_CLOEXEC, 0666), "open", path);
-    return std::make_unique<SystemFile>(descriptor, path, should_sync_);
+    FileDescriptor descriptor(check_system_call(open(path.c_str(), flags | O_CLOEXEC, 0666), "open", path));
+    return std::make_unique<SystemFile>(std::move(descriptor), path, should_sync_);
   }
 
   bool should_sync_;

@@ -1,7 +1,9 @@
+#include <fcntl.h>
 #include <unistd.h>
 
 #include "formats/npy.h"
 #include "formats/npy_reader.h"
+#include "storage/file_mapping.h"
 #include "storage/test_fixture.h"
 
 namespace coreset {
@@ -25,6 +27,35 @@ TEST_F(SystemFileSystemTest, ScatteredReadsReturnAdjacentRepeatedAndDistantRecor
   EXPECT_EQ(output, "01232378yz");
   EXPECT_ERROR(file->read_scattered(std::vector<std::uint64_t>{std::uint64_t{5} << 30}, output), ErrorCode::kDataLoss,
                "truncated");
+}
+
+TEST_F(SystemFileSystemTest, MappingOfATruncatedFileReadsZerosAndReportsTheFault) {
+  const std::string contents(std::size_t{1} << 20, 'x');
+  const auto map_new_file = [&](const char* name) {
+    const std::unique_ptr<File> file = file_system_.create_file(directory_ / name);
+    file->write_at(0, contents);
+    return file->map_contents();
+  };
+  const std::array regions{map_new_file("before"), map_new_file("truncated"), map_new_file("after")};
+  std::filesystem::resize_file(directory_ / "truncated", 0);
+  run_concurrently(get_system_runtime(), 8, 8, [&](std::size_t /*index*/) {
+    EXPECT_EQ(std::ranges::count(regions[1]->get_bytes(), 0), contents.size());
+  });
+  EXPECT_TRUE(regions[1]->has_faulted());
+  for (const std::size_t index : {0, 2}) {
+    EXPECT_EQ(std::ranges::count(regions[index]->get_bytes(), 'x'), contents.size());
+    EXPECT_FALSE(regions[index]->has_faulted());
+  }
+}
+
+TEST_F(SystemFileSystemTest, BusErrorInAnotherMappingStillEndsTheProcess) {
+  const std::unique_ptr<File> file = file_system_.create_file(directory_ / "file");
+  file->write_at(0, "x");
+  const std::unique_ptr<MappedRegion> guarded_region = file->map_contents();
+  const FileDescriptor descriptor(open((directory_ / "file").c_str(), O_RDWR | O_CLOEXEC));
+  const std::unique_ptr<MappedRegion> region = map_file_for_writing(descriptor, 1, "file");
+  std::filesystem::resize_file(directory_ / "file", 0);
+  EXPECT_DEATH(*static_cast<volatile char*>(region->get_bytes().data()) = 'y', "");
 }
 
 TEST_F(SystemFileSystemTest, LockExcludesOtherHoldersUntilDestroyed) {

@@ -137,8 +137,8 @@ const std::vector<std::unique_ptr<SketchFile>>& VersionPart::load_sketch_files()
 
 bool VersionPart::are_sketches_intact(SketchCheck check) const {
   const std::scoped_lock lock(sketch_mutex_);
-  // The status comes first, because reading the mapping of a truncated file raises SIGBUS.
   for (std::size_t index = 0; index < sketch_files_.size(); ++index) {
+    if (sketch_files_[index]->has_faulted()) return false;
     try {
       const auto file = directory_.get_file_system().open_file(directory_.get_sketch_path(manifest_.file_id(), index));
       if (file->get_status() != sketch_files_[index]->get_verified_status()) return false;
@@ -172,7 +172,14 @@ std::unique_ptr<SketchFile> VersionPart::rebuild_sketch_file(std::size_t segment
       throw;
     }
   }
-  return std::make_unique<SketchFile>(*file, manifest_, get_segment(segment_index));
+  try {
+    return std::make_unique<SketchFile>(*file, manifest_, get_segment(segment_index));
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kDataLoss) throw;
+    // The rows were just verified, so the job must not fail.
+    throw Error(ErrorCode::kUnavailable, "a sketch file in {} changed while it was rebuilt: {}",
+                directory_.get_path().string(), error.what());
+  }
 }
 
 void VersionPart::check_row(std::uint64_t row_index, std::span<const float> row) const {

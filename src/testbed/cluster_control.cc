@@ -5,7 +5,7 @@
 
 #include "base/error.h"
 #include "rpc/credentials.h"
-#include "rpc/file_descriptor.h"
+#include "rpc/small_file.h"
 
 namespace coreset {
 namespace {

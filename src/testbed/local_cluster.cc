@@ -10,8 +10,10 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/file_descriptor.h"
 #include "rpc/credentials.h"
 #include "rpc/node_name.h"
+#include "rpc/small_file.h"
 #include "rpc/socket.h"
 #include "testbed/process_supervisor.h"
 

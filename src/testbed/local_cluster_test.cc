@@ -3,7 +3,7 @@
 #include <csignal>
 #include <thread>
 
-#include "rpc/file_descriptor.h"
+#include "rpc/small_file.h"
 #include "rpc/socket.h"
 #include "rpc/test_cluster.h"
 #include "testbed/cluster_control.h"

@@ -8,7 +8,7 @@
 #include <thread>
 #include <vector>
 
-#include "rpc/file_descriptor.h"
+#include "base/file_descriptor.h"
 
 namespace coreset {
 

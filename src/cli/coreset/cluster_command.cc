@@ -9,10 +9,10 @@
 #include <set>
 
 #include "base/error.h"
+#include "base/file_descriptor.h"
 #include "cli/coreset/commands.h"
 #include "cli/coreset/interrupt.h"
 #include "cli/coreset/wait_for_stop.h"
-#include "rpc/file_descriptor.h"
 #include "testbed/cluster_control.h"
 
 namespace coreset {

@@ -29,6 +29,7 @@ class FileStream final : public arrow::io::OutputStream {
     try {
       file_.append_bytes({static_cast<const char*>(data), static_cast<std::size_t>(size_bytes)});
     } catch (const Error& error) {
+      failure_ = std::current_exception();
       return arrow::Status::IOError(error.what());
     }
     position_ += size_bytes;
@@ -39,10 +40,14 @@ class FileStream final : public arrow::io::OutputStream {
   [[nodiscard]] bool closed() const override { return false; }
 
   void commit() { file_.commit(); }
+  void rethrow_failure() const {
+    if (failure_) std::rethrow_exception(failure_);
+  }
 
  private:
   OutputFile file_;
   std::int64_t position_ = 0;
+  std::exception_ptr failure_;
 };
 
 // Streams record batches to one file, and holds at most one row group in memory.
@@ -81,6 +86,7 @@ class TableWriter {
   }
 
   void check_status(const arrow::Status& status) const {
+    stream_->rethrow_failure();
     if (!status.ok()) throw Error(ErrorCode::kUnavailable, "cannot write {}: {}", path_.string(), status.message());
   }
 

@@ -1,4 +1,4 @@
-// Parquet output. Each file replaces `path` atomically once complete. I/O errors throw kUnavailable.
+// Parquet output. Each file replaces `path` atomically once complete. I/O errors throw as in OutputFile.
 #pragma once
 
 #include <cstdint>

@@ -4,11 +4,10 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <cerrno>
 #include <mutex>
-#include <system_error>
 
 #include "base/error.h"
+#include "base/file_descriptor.h"
 #include "storage/job_store/connection_pool.h"
 #include "storage/job_store/database.h"
 
@@ -118,20 +117,13 @@ class SqliteDatabase final : public Database {
       : path_(std::move(path)), vfs_name_(std::move(vfs_name)) {
     // A separate file, because closing any descriptor of the database would drop SQLite's own POSIX locks.
     const std::string lock_path = std::filesystem::weakly_canonical(path_).string() + ".lock";
-    lock_descriptor_ = open(lock_path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
-    if (lock_descriptor_ < 0) {
-      throw Error(ErrorCode::kUnavailable, "cannot open job store lock (path={}): {}", lock_path,
-                  std::generic_category().message(errno));
+    lock_file_ = FileDescriptor(open(lock_path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+    if (!lock_file_.is_open()) {
+      throw Error(ErrorCode::kUnavailable, "cannot open job store lock (path={}): {}", lock_path, describe_errno());
     }
     // Results can hold exact rows, so a new file is private; SQLite gives its log the same mode. If this fails, the
     // file exists already or SQLite reports the cause.
     mknod(path_.c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0);
-  }
-
-  ~SqliteDatabase() override {
-    readers_.close_idle_connections();
-    writer_.reset();
-    close(lock_descriptor_);
   }
 
   // BEGIN IMMEDIATE locks the whole database, so no finer lock is needed.
@@ -140,7 +132,7 @@ class SqliteDatabase final : public Database {
   }
 
   ProcessLock try_lock_process() override {
-    return flock(lock_descriptor_, LOCK_EX | LOCK_NB) == 0 ? ProcessLock::kAcquired : ProcessLock::kHeldByOther;
+    return flock(lock_file_.get(), LOCK_EX | LOCK_NB) == 0 ? ProcessLock::kAcquired : ProcessLock::kHeldByOther;
   }
 
   void run_transaction(Access access, const std::function<void(Transaction&)>& body) override {
@@ -157,7 +149,7 @@ class SqliteDatabase final : public Database {
  private:
   std::filesystem::path path_;
   std::string vfs_name_;
-  int lock_descriptor_ = -1;
+  FileDescriptor lock_file_;  // Declared before the connections, so that it is closed after them.
   std::mutex writer_mutex_;
   // Stays open after an error. Reopening would replay the log and expose a commit whose sync has failed.
   std::unique_ptr<SqliteConnection> writer_;
