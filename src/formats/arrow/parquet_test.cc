@@ -127,6 +127,17 @@ TEST_F(ParquetTest, CoresetRoundTripsAcrossRowGroupsWithItsMetadata) {
   EXPECT_EQ(metadata->key_value_metadata()->Get("versions").ValueOr(""), "[1]");
 }
 
+TEST_F(ParquetTest, FullDiskWhileWritingIsResourceExhausted) {
+  try {
+    CoresetWriter writer("/dev/full", 100, {});
+    writer.append_rows(Matrix(1000, 100, 1), std::vector<double>(1000, 1));
+    writer.commit();
+    FAIL() << "expected an error";
+  } catch (const Error& error) {
+    EXPECT_EQ(error.get_code(), ErrorCode::kResourceExhausted) << error.what();
+  }
+}
+
 TEST_F(ParquetTest, CentersKeepTheirIdsAndSizes) {
   write_centers_parquet(get_file_path(), std::vector<std::int64_t>{4, 9}, Matrix(2, 1, 0.5F), std::vector{10.0, 20.0},
                         {});

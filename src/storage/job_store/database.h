@@ -36,7 +36,7 @@ class Transaction {
                                       std::initializer_list<SqlParameter> parameters = {}) = 0;
 };
 
-// The SQL that differs between back ends.
+// The SQL and the limits that differ between back ends.
 struct SqlDialect {
   // An expression for the database's clock.
   std::string_view unix_time_ms;
@@ -46,6 +46,8 @@ struct SqlDialect {
   std::string_view shared_row_lock;
   // A statement that excludes other transactions that run it.
   std::string_view lock_schema;
+  // The largest binary value that can be both written and read.
+  std::size_t max_value_size_bytes = 0;
 };
 
 enum class Access : std::uint8_t { kRead, kWrite };

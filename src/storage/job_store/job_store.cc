@@ -207,6 +207,11 @@ std::vector<proto::JobRecord> JobStore::list_unreleased_jobs() {
 }
 
 void JobStore::store_blob(const std::string& job_id, const std::string& key, std::string_view value) {
+  const std::size_t max_size_bytes = database_.get_dialect().max_value_size_bytes;
+  check_argument(
+      value.size() <= max_size_bytes,
+      "cannot store blob key={}: size_bytes={}, but this job store holds at most {}; lower k or raise epsilon", key,
+      value.size(), max_size_bytes);
   const std::int64_t checksum = compute_sql_checksum(value);
   run_fenced_transaction([&](Transaction& transaction) {
     transaction.execute(

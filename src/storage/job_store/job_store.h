@@ -44,6 +44,7 @@ class JobStore {
   [[nodiscard]] std::vector<proto::JobRecord> list_unreleased_jobs();
 
   // Stores or replaces a blob. Throws kCancelled if the job's state is final, so a committed result never changes.
+  // Throws kInvalidArgument if the database could not return a value of this size.
   void store_blob(const std::string& job_id, const std::string& key, std::string_view value);
   [[nodiscard]] std::optional<std::string> load_blob(const std::string& job_id, const std::string& key);
   // Deletes the blobs of a job in a final state, except those of its result.

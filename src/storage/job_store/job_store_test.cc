@@ -5,6 +5,8 @@
 #include <future>
 #include <thread>
 
+#include "base/buffer.h"
+#include "base/bytes.h"
 #include "base/runtime.h"
 #include "storage/job_store/lease.h"
 #include "storage/job_store/testing/error_matchers.h"
@@ -267,6 +269,14 @@ TEST_P(JobStoreTest, EpochRisesAfterRestoreFromBackupAndAfterClockStepsBack) {
   EXPECT_EQ(acquire_lease(*database, "first", 0ms).epoch, kFutureEpoch + 1);
 }
 
+TEST_P(JobStoreTest, BlobThatCouldNotBeReadBackIsRefused) {
+  store->insert_job(make_record("job"));
+  // The pages are never touched.
+  const Buffer<char> value(GetParam() == "sqlite" ? 1'000'000'000 : 1 << 29);
+  EXPECT_THAT([&] { store->store_blob("job", "result", view_bytes(value)); },
+              throws_error(ErrorCode::kInvalidArgument, "lower k or raise epsilon"));
+}
+
 TEST_P(JobStoreTest, UnknownSchemaVersionIsRefused) {
   run_statement("UPDATE schema_version SET version = 99");
   EXPECT_THAT([&] { return acquire_lease(*database, "first", 1h); },
@@ -307,6 +317,18 @@ TEST_P(PostgresqlJobStoreTest, SessionWaitsForSynchronousReplicasAtEveryConfigur
       EXPECT_EQ(row.get_string(1), "session");
     });
   }
+}
+
+TEST_P(PostgresqlJobStoreTest, ValuesAreReadableWhateverTheConfiguredOutputFormat) {
+  const std::string options = connection_string + " options='-c bytea_output=escape'";
+  open_postgresql_database(options)->run_transaction(Access::kRead, [&](Transaction& transaction) {
+    EXPECT_EQ(transaction.execute("SELECT CAST($1 AS BYTEA)", {SqlBytes{"a\xff"}}).at(0).get_string(0), "a\xff");
+  });
+}
+
+TEST_P(PostgresqlJobStoreTest, CorruptionIsDataLossAndNotAnOutage) {
+  EXPECT_THAT([&] { run_statement("DO $$ BEGIN RAISE 'invalid page' USING ERRCODE = 'data_corrupted'; END $$"); },
+              throws_error(ErrorCode::kDataLoss, "invalid page"));
 }
 
 TEST_P(PostgresqlJobStoreTest, ReconnectsAfterServerCrash) {

@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <array>
 #include <pqxx/pqxx>
 #include <span>
@@ -11,6 +12,10 @@ namespace {
 
 constexpr pqxx::oid kByteaType = 17;
 constexpr pqxx::oid kBigintType = 20;
+// The server accepts 1 GiB, but returns a value in hexadecimal, in a message of at most that size.
+constexpr std::size_t kMaxValueSizeBytes = 536'000'000;
+// The SQLSTATE codes data_corrupted and index_corrupted.
+constexpr std::array<std::string_view, 2> kCorruptionStates{"XX001", "XX002"};
 
 // These detect a server that has vanished, and select the primary if the connection string lists several hosts.
 constexpr auto kConnectionParameters = std::to_array<std::pair<const char*, const char*>>({
@@ -26,9 +31,11 @@ constexpr auto kConnectionParameters = std::to_array<std::pair<const char*, cons
 //
 // A commit at level `local` does not wait for synchronous replicas. Any other level is set for the session too, so that
 // reloading the server's configuration cannot lower it.
+//
+// libpqxx decodes binary values only from hexadecimal.
 constexpr const char* kSessionSettings =
     "SET idle_in_transaction_session_timeout = '3s'; SET transaction_timeout = '30s';"
-    "SET client_min_messages = error; SET default_transaction_isolation = 'read committed';"
+    "SET bytea_output = hex; SET client_min_messages = error; SET default_transaction_isolation = 'read committed';"
     "SELECT set_config('synchronous_commit', CASE WHEN level IN ('off', 'local') THEN 'on' ELSE level END, false)"
     " FROM current_setting('synchronous_commit') AS level";
 
@@ -81,7 +88,8 @@ class PostgresqlDatabase final : public Database {
     return {.unix_time_ms = "CAST(EXTRACT(EPOCH FROM clock_timestamp()) * 1000 AS BIGINT)",
             .exclusive_row_lock = "FOR UPDATE",
             .shared_row_lock = "FOR KEY SHARE",
-            .lock_schema = "SELECT pg_advisory_xact_lock(hashtext('coreset job store'))"};
+            .lock_schema = "SELECT pg_advisory_xact_lock(hashtext('coreset job store'))",
+            .max_value_size_bytes = kMaxValueSizeBytes};
   }
 
   ProcessLock try_lock_process() override { return ProcessLock::kUnsupported; }
@@ -98,6 +106,9 @@ class PostgresqlDatabase final : public Database {
     } catch (const pqxx::disk_full& failure) {
       throw Error(ErrorCode::kResourceExhausted, "cannot use PostgreSQL job store: {}", failure.what());
     } catch (const pqxx::failure& failure) {
+      if (std::ranges::contains(kCorruptionStates, failure.sqlstate())) {
+        throw Error(ErrorCode::kDataLoss, "cannot use PostgreSQL job store: {}", failure.what());
+      }
       // A server restart breaks every connection.
       readers_.close_idle_connections();
       writers_.close_idle_connections();

@@ -16,6 +16,8 @@ namespace {
 
 // Writers of this process queue on a mutex, so only another program, such as a backup, causes this wait.
 constexpr int kBusyTimeoutMs = 5000;
+// SQLite limits a whole row to 10^9 bytes.
+constexpr std::size_t kMaxValueSizeBytes = 999'000'000;
 
 ErrorCode translate_status(int status) {
   switch (status) {
@@ -128,7 +130,9 @@ class SqliteDatabase final : public Database {
 
   // BEGIN IMMEDIATE locks the whole database, so no finer lock is needed.
   [[nodiscard]] SqlDialect get_dialect() const override {
-    return {.unix_time_ms = "CAST(unixepoch('subsec') * 1000 AS INTEGER)", .lock_schema = "SELECT 1"};
+    return {.unix_time_ms = "CAST(unixepoch('subsec') * 1000 AS INTEGER)",
+            .lock_schema = "SELECT 1",
+            .max_value_size_bytes = kMaxValueSizeBytes};
   }
 
   ProcessLock try_lock_process() override {
