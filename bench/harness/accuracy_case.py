@@ -63,7 +63,7 @@ def _evaluate_by_ascent(case: Case, points: FloatArray, output: JobOutput, cache
     errors = {"job centers": compute_ratio(compute_cost(output.points, centers, output.weights), cost) - 1}
     for family, sign in (("minimized by gradient steps", -1), ("maximized by gradient steps", 1)):
         if case.step_count:
-            errors[family] = adversary.ascend(centers, sign, case.step_count).error
+            errors[family] = adversary.anneal(centers, sign, case.step_count).error
     baseline_cost = (
         _compute_baseline_cost(case, points, adversary.data, cache_directory) if case.baseline_run_count else np.inf
     )

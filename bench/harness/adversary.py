@@ -7,15 +7,20 @@ worst error.
 from dataclasses import dataclass
 
 import numpy as np
-from scipy.spatial.distance import pdist, squareform
+from scipy.spatial.distance import cdist
 
-from harness.arrays import FloatArray, compute_squared_norms
+from harness.arrays import FloatArray, IndexArray, compute_squared_norms
 from harness.baseline import fit_centers
-from harness.cell_index import CellIndex
+from harness.cell_index import CellIndex, ClusterMoments
 from harness.oracle import assign_rows, compute_ratio
 from harness.product import JobOutput
 
 RELOCATION_COUNT = 6
+MOMENTUM = 0.8
+# Initial values in cluster radii. They decay linearly to 0.
+ASCENT_STEP_SIZE, ANNEALING_STEP_SIZE, ANNEALING_NOISE = 0.15, 0.12, 0.25
+# A center is idle below these shares of the mean cluster's rows and cost.
+IDLE_WEIGHT_SHARE, IDLE_COST_SHARE = 0.1, 0.3
 
 
 @dataclass(frozen=True)
@@ -24,6 +29,32 @@ class Candidate:
 
     centers: FloatArray
     error: float
+
+
+def _compute_radii(moments: ClusterMoments) -> FloatArray:
+    """Returns a column of each cluster's root mean squared distance."""
+    return np.sqrt(moments.costs / np.maximum(moments.weights, 1))[:, None]
+
+
+def _compute_directions(expected: ClusterMoments, actual: ClusterMoments, ratio: float) -> FloatArray:
+    """Returns the gradient of the error with respect to each center, at unit length or 0."""
+    gradient = ratio * expected.residual_sums - actual.residual_sums
+    norms = np.sqrt(compute_squared_norms(gradient))
+    return gradient / np.where(norms > 0, norms, 1)[:, None]
+
+
+def _estimate_removal_costs(centers: FloatArray, weights: FloatArray, indexes: IndexArray) -> FloatArray:
+    """Returns the cost of moving all rows of each center in `indexes` to the nearest other center."""
+    distances = cdist(centers[indexes], centers, "sqeuclidean")
+    distances[np.arange(len(indexes)), indexes] = np.inf
+    return np.asarray(weights[indexes] * distances.min(axis=1))
+
+
+def _find_idle_centers(centers: FloatArray, moments: ClusterMoments) -> IndexArray:
+    """Returns the centers with few rows whose removal would add little cost."""
+    indexes = np.flatnonzero(moments.weights < IDLE_WEIGHT_SHARE * moments.weights.mean())
+    removal_costs = _estimate_removal_costs(centers, moments.weights, indexes)
+    return indexes[np.flatnonzero(removal_costs < IDLE_COST_SHARE * moments.costs.mean())]
 
 
 class Adversary:
@@ -61,16 +92,10 @@ class Adversary:
         best = select_best(*map(probe_start, [job_centers, *starts]))
         for _ in range(RELOCATION_COUNT if k > 1 else 0):
             best = select_best(best, probe_start(self._remove_centers(best.centers)))
-        return select_best(
-            best,
-            self.ascend(best.centers, sign, step_count, step_size=0.07, momentum=0.9),
-            self.ascend(job_centers, sign, step_count),
-        )
+        return select_best(self.anneal(best.centers, sign, step_count), self.ascend(job_centers, sign, step_count))
 
-    def ascend(
-        self, centers: FloatArray, sign: int, step_count: int, step_size: float = 0.15, momentum: float = 0.8
-    ) -> Candidate:
-        """Gradient ascent with momentum. A center's step starts at step_size cluster radii and decays to 0."""
+    def ascend(self, centers: FloatArray, sign: int, step_count: int) -> Candidate:
+        """Gradient ascent with momentum, on each center's normalized gradient."""
         best = self.evaluate_centers(centers)
         velocity = np.zeros(centers.shape)
         for step in range(step_count):
@@ -81,12 +106,41 @@ class Adversary:
             if not np.isfinite(ratio):
                 break
             if step == 0:
-                radii = np.sqrt(expected.costs / np.maximum(expected.weights, 1))
-            gradient = ratio * expected.residual_sums - actual.residual_sums
-            norms = np.sqrt(compute_squared_norms(gradient))
-            velocity = momentum * velocity + gradient * (radii / np.where(norms > 0, norms, 1))[:, None]
-            centers = centers + sign * step_size * (1 - step / step_count) * velocity
+                radii = _compute_radii(expected)
+            velocity = MOMENTUM * velocity + radii * _compute_directions(expected, actual, ratio)
+            centers = centers + sign * ASCENT_STEP_SIZE * (1 - step / step_count) * velocity
         return best
+
+    def anneal(self, centers: FloatArray, sign: int, step_count: int) -> Candidate:
+        """Nesterov ascent on gradients at randomly displaced centers, which moves idle centers into costly clusters.
+
+        The displacement smooths the error of discrete data.
+        """
+        best = self.evaluate_centers(centers)
+        radii = _compute_radii(self.data.compute_moments(centers))
+        velocity = np.zeros(centers.shape)
+        for step in range(step_count):
+            decay = 1 - step / step_count
+            noise = ANNEALING_NOISE * radii * self._draw_directions(centers)
+            probe = centers + decay * (ANNEALING_STEP_SIZE * MOMENTUM * velocity + noise)
+            expected, actual = self.data.compute_moments(probe), self.coreset.compute_moments(probe)
+            ratio = compute_ratio(actual.total_cost, expected.total_cost)
+            if sign * (ratio - 1) > sign * best.error:
+                best = Candidate(probe, ratio - 1)
+            if not np.isfinite(ratio) or expected.total_cost == 0:
+                break
+            velocity = MOMENTUM * velocity + sign * radii * _compute_directions(expected, actual, ratio)
+            centers = centers + ANNEALING_STEP_SIZE * decay * velocity
+            if step % 5 == 0 and decay > 0.2:
+                idle = _find_idle_centers(centers, expected)
+                sources = self._random.choice(len(centers), len(idle), p=expected.costs / expected.total_cost)
+                centers[idle] = centers[sources] + 0.3 * radii[sources] * self._draw_directions(centers[idle])
+                radii[idle], velocity[idle] = radii[sources], 0
+        return best
+
+    def _draw_directions(self, centers: FloatArray) -> FloatArray:
+        """Returns a random vector per center, with a mean squared norm of 1."""
+        return self._random.normal(0, centers.shape[1] ** -0.5, centers.shape)
 
     def _add_centers(self, centers: FloatArray) -> FloatArray:
         """Fills the set to k by splitting clusters where the coreset's variance, weight^2 * cost, is concentrated."""
@@ -100,8 +154,7 @@ class Adversary:
 
     def _remove_centers(self, centers: FloatArray) -> FloatArray:
         """Removes a tenth of the centers at random, preferring those with few rows or a near neighbor."""
-        distances = squareform(pdist(centers, "sqeuclidean"))
-        np.fill_diagonal(distances, np.inf)
-        removal_costs = self.data.compute_moments(centers).weights * distances.min(axis=1)
+        weights = self.data.compute_moments(centers).weights
+        removal_costs = _estimate_removal_costs(centers, weights, np.arange(len(centers)))
         ranking = np.argsort(removal_costs * self._random.exponential(size=len(centers)))
         return centers[ranking[max(1, len(centers) // 10) :]]
