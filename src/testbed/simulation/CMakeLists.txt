@@ -13,6 +13,9 @@ target_link_options(coreset_simulation INTERFACE
   LINKER:--wrap=_ZNSt18condition_variable4waitERSt11unique_lockISt5mutexE
   LINKER:--wrap=_ZNSt28__atomic_futex_unsigned_base19_M_futex_wait_untilEPjjbNSt6chrono8durationIlSt5ratioILl1ELl1EEEENS2_IlS3_ILl1ELl1000000000EEEE)
 
-add_executable(simulate program/main.cc)
-set_target_properties(simulate PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
-target_link_libraries(simulate PRIVATE coreset_simulation CLI11::CLI11)
+foreach(program simulate count-survived-faults)
+  string(REPLACE - _ source_name ${program})
+  add_executable(${program} program/${source_name}.cc)
+  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  target_link_libraries(${program} PRIVATE coreset_simulation CLI11::CLI11)
+endforeach()

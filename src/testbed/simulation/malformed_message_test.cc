@@ -1,12 +1,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
-#include <spdlog/spdlog.h>
 
 #include "base/message.h"
-#include "base/parallel.h"
 #include "rpc/job_log.h"
 #include "storage/job_store/testing/error_matchers.h"
-#include "testbed/simulation/cluster.h"
+#include "testbed/simulation/scenario.h"
 
 namespace coreset {
 namespace {
@@ -64,39 +62,11 @@ void mutate_message(std::string& bytes, RandomStream& random) {
   bytes = message.SerializeAsString();
 }
 
-// Runs `client` in a task of a cluster that holds the workload's rows.
-void run_cluster(std::uint32_t workload_index, const std::function<void(Scheduler&, SimulatedCluster&)>& client) {
-  set_thread_count(1);
-  spdlog::set_level(spdlog::level::off);
-  const Workload workload = make_workload(workload_index);
-  Scheduler scheduler(0, false);
-  SimulatedCluster cluster(scheduler, workload);
-  scheduler.start_task([&] {
-    cluster.ingest_initial_rows();
-    client(scheduler, cluster);
-    cluster.kill_all_processes();
-  });
-  ASSERT_TRUE(scheduler.run_tasks(10'000'000));
-}
-
-proto::JobRecord run_job(Scheduler& scheduler, SimulatedCluster& cluster) {
-  proto::JobRecord job;
-  cluster.call_leader([&](CoordinatorProcess& leader) {
-    job = leader.get_lifecycle().submit_job(cluster.get_workload().parameters, "");
-  });
-  while (!job.is_released()) {
-    scheduler.sleep_for(Milliseconds(1000));
-    cluster.call_leader(
-        [&](CoordinatorProcess& leader) { job = leader.get_store().get_job(job.specification().job_id()); });
-  }
-  return job;
-}
-
 // TLS protects messages in transit, so only a faulty node sends a damaged one. Damage that leaves a message valid
 // cannot be detected; any other must end the job with an error, and no node may crash, hang or be left unusable.
 TEST(MalformedMessageTest, JobWithOneDamagedMessageEndsAndLeavesTheClusterUsable) {
   const std::vector<std::string> operations{"pin", "draw", "count", "reference", "sample", "anchors", "part", "refine"};
-  run_cluster(2, [&](Scheduler& scheduler, SimulatedCluster& cluster) {
+  run_cluster(make_workload(2), [&](Scheduler& scheduler, SimulatedCluster& cluster) {
     const std::string expected_digest = run_job(scheduler, cluster).result().digest();
     std::size_t rejected_count = 0;
     for (std::uint64_t seed = 0; seed < 96; ++seed) {
@@ -125,7 +95,7 @@ TEST(MalformedMessageTest, JobWithOneDamagedMessageEndsAndLeavesTheClusterUsable
 }
 
 TEST(MalformedMessageTest, UnparsableOrEmptyRequestIsRefused) {
-  run_cluster(0, [](Scheduler&, SimulatedCluster& cluster) {
+  run_cluster(make_workload(0), [](Scheduler&, SimulatedCluster& cluster) {
     proto::RelayRequest empty_request;  // The epoch has the same field number in a SiteRequest.
     empty_request.set_epoch(1);
     for (const char* node : {"region0/relay0", "region0/site0"}) {
@@ -138,7 +108,7 @@ TEST(MalformedMessageTest, UnparsableOrEmptyRequestIsRefused) {
 }
 
 TEST(MalformedMessageTest, RelayRefusesOperationsThatItsLogDoesNotSupport) {
-  run_cluster(0, [](Scheduler& scheduler, SimulatedCluster& cluster) {
+  run_cluster(make_workload(0), [](Scheduler& scheduler, SimulatedCluster& cluster) {
     proto::RelayLogEntry setup;
     proto::JobSetup& job = *setup.mutable_setup()->mutable_job();
     job.set_k(2);

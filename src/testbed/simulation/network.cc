@@ -69,6 +69,9 @@ void Network::serve_request(ServerProcess& server, Exchange& exchange) {
     exchange.error_code = error.get_code();
     exchange.reply = error.what();
   }
+  if (hooks_.observe_reply && server.is_alive()) {
+    hooks_.observe_reply(exchange.call, exchange.error_code ? std::string() : exchange.reply);
+  }
   server.pass_fault_point("reply");
   if (!exchange.is_duplicate) count_bytes(exchange.call, exchange.reply.size() + kFramingBytes);
 }

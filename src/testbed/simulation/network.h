@@ -41,6 +41,8 @@ class Network {
   struct Hooks {
     // Called as each call starts.
     std::function<MessageFault(const CallRecord&)> choose_fault;
+    // Called with each reply that a live server is about to send. An error reply is empty.
+    std::function<void(const CallRecord&, const std::string& reply)> observe_reply;
     // Called with each payload that the coordinator is about to receive.
     std::function<void(const CallRecord&, const std::string& payload)> observe_payload;
     // Called with each request and each reply that is not an error.

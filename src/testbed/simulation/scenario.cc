@@ -1,0 +1,46 @@
+#include "testbed/simulation/scenario.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cstdlib>
+#include <limits>
+
+#include "algorithm/job_plan.h"
+#include "base/parallel.h"
+
+namespace coreset {
+
+void run_cluster(const Workload& workload, const std::function<void(Scheduler&, SimulatedCluster&)>& client) {
+  constexpr std::uint64_t kMaxSwitchCount = 10'000'000;
+  set_thread_count(1);
+  spdlog::set_level(spdlog::level::off);
+  limit_message_rows_for_testing(std::numeric_limits<std::uint32_t>::max());
+  Scheduler scheduler(0, false);
+  SimulatedCluster cluster(scheduler, workload);
+  scheduler.start_task([&] {
+    cluster.ingest_initial_rows();
+    client(scheduler, cluster);
+    cluster.kill_all_processes();
+  });
+  if (!scheduler.run_tasks(kMaxSwitchCount)) {
+    // Tasks that wait for each other cannot be unwound.
+    fmt::print(stderr, "deadlock or livelock at time_ms={}\n", scheduler.get_time().count());
+    std::_Exit(1);
+  }
+}
+
+proto::JobRecord run_job(Scheduler& scheduler, SimulatedCluster& cluster) {
+  const std::string idempotency_key = std::to_string(scheduler.get_time().count());
+  proto::JobRecord job;
+  cluster.call_leader([&](CoordinatorProcess& leader) {
+    job = leader.get_lifecycle().submit_job(cluster.get_workload().parameters, idempotency_key);
+  });
+  while (!job.is_released()) {
+    scheduler.sleep_for(Milliseconds(1000));
+    cluster.call_leader(
+        [&](CoordinatorProcess& leader) { job = leader.get_store().get_job(job.specification().job_id()); });
+  }
+  return job;
+}
+
+}  // namespace coreset

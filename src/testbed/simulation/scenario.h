@@ -1,0 +1,18 @@
+#pragma once
+
+#include <functional>
+
+#include "proto/job_record.pb.h"
+#include "testbed/simulation/cluster.h"
+
+// Support for scripted runs of the simulated cluster, as opposed to seeded ones.
+namespace coreset {
+
+// Runs `client` in a task of a cluster that holds the workload's rows. Ends the process on a deadlock or a livelock.
+// Changes the process's thread count, log level and message sizes.
+void run_cluster(const Workload& workload, const std::function<void(Scheduler&, SimulatedCluster&)>& client);
+
+// Submits the workload's job, and returns its record once it has been released.
+proto::JobRecord run_job(Scheduler& scheduler, SimulatedCluster& cluster);
+
+}  // namespace coreset
