@@ -155,6 +155,21 @@ std::string RelayJob::compute_payload(const proto::RelayRequest& request, const 
   return summary.refine_centers(log.center_updates).SerializeAsString();
 }
 
+void RelayJob::limit_payload(const proto::RelayRequest& request, proto::RelayReply& reply) {
+  const std::lock_guard lock(payload_mutex_);
+  const std::uint64_t size_bytes = reply.payload().size();
+  const std::uint64_t counted_bytes = request.payload_byte_limit() > 0 ? size_bytes : 0;
+  if (request.session_id() == session_id_) {
+    payload_byte_limit_ = std::max(payload_byte_limit_, request.payload_byte_limit());
+  }
+  if (size_bytes > request.max_payload_bytes() || sent_payload_bytes_ + counted_bytes > payload_byte_limit_) {
+    reply.set_payload_size_bytes(size_bytes);
+  } else {
+    sent_payload_bytes_ += counted_bytes;
+  }
+  reply.set_sent_payload_bytes(sent_payload_bytes_);
+}
+
 proto::RelayReply RelayJob::handle_request(const proto::RelayRequest& request) {
   proto::RelayReply reply;
   reply.set_session_id(session_id_);
@@ -170,11 +185,11 @@ proto::RelayReply RelayJob::handle_request(const proto::RelayRequest& request) {
   if (log) {
     try {
       reply.set_payload(compute_payload(request, *log));
-      if (reply.payload().size() > request.max_payload_bytes()) reply.set_payload_size_bytes(reply.payload().size());
     } catch (const BlockedRequest& blocked) {
       *reply.mutable_blockage() = blocked.blockage;
     }
   }
+  limit_payload(request, reply);
   *reply.mutable_site_traffic() = client_.get_traffic();
   return reply;
 }

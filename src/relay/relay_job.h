@@ -35,6 +35,8 @@ class RelayJob {
   // Returns nothing if the log lacks entries before the request's. Requires log_mutex_.
   [[nodiscard]] std::optional<LogView> merge_log(const proto::LogSuffix& suffix);
   [[nodiscard]] std::string compute_payload(const proto::RelayRequest& request, const LogView& log);
+  // Replaces a payload that the request's limits do not permit with its size.
+  void limit_payload(const proto::RelayRequest& request, proto::RelayReply& reply);
   [[nodiscard]] proto::VersionList pin_versions(SiteAccess& access, const proto::PinRequest& request);
   [[nodiscard]] proto::DrawReply draw_candidates(SiteAccess& access, const LogView& log,
                                                  const proto::DrawRequest& request);
@@ -45,6 +47,10 @@ class RelayJob {
 
   std::uint64_t session_id_;
   SiteClient client_;
+
+  std::mutex payload_mutex_;
+  std::uint64_t payload_byte_limit_ = 0;
+  std::uint64_t sent_payload_bytes_ = 0;
 
   std::mutex log_mutex_;
   std::set<std::uint64_t> call_ids_;

@@ -6,7 +6,6 @@ namespace coreset {
 namespace {
 
 constexpr std::size_t kMaxIdleConnectionsPerServer = 32;
-// A request that is sent twice must still fit compute_call_byte_bound.
 constexpr std::uint64_t kMaxRepeatedBytes = 2048;
 
 }  // namespace
@@ -55,7 +54,8 @@ void ConnectionPool::run_exchange(const NodeConfig& server, const ExchangeOption
       if (error.get_code() != ErrorCode::kUnavailable) throw;
       // They have probably failed too, and each would cost a timeout.
       close_idle_connections(description);
-      if (is_reused && added.received == 0 && added.sent <= kMaxRepeatedBytes && !connection->socket.has_timed_out()) {
+      if (options.may_repeat && is_reused && added.received == 0 && added.sent <= kMaxRepeatedBytes &&
+          !connection->socket.has_timed_out()) {
         continue;
       }
       throw Error(ErrorCode::kUnavailable, "cannot reach {}: {}", description, error.what());

@@ -17,6 +17,8 @@ namespace coreset {
 struct ExchangeOptions {
   Milliseconds progress_timeout{};
   std::stop_token stop_token;
+  // The first attempt may have been served, so a caller that accounts for every reply must not set this.
+  bool may_repeat = false;
 };
 
 // Persistent client connections to the nodes of a cluster. Thread-safe.
@@ -30,7 +32,7 @@ class ConnectionPool {
   // `server`. Adds the bytes that the socket carried to `byte_count`, also when it throws.
   //
   // A pooled connection that the server has closed is replaced unnoticed. If that shows only after a small request has
-  // been written, as after a reboot, `exchange` is called again with a new connection.
+  // been written, as after a reboot, and options.may_repeat is set, `exchange` is called again with a new connection.
   //
   // Throws kUnavailable, naming the server, if the connection fails, and kCancelled. Other exceptions of `exchange`
   // propagate unchanged.

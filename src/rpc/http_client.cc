@@ -35,16 +35,17 @@ HttpResponse HttpClient::send_request(const NodeConfig& node, const HttpRequest&
   HttpResponse response;
   ByteCount byte_count;
   try {
-    state_->run_exchange(node, {.progress_timeout = options.progress_timeout, .stop_token = options.stop_token},
-                         byte_count, [&](HttpConnection& connection) {
-                           connection.write_request(header, request.body);
-                           response = connection.read_response_header();
-                           if (options.body_sink && response.status / 100 == 2) {
-                             connection.stream_body(sink);
-                           } else {
-                             response.body = connection.read_body(kMaxBufferedBodyBytes);
-                           }
-                         });
+    state_->run_exchange(
+        node, {.progress_timeout = options.progress_timeout, .stop_token = options.stop_token, .may_repeat = true},
+        byte_count, [&](HttpConnection& connection) {
+          connection.write_request(header, request.body);
+          response = connection.read_response_header();
+          if (options.body_sink && response.status / 100 == 2) {
+            connection.stream_body(sink);
+          } else {
+            response.body = connection.read_body(kMaxBufferedBodyBytes);
+          }
+        });
   } catch (const SinkFailure& failure) {
     std::rethrow_exception(failure.exception);
   }

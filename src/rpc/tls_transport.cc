@@ -44,7 +44,6 @@ TlsTransport::TlsTransport(const ClusterConfig& config, const NodeConfig& client
 std::string TlsTransport::call(const std::string& node, std::string_view request, const CallOptions& options,
                                ByteCount& byte_count) {
   byte_count.request_state = RequestState::kUnsent;
-  byte_count.was_repeated = false;
   const auto server = servers_.find(node);
   if (server == servers_.end()) {
     throw Error(ErrorCode::kUnavailable,
@@ -58,7 +57,6 @@ std::string TlsTransport::call(const std::string& node, std::string_view request
   HttpResponse response;
   pool_.run_exchange(server->second, {.progress_timeout = progress_timeout_, .stop_token = options.stop_token},
                      byte_count, [&](HttpConnection& connection) {
-                       byte_count.was_repeated = byte_count.request_state == RequestState::kSent;
                        byte_count.request_state = RequestState::kSent;
                        connection.write_request({.method = "POST", .target = request_target_}, request);
                        response = read_final_response(connection, node, options.max_reply_bytes);

@@ -21,8 +21,6 @@ struct ByteCount {
   std::uint64_t received = 0;
   // Of the last call that added to the counts.
   RequestState request_state = RequestState::kUnsent;
-  // Whether that call sent its request again after a connection closed, so that another process may have answered.
-  bool was_repeated = false;
 };
 
 struct CallOptions {

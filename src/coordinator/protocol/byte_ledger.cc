@@ -1,6 +1,7 @@
 #include "coordinator/protocol/byte_ledger.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/message.h"
 
@@ -12,6 +13,8 @@ constexpr const char* kLedgerKey = "ledger";
 constexpr const char* kUnconfirmedStep = "unconfirmed";
 // Reserved ahead in the stored ledger, so that a small call needs no write.
 constexpr std::uint64_t kHeadroomBytes = 64 << 10;
+// A call that uses the PayloadAccount always needs a write, which a smaller payload does not justify.
+constexpr std::uint64_t kMinAccountedPayloadBytes = kHeadroomBytes / 2;
 
 std::uint64_t sum_traffic(const proto::SiteTraffic& traffic) {
   std::uint64_t size_bytes = 0;
@@ -20,6 +23,14 @@ std::uint64_t sum_traffic(const proto::SiteTraffic& traffic) {
 }
 
 std::uint64_t subtract_saturating(std::uint64_t left, std::uint64_t right) { return left - std::min(left, right); }
+
+// Returns how many of reservation.payload_bytes the call received, and how many more the relay may have sent.
+std::pair<std::uint64_t, std::uint64_t> split_payload(const ByteReservation& reservation, const CallOutcome& outcome) {
+  if (outcome.reply != nullptr) return {std::min(reservation.payload_bytes, outcome.reply->payload().size()), 0};
+  if (outcome.bytes.request_state != RequestState::kSent) return {0, 0};
+  const std::uint64_t unanswered_bytes = std::min(reservation.payload_bytes, outcome.lost_bytes);
+  return {reservation.payload_bytes - unanswered_bytes, unanswered_bytes};
+}
 
 }  // namespace
 
@@ -63,6 +74,7 @@ void ByteLedger::add_session_bytes(LinkTable& links, const Account& account) {
   }
   add_link_bytes(links, account, true, kUnconfirmedStep,
                  {.received = account.get_charged_site_bytes() - account.get_reported_site_bytes()});
+  add_link_bytes(links, account, false, kUnconfirmedStep, {.received = account.payloads.bound_unreceived_bytes(false)});
 }
 
 void ByteLedger::load_stored() {
@@ -74,6 +86,7 @@ void ByteLedger::load_stored() {
   for (const proto::RelayAccount& stored_account : stored.accounts()) {
     Account& account = accounts_[stored_account.relay()];
     account.stored = stored_account;
+    account.payloads = PayloadAccount(stored_account.payloads());
     account.unanswered_limit = account.get_reported_site_bytes() + stored_account.unconfirmed_site_bytes();
     account.durable_limit = account.unanswered_limit;
     add_link_bytes(links_, account, false, kUnconfirmedStep, {.received = stored_account.unconfirmed_link_bytes()});
@@ -107,7 +120,9 @@ ByteBudget ByteLedger::sum_bytes(bool includes_reservations) const {
     add_bytes(link.downstream_bytes() + link.upstream_bytes(), link.is_cross_region());
   for (const auto& [relay, account] : accounts_) {
     add_bytes(includes_reservations ? account.get_reserved_site_bytes() : account.get_charged_site_bytes(), false);
-    if (includes_reservations) add_bytes(account.reserved_link_bytes, account.stored.is_cross_region());
+    add_bytes(account.payloads.bound_unreceived_bytes(includes_reservations) +
+                  (includes_reservations ? account.reserved_link_bytes : 0),
+              account.stored.is_cross_region());
   }
   return sums;
 }
@@ -121,12 +136,18 @@ std::optional<ByteReservation> ByteLedger::reserve_bytes(const std::string& rela
   // Each call to an unknown session may reach another process, so only one of them can be given a limit.
   const bool may_call_sites = account.stored.session_id() != 0 || (demand.may_start_session && granted_bytes == 0);
   const std::uint64_t min_site_bytes = may_call_sites ? demand.min_site_bytes : 0;
+  const std::uint64_t payload_bytes =
+      account.stored.session_id() != 0 && demand.payload_bytes >= kMinAccountedPayloadBytes ? demand.payload_bytes : 0;
+  PayloadAccount payloads = account.payloads;
+  const std::uint64_t payload_byte_limit = payload_bytes > 0 ? payloads.open_call(payload_bytes) : 0;
+  const std::uint64_t link_bytes = demand.link_bytes - payload_bytes + payloads.bound_unreceived_bytes(true) -
+                                   account.payloads.bound_unreceived_bytes(true);
   const std::uint64_t required_bytes =
-      demand.link_bytes + subtract_saturating(std::min(min_site_bytes, budget_.total), granted_bytes);
+      link_bytes + subtract_saturating(std::min(min_site_bytes, budget_.total), granted_bytes);
   const std::uint64_t free_bytes = subtract_saturating(reservable_bytes_.total, sums.total);
   if (required_bytes > free_bytes ||
       (account.stored.is_cross_region() &&
-       demand.link_bytes > subtract_saturating(reservable_bytes_.cross_region, sums.cross_region))) {
+       link_bytes > subtract_saturating(reservable_bytes_.cross_region, sums.cross_region))) {
     if (sums.total > sum_bytes(false).total) return std::nullopt;
     throw Error(ErrorCode::kResourceExhausted,
                 "job_id={} stopped at its byte budget: required_bytes={} with total={} of {} and cross_region={} of {} "
@@ -135,13 +156,19 @@ std::optional<ByteReservation> ByteLedger::reserve_bytes(const std::string& rela
   }
   // Concurrent calls need their share of what remains. A relay that gets too little asks again.
   const std::uint64_t site_bytes =
-      std::max(min_site_bytes, std::min(demand.site_bytes, granted_bytes + (free_bytes - demand.link_bytes) / 2));
-  ByteReservation reservation{relay, account.stored.session_id(), demand.link_bytes,
-                              may_call_sites ? reported_bytes + site_bytes : 0};
-  account.reserved_link_bytes += reservation.link_bytes;
+      std::max(min_site_bytes, std::min(demand.site_bytes, granted_bytes + (free_bytes - link_bytes) / 2));
+  ByteReservation reservation{.relay = relay,
+                              .session_id = account.stored.session_id(),
+                              .link_bytes = demand.link_bytes,
+                              .site_byte_limit = may_call_sites ? reported_bytes + site_bytes : 0,
+                              .payload_bytes = payload_bytes,
+                              .payload_byte_limit = payload_byte_limit};
+  account.payloads = payloads;
+  account.reserved_link_bytes += reservation.link_bytes - payload_bytes;
   account.open_limits.insert(reservation.site_byte_limit);
   const std::uint64_t link_exposure = account.link_bytes + account.reserved_link_bytes;
-  if (link_exposure > account.durable_link_bytes || reservation.site_byte_limit > account.durable_limit) {
+  if (payload_bytes > 0 || link_exposure > account.durable_link_bytes ||
+      reservation.site_byte_limit > account.durable_limit) {
     account.durable_link_bytes = link_exposure + kHeadroomBytes;
     account.durable_limit = std::max(account.get_charged_site_bytes(), *account.open_limits.rbegin() + kHeadroomBytes);
     ++required_version_;
@@ -154,7 +181,10 @@ std::optional<ByteReservation> ByteLedger::reserve_bytes(const std::string& rela
 void ByteLedger::replace_session(Account& account, std::uint64_t session_id) {
   account.unanswered_limit = account.get_reserved_site_bytes();
   is_upper_bound_ |= account.unanswered_limit > account.get_reported_site_bytes();
+  account.payloads = PayloadAccount(account.payloads.make_stored());
+  is_upper_bound_ |= account.payloads.bound_unreceived_bytes(false) > 0;
   add_session_bytes(links_, account);
+  account.payloads = {};
   account.stored.set_session_id(session_id);
   account.stored.clear_session_traffic();
   account.open_limits.clear();
@@ -166,17 +196,23 @@ std::uint64_t ByteLedger::settle_call(const ByteReservation& reservation, const 
                                       const CallOutcome& outcome) {
   const std::lock_guard lock(mutex_);
   Account& account = accounts_.at(reservation.relay);
-  const ByteCount bytes{.sent = outcome.bytes.sent, .received = outcome.bytes.received + outcome.lost_bytes};
-  account.reserved_link_bytes -= reservation.link_bytes;
+  const proto::RelayReply* reply = outcome.reply;
+  // The limits of a call to a replaced session have been charged already, and its reply must not revive that session.
+  const bool is_current = reservation.session_id == account.stored.session_id();
+  const auto [received_payload_bytes, unanswered_payload_bytes] = split_payload(reservation, outcome);
+  const ByteCount bytes{.sent = outcome.bytes.sent,
+                        .received = subtract_saturating(outcome.bytes.received + outcome.lost_bytes,
+                                                        unanswered_payload_bytes + received_payload_bytes)};
+  account.reserved_link_bytes -= reservation.link_bytes - reservation.payload_bytes;
   account.link_bytes += bytes.sent + bytes.received;
   add_link_bytes(links_, account, false, step, bytes);
   is_upper_bound_ |= outcome.lost_bytes > 0;
 
-  // The limit of a call to a replaced session has been charged already, and its reply must not revive that session.
-  const proto::RelayReply* reply = outcome.reply;
-  if (reservation.session_id == account.stored.session_id()) {
+  if (is_current) {
+    account.payloads.close_call(reservation.payload_bytes, received_payload_bytes, unanswered_payload_bytes);
+    add_link_bytes(links_, account, false, step, {.received = received_payload_bytes});
     account.open_limits.extract(reservation.site_byte_limit);
-    if (outcome.bytes.was_repeated || (reply == nullptr && outcome.bytes.request_state != RequestState::kUnsent)) {
+    if (reply == nullptr && outcome.bytes.request_state != RequestState::kUnsent) {
       account.unanswered_limit = std::max(account.unanswered_limit, reservation.site_byte_limit);
     }
     if (reply != nullptr && reply->session_id() != reservation.session_id)
@@ -184,6 +220,7 @@ std::uint64_t ByteLedger::settle_call(const ByteReservation& reservation, const 
   }
   if (reply == nullptr || reply->session_id() != account.stored.session_id()) return 0;
 
+  account.payloads.record_report(reply->sent_payload_bytes());
   if (outcome.has_finished_sites) account.unanswered_limit = 0;
   is_upper_bound_ |= reply->site_traffic().is_upper_bound();
   // Replies may arrive out of order.
@@ -207,6 +244,7 @@ void ByteLedger::store_if_outdated() {
         std::min(account.durable_link_bytes, account.link_bytes + account.reserved_link_bytes + kHeadroomBytes);
     account.durable_limit = std::min(account.durable_limit, account.get_reserved_site_bytes() + kHeadroomBytes);
     proto::RelayAccount& copy = *stored.add_accounts() = account.stored;
+    *copy.mutable_payloads() = account.payloads.make_stored();
     copy.set_unconfirmed_link_bytes(subtract_saturating(account.durable_link_bytes, account.link_bytes));
     copy.set_unconfirmed_site_bytes(std::max(account.durable_limit, account.get_reserved_site_bytes()) -
                                     account.get_reported_site_bytes());

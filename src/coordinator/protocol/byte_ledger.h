@@ -10,6 +10,7 @@
 
 #include "algorithm/budget.h"
 #include "coordinator/job_context.h"
+#include "coordinator/protocol/payload_account.h"
 #include "proto/protocol.pb.h"
 #include "rpc/transport.h"
 
@@ -18,6 +19,7 @@ namespace coreset {
 // What one call to a relay needs.
 struct ByteDemand {
   std::uint64_t link_bytes = 0;      // Between coordinator and relay.
+  std::uint64_t payload_bytes = 0;   // The part of link_bytes that only the reply's payload can use.
   std::uint64_t site_bytes = 0;      // An estimate, between the relay and its sites.
   std::uint64_t min_site_bytes = 0;  // With less, the relay is known to make no progress.
   // Whether a relay whose session is unknown may call sites. That saves a round trip, but if the call fails, its
@@ -32,6 +34,9 @@ struct ByteReservation {
   std::uint64_t link_bytes = 0;
   // On the session's cumulative site bytes, so that repeated and concurrent calls do not add up.
   std::uint64_t site_byte_limit = 0;
+  // The part of link_bytes that the session's PayloadAccount covers, and that account's limit. Both may be 0.
+  std::uint64_t payload_bytes = 0;
+  std::uint64_t payload_byte_limit = 0;
 };
 
 // How a call ended.
@@ -77,7 +82,8 @@ class ByteLedger {
     [[nodiscard]] std::uint64_t get_charged_site_bytes() const;
     [[nodiscard]] std::uint64_t get_reserved_site_bytes() const;
 
-    proto::RelayAccount stored;    // The unconfirmed bytes are set only in copies.
+    proto::RelayAccount stored;    // The unconfirmed bytes and the payloads are set only in copies.
+    PayloadAccount payloads;       // Of the current session. The next three exclude its bytes.
     std::uint64_t link_bytes = 0;  // Settled since the ledger was loaded.
     std::uint64_t reserved_link_bytes = 0;
     std::uint64_t durable_link_bytes = 0;  // The stored ledger covers link_bytes up to this value.

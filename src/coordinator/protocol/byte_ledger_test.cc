@@ -50,6 +50,27 @@ class ByteLedgerTest : public testing::Test {
 
   void open_session(std::uint64_t session_id) { answer_call(reserve_site_bytes(0), session_id, 0, false); }
 
+  ByteReservation reserve_payload(std::uint64_t payload_bytes) {
+    return ledger_->reserve_bytes("remote", {.link_bytes = payload_bytes + 1000, .payload_bytes = payload_bytes})
+        .value();
+  }
+
+  // `sent_payload_bytes` is the session's cumulative count.
+  void receive_payload(const ByteReservation& reservation, std::uint64_t size_bytes, std::uint64_t sent_payload_bytes) {
+    proto::RelayReply reply;
+    reply.set_session_id(reservation.session_id);
+    reply.set_payload(std::string(size_bytes, 'x'));
+    reply.set_sent_payload_bytes(sent_payload_bytes);
+    ledger_->settle_call(reservation, "coreset",
+                         {.bytes = {100, 200 + size_bytes, RequestState::kAnswered}, .reply = &reply});
+  }
+
+  void lose_reply(const ByteReservation& reservation, std::uint64_t received_bytes = 0) {
+    ledger_->settle_call(reservation, "coreset",
+                         {.bytes = {100, received_bytes, RequestState::kSent},
+                          .lost_bytes = reservation.link_bytes - 100 - received_bytes});
+  }
+
   proto::JobProgress get_progress() {
     proto::JobProgress progress;
     ledger_->fill_progress(progress);
@@ -103,17 +124,6 @@ TEST_F(ByteLedgerTest, RepeatedCrashesAndLostCallsChargeOneSiteLimit) {
   expect_total_near(35 * kMegabyte, 10 * kSlackBytes);
 }
 
-TEST_F(ByteLedgerTest, SessionLostDuringRepeatedRequestIsChargedItsLimit) {
-  open_session(1);
-  proto::RelayReply reply;
-  reply.set_session_id(2);
-  ledger_->settle_call(reserve_site_bytes(20 * kMegabyte), "sample",
-                       {.bytes = {.request_state = RequestState::kAnswered, .was_repeated = true}, .reply = &reply});
-
-  expect_total_near(20 * kMegabyte);
-  EXPECT_TRUE(get_progress().bytes_are_upper_bound());
-}
-
 TEST_F(ByteLedgerTest, LostSessionIsChargedItsLimit) {
   open_session(1);
   ledger_->settle_call(reserve_site_bytes(20 * kMegabyte), "sample", {.bytes = kUnansweredCall});
@@ -122,6 +132,53 @@ TEST_F(ByteLedgerTest, LostSessionIsChargedItsLimit) {
 
   expect_total_near(38 * kMegabyte);
   EXPECT_TRUE(get_progress().bytes_are_upper_bound());
+}
+
+TEST_F(ByteLedgerTest, PayloadsWithoutFaultsAreCountedExactly) {
+  open_session(1);
+  const ByteReservation first = reserve_payload(4 * kMegabyte);
+  const ByteReservation second = reserve_payload(4 * kMegabyte);
+  receive_payload(second, kMegabyte, 2 * kMegabyte);
+  receive_payload(first, kMegabyte, kMegabyte);
+  ledger_->flush();
+  restart_ledger();
+
+  EXPECT_EQ(second.payload_byte_limit, 8 * kMegabyte);
+  EXPECT_EQ(get_progress().bytes().cross_region(), 2 * kMegabyte + 900);
+  EXPECT_FALSE(get_progress().bytes_are_upper_bound());
+}
+
+TEST_F(ByteLedgerTest, RepeatedCrashesAndLostCallsChargeOnePayloadLimit) {
+  open_session(1);
+  for (int crash = 0; crash < 10; ++crash) {
+    lose_reply(reserve_payload(4 * kMegabyte));
+    EXPECT_EQ(reserve_payload(4 * kMegabyte).payload_byte_limit, 4 * kMegabyte);
+    restart_ledger();
+  }
+
+  expect_total_near(4 * kMegabyte, 10 * kSlackBytes);
+  EXPECT_TRUE(get_progress().bytes_are_upper_bound());
+}
+
+TEST_F(ByteLedgerTest, LostPayloadsThatTheRelayReportsStayCharged) {
+  open_session(1);
+  for (std::uint64_t round = 1; round <= 4; ++round) {
+    lose_reply(reserve_payload(kMegabyte), kMegabyte / 4);
+    receive_payload(reserve_payload(2 * kMegabyte), kMegabyte, 2 * round * kMegabyte);
+  }
+
+  expect_total_near(8 * kMegabyte);
+}
+
+TEST_F(ByteLedgerTest, PayloadOfReplacedSessionIsChargedOnce) {
+  open_session(1);
+  const ByteReservation late_call = reserve_payload(4 * kMegabyte);
+  open_session(2);
+  receive_payload(late_call, 3 * kMegabyte, 3 * kMegabyte);
+
+  expect_total_near(4 * kMegabyte);
+  EXPECT_TRUE(get_progress().bytes_are_upper_bound());
+  EXPECT_EQ(reserve_payload(kMegabyte).payload_byte_limit, kMegabyte);
 }
 
 TEST_F(ByteLedgerTest, CallThatWasNeverSentChargesNoSiteBytes) {

@@ -170,11 +170,13 @@ std::optional<proto::RelayReply> RegionClient::attempt_call(const std::string& s
   request.set_max_payload_bytes(call.payload_bytes);
   const ByteReservation reservation =
       wait_for_reservation(relay, {.link_bytes = compute_call_byte_bound(request.ByteSizeLong() + max_reply_bytes),
+                                   .payload_bytes = call.payload_bytes,
                                    .site_bytes = call.site_bytes,
                                    .min_site_bytes = retry.min_site_bytes,
                                    .may_start_session = request.has_pin()});
   request.set_session_id(reservation.session_id);
   request.set_site_byte_limit(reservation.site_byte_limit);
+  request.set_payload_byte_limit(reservation.payload_byte_limit);
 
   retry.attempt_time = operation_.dependencies.runtime.get_monotonic_time();
   ByteCount bytes;

@@ -19,3 +19,11 @@ foreach(program simulate count-survived-faults)
   set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   target_link_libraries(${program} PRIVATE coreset_simulation CLI11::CLI11)
 endforeach()
+
+# Each test uses one thread, so they run in several processes.
+set_tests_properties(simulation_test PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=6;GTEST_SHARD_INDEX=0")
+foreach(shard_index RANGE 1 5)
+  add_test(NAME simulation_test_${shard_index} COMMAND simulation_test)
+  set_tests_properties(simulation_test_${shard_index}
+    PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=6;GTEST_SHARD_INDEX=${shard_index}")
+endforeach()
