@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <limits>
 
 #include "base/error.h"
 #include "codec/modulo_codec.h"
@@ -26,8 +25,6 @@ constexpr std::size_t kMaxExactReservoirDimension = 32;
 constexpr std::size_t kMaxExactCoresetDimension = 16;
 constexpr std::size_t kPageValueCount = std::size_t{4} << 20;
 constexpr std::size_t kPartValueCount = std::size_t{12} << 20;
-
-std::size_t max_message_row_count = std::numeric_limits<std::uint32_t>::max();
 
 std::uint64_t count_rows(std::size_t k, double rows_per_center) {
   return static_cast<std::uint64_t>(
@@ -53,6 +50,11 @@ void validate_parameters(std::uint64_t k, double epsilon) {
 JobPlan::JobPlan(const proto::JobSetup& setup)
     : JobPlan(JobShape{
           .row_count = setup.row_count(), .dimension = setup.dimension(), .k = setup.k(), .epsilon = setup.epsilon()}) {
+  const std::size_t max_message_row_count = setup.max_message_row_count();
+  if (max_message_row_count == 0) return;
+  sample_page_row_count = std::min(sample_page_row_count, max_message_row_count);
+  part_row_count = std::min(part_row_count, max_message_row_count);
+  solver_row_count = std::min(solver_row_count, 4 * max_message_row_count);
 }
 
 JobPlan::JobPlan(const JobShape& shape) : dimension(shape.dimension), k(shape.k), epsilon(shape.epsilon) {
@@ -90,10 +92,6 @@ JobPlan::JobPlan(const JobShape& shape) : dimension(shape.dimension), k(shape.k)
   residual_row_size_bytes =
       distortion == 0 ? exact_row_size_bytes
                       : get_row_size(get_max_residual_size(part_row_count, dimension, anchor_count, distortion));
-
-  sample_page_row_count = std::min(sample_page_row_count, max_message_row_count);
-  part_row_count = std::min(part_row_count, max_message_row_count);
-  solver_row_count = std::min(solver_row_count, 4 * max_message_row_count);
 }
 
 CellPrecision choose_cell_precision(const JobPlan& plan, const CellStructure& structure) {
@@ -113,7 +111,5 @@ CellPrecision choose_cell_precision(const JobPlan& plan, const CellStructure& st
 CellPrecision choose_coincident_precision(const JobPlan& plan) {
   return {.row_fraction = 1.0 / 3, .relative_distortion = plan.tier_distortions[1]};
 }
-
-void limit_message_rows_for_testing(std::size_t row_count) { max_message_row_count = row_count; }
 
 }  // namespace coreset

@@ -57,9 +57,6 @@ inline constexpr std::size_t kTierCount = 8;
 // The finest that a whole cell gets. Only coincident rows and rows that stand for many samples get finer ones.
 inline constexpr std::size_t kDensestCellTier = 3;
 
-// Lets a small job have several pages and parts. Applies to every later JobPlan of this process.
-void limit_message_rows_for_testing(std::size_t row_count);
-
 // The sizes that every node derives from a job's shape. Only is_reservoir_exact depends on the row count.
 struct JobPlan {
   explicit JobPlan(const JobShape& shape);

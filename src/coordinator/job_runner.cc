@@ -141,7 +141,8 @@ proto::VersionList JobRunner::pin_versions(const proto::VersionList& recorded, c
 
 proto::JobResult JobRunner::compute_result(const proto::VersionList& versions, const SourceJob* source) {
   const proto::JobSpecification& specification = state_->specification;
-  const proto::JobSetup job = describe_job(specification.parameters(), versions);
+  proto::JobSetup job = describe_job(specification.parameters(), versions);
+  job.set_max_message_row_count(state_->dependencies.max_message_row_count);
   state_->ledger.set_budget(derive_budget(specification, versions));
   JobOperation operation(specification, state_->dependencies, state_->ledger, state_->progress);
   const proto::JobKind kind = specification.parameters().kind();

@@ -22,6 +22,8 @@ struct JobDependencies {
   // Relays and sites reject requests whose epoch is below the highest that they have seen.
   std::uint64_t epoch = 0;
   std::stop_token stop_token;
+  // See ClusterLimits.
+  std::uint32_t max_message_row_count = 0;
 };
 
 // Runs the protocol for one job. After a crash, a new runner with the same context resumes from the job's blobs.

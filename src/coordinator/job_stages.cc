@@ -75,12 +75,13 @@ bool JobLifecycle::advance_job(const std::string& job_id) {
 void JobLifecycle::run_stage(ActiveJob& job, const proto::JobRecord& record) {
   const auto create_runner = [&] {
     if (job.get_runner()) return;
-    job.set_runner(std::make_shared<JobRunner>(record.specification(),
-                                               JobDependencies{.transport = transport_,
-                                                               .runtime = runtime_,
-                                                               .context = job.context,
-                                                               .epoch = store_.get_epoch(),
-                                                               .stop_token = job.stop_source.get_token()}));
+    job.set_runner(std::make_shared<JobRunner>(
+        record.specification(), JobDependencies{.transport = transport_,
+                                                .runtime = runtime_,
+                                                .context = job.context,
+                                                .epoch = store_.get_epoch(),
+                                                .stop_token = job.stop_source.get_token(),
+                                                .max_message_row_count = config_.limits.max_message_row_count}));
   };
   if (is_final_state(record.state())) {
     store_.delete_checkpoints(job.job_id);

@@ -5,7 +5,6 @@
 #include <cstdlib>
 #include <optional>
 
-#include "algorithm/job_plan.h"
 #include "base/parallel.h"
 #include "coordinator/api_json.h"
 #include "testbed/simulation/invariants.h"
@@ -15,7 +14,6 @@ namespace {
 
 // The longest run takes about a tenth of this.
 constexpr std::uint64_t kMaxSwitchCount = 1'000'000;
-constexpr std::size_t kMessageRowCount = 500;
 constexpr Milliseconds kPollInterval{500};
 // Longer than any message stays in the network, and than any relay waits for its sites.
 constexpr Milliseconds kDrainTime{120'000};
@@ -291,7 +289,6 @@ const FaultFreeResult& get_fault_free_result(std::uint32_t workload_index, bool 
 SimulationReport run_simulation(std::uint64_t seed, bool prints_trace) {
   set_thread_count(1);
   spdlog::set_level(spdlog::level::off);
-  limit_message_rows_for_testing(kMessageRowCount);
   const auto workload_index = static_cast<std::uint32_t>(seed % kWorkloadCount);
   const FaultFreeResult& fault_free = get_fault_free_result(workload_index, false);
   if (!fault_free.violations.empty()) return {.violations = fault_free.violations};

@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::uint64_t kClusterCount = 6;
 constexpr std::uint64_t kIngestRowCount = 200;
+constexpr std::uint32_t kMessageRowCount = 500;
 
 class WorkloadRows final : public RowSource {
  public:
@@ -71,6 +72,7 @@ Workload make_workload(std::uint32_t index) {
   workload.parameters.set_site_timeout_seconds(kDefaultSiteTimeoutSeconds);
   workload.config.coordinators = {{.name = "coordinator", .role = NodeRole::kCoordinator}};
   workload.config.limits.max_concurrent_jobs = 1 + random.draw_index(2);
+  workload.config.limits.max_message_row_count = kMessageRowCount;
 
   std::uint64_t total_share = 0;
   const std::uint64_t region_count = 1 + random.draw_index(3);
