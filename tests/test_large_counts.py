@@ -1,13 +1,20 @@
 """Counts beyond the exact range of float32 and of 32-bit integers."""
 
+import json
+import os
+import shutil
+from dataclasses import replace
+from pathlib import Path
+
 import numpy as np
 import pytest
 
-from harness.datasets import Dataset
-from harness.evaluation import MAX_COST_RATIO, check_output
+from coreset import LocalCluster
+from harness.data_kinds import generate_dataset
+from harness.datasets import Dataset, Shape
+from harness.evaluation import MAX_COST_RATIO, check_output, evaluate_output
 from harness.oracle import compute_cost
-from harness.product import DEFAULT_EPSILON, run_command, run_job
-from harness.workload import ReferenceSample
+from harness.product import BINARY_DIRECTORY, DEFAULT_EPSILON, read_output, run_command, run_job
 
 
 def test_weights_beyond_float32_range_are_exact(run_dataset):
@@ -47,18 +54,27 @@ def test_rows_after_2_to_the_31_values_of_one_file_are_clustered(tmp_path):
 
 
 @pytest.mark.large
-def test_more_than_2_to_the_32_rows_are_counted_and_sampled(tmp_path):
-    """The rows are generated on read, but their sketches and per-row state need over 100 GB of disk."""
-    row_count, k = 2**32 + 12_345, 4
-    input_directory = tmp_path / "input"
-    run_command("generate", on_read=True, rows=row_count, dimension=2, k=k, sites=16, output_directory=input_directory)
+def test_more_than_2_to_the_32_rows_are_counted_and_sampled(tmp_path, monkeypatch):
+    """All sites have the same rows and share their files by hard links. The job's per-row state needs 35 GB of disk."""
+    site_count, k = 128, 8
+    rows = generate_dataset("outlier_site", Shape(2**25 + 123, 2, k), seed=0).points
+    np.save(tmp_path / "rows.npy", rows)
+    monkeypatch.setenv("CORESET_PROGRAM", str(BINARY_DIRECTORY / "coreset"))
 
-    output = run_job(input_directory, tmp_path / "output", k=k, site_timeout_seconds=600)
+    with LocalCluster(tmp_path / "cluster", site_count=site_count, region_count=1, thread_count=2) as cluster:
+        config, sites = cluster.config_path, cluster.site_names
+        nodes = json.loads(run_command("cluster", "status", directory=config.parent, json=True))["nodes"]
+        stores = {node["name"]: Path(node["directory"]) for node in nodes if node["role"] == "site"}
+        run_command("ingest", tmp_path / "rows.npy", config=config, site=sites[0])
+        (dataset_directory,) = stores[sites[0]].rglob("dataset-*")
+        for site in sites[1:]:
+            link_directory = stores[site] / dataset_directory.relative_to(stores[sites[0]])
+            shutil.copytree(dataset_directory, link_directory, copy_function=os.link)
+            run_command("site-accept", config=config, site=site)
+        job = json.loads(run_command("submit", config=config, k=k, site_timeout_seconds=3600, wait=True, json=True))
+        run_command("fetch", job["job_id"], config=config, output_directory=tmp_path / "output")
 
-    assert check_output(output, row_count, k) == []
-    reference = ReferenceSample(input_directory, data_seed=0)
-    job = reference.measure_costs(output.centers)
-    assert reference.estimate_cost_ratio(job).value <= MAX_COST_RATIO
-    for sample in (job, reference.planted):
-        coreset_cost = compute_cost(output.points, sample.centers, output.weights)
-        assert abs(reference.estimate_coreset_error(coreset_cost, sample).value) <= DEFAULT_EPSILON
+    output = read_output(tmp_path / "output")
+    assert check_output(output, site_count * len(rows), k) == []
+    evaluation = evaluate_output(rows, replace(output, weights=output.weights / site_count), k, attack_step_count=20)
+    assert evaluation.list_violations(DEFAULT_EPSILON) == []
