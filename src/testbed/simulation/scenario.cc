@@ -3,18 +3,16 @@
 #include <spdlog/spdlog.h>
 
 #include <cstdlib>
-#include <limits>
 
-#include "algorithm/job_plan.h"
 #include "base/parallel.h"
 
 namespace coreset {
 
-void run_cluster(const Workload& workload, const std::function<void(Scheduler&, SimulatedCluster&)>& client) {
+void run_cluster(Workload workload, const std::function<void(Scheduler&, SimulatedCluster&)>& client) {
   constexpr std::uint64_t kMaxSwitchCount = 10'000'000;
   set_thread_count(1);
   spdlog::set_level(spdlog::level::off);
-  limit_message_rows_for_testing(std::numeric_limits<std::uint32_t>::max());
+  workload.config.limits.max_message_row_count = 0;
   Scheduler scheduler(0, false);
   SimulatedCluster cluster(scheduler, workload);
   scheduler.start_task([&] {

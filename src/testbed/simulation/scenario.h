@@ -9,8 +9,8 @@
 namespace coreset {
 
 // Runs `client` in a task of a cluster that holds the workload's rows. Ends the process on a deadlock or a livelock.
-// Changes the process's thread count, log level and message sizes.
-void run_cluster(const Workload& workload, const std::function<void(Scheduler&, SimulatedCluster&)>& client);
+// Messages have their production sizes. Changes the process's thread count and log level.
+void run_cluster(Workload workload, const std::function<void(Scheduler&, SimulatedCluster&)>& client);
 
 // Submits the workload's job, and returns its record once it has been released.
 proto::JobRecord run_job(Scheduler& scheduler, SimulatedCluster& cluster);
