@@ -4,14 +4,13 @@ import numpy as np
 import pytest
 
 from harness.application_kinds import APPLICATION_KINDS
-from harness.data_kinds import DATA_KINDS, generate_dataset
+from harness.data_kinds import DATA_KINDS, ZERO_COST_KINDS, generate_dataset
 from harness.datasets import Shape
 from harness.evaluation import ATTACK_STEP_COUNT, check_output, evaluate_output
 from harness.product import DEFAULT_EPSILON
 from harness.structured_kinds import STRUCTURED_KINDS
 
 SEEDS = range(20)
-ZERO_COST_KINDS = ["fewer_distinct_rows_than_k", "one_distinct_row"]
 SEPARATELY_TESTED_KINDS = [
     *ZERO_COST_KINDS,
     *STRUCTURED_KINDS,

@@ -1,65 +1,90 @@
 """The cases behind each table of docs/accuracy.md."""
 
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
 from functools import partial
 
 from harness.accuracy_case import Case
-from harness.data_kinds import DATA_KINDS
+from harness.application_kinds import APPLICATION_KINDS
+from harness.data_kinds import DATA_KINDS, ZERO_COST_KINDS
 from harness.datasets import Shape
 from harness.structured_kinds import STRUCTURED_KINDS
 
-CENTER_KINDS = ("nightly", "overlapping_clusters", "image_patches", "unclustered")
-# The tests compare the first two with their exact answers.
-OMITTED_KINDS = ("fewer_distinct_rows_than_k", "one_distinct_row", "fashion_mnist", *STRUCTURED_KINDS)
-GENERAL_KINDS = [kind for kind in DATA_KINDS if kind not in OMITTED_KINDS]
+DEFAULT_SEED = 900_001  # No test uses it, and no constant of the product was chosen on it.
+OTHER_KINDS = {*ZERO_COST_KINDS, *STRUCTURED_KINDS, *APPLICATION_KINDS, "fashion_mnist"}
+GENERAL_KINDS = [kind for kind in DATA_KINDS if kind not in OTHER_KINDS]
+SWEEP_KINDS = ("unclustered", "nightly", "sphere_16", "sums_of_3_in_3k")
 make_ascent_case = partial(Case, is_full_search=False)
 
-SUITES: dict[str, list[Case]] = {
-    "centers": [
-        make_ascent_case(kind, shape, epsilon, step_count=0)
-        for epsilon in (0.1, 0.05)
-        for shape in (
-            Shape(50_000, 64, 1000),
-            Shape(200_000, 64, 1000),
-            Shape(100_000, 256, 500),
-            Shape(1_000_000, 64, 500),
+
+@dataclass(frozen=True)
+class Row:
+    labels: list[str]
+    cases: list[Case]
+
+
+@dataclass(frozen=True)
+class Table:
+    header: list[str]  # A title for each of a row's labels, then for each of its cases.
+    rows: list[Row]
+
+
+def build_kind_table(kinds: Iterable[str], seed: int) -> Table:
+    columns: dict[str, Callable[..., Case]] = {
+        "A": partial(Case, shape=Shape(240_000, 256, 24)),
+        "B": partial(Case, shape=Shape(240_000, 49, 24)),
+        "C": partial(make_ascent_case, shape=Shape(1_000_000, 64, 100)),
+        "D": partial(make_ascent_case, shape=Shape(400_000, 121, 100), epsilon=0.1),
+    }
+    return Table(
+        ["Data", *columns], [Row([f"`{kind}`"], [make(kind, seed=seed) for make in columns.values()]) for kind in kinds]
+    )
+
+
+def build_sweep_table(kinds: tuple[str, ...], settings: list[tuple[Shape, float]], seed: int) -> Table:
+    rows = [
+        Row(
+            [f"{shape.row_count:,} x {shape.dimension:,}", f"{shape.k:,}", str(epsilon)],
+            [make_ascent_case(kind, shape, epsilon, seed) for kind in kinds],
         )
-        for kind in CENTER_KINDS
-    ],
-    "kinds": [
-        *(Case(kind, Shape(100_000, 256, 24), step_count=100) for kind in GENERAL_KINDS),
-        *(Case(kind, Shape(100_000, 49, 24), 0.1, seed=101, step_count=100) for kind in GENERAL_KINDS),
-        *(Case("fashion_mnist", Shape(k=17), epsilon, step_count=100) for epsilon in (0.05, 0.1)),
-    ],
-    "parameters": [
-        make_ascent_case(kind, shape, epsilon, step_count=step_count, baseline_run_count=baseline_run_count)
-        for kind in ("unclustered", "nightly")
-        for shape, epsilon, step_count, baseline_run_count in (
-            *((Shape(200_000, 32, 24), epsilon, 200, 3) for epsilon in (0.2, 0.1, 0.05)),
-            (Shape(1_000_000, 32, 24), 0.02, 100, 3),
-            (Shape(3_000_000, 32, 24), 0.01, 60, 3),
-            *((Shape(200_000, 32, k), 0.05, 200, 3) for k in (1, 2, 5)),
-            (Shape(500_000, 32, 100), 0.05, 100, 3),
-            (Shape(2_000_000, 32, 500), 0.05, 30, 1),
-            *((Shape(200_000, dimension, 24), 0.05, 200, 3) for dimension in (1, 2, 4, 8, 16, 17, 64, 128)),
-            (Shape(100_000, 1024, 24), 0.05, 100, 3),
-        )
-    ],
-    "structure": [
-        *(Case(kind, Shape(100_000, 256, 24), step_count=30) for kind in STRUCTURED_KINDS),
-        *(Case(kind, Shape(100_000, 256, 24)) for kind in ("rank_8_split_16", "rank_32_split_16", "distinct_rows_50k")),
-    ],
-    "20m": [
-        *(make_ascent_case("nightly", Shape(20_000_000, 36, 200), epsilon, step_count=30) for epsilon in (0.05, 0.1)),
-        *(
-            make_ascent_case(
-                "nightly",
-                Shape(20_000_000, 36, 5000),
-                epsilon,
-                step_count=0,
-                baseline_run_count=1,
-                seeding_row_count=1_000_000,
-            )
-            for epsilon in (0.05, 0.1)
-        ),
-    ],
+        for shape, epsilon in settings
+    ]
+    return Table(["Rows x d", "k", "ε", *(f"`{kind}`" for kind in kinds)], rows)
+
+
+def build_fashion_mnist_table(seed: int) -> Table:
+    epsilons = (0.05, 0.1)
+    rows = [
+        Row([str(k)], [Case("fashion_mnist", Shape(70_000, 784, k), epsilon, seed) for epsilon in epsilons])
+        for k in (10, 50)
+    ]
+    return Table(["k", *(f"ε = {epsilon}" for epsilon in epsilons)], rows)
+
+
+SUITES: dict[str, Callable[[int], Table]] = {
+    "general": partial(build_kind_table, GENERAL_KINDS),
+    "applications": partial(build_kind_table, APPLICATION_KINDS),
+    "structure": partial(build_kind_table, STRUCTURED_KINDS),
+    "fashion_mnist": build_fashion_mnist_table,
+    "parameters": partial(
+        build_sweep_table,
+        SWEEP_KINDS,
+        [
+            (Shape(4_000_000, 32, 24), 0.01),
+            (Shape(1_500_000, 32, 24), 0.02),
+            *((Shape(500_000, 32, 100), epsilon) for epsilon in (0.1, 0.13, 0.2, 0.5)),
+            *((Shape(max(240_000, 10_000 * k), 32, k), 0.05) for k in (1, 2, 5, 24, 100)),
+            (Shape(4_000_000, 32, 500), 0.05),
+            *((Shape(240_000, dimension, 24), 0.05) for dimension in (1, 2, 4, 8, 16, 17, 128, 1024)),
+        ],
+    ),
+    "rows_per_center": partial(
+        build_sweep_table,
+        ("unclustered", "nightly", "overlapping_clusters", "image_patches"),
+        [
+            *((Shape(row_count, 64, 1000), 0.05) for row_count in (20_000, 50_000, 200_000, 1_000_000)),
+            *((Shape(row_count, 256, 500), epsilon) for row_count in (25_000, 100_000) for epsilon in (0.05, 0.1)),
+            (Shape(2_400_000, 64, 24), 0.05),
+        ],
+    ),
 }

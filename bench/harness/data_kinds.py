@@ -24,6 +24,8 @@ from harness.product import read_input, run_command
 from harness.structured_kinds import STRUCTURED_KINDS
 
 DATA_KINDS: dict[str, Callable[[Shape, Random], Dataset]] = STRUCTURED_KINDS | APPLICATION_KINDS
+# These have at most k distinct rows.
+ZERO_COST_KINDS = ("fewer_distinct_rows_than_k", "one_distinct_row")
 
 
 def _register_kind(generator: Callable[[Shape, Random], Dataset]) -> Callable[[Shape, Random], Dataset]:

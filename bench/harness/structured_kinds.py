@@ -79,9 +79,9 @@ def generate_one_hot(field_count: int, noise: float, shape: Shape, random: Rando
     return split_unevenly(points, shape.k)
 
 
-def generate_rotated_one_hot(field_count: int, shape: Shape, random: Random) -> Dataset:
+def generate_rotated_one_hot(field_count: int, noise: float, shape: Shape, random: Random) -> Dataset:
     """Rows that are sparse, but not in the basis of their columns."""
-    points = generate_one_hot(field_count, 0, shape, random).points
+    points = generate_one_hot(field_count, noise, shape, random).points
     return split_unevenly(points @ _draw_rotation(random, shape.dimension), shape.k)
 
 
@@ -98,11 +98,17 @@ def generate_sphere(rank: int, shape: Shape, random: Random) -> Dataset:
     return split_unevenly(points / np.linalg.norm(points, axis=1, keepdims=True), shape.k)
 
 
+def generate_one_cluster(rank: int, region_shares: list[float], shape: Shape, random: Random) -> Dataset:
+    """One Gaussian of `rank` dimensions, on one site per region."""
+    site_sizes = [[size] for size in divide_rows(shape.row_count, np.array(region_shares))]
+    return Dataset(_draw_low_rank(rank, shape, random), site_sizes, shape.k)
+
+
 def generate_cheap_regions(shape: Shape, random: Random) -> Dataset:
     """One cluster of rank 16. Three regions hold half of the rows, at a tenth of the first region's radius."""
-    points = _draw_low_rank(16, shape, random)
-    points[shape.row_count // 2 :] *= 0.1
-    return Dataset(points, [[size] for size in divide_rows(shape.row_count, np.array([3.0, 1, 1, 1]))], shape.k)
+    dataset = generate_one_cluster(16, [3, 1, 1, 1], shape, random)
+    dataset.points[shape.row_count // 2 :] *= 0.1
+    return dataset
 
 
 def generate_cheap_cells(shape: Shape, random: Random) -> Dataset:
@@ -137,11 +143,16 @@ STRUCTURED_KINDS: dict[str, Callable[[Shape, Random], Dataset]] = {
     "peaked_subspaces": generate_peaked_subspaces,
     "one_hot_noisy": partial(generate_one_hot, 1, 0.05),
     **{f"one_hot_{count}_fields": partial(generate_one_hot, count, 0) for count in (2, 4, 8)},
-    **{f"rotated_one_hot_{count}_fields": partial(generate_rotated_one_hot, count) for count in (2, 4, 8, 16)},
+    **{f"rotated_one_hot_{count}_fields": partial(generate_rotated_one_hot, count, 0) for count in (2, 4, 8, 16)},
+    "rotated_noisy_3_fields": partial(generate_rotated_one_hot, 3, 0.1),
     **{
-        f"sums_of_{terms}_in_{count}k": partial(generate_token_sums, count, terms) for count, terms in ((3, 3), (10, 4))
+        f"sums_of_{terms}_in_{count}k": partial(generate_token_sums, count, terms)
+        for count, terms in ((3, 3), (10, 4), (10, 8))
     },
-    "sphere_16": partial(generate_sphere, 16),
+    **{f"sphere_{rank}": partial(generate_sphere, rank) for rank in (4, 8, 16)},
+    **{f"rank_{rank}_one_region": partial(generate_one_cluster, rank, [1]) for rank in (8, 32)},
+    "rank_32_dominant_region": partial(generate_one_cluster, 32, [4, 90, 3, 3]),
+    "rank_16_32_regions": partial(generate_one_cluster, 16, [1] * 32),
     "cheap_regions": generate_cheap_regions,
     "cheap_cells": generate_cheap_cells,
     **{f"ulp_{count:g}": partial(generate_ulp_clusters, count) for count in (0.5, 1, 3)},
