@@ -4,28 +4,13 @@ from collections.abc import Iterator
 from itertools import islice
 
 import numpy as np
-from numpy.typing import NDArray
-from scipy.sparse import csr_array
 
 from harness import native
-from harness.arrays import FloatArray, IndexArray, map_parallel, split_rows
+from harness.arrays import FloatArray, IndexArray
 from harness.cell_index import CellIndex
-from harness.oracle import assign_rows
 
 LLOYD_ITERATION_COUNT = 25
 MAX_PROPOSAL_COUNT = 512
-
-
-def _find_improvements(points: FloatArray, costs: FloatArray, centers: FloatArray) -> csr_array:
-    """Returns the (center, row) matrix of those squared distances that are below the row's cost, zeros included."""
-
-    def search_block(block: slice) -> NDArray[np.void]:
-        found = native.find_improvements(points[block], costs[block], centers)
-        found["row_index"] += block.start
-        return found
-
-    found = np.concatenate(list(map_parallel(search_block, split_rows(len(points), max(128, len(centers))))))
-    return csr_array((found["cost"], (found["center_index"], found["row_index"])), (len(centers), len(points)))
 
 
 def _draw_trials(
@@ -39,7 +24,7 @@ def _draw_trials(
     probabilities = weights * costs
     proposals = random.choice(len(points), proposal_count, p=probabilities / probabilities.sum())
     thresholds = random.random(proposal_count) * costs[proposals]
-    matrix = _find_improvements(points, costs, points[proposals].astype(np.float64))
+    matrix = native.find_improvements(points, costs, points[proposals].astype(np.float64))
     for index, proposal in enumerate(proposals):
         if thresholds[index] < costs[proposal]:
             entries = slice(*matrix.indptr[index : index + 2])
@@ -52,7 +37,7 @@ def seed_centers(points: FloatArray, weights: FloatArray | None, k: int, random:
     weights = np.ones(len(points)) if weights is None else weights
     trial_count = 2 + int(np.log(k))
     center_indexes = [random.choice(len(points), p=weights / weights.sum())]
-    costs = assign_rows(points, points[center_indexes])[1]
+    costs = native.find_nearest(points, points[center_indexes].astype(np.float64))[1]
 
     def compute_gain(trial: tuple[int, IndexArray, FloatArray]) -> float:
         _, rows, distances = trial

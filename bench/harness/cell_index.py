@@ -6,7 +6,6 @@ import numpy as np
 
 from harness import native
 from harness.arrays import FloatArray, IndexArray, map_parallel
-from harness.oracle import assign_rows
 
 # A task is a fixed list of blocks, so the sums do not depend on the thread count.
 MAX_BLOCK_ROW_COUNT = 16_384
@@ -29,14 +28,13 @@ class ClusterMoments:
 class CellIndex:
     """Weighted float32 rows, grouped by nearest anchor. It refers to `points` and does not copy them.
 
-    Distances are compared in float32, relative to the anchor. The error of a cost is at most about 1e-6 of the larger
-    of that cost and the anchors' cost, wherever the clusters lie. Passes are fastest for centers near the anchors.
+    Results are exact up to float64 rounding. The anchors affect only the speed, which is best near them.
     """
 
     def __init__(self, points: FloatArray, weights: FloatArray | None, anchors: FloatArray) -> None:
         self._points = np.ascontiguousarray(points, np.float32)
         anchors = np.ascontiguousarray(anchors, np.float64)
-        labels, costs = assign_rows(self._points, anchors)
+        labels, costs = native.find_nearest(self._points, anchors)
         order = np.argsort(labels.astype(np.min_scalar_type(len(anchors))), kind="stable")
         unsorted_cells = np.split(order, np.flatnonzero(np.diff(labels[order])) + 1)
         cells = map_parallel(lambda cell: cell[np.argsort(costs[cell], kind="stable")], unsorted_cells)

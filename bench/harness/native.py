@@ -8,8 +8,9 @@ from typing import Any
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
+from scipy.sparse import csr_array
 
-from harness.arrays import FloatArray, IndexArray
+from harness.arrays import FloatArray, IndexArray, map_parallel, split_rows
 from harness.product import BINARY_DIRECTORY
 
 IMPROVEMENT_TYPE = np.dtype([("center_index", np.int32), ("row_index", np.int32), ("cost", np.float64)])
@@ -41,7 +42,9 @@ def _load_library() -> ctypes.CDLL:
     library = ctypes.CDLL(str(BINARY_DIRECTORY / "libharness_native.so"))
     library.add_moments.argtypes = (_Rows, c_void_p, c_int64, _Centers, _Moments)
     library.add_moments.restype = None
-    library.find_improvements.argtypes = (_Rows, c_void_p, _Centers, c_void_p)
+    library.find_nearest.argtypes = (_Rows, _Centers, c_void_p, c_void_p, c_void_p)
+    library.find_nearest.restype = None
+    library.find_improvements.argtypes = library.find_nearest.argtypes
     library.find_improvements.restype = c_int64
     return library
 
@@ -67,11 +70,28 @@ def compute_moments(rows: FloatArray, blocks: Sequence[Block], centers: FloatArr
     return moments
 
 
-def find_improvements(rows: FloatArray, costs: FloatArray, centers: FloatArray) -> NDArray[np.void]:
-    """Returns records of IMPROVEMENT_TYPE. `costs` has one value per row."""
-    improvements = np.empty(len(rows) * len(centers), IMPROVEMENT_TYPE)
-    rows_view, centers_view = _describe_operands(rows, centers)
-    count = _load_library().find_improvements(
-        rows_view, _get_address(costs, np.float64), centers_view, _get_address(improvements, IMPROVEMENT_TYPE)
-    )
-    return improvements[:count].copy()
+def find_nearest(rows: FloatArray, centers: FloatArray) -> tuple[IndexArray, FloatArray]:
+    """Returns each row's nearest center and its squared distance."""
+    origin, labels, costs = np.median(centers, axis=0), np.empty(len(rows), np.int64), np.empty(len(rows))
+
+    def search_block(block: slice) -> None:
+        addresses = map(_get_address, (origin, labels[block], costs[block]), (np.float64, np.int64, np.float64))
+        _load_library().find_nearest(*_describe_operands(rows[block], centers), *addresses)
+
+    list(map_parallel(search_block, split_rows(len(rows), 128)))
+    return labels, costs
+
+
+def find_improvements(rows: FloatArray, costs: FloatArray, centers: FloatArray) -> csr_array:
+    """Returns the (center, row) matrix of those squared distances that are below the row's cost, zeros included."""
+    origin = np.median(centers, axis=0)
+
+    def search_block(block: slice) -> NDArray[np.void]:
+        buffer = np.empty((block.stop - block.start) * len(centers), IMPROVEMENT_TYPE)
+        addresses = map(_get_address, (origin, costs[block], buffer), (np.float64, np.float64, IMPROVEMENT_TYPE))
+        count = _load_library().find_improvements(*_describe_operands(rows[block], centers), *addresses)
+        buffer["row_index"][:count] += block.start
+        return buffer[:count].copy()
+
+    found = np.concatenate(list(map_parallel(search_block, split_rows(len(rows), max(128, len(centers))))))
+    return csr_array((found["cost"], (found["center_index"], found["row_index"])), (len(centers), len(rows)))

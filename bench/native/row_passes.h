@@ -1,6 +1,7 @@
 // Passes over rows for the accuracy checks. bench/harness/native.py mirrors these declarations.
 //
-// A float32 matrix product selects centers, and every returned value is computed from differences in float64.
+// An 8-bit matrix product gives lower bounds on the distances. Every distance that they do not rule out is computed from
+// differences in float64, so the results are exact up to float64 rounding, on any finite input.
 // The functions are single-threaded, keep no state, and may run concurrently on distinct outputs.
 #pragma once
 
@@ -44,13 +45,18 @@ struct Improvement {
 
 extern "C" {
 
-// Adds the rows of `blocks` to `moments`. A row may go to a center that is not its nearest if the squared distances
-// differ by about 1e-6 of the larger of that squared distance and the one from its anchor.
+// Adds the rows of `blocks` to `moments`.
 void add_moments(Rows rows, const Block* blocks, std::int64_t block_count, Centers centers, Moments moments);
+
+// In the next two functions, `origin` affects only the speed, and should be central among rows and centers.
+
+// Writes each row's nearest center and its squared distance.
+void find_nearest(Rows rows, Centers centers, const double* origin, std::int64_t* labels, double* costs);
 
 // Writes every pair of a center and a row whose squared distance is below costs[row_index], and returns their count.
 // `improvements` must have room for rows.count * centers.count entries.
-std::int64_t find_improvements(Rows rows, const double* costs, Centers centers, Improvement* improvements);
+std::int64_t find_improvements(Rows rows, Centers centers, const double* origin, const double* costs,
+                               Improvement* improvements);
 }
 
 }  // namespace harness
