@@ -27,7 +27,7 @@ def test_oracle_and_cell_index_match_direct_distances(kind):
 
     np.testing.assert_allclose(assign_rows(points, centers)[1], expected_costs, rtol=1e-9)
     moments = CellIndex(points, weights, fit_centers(points, None, 12, random)).compute_moments(centers)
-    np.testing.assert_allclose(moments.total_cost, expected_costs @ weights, rtol=1e-4)
+    np.testing.assert_allclose(moments.total_cost, expected_costs @ weights, rtol=1e-12)
     np.testing.assert_allclose(moments.weights.sum(), weights.sum(), rtol=1e-12)
 
 

@@ -61,7 +61,8 @@ def divide_rows(row_count: int, shares: FloatArray) -> list[int]:
 def split_unevenly(points: FloatArray, k: int, site_count: int = 8, region_count: int = 4) -> Dataset:
     """Gives consecutive rows to sites with Zipf sizes, so that sorted rows make the sites differ."""
     sizes = divide_rows(len(points), compute_zipf_shares(site_count, 1.0))
-    return Dataset(points.astype(np.float32), [sizes[region::region_count] for region in range(region_count)], k)
+    site_sizes = [sizes[region::region_count] for region in range(region_count)]
+    return Dataset(points.astype(np.float32, copy=False), site_sizes, k)
 
 
 def load_fashion_mnist() -> FloatArray:

@@ -75,7 +75,7 @@ def find_nearest(rows: FloatArray, centers: FloatArray) -> tuple[IndexArray, Flo
     origin, labels, costs = np.median(centers, axis=0), np.empty(len(rows), np.int64), np.empty(len(rows))
 
     def search_block(block: slice) -> None:
-        addresses = map(_get_address, (origin, labels[block], costs[block]), (np.float64, np.int64, np.float64))
+        addresses = (array.ctypes.data for array in (origin, labels[block], costs[block]))
         _load_library().find_nearest(*_describe_operands(rows[block], centers), *addresses)
 
     list(map_parallel(search_block, split_rows(len(rows), 128)))
@@ -88,7 +88,7 @@ def find_improvements(rows: FloatArray, costs: FloatArray, centers: FloatArray) 
 
     def search_block(block: slice) -> NDArray[np.void]:
         buffer = np.empty((block.stop - block.start) * len(centers), IMPROVEMENT_TYPE)
-        addresses = map(_get_address, (origin, costs[block], buffer), (np.float64, np.float64, IMPROVEMENT_TYPE))
+        addresses = origin.ctypes.data, _get_address(costs[block], np.float64), buffer.ctypes.data
         count = _load_library().find_improvements(*_describe_operands(rows[block], centers), *addresses)
         buffer["row_index"][:count] += block.start
         return buffer[:count].copy()

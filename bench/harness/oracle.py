@@ -38,7 +38,7 @@ def assign_rows(points: FloatArray, centers: FloatArray) -> tuple[IndexArray, Fl
             block_labels[ambiguous], block_costs[ambiguous] = distances.argmin(axis=1), distances.min(axis=1)
         labels[block], costs[block] = block_labels, block_costs
 
-    list(map_parallel(assign_block, split_rows(len(points), max(4 * dimension, len(centers)))))
+    list(map_parallel(assign_block, split_rows(len(points), max(4 * dimension, 2 * len(centers)))))
     return labels, costs
 
 

@@ -1,8 +1,8 @@
 // Passes over rows for the accuracy checks. bench/harness/native.py mirrors these declarations.
 //
-// An 8-bit matrix product gives lower bounds on the distances. Every distance that they do not rule out is computed from
-// differences in float64, so the results are exact up to float64 rounding, on any finite input.
-// The functions are single-threaded, keep no state, and may run concurrently on distinct outputs.
+// An 8-bit matrix product gives lower bounds on the distances. Every distance that they do not rule out is computed
+// from differences in float64, so the results are exact up to float64 rounding, on any finite input. The functions are
+// single-threaded, keep no state, and may run concurrently on distinct outputs.
 #pragma once
 
 #include <cstdint>
