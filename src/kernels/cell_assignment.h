@@ -11,10 +11,12 @@
 
 namespace coreset {
 
-// Tracks each row's nearest seed (its cell) and cost while seeds are appended.
+// Tracks each row's seed (its cell) and cost while seeds are appended.
 //
-// A row's cost is the minimum over seeds of float(compute_sketch_distance(get_sketch(position), seed) * cost_scale),
-// and its cell is the lowest seed index with that cost. Neither depends on batching, thread count or instruction set.
+// A row's cost is the minimum of float(compute_sketch_distance(get_sketch(position), seed) * cost_scale) over the
+// pivots and the later seeds that apply to the row's pivot (kernels/sketch_pivots.h). Its cell is the lowest index
+// among them with that cost. Both are functions of the row's sketch and the seeds alone: neither depends on other rows,
+// batching, thread count or instruction set.
 // A position is a row's index in sketch order, which differs from row order.
 //
 // Const methods are thread-safe. Costs, cells and draws are defined once there is at least one seed.

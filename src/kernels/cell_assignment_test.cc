@@ -3,10 +3,12 @@
 #include <gtest/gtest.h>
 
 #include <limits>
+#include <ranges>
 
 #include "base/bytes.h"
 #include "base/parallel.h"
 #include "kernels/instruction_set.h"
+#include "kernels/sketch_pivots.h"
 #include "kernels/sketch_test_data.h"
 
 namespace coreset {
@@ -48,16 +50,32 @@ struct TestSite {
   std::vector<Buffer<char>> segment_bytes;
 };
 
+using CostAndCell = std::pair<float, std::uint32_t>;
+
+// Returns each row's cost and cell by a scalar search, and checks the cost's bound against the nearest of all seeds.
+std::vector<CostAndCell> search_scalar(std::span<const Sketch> rows, std::span<const Sketch> seeds, double cost_scale) {
+  const std::size_t pivot_count = std::min(seeds.size(), kPivotCount);
+  const PivotSeedLists seed_lists =
+      pivot_count < kPivotCount
+          ? PivotSeedLists()
+          : list_seeds_by_pivot(seeds.first<kPivotCount>(), seeds.subspan(kPivotCount), cost_scale);
+  std::vector<CostAndCell> results(rows.size(), {std::numeric_limits<float>::infinity(), 0});
+  run_parallel(rows.size(), [&](std::size_t row) {
+    std::vector<float> costs(seeds.size());
+    for (std::size_t seed = 0; seed < seeds.size(); ++seed)
+      costs[seed] = static_cast<float>(compute_sketch_distance(rows[row], seeds[seed]) * cost_scale);
+    CostAndCell& result = results[row];
+    for (std::uint32_t seed = 0; seed < pivot_count; ++seed) result = std::min(result, {costs[seed], seed});
+    for (const std::uint32_t index : seed_lists[result.second])
+      result = std::min(result, {costs[kPivotCount + index], kPivotCount + index});
+    EXPECT_LE(result.first, 36 * (std::ranges::min(costs) + std::numeric_limits<float>::denorm_min())) << "row=" << row;
+  });
+  return results;
+}
+
 // Compares every batching and instruction set with a scalar search.
 void expect_exact_assignment(TestSite& site, std::span<const Sketch> seeds, double cost_scale) {
-  std::vector<std::pair<float, std::uint32_t>> expected(site.sketches.size(),
-                                                        {std::numeric_limits<float>::infinity(), 0});
-  run_parallel(expected.size(), [&](std::size_t row) {
-    for (std::uint32_t seed = 0; seed < seeds.size(); ++seed) {
-      const auto cost = static_cast<float>(compute_sketch_distance(site.sketches[row], seeds[seed]) * cost_scale);
-      if (cost < expected[row].first) expected[row] = {cost, seed};
-    }
-  });
+  const std::vector<CostAndCell> expected = search_scalar(site.sketches, seeds, cost_scale);
   std::vector<double> total_costs;
   for (const InstructionSet instruction_set : list_instruction_sets()) {
     set_instruction_set(instruction_set);
@@ -147,6 +165,30 @@ TEST(CellAssignmentTest, RowsNearCornersOfCubeMatchScalarSearch) {
   }
 }
 
+TEST(CellAssignmentTest, TotalCostIsCloseToThatOfNearestSeeds) {
+  for (const std::string_view kind : kSketchDataKinds) {
+    if (kind == "huge" || kind == "tiny") continue;
+    for (const std::size_t dimension : {2, 48}) {
+      TestSite site(make_sketch_test_rows(kind, 10'000, dimension, 1000));
+      CellAssignment assignment = site.make_assignment();
+      RandomStream random({dimension});
+      std::vector<Sketch> seeds{site.sketches[0]};
+      assignment.add_seeds(seeds);
+      while (seeds.size() < 1500 && assignment.get_total_cost() > 0) {
+        for (std::size_t count = 1 + seeds.size() / 16; count > 0; --count)
+          seeds.push_back(assignment.get_sketch(assignment.draw_position(random.draw_uniform())));
+        assignment.add_seeds(std::span(seeds).subspan(assignment.get_seed_count()));
+      }
+      double nearest_cost = 0;
+      for (const Sketch& row : site.sketches) {
+        nearest_cost += std::ranges::min(
+            seeds | std::views::transform([&](const Sketch& seed) { return compute_sketch_distance(row, seed); }));
+      }
+      EXPECT_LE(assignment.get_total_cost(), 1.1 * nearest_cost) << kind << ", dimension=" << dimension;
+    }
+  }
+}
+
 TEST(CellAssignmentTest, DrawsAreProportionalToCost) {
   TestSite site(make_sketch_test_rows("duplicates", 9000, 4, 20), {100});
   CellAssignment assignment = site.make_assignment();
@@ -163,12 +205,12 @@ TEST(CellAssignmentTest, DrawsAreProportionalToCost) {
 }
 
 TEST(CellAssignmentTest, OneSeedPerDistinctRowGivesZeroCost) {
-  TestSite site(make_sketch_test_rows("duplicates", 6000, 100, 40), {3, 2000});
+  TestSite site(make_sketch_test_rows("duplicates", 40'000, 100, 400), {3, 2000});
   CellAssignment assignment = site.make_assignment();
   assignment.add_seeds(std::span(site.sketches).first(1));
   while (assignment.get_total_cost() > 0)
     assignment.add_seeds(std::vector<Sketch>{assignment.get_sketch(assignment.draw_position(0.5))});
-  EXPECT_EQ(assignment.get_seed_count(), 40);
+  EXPECT_EQ(assignment.get_seed_count(), 400);
   EXPECT_THROW(static_cast<void>(assignment.draw_position(0.5)), Error);
 }
 

@@ -120,20 +120,16 @@ class TileFilter {
                     kRoundingMargin),
         max_seed_norm_(find_max_norm(Arrays(workspace.seeds))),
         seed_mean_(compute_mean(Arrays(workspace.seeds))) {
-    workspace.group_scores.resize((update.seeds.size() / kGroupSize + 1) * kSketchTileSize);
+    workspace.group_scores.resize((seed_indexes.size() / kGroupSize + 1) * kSketchTileSize);
     const double steps_per_root_cost = grid_.inverse_step / std::sqrt(update.cost_scale);
     // At either limit, the distance of any positive finite cost is overestimated or exceeds kMaxDistance.
     steps_per_root_cost_ = static_cast<float>(std::clamp(steps_per_root_cost, 0x1p-100, 0x1p100));
     tie_distance_ = steps_per_root_cost_ * 0x1p-74F;
   }
 
-  // Applies the seeds to the first rows of `row_indexes`, and returns the others. A stored tile is never split,
-  // because its rows are close to each other.
+  // Applies the seeds to the first rows of `row_indexes`, and returns the others.
   std::span<const std::uint32_t> apply_to_first_tile(std::span<const std::uint32_t> row_indexes) {
-    std::size_t count = std::min(kSketchTileSize, row_indexes.size());
-    while (count < row_indexes.size() &&
-           row_indexes[count - 1] / kSketchTileSize == row_indexes[count] / kSketchTileSize)
-      --count;
+    const std::size_t count = std::min(kSketchTileSize, row_indexes.size());
     apply_to_tile(row_indexes.first(count));
     return row_indexes.subspan(count);
   }

@@ -12,7 +12,7 @@
 // The SIMD kernels that lower rows' costs with new seeds. All run on the calling thread.
 namespace coreset {
 
-inline constexpr std::size_t kMaxFilterSeedCount = 4096;
+inline constexpr std::size_t kMaxFilterSeedCount = 8192;
 
 // The assignment of `rows` that `seeds` may improve. `costs` and `cells` are indexed like `rows`.
 struct SeedUpdate {
@@ -37,7 +37,7 @@ struct FilterWorkspace {
 };
 
 // Has the same effect as apply_seeds_directly, but computes in float64 only the pairs that integers cannot rule out.
-// `bounds` must contain the rows and seeds. `row_indexes` must ascend.
+// `bounds` must contain the rows and seeds.
 void apply_seeds_filtered(const SeedUpdate& update, std::span<const std::uint32_t> row_indexes,
                           std::span<const std::uint32_t> seed_indexes, const SketchBounds& bounds,
                           FilterWorkspace& workspace);

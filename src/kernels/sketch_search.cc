@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
-#include <numeric>
 
 #include "kernels/sketch_sample.h"
 
@@ -14,22 +13,24 @@ namespace {
 constexpr double kCoreSquaredRadiusRatio = 9;
 // Up to this many rows or seeds, quantizing costs more than it saves.
 constexpr std::size_t kMaxDirectCount = 4;
-// Rows of cost 0 are skipped once they are more than one in this many; skipping a few would only leave tiles unfilled.
-constexpr std::ptrdiff_t kSkippedRowDivisor = 16;
 // Covers the rounding of float64 distances and of float32 costs.
 constexpr double kRelativeMargin = 1 + 0x1p-16;
 
 }  // namespace
 
-void SketchSearch::apply_seeds(const SeedUpdate& update) {
-  pending_rows_.resize(update.costs.size());
-  std::iota(pending_rows_.begin(), pending_rows_.end(), 0);
-  if (std::ranges::count(update.costs, 0.0F) > std::ssize(update.costs) / kSkippedRowDivisor) {
-    std::erase_if(pending_rows_, [&](std::uint32_t row) { return update.costs[row] == 0; });
+void SketchSearch::apply_seeds(const SeedUpdate& update, std::span<const std::uint32_t> row_indexes,
+                               std::span<const std::uint32_t> seed_indexes) {
+  if (seed_indexes.empty()) return;
+  pending_rows_.resize(row_indexes.size());
+  std::size_t pending_count = 0;
+  for (const std::uint32_t row : row_indexes) {
+    pending_rows_[pending_count] = row;
+    pending_count += update.costs[row] != 0 ? 1 : 0;
   }
+  pending_rows_.resize(pending_count);
   while (!pending_rows_.empty()) {
-    nearby_seeds_.resize(update.seeds.size());
-    std::iota(nearby_seeds_.begin(), nearby_seeds_.end(), 0);
+    nearby_seeds_.resize(seed_indexes.size());
+    std::ranges::copy(seed_indexes, nearby_seeds_.begin());
     if (std::min(pending_rows_.size(), nearby_seeds_.size()) <= kMaxDirectCount) {
       apply_seeds_directly(update, pending_rows_, nearby_seeds_);
       return;
@@ -88,7 +89,7 @@ void SketchSearch::select_nearby_seeds(const SeedUpdate& update, const CoreExten
   for (const std::uint32_t row : core_rows_)
     max_cost_bits = std::max(max_cost_bits, std::bit_cast<std::int32_t>(update.costs[row]));
   const double max_cost_distance = std::sqrt(std::bit_cast<float>(max_cost_bits) / update.cost_scale);
-  distances_.resize(update.seeds.size());
+  distances_.resize(nearby_seeds_.size());
   compute_center_distances(SketchSpan(update.seeds), nearby_seeds_, extent.center, distances_);
   // A seed more than a diameter beyond the nearest one loses to it on every row, unless both costs round to the same
   // subnormal value.
@@ -98,7 +99,7 @@ void SketchSearch::select_nearby_seeds(const SeedUpdate& update, const CoreExten
       kRelativeMargin * (extent.radius + std::min(max_cost_distance, nearest_distance + extent.radius + tie_distance));
   std::size_t count = 0;
   for (std::uint32_t seed = 0; seed < distances_.size(); ++seed) {
-    nearby_seeds_[count] = seed;
+    nearby_seeds_[count] = nearby_seeds_[seed];
     count += distances_[seed] <= radius * radius ? 1 : 0;
   }
   nearby_seeds_.resize(count);

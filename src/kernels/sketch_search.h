@@ -11,8 +11,9 @@ namespace coreset {
 // Applies seeds to blocks of nearby rows, and holds the memory that it reuses between blocks. Not thread-safe.
 class SketchSearch {
  public:
-  // Has the same effect as apply_seeds_directly on all rows and seeds of `update`.
-  void apply_seeds(const SeedUpdate& update);
+  // Has the same effect as apply_seeds_directly.
+  void apply_seeds(const SeedUpdate& update, std::span<const std::uint32_t> row_indexes,
+                   std::span<const std::uint32_t> seed_indexes);
 
  private:
   // Describes core_rows_.
