@@ -97,7 +97,8 @@ const Assignment& NearestCenterTracker::update(MatrixView centers) {
     }
   });
   const QuantizedRows quantized_centers(centers, rows_);
-  const CenterPanels moved_panels(quantized_centers, select_moved_centers(centers));
+  const CenterPanels moved_panels(quantized_centers,
+                                  order_far_centers_last(quantized_centers, select_moved_centers(centers)));
   const auto visit_candidates = [&](std::size_t row, CandidateVisitor& visitor) {
     const std::uint32_t label = assignment_.labels[row];
     if (has_moved[label] != 0) {

@@ -181,6 +181,30 @@ TEST(PrefixSearchTest, SeparatedClustersAreNearExactIncludingRowsThatAreFarOnlyI
   run_in_each_configuration([&] { EXPECT_EQ(NearestCenterTracker(points).assign(centers).labels, expected.labels); });
 }
 
+TEST(NearestCenterTest, RowsOfAnyNormFindFarCentersInEverySearch) {
+  const auto scale_some_rows = [](Matrix rows, std::size_t period) {
+    for (std::size_t row = 0; row < rows.get_row_count(); row += period) {
+      for (float& value : rows.get_row(row)) value *= static_cast<float>(1 + row / period % 41);
+    }
+    return rows;
+  };
+  const Matrix points = scale_some_rows(make_points(PointKind::kMixture, 50000, 200, 16), 20);
+  Matrix centers = scale_some_rows(make_points(PointKind::kMixture, 1200, 200, 17), 2);
+  NearestCenterTracker tracker(points);
+  const auto expect_exact_far_rows = [&](const Assignment& actual) {
+    expect_near_exact(actual, points, centers, 1e-4);
+    const Assignment exact = find_nearest_centers(points, centers);
+    for (std::size_t row = 0; row < points.get_row_count(); row += 20) {
+      ASSERT_EQ(exact.costs[row], search_exhaustively(points.get_view().slice_rows(row, 1), centers).costs[0]);
+      ASSERT_LE(actual.costs[row], 1.5F * exact.costs[row]);
+    }
+  };
+  expect_exact_far_rows(tracker.assign(centers));
+  expect_exact_far_rows(tracker.reassign(centers));
+  std::ranges::copy(points.get_row(800), centers.get_row(0).begin());
+  EXPECT_EQ(tracker.update(centers).costs[800], 0);
+}
+
 TEST(PrefixSearchTest, UnclusteredRowsGetTheFullScan) {
   EXPECT_FALSE(uses_prefix_search(make_points(PointKind::kUnclustered, 25001, 200, 9),
                                   make_points(PointKind::kUnclustered, 700, 200, 10)));

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <numeric>
 #include <vector>
 
 #include "base/parallel.h"
@@ -54,12 +53,6 @@ void search_in_float32(MatrixView points, MatrixView centers, Assignment& assign
   });
 }
 
-std::vector<std::uint32_t> list_indexes(std::size_t begin, std::size_t end) {
-  std::vector<std::uint32_t> indexes(end - begin);
-  std::ranges::iota(indexes, static_cast<std::uint32_t>(begin));
-  return indexes;
-}
-
 std::size_t count_leading_centers(MatrixView centers) {
   if (centers.dimension > kMaxInt8Dimension) return 0;
   const std::size_t limit = std::clamp(kMaxLeadingCodeCount / centers.dimension, kPanelSize, kMaxLeadingCenterCount);
@@ -73,8 +66,8 @@ class Int8Search {
       : rows_(points, ErrorBound::kStrict),
         centers_(centers, rows_),
         leading_count_(count_leading_centers(centers)),
-        leading_panels_(centers_, list_indexes(0, leading_count_)),
-        trailing_panels_(centers_, list_indexes(leading_count_, centers.row_count)) {
+        leading_panels_(centers_, list_centers(0, leading_count_)),
+        trailing_panels_(centers_, order_far_centers_last(centers_, list_centers(leading_count_, centers.row_count))) {
     for (const CenterPanel& panel : leading_panels_.get_panels())
       max_margins_.push_back(std::ranges::max(panel.margins));
   }
@@ -111,7 +104,7 @@ class Int8Search {
                        .panel_minima = &minima[index * minimum_stride]};
         prefetch_values(rows_.get_values().get_row(row));
       }
-      estimate_prefix_costs(rows, leading_panels_);
+      estimate_prefix_costs(rows, leading_panels_.get_panels());
       std::array<std::uint32_t, kPrefixRowCount> lowest_centers{};
       for (std::size_t index = 0; index < end - begin; ++index) {
         lowest_centers[index] = find_lowest_center(rows[index]);

@@ -1,6 +1,7 @@
 #include "kernels/nearest_filter.h"
 
 #include <algorithm>
+#include <cmath>
 #include <cstring>
 #include <limits>
 #include <numeric>
@@ -288,16 +289,12 @@ HWY_AFTER_NAMESPACE();
 namespace coreset {
 namespace {
 
+constexpr float kFarNormFactor = 4;
+
 HWY_EXPORT(estimate_prefix_panels);
 HWY_EXPORT(estimate_float32_tiles);
 HWY_EXPORT(filter_int8_tiles);
 HWY_EXPORT(filter_float32_tiles);
-
-std::vector<std::uint32_t> list_indexes(std::size_t count) {
-  std::vector<std::uint32_t> indexes(count);
-  std::ranges::iota(indexes, 0U);
-  return indexes;
-}
 
 void store_initial_chunk_sums(const std::uint8_t* chunk, std::int16_t* initial_sums) {
   const __m256i pairs = _mm256_maddubs_epi16(_mm256_set1_epi8(static_cast<char>(kRowCodeOffset)),
@@ -312,6 +309,7 @@ void fill_panel(const QuantizedRows& centers, CenterPanel& panel) {
   const std::size_t padded_dimension = (panel.column_count + 3) / 4 * 4;
   const bool is_prefix = panel.column_count < centers.get_values().dimension;
   panel.squared_norms.fill(std::numeric_limits<float>::infinity());
+  panel.min_norm = std::numeric_limits<float>::infinity();
   panel.codes.assign(padded_dimension * kPanelSize, 0);
   panel.initial_chunk_sums.assign(2 * kPanelSize * ((padded_dimension + kChunkSize - 1) / kChunkSize), 0);
   for (std::size_t lane = 0; lane < panel.center_indexes.size(); ++lane) {
@@ -321,6 +319,7 @@ void fill_panel(const QuantizedRows& centers, CenterPanel& panel) {
     panel.scales[lane] = terms.scale;
     panel.squared_norms[lane] = terms.squared_norm;
     panel.margins[lane] = terms.margin;
+    panel.min_norm = std::min(panel.min_norm, terms.norm);
     panel.initial_sums[lane] = -kRowCodeOffset * terms.code_sum;
     const std::span<const std::uint8_t> codes = centers.get_codes(center);
     for (std::size_t column = 0; column < padded_dimension; column += 4) {
@@ -335,10 +334,27 @@ void fill_panel(const QuantizedRows& centers, CenterPanel& panel) {
 
 }  // namespace
 
+std::vector<std::uint32_t> list_centers(std::size_t begin, std::size_t end) {
+  std::vector<std::uint32_t> indexes(end - begin);
+  std::ranges::iota(indexes, static_cast<std::uint32_t>(begin));
+  return indexes;
+}
+
+std::vector<std::uint32_t> order_far_centers_last(const QuantizedRows& centers,
+                                                  std::vector<std::uint32_t> center_indexes) {
+  const auto far_centers = std::ranges::stable_partition(center_indexes, [&](std::uint32_t center) {
+    return centers.get_terms(center).norm <= kFarNormFactor * centers.get_typical_norm();
+  });
+  std::ranges::stable_sort(far_centers, {},
+                           [&](std::uint32_t center) { return std::ilogb(centers.get_terms(center).norm); });
+  return center_indexes;
+}
+
 CenterPanels::CenterPanels(const QuantizedRows& centers) : CenterPanels(centers, centers.get_values().dimension) {}
 
 CenterPanels::CenterPanels(const QuantizedRows& centers, std::size_t column_count)
-    : CenterPanels(centers, list_indexes(centers.get_values().row_count), column_count) {}
+    : CenterPanels(centers, order_far_centers_last(centers, list_centers(0, centers.get_values().row_count)),
+                   column_count) {}
 
 CenterPanels::CenterPanels(const QuantizedRows& centers, std::vector<std::uint32_t> center_indexes)
     : CenterPanels(centers, std::move(center_indexes), centers.get_values().dimension) {}
@@ -354,10 +370,12 @@ CenterPanels::CenterPanels(const QuantizedRows& centers, std::vector<std::uint32
     panel.column_count = column_count;
     fill_panel(centers, panel);
   });
+  for (std::size_t index = panels_.size(); index > 1; --index)
+    panels_[index - 2].min_norm = std::min(panels_[index - 2].min_norm, panels_[index - 1].min_norm);
 }
 
-void estimate_prefix_costs(std::span<const PrefixRow, kPrefixRowCount> rows, const CenterPanels& panels) {
-  HWY_DYNAMIC_DISPATCH(estimate_prefix_panels)(rows.data(), panels.get_panels());
+void estimate_prefix_costs(std::span<const PrefixRow, kPrefixRowCount> rows, std::span<const CenterPanel> panels) {
+  HWY_DYNAMIC_DISPATCH(estimate_prefix_panels)(rows.data(), panels);
 }
 
 void filter_int8(const FilterInput& input, const CenterPanel& panel, FilterOutput& output) {

@@ -25,6 +25,8 @@ struct CenterPanel {
   alignas(64) std::array<float, kPanelSize> margins{};
   std::span<const std::uint32_t> center_indexes;
   std::size_t column_count = 0;
+  // The lowest QuantizationTerms::norm of this panel and all later ones.
+  float min_norm = 0;
   // Indexed by [column / 4][center][column % 4].
   Buffer<std::uint8_t> codes;
   // The initial sums that cancel kRowCodeOffset: for all columns, and indexed by [chunk][center][half] modulo 2^16.
@@ -35,10 +37,17 @@ struct CenterPanel {
   mutable std::once_flag values_flag;
 };
 
+std::vector<std::uint32_t> list_centers(std::size_t begin, std::size_t end);
+
+// Moves the centers that are far from most rows to the end, by the exponent of their norm, so that a search can stop
+// before them. The others keep their order: ascending norms would make a far row improve on every center.
+std::vector<std::uint32_t> order_far_centers_last(const QuantizedRows& centers,
+                                                  std::vector<std::uint32_t> center_indexes);
+
 // A list of centers, divided into panels. Thread-safe.
 class CenterPanels {
  public:
-  // All centers, or those in `center_indexes`. `centers` outlives this object.
+  // All centers with the far ones last, or those in `center_indexes`. `centers` outlives this object.
   explicit CenterPanels(const QuantizedRows& centers);
   CenterPanels(const QuantizedRows& centers, std::vector<std::uint32_t> center_indexes);
   // The first `column_count` columns of all centers, for estimate_prefix_costs().
@@ -46,6 +55,8 @@ class CenterPanels {
 
   [[nodiscard]] const QuantizedRows& get_centers() const { return centers_; }
   [[nodiscard]] std::span<const CenterPanel> get_panels() const { return panels_; }
+  // Returns the center at `position` in the list.
+  [[nodiscard]] std::uint32_t get_center_index(std::size_t position) const { return center_indexes_[position]; }
 
  private:
   CenterPanels(const QuantizedRows& centers, std::vector<std::uint32_t> center_indexes, std::size_t column_count);
@@ -94,6 +105,6 @@ struct PrefixRow {
 };
 
 // Computes the estimates of QuantizationTerms on the panels' columns.
-void estimate_prefix_costs(std::span<const PrefixRow, kPrefixRowCount> rows, const CenterPanels& panels);
+void estimate_prefix_costs(std::span<const PrefixRow, kPrefixRowCount> rows, std::span<const CenterPanel> panels);
 
 }  // namespace coreset

@@ -63,17 +63,18 @@ class Neighbors {
     for (std::size_t index = 0; index < panels_.get_panels().size(); ++index) {
       const CenterPanel& panel = panels_.get_panels()[index];
       for (std::size_t lane = 0; lane < kPanelSize; ++lane) {
-        const std::size_t center = index * kPanelSize + lane;
+        const std::size_t position = index * kPanelSize + lane;
         const float distance =
-            std::sqrt(clamp_to_positive(pivot.estimates[center])) - pivot.terms.margin - panel.margins[lane];
-        buckets_[center] = get_bucket(clamp_to_positive(distance) * clamp_to_positive(distance));
+            std::sqrt(clamp_to_positive(pivot.estimates[position])) - pivot.terms.margin - panel.margins[lane];
+        buckets_[position] = get_bucket(clamp_to_positive(distance) * clamp_to_positive(distance));
       }
     }
     const std::span<const std::uint16_t> buckets = std::span(buckets_).first(centers_.size());
     ends_.fill(0);
     for (const std::uint16_t bucket : buckets) ++ends_[bucket];
     std::exclusive_scan(ends_.begin(), ends_.end(), ends_.begin(), 0U);
-    for (std::uint32_t center = 0; center < buckets.size(); ++center) centers_[ends_[buckets[center]]++] = center;
+    for (std::size_t position = 0; position < buckets.size(); ++position)
+      centers_[ends_[buckets[position]]++] = panels_.get_center_index(position);
   }
 
   // Returns how many leading panels hold every center within `squared_radius` of the pivot; at least 1.
@@ -152,7 +153,7 @@ class PivotTask {
                          .estimates = &estimates[index * panel_count * kPanelSize],
                          .panel_minima = &minima[index * panel_count]};
       }
-      estimate_prefix_costs(pivots, search_.panels);
+      estimate_prefix_costs(pivots, search_.panels.get_panels());
       for (std::size_t group = begin; group < end; ++group) {
         neighbors_.sort_centers(pivots[group - begin]);
         search_group(groups[group]);

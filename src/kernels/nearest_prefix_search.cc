@@ -26,19 +26,29 @@ constexpr std::size_t kVisitCost = 12;
 constexpr double kMaxCostExcess = 2e-5;
 constexpr double kMaxExtraWork = 0.5;
 
-// Evaluates the center with the lowest prefix cost, and replaces `close_centers` by those that come close. Returns
-// false if a full scan is cheaper than visiting them.
-bool find_close_centers(const PrefixRow& row, const CenterPanels& prefix_panels, CandidateVisitor& visitor,
-                        std::vector<std::uint32_t>& close_centers) {
-  const std::span<const float> minima(row.panel_minima, prefix_panels.get_panels().size());
+// Returns how many leading panels can hold a center that is as near to a row of `row_norm` as those of the first panel.
+// It is at least 2.
+std::size_t count_near_panels(const CenterPanels& panels, float row_norm, float first_panel_norm) {
+  const auto far_panels = std::ranges::partition_point(panels.get_panels().subspan(2), [&](const CenterPanel& panel) {
+    return !is_beyond_radius(panel, row_norm, row_norm + first_panel_norm, panels.get_centers().get_values().dimension);
+  });
+  return far_panels - panels.get_panels().begin();
+}
+
+// Evaluates the center with the lowest prefix cost in the first `panel_count` panels, and replaces `close_centers` by
+// those that come close. Returns false if a full scan is cheaper than visiting them.
+bool find_close_centers(const PrefixRow& row, const CenterPanels& prefix_panels, std::size_t panel_count,
+                        CandidateVisitor& visitor, std::vector<std::uint32_t>& close_centers) {
+  const std::span<const float> minima(row.panel_minima, panel_count);
   float lowest = kInfiniteCost;
   float second_lowest = kInfiniteCost;
   for (const float minimum : minima) {
     second_lowest = std::min(second_lowest, std::max(lowest, minimum));
     lowest = std::min(lowest, minimum);
   }
-  const std::size_t first_center = (std::ranges::find(minima, lowest) - minima.begin()) * kPanelSize;
-  visitor.evaluate_center(first_center + std::countr_zero(compare_panel(row.estimates + first_center, lowest)));
+  const std::size_t first_position = (std::ranges::find(minima, lowest) - minima.begin()) * kPanelSize;
+  visitor.evaluate_center(prefix_panels.get_center_index(
+      first_position + std::countr_zero(compare_panel(row.estimates + first_position, lowest))));
 
   const MatrixView centers = prefix_panels.get_centers().get_values();
   const std::size_t column_count = prefix_panels.get_panels().front().column_count;
@@ -53,9 +63,9 @@ bool find_close_centers(const PrefixRow& row, const CenterPanels& prefix_panels,
     if (minima[panel] > threshold) continue;
     const std::size_t first = panel * kPanelSize;
     for (std::uint64_t mask = compare_panel(row.estimates + first, threshold); mask != 0; mask &= mask - 1) {
-      close_centers.push_back(first + std::countr_zero(mask));
+      close_centers.push_back(prefix_panels.get_center_index(first + std::countr_zero(mask)));
     }
-    if (close_centers.size() * kVisitCost > centers.row_count) return false;
+    if (close_centers.size() * kVisitCost > panel_count * kPanelSize) return false;
   }
   return true;
 }
@@ -90,21 +100,27 @@ double PrefixSearch::search_with_prefix(const QuantizedRows& rows, std::span<con
   std::vector<std::uint32_t> close_centers;
   RowScan full_scan(rows, row_indexes, visitors);
   std::size_t extra_work = 0;
+  float first_panel_norm = 0;
+  for (const std::uint32_t center : panels_.get_panels().front().center_indexes)
+    first_panel_norm = std::max(first_panel_norm, centers.get_terms(center).norm);
   for (std::size_t begin = 0; begin < visitors.size(); begin += kPrefixRowCount) {
     const std::size_t end = std::min(begin + kPrefixRowCount, visitors.size());
     std::array<PrefixRow, kPrefixRowCount> prefix_rows{};
+    std::array<std::size_t, kPrefixRowCount> panel_counts{};
     for (std::size_t index = 0; index < kPrefixRowCount; ++index) {
       const std::size_t row = row_indexes[std::min(begin + index, end - 1)];
       prefix_rows[index] = {.codes = rows.get_codes(row).data(),
                             .terms = rows.compute_prefix_terms(row, column_count),
                             .estimates = &estimates[index * panel_count * kPanelSize],
                             .panel_minima = &minima[index * panel_count]};
+      panel_counts[index] = count_near_panels(panels_, rows.get_terms(row).norm, first_panel_norm);
     }
-    estimate_prefix_costs(prefix_rows, *prefix_panels_);
+    estimate_prefix_costs(prefix_rows, prefix_panels_->get_panels().first(std::ranges::max(panel_counts)));
     for (std::size_t offset = begin; offset < end; ++offset) {
       const std::size_t row = row_indexes[offset];
       prefetch_values(rows.get_values().get_row(row_indexes[std::min(offset + 1, visitors.size() - 1)]));
-      if (!find_close_centers(prefix_rows[offset - begin], *prefix_panels_, visitors[offset], close_centers)) {
+      if (!find_close_centers(prefix_rows[offset - begin], *prefix_panels_, panel_counts[offset - begin],
+                              visitors[offset], close_centers)) {
         full_scan.add_row(offset);
         extra_work += centers.get_values().row_count;
         continue;

@@ -1,10 +1,12 @@
 #include "kernels/nearest_quantization.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <utility>
 
 #include "base/parallel.h"
+#include "kernels/distance.h"
 #include "kernels/distance_lanes.h"
 
 namespace coreset {
@@ -28,19 +30,15 @@ constexpr float kRoundingError = 0x1p-19F;
 // A row's and a center's margins add up.
 constexpr double kProbableErrorDeviations = 2.5;
 
-std::vector<float> compute_sample_median(MatrixView values) {
-  const std::size_t sample_size = std::min<std::size_t>(values.row_count, 63);
-  std::vector<float> median(values.dimension);
-  if (sample_size == 0) return median;
-  std::vector<float> sample(sample_size);
-  for (std::size_t column = 0; column < values.dimension; ++column) {
-    for (std::size_t index = 0; index < sample_size; ++index) {
-      sample[index] = values.get_row(index * values.row_count / sample_size)[column];
-    }
-    std::ranges::nth_element(sample, sample.begin() + static_cast<std::ptrdiff_t>(sample_size / 2));
-    median[column] = sample[sample_size / 2];
-  }
-  return median;
+// Returns the median of get_value(row) over a sample of the rows, or 0 if there are none.
+template <typename GetValue>
+float compute_sample_median(MatrixView values, const GetValue& get_value) {
+  std::array<float, 63> sample{};
+  const std::size_t sample_size = std::min(values.row_count, sample.size());
+  for (std::size_t index = 0; index < sample_size; ++index)
+    sample[index] = get_value(values.get_row(index * values.row_count / sample_size));
+  std::ranges::nth_element(std::span(sample).first(sample_size), std::span(sample).subspan(sample_size / 2).begin());
+  return sample[sample_size / 2];
 }
 
 // Returns the margin of ErrorBound::kProbable in quantization steps. Repeated columns have equal rounding errors, which
@@ -134,7 +132,11 @@ float compute_scale(std::span<const float> row, std::span<const float> origin, c
 }  // namespace
 
 QuantizedRows::ErrorModel QuantizedRows::make_error_model(MatrixView values, ErrorBound bound) {
-  ErrorModel model{.bound = bound, .origin = compute_sample_median(values), .probable_error_steps = 0};
+  ErrorModel model{.bound = bound};
+  for (std::size_t column = 0; column < values.dimension; ++column)
+    model.origin.push_back(compute_sample_median(values, [&](std::span<const float> row) { return row[column]; }));
+  model.typical_norm = std::sqrt(compute_sample_median(
+      values, [&](std::span<const float> row) { return compute_squared_distance(row, model.origin); }));
   if (bound == ErrorBound::kProbable) model.probable_error_steps = measure_probable_error(values, model.origin);
   return model;
 }
@@ -190,7 +192,8 @@ void QuantizedRows::quantize_row(std::size_t row) {
   QuantizationTerms terms{.scale = scale,
                           .squared_norm = squared_norm * (1 - kRoundingError),
                           .margin = error,
-                          .code_sum = sum_integer_lanes(code_sums)};
+                          .code_sum = sum_integer_lanes(code_sums),
+                          .norm = std::sqrt(compute_squared_distance(values, error_model_.origin))};
   if (error_model_.bound == ErrorBound::kProbable) {
     // Independent errors add their squared norms to the expected estimate, and any errors at most twice that. So the
     // estimate for a row that equals the center is never positive.

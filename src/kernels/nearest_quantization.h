@@ -34,6 +34,7 @@ struct QuantizationTerms {
   float squared_norm;
   float margin;
   std::int32_t code_sum;
+  float norm;  // The unquantized row's distance from the origin.
 };
 
 // An int8 copy of a matrix, with one scale per row. Immutable.
@@ -51,6 +52,8 @@ class QuantizedRows {
     return {codes_.data() + row * stride_, stride_};
   }
   [[nodiscard]] const QuantizationTerms& get_terms(std::size_t row) const { return terms_[row]; }
+  // The median norm of a sample of the rows that set the origin.
+  [[nodiscard]] float get_typical_norm() const { return error_model_.typical_norm; }
 
   // Returns the terms of the row's first `column_count` columns, a multiple of kChunkSize.
   [[nodiscard]] QuantizationTerms compute_prefix_terms(std::size_t row, std::size_t column_count) const;
@@ -62,6 +65,7 @@ class QuantizedRows {
   struct ErrorModel {
     ErrorBound bound;
     std::vector<float> origin;
+    float typical_norm;
     float probable_error_steps;
   };
 

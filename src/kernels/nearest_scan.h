@@ -39,6 +39,12 @@ inline float get_cost_radius(float cost, std::size_t dimension) {
   return std::sqrt(cost) * (1 + static_cast<float>(dimension + 32) * 0x1p-23F) + 1e-18F;
 }
 
+// Returns whether, by the triangle inequality, a row of `row_norm` is farther than `radius` from every center of
+// `panel` and the later panels.
+inline bool is_beyond_radius(const CenterPanel& panel, float row_norm, float radius, std::size_t dimension) {
+  return panel.min_norm > (row_norm + radius) * (1 + static_cast<float>(dimension + 32) * 0x1p-22F) + 2e-18F;
+}
+
 // Returns bit i set if values[i] <= threshold. Reads `count` values, rounded up to a multiple of kLaneCount.
 inline std::uint64_t compare_values(const float* values, std::size_t count, float threshold) {
   std::uint64_t mask = 0;
@@ -114,7 +120,14 @@ class RowScan {
     // An exact distance costs as much as 8 pairs in the float32 filter. Any row needs about ln(k) of them.
     std::size_t max_distance_count = 24;
     std::size_t scanned_count = 0;
+    float min_norm = 0;
     for (const CenterPanel& panel : panels.get_panels()) {
+      if (std::exchange(min_norm, panel.min_norm) < panel.min_norm) {
+        remove_rows([&](std::size_t offset) {
+          return is_beyond_radius(panel, rows_.get_terms(row_indexes_[offset]).norm, radii_[offset],
+                                  rows_.get_values().dimension);
+        });
+      }
       max_distance_count += kPanelSize / 8;
       for (std::size_t index = 0; index < float32_rows_.count; index += kFilterRowCount) {
         const FilterInput input = make_input(float32_rows_, index);
@@ -127,10 +140,8 @@ class RowScan {
         visit_hits<true>(input, panel);
       }
       if (highest_distance_count_ > max_distance_count) move_rows_to_float32(max_distance_count);
-      if (panel_counts.empty()) continue;
       ++scanned_count;
-      int8_rows_.remove_finished_rows(panel_counts, scanned_count);
-      float32_rows_.remove_finished_rows(panel_counts, scanned_count);
+      if (!panel_counts.empty()) remove_rows([&](std::size_t offset) { return panel_counts[offset] <= scanned_count; });
     }
   }
 
@@ -140,13 +151,13 @@ class RowScan {
     std::size_t count = 0;
 
     void add_row(std::size_t offset) { offsets[count++] = static_cast<std::uint16_t>(offset); }
-
-    void remove_finished_rows(std::span<const std::size_t> panel_counts, std::size_t scanned_count) {
-      count -= std::ranges::remove_if(std::span(offsets).first(count), [&](std::size_t offset) {
-                 return panel_counts[offset] <= scanned_count;
-               }).size();
-    }
   };
+
+  template <typename IsFinished>
+  void remove_rows(const IsFinished& is_finished) {
+    for (RowList* list : {&int8_rows_, &float32_rows_})
+      list->count -= std::ranges::remove_if(std::span(list->offsets).first(list->count), is_finished).size();
+  }
 
   [[nodiscard]] FilterInput make_input(const RowList& list, std::size_t index) const {
     return {.rows = rows_,
