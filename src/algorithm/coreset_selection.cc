@@ -25,6 +25,8 @@ constexpr double kAnchorDistortion = 0.015;
 constexpr double kCoresetEqualShare = 0.3;
 constexpr double kPriorityScore = 8;
 constexpr double kMinPartRowCount = 12288;
+// Of the solver's rows. A larger first stage would delay the solution.
+constexpr double kMaxFirstStageShare = 0.6;
 // A row that stands for m samples has no sampling noise, but its quantization noise does not average out either. At
 // this distortion times 1/m, it has half the noise of m sampled rows, in far fewer bytes.
 constexpr double kScoreDistortion = 0.5;
@@ -70,25 +72,29 @@ float estimate_rounding_cost(std::span<const float> anchor, double error_varianc
 
 // Connections that share a link finish equal parts together and then all wait a round trip. The first parts grow in
 // size, so that one connection is always sending.
-void divide_into_parts(proto::CoresetPlan& plan, double row_count, double solver_fraction, double max_part_row_count) {
-  const auto add_parts = [&](double first, double last, double part_row_count) {
-    for (double end = first; end < last;) {
+void divide_into_parts(proto::CoresetPlan& plan, double row_count, std::span<const double> stage_fractions,
+                       double max_part_row_count) {
+  double end = 0;
+  const auto add_parts = [&](double last, double part_row_count) {
+    while (end < last) {
       const double size = part_row_count / row_count * std::min(1.0, (plan.part_ends_size() + 1.0) / kStreamCount);
       end = end + 1.25 * size < last ? end + size : last;
       plan.add_part_ends(end);
     }
   };
-  add_parts(0, solver_fraction,
-            std::min(max_part_row_count, std::max(kMinPartRowCount, row_count * solver_fraction / 2)));
-  plan.set_solver_part_count(plan.part_ends_size());
-  add_parts(solver_fraction, 1, max_part_row_count);
+  for (const double fraction : stage_fractions) {
+    // A stage's last part shares the link with later parts, so it is small.
+    add_parts(fraction, std::min(max_part_row_count, std::max(kMinPartRowCount, row_count * fraction / 4)));
+    plan.add_stage_part_counts(plan.part_ends_size());
+  }
+  add_parts(1, max_part_row_count);
 }
 
 }  // namespace
 
 std::vector<std::size_t> select_part_rows(const proto::CoresetPlan& plan, int part_index,
                                           std::span<const std::size_t> rows, bool is_priority) {
-  const double scale = is_priority ? get_solver_fraction(plan) : 1;
+  const double scale = is_priority ? get_stage_fraction(plan, 0) : 1;
   const double begin = part_index == 0 ? 0 : plan.part_ends(part_index - 1) / scale;
   const double end = plan.part_ends(part_index) / scale;
   std::vector<std::size_t> selected;
@@ -110,8 +116,11 @@ std::vector<proto::CoresetPlan> plan_coreset(const JobPlan& plan, std::span<cons
       row_count * plan.exact_row_size_bytes <= plan.coreset_row_count * plan.residual_row_size_bytes ||
       row_count <= plan.k * sample_sizes.size();
   const std::uint64_t coreset_row_count = std::min(plan.coreset_row_count, row_count);
-  const double solver_fraction =
-      std::min(1.0, static_cast<double>(plan.solver_row_count) / static_cast<double>(coreset_row_count));
+  const auto get_fraction = [&](std::uint64_t count) {
+    return is_complete ? 1 : std::min(1.0, static_cast<double>(count) / static_cast<double>(coreset_row_count));
+  };
+  std::vector stage_fractions{get_fraction(plan.first_stage_row_count), get_fraction(plan.solver_row_count)};
+  if (stage_fractions[0] > kMaxFirstStageShare * stage_fractions[1]) stage_fractions.erase(stage_fractions.begin());
 
   std::vector<proto::CoresetPlan> region_plans(sample_sizes.size());
   for (std::size_t region = 0; region < region_plans.size(); ++region) {
@@ -122,7 +131,7 @@ std::vector<proto::CoresetPlan> plan_coreset(const JobPlan& plan, std::span<cons
     region_plan.set_is_complete(is_complete);
     region_plan.set_row_quota(quota);
     divide_into_parts(region_plan, static_cast<double>(std::min(quota, reservoir_row_counts[region]) + 1),
-                      is_complete ? 1 : solver_fraction,
+                      stage_fractions,
                       static_cast<double>(is_complete ? plan.part_row_count / 8 + 1 : plan.part_row_count));
   }
   return region_plans;
@@ -130,10 +139,9 @@ std::vector<proto::CoresetPlan> plan_coreset(const JobPlan& plan, std::span<cons
 
 Anchors compute_anchors(const JobPlan& plan, const Reservoir& reservoir, std::size_t cell_count, std::uint64_t seed) {
   const WeightedPoints sample = sample_anchor_rows(plan, reservoir, cell_count, seed);
-  const Matrix centers = solve_kmeans(sample.points, sample.weights,
-                                      {.k = plan.anchor_count, .seed = seed, .effort = SolverEffort::kRough});
-  const ClusterMoments moments = compute_cluster_moments(sample.points, sample.weights,
-                                                         NearestCenterTracker(sample.points).assign(centers), centers);
+  const ClusterMoments moments = solve_clusters(sample.points, sample.weights,
+                                                {.k = plan.anchor_count, .seed = seed, .effort = SolverEffort::kRough});
+  const Matrix& centers = moments.means;
   Anchors anchors{.points = Matrix(centers.get_row_count(), plan.dimension, 0)};
   anchors.encoded.set_anchor_count(static_cast<std::uint32_t>(centers.get_row_count()));
   anchors.encoded.set_differences(encode_differences(centers, compute_tolerances(moments, kAnchorDistortion),

@@ -19,9 +19,9 @@ namespace coreset {
 std::vector<proto::CoresetPlan> plan_coreset(const JobPlan& plan, std::span<const double> sample_sizes,
                                              std::span<const std::uint64_t> reservoir_row_counts);
 
-// Returns the fraction of the ordinary rows that the solver's parts hold.
-inline double get_solver_fraction(const proto::CoresetPlan& plan) {
-  return plan.part_ends(static_cast<int>(plan.solver_part_count()) - 1);
+// Returns the fraction of the ordinary rows that a stage of the solver uses.
+inline double get_stage_fraction(const proto::CoresetPlan& plan, int stage) {
+  return plan.part_ends(static_cast<int>(plan.stage_part_counts(stage)) - 1);
 }
 
 // Returns those of `rows` that belong to a part. Every part is a stratified sample by itself.

@@ -16,6 +16,9 @@ constexpr double kCoresetRowFactor = 1.7;
 constexpr double kMinReservoirRowsPerCenter = 900;
 constexpr double kMinCoresetRowsPerCenter = 96;
 constexpr double kSolverRowsPerCenter = 160;
+constexpr double kFirstStageRowsPerCenter = 56;
+// Below this k·d the solver takes too little time to gain from two stages, which can raise the cost by 0.3%.
+constexpr std::size_t kMinStagedValueCount = std::size_t{1} << 19;
 // Sampling errors average out over centers, so a job with fewer centers is sized as if it had this many.
 constexpr std::size_t kMinSizingCenterCount = 20;
 constexpr std::uint64_t kMinCoresetRowCount = 4096;
@@ -55,6 +58,7 @@ JobPlan::JobPlan(const proto::JobSetup& setup)
   sample_page_row_count = std::min(sample_page_row_count, max_message_row_count);
   part_row_count = std::min(part_row_count, max_message_row_count);
   solver_row_count = std::min(solver_row_count, 4 * max_message_row_count);
+  first_stage_row_count = std::min(first_stage_row_count, 2 * max_message_row_count);
 }
 
 JobPlan::JobPlan(const JobShape& shape) : dimension(shape.dimension), k(shape.k), epsilon(shape.epsilon) {
@@ -79,6 +83,9 @@ JobPlan::JobPlan(const JobShape& shape) : dimension(shape.dimension), k(shape.k)
   coreset_row_count = std::max(kMinCoresetRowCount,
                                count_rows(k, std::max(kMinCoresetRowsPerCenter, kCoresetRowFactor * inverse_square)));
   solver_row_count = std::max(kMinSolverRowCount, count_rows(k, kSolverRowsPerCenter));
+  // If most rows arrive after the solver's, their transfer hides its time.
+  const bool is_staged = k * dimension >= kMinStagedValueCount && 2 * solver_row_count > coreset_row_count;
+  first_stage_row_count = is_staged ? count_rows(k, kFirstStageRowsPerCenter) : solver_row_count;
   part_row_count = std::max<std::size_t>(1, kPartValueCount / std::max<std::size_t>(dimension, 128));
   if (dimension > kMaxExactCoresetDimension) {
     std::ranges::transform(kTierFactors, tier_distortions.begin(),

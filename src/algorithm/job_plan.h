@@ -88,6 +88,8 @@ struct JobPlan {
   // For the hardest data. See choose_cell_precision.
   std::uint64_t coreset_row_count = 0;
   std::uint64_t solver_row_count = 0;
+  // If this is far fewer, the solver starts on so many rows while the others arrive, and then resumes on all.
+  std::uint64_t first_stage_row_count = 0;
   std::size_t part_row_count = 0;
   // Squared error over squared residual norm, ascending. A tier with 0, such as the first, is exact.
   std::array<double, kTierCount> tier_distortions{};

@@ -24,6 +24,8 @@ constexpr double kFinalMeanDistortionFactor = 0.08;
 constexpr double kMinRelativeGain = 4e-4;
 // Lloyd's step is too short where clusters overlap, because rows change sides as the centers move.
 constexpr float kOverRelaxation = 1.6F;
+// Each probe is a search of all reservoirs after the last round, and of the coreset after the last part.
+constexpr std::size_t kMaxProbeCenterCount = 64;
 
 double sum_values(std::span<const double> values) { return std::accumulate(values.begin(), values.end(), 0.0); }
 
@@ -44,7 +46,7 @@ std::vector<Matrix> choose_probe_centers(MatrixView centers, std::uint64_t seed)
   std::iota(order.begin(), order.end(), 0);
   RandomStream random{seed, kChooseProbes};
   std::vector<Matrix> probes;
-  for (std::size_t count = centers.row_count / 8 + 1; count > 0; count /= 16) {
+  for (std::size_t count = std::min(centers.row_count / 8 + 1, kMaxProbeCenterCount); count > 0; count /= 16) {
     random.shuffle(std::span(order));
     probes.push_back(gather_rows(centers, std::span(order).first(count)));
   }
@@ -107,11 +109,11 @@ proto::RegionMoments RegionRefinement::run_round(const proto::CenterUpdate& upda
   return reply;
 }
 
-CenterRefinement::CenterRefinement(MatrixView centers, const ClusterMoments& moments, std::size_t region_count)
-    : centers_(centers.row_count, centers.dimension, 0) {
-  update_.set_center_count(static_cast<std::uint32_t>(centers.row_count));
-  update_.set_differences(encode_differences(centers, compute_tolerances(moments, kCenterDistortion), kExactBitCount,
-                                             centers_.get_mutable_view()));
+CenterRefinement::CenterRefinement(const ClusterMoments& solution, std::size_t region_count)
+    : centers_(solution.means.get_row_count(), solution.means.get_dimension(), 0) {
+  update_.set_center_count(static_cast<std::uint32_t>(centers_.get_row_count()));
+  update_.set_differences(encode_differences(solution.means, compute_tolerances(solution, kCenterDistortion),
+                                             kExactBitCount, centers_.get_mutable_view()));
   region_means_.assign(region_count, centers_);
 }
 

@@ -60,8 +60,8 @@ std::vector<double> compute_scatters(const ClusterMoments& moments, MatrixView c
 // The coordinator's side. Not thread-safe.
 class CenterRefinement {
  public:
-  // `moments` describes the solver's rows around `centers`.
-  CenterRefinement(MatrixView centers, const ClusterMoments& moments, std::size_t region_count);
+  // The means of `solution` are the first centers.
+  CenterRefinement(const ClusterMoments& solution, std::size_t region_count);
 
   [[nodiscard]] const proto::CenterUpdate& get_update() const { return update_; }
   // The centers that get_update() encodes. They no longer change once that is final.

@@ -60,6 +60,9 @@ constexpr Schedule kSummarySchedule{.trial_count = 1,
                                     .initial_loss_factor = 0.3,
                                     .final_iteration_count = 5};
 
+constexpr Schedule kResumeSchedule{
+    .round_count = 4, .round_iteration_count = 1, .initial_loss_factor = 1, .final_iteration_count = 1};
+
 // A warm start relocates a center only for a gain, so that the others keep their rows.
 constexpr Schedule kWarmSchedule{
     .round_count = 10, .round_iteration_count = 2, .initial_loss_factor = 1, .final_iteration_count = 5};
@@ -135,7 +138,7 @@ class DistinctRows {
 };
 
 struct Solution {
-  Matrix centers;
+  ClusterMoments clusters;  // Only the means are set if no iteration ran.
   double cost = std::numeric_limits<double>::infinity();
 };
 
@@ -147,7 +150,7 @@ class LocalSearch {
 
   Solution solve(std::size_t k, const Schedule& schedule) {
     Matrix centers = seed_centers_greedily(tracker_.get_rows(), weights_, k, schedule.trial_count, random_);
-    if (k == 1 || centers.get_row_count() < k) return {.centers = std::move(centers), .cost = 0};
+    if (k == 1 || centers.get_row_count() < k) return {.clusters = {.means = std::move(centers)}, .cost = 0};
     return improve(std::move(centers), schedule);
   }
 
@@ -200,7 +203,7 @@ class LocalSearch {
       const double cost = std::accumulate(costs.begin(), costs.end(), 0.0);
       has_converged_ = std::abs(cost - cost_) <= kCostTolerance * cost;
       cost_ = cost;
-      if (cost < best_.cost) best_ = {.centers = moments_.means, .cost = cost};
+      if (cost < best_.cost) best_ = {.clusters = {moments_.weights, moments_.means, std::move(costs)}, .cost = cost};
     }
   }
 
@@ -258,12 +261,17 @@ class LocalSearch {
   Solution best_;
 };
 
-// Returns the weights times a power of two that brings the largest near 1, so that no weighted cost overflows.
-std::vector<double> normalize_weights(std::span<const double> weights) {
-  const double scale = std::ldexp(1.0, std::min(-std::ilogb(std::ranges::max(weights)), 1023));
-  std::vector<double> normalized(weights.size());
-  std::ranges::transform(weights, normalized.begin(), [&](double weight) { return weight * scale; });
-  return normalized;
+std::vector<double> scale_weights(std::span<const double> weights, double scale) {
+  std::vector<double> scaled(weights.size());
+  std::ranges::transform(weights, scaled.begin(), [&](double weight) { return weight * scale; });
+  return scaled;
+}
+
+ClusterMoments measure_clusters(MatrixView points, std::span<const double> weights, Matrix centers) {
+  ClusterMoments clusters =
+      compute_cluster_moments(points, weights, NearestCenterTracker(points).assign(centers), centers);
+  clusters.means = std::move(centers);
+  return clusters;
 }
 
 // Repeats the first center. The copies get no rows, so they are the first to be relocated.
@@ -286,7 +294,7 @@ Solution solve_from_summary(MatrixView points, std::span<const double> weights, 
     starts[start] = LocalSearch(summary.means, summary.weights, {key, start}).solve(k, kSummarySchedule);
   });
   const Solution& best = *std::ranges::min_element(starts, {}, &Solution::cost);
-  return LocalSearch(points, weights, random).improve(pad_centers(best.centers, k), kWarmSchedule);
+  return LocalSearch(points, weights, random).improve(pad_centers(best.clusters.means, k), kWarmSchedule);
 }
 
 void check_problem(MatrixView points, std::span<const double> weights, std::size_t k) {
@@ -302,37 +310,55 @@ void check_problem(MatrixView points, std::span<const double> weights, std::size
   }
 }
 
-}  // namespace
-
-Matrix solve_kmeans(MatrixView points, std::span<const double> weights, const SolverOptions& options) {
-  check_problem(points, weights, options.k);
-  DistinctRows distinct_rows;
-  distinct_rows.add_rows(points, std::min(options.k, points.row_count) + 1);
-  if (distinct_rows.get_row_count() <= options.k) return distinct_rows.copy_rows(points.dimension);
+Solution find_best_solution(MatrixView points, std::span<const double> weights, const SolverOptions& options) {
+  const auto improve_initial_centers = [&](std::size_t stream, const Schedule& schedule) {
+    return LocalSearch(points, weights, {options.seed, stream})
+        .improve(pad_centers(options.initial_centers, options.k), schedule);
+  };
+  const bool has_initial_centers = options.initial_centers.row_count > 0 && options.k > 1;
+  if (has_initial_centers && options.effort == SolverEffort::kResume)
+    return improve_initial_centers(0, kResumeSchedule);
 
   const Schedule schedule = make_schedule(points, options);
-  const std::vector<double> normalized_weights = normalize_weights(weights);
   std::vector<Solution> solutions(schedule.restart_count + (schedule.summary_start_count > 0 ? 1 : 0));
   run_parallel(solutions.size(), [&](std::size_t restart) {
     const RandomStream random{options.seed, restart};
-    solutions[restart] =
-        restart < schedule.restart_count
-            ? LocalSearch(points, normalized_weights, random).solve(options.k, schedule)
-            : solve_from_summary(points, normalized_weights, options.k, schedule.summary_start_count, random);
+    solutions[restart] = restart < schedule.restart_count
+                             ? LocalSearch(points, weights, random).solve(options.k, schedule)
+                             : solve_from_summary(points, weights, options.k, schedule.summary_start_count, random);
   });
-
   Solution& best = *std::ranges::min_element(solutions, {}, &Solution::cost);
-  if (options.initial_centers.row_count > 0 && options.k > 1) {
-    Solution warm = LocalSearch(points, normalized_weights, {options.seed, solutions.size()})
-                        .improve(pad_centers(options.initial_centers, options.k), kWarmSchedule);
-    if (warm.cost <= best.cost * (1 + kWarmCostTolerance)) best = std::move(warm);
+  if (has_initial_centers) {
+    Solution warm = improve_initial_centers(solutions.size(), kWarmSchedule);
+    if (warm.cost <= best.cost * (1 + kWarmCostTolerance)) return warm;
   }
+  return std::move(best);
+}
+
+}  // namespace
+
+ClusterMoments solve_clusters(MatrixView points, std::span<const double> weights, const SolverOptions& options) {
+  check_problem(points, weights, options.k);
+  DistinctRows distinct_rows;
+  distinct_rows.add_rows(points, std::min(options.k, points.row_count) + 1);
+  if (distinct_rows.get_row_count() <= options.k)
+    return measure_clusters(points, weights, distinct_rows.copy_rows(points.dimension));
+
+  // A power of two that brings the largest weight near 1, so that no weighted cost overflows.
+  const double scale = std::ldexp(1.0, std::min(-std::ilogb(std::ranges::max(weights)), 1023));
+  ClusterMoments best = find_best_solution(points, scale_weights(weights, scale), options).clusters;
 
   // Centers coincide, or are missing, only if float32 cannot resolve the distances between distinct rows.
   DistinctRows centers;
-  centers.add_rows(best.centers, options.k);
+  centers.add_rows(best.means, options.k);
+  if (centers.get_row_count() == options.k && !best.weights.empty())
+    return {scale_weights(best.weights, 1 / scale), std::move(best.means), scale_weights(best.costs, 1 / scale)};
   centers.add_rows(points, options.k);
-  return centers.copy_rows(points.dimension);
+  return measure_clusters(points, weights, centers.copy_rows(points.dimension));
+}
+
+Matrix solve_kmeans(MatrixView points, std::span<const double> weights, const SolverOptions& options) {
+  return solve_clusters(points, weights, options).means;
 }
 
 }  // namespace coreset

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <span>
 
+#include "algorithm/cluster_moments.h"
 #include "base/matrix.h"
 
 namespace coreset {
@@ -11,6 +12,7 @@ namespace coreset {
 enum class SolverEffort : std::uint8_t {
   kRough,  // For anchors: low latency, and a center in every separated cluster.
   kFull,
+  kResume,  // Only improves initial_centers, a full solution for part of the rows.
 };
 
 struct SolverOptions {
@@ -28,5 +30,8 @@ struct SolverOptions {
 // `points` is scaled by compute_value_scale(), and `weights` has one positive finite entry per row. Throws
 // kInvalidArgument if k is 0 or the weights are invalid.
 Matrix solve_kmeans(MatrixView points, std::span<const double> weights, const SolverOptions& options);
+
+// Also returns each cluster's weight and cost in the solver's last partition. The means are the centers.
+ClusterMoments solve_clusters(MatrixView points, std::span<const double> weights, const SolverOptions& options);
 
 }  // namespace coreset

@@ -110,6 +110,21 @@ TEST_P(SolverKindTest, CentersAreFiniteAndDistinctAtAnyKAndWeights) {
   }
 }
 
+TEST(SolverTest, ResumedSolutionHasTheFullSolutionsCostAndReportsItsClusters) {
+  const Matrix points = make_points(PointKind::kMixture, 12000, 24, 31);
+  const std::vector<double> weights = make_weights(points.get_row_count(), 2);
+  const Matrix first_centers =
+      solve_kmeans(points.get_view().slice_rows(0, 4000), std::span(weights).first(4000), {.k = 80});
+  const ClusterMoments resumed =
+      solve_clusters(points, weights, {.k = 80, .effort = SolverEffort::kResume, .initial_centers = first_centers});
+
+  const double cost = compute_cost(points, weights, resumed.means);
+  EXPECT_LT(cost, compute_cost(points, weights, first_centers));
+  EXPECT_LE(cost, 1.01 * compute_cost(points, weights, solve_kmeans(points, weights, {.k = 80})));
+  EXPECT_NEAR(std::reduce(resumed.costs.begin(), resumed.costs.end()), cost, 1e-3 * cost);
+  EXPECT_EQ(std::reduce(resumed.weights.begin(), resumed.weights.end()), std::reduce(weights.begin(), weights.end()));
+}
+
 TEST(SolverTest, EverySeparatedClusterGetsACenterAtBothEfforts) {
   constexpr std::size_t kClusterCount = 300;
   const Matrix means = make_points(PointKind::kUnclustered, kClusterCount, 64, 5);

@@ -5,7 +5,6 @@
 #include "algorithm/budget.h"
 #include "algorithm/message_bounds.h"
 #include "algorithm/scan_budget.h"
-#include "algorithm/solver.h"
 #include "base/message.h"
 #include "coordinator/job_admission.h"
 #include "coordinator/protocol/center_steps.h"
@@ -70,10 +69,7 @@ proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, s
       warm_start == nullptr ? Matrix() : scale_initial_centers(convert_centers(*warm_start, rows.transform), job);
 
   const ReservoirOutcome outcome = build_reservoirs(operation, regions, setups);
-  proto::JobResult result = summarize_reservoirs(
-      operation, regions, job, outcome.coreset_plans, [&](MatrixView points, std::span<const double> weights) {
-        return solve_kmeans(points, weights, {.k = job.k(), .seed = job.seed(), .initial_centers = initial_centers});
-      });
+  proto::JobResult result = summarize_reservoirs(operation, regions, job, outcome.coreset_plans, initial_centers);
   *result.mutable_seeding() = outcome.seeding;
   result.set_reservoir_row_count(outcome.reservoir_row_count);
   *result.mutable_transform() = rows.transform;

@@ -15,10 +15,10 @@ RegionSummary::RegionSummary(const proto::RegionSetup& setup, Reservoir reservoi
       reservoir_(std::move(reservoir)),
       tracker_(reservoir_.points),
       refinement_(reservoir_, tracker_, setup.job()) {
-  check_argument(coreset_plan_.solver_part_count() >= 1 &&
-                     std::cmp_less_equal(coreset_plan_.solver_part_count(), coreset_plan_.part_ends_size()),
-                 "cannot use the coreset plan: solver_part_count={}, expected 1 to {}",
-                 coreset_plan_.solver_part_count(), coreset_plan_.part_ends_size());
+  const std::uint32_t part_count = coreset_plan_.stage_part_counts().empty() ? 0 : coreset_plan_.stage_part_counts(0);
+  check_argument(part_count >= 1 && std::cmp_less_equal(part_count, coreset_plan_.part_ends_size()),
+                 "cannot use the coreset plan: the first stage has part_count={}, expected 1 to {}", part_count,
+                 coreset_plan_.part_ends_size());
   for (std::size_t row = 0; row < reservoir_.weights.size(); ++row) {
     reservoir_.weights[row] *= coreset_plan_.cell_factors(static_cast<int>(reservoir_.cells[row]));
   }

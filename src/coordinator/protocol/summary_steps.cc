@@ -8,6 +8,7 @@
 #include "algorithm/coreset_assembly.h"
 #include "algorithm/coreset_selection.h"
 #include "algorithm/message_bounds.h"
+#include "algorithm/solver.h"
 #include "base/bytes.h"
 #include "base/hash.h"
 #include "base/message.h"
@@ -27,6 +28,12 @@ std::size_t bound_coreset_rows(std::span<const proto::CoresetPlan> coreset_plans
   return row_count;
 }
 
+struct SolverBlock {
+  std::size_t region;
+  bool is_priority;
+  std::vector<double> weights;
+};
+
 class SummarySteps {
  public:
   SummarySteps(JobOperation& operation, const RegionClients& regions, const proto::JobSetup& job,
@@ -40,23 +47,19 @@ class SummarySteps {
     for (const auto& region : regions) log_sizes_.push_back(region->get_log_size());
   }
 
-  proto::JobResult run_steps(const CenterSolver& solve_centers) {
+  proto::JobResult run_steps(MatrixView initial_centers) {
     start_attempt();
-    const std::vector<double> solver_weights = receive_parts(true);
-    operation_.progress.start_step("solve");
-    const MatrixView points = assembly_.get_points();
-    const Matrix centers = solve_centers(points, solver_weights);
-    const ClusterMoments moments =
-        compute_cluster_moments(points, solver_weights, NearestCenterTracker(points).assign(centers), centers);
-    operation_.progress.finish_step("solve");
-
+    const ClusterMoments solution = solve_in_stages(initial_centers);
     if (coreset_plans_.front().is_complete()) {
       // The coreset is the reservoirs themselves, so there is nothing to refine, calibrate or compare.
-      CoresetCandidate candidate{.weights = solver_weights};
+      CoresetCandidate candidate{.weights = compute_solver_weights(0)};
+      const MatrixView points = assembly_.get_points();
+      const ClusterMoments moments = compute_cluster_moments(
+          points, candidate.weights, NearestCenterTracker(points).assign(solution.means), solution.means);
       normalize_weights(candidate.weights, static_cast<double>(job_.row_count()));
-      return store_result(candidate, centers, moments.weights, moments.costs);
+      return store_result(candidate, solution.means, moments.weights, moments.costs);
     }
-    const RefinementResult reservoirs = refine_centers(centers, moments);
+    const RefinementResult reservoirs = refine_centers(solution);
     const CoresetCandidate candidate = choose_candidate(reservoirs);
     return store_result(candidate, reservoirs.moments.means, reservoirs.moments.weights,
                         compute_scatters(reservoirs.moments, reservoirs.partition_centers));
@@ -70,17 +73,19 @@ class SummarySteps {
       *stored_.add_samples() = transfer.get_sample(region);
   }
 
-  // Adds the current attempt's solver parts, or its other parts, as they arrive. Returns the weights that make the
-  // solver parts stand for all rows.
-  std::vector<double> receive_parts(bool are_solver_parts) {
-    std::vector<double> solver_weights;
+  [[nodiscard]] int get_stage_count() const { return coreset_plans_.front().stage_part_counts_size(); }
+
+  // Adds the parts that a stage of the solver is the first to use, as they arrive. Stage get_stage_count() has the
+  // rest.
+  void receive_parts(int stage) {
     const int max_part_count =
         std::ranges::max_element(coreset_plans_, {}, &proto::CoresetPlan::part_ends_size)->part_ends_size();
     for (int part_index = 0; part_index < max_part_count; ++part_index) {
       for (std::size_t region = 0; region < regions_.size(); ++region) {
         const proto::CoresetPlan& plan = coreset_plans_[region];
-        if (part_index >= plan.part_ends_size() ||
-            std::cmp_less(part_index, plan.solver_part_count()) != are_solver_parts)
+        if (part_index >= plan.part_ends_size() || std::ranges::count_if(plan.stage_part_counts(), [&](auto count) {
+                                                     return std::cmp_less_equal(count, part_index);
+                                                   }) != stage)
           continue;
         const DecodedPart part = transfers_.back().decode_part(region, part_index);
         proto::StoredPart& stored_part = *stored_.add_parts();
@@ -89,13 +94,37 @@ class SummarySteps {
         for (const auto& [rows, is_priority] : part) {
           assembly_.add_rows(rows, transfers_.back().get_decoder(region).get_anchors());
           stored_part.set_row_count(stored_part.row_count() + rows.weights.size());
-          const double factor = is_priority ? 1 : 1 / get_solver_fraction(plan);
-          for (const double weight : rows.weights) solver_weights.push_back(weight * factor);
+          if (stage < get_stage_count()) solver_blocks_.push_back({region, is_priority, rows.weights});
         }
         if (has_partition_centers_) assembly_.assign_rows(partition_centers_, false);
       }
     }
-    return solver_weights;
+  }
+
+  // Returns the weights that make the rows up to `stage` stand for all rows.
+  [[nodiscard]] std::vector<double> compute_solver_weights(int stage) const {
+    std::vector<double> weights;
+    for (const SolverBlock& block : solver_blocks_) {
+      const double factor = block.is_priority ? 1 : 1 / get_stage_fraction(coreset_plans_[block.region], stage);
+      for (const double weight : block.weights) weights.push_back(weight * factor);
+    }
+    return weights;
+  }
+
+  ClusterMoments solve_in_stages(MatrixView initial_centers) {
+    SolverOptions options{.k = job_.k(), .seed = job_.seed(), .initial_centers = initial_centers};
+    ClusterMoments solution;
+    for (int stage = 0; stage < get_stage_count(); ++stage) {
+      receive_parts(stage);
+      // On fewer rows the solution from scratch fits its sample more closely, and would displace a warm start.
+      if (initial_centers.row_count > 0 && stage + 1 < get_stage_count()) continue;
+      if (options.effort == SolverEffort::kFull) operation_.progress.start_step("solve");
+      solution = solve_clusters(assembly_.get_points(), compute_solver_weights(stage), options);
+      options.effort = SolverEffort::kResume;
+      options.initial_centers = solution.means;
+    }
+    operation_.progress.finish_step("solve");
+    return solution;
   }
 
   std::optional<RefinementResult> run_round(CenterRefinement& refinement, std::uint32_t round) {
@@ -113,9 +142,9 @@ class SummarySteps {
   }
 
   // Meanwhile decodes the remaining parts, and assigns their rows as soon as the final round's centers are known.
-  RefinementResult refine_centers(MatrixView centers, const ClusterMoments& moments) {
+  RefinementResult refine_centers(const ClusterMoments& solution) {
     operation_.progress.start_step("refine");
-    CenterRefinement refinement(centers, moments, regions_.size());
+    CenterRefinement refinement(solution, regions_.size());
     Runtime& runtime = operation_.dependencies.runtime;
     std::uint32_t round = 0;
     const std::shared_future<void> early_rounds = runtime.start_task([&] {
@@ -133,7 +162,7 @@ class SummarySteps {
           result = run_round(refinement, round);
           operation_.progress.finish_step("refine");
         } else {
-          receive_parts(false);
+          receive_parts(get_stage_count());
           early_rounds.get();
           assembly_.assign_rows(partition_centers_, true);
         }
@@ -162,8 +191,7 @@ class SummarySteps {
             operation_.specification.job_id(), errors, max_error);
       }
       start_attempt();
-      receive_parts(true);
-      receive_parts(false);
+      for (int stage = 0; stage <= get_stage_count(); ++stage) receive_parts(stage);
       assembly_.assign_rows(partition_centers_, true);
     }
   }
@@ -225,7 +253,8 @@ class SummarySteps {
   std::vector<std::size_t> log_sizes_;
   std::deque<CoresetTransfer> transfers_;  // One per attempt.
   CoresetAssembly assembly_;
-  Matrix partition_centers_;  // Constant once has_partition_centers_ is set.
+  std::vector<SolverBlock> solver_blocks_;  // In the order of the assembly's rows.
+  Matrix partition_centers_;                // Constant once has_partition_centers_ is set.
   std::atomic<bool> has_partition_centers_ = false;
   proto::StoredResult stored_;
 };
@@ -233,9 +262,8 @@ class SummarySteps {
 }  // namespace
 
 proto::JobResult summarize_reservoirs(JobOperation& operation, const RegionClients& regions, const proto::JobSetup& job,
-                                      std::span<const proto::CoresetPlan> coreset_plans,
-                                      const CenterSolver& solve_centers) {
-  return SummarySteps(operation, regions, job, coreset_plans).run_steps(solve_centers);
+                                      std::span<const proto::CoresetPlan> coreset_plans, MatrixView initial_centers) {
+  return SummarySteps(operation, regions, job, coreset_plans).run_steps(initial_centers);
 }
 
 }  // namespace coreset

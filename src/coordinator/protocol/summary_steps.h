@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <span>
 
 #include "base/matrix.h"
@@ -8,13 +7,10 @@
 
 namespace coreset {
 
-// Returns at most k centers for weighted, scaled rows. Their order is that of the job's centers.
-using CenterSolver = std::function<Matrix(MatrixView points, std::span<const double> weights)>;
-
 // Runs every step after the reservoirs exist: transfers the coreset, solves, refines, calibrates, checks, and stores
-// the result's blobs. Leaves the result's seeding statistics and reservoir size unset.
+// the result's blobs. Leaves the result's seeding statistics and reservoir size unset. `initial_centers` is empty, or
+// the scaled centers of a warm start.
 proto::JobResult summarize_reservoirs(JobOperation& operation, const RegionClients& regions, const proto::JobSetup& job,
-                                      std::span<const proto::CoresetPlan> coreset_plans,
-                                      const CenterSolver& solve_centers);
+                                      std::span<const proto::CoresetPlan> coreset_plans, MatrixView initial_centers);
 
 }  // namespace coreset
