@@ -51,7 +51,7 @@ RelayService::RelayService(Transport& transport, Runtime& runtime)
 
 RelayService::~RelayService() = default;
 
-std::size_t RelayService::get_session_count() const { return state_->sessions.get_session_count(); }
+std::vector<std::string> RelayService::list_session_job_ids() const { return state_->sessions.list_job_ids(); }
 
 std::string RelayService::handle_request(std::string_view request) {
   const auto parsed = parse_message<proto::RelayRequest>(request);

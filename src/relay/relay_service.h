@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/runtime.h"
 #include "rpc/transport.h"
@@ -19,8 +20,8 @@ class RelayService {
   // A RequestHandler.
   [[nodiscard]] std::string handle_request(std::string_view request);
 
-  // Returns the number of jobs that hold memory here.
-  [[nodiscard]] std::size_t get_session_count() const;
+  // Returns the jobs that hold memory here.
+  [[nodiscard]] std::vector<std::string> list_session_job_ids() const;
 
  private:
   struct State;

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/error.h"
 #include "base/runtime.h"
@@ -45,9 +46,14 @@ class SessionTable {
     return std::move(entry.session);
   }
 
-  [[nodiscard]] std::size_t get_session_count() const {
+  // Returns the jobs that have a session.
+  [[nodiscard]] std::vector<std::string> list_job_ids() const {
     const std::lock_guard lock(mutex_);
-    return std::ranges::count_if(entries_, [](const auto& entry) { return entry.second.session != nullptr; });
+    std::vector<std::string> job_ids;
+    for (const auto& [job_id, entry] : entries_) {
+      if (entry.session) job_ids.push_back(job_id);
+    }
+    return job_ids;
   }
 
  private:

@@ -75,7 +75,7 @@ SiteService::SiteService(std::string site_name, SegmentStore& store, Runtime& ru
 
 SiteService::~SiteService() = default;
 
-std::size_t SiteService::get_session_count() const { return state_->sessions.get_session_count(); }
+std::vector<std::string> SiteService::list_session_job_ids() const { return state_->sessions.list_job_ids(); }
 
 std::string SiteService::handle_request(std::string_view request) {
   return wait_on_error(ErrorCode::kResourceExhausted, [&] {

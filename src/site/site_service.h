@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/runtime.h"
 
@@ -21,8 +22,8 @@ class SiteService {
   // A RequestHandler.
   [[nodiscard]] std::string handle_request(std::string_view request);
 
-  // Returns the number of jobs that hold memory here.
-  [[nodiscard]] std::size_t get_session_count() const;
+  // Returns the jobs that hold memory here.
+  [[nodiscard]] std::vector<std::string> list_session_job_ids() const;
 
  private:
   struct State;

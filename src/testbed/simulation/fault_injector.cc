@@ -87,8 +87,6 @@ void FaultInjector::handle_fault_point(Process& process, std::string_view fault_
 
 MessageFault FaultInjector::choose_message_fault(const CallRecord& call) {
   if (call.operation == "release") released_nodes_.insert(call.server->name);
-  max_epoch_ = std::max(max_epoch_, call.epoch);
-  if (call.epoch < max_epoch_ && restarted_nodes_.contains(call.server->name)) stale_nodes_.insert(call.server->name);
   if (is_restoring_ || remaining_message_fault_count_ == 0 || random_.draw_uniform() >= message_fault_rate_) {
     return MessageFault::kNone;
   }
@@ -122,6 +120,14 @@ void FaultInjector::start_outage(bool is_permanent, std::function<void()> end_ou
 void FaultInjector::restore_nodes() {
   is_restoring_ = true;
   scheduler_.wait_until([this] { return outage_count_ == 0; });
+}
+
+void FaultInjector::resume_faults() {
+  is_restoring_ = false;
+  triggers_.clear();
+  point_counts_.clear();
+  released_nodes_.clear();
+  restarted_nodes_.clear();
 }
 
 void FaultInjector::crash_process(Process& process, bool is_permanent) {

@@ -44,6 +44,8 @@ class FaultInjector {
 
   // Ends the permanent outages, starts no further fault, and waits until every node is back.
   void restore_nodes();
+  // Permits faults again after restore_nodes, and forgets the earlier ones and their triggers.
+  void resume_faults();
 
   // Returns the fault points passed since the last call. Requires that nothing is scheduled.
   [[nodiscard]] EventCounts take_point_counts() { return std::exchange(point_counts_, {}); }
@@ -52,8 +54,6 @@ class FaultInjector {
   [[nodiscard]] const std::string& get_lost_site() const { return lost_site_; }
   // Whether the site lost power or changed disks after a release was sent to it, which may restore a pin or labels.
   [[nodiscard]] bool may_have_restored_files(const std::string& site) const { return restarted_nodes_.contains(site); }
-  // Whether a former leader's request reached the node after a restart had made it forget a release and the epoch.
-  [[nodiscard]] bool may_have_restored_session(const std::string& node) const { return stale_nodes_.contains(node); }
 
  private:
   struct Trigger {
@@ -90,8 +90,6 @@ class FaultInjector {
   std::set<std::string> rolled_back_sites_;
   std::set<std::string> released_nodes_;
   std::set<std::string> restarted_nodes_;  // After a release.
-  std::set<std::string> stale_nodes_;
-  std::uint64_t max_epoch_ = 0;
 };
 
 }  // namespace coreset

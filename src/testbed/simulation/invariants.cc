@@ -44,6 +44,10 @@ bool has_labels(SegmentStore& store, const std::string& job_id) {
 InvariantChecker::InvariantChecker(SimulatedCluster& cluster, const FaultInjector& faults, SimulationReport& report)
     : cluster_(cluster), faults_(faults), report_(report), store_(*cluster.get_database().sqlite, 0) {}
 
+std::uint64_t InvariantChecker::load_epoch() {
+  return run_query(*cluster_.get_database().sqlite, "SELECT epoch FROM lease")[0].get_integer(0);
+}
+
 bool InvariantChecker::is_stored(const std::string& job_id, const std::string& payload) {
   return !run_query(*cluster_.get_database().sqlite, "SELECT 1 FROM blobs WHERE job_id = $1 AND value = $2",
                     {job_id, SqlBytes{payload}})
@@ -52,10 +56,7 @@ bool InvariantChecker::is_stored(const std::string& job_id, const std::string& p
 
 void InvariantChecker::check_payload(const CallRecord& call, const std::string& payload) {
   if (call.operation != "part" && call.operation != "anchors") return;
-  if (std::cmp_less(call.epoch,
-                    run_query(*cluster_.get_database().sqlite, "SELECT epoch FROM lease")[0].get_integer(0))) {
-    return;
-  }
+  if (call.epoch < load_epoch()) return;
   check_condition(!is_stored(call.job_id, payload), "job_id={} fetched a stored {} again from {}", call.job_id,
                   call.operation, call.server->name);
   last_parts_[call.job_id] = payload;
@@ -65,6 +66,13 @@ std::uint64_t InvariantChecker::check_result(const proto::JobRecord& job) {
   const std::string& job_id = job.specification().job_id();
   check_condition(is_stored(job_id, last_parts_[job_id]), "job_id={} did not store its last part as received", job_id);
   const Workload& workload = cluster_.get_workload();
+  const proto::AccuracyCheck& accuracy = job.result().accuracy();
+  check_condition(accuracy.probe_count() == 0 || workload.moment_fault != MomentFault::kWrongAnchorCost,
+                  "job_id={} is done with max_probe_error={}, expected a failed check", job_id,
+                  accuracy.max_probe_error());
+  check_condition(!accuracy.is_calibrated() || workload.moment_fault != MomentFault::kWrongSpread,
+                  "job_id={} has is_calibrated=true with max_probe_error={}, expected false", job_id,
+                  accuracy.max_probe_error());
   check_condition(std::cmp_equal(job.versions().versions_size(), workload.row_counts.size()),
                   "job_id={} has version_count={}, expected {}", job_id, job.versions().versions_size(),
                   workload.row_counts.size());
@@ -107,13 +115,16 @@ std::uint64_t InvariantChecker::check_labels(const proto::JobRecord& job) {
 
 void InvariantChecker::check_outcome(const proto::JobRecord& job) {
   const std::string& lost_site = faults_.get_lost_site();
+  const bool is_failure_justified = cluster_.get_workload().moment_fault == MomentFault::kWrongAnchorCost &&
+                                    job.state() == proto::JOB_STATE_FAILED &&
+                                    job.error_message().contains("failed its accuracy check");
   const bool is_refusal_justified = !lost_site.empty() && job.state() == proto::JOB_STATE_REFUSED &&
                                     job.error_code() == std::to_underlying(ErrorCode::kDeadlineExceeded) &&
                                     job.error_message().contains(lost_site);
-  check_condition(
-      job.state() == proto::JOB_STATE_DONE || job.state() == proto::JOB_STATE_CANCELLED || is_refusal_justified,
-      "job_id={} has state={}, expected done: {}", job.specification().job_id(), proto::JobState_Name(job.state()),
-      job.error_message());
+  check_condition(job.state() == proto::JOB_STATE_DONE || job.state() == proto::JOB_STATE_CANCELLED ||
+                      is_refusal_justified || is_failure_justified,
+                  "job_id={} has state={}, expected done: {}", job.specification().job_id(),
+                  proto::JobState_Name(job.state()), job.error_message());
 }
 
 void InvariantChecker::check_bytes(const proto::JobRecord& job) {
@@ -147,29 +158,77 @@ void InvariantChecker::check_bytes(const proto::JobRecord& job) {
                   "job_id={} has bytes_are_upper_bound=true without a fault", job_id);
 }
 
+bool InvariantChecker::has_pin(const std::string& site, const proto::JobRecord& job) {
+  const DatasetListing listing = DatasetDirectory::locate_dataset(cluster_.get_site(site).get_disk(), kSiteDirectory,
+                                                                  job.specification().parameters().dataset())
+                                     .list_files();
+  return std::ranges::contains(listing.pins, format_digest(compute_digest(job.specification().job_id())),
+                               &Pin::job_digest);
+}
+
 void InvariantChecker::check_site_files(const proto::JobRecord& job) {
   const std::string& job_id = job.specification().job_id();
-  const std::string job_digest = format_digest(compute_digest(job_id));
   for (const auto& [site, row_count] : cluster_.get_workload().row_counts) {
-    const DatasetListing listing = DatasetDirectory::locate_dataset(cluster_.get_site(site).get_disk(), kSiteDirectory,
-                                                                    job.specification().parameters().dataset())
-                                       .list_files();
-    const bool has_pin = std::ranges::contains(listing.pins, job_digest, &Pin::job_digest);
-    if (job.state() == proto::JOB_STATE_DONE) {
-      check_condition(has_pin || row_count == 0, "job_id={} is done, but site={} lacks its pin", job_id, site);
+    if (job.state() == proto::JOB_STATE_DONE && !job.is_deleted()) {
+      check_condition(has_pin(site, job) || row_count == 0, "job_id={} is done, but site={} lacks its pin", job_id,
+                      site);
     } else if (!faults_.may_have_restored_files(site)) {
-      check_condition(!has_pin, "job_id={} is not done, but site={} holds its pin", job_id, site);
+      check_condition(!has_pin(site, job), "job_id={} is deleted or not done, but site={} holds its pin", job_id, site);
       check_condition(!has_labels(cluster_.get_site(site).get_store(), job_id),
-                      "job_id={} is not done, but site={} holds its labels", job_id, site);
+                      "job_id={} is deleted or not done, but site={} holds its labels", job_id, site);
     }
   }
 }
 
+void InvariantChecker::check_job_purged(const std::string& job_id) {
+  const proto::JobRecord job = load_job(job_id);
+  check_condition(job.is_deleted(), "job_id={} has is_deleted=false after its deletion", job_id);
+  const std::size_t blob_count =
+      run_query(*cluster_.get_database().sqlite, "SELECT 1 FROM blobs WHERE job_id = $1", {job_id}).size();
+  check_condition(blob_count == 0, "job_id={} is deleted, but has blob_count={}", job_id, blob_count);
+  check_site_files(job);
+}
+
+void InvariantChecker::observe_reply(const CallRecord& call, const std::string& reply) {
+  if (call.server->role != NodeRole::kRelay) return;
+  const std::shared_ptr<const Process> relay = cluster_.get_process(*call.server).shared_from_this();
+  const std::pair key(call.server->name, call.job_id);
+  const auto entry = releases_.find(key);
+  if (call.operation == "release") {
+    if (!reply.empty()) releases_[key] = {relay, std::max(call.epoch, releases_[key].epoch)};
+  } else if (entry != releases_.end() && entry->second.relay.lock() != relay) {
+    entry->second.max_later_epoch = std::max(entry->second.max_later_epoch.value_or(0), call.epoch);
+  }
+}
+
+void InvariantChecker::check_session_expiry(ServerProcess& relay) {
+  relay.sleep_for(std::chrono::minutes(61), {});
+  proto::RelayRequest request;
+  request.set_job_id("another job");
+  request.set_epoch(load_epoch());
+  request.mutable_release();
+  std::ignore = relay.handle_request(request.SerializeAsString());
+  check_condition(relay.list_session_job_ids().empty(), "node={} has session_count={} after an hour, expected 0",
+                  relay.get_node().name, relay.list_session_job_ids().size());
+}
+
 void InvariantChecker::check_sessions_freed() {
+  std::vector<ServerProcess*> exempt_relays;
   for (const NodeConfig* node : cluster_.get_workload().config.list_nodes()) {
-    if (node->role == NodeRole::kCoordinator || faults_.may_have_restored_session(node->name)) continue;
-    const std::size_t session_count = cluster_.get_network().get_server(node->name).get_session_count();
-    check_condition(session_count == 0, "node={} has session_count={}, expected 0", node->name, session_count);
+    if (node->role == NodeRole::kCoordinator) continue;
+    ServerProcess& server = cluster_.get_network().get_server(node->name);
+    for (const std::string& job_id : server.list_session_job_ids()) {
+      const Release& release = releases_[{node->name, job_id}];
+      if (release.max_later_epoch.value_or(release.epoch) < release.epoch) {
+        exempt_relays.push_back(&server);
+      } else {
+        check_condition(false, "node={} has a session of job_id={}, expected none", node->name, job_id);
+      }
+    }
+  }
+  for (ServerProcess* relay : exempt_relays) {
+    ++report_.events["path: session of a former leader"];
+    check_session_expiry(*relay);
   }
 }
 

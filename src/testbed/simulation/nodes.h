@@ -27,7 +27,9 @@ class SiteProcess final : public ServerProcess {
   void set_disk_full(bool is_full) { is_disk_full_ = is_full; }
 
   std::string handle_request(std::string_view request) override { return service_.handle_request(request); }
-  [[nodiscard]] std::size_t get_session_count() const override { return service_.get_session_count(); }
+  [[nodiscard]] std::vector<std::string> list_session_job_ids() const override {
+    return service_.list_session_job_ids();
+  }
 
  private:
   MemoryFileSystem disk_;
@@ -44,7 +46,9 @@ class RelayProcess final : public ServerProcess {
         service_(transport_, *this) {}
 
   std::string handle_request(std::string_view request) override { return service_.handle_request(request); }
-  [[nodiscard]] std::size_t get_session_count() const override { return service_.get_session_count(); }
+  [[nodiscard]] std::vector<std::string> list_session_job_ids() const override {
+    return service_.list_session_job_ids();
+  }
 
  private:
   SimulatedTransport transport_;

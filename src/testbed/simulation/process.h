@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/runtime.h"
 #include "rpc/cluster_config.h"
@@ -62,7 +63,7 @@ class ServerProcess : public Process {
   using Process::Process;
 
   [[nodiscard]] virtual std::string handle_request(std::string_view request) = 0;
-  [[nodiscard]] virtual std::size_t get_session_count() const = 0;
+  [[nodiscard]] virtual std::vector<std::string> list_session_job_ids() const = 0;
 };
 
 }  // namespace coreset

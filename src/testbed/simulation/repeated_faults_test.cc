@@ -19,8 +19,8 @@ void expect_bytes_within_budget(const RepeatedFaultOutcome& outcome) {
 TEST(RepeatedFaultsTest, JobSurvivesEachKindAndReportsAtLeastTheCarriedBytes) {
   const std::string expected_digest = run_repeated_faults(kWorkload, {}, 0).job.result().digest();
   for (const auto& [fault, fault_count] : {std::pair{RepeatedFault::kLostPartRequest, 300},
-                                           {RepeatedFault::kLinkCutInDownload, 120},
-                                           {RepeatedFault::kCoordinatorCrashInDownload, 35},
+                                           {RepeatedFault::kLinkCutInDownload, 300},
+                                           {RepeatedFault::kCoordinatorCrashInDownload, 40},
                                            {RepeatedFault::kRelayCrashInSample, 20},
                                            {RepeatedFault::kRelayCrashInDownload, 20},
                                            {RepeatedFault::kSiteCrashInSample, 40}}) {

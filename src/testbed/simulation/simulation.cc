@@ -4,7 +4,9 @@
 
 #include <cstdlib>
 #include <optional>
+#include <tuple>
 
+#include "base/message.h"
 #include "base/parallel.h"
 #include "coordinator/api_json.h"
 #include "testbed/simulation/invariants.h"
@@ -21,58 +23,83 @@ constexpr Milliseconds kDrainTime{120'000};
 struct FaultPointCounts {
   EventCounts cluster_job;
   EventCounts assign_job;
+  EventCounts deletion;
 };
+
+// Keeps the message's size, and the total cost on the centers.
+void alter_moments(MomentFault fault, const CallRecord& call, bool is_request, std::string& bytes) {
+  if (fault == MomentFault::kNone || is_request || call.operation != "refine") return;
+  auto reply = parse_message<proto::RelayReply>(bytes);
+  auto moments = parse_message<proto::RegionMoments>(reply.payload());
+  if (moments.probe_costs().empty()) return;
+  if (fault == MomentFault::kWrongSpread) {
+    for (double& weight : *moments.mutable_weights()) weight *= 4;
+    for (float& mean_cost : *moments.mutable_mean_costs()) mean_cost /= 4;
+  } else {
+    moments.set_anchor_cost(16 * moments.anchor_cost());
+  }
+  reply.set_payload(moments.SerializeAsString());
+  bytes = reply.SerializeAsString();
+}
 
 // One run of a cluster, with a client.
 class Run {
  public:
-  Run(std::uint64_t seed, std::uint32_t workload_index, bool prints_trace)
+  Run(std::uint64_t seed, Workload workload, bool prints_trace)
       : seed_(seed),
-        workload_(make_workload(workload_index)),
+        workload_(std::move(workload)),
         scheduler_(seed, prints_trace),
         cluster_(scheduler_, workload_),
         faults_(scheduler_, cluster_, report_.events),
         checker_(cluster_, faults_, report_) {
     cluster_.get_network().set_hooks({.choose_fault = std::bind_front(&Run::observe_call, this),
-                                      .observe_payload = std::bind_front(&InvariantChecker::check_payload, &checker_)});
+                                      .observe_reply = std::bind_front(&InvariantChecker::observe_reply, &checker_),
+                                      .observe_payload = std::bind_front(&InvariantChecker::check_payload, &checker_),
+                                      .alter_message = std::bind_front(alter_moments, workload_.moment_fault)});
   }
 
   // Runs a cluster job, with or without the third version, and an assign job.
   FaultPointCounts run_without_faults(bool ingests_first) {
     FaultPointCounts point_counts;
-    run_client([&] {
-      if (ingests_first) cluster_.ingest_version(workload_.ingest_site, 3);
-      const proto::JobRecord job = wait_for_job(submit_job("first"));
-      wait_for_releases();
-      point_counts.cluster_job = faults_.take_point_counts();
-      wait_for_job(submit_derived_job(job, "assign"));
-      wait_for_releases();
-      point_counts.assign_job = faults_.take_point_counts();
-    });
+    run_client(
+        [&] {
+          if (ingests_first) cluster_.ingest_version(workload_.ingest_site, 3);
+          const proto::JobRecord job = wait_for_job(submit_job("first"));
+          wait_for_releases();
+          point_counts.cluster_job = faults_.take_point_counts();
+          if (job.state() != proto::JOB_STATE_DONE) return;
+          wait_for_job(submit_derived_job(job, "assign"));
+          wait_for_releases();
+          point_counts.assign_job = faults_.take_point_counts();
+        },
+        {});
+    point_counts.deletion = deletion_point_counts_;
     return point_counts;
   }
 
   void run_with_faults(const FaultPointCounts& point_counts) {
-    run_client([&] {
-      RandomStream& random = scheduler_.get_random();
-      const auto schedule_client = [&](const EventCounts& counts, double probability,
-                                       const std::function<void()>& client) {
-        if (random.draw_uniform() < probability)
-          faults_.schedule_action(counts, [this, client] { start_client(client); });
-      };
-      faults_.schedule_faults(point_counts.cluster_job);
-      schedule_client(point_counts.cluster_job, 0.3, [this] { ingest_rows(); });
-      schedule_client(point_counts.cluster_job, 0.12, [this] { cancel_job(submit_job("first")); });
-      schedule_client(point_counts.cluster_job, 0.1, [this] { wait_for_job(submit_job("second")); });
-      const proto::JobRecord job = wait_for_job(submit_job("first"));
-      if (job.state() != proto::JOB_STATE_DONE || random.draw_uniform() >= 0.35) return;
+    run_client(
+        [&] {
+          RandomStream& random = scheduler_.get_random();
+          const auto schedule_client = [&](const EventCounts& counts, double probability,
+                                           const std::function<void()>& client) {
+            if (random.draw_uniform() < probability)
+              faults_.schedule_action(counts, [this, client] { start_client(client); });
+          };
+          faults_.schedule_faults(point_counts.cluster_job);
+          schedule_client(point_counts.cluster_job, 0.3, [this] { ingest_rows(); });
+          schedule_client(point_counts.cluster_job, 0.12, [this] { cancel_job(submit_job("first")); });
+          schedule_client(point_counts.cluster_job, 0.1, [this] { wait_for_job(submit_job("second")); });
+          const proto::JobRecord job = wait_for_job(submit_job("first"));
+          if (job.state() != proto::JOB_STATE_DONE || random.draw_uniform() >= 0.35) return;
 
-      const std::string key = random.draw_index(3) == 0 ? "rerun" : "assign";
-      const EventCounts& counts = key == "rerun" ? point_counts.cluster_job : point_counts.assign_job;
-      faults_.schedule_faults(counts);
-      schedule_client(counts, 0.2, [this, job, key] { cancel_job(submit_derived_job(job, key)); });
-      wait_for_job(submit_derived_job(job, key));
-    });
+          const std::string key = random.draw_index(3) == 0 ? "rerun" : "assign";
+          const EventCounts& counts = key == "rerun" ? point_counts.cluster_job : point_counts.assign_job;
+          faults_.schedule_faults(counts);
+          schedule_client(counts, 0.2, [this, job, key] { cancel_job(submit_derived_job(job, key)); });
+          wait_for_job(submit_derived_job(job, key));
+        },
+        point_counts.deletion);
   }
 
   [[nodiscard]] SimulationReport& get_report() { return report_; }
@@ -220,27 +247,50 @@ class Run {
     }
   }
 
-  void run_client(const std::function<void()>& client) {
+  // Runs `client`, ends the faults, and waits until the jobs are released and no message is in flight.
+  void run_phase(const std::function<void()>& client) {
+    start_client(client);
+    scheduler_.wait_until([&] { return client_count_ == 0; });
+    // Faults may also strike the release of the last job.
+    scheduler_.sleep_for(2 * kDoneReleaseDelay);
+    scheduler_.wait_until([&] { return client_count_ == 0; });
+    faults_.restore_nodes();
+    scheduler_.wait_until([&] { return client_count_ == 0 && !is_ingesting_; });
+    // A submission that got an error has been reported already.
+    std::erase_if(submissions_, [](const auto& entry) { return entry.second.job_id.empty(); });
+    wait_for_releases();
+    scheduler_.sleep_for(kDrainTime);
+  }
+
+  // Deletes all jobs in a random order, under faults at `point_counts` unless that is empty.
+  void delete_jobs(const EventCounts& point_counts) {
+    std::vector<std::string> job_ids;
+    for (const auto& [key, submission] : submissions_) job_ids.push_back(submission.job_id);
+    scheduler_.get_random().shuffle(std::span(job_ids));
+    faults_.resume_faults();
+    if (!point_counts.empty()) faults_.schedule_faults(point_counts);
+    run_phase([&] {
+      for (const std::string& job_id : job_ids) {
+        cluster_.call_leader([&](CoordinatorProcess& leader) { leader.get_lifecycle().delete_job(job_id); });
+      }
+    });
+    deletion_point_counts_ = faults_.take_point_counts();
+    for (const DoneJob& job : done_jobs_) checker_.check_job_purged(job.job_id);
+    checker_.check_sessions_freed();
+  }
+
+  void run_client(const std::function<void()>& client, const EventCounts& deletion_point_counts) {
     scheduler_.start_task([&] {
       cluster_.ingest_initial_rows();
       cluster_.set_fault_hook(std::bind_front(&FaultInjector::handle_fault_point, &faults_));
-      start_client(client);
-      scheduler_.wait_until([&] { return client_count_ == 0; });
-      // Faults may also strike the release of the last job.
-      scheduler_.sleep_for(2 * kDoneReleaseDelay);
-      scheduler_.wait_until([&] { return client_count_ == 0; });
-      faults_.restore_nodes();
-      scheduler_.wait_until([&] { return client_count_ == 0 && !is_ingesting_; });
-      // A submission that got an error has been reported already.
-      std::erase_if(submissions_, [](const auto& entry) { return entry.second.job_id.empty(); });
-      wait_for_releases();
-      scheduler_.sleep_for(kDrainTime);
+      run_phase(client);
       try {
         for (const auto& [key, submission] : submissions_) check_job(submission);
       } catch (const Error& error) {
         checker_.check_condition(false, "cannot read a result: {}", error.what());
       }
       checker_.check_sessions_freed();
+      delete_jobs(deletion_point_counts);
       cluster_.kill_all_processes();
     });
     if (!scheduler_.run_tasks(kMaxSwitchCount)) {
@@ -261,6 +311,7 @@ class Run {
   InvariantChecker checker_;
   std::map<std::string, Submission> submissions_;  // By idempotency key.
   std::vector<DoneJob> done_jobs_;
+  EventCounts deletion_point_counts_;
   std::size_t client_count_ = 0;
   bool is_ingesting_ = false;
   bool is_ingested_ = false;
@@ -272,11 +323,11 @@ struct FaultFreeResult {
   std::map<proto::JobKind, std::uint64_t> checksums;
 };
 
-const FaultFreeResult& get_fault_free_result(std::uint32_t workload_index, bool has_third_version) {
-  static std::map<std::pair<std::uint32_t, bool>, FaultFreeResult> cache;
-  const auto [entry, is_new] = cache.try_emplace({workload_index, has_third_version});
+const FaultFreeResult& get_fault_free_result(const Workload& workload, bool has_third_version) {
+  static std::map<std::tuple<std::uint32_t, MomentFault, bool>, FaultFreeResult> cache;
+  const auto [entry, is_new] = cache.try_emplace({workload.index, workload.moment_fault, has_third_version});
   if (is_new) {
-    Run run(workload_index, workload_index, false);
+    Run run(workload.index, workload, false);
     entry->second.point_counts = run.run_without_faults(has_third_version);
     entry->second.violations = run.get_report().violations;
     for (const Run::DoneJob& job : run.list_done_jobs()) entry->second.checksums[job.kind] = job.checksum;
@@ -286,17 +337,17 @@ const FaultFreeResult& get_fault_free_result(std::uint32_t workload_index, bool 
 
 }  // namespace
 
-SimulationReport run_simulation(std::uint64_t seed, bool prints_trace) {
+SimulationReport run_simulation(std::uint64_t seed, MomentFault moment_fault, bool prints_trace) {
   set_thread_count(1);
   spdlog::set_level(spdlog::level::off);
-  const auto workload_index = static_cast<std::uint32_t>(seed % kWorkloadCount);
-  const FaultFreeResult& fault_free = get_fault_free_result(workload_index, false);
+  const Workload workload = make_workload(static_cast<std::uint32_t>(seed % kWorkloadCount), moment_fault);
+  const FaultFreeResult& fault_free = get_fault_free_result(workload, false);
   if (!fault_free.violations.empty()) return {.violations = fault_free.violations};
-  Run run(seed, workload_index, prints_trace);
+  Run run(seed, workload, prints_trace);
   run.run_with_faults(fault_free.point_counts);
   SimulationReport report = std::move(run.get_report());
   for (const Run::DoneJob& job : run.list_done_jobs()) {
-    const FaultFreeResult& expected = get_fault_free_result(workload_index, job.has_third_version);
+    const FaultFreeResult& expected = get_fault_free_result(workload, job.has_third_version);
     for (const std::string& violation : expected.violations)
       report.violations.push_back("without faults: " + violation);
     const std::uint64_t expected_checksum = expected.checksums.contains(job.kind) ? expected.checksums.at(job.kind) : 0;

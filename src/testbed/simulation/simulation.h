@@ -21,6 +21,7 @@ struct SimulationReport {
 // Runs the production coordinator, relays and sites through the jobs and faults that `seed` selects, and checks the
 // invariants of docs/failures.md. A pure function of `seed`. Ends the process, naming the seed, on a deadlock or a
 // livelock. Not thread-safe, and changes the process's thread count, log level and message sizes.
-[[nodiscard]] SimulationReport run_simulation(std::uint64_t seed, bool prints_trace = false);
+[[nodiscard]] SimulationReport run_simulation(std::uint64_t seed, MomentFault moment_fault = MomentFault::kNone,
+                                              bool prints_trace = false);
 
 }  // namespace coreset

@@ -8,13 +8,20 @@ namespace {
 
 constexpr std::uint64_t kSeedCount = 300;
 
-TEST(SimulationTest, SeedsKeepEveryInvariantAndReachEveryFaultAndPath) {
+// `options` are those of the simulate program that select `moment_fault`.
+EventCounts run_seeds(std::uint64_t seed_count, MomentFault moment_fault, const std::string& options) {
   EventCounts events;
-  for (std::uint64_t seed = 0; seed < kSeedCount; ++seed) {
-    const SimulationReport report = run_simulation(seed);
-    EXPECT_THAT(report.violations, testing::IsEmpty()) << "replay with: build/tests/simulate " << seed << " --trace";
+  for (std::uint64_t seed = 0; seed < seed_count; ++seed) {
+    const SimulationReport report = run_simulation(seed, moment_fault);
+    EXPECT_THAT(report.violations, testing::IsEmpty())
+        << "replay with: build/tests/simulate " << seed << " --trace " << options;
     for (const auto& [name, count] : report.events) events[name] += count;
   }
+  return events;
+}
+
+TEST(SimulationTest, SeedsKeepEveryInvariantAndReachEveryFaultAndPath) {
+  EventCounts events = run_seeds(kSeedCount, MomentFault::kNone, "");
 
   for (const char* name : {"client: ingest during a job",
                            "client: assign",
@@ -51,6 +58,20 @@ TEST(SimulationTest, SeedsKeepEveryInvariantAndReachEveryFaultAndPath) {
                            "path: refinement during a download"}) {
     EXPECT_GT(events[name], 0) << name;
   }
+}
+
+TEST(SimulationTest, MissOfTheCalibratedCoresetGivesTheSameUncalibratedOneUnderFaults) {
+  EventCounts events = run_seeds(2 * kWorkloadCount, MomentFault::kWrongSpread, "--moment-fault wrong-spread");
+
+  EXPECT_GT(events["path: uncalibrated coreset"], 0);
+  EXPECT_GT(events["fault: coordinator crash"], 0);
+}
+
+TEST(SimulationTest, MissOfBothCoresetsFailsTheJobUnderFaults) {
+  EventCounts events = run_seeds(2 * kWorkloadCount, MomentFault::kWrongAnchorCost, "--moment-fault wrong-anchor-cost");
+
+  EXPECT_GT(events["job: failed"], 0);
+  EXPECT_GT(events["fault: coordinator crash"], 0);
 }
 
 TEST(SimulationTest, SeedReplaysItsTrace) {

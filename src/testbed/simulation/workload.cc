@@ -54,7 +54,7 @@ std::string Workload::describe_rows(const std::string& site, std::uint64_t versi
                      get_added_row_count(site, version), dimension);
 }
 
-Workload make_workload(std::uint32_t index) {
+Workload make_workload(std::uint32_t index, MomentFault moment_fault) {
   struct Shape {
     std::uint32_t dimension;
     std::uint64_t row_count;
@@ -62,7 +62,7 @@ Workload make_workload(std::uint32_t index) {
   constexpr Shape kShapes[] = {{5, 600}, {24, 3000}, {128, 5000}};
   const Shape shape = kShapes[index % std::size(kShapes)];
   RandomStream random{index};
-  Workload workload{.dimension = shape.dimension, .index = index};
+  Workload workload{.dimension = shape.dimension, .index = index, .moment_fault = moment_fault};
   workload.parameters.set_dataset(kDefaultDataset);
   workload.parameters.set_k(2 + random.draw_index(7));
   workload.parameters.set_epsilon(0.2);

@@ -15,6 +15,13 @@ namespace coreset {
 // Few enough that the fault-free results can be cached.
 inline constexpr std::uint32_t kWorkloadCount = 24;
 
+// How every relay's reply in the final refinement round is altered, to make the accuracy check miss.
+enum class MomentFault : std::uint8_t {
+  kNone,
+  kWrongSpread,      // Each cluster's mean cost is too low. Only a calibrated coreset misses.
+  kWrongAnchorCost,  // Every coreset misses.
+};
+
 // A cluster, its rows and a job.
 struct Workload {
   ClusterConfig config;
@@ -25,6 +32,7 @@ struct Workload {
   std::map<std::string, std::uint64_t> row_counts;
   // The site to which a third version may be added.
   std::string ingest_site;
+  MomentFault moment_fault = MomentFault::kNone;
 
   [[nodiscard]] std::uint64_t get_added_row_count(const std::string& site, std::uint64_t version) const;
   // Describes the rows that `version` adds, for open_workload_rows.
@@ -33,7 +41,7 @@ struct Workload {
 
 // One workload in three is small enough to travel exactly. The others need a residual-coded coreset, refinement and
 // calibration, and half of those a modulo-coded reservoir. Some standardize or normalize their rows.
-[[nodiscard]] Workload make_workload(std::uint32_t index);
+[[nodiscard]] Workload make_workload(std::uint32_t index, MomentFault moment_fault = MomentFault::kNone);
 
 // A RowSourceFactory: uniform clusters, with duplicates and far outliers.
 [[nodiscard]] std::unique_ptr<RowSource> open_workload_rows(std::string_view description);
