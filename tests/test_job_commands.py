@@ -137,6 +137,19 @@ def test_job_survives_coordinator_kills_before_and_after_it_is_done(cluster, tmp
     assert cluster.run_json("fetch", job_id, output_directory=tmp_path / "output")["digest"] == expected_digest
 
 
+def test_replacement_whose_rows_are_all_skipped_keeps_the_stored_rows(cluster, tmp_path):
+    options = {"site": SITES[0], "replace": True, "skip_invalid_rows": True}
+    rows = np.ones((5, 6))
+    rows[:, 2] = np.nan
+    np.save(tmp_path / "rows.npy", rows)
+    cluster.expect_failure(2, "all 5 rows are invalid.*column 2 is NaN", "ingest", tmp_path / "rows.npy", **options)
+    assert cluster.run_json("submit", k=4, wait=True)["result"]["point_count"] == len(SITES) * SITE_ROW_COUNT
+
+    rows[0] = 1
+    np.save(tmp_path / "rows.npy", rows)
+    assert "rows.npy: row 1: column 2 is NaN" in cluster.run_command("ingest", tmp_path / "rows.npy", **options)
+
+
 def test_estimate_has_the_budget_of_the_job(cluster):
     estimate = cluster.run_json("estimate", k=4)
     assert estimate["budget"] == cluster.run_json("submit", k=4, wait=True)["budget"]

@@ -63,6 +63,8 @@ class RowReader {
 
   // The number of rows dropped so far under ReaderOptions::skip_invalid_rows.
   [[nodiscard]] virtual std::uint64_t get_skipped_row_count() const = 0;
+  // Names one of those rows and why it is invalid. Empty if there is none.
+  [[nodiscard]] virtual std::string describe_skipped_row() const { return {}; }
 
   // Set if the file can be registered without a copy, which is never so under skip_invalid_rows. The values have not
   // been validated until read_batch has returned them.

@@ -22,9 +22,13 @@ bool ValidatingReader::read_batch(RowBatch& batch) {
   while (decode_batch(batch)) {
     const std::size_t row_count = batch.rows.get_row_count();
     reject_non_finite_rows(batch.rows);
+    if (first_rejection_ && skipped_row_description_.empty()) {
+      skipped_row_description_ =
+          fmt::format("{}: {}", describe_row(decoded_row_count_ + first_rejection_->first), first_rejection_->second);
+    }
     if (first_rejection_ && !options_.skip_invalid_rows) {
-      refuse_file("{}: {}; correct the row{}", describe_row(decoded_row_count_ + first_rejection_->first),
-                  first_rejection_->second, options_.suggests_options ? ", or pass --skip-invalid-rows" : "");
+      refuse_file("{}; correct the row{}", skipped_row_description_,
+                  options_.suggests_options ? ", or pass --skip-invalid-rows" : "");
     }
     if (!rounding_errors_.empty() && !options_.allow_precision_loss) {
       if (!precision_checker_) precision_checker_.emplace(dimension_);

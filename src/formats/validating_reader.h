@@ -26,6 +26,7 @@ class ValidatingReader : public RowReader {
   [[nodiscard]] std::size_t get_dimension() const final { return dimension_; }
   [[nodiscard]] std::vector<std::string> get_feature_names() const final { return column_names_; }
   [[nodiscard]] std::uint64_t get_skipped_row_count() const override { return skipped_row_count_; }
+  [[nodiscard]] std::string describe_skipped_row() const override { return skipped_row_description_; }
   bool read_batch(RowBatch& batch) final;
 
  protected:
@@ -101,6 +102,7 @@ class ValidatingReader : public RowReader {
   std::vector<std::string> column_names_;
   std::uint64_t decoded_row_count_ = 0;
   std::uint64_t skipped_row_count_ = 0;
+  std::string skipped_row_description_;
   std::optional<PrecisionChecker> precision_checker_;
 
   // The state of the current batch.

@@ -50,6 +50,8 @@ struct IngestReport {
   std::uint64_t input_row_count = 0;
   std::uint64_t registered_row_count = 0;
   std::uint64_t skipped_row_count = 0;
+  // Names one skipped row and why it is invalid.
+  std::string skipped_row_description;
   // The name of each coordinate, if any input of the version had names.
   std::vector<std::string> feature_names;
   // Set if nothing was added because this earlier version has the same key or content.

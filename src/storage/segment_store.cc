@@ -241,7 +241,12 @@ IngestReport SegmentStore::ingest_rows(const IngestRequest& request, VersionRegi
   staged.build_segments(options_.max_segment_row_count);
   const proto::Manifest& manifest = staged.get_manifest();
   IngestReport report{.input_row_count = count_added_rows(manifest),
-                      .skipped_row_count = staged.get_skipped_row_count()};
+                      .skipped_row_count = staged.get_skipped_row_count(),
+                      .skipped_row_description = staged.describe_skipped_row()};
+  // A replacement by no rows would delete the stored ones.
+  check_argument(report.input_row_count > 0 || report.skipped_row_count == 0,
+                 "cannot ingest into dataset={:?}: all {} rows are invalid, such as {}", options.dataset,
+                 report.skipped_row_count, report.skipped_row_description);
   report.feature_names.assign(manifest.feature_names().begin(), manifest.feature_names().end());
   for (const proto::Extent& extent : manifest.extents()) {
     if (extent.has_registered()) report.registered_row_count += extent.row_count();

@@ -158,6 +158,9 @@ void StagedVersion::add_input(const IngestInput& input) {
     } else {
       copy_batches(extent, *reader);
     }
+    if (skipped_row_count_ == 0 && reader->get_skipped_row_count() > 0) {
+      skipped_row_description_ = fmt::format("{}: {}", input.name, reader->describe_skipped_row());
+    }
     skipped_row_count_ += reader->get_skipped_row_count();
   } else {
     extent.set_generator(input.generator);

@@ -34,6 +34,8 @@ class StagedVersion {
 
   [[nodiscard]] const proto::Manifest& get_manifest() const { return manifest_; }
   [[nodiscard]] std::uint64_t get_skipped_row_count() const { return skipped_row_count_; }
+  // Names the file, one skipped row and why it is invalid. Empty if there is none.
+  [[nodiscard]] const std::string& describe_skipped_row() const { return skipped_row_description_; }
 
   // Makes the rows and IDs durable.
   void sync_rows();
@@ -62,6 +64,7 @@ class StagedVersion {
   proto::Manifest sources_;
   std::uint64_t row_count_ = 0;
   std::uint64_t skipped_row_count_ = 0;
+  std::string skipped_row_description_;
   std::unique_ptr<File> row_file_;
   std::uint64_t row_file_size_bytes_ = 0;
   std::optional<IdFileWriter> id_writer_;

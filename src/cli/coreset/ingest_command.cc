@@ -56,7 +56,9 @@ void print_summary(const IngestReport& report, const IngestOptions& options) {
   } else {
     fmt::print("nothing changed: this ingest was already committed as version {}\n", *report.duplicate_version);
   }
-  if (report.skipped_row_count > 0) fmt::print("skipped {} invalid rows\n", report.skipped_row_count);
+  if (report.skipped_row_count > 0) {
+    fmt::print("skipped {} invalid rows, such as {}\n", report.skipped_row_count, report.skipped_row_description);
+  }
   fmt::print("site {}, dataset {}: version {}, {} rows of dimension {}\n", report.version.site(), options.dataset,
              report.version.version(), report.version.row_count(), report.version.dimension());
 }

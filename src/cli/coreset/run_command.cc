@@ -42,6 +42,7 @@ struct RunOptions {
 struct IngestTotals {
   std::uint64_t row_count = 0;
   std::uint64_t skipped_row_count = 0;
+  std::string skipped_row_description;
   std::vector<std::string> feature_names;
 };
 
@@ -69,6 +70,7 @@ IngestTotals ingest_sites(const ClusterConfig& config, ApiClient& client, const 
           site.files.empty() ? IngestReport() : ingest_site(config, client, site.site, site.files, options);
       const std::scoped_lock lock(mutex);
       totals.row_count += report.version.row_count();
+      if (totals.skipped_row_count == 0) totals.skipped_row_description = report.skipped_row_description;
       totals.skipped_row_count += report.skipped_row_count;
       if (!report.feature_names.empty()) totals.feature_names = report.feature_names;
       progress.show_progress(static_cast<double>(++finished_site_count) / static_cast<double>(sites.size()),
@@ -132,6 +134,10 @@ void run_local_job(const RunOptions& options) {
   const auto ingest_start = std::chrono::steady_clock::now();
   const IngestTotals totals = ingest_sites(cluster.get_config(), client, input.sites, options.reader, interrupt);
   const std::chrono::duration<double> ingest_time = std::chrono::steady_clock::now() - ingest_start;
+  if (totals.skipped_row_count > 0) {
+    fmt::print(stderr, "skipped {} invalid rows, such as {}\n", totals.skipped_row_count,
+               totals.skipped_row_description);
+  }
   check_argument(options.job.k <= totals.row_count, "k={} exceeds row_count={} of input_directory={}", options.job.k,
                  totals.row_count, options.input_directory.string());
 
@@ -161,7 +167,6 @@ void run_local_job(const RunOptions& options) {
                                     {"peak_memory_bytes", measure_peak_memory(cluster)},
                                     {"assignment", assignment}},
                                    write_labels);
-  if (totals.skipped_row_count > 0) fmt::print(stderr, "skipped {} invalid rows\n", totals.skipped_row_count);
   print_job(options.is_json ? report : job, options.is_json);
   if (options.should_assign && !options.is_json) {
     fmt::print("{:<16} {}, exact cost {}\n", "labels", (options.output.directory / kLabelsFile).string(),

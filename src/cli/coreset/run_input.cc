@@ -15,7 +15,7 @@ using Path = std::filesystem::path;
 // Left by archivers and file managers.
 constexpr auto kMetadataNames = std::to_array<std::string_view>({"__MACOSX", "Thumbs.db", "desktop.ini", "lost+found"});
 constexpr auto kDataExtensions =
-    std::to_array<std::string_view>({".npy", ".fvecs", ".parquet", ".csv", ".tsv", ".gz", kRowSourceExtension});
+    std::to_array<std::string_view>({".npy", ".fvecs", ".parquet", ".pq", ".csv", ".tsv", ".gz", kRowSourceExtension});
 
 bool has_data_extension(const Path& path) {
   return std::ranges::contains(kDataExtensions, boost::algorithm::to_lower_copy(path.extension().string()));

@@ -10,6 +10,7 @@
 #include "base/matrix_operations.h"
 #include "base/parallel.h"
 #include "base/value_scale.h"
+#include "cli/coreset/client_options.h"
 #include "cli/coreset/commands.h"
 #include "formats/npy.h"
 
@@ -92,8 +93,10 @@ void define_solve_command(CLI::App& command) {
   command.description("Solve weighted k-means on one .npy file, without a cluster");
   command.add_option("--points", arguments->points_path, ".npy file of shape (n, d)")->required();
   command.add_option("--weights", arguments->weights_path, ".npy file of n non-negative weights (default: all 1)");
-  command.add_option("--k", arguments->k, "Number of centers")->required();
-  command.add_option("--seed", arguments->seed, "The same seed gives the same centers")->capture_default_str();
+  command.add_option("--k", arguments->k, "Number of centers")->required()->transform(make_decimal_validator());
+  command.add_option("--seed", arguments->seed, "The same seed gives the same centers")
+      ->transform(make_decimal_validator())
+      ->capture_default_str();
   command.add_option("--threads", arguments->thread_count, "Compute threads; by default one per core")
       ->check(CLI::Range(0, 4096));
   command.add_option("--output", arguments->output_path, ".npy file for the float32 centers")->required();

@@ -1,5 +1,6 @@
 #include "formats/arrow/column_selection.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -19,8 +20,8 @@ constexpr std::size_t kMaxListedNameCount = 10;
 bool is_ambiguous_name(std::string_view name) {
   constexpr std::array kNames = {"id",     "ids",     "idx",  "index",  "key",   "pk",     "row",   "rowid",  "userid",
                                  "rownum", "level_0", "uuid", "labels", "label", "target", "class", "cluster"};
-  constexpr std::array kSuffixes = {"_id", " id", "-id", ".id"};
-  const std::string lowercase = convert_to_lowercase(name);
+  constexpr std::array kSuffixes = {"_id", "_ids", " id", "-id", ".id"};
+  const std::string lowercase = absl::AsciiStrToLower(name);
   return std::ranges::contains(kNames, lowercase) || lowercase.starts_with("unnamed: ") || name.ends_with("Id") ||
          (name.size() > 2 && name.ends_with("ID") && std::islower(static_cast<unsigned char>(name.end()[-3])) != 0) ||
          std::ranges::any_of(kSuffixes, [&](const char* suffix) { return lowercase.ends_with(suffix); });
@@ -60,14 +61,14 @@ class ColumnSelector {
                   "cannot read {}: columns {:?} and {:?} are both lists; select one with --feature-columns", path_,
                   columns_[lists[0]].name, columns_[lists[1]].name);
     }
-    if (!lists.empty()) return lists;
-    for (const std::size_t index : scalars) {
+    const std::vector<std::size_t>& features = lists.empty() ? scalars : lists;
+    for (const std::size_t index : features) {
       check_argument(accepts_ambiguous_names || !is_ambiguous_name(columns_[index].name),
                      "cannot read {0}: column {1:?} may not be a feature; pass --id-column {1:?} or --ignore-columns "
                      "{1:?}, or --feature-columns '*' if it is one",
                      path_, columns_[index].name);
     }
-    return scalars;
+    return features;
   }
 
   void check_features(const std::vector<std::size_t>& indexes) const {
@@ -109,12 +110,6 @@ ColumnSelection select_columns(const std::vector<ColumnDescription>& columns, co
   selector.check_features(selection.feature_indexes);
   for (const std::size_t index : selection.feature_indexes) selection.feature_names.push_back(columns[index].name);
   return selection;
-}
-
-std::string convert_to_lowercase(std::string_view text) {
-  std::string result(text);
-  for (char& character : result) character = static_cast<char>(std::tolower(static_cast<unsigned char>(character)));
-  return result;
 }
 
 }  // namespace coreset

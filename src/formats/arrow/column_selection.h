@@ -31,7 +31,4 @@ struct ColumnSelection {
 ColumnSelection select_columns(const std::vector<ColumnDescription>& columns, const ReaderOptions& options,
                                const std::filesystem::path& path);
 
-// Returns `text` with ASCII letters in lower case.
-std::string convert_to_lowercase(std::string_view text);
-
 }  // namespace coreset

@@ -1,9 +1,11 @@
 #include "formats/arrow/csv_layout.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
 #include <array>
+#include <boost/algorithm/string/erase.hpp>
 #include <charconv>
 #include <cmath>
 #include <cstdlib>
@@ -23,7 +25,7 @@ bool is_number(std::string_view field) { return parse_number(field).has_value();
 // Whether `field` is neither a number nor a usual spelling of a missing value.
 bool is_text(std::string_view field) {
   constexpr std::array kNullValues = {"", "na", "n/a", "#n/a", "<na>", "null", "none", "\\n"};
-  return !is_number(field) && !std::ranges::contains(kNullValues, convert_to_lowercase(field));
+  return !is_number(field) && !std::ranges::contains(kNullValues, absl::AsciiStrToLower(field));
 }
 
 bool is_fractional(std::string_view field) { return is_number(field) && field.contains('.'); }
@@ -36,9 +38,31 @@ bool is_index_sequence(std::span<const std::string_view> fields) {
   return !fields.empty();
 }
 
+bool is_ascending(const Row& row) {
+  return std::ranges::all_of(row, is_number) &&
+         std::ranges::adjacent_find(row, std::greater_equal(), parse_number) == row.end();
+}
+
+// Whether the first row could be numeric column names, such as years, item numbers or wavelengths: it ascends, and
+// differs in kind from the other rows.
+bool has_numeric_names(const std::vector<Row>& rows) {
+  constexpr std::size_t kMinLengthAboveFractions = 3;
+  constexpr std::size_t kMinLength = 10;
+  const Row& first = rows.front();
+  if (rows.size() == 1 || first.size() < kMinLengthAboveFractions || !is_ascending(first)) return false;
+  const auto has_fraction = [](const Row& row) { return std::ranges::any_of(row, is_fractional); };
+  return (!has_fraction(first) && has_fraction(rows[1])) ||
+         (first.size() >= kMinLength && std::ranges::none_of(rows | std::views::drop(1), is_ascending));
+}
+
 void check_first_row(const Row& row, const ReaderOptions& options, const std::filesystem::path& path) {
   check_argument(!row.front().starts_with("\xff\xfe") && !row.front().starts_with("\xfe\xff"),
                  "cannot read {}: the encoding is UTF-16, expected UTF-8", path.string());
+  check_argument(
+      std::ranges::none_of(row | std::views::join, [](unsigned char byte) { return byte < '\t'; }),
+      "cannot read {}: line 1 is binary data, expected UTF-8 text; the file may be compressed, a workbook or "
+      "in another format than its extension says",
+      path.string());
   if (options.delimiter) return;
   for (const std::string_view field : row) {
     // The name of an only column may contain a space.
@@ -67,6 +91,7 @@ std::optional<bool> detect_header(const std::vector<Row>& rows, const ReaderOpti
     if (precedes_fractions && first.size() >= kMinSequenceLength) return true;
     if (precedes_fractions || first.size() > 1) return std::nullopt;
   }
+  if (has_numeric_names(rows)) return std::nullopt;
   if (std::ranges::none_of(first, is_text)) return false;
   if (std::ranges::none_of(first, is_number)) return true;
   return std::nullopt;
@@ -83,7 +108,7 @@ ColumnDescription describe_column(std::span<const Row> rows, std::size_t index, 
   }
   const auto fields = rows | std::views::transform([index](const Row& row) { return row[index]; });
   const auto text = std::ranges::find_if(fields, is_text);
-  if (text != fields.end() && std::ranges::none_of(fields, is_number)) {
+  if (text != fields.end() && std::ranges::none_of(fields, is_number) && !is_formatted_number(*text)) {
     column.kind = ColumnKind::kOther;
     column.content = fmt::format("text such as {:?}", (*text).substr(0, 40));
   }
@@ -111,9 +136,23 @@ std::optional<double> parse_number(std::string_view field) {
     constexpr double kLimit = std::numeric_limits<double>::max();
     return std::clamp(std::strtod(std::string(field).c_str(), nullptr), -kLimit, kLimit);
   }
-  const std::string lowercase = convert_to_lowercase(field);
+  const std::string lowercase = absl::AsciiStrToLower(field);
   if (lowercase == "true" || lowercase == "false") return lowercase == "true" ? 1 : 0;
   return std::nullopt;
+}
+
+bool is_formatted_number(std::string_view field) {
+  // The last three are the minus sign, the no-break space and the narrow no-break space.
+  constexpr std::array kSymbols = {",", "'", " ", "(", ")", "%", "$", "€", "£", "\u2212", "\u00a0", "\u202f"};
+  std::string digits(field.substr(0, field.size() - (field.ends_with('-') ? 1 : 0)));
+  for (const char* symbol : kSymbols) boost::algorithm::erase_all(digits, symbol);
+  const std::optional<double> value = parse_number(digits);
+  return value && std::isfinite(*value);
+}
+
+bool is_total_label(std::string_view field) {
+  constexpr std::array kLabels = {"total", "totals", "total:", "grand total", "sum"};
+  return std::ranges::contains(kLabels, absl::AsciiStrToLower(field));
 }
 
 CsvLayout infer_csv_layout(const std::vector<Row>& rows, const ReaderOptions& options,

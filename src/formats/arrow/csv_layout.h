@@ -18,6 +18,12 @@ std::string_view trim_field(std::string_view field);
 // Parses a trimmed decimal number, NaN, infinity or boolean.
 std::optional<double> parse_number(std::string_view field);
 
+// Whether a field that parse_number refuses is a number in a display format, such as 1,250.5, 2,5, (4.75) or 12%.
+bool is_formatted_number(std::string_view field);
+
+// Whether a field is the usual label of a line of column sums.
+bool is_total_label(std::string_view field);
+
 struct CsvLayout {
   bool has_header = false;
   bool has_trailing_delimiter = false;     // The last field of every row is empty, and is not in `columns`.

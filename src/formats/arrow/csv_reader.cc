@@ -7,6 +7,7 @@
 #include <arrow/io/file.h>
 #include <arrow/io/transform.h>
 #include <arrow/util/compression.h>
+#include <arrow/util/utf8.h>
 
 #include <charconv>
 #include <cmath>
@@ -19,6 +20,7 @@ namespace coreset {
 namespace {
 
 constexpr std::int64_t kSampleRowCount = 100;
+constexpr std::int64_t kMaxTitleLineCount = 20;
 // Empty lines that are appended to every file. Arrow ignores them, unless a quote is still open: it then accepts the
 // rest of the file as one field, which includes them.
 constexpr std::string_view kEndMarker = "\n\r\r\n\n\r\r\r\n\n\r\n";
@@ -49,6 +51,7 @@ class CsvReader final : public RecordBatchReader {
  public:
   CsvReader(const std::filesystem::path& path, const ReaderOptions& options, CsvDialect dialect)
       : RecordBatchReader(path, options) {
+    arrow::util::InitializeUTF8();
     open_records(dialect);
     first_records_ = read_records();
     if (!first_records_) refuse_file("the file has no complete line");
@@ -75,9 +78,12 @@ class CsvReader final : public RecordBatchReader {
     return RecordBatchReader::get_skipped_row_count() + ragged_rows_->count;
   }
 
+  [[nodiscard]] std::string describe_skipped_row() const override {
+    return describe_ragged_row().value_or(RecordBatchReader::describe_skipped_row());
+  }
+
  private:
-  // Every field is read as bytes, because Arrow's own conversion fails a
-  // whole block on one bad value.
+  // Every field is read as bytes, because Arrow's own conversion fails a whole block on one bad value.
   void open_records(CsvDialect dialect) {
     if (std::filesystem::is_empty(get_path())) refuse_file("size_bytes=0; export the file again, or remove it");
     std::shared_ptr<arrow::io::InputStream> input = unwrap_result(arrow::io::ReadableFile::Open(get_path().string()));
@@ -130,13 +136,33 @@ class CsvReader final : public RecordBatchReader {
     return records;
   }
 
-  void check_ragged_rows() const {
+  [[nodiscard]] std::optional<std::string> describe_ragged_row() const {
     const std::scoped_lock lock(ragged_rows_->mutex);
-    if (!ragged_rows_->first || get_options().skip_invalid_rows) return;
+    if (!ragged_rows_->first) return std::nullopt;
     const arrow::csv::InvalidRow& row = *ragged_rows_->first;
-    refuse_file("{} has {} fields, expected {} as in line 1; correct the file, or pass --skip-invalid-rows",
-                describe_row(static_cast<std::uint64_t>(row.number - (has_header_ ? 2 : 1))), row.actual_columns,
-                row.expected_columns);
+    const bool may_follow_title = row.number <= kMaxTitleLineCount && row.actual_columns > row.expected_columns;
+    return fmt::format("{} has {} fields, expected {} as in line 1{}",
+                       describe_row(static_cast<std::uint64_t>(row.number - (has_header_ ? 2 : 1))), row.actual_columns,
+                       row.expected_columns,
+                       may_follow_title ? ", which must hold the column names or data, not a title or a comment" : "");
+  }
+
+  void check_ragged_rows() const {
+    if (get_options().skip_invalid_rows) return;
+    if (const auto description = describe_ragged_row()) {
+      refuse_file("{}; correct the file, or pass --skip-invalid-rows", *description);
+    }
+  }
+
+  // A line of column sums would be the farthest outlier, and get a center of its own.
+  void check_last_row() const {
+    if (!last_records_) return;
+    for (const auto& column : last_records_->columns()) {
+      const std::string_view field = get_field(*column, last_records_->num_rows() - 1);
+      if (!is_total_label(field)) continue;
+      refuse_file("the last line has the label {:?}, so it may hold sums; remove it, or move it up if it is data",
+                  field);
+    }
   }
 
   [[nodiscard]] std::string describe_row(std::uint64_t row_index) const override {
@@ -144,9 +170,10 @@ class CsvReader final : public RecordBatchReader {
   }
 
   std::shared_ptr<arrow::RecordBatch> load_records() override {
-    if (first_records_) return std::move(first_records_);
-    std::shared_ptr<arrow::RecordBatch> records = read_records();
+    std::shared_ptr<arrow::RecordBatch> records = first_records_ ? std::move(first_records_) : read_records();
     check_ragged_rows();
+    if (!records) check_last_row();
+    if (records && records->num_rows() > 0) last_records_ = records;
     return records;
   }
 
@@ -166,12 +193,21 @@ class CsvReader final : public RecordBatchReader {
       if (!selection_.id_index) continue;
       batch.ids[row] = get_field(*columns[*selection_.id_index], index);
       if (batch.ids[row].empty()) reject_row(row, fmt::format("ID column {:?} is empty", get_options().id_column));
+      if (!arrow::util::ValidateUTF8(batch.ids[row])) {
+        refuse_file("id={:?} is not UTF-8; save the file in that encoding", batch.ids[row].substr(0, 40));
+      }
     }
   }
 
   void decode_field(std::string_view field, std::size_t row, std::size_t column, RowBatch& batch) {
     const std::optional<double> value = parse_number(field);
     if (!value) {
+      // Skipping such rows would leave out exactly the large, the fractional or the negative values.
+      if (is_formatted_number(field)) {
+        refuse_file(
+            "{} has the value {:?}, expected a plain number such as -1250.5; export it without number formatting",
+            describe_column(column), field.substr(0, 40));
+      }
       return reject_row(row,
                         fmt::format("{} is {:?}, expected a number", describe_column(column), field.substr(0, 40)));
     }
@@ -188,6 +224,7 @@ class CsvReader final : public RecordBatchReader {
   std::shared_ptr<RaggedRows> ragged_rows_ = std::make_shared<RaggedRows>();
   std::shared_ptr<arrow::csv::StreamingReader> records_;
   std::shared_ptr<arrow::RecordBatch> first_records_;  // Read for the layout, until load_records() returns it.
+  std::shared_ptr<arrow::RecordBatch> last_records_;   // The latest that has a row.
   ColumnSelection selection_;
   bool has_header_ = false;
   bool has_trailing_delimiter_ = false;

@@ -60,6 +60,32 @@ TEST_F(CsvReaderTest, AmbiguousFirstLineNeedsAnOption) {
   EXPECT_THAT(read_text("name,2019\nx,3\n", {.id_column = "name"}).values, ElementsAre(3));
 }
 
+TEST_F(CsvReaderTest, NumericColumnNamesAreNotReadAsARow) {
+  const char* years = "2019,2020,2021\n1.5,2.5,3.5\n";
+  EXPECT_THAT(get_refusal(years), HasSubstr("--header"));
+  EXPECT_THAT(read_text(years, {.has_header = true}).values, ElementsAre(1.5, 2.5, 3.5));
+  EXPECT_THAT(get_refusal("11,12,13,20,21,30,31,32,40,41\n0,1,0,0,2,0,0,0,1,0\n"), HasSubstr("--header"));
+  EXPECT_EQ(read_text("1,2,3\n4,6,5\n").values.size(), 6);
+  EXPECT_EQ(read_text("1.5,2,3\n4,6.5,5\n").values.size(), 6);
+}
+
+TEST_F(CsvReaderTest, FormattedNumbersAreRefusedAndNeverSkipped) {
+  for (const char* field : {"1,250.5", "2,5", "1.250,5", "1 250", "(4.75)", "4.75-", "\u22124.75", "12%", "$3"}) {
+    for (const char* first_line : {"", "1;2\n"}) {
+      EXPECT_THAT(
+          get_refusal(fmt::format("a;b\n{}3;{}\n", first_line, field), {.delimiter = ';', .skip_invalid_rows = true}),
+          AllOf(HasSubstr("column \"b\""), HasSubstr("number formatting")))
+          << field;
+    }
+  }
+}
+
+TEST_F(CsvReaderTest, LastLineOfSumsIsRefused) {
+  EXPECT_THAT(get_refusal("name,a\nx,1\ny,2\nTotal,3\n\n", {.id_column = "name"}), HasSubstr("label \"Total\""));
+  EXPECT_THAT(read_text("name,a\nx,1\nTotal,3\ny,2\n", {.id_column = "name"}).values, ElementsAre(1, 3, 2));
+  EXPECT_THAT(read_text("a,total\n").values, testing::IsEmpty());
+}
+
 TEST_F(CsvReaderTest, AmbiguousColumnNeedsAnOption) {
   const char* text = "user_id,a,b\n007,1,2\n";
   EXPECT_THAT(get_refusal(text), AllOf(HasSubstr("\"user_id\""), HasSubstr("--id-column")));
@@ -94,6 +120,9 @@ TEST_F(CsvReaderTest, ValueAfterATrailingDelimiterIsRefused) {
 TEST_F(CsvReaderTest, UnreadableFilesAreRefusedWithTheCause) {
   EXPECT_THAT(get_refusal(""), HasSubstr("size_bytes=0"));
   EXPECT_THAT(get_refusal({"\xff\xfe\x31\0,\0\x32\0\n\0", 10}), HasSubstr("UTF-16"));
+  EXPECT_THAT(get_refusal("PK\x03\x04\t\n"), HasSubstr("binary data"));
+  EXPECT_THAT(get_refusal("Sales report\na,b\n1,2\n"), HasSubstr("not a title"));
+  EXPECT_THAT(get_refusal("id,a\nZo\xeb,1\n", {.id_column = "id", .skip_invalid_rows = true}), HasSubstr("not UTF-8"));
   EXPECT_THAT(get_refusal("time\n1000000000000000001\n1000000000000000002\n"), HasSubstr("spread of column \"time\""));
 }
 

@@ -1,7 +1,8 @@
 #include "formats/arrow/open_row_reader.h"
 
+#include <absl/strings/ascii.h>
+
 #include "base/error.h"
-#include "formats/arrow/column_selection.h"
 #include "formats/arrow/csv_reader.h"
 #include "formats/arrow/parquet_reader.h"
 #include "formats/fvecs_reader.h"
@@ -12,7 +13,7 @@ namespace coreset {
 
 std::unique_ptr<RowReader> open_row_reader(const std::filesystem::path& path, const ReaderOptions& options) {
   const InputFile file(path);  // Reports a missing or unreadable file in the same way for every format.
-  const std::string name = convert_to_lowercase(path.filename().string());
+  const std::string name = absl::AsciiStrToLower(path.filename().string());
   if (name.ends_with(".parquet") || name.ends_with(".pq")) return open_parquet_reader(path, options);
   const bool is_gzip = name.ends_with(".gz");
   if (name.ends_with(is_gzip ? ".csv.gz" : ".csv")) return open_csv_reader(path, options, {',', is_gzip});

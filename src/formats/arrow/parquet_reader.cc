@@ -139,7 +139,7 @@ class ParquetReader final : public RecordBatchReader {
     std::map<std::int64_t, std::int64_t> row_counts;  // By length.
     std::int64_t best_length = 0;
     while (best_length == 0) {
-      if (!load_records()) refuse_file("every list in column {:?} is null or empty", name);
+      if (!read_records()) refuse_file("every list in column {:?} is null or empty", name);
       for (std::int64_t row = 0; row < list_->length(); ++row) {
         const std::int64_t length = list_->IsNull(row) ? 0 : list_->value_length(row);
         if (length > 0 && ++row_counts[length] > row_counts[best_length]) best_length = length;
@@ -155,6 +155,17 @@ class ParquetReader final : public RecordBatchReader {
   }
 
   std::shared_ptr<arrow::RecordBatch> load_records() override {
+    std::shared_ptr<arrow::RecordBatch> records = read_records();
+    // No checksum covers a page's header, and Arrow ends a column chunk without an error if its pages hold too few
+    // rows.
+    if (!records && std::cmp_not_equal(get_decoded_row_count(), get_metadata().num_rows())) {
+      refuse_file("the file is damaged: its pages have row_count={}, but its footer has {}", get_decoded_row_count(),
+                  get_metadata().num_rows());
+    }
+    return records;
+  }
+
+  std::shared_ptr<arrow::RecordBatch> read_records() {
     std::shared_ptr<arrow::RecordBatch> records = unwrap_result(records_->Next());
     if (!records) return nullptr;
     features_.clear();

@@ -6,6 +6,9 @@
 
 #include <numeric>
 
+#include <fstream>
+#include <sstream>
+
 #include "formats/arrow/open_row_reader.h"
 #include "formats/arrow/parquet_writer.h"
 #include "formats/reader_test_fixture.h"
@@ -83,6 +86,8 @@ TEST_F(ParquetTest, AmbiguousColumnsAreRefusedByName) {
   write_columns({{"a", arrow::list(arrow::int8()), "[[1]]"}, {"b", arrow::list(arrow::int8()), "[[2]]"}});
   EXPECT_THAT(get_refusal(), HasSubstr("--feature-columns"));
   EXPECT_THAT(read_file({.feature_columns = {"b"}}).values, ElementsAre(2));
+  write_columns({{"a", arrow::int8(), "[1]"}, {"tag_ids", arrow::list(arrow::int8()), "[[2]]"}});
+  EXPECT_THAT(get_refusal(), HasSubstr("column \"tag_ids\""));
 }
 
 TEST_F(ParquetTest, InvalidRowsAreRefusedByIndexOrSkippedWithTheirIds) {
@@ -105,6 +110,20 @@ TEST_F(ParquetTest, InvalidRowsAreRefusedByIndexOrSkippedWithTheirIds) {
   EXPECT_THAT(get_refusal(), HasSubstr("row 0: the list has 1 values, expected 2"));
   write_columns({{"a", arrow::int32(), "[1, 2, null]"}});
   EXPECT_THAT(get_refusal(), HasSubstr("row 2: column \"a\" is null"));
+}
+
+TEST_F(ParquetTest, DamagedPageHeaderNeverDropsRowsSilently) {
+  write_columns({{"a", arrow::int32(), "[1, 2, 3, 4]"}});
+  std::string contents = (std::ostringstream() << std::ifstream(get_file_path()).rdbuf()).str();
+  const std::size_t page_offset = parquet::ParquetFileReader::OpenFile(get_file_path())
+                                      ->metadata()
+                                      ->RowGroup(0)
+                                      ->ColumnChunk(0)
+                                      ->data_page_offset();
+  // The page's type becomes one that readers skip.
+  contents[page_offset + 1] = 2;
+  std::ofstream(get_file_path()) << contents;
+  EXPECT_THAT(get_refusal({.skip_invalid_rows = true}), HasSubstr("row_count=2, but its footer has 4"));
 }
 
 TEST_F(ParquetTest, TruncatedFileIsRefused) {
