@@ -82,7 +82,6 @@ CoresetCandidate CoresetAssembly::build_candidate(const RefinementResult& reserv
     candidate.calibration = compute_calibration(sample, reservoirs, job.epsilon());
     for (std::size_t row = 0; row < weights_.size(); ++row) {
       const std::uint32_t label = assignment_.labels[row];
-      // The factor is the same for a whole cluster, so the attempts' samples need no separate scaling.
       if (target_weights[label] > 0) candidate.weights[row] *= target_weights[label] / sample.weights[label];
     }
     for (std::uint32_t cluster = 0; cluster < target_weights.size(); ++cluster) {

@@ -35,8 +35,6 @@ struct SeedingLimits {
   std::uint64_t candidate_count = 0;
 };
 
-// A job samples its coreset at most this many times; each attempt adds to the last.
-inline constexpr std::uint32_t kMaxAttemptCount = 2;
 // Concurrent downloads per region: while one waits for a round trip, the others keep the link full.
 inline constexpr int kStreamCount = 3;
 inline constexpr std::uint32_t kMaxRefinementRoundCount = 8;
@@ -67,7 +65,7 @@ struct JobPlan {
     return std::uint64_t{seeding.seed_count} + seeding.correction_count;
   }
 
-  // The bytes that the parts of all attempts may take. The first attempt always fits.
+  // The most bytes that the parts take.
   [[nodiscard]] std::uint64_t get_max_coreset_size_bytes() const {
     return coreset_row_count * residual_row_size_bytes * 17 / 16;
   }

@@ -149,8 +149,7 @@ Json encode_result(const proto::JobResult& result) {
           {"accuracy",
            {{"max_probe_error", result.accuracy().max_probe_error()},
             {"probe_count", result.accuracy().probe_count()},
-            {"is_calibrated", result.accuracy().is_calibrated()},
-            {"attempt_count", result.accuracy().attempt_count()}}}};
+            {"is_calibrated", result.accuracy().is_calibrated()}}}};
 }
 
 }  // namespace

@@ -47,9 +47,9 @@ ResidualRows RegionSummary::view_rows(const Sample& sample, std::span<const std:
           sample.selection.noise_costs};
 }
 
-const RegionSummary::Sample& RegionSummary::get_sample(std::uint32_t attempt) {
-  const std::lock_guard lock(samples_mutex_);
-  if (const auto position = samples_.find(attempt); position != samples_.end()) return position->second;
+const RegionSummary::Sample& RegionSummary::get_sample() {
+  const std::lock_guard lock(sample_mutex_);
+  if (sample_) return *sample_;
   const Matrix& anchors = get_anchors().points;
   const Assignment& assignment = get_anchor_assignment();
   Sample sample;
@@ -59,8 +59,7 @@ const RegionSummary::Sample& RegionSummary::get_sample(std::uint32_t attempt) {
     std::iota(exact_rows.begin(), exact_rows.end(), 0);
     sample.selection.weights = reservoir_.weights;
   } else {
-    sample.selection =
-        select_coreset(plan_, reservoir_, assignment, anchors, coreset_plan_.row_quota(), region_seed_ + attempt);
+    sample.selection = select_coreset(plan_, reservoir_, assignment, anchors, coreset_plan_.row_quota(), region_seed_);
   }
   run_parallel(kTierCount, [&](std::size_t tier) {
     std::vector<std::size_t> rows = sample.selection.priority_rows[tier];
@@ -71,15 +70,14 @@ const RegionSummary::Sample& RegionSummary::get_sample(std::uint32_t attempt) {
         train_residual_model(view_rows(sample, rows), anchors, {distortion, distortion == 0, rows.size()});
     sample.codecs[tier] = std::make_unique<ResidualCodec>(sample.models[tier], anchors);
   });
-  return samples_.emplace(attempt, std::move(sample)).first->second;
+  return sample_.emplace(std::move(sample));
 }
 
 proto::CoresetPart RegionSummary::encode_part(const proto::PartRequest& request) {
   const auto part_index = static_cast<int>(request.part_index());
-  check_argument(request.attempt() < kMaxAttemptCount && part_index >= 0 && part_index < coreset_plan_.part_ends_size(),
-                 "cannot encode attempt={}, part_index={}: expected below {} and {}", request.attempt(), part_index,
-                 kMaxAttemptCount, coreset_plan_.part_ends_size());
-  const Sample& sample = get_sample(request.attempt());
+  check_argument(part_index >= 0 && part_index < coreset_plan_.part_ends_size(),
+                 "cannot encode part_index={}: expected below {}", part_index, coreset_plan_.part_ends_size());
+  const Sample& sample = get_sample();
   proto::CoresetPart part;
   if (part_index == 0) part.mutable_residual_models()->Assign(sample.models.begin(), sample.models.end());
   std::vector<proto::ResidualBlock> blocks(2 * kTierCount);

@@ -2,7 +2,6 @@
 
 #include <array>
 #include <cstdint>
-#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -37,7 +36,7 @@ class RegionSummary {
   };
 
   [[nodiscard]] const Assignment& get_anchor_assignment();
-  [[nodiscard]] const Sample& get_sample(std::uint32_t attempt);
+  [[nodiscard]] const Sample& get_sample();
   [[nodiscard]] ResidualRows view_rows(const Sample& sample, std::span<const std::size_t> row_indexes);
 
   JobPlan plan_;
@@ -50,8 +49,8 @@ class RegionSummary {
   std::unique_ptr<Anchors> anchors_;
   std::mutex assignment_mutex_;
   std::unique_ptr<Assignment> anchor_assignment_;
-  std::mutex samples_mutex_;
-  std::map<std::uint32_t, Sample> samples_;
+  std::mutex sample_mutex_;
+  std::optional<Sample> sample_;
   std::mutex refinement_mutex_;
   RegionRefinement refinement_;
   std::vector<proto::RegionMoments> round_replies_;

@@ -19,9 +19,8 @@ std::uint64_t estimate_part_bytes(const JobPlan& plan, const proto::CoresetPlan&
 
 }  // namespace
 
-CoresetTransfer::CoresetTransfer(JobOperation& operation, const RegionClients& regions,
-                                 std::span<const std::size_t> log_sizes, const JobPlan& plan,
-                                 std::span<const proto::CoresetPlan> coreset_plans, std::uint32_t attempt)
+CoresetTransfer::CoresetTransfer(JobOperation& operation, const RegionClients& regions, const JobPlan& plan,
+                                 std::span<const proto::CoresetPlan> coreset_plans)
     : operation_(operation), dimension_(plan.dimension), streams_(regions.size()) {
   operation.progress.start_step("coreset");
   for (const proto::CoresetPlan& coreset_plan : coreset_plans) {
@@ -34,16 +33,14 @@ CoresetTransfer::CoresetTransfer(JobOperation& operation, const RegionClients& r
       RegionCall call{.payload_bytes = plan.anchor_count * (plan.dimension * 3 / 2 + 16) + 4096};
       call.request.mutable_anchors();
       stream.sample.set_anchors_key(fmt::format("anchors/{}", region));
-      stream.anchors =
-          start_download(*regions[region], log_sizes[region], "anchors", stream.sample.anchors_key(), call, {});
+      stream.anchors = start_download(*regions[region], "anchors", stream.sample.anchors_key(), call, {});
     }
     for (int part = 0; part < coreset_plan.part_ends_size(); ++part) {
       RegionCall call{.payload_bytes = estimate_part_bytes(plan, coreset_plan, part)};
-      call.request.mutable_part()->set_attempt(attempt);
       call.request.mutable_part()->set_part_index(part);
-      stream.sample.add_part_keys(fmt::format("part/{}/{}/{}", attempt, region, part));
+      stream.sample.add_part_keys(fmt::format("part/0/{}/{}", region, part));
       stream.parts.push_back(
-          start_download(*regions[region], log_sizes[region], "coreset", *stream.sample.part_keys().rbegin(), call,
+          start_download(*regions[region], "coreset", *stream.sample.part_keys().rbegin(), call,
                          part < kStreamCount ? std::shared_future<void>() : stream.parts[part - kStreamCount]));
     }
   }
@@ -57,19 +54,18 @@ CoresetTransfer::~CoresetTransfer() {
   }
 }
 
-std::shared_future<void> CoresetTransfer::start_download(RegionClient& region, std::size_t log_size, const char* step,
-                                                         std::string key, RegionCall call,
-                                                         std::shared_future<void> predecessor) {
+std::shared_future<void> CoresetTransfer::start_download(RegionClient& region, const char* step, std::string key,
+                                                         RegionCall call, std::shared_future<void> predecessor) {
   std::uint64_t& checksum = checksums_[key];
-  return operation_.dependencies.runtime.start_task([this, &checksum, &region, log_size, step, key = std::move(key),
-                                                     call = std::move(call), predecessor = std::move(predecessor)] {
+  return operation_.dependencies.runtime.start_task([this, &checksum, &region, log_size = region.get_log_size(), step,
+                                                     key = std::move(key), call = std::move(call),
+                                                     predecessor = std::move(predecessor)] {
     operation_.run_task([&] {
       if (predecessor.valid()) predecessor.get();
       JobContext& context = operation_.dependencies.context;
       std::optional<std::string> payload = context.load_blob(key);
       if (!payload) context.store_blob(key, payload.emplace(region.call_relay(step, call, log_size)));
       checksum = compute_checksum(*payload);
-      size_bytes_ += payload->size();
       operation_.progress.advance_fraction(kTransferProgressFraction / static_cast<double>(download_count_));
       if (++finished_count_ == download_count_) operation_.progress.finish_step("coreset");
     });

@@ -14,13 +14,13 @@
 
 namespace coreset {
 
-// Downloads one attempt's sample from every region into the job's blobs, in the background. A part that is already
+// Downloads the sample from every region into the job's blobs, in the background. A part that is already
 // stored is not fetched again. Not thread-safe.
 class CoresetTransfer {
  public:
-  // Each region's log has `log_sizes[region]` entries up to its coreset plan. The references must outlive the object.
-  CoresetTransfer(JobOperation& operation, const RegionClients& regions, std::span<const std::size_t> log_sizes,
-                  const JobPlan& plan, std::span<const proto::CoresetPlan> coreset_plans, std::uint32_t attempt);
+  // Each region's log must end with its coreset plan. The references must outlive the object.
+  CoresetTransfer(JobOperation& operation, const RegionClients& regions, const JobPlan& plan,
+                  std::span<const proto::CoresetPlan> coreset_plans);
   // Stops the operation if downloads are still running, and waits for them.
   ~CoresetTransfer();
 
@@ -30,9 +30,8 @@ class CoresetTransfer {
   [[nodiscard]] const SampleDecoder& get_decoder(std::size_t region);
   [[nodiscard]] DecodedPart decode_part(std::size_t region, std::size_t part_index);
 
-  // Return each blob's checksum by key, and the blobs' total size. Both require that every part has been decoded.
+  // Returns each blob's checksum by key. Requires that every part has been decoded.
   [[nodiscard]] const std::map<std::string, std::uint64_t>& list_checksums() const { return checksums_; }
-  [[nodiscard]] std::uint64_t get_size_bytes() const { return size_bytes_; }
 
  private:
   struct RegionStream {
@@ -43,14 +42,13 @@ class CoresetTransfer {
   };
 
   // Starts a task that waits for `predecessor`, if that is valid, then stores the call's payload under `key`.
-  std::shared_future<void> start_download(RegionClient& region, std::size_t log_size, const char* step, std::string key,
-                                          RegionCall call, std::shared_future<void> predecessor);
+  std::shared_future<void> start_download(RegionClient& region, const char* step, std::string key, RegionCall call,
+                                          std::shared_future<void> predecessor);
 
   JobOperation& operation_;
   std::size_t dimension_;
   std::size_t download_count_ = 0;
   std::atomic<std::size_t> finished_count_ = 0;
-  std::atomic<std::uint64_t> size_bytes_ = 0;
   std::map<std::string, std::uint64_t> checksums_;  // Each task writes only its own value.
   std::vector<RegionStream> streams_;
 };

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <atomic>
-#include <deque>
 #include <numeric>
 
 #include "algorithm/coreset_assembly.h"
@@ -22,9 +21,10 @@ namespace {
 // The probes are not chosen against the coreset, so they must pass with room for center sets that are.
 constexpr double kProbeErrorFraction = 0.5;
 
+// A quota is an expected count. The margin is free, because the assembly touches memory only as rows are added.
 std::size_t bound_coreset_rows(std::span<const proto::CoresetPlan> coreset_plans) {
   std::size_t row_count = 0;
-  for (const proto::CoresetPlan& plan : coreset_plans) row_count += (plan.row_quota() + 2) * kMaxAttemptCount;
+  for (const proto::CoresetPlan& plan : coreset_plans) row_count += 2 * (plan.row_quota() + 2);
   return row_count;
 }
 
@@ -43,12 +43,13 @@ class SummarySteps {
         job_(job),
         plan_(job),
         coreset_plans_(coreset_plans),
-        assembly_(bound_coreset_rows(coreset_plans), job.dimension()) {
-    for (const auto& region : regions) log_sizes_.push_back(region->get_log_size());
+        assembly_(bound_coreset_rows(coreset_plans), job.dimension()),
+        transfer_(operation, regions, plan_, coreset_plans) {
+    for (std::size_t region = 0; region < regions.size(); ++region)
+      *stored_.add_samples() = transfer_.get_sample(region);
   }
 
   proto::JobResult run_steps(MatrixView initial_centers) {
-    start_attempt();
     const ClusterMoments solution = solve_in_stages(initial_centers);
     if (coreset_plans_.front().is_complete()) {
       // The coreset is the reservoirs themselves, so there is nothing to refine, calibrate or compare.
@@ -66,13 +67,6 @@ class SummarySteps {
   }
 
  private:
-  void start_attempt() {
-    const CoresetTransfer& transfer =
-        transfers_.emplace_back(operation_, regions_, log_sizes_, plan_, coreset_plans_, transfers_.size());
-    for (std::size_t region = 0; region < regions_.size(); ++region)
-      *stored_.add_samples() = transfer.get_sample(region);
-  }
-
   [[nodiscard]] int get_stage_count() const { return coreset_plans_.front().stage_part_counts_size(); }
 
   // Adds the parts that a stage of the solver is the first to use, as they arrive. Stage get_stage_count() has the
@@ -87,12 +81,12 @@ class SummarySteps {
                                                      return std::cmp_less_equal(count, part_index);
                                                    }) != stage)
           continue;
-        const DecodedPart part = transfers_.back().decode_part(region, part_index);
+        const DecodedPart part = transfer_.decode_part(region, part_index);
         proto::StoredPart& stored_part = *stored_.add_parts();
-        stored_part.set_sample_index((transfers_.size() - 1) * regions_.size() + region);
+        stored_part.set_sample_index(region);
         stored_part.set_part_index(part_index);
         for (const auto& [rows, is_priority] : part) {
-          assembly_.add_rows(rows, transfers_.back().get_decoder(region).get_anchors());
+          assembly_.add_rows(rows, transfer_.get_decoder(region).get_anchors());
           stored_part.set_row_count(stored_part.row_count() + rows.weights.size());
           if (stage < get_stage_count()) solver_blocks_.push_back({region, is_priority, rows.weights});
         }
@@ -171,29 +165,21 @@ class SummarySteps {
     return std::move(result).value();
   }
 
-  // Tries the sample with and without calibration, then a second sample added to the first.
+  // Tries the sample with calibration, then without.
   CoresetCandidate choose_candidate(const RefinementResult& reservoirs) {
     const double max_error = kProbeErrorFraction * job_.epsilon();
-    for (std::string errors;;) {
-      operation_.progress.start_step("check");
-      for (const bool is_calibrated : {true, false}) {
-        CoresetCandidate candidate = assembly_.build_candidate(reservoirs, is_calibrated, job_);
-        operation_.progress.finish_step("check");
-        if (candidate.max_probe_error <= max_error) return candidate;
-        errors += fmt::format(" {:.4f}", candidate.max_probe_error);
-      }
-      // Payload sizes do not depend on faults, so neither does this decision.
-      if (transfers_.size() == kMaxAttemptCount ||
-          kMaxAttemptCount * transfers_.back().get_size_bytes() > plan_.get_max_coreset_size_bytes()) {
-        throw Error(
-            ErrorCode::kInternal,
-            "job_id={} failed its accuracy check: probe errors{}, expected at most {}; submit it with another seed",
-            operation_.specification.job_id(), errors, max_error);
-      }
-      start_attempt();
-      for (int stage = 0; stage <= get_stage_count(); ++stage) receive_parts(stage);
-      assembly_.assign_rows(partition_centers_, true);
+    operation_.progress.start_step("check");
+    std::vector<double> errors;
+    for (const bool is_calibrated : {true, false}) {
+      CoresetCandidate candidate = assembly_.build_candidate(reservoirs, is_calibrated, job_);
+      operation_.progress.finish_step("check");
+      if (candidate.max_probe_error <= max_error) return candidate;
+      errors.push_back(candidate.max_probe_error);
     }
+    throw Error(ErrorCode::kInternal,
+                "job_id={} failed its accuracy check: max_probe_error={:.4f} with calibration and {:.4f} without, "
+                "expected at most {}; submit it with another seed or epsilon",
+                operation_.specification.job_id(), errors[0], errors[1], max_error);
   }
 
   proto::JobResult store_result(const CoresetCandidate& candidate, MatrixView centers,
@@ -221,11 +207,9 @@ class SummarySteps {
     proto::JobResult result;
     result.add_blob_keys(kResultKey);
     std::vector<std::uint64_t> checksums{compute_checksum(serialized)};
-    for (const CoresetTransfer& transfer : transfers_) {
-      for (const auto& [key, checksum] : transfer.list_checksums()) {
-        if (!std::ranges::contains(result.blob_keys(), key)) result.add_blob_keys(key);
-        checksums.push_back(checksum);
-      }
+    for (const auto& [key, checksum] : transfer_.list_checksums()) {
+      result.add_blob_keys(key);
+      checksums.push_back(checksum);
     }
     result.set_digest(fmt::format("{:016x}", compute_checksum(checksums)));
     result.set_point_count(job_.row_count());
@@ -239,7 +223,6 @@ class SummarySteps {
     accuracy.set_max_probe_error(candidate.max_probe_error);
     accuracy.set_probe_count(candidate.probe_count);
     accuracy.set_is_calibrated(candidate.calibration.has_value());
-    accuracy.set_attempt_count(transfers_.size());
     operation_.progress.finish_step("store");
     operation_.progress.advance_fraction(1);
     return result;
@@ -250,9 +233,8 @@ class SummarySteps {
   const proto::JobSetup& job_;
   JobPlan plan_;
   std::span<const proto::CoresetPlan> coreset_plans_;
-  std::vector<std::size_t> log_sizes_;
-  std::deque<CoresetTransfer> transfers_;  // One per attempt.
   CoresetAssembly assembly_;
+  CoresetTransfer transfer_;
   std::vector<SolverBlock> solver_blocks_;  // In the order of the assembly's rows.
   Matrix partition_centers_;                // Constant once has_partition_centers_ is set.
   std::atomic<bool> has_partition_centers_ = false;
