@@ -8,10 +8,10 @@ from tempfile import TemporaryDirectory
 from typing import Any
 
 from harness.evaluation import MAX_COST_RATIO, MAX_LLOYD_GAIN, check_output
+from harness.node_fault import ROLES, STEPS, NodeCrash, run_job_with_crash
 from harness.oracle import compute_cost
 from harness.product import DEFAULT_EPSILON, JobOutput, run_job
 from harness.roofline import compute_roofline
-from harness.site_fault import SITE_STEPS, run_job_with_site_crash
 from harness.workload import EQUAL_SHARES, SITE_COUNT, K, ReferenceSample, Workload
 
 EMULATOR_TOLERANCE = 0.001
@@ -94,7 +94,9 @@ def main() -> None:
     Workload.add_arguments(parser)
     parser.add_argument("--epsilon", type=float, default=DEFAULT_EPSILON)
     parser.add_argument("--output-directory", type=Path, help="keeps the job's output")
-    parser.add_argument("--kill-site-in", choices=SITE_STEPS, help="the step in which the largest site gets SIGKILL")
+    parser.add_argument("--kill", choices=ROLES, help="the node that gets SIGKILL")
+    parser.add_argument("--kill-in", choices=STEPS, default="sample", help="the step at whose start it does")
+    parser.add_argument("--kill-delay", type=float, default=0, help="seconds from that start to the signal")
     arguments = parser.parse_args()
     workload = Workload.from_arguments(arguments)
     print(f"{workload}, epsilon {arguments.epsilon}", flush=True)
@@ -102,9 +104,8 @@ def main() -> None:
     with TemporaryDirectory(prefix="coreset-nightly-") as directory:
         input_directory = Path(directory) / "input"
         workload.generate_input(input_directory)
-        run_workload = (
-            partial(run_job_with_site_crash, step=arguments.kill_site_in) if arguments.kill_site_in else run_job
-        )
+        crash = NodeCrash(arguments.kill, arguments.kill_in, arguments.kill_delay)
+        run_workload = partial(run_job_with_crash, crash=crash) if arguments.kill else run_job
         output = run_workload(
             input_directory,
             arguments.output_directory or Path(directory) / "output",
@@ -120,7 +121,7 @@ def main() -> None:
     roofline = compute_roofline(report, workload.link_mbit, workload.link_rtt_ms)
     print_steps(report, roofline)
     violations = check_output(output, workload.row_count, workload.k)
-    violations += check_traffic(report, workload, arguments.epsilon, has_fault=bool(arguments.kill_site_in))
+    violations += check_traffic(report, workload, arguments.epsilon, has_fault=bool(arguments.kill))
     print(f"coreset: {len(output.points):,} rows, weight sum {output.weights.sum():,.3f}")
     print(f"digest: {report['digest']}")
     violations += check_accuracy(output, reference, arguments.epsilon)
