@@ -6,6 +6,7 @@ import faiss
 import numpy as np
 from sklearn.cluster import KMeans
 
+from harness.accuracy_suites import DEFAULT_SEED
 from harness.arrays import FloatArray
 from harness.baseline import LLOYD_ITERATION_COUNT
 from harness.data_kinds import generate_dataset
@@ -13,7 +14,7 @@ from harness.datasets import Shape
 from harness.oracle import compute_cost
 from harness.product import DEFAULT_EPSILON, run_dataset
 
-SEED, RUN_COUNT = 100, 5
+RUN_COUNT = 5
 CASES = {
     "fashion_mnist": Shape(k=20),
     **dict.fromkeys(("image_patches", "nightly", "overlapping_clusters"), Shape(400_000, 64, 50)),
@@ -38,8 +39,8 @@ def main() -> None:
     print("| Data | Rows x d | k | scikit-learn | FAISS |\n|---|---|---|---|---|")
     ratios = []
     for kind, shape in CASES.items():
-        dataset = generate_dataset(kind, shape, SEED)
-        points, output = dataset.points, run_dataset(dataset, seed=SEED)
+        dataset = generate_dataset(kind, shape, DEFAULT_SEED)
+        points, output = dataset.points, run_dataset(dataset, seed=DEFAULT_SEED)
         for fit in (fit_scikit_learn, fit_faiss):
             actual_cost, expected_cost = (
                 np.median([compute_cost(points, fit(rows, weights, shape.k, seed)) for seed in range(RUN_COUNT)])

@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 from matplotlib.figure import Figure
 
+from harness.accuracy_suites import DEFAULT_SEED
 from harness.arrays import FloatArray, IndexArray, compute_squared_norms
 from harness.baseline import fit_centers, seed_centers
 from harness.data_kinds import generate_dataset
@@ -17,7 +18,7 @@ from harness.oracle import assign_rows
 from harness.product import JobOutput, run_dataset
 
 KINDS = ("nightly", "image_patches")
-SHAPE, SEED, STEP_COUNT = Shape(250_000, 64, 25), 100, 30
+SHAPE = Shape(250_000, 64, 25)
 SERVICE = "this service"
 EPSILONS = (0.2, 0.1, 0.05, 0.03)
 SAMPLE_SIZES = (2_500, 10_000, 40_000, 100_000)
@@ -68,16 +69,16 @@ def measure_method(kind: str, method: str, parameter: float) -> tuple[int, float
 
     The other samplers pay one byte per value of their remote rows and nothing else, yet their rows stay exact.
     """
-    dataset, random = generate_dataset(kind, SHAPE, SEED), np.random.default_rng(SEED)
+    dataset, random = generate_dataset(kind, SHAPE, DEFAULT_SEED), np.random.default_rng(DEFAULT_SEED)
     if method == SERVICE:
-        output = run_dataset(dataset, epsilon=parameter, seed=SEED)
+        output = run_dataset(dataset, epsilon=parameter, seed=DEFAULT_SEED)
         byte_count = output.report["bytes"]["cross_region"]
     else:
         indexes, weights = SAMPLERS[method](dataset, int(parameter), random)
         points = dataset.points[indexes]
         output = JobOutput(points, weights, fit_centers(points, weights, dataset.k, random), {})
         byte_count = int((indexes >= sum(dataset.site_sizes[0])).sum()) * points.shape[1]
-    return byte_count, evaluate_output(dataset.points, output, dataset.k, SEED, STEP_COUNT).max_error
+    return byte_count, evaluate_output(dataset.points, output, dataset.k, DEFAULT_SEED).max_error
 
 
 def main() -> None:
