@@ -166,9 +166,28 @@ def test_run_ignores_markers_but_refuses_rows_outside_a_site(input_directory, tm
     np.save(site_directory / "day=2" / "_part.npy", np.ones((7, 6), np.float32))
     assert run_job(input_directory, tmp_path / "output", k=4).report["point_count"] == 1507
 
-    np.save(input_directory / "east" / "stray.npy", np.ones((7, 6), np.float32))
-    with pytest.raises(CommandError, match=r"stray\.npy belongs to no site"):
-        run_job(input_directory, tmp_path / "output", k=4)
+    for path in (input_directory / "east/stray.npy", input_directory / "east/stray.pq"):
+        path.touch()
+        with pytest.raises(CommandError, match=f"{path.name} belongs to no site"):
+            run_job(input_directory, tmp_path / "output", k=4)
+        path.unlink()
+
+
+def test_output_directory_inside_the_input_never_leaves_out_rows(input_directory):
+    for name in ("east", "east/a"):
+        with pytest.raises(CommandError, match="would be left out"):
+            run_job(input_directory, input_directory / name, k=4)
+    for name in (".", ".", "east/a/output", "east/a/output"):
+        assert run_job(input_directory, input_directory / name, k=4).report["point_count"] == 1500
+
+
+def test_mistaken_arguments_are_refused_by_name(cluster, input_directory, tmp_path):
+    path = input_directory / SITES[0] / "rows.npy"
+    cluster.expect_failure(2, "named twice", "ingest", path, path.parent / "." / "../a/rows.npy", site=SITES[0])
+    cluster.expect_failure(2, "--id-column", "ingest", path, site=SITES[0], id_column="id")
+    cluster.expect_failure(2, "Parquet", "export-labels", "job", site=SITES[0], output=tmp_path / "labels.csv")
+    cluster.expect_failure(2, "command=sumbit .* submit", "sumbit")
+    assert run_command("--version").startswith("coreset ")
 
 
 def test_run_refuses_sites_whose_columns_are_in_another_order(tmp_path):

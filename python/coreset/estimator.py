@@ -16,7 +16,7 @@ from coreset.errors import CoresetError, InvalidArgumentError
 from coreset.input_files import RowSource, list_paths
 from coreset.local_run import run_local_job
 from coreset.prediction import Predictor
-from coreset.program import format_flags, format_reader_flags
+from coreset.program import check_boolean, format_flags, format_reader_flags
 
 
 class CoresetKMeans(ClassNamePrefixFeaturesOutMixin, TransformerMixin, ClusterMixin, BaseEstimator):  # type: ignore[misc]
@@ -147,10 +147,10 @@ class CoresetKMeans(ClassNamePrefixFeaturesOutMixin, TransformerMixin, ClusterMi
                 "k": str(self.n_clusters),
                 "epsilon": self.epsilon,
                 "seed": self._draw_seed(),
-                "standardize": bool(self.standardize),
+                "standardize": check_boolean("standardize", self.standardize),
                 "metric": self.metric,
-                "skip_zero_vectors": bool(self.skip_zero_vectors),
-                "assign": bool(self.compute_labels),
+                "skip_zero_vectors": check_boolean("skip_zero_vectors", self.skip_zero_vectors),
+                "assign": check_boolean("compute_labels", self.compute_labels),
                 "threads": self.thread_count,
             }
         )
@@ -189,4 +189,6 @@ class CoresetKMeans(ClassNamePrefixFeaturesOutMixin, TransformerMixin, ClusterMi
 
     def _validate_new_rows(self, X: ArrayLike) -> NDArray[Any]:
         check_is_fitted(self)
+        if list_paths(X) is not None:
+            raise InvalidArgumentError("X names files, which only fit and fit_predict read; pass an array or a frame")
         return self._validate_rows(X, reset=False)

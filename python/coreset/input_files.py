@@ -24,10 +24,11 @@ RowSource: TypeAlias = StrPath | Sequence[StrPath] | Iterator[Path] | ArrowStrea
 def list_paths(source: object) -> list[Path] | None:
     """Returns the absolute paths that `source` names, or None if it holds rows."""
     if isinstance(source, Iterator):
+        source = list(source)
+        if not source or not all(isinstance(item, str | os.PathLike) for item in source):
+            raise InvalidArgumentError("the iterator yields no path, expected input files; pass rows as an array")
         # Path.glob yields files in an order that varies, and the row order affects the result.
         source = sorted(source)
-        if not source:
-            raise InvalidArgumentError("the iterator yields no path, expected at least one input file")
     items = [source] if isinstance(source, str | os.PathLike) else source
     if not isinstance(items, Sequence) or not items or not all(isinstance(item, str | os.PathLike) for item in items):
         return None

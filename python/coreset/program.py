@@ -5,15 +5,17 @@ import os
 import shutil
 import subprocess
 import tempfile
+import warnings
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import IO, Any
 
 from coreset.documents import ReaderOptions
-from coreset.errors import ERROR_CLASSES_BY_EXIT_CODE, CoresetError, ProgramNotFoundError
+from coreset.errors import ERROR_CLASSES_BY_EXIT_CODE, CoresetError, InvalidArgumentError, ProgramNotFoundError
 from coreset.progress import ProgressBar
 
 STOP_TIMEOUT_SECONDS = 15
+WARNING_PREFIX = "warning: "
 PROGRESS_PREFIX = '{"completed_fraction":'
 
 
@@ -43,11 +45,20 @@ def format_flags(options: Mapping[str, object]) -> list[str]:
     return flags
 
 
+def check_boolean(name: str, value: object) -> bool:
+    """Refuses text such as "false", which Python would take for True."""
+    if isinstance(value, str):
+        raise InvalidArgumentError(f"{name}={value!r}, expected True or False")
+    return bool(value)
+
+
 def format_reader_flags(options: ReaderOptions) -> list[str]:
     if unknown_names := options.keys() - ReaderOptions.__optional_keys__:
         raise TypeError(
             f"unexpected keyword arguments {sorted(unknown_names)}, expected {sorted(ReaderOptions.__optional_keys__)}"
         )
+    if (columns := options.get("feature_columns")) is not None and len(columns) == 0:
+        raise InvalidArgumentError("feature_columns is empty, expected at least one column, or None for the default")
     return format_flags({**options, "no_header": options.get("header") is False})
 
 
@@ -77,7 +88,8 @@ def stop_program(process: subprocess.Popen[str]) -> None:
 
 
 def make_program_error(exit_status: int, error_output: str) -> CoresetError:
-    message = error_output.strip().removeprefix("error: ") or f"the coreset program ended with status={exit_status}"
+    output = error_output.strip().removeprefix("error: ").removesuffix("\nRun with --help for more information.")
+    message = output or f"the coreset program ended with status={exit_status}"
     return ERROR_CLASSES_BY_EXIT_CODE.get(exit_status, CoresetError)(message)
 
 
@@ -91,6 +103,8 @@ def run_program(command: str, flags: Sequence[str], operands: Sequence[str | Pat
                 if line.startswith(PROGRESS_PREFIX):
                     update = json.loads(line)
                     progress.show_progress(update["completed_fraction"], update["description"])
+                elif line.startswith(WARNING_PREFIX):
+                    warnings.warn(line.removeprefix(WARNING_PREFIX).strip(), stacklevel=1)
                 else:
                     diagnostics += line
             process.wait()

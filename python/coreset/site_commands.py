@@ -8,7 +8,7 @@ from typing import Unpack, cast
 from coreset.documents import IngestReport, ReaderOptions, StrPath
 from coreset.errors import InvalidArgumentError
 from coreset.input_files import RowSource, list_paths, write_rows
-from coreset.program import format_flags, format_reader_flags, run_program
+from coreset.program import check_boolean, format_flags, format_reader_flags, run_program
 
 
 def ingest_rows(
@@ -36,8 +36,8 @@ def ingest_rows(
             "config": config_path,
             "site": site,
             "dataset": dataset,
-            "replace": bool(replace),
-            "register": bool(register),
+            "replace": check_boolean("replace", replace),
+            "register": check_boolean("register", register),
             "key": key,
             "projection_seed": projection_seed,
             "json": True,

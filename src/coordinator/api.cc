@@ -223,6 +223,7 @@ struct Route {
   std::string_view method;
   std::string_view path;
   HttpResponse (*handle_call)(const Call&);
+  std::array<std::string_view, 2> query_names{};
 };
 
 constexpr auto kRoutes = std::to_array<Route>({
@@ -232,8 +233,8 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/openapi.json", get_openapi_document},
     {"POST", "/v1/estimate", get_estimate},
     {"POST", "/v1/jobs", submit_job},
-    {"GET", "/v1/jobs", list_jobs},
-    {"GET", "/v1/jobs/{job_id}", get_job},
+    {"GET", "/v1/jobs", list_jobs, {"limit", "before_sequence"}},
+    {"GET", "/v1/jobs/{job_id}", get_job, {"wait_seconds"}},
     {"DELETE", "/v1/jobs/{job_id}", delete_job},
     {"POST", "/v1/jobs/{job_id}/cancel", cancel_job},
     {"POST", "/v1/jobs/{job_id}/rerun", rerun_job},
@@ -280,6 +281,11 @@ HttpResponse route_request(const ApiContext& context, const HttpRequest& request
     auto parameters = match_path(route.path, target.segments);
     if (!parameters) continue;
     for (const auto& [name, value] : *parameters) validate_name(name, value);
+    // A filter that was ignored, such as state=failed, would select the wrong jobs.
+    for (const auto& [name, value] : target.query) {
+      check_argument(std::ranges::contains(route.query_names, name),
+                     "the query of {} has the unknown parameter {:.100}; see /v1/openapi.json", route.path, name);
+    }
     parameters->merge(target.query);
     return route.handle_call({.context = context, .request = request, .parameters = std::move(*parameters)});
   }

@@ -244,6 +244,7 @@ TEST_F(CoordinatorTest, BadRequestsGetErrorsThatNameTheCause) {
   for (const auto& [body, message] : messages_by_body)
     expect_error(send_request("POST", "/v1/jobs", body), 400, message);
   expect_error(send_request("GET", "/v1/jobs?limit=many"), 400, "limit=many");
+  expect_error(send_request("GET", "/v1/jobs?limit=1&state=failed"), 400, "unknown parameter state");
   expect_error(send_request("GET", "/v1/jobs/a?wait_seconds=nan"), 400, "wait_seconds=nan");
   expect_error(send_request("GET", "/v1/jobs/%ff"), 400, "job_id=");
   expect_error(send_request("GET", "/v1/jobs/unknown"), 404, "job_id=unknown");

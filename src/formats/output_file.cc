@@ -1,12 +1,12 @@
 #include "formats/output_file.h"
 
-#include <fmt/format.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <system_error>
 #include <utility>
 
+#include "base/error.h"
 #include "base/file_descriptor.h"
 
 namespace coreset {
@@ -14,6 +14,7 @@ namespace coreset {
 OutputFile::OutputFile(std::filesystem::path path) : path_(std::move(path)) {
   std::error_code ignored;
   const std::filesystem::file_status status = std::filesystem::symlink_status(path_, ignored);
+  check_argument(!std::filesystem::is_directory(status), "cannot write {}: it is a directory", path_.string());
   if (!std::filesystem::exists(status) || std::filesystem::is_regular_file(status)) {
     temporary_path_ = path_.parent_path() / fmt::format(".{}.{}.tmp", path_.filename().string(), ::gettid());
   }

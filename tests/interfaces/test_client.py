@@ -43,6 +43,17 @@ def test_output_equals_that_of_the_fetch_command(cluster, tmp_path):
     assert [entry["job_id"] for entry in client.list_jobs()] == [rerun["job_id"]]
 
 
+def test_option_that_would_be_misread_is_refused(cluster, rows):
+    options = {"site": cluster.site_names[0], "config_path": cluster.config_path}
+    with pytest.raises(coreset.InvalidArgumentError, match="replace='false'"):
+        coreset.ingest_rows(rows[:1], replace="false", **options)
+    with pytest.raises(coreset.InvalidArgumentError, match="feature_columns is empty"):
+        coreset.ingest_rows(pa.table({"a": [1.0]}), feature_columns=[], **options)
+    with pytest.raises(coreset.InvalidArgumentError, match="pass rows as an array"):
+        coreset.ingest_rows(iter(rows), **options)
+    assert sum(version["row_count"] for version in cluster.client.list_versions()) == len(rows)
+
+
 def test_types_list_the_members_that_the_service_returns(cluster, rows):
     ingest_report = coreset.ingest_rows(rows, site=cluster.site_names[0], config_path=cluster.config_path)
     job = run_job(cluster.client)

@@ -124,3 +124,15 @@ def test_failed_fit_names_the_cause_and_leaves_no_model(rows, tmp_path):
         model.fit(make_table(rows), ignore_columns=["a"])
     with pytest.raises(coreset.NotFoundError, match=r"missing\.parquet"):
         model.fit(tmp_path / "missing.parquet")
+
+
+def test_rows_that_are_left_out_give_a_warning(rows, tmp_path):
+    (tmp_path / "east/a").mkdir(parents=True)
+    np.save(tmp_path / "beside.npy", rows)
+    rows[7, 1] = np.nan
+    np.save(tmp_path / "east/a/rows.npy", rows)
+    with pytest.warns(UserWarning, match=r"beside\.npy|row 7: column 1 is NaN") as messages:
+        model = coreset.CoresetKMeans(4).fit(tmp_path, skip_invalid_rows=True)
+    assert len(messages) == 2
+    with pytest.raises(coreset.InvalidArgumentError, match="names files"):
+        model.predict(tmp_path / "beside.npy")

@@ -18,10 +18,6 @@ namespace coreset {
 namespace {
 
 constexpr const char* kStagingPrefix = ".coreset-fetch-";
-constexpr const char* kPointsFile = "coreset_points.npy";
-constexpr const char* kWeightsFile = "coreset_weights.npy";
-constexpr const char* kCentersFile = "centers.npy";
-constexpr const char* kReportFile = "report.json";
 constexpr std::uint64_t kProgressIntervalBytes = std::uint64_t{8} << 20U;
 constexpr std::size_t kBatchSizeBytes = std::size_t{1} << 20U;
 
@@ -90,7 +86,7 @@ std::vector<std::string> write_parquet_files(ApiClient& client, const std::files
   const ParquetMetadata metadata = {{"job_id", report.at("job_id")},
                                     {"parameters", report.at("parameters").dump()},
                                     {"versions", report.at("versions").dump()}};
-  std::vector<std::string> names = {"coreset.parquet", "centers.parquet"};
+  std::vector<std::string> names = {kCoresetParquetFile, kCentersParquetFile};
   const Matrix centers = read_npy_matrix(directory / kCentersFile);
   download_coreset_parquet(client, report.at("job_id"), directory / names[0], read_npy_vector(directory / kWeightsFile),
                            centers.get_dimension(), metadata);

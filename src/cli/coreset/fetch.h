@@ -11,6 +11,14 @@
 
 namespace coreset {
 
+inline constexpr const char* kPointsFile = "coreset_points.npy";
+inline constexpr const char* kWeightsFile = "coreset_weights.npy";
+inline constexpr const char* kCentersFile = "centers.npy";
+inline constexpr const char* kCoresetParquetFile = "coreset.parquet";
+inline constexpr const char* kCentersParquetFile = "centers.parquet";
+inline constexpr const char* kLabelsFile = "labels.parquet";
+inline constexpr const char* kReportFile = "report.json";
+
 struct OutputOptions {
   std::filesystem::path directory;
   // "npy" or "parquet".

@@ -1,5 +1,6 @@
 #include <atomic>
 #include <memory>
+#include <set>
 
 #include "cli/coreset/client_options.h"
 #include "cli/coreset/commands.h"
@@ -63,8 +64,21 @@ void print_summary(const IngestReport& report, const IngestOptions& options) {
              report.version.version(), report.version.row_count(), report.version.dimension());
 }
 
+// Overlapping shell patterns must not count a file's rows twice.
+void check_files_are_distinct(const std::vector<std::filesystem::path>& files) {
+  std::set<std::filesystem::path> resolved_paths;
+  for (const std::filesystem::path& path : files) {
+    std::error_code error;
+    const std::filesystem::path resolved_path = std::filesystem::canonical(path, error);
+    check_argument(error || resolved_paths.insert(resolved_path).second,
+                   "cannot ingest {}: the file is named twice; to add its rows twice, run a second ingest with --key",
+                   path.string());
+  }
+}
+
 void run_ingest(const IngestCommandOptions& options) {
   validate_name("dataset", options.ingest.dataset);
+  check_files_are_distinct(options.files);
   const IngestReport report = ingest_with_progress(options);
   if (!options.client.is_json) {
     print_summary(report, options.ingest);

@@ -1,6 +1,7 @@
 #include "cli/coreset/label_export.h"
 
 #include <algorithm>
+#include <array>
 #include <memory>
 
 #include "cli/coreset/client_options.h"
@@ -28,6 +29,10 @@ std::uint64_t get_row_count(const Json& report, const std::string& site) {
 }
 
 void run_export(const ExportOptions& options) {
+  constexpr std::array kOtherExtensions = {".csv", ".tsv", ".json", ".npy", ".xlsx"};
+  check_argument(!std::ranges::contains(kOtherExtensions, options.output_path.extension()),
+                 "output={} has the extension of another format, but labels are written as Parquet; use .parquet",
+                 options.output_path.string());
   const std::stop_token interrupt = watch_interrupts();
   const Json report =
       options.client.create_client(interrupt).send_request("GET", make_job_target(options.job_id) + "/report.json");

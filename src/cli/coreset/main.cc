@@ -1,7 +1,9 @@
+#include <fmt/ranges.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <exception>
+#include <ranges>
 
 #include "base/error.h"
 #include "cli/coreset/commands.h"
@@ -53,6 +55,7 @@ int run_program(int argument_count, char** arguments) {
   // Standard output is reserved for results.
   spdlog::set_default_logger(spdlog::stderr_logger_mt("coreset"));
   CLI::App app{"Distributed k-means on a small weighted coreset", "coreset"};
+  app.set_version_flag("--version", "coreset " CORESET_VERSION);
   app.require_subcommand(1);
   app.add_flag_callback("--supervised", enable_supervision,
                         "For a parent program: stop when standard input closes, and report progress as JSON lines");
@@ -62,6 +65,12 @@ int run_program(int argument_count, char** arguments) {
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();
   } catch (const CLI::ParseError& error) {
+    // CLI11 reports only that a subcommand is required.
+    if (error.get_exit_code() != 0 && app.get_subcommands().empty()) {
+      throw Error(ErrorCode::kInvalidArgument, "command={} is unknown, expected one of: {}; see `coreset --help`",
+                  app.remaining().empty() ? "(none)" : app.remaining().front(),
+                  fmt::join(get_command_definitions() | std::views::keys, ", "));
+    }
     return app.exit(error) == 0 ? 0 : get_exit_code(ErrorCode::kInvalidArgument);
   }
   if (std::fflush(stdout) != 0) throw Error(ErrorCode::kUnavailable, "cannot write to standard output");

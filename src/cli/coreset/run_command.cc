@@ -25,7 +25,6 @@ namespace {
 constexpr std::size_t kConcurrentIngestCount = 32;
 // The local cluster restarts a crashed node at once, so a longer wait would not help.
 constexpr std::uint32_t kLocalSiteTimeoutSeconds = 30;
-constexpr const char* kLabelsFile = "labels.parquet";
 
 struct RunOptions {
   std::filesystem::path input_directory;
@@ -118,6 +117,10 @@ void run_local_job(const RunOptions& options) {
   check_argument(std::isfinite(options.link.round_trip_ms) && options.link.round_trip_ms >= 0,
                  "link_rtt_ms={}, expected a finite value of at least 0", options.link.round_trip_ms);
   const RunInput input = scan_run_input(options.input_directory, options.output.directory);
+  if (!input.ignored_files.empty()) {
+    fmt::print(stderr, "warning: ignored {} data files beside the region directories, such as {}\n",
+               input.ignored_files.size(), input.ignored_files.front().string());
+  }
   const std::stop_token interrupt = watch_interrupts();
   check_output_directory(options.output);
   set_thread_count(options.thread_count);
@@ -135,7 +138,7 @@ void run_local_job(const RunOptions& options) {
   const IngestTotals totals = ingest_sites(cluster.get_config(), client, input.sites, options.reader, interrupt);
   const std::chrono::duration<double> ingest_time = std::chrono::steady_clock::now() - ingest_start;
   if (totals.skipped_row_count > 0) {
-    fmt::print(stderr, "skipped {} invalid rows, such as {}\n", totals.skipped_row_count,
+    fmt::print(stderr, "warning: skipped {} invalid rows, such as {}\n", totals.skipped_row_count,
                totals.skipped_row_description);
   }
   check_argument(options.job.k <= totals.row_count, "k={} exceeds row_count={} of input_directory={}", options.job.k,

@@ -5,6 +5,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 
 #include "base/error.h"
+#include "cli/coreset/fetch.h"
 #include "formats/row_source.h"
 
 namespace coreset {
@@ -21,6 +22,24 @@ bool has_data_extension(const Path& path) {
   return std::ranges::contains(kDataExtensions, boost::algorithm::to_lower_copy(path.extension().string()));
 }
 
+// Whether `path` looks like rows that no earlier run has written.
+bool is_input_file(const Path& path) {
+  constexpr auto kOutputNames = std::to_array<std::string_view>(
+      {kPointsFile, kWeightsFile, kCentersFile, kCoresetParquetFile, kCentersParquetFile, kLabelsFile});
+  return has_data_extension(path) && !std::ranges::contains(kOutputNames, path.filename().string());
+}
+
+// An output directory inside the input directory is skipped, which must not leave out a region, a site or rows.
+void check_holds_no_input(const Path& output_directory) {
+  for (const auto& entry : std::filesystem::directory_iterator(output_directory)) {
+    if (entry.path().filename().string().starts_with('.')) continue;
+    check_argument(!entry.is_directory() && !is_input_file(entry.path()),
+                   "output_directory={} is inside the input directory and holds path={}, which would be left out; "
+                   "choose another output_directory",
+                   output_directory.string(), entry.path().string());
+  }
+}
+
 // Returns the entries that are neither hidden nor the output directory, in ascending order.
 std::vector<Path> list_entries(const Path& directory, const Path& output_directory) {
   std::vector<Path> paths;
@@ -30,7 +49,11 @@ std::vector<Path> list_entries(const Path& directory, const Path& output_directo
     // A link to an unmounted region or site must not pass for a file that is ignored.
     check_argument(entry.exists(), "cannot read path={}: it is a broken symbolic link", entry.path().string());
     std::error_code status;
-    if (!std::filesystem::equivalent(entry.path(), output_directory, status)) paths.push_back(entry.path());
+    if (std::filesystem::equivalent(entry.path(), output_directory, status)) {
+      check_holds_no_input(output_directory);
+    } else {
+      paths.push_back(entry.path());
+    }
   }
   std::ranges::sort(paths);
   return paths;
@@ -53,7 +76,10 @@ void collect_files(const Path& directory, const Path& output_directory, std::vec
 RunInput scan_regions(const Path& input_directory, const Path& output_directory) {
   RunInput input;
   for (const Path& region_path : list_entries(input_directory, output_directory)) {
-    if (!std::filesystem::is_directory(region_path)) continue;
+    if (!std::filesystem::is_directory(region_path)) {
+      if (is_input_file(region_path)) input.ignored_files.push_back(region_path);
+      continue;
+    }
     LocalRegion& region = input.regions.emplace_back(region_path.filename().string());
     for (const Path& site_path : list_entries(region_path, output_directory)) {
       if (!std::filesystem::is_directory(site_path)) {
@@ -73,6 +99,9 @@ RunInput scan_regions(const Path& input_directory, const Path& output_directory)
 
 RunInput scan_run_input(const Path& input_directory, const Path& output_directory) {
   try {
+    check_argument(std::filesystem::is_directory(input_directory),
+                   "input_directory={} is not a directory; expected the layout INPUT/<region>/<site>/<files>",
+                   input_directory.string());
     RunInput input = scan_regions(input_directory, output_directory);
     check_argument(std::ranges::any_of(input.sites, [](const SiteInput& site) { return !site.files.empty(); }),
                    "input_directory={} holds no rows; expected the layout INPUT/<region>/<site>/<files>",

@@ -22,9 +22,10 @@ std::unique_ptr<RowReader> open_row_reader(const std::filesystem::path& path, co
   check_argument(name.ends_with(".npy") || name.ends_with(".fvecs"),
                  "cannot read {}: extension={:?}, expected .npy, .fvecs, .parquet, .pq, .csv, .tsv, .csv.gz or .tsv.gz",
                  path.string(), path.extension().string());
-  check_argument(options.feature_columns.empty() && options.ignored_columns.empty(),
-                 "cannot read {}: --feature-columns and --ignore-columns apply only to Parquet and CSV files",
-                 path.string());
+  check_argument(
+      options.feature_columns.empty() && options.ignored_columns.empty() && options.id_column.empty(),
+      "cannot read {}: --feature-columns, --ignore-columns and --id-column apply only to Parquet and CSV files",
+      path.string());
   return name.ends_with(".npy") ? open_npy_reader(path, options) : open_fvecs_reader(path, options);
 }
 
