@@ -46,7 +46,8 @@ def run_job_with_crash(input_directory: Path, output_directory: Path, crash: Nod
     """Raises RuntimeError if the job ended before the node was killed."""
     node_name = choose_node(input_directory, crash.role)
     command = build_command("--supervised", "run", input_directory, output_directory=output_directory, **options)
-    node_process_id, steps, error_lines = 0, [], []
+    node_process_id, error_lines = 0, []
+    steps: list[str] = []
     was_killed = threading.Event()
 
     def kill_node() -> None:
