@@ -19,6 +19,8 @@ constexpr std::size_t kBlockSize = 4096;  // Rows that share a partial sum, and 
 constexpr std::size_t kBlocksPerTask = 4;
 constexpr std::size_t kChunkSize = 32 * kBlockSize;  // Rows that are grouped by pivot together.
 constexpr std::size_t kPivotsPerTask = 16;
+constexpr std::size_t kMaxSliceSize = 8192;  // Seeds that are listed together.
+constexpr std::size_t kBlocksPerSumTask = 256;
 constexpr double kMaxSeedMagnitude = 0x1p200;  // Far above any sketch, and its square is finite.
 
 struct RowRange {
@@ -171,8 +173,7 @@ void CellAssignment::add_seeds(std::span<const Sketch> seeds) {
   }
   while (!seeds.empty()) {
     const bool is_pivot = state.seed_count < kPivotCount;
-    const auto slice =
-        seeds.first(std::min(seeds.size(), is_pivot ? kPivotCount - state.seed_count : kMaxFilterSeedCount));
+    const auto slice = seeds.first(std::min(seeds.size(), is_pivot ? kPivotCount - state.seed_count : kMaxSliceSize));
     if (is_pivot) {
       state.apply_pivots(slice);
     } else {
@@ -181,9 +182,11 @@ void CellAssignment::add_seeds(std::span<const Sketch> seeds) {
     state.seed_count += slice.size();
     seeds = seeds.subspan(slice.size());
   }
-  run_parallel(state.blocks.size(), [&](std::size_t index) {
-    const RowRange& block = state.blocks[index];
-    state.cumulative_costs[index + 1] = sum_costs(state.costs.subspan(block.first_position, block.rows.get_size()));
+  run_parallel_blocks(state.blocks.size(), kBlocksPerSumTask, [&](std::size_t begin, std::size_t end) {
+    for (std::size_t index = begin; index < end; ++index) {
+      const RowRange& block = state.blocks[index];
+      state.cumulative_costs[index + 1] = sum_costs(state.costs.subspan(block.first_position, block.rows.get_size()));
+    }
   });
   std::partial_sum(state.cumulative_costs.begin(), state.cumulative_costs.end(), state.cumulative_costs.begin());
 }

@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <span>
 
-#include "base/buffer.h"
 #include "base/sketch.h"
 #include "kernels/sketch_grid.h"
 #include "kernels/sketch_span.h"
@@ -12,15 +11,18 @@
 // The SIMD kernels that lower rows' costs with new seeds. All run on the calling thread.
 namespace coreset {
 
-inline constexpr std::size_t kMaxFilterSeedCount = 8192;
+struct SketchBall {
+  Sketch center;
+  double radius;
+};
 
 // The assignment of `rows` that `seeds` may improve. `costs` and `cells` are indexed like `rows`.
 struct SeedUpdate {
   SketchSpan rows;
   std::span<float> costs;
   std::span<std::uint32_t> cells;
-  std::span<const Sketch> seeds;  // At most kMaxFilterSeedCount.
-  std::uint32_t first_cell;       // The cell of seeds[0].
+  std::span<const Sketch> seeds;
+  std::uint32_t first_cell;  // The cell of seeds[0].
   double cost_scale;
 };
 
@@ -32,14 +34,12 @@ void apply_seeds_directly(const SeedUpdate& update, std::span<const std::uint32_
 struct FilterWorkspace {
   QuantizedSketches rows;
   QuantizedSketches seeds;
-  QuantizedSketches nearby_seeds;
-  Buffer<std::int32_t> group_scores;
 };
 
 // Has the same effect as apply_seeds_directly, but computes in float64 only the pairs that integers cannot rule out.
-// `bounds` must contain the rows and seeds.
+// `ball` must contain the rows and seeds.
 void apply_seeds_filtered(const SeedUpdate& update, std::span<const std::uint32_t> row_indexes,
-                          std::span<const std::uint32_t> seed_indexes, const SketchBounds& bounds,
+                          std::span<const std::uint32_t> seed_indexes, const SketchBall& ball,
                           FilterWorkspace& workspace);
 
 }  // namespace coreset

@@ -5,7 +5,6 @@
 #include <cmath>
 
 #include "base/buffer.h"
-#include "base/parallel.h"
 #include "kernels/instruction_set.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -22,7 +21,6 @@ namespace hn = hwy::HWY_NAMESPACE;
 
 constexpr hn::ScalableTag<double> kDoubleTag;
 constexpr std::size_t kLaneCount = hn::MaxLanes(kDoubleTag);
-constexpr std::size_t kSeedBlockSize = 256;
 constexpr double kMaxBisectorRatio = 0.2;  // journal/0110 has the cost and speed of other values.
 
 struct alignas(64) PivotValues : std::array<double, kPivotCount> {};
@@ -89,15 +87,11 @@ PivotSeedLists list_seeds(std::span<const Sketch, kPivotCount> pivots, std::span
   Buffer<PivotValues> spacings(kPivotCount);
   for (std::size_t pivot = 0; pivot < kPivotCount; ++pivot)
     compute_pivot_distances(axes, pivots[pivot], spacings[pivot]);
-  Buffer<PivotMask> masks(seeds.size());
-  run_parallel_blocks(seeds.size(), kSeedBlockSize, [&](std::size_t begin, std::size_t end) HWY_ATTR {
-    for (std::size_t seed = begin; seed < end; ++seed)
-      masks[seed] = select_pivots(axes, spacings, seeds[seed], cost_scale);
-  });
   PivotSeedLists lists;
   for (std::uint32_t seed = 0; seed < seeds.size(); ++seed) {
-    for (std::size_t word = 0; word < masks[seed].size(); ++word) {
-      for (std::uint64_t bits = masks[seed][word]; bits != 0; bits &= bits - 1)
+    const PivotMask mask = select_pivots(axes, spacings, seeds[seed], cost_scale);
+    for (std::size_t word = 0; word < mask.size(); ++word) {
+      for (std::uint64_t bits = mask[word]; bits != 0; bits &= bits - 1)
         lists[64 * word + std::countr_zero(bits)].push_back(seed);
     }
   }
