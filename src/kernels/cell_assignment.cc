@@ -19,7 +19,6 @@ constexpr std::size_t kBlockSize = 4096;  // Rows that share a partial sum, and 
 constexpr std::size_t kBlocksPerTask = 4;
 constexpr std::size_t kChunkSize = 32 * kBlockSize;  // Rows that are grouped by pivot together.
 constexpr std::size_t kPivotsPerTask = 16;
-constexpr std::size_t kMaxSliceSize = 8192;  // Seeds that are listed together.
 constexpr std::size_t kBlocksPerSumTask = 256;
 constexpr double kMaxSeedMagnitude = 0x1p200;  // Far above any sketch, and its square is finite.
 
@@ -173,7 +172,8 @@ void CellAssignment::add_seeds(std::span<const Sketch> seeds) {
   }
   while (!seeds.empty()) {
     const bool is_pivot = state.seed_count < kPivotCount;
-    const auto slice = seeds.first(std::min(seeds.size(), is_pivot ? kPivotCount - state.seed_count : kMaxSliceSize));
+    const auto slice =
+        seeds.first(std::min(seeds.size(), is_pivot ? kPivotCount - state.seed_count : kMaxFilterSeedCount));
     if (is_pivot) {
       state.apply_pivots(slice);
     } else {

@@ -2,7 +2,11 @@
 
 #include <algorithm>
 #include <bit>
+#include <cfloat>
 #include <cmath>
+#include <limits>
+#include <numeric>
+#include <utility>
 
 #include "kernels/instruction_set.h"
 
@@ -12,28 +16,25 @@
 // foreach_target.h must come first.
 #include <hwy/highway.h>
 
+#include "kernels/sketch_scores-inl.h"
 #include "kernels/sketch_simd-inl.h"
 
 // Distances here are in steps of the grid. The distance between a quantized row and seed differs from the true one by
-// at most kMaxError. So a seed can win a row only if its quantized distance is at most the row's current distance plus
-// that error, and at most the smallest quantized distance plus twice that error.
-//
-// The seeds of a section form a table, and a row keeps its best score in each line and each column. A seed that can win
-// lies where a line and a column that pass cross. For most rows there is one such seed or none.
+// at most the sum of their quantization errors. So a seed can win a row only if its quantized distance is at most the
+// row's current distance plus that error, and at most the smallest quantized distance plus twice that error.
 HWY_BEFORE_NAMESPACE();
 namespace coreset::HWY_NAMESPACE {
 namespace {
 
 using namespace sketch_simd;
 
-using Arrays = QuantizedArrays<std::int16_t>;
-
-constexpr float kMaxError = 4.05F;      // Half a step on 16 axes, for both points, and the floating-point error.
-constexpr float kMaxDistance = 40'000;  // Exceeds the diameter of the grid, and its square fits in int32.
-constexpr std::size_t kColumnCount = 16;
-constexpr std::size_t kMaxLineCount = 32;  // The bits of a mask.
-constexpr std::size_t kSectionSize = kColumnCount * kMaxLineCount;
-constexpr std::size_t kPartCount = 2;  // Vectors of rows that are scored together.
+constexpr std::size_t kListCapacity = 1024;  // A list of groups is processed when it reaches this size.
+constexpr int kSeedShift = 8;             // A list entry is (first seed << kSeedShift) + the row's index in the tile.
+constexpr float kMaxDistance = 40'000;    // Exceeds the diameter of any grid, and its square fits in int32.
+constexpr float kRoundingMargin = 0.05F;  // Exceeds the floating-point error of any distance up to kMaxDistance.
+// The costs of exact distances and of quantizing, in units of the time that scoring one pair in int8 takes.
+constexpr std::ptrdiff_t kCandidateWork = kHasVnni ? 128 : 48;
+constexpr std::ptrdiff_t kQuantizationWork = kHasVnni ? 100 : 40;
 
 // Returns the same bits as compute_sketch_distance.
 template <typename StoredSketch>
@@ -76,160 +77,210 @@ void apply_directly(const SeedUpdate& update, std::span<const std::uint32_t> row
   });
 }
 
-// The best scores of kPartCount vectors of rows.
-struct SectionScores {
-  IntVector lines[kPartCount][kMaxLineCount];
-  IntVector columns[kPartCount][kColumnCount];
-};
-
-// Keeps the compiler from reloading `vector`, and from reordering the additions around it, which spills registers.
-HWY_INLINE void pin_to_register(IntVector& vector) { asm volatile("" : "+v"(vector.raw)); }
-
-HWY_NOINLINE void score_section(const Arrays rows, std::size_t first_row, const Arrays seeds, std::size_t first_seed,
-                                std::size_t line_count, SectionScores& output) {
-  constexpr std::size_t kStep = kLaneCount / 2;  // The sums take half of the registers.
-  const IntVector lowest = hn::Set(kIntTag, kPaddingBias);
-  for (auto& columns : output.columns) std::ranges::fill(columns, lowest);
-  IntVector row_words[Arrays::kWordCount][kPartCount];
-  for (std::size_t word = 0; word < Arrays::kWordCount; ++word) {
-    for (std::size_t part = 0; part < kPartCount; ++part)
-      row_words[word][part] =
-          rows.load_vector(QuantizedSketches::kFirstWordArray + word, first_row + part * kLaneCount);
-  }
-  for (std::size_t line = 0; line < line_count; ++line) {
-    IntVector line_scores[kPartCount] = {lowest, lowest};
-    HWY_UNROLL(1)
-    for (std::size_t column = 0; column < kColumnCount; column += kStep, first_seed += kStep) {
-      IntVector sums[kStep][kPartCount];
-      for (std::size_t seed = 0; seed < kStep; ++seed)
-        sums[seed][0] = sums[seed][1] = seeds.broadcast_value(QuantizedSketches::kBiasArray, first_seed + seed);
-      HWY_UNROLL(8)
-      for (std::size_t word = 0; word < Arrays::kWordCount; ++word) {
-        IntVector values[kPartCount] = {row_words[word][0], row_words[word][1]};
-        for (IntVector& value : values) pin_to_register(value);
-        for (std::size_t seed = 0; seed < kStep; ++seed) {
-          const IntVector seed_word =
-              seeds.broadcast_value(QuantizedSketches::kFirstWordArray + word, first_seed + seed);
-          for (std::size_t part = 0; part < kPartCount; ++part) {
-            sums[seed][part] = add_int16_products(values[part], seed_word, sums[seed][part]);
-            pin_to_register(sums[seed][part]);
-          }
-        }
-      }
-      HWY_UNROLL(8)
-      for (std::size_t seed = 0; seed < kStep; ++seed) {
-        for (std::size_t part = 0; part < kPartCount; ++part) {
-          line_scores[part] = hn::Max(line_scores[part], sums[seed][part]);
-          output.columns[part][column + seed] = hn::Max(output.columns[part][column + seed], sums[seed][part]);
-        }
-      }
-    }
-    for (std::size_t part = 0; part < kPartCount; ++part) output.lines[part][line] = line_scores[part];
-  }
+// Appends the selected lanes to `output`, which needs kLaneCount spare elements, and returns their count.
+HWY_INLINE std::size_t append_selected(IntVector values, hn::Mask<decltype(kIntTag)> is_selected,
+                                       std::int32_t* output) {
+  hn::StoreU(hn::Compress(values, is_selected), kIntTag, output);
+  return hn::CountTrue(kIntTag, is_selected);
 }
 
-// Sets bit i of each lane if scores[i] exceeds the lane's threshold.
-HWY_INLINE IntVector mark_passing(std::span<const IntVector> scores, IntVector thresholds) {
-  IntVector masks = hn::Zero(kIntTag);
-  for (std::size_t index = scores.size(); index-- > 0;)
-    masks = hn::Sub(hn::Add(masks, masks), hn::VecFromMask(kIntTag, hn::Gt(scores[index], thresholds)));
-  return masks;
+// Returns a score that every seed within `distances` of a point with squared norm `norms` exceeds.
+HWY_INLINE IntVector compute_thresholds(IntVector norms, hn::Vec<decltype(kFloatTag)> distances) {
+  const auto clamped =
+      hn::IfThenElse(hn::Lt(distances, hn::Set(kFloatTag, kMaxDistance)), distances, hn::Set(kFloatTag, kMaxDistance));
+  const IntVector squares = hn::ConvertInRangeTo(kIntTag, hn::Mul(clamped, clamped));
+  return hn::ShiftRight<1>(hn::Sub(hn::Sub(norms, squares), hn::Set(kIntTag, 2)));
 }
 
-// Applies quantized seeds to one tile of rows at a time.
+SketchGrid make_grid(SketchSpan rows, const SketchBounds& bounds, int max_coordinate) {
+  SketchGrid grid{.max_coordinate = max_coordinate};
+  double half_width = 0x1p-400;
+  for (std::size_t axis = 0; axis < kSketchDimension; ++axis) {
+    grid.origin[axis] = std::midpoint(bounds.lower[axis], bounds.upper[axis]);
+    // Quantizing float32 rows is faster with a float32 origin.
+    if (rows.is_float32())
+      grid.origin[axis] = static_cast<float>(std::clamp<double>(grid.origin[axis], -FLT_MAX, FLT_MAX));
+    half_width = std::max({half_width, bounds.upper[axis] - grid.origin[axis], grid.origin[axis] - bounds.lower[axis]});
+  }
+  grid.inverse_step = max_coordinate / half_width;
+  return grid;
+}
+
+// Quantizes seeds and applies them to one tile of rows at a time.
+template <typename Coordinate>
 class TileFilter {
  public:
-  TileFilter(const SeedUpdate& update, std::span<const std::uint32_t> seed_indexes, const SketchGrid& grid,
+  TileFilter(const SeedUpdate& update, std::span<const std::uint32_t> seed_indexes, const SketchBounds& bounds,
              FilterWorkspace& workspace)
-      : update_(update), seed_indexes_(seed_indexes), grid_(grid), workspace_(workspace) {
-    quantize_sketches(SketchSpan(update.seeds), seed_indexes, grid, workspace.seeds);
+      : update_(update),
+        seed_indexes_(seed_indexes),
+        grid_(make_grid(update.rows, bounds, Traits::kMaxCoordinate)),
+        workspace_(workspace),
+        rows_(workspace.rows),
+        seed_error_(quantize_sketches(SketchSpan(update.seeds), seed_indexes, grid_, workspace.seeds) +
+                    kRoundingMargin),
+        max_seed_norm_(find_max_norm(Arrays(workspace.seeds))) {
+    workspace.group_scores.resize((seed_indexes.size() / kGroupSize + 1) * kSketchTileSize);
+    const double steps_per_root_cost = grid_.inverse_step / std::sqrt(update.cost_scale);
     // At either limit, the distance of any positive finite cost is overestimated or exceeds kMaxDistance.
-    steps_per_root_cost_ =
-        static_cast<float>(std::clamp(grid.inverse_step / std::sqrt(update.cost_scale), 0x1p-100, 0x1p100));
+    steps_per_root_cost_ = static_cast<float>(std::clamp(steps_per_root_cost, 0x1p-100, 0x1p100));
+    tie_distance_ = steps_per_root_cost_ * 0x1p-74F;
   }
 
-  void apply_to_tile(std::span<const std::uint32_t> row_indexes) {
-    quantize_sketches(update_.rows, row_indexes, grid_, workspace_.rows);
-    const Arrays rows(workspace_.rows);
-    for (std::size_t first_seed = 0; first_seed < seed_indexes_.size(); first_seed += kSectionSize) {
-      for (std::size_t row = 0; row < row_indexes.size(); ++row) costs_[row] = update_.costs[row_indexes[row]];
-      const std::size_t line_count =
-          hwy::DivCeil(std::min(kSectionSize, seed_indexes_.size() - first_seed), kColumnCount);
-      std::uint64_t passing_rows = 0;
-      for (std::size_t first_row = 0; first_row < row_indexes.size(); first_row += kPartCount * kLaneCount) {
-        SectionScores scores;
-        score_section(rows, first_row, Arrays(workspace_.seeds), first_seed, line_count, scores);
-        for (std::size_t part = 0; part < kPartCount; ++part) {
-          const std::size_t row = first_row + part * kLaneCount;
-          passing_rows |= store_masks(rows, row, {scores.lines[part], line_count}, scores.columns[part]) << row;
-        }
-      }
-      apply_candidates(row_indexes, passing_rows & ~std::uint64_t{0} >> (kSketchTileSize - row_indexes.size()),
-                       first_seed);
-    }
+  // Applies the seeds to the first rows of `row_indexes`, and returns the others.
+  std::span<const std::uint32_t> apply_to_first_tile(std::span<const std::uint32_t> row_indexes) {
+    const std::size_t count = std::min(kSketchTileSize, row_indexes.size());
+    apply_to_tile(row_indexes.first(count));
+    return row_indexes.subspan(count);
+  }
+
+  // Returns whether recent tiles lost more time to false candidates than int16 would have added.
+  [[nodiscard]] bool is_grid_too_coarse() const {
+    return excess_work_ > kQuantizationWork * std::ptrdiff_t(workspace_.seeds.get_size());
   }
 
  private:
-  // Marks the lines and columns that pass for the kLaneCount rows from `row`. Returns a bit for each row that has any.
-  HWY_INLINE std::uint64_t store_masks(const Arrays rows, std::size_t row, std::span<const IntVector> lines,
-                                       std::span<const IntVector> columns) {
-    IntVector best_scores = lines[0];
-    for (const IntVector& scores : lines) best_scores = hn::Max(best_scores, scores);
-    const IntVector norms = rows.load_vector(QuantizedSketches::kNormArray, row);
-    const IntVector best_squares = hn::Add(hn::Sub(norms, hn::ShiftLeft<1>(best_scores)), hn::Set(kIntTag, 1));
-    // Distances that differ by less than the second term may round to the same subnormal cost.
-    const float margin = 2 * kMaxError + steps_per_root_cost_ * 0x1p-74F;
-    const auto best_limits = hn::Add(hn::Sqrt(hn::ConvertTo(kFloatTag, best_squares)), hn::Set(kFloatTag, margin));
-    const auto cost_limits = hn::MulAdd(hn::Sqrt(hn::Load(kFloatTag, costs_ + row)),
-                                        hn::Set(kFloatTag, steps_per_root_cost_), hn::Set(kFloatTag, kMaxError));
-    const auto limits = hn::Min(hn::Min(best_limits, cost_limits), hn::Set(kFloatTag, kMaxDistance));
-    const IntVector squares = hn::ConvertInRangeTo(kIntTag, hn::Mul(limits, limits));
-    const IntVector thresholds = hn::ShiftRight<1>(hn::Sub(hn::Sub(norms, squares), hn::Set(kIntTag, 2)));
-    hn::Store(mark_passing(lines, thresholds), kIntTag, line_masks_ + row);
-    hn::Store(mark_passing(columns, thresholds), kIntTag, column_masks_ + row);
-    return hn::BitsFromMask(kIntTag, hn::Gt(best_scores, thresholds));
+  using Traits = GridTraits<Coordinate>;
+  using Arrays = QuantizedArrays<Coordinate>;
+
+  void apply_to_tile(std::span<const std::uint32_t> row_indexes) {
+    row_indexes_ = row_indexes;
+    quantize_sketches(update_.rows, row_indexes, grid_, workspace_.rows);
+    load_state();
+    const Arrays seeds(workspace_.seeds);
+    score_groups(seeds);
+    list_groups(seeds);
+    excess_work_ = std::max<std::ptrdiff_t>(0, excess_work_ - kSketchTileSize * (seeds.size + 2 * kCandidateWork));
+    for (std::size_t row = 0; row < row_indexes.size(); ++row) store_key(update_, row_indexes[row], keys_[row]);
   }
 
-  HWY_NOINLINE void apply_candidates(std::span<const std::uint32_t> row_indexes, std::uint64_t passing_rows,
-                                     std::size_t first_seed) const {
+  HWY_INLINE IntVector load_row_array(std::size_t array, std::size_t first) const {
+    return Arrays(rows_).load_vector(array, first);
+  }
+
+  HWY_INLINE auto load_errors(std::size_t first) const {
+    return hn::Add(hn::BitCast(kFloatTag, load_row_array(QuantizedSketches::kErrorArray, first)),
+                   hn::Set(kFloatTag, seed_error_));
+  }
+
+  HWY_INLINE auto get_row_mask(std::size_t first) const {
+    return hn::Lt(hn::Iota(kIntTag, first), hn::Set(kIntTag, row_indexes_.size()));
+  }
+
+  // Returns an upper bound on the quantized distance that gave `scores`.
+  HWY_INLINE auto compute_distances(IntVector scores, std::size_t first) const {
+    const IntVector squares = hn::Sub(load_row_array(QuantizedSketches::kNormArray, first), hn::ShiftLeft<1>(scores));
+    return hn::Sqrt(hn::ConvertTo(kFloatTag, hn::Add(squares, hn::Set(kIntTag, 1))));
+  }
+
+  void load_state() {
+    std::ranges::fill(limits_, 0);
+    for (std::size_t row = 0; row < row_indexes_.size(); ++row) {
+      limits_[row] = update_.costs[row_indexes_[row]];
+      keys_[row] = make_key(limits_[row], update_.cells[row_indexes_[row]]);
+    }
+    for (std::size_t first = 0; first < kSketchTileSize; first += kLaneCount) {
+      const auto root_costs = hn::Sqrt(hn::Load(kFloatTag, limits_ + first));
+      hn::Store(hn::MulAdd(root_costs, hn::Set(kFloatTag, steps_per_root_cost_), load_errors(first)), kFloatTag,
+                limits_ + first);
+    }
+  }
+
+  // Stores each row's best score in each group of seeds, and derives its threshold from the best of all.
+  HWY_INLINE void score_groups(const Arrays seeds) {
+    HWY_ALIGN std::int32_t best_scores[kSketchTileSize];
+    const GroupScores output{.by_group = workspace_.group_scores.data(), .best = best_scores};
+    if constexpr (Traits::kIsInt8 && !kHasVnni) {
+      if (!try_score_groups_in_int16(Arrays(rows_), seeds, max_seed_norm_, output))
+        score_groups_in_int32(Arrays(rows_), seeds, output);
+    } else {
+      score_groups_in_int32(Arrays(rows_), seeds, output);
+    }
+    for (std::size_t first = 0; first < kSketchTileSize; first += kLaneCount)
+      store_thresholds(hn::Load(kIntTag, best_scores + first), first);
+  }
+
+  HWY_INLINE void store_thresholds(IntVector best_scores, std::size_t first) {
+    const auto margins = hn::MulAdd(load_errors(first), hn::Set(kFloatTag, 2), hn::Set(kFloatTag, tie_distance_));
+    const auto limits =
+        hn::Min(hn::Add(compute_distances(best_scores, first), margins), hn::Load(kFloatTag, limits_ + first));
+    const IntVector thresholds = compute_thresholds(load_row_array(QuantizedSketches::kNormArray, first), limits);
+    hn::Store(
+        hn::IfThenElse(get_row_mask(first), thresholds, hn::Set(kIntTag, std::numeric_limits<std::int32_t>::max())),
+        kIntTag, thresholds_ + first);
+  }
+
+  // Lists the (row, group) pairs whose best score passes. Lists avoid an unpredictable branch per pair.
+  HWY_NOINLINE void list_groups(const Arrays seeds) {
+    std::int32_t groups[kListCapacity + kSketchTileSize + kLaneCount];
+    std::size_t count = 0;
+    const std::int32_t* scores = workspace_.group_scores.data();
+    for (std::size_t first_seed = 0; first_seed < seeds.size; first_seed += kGroupSize, scores += kSketchTileSize) {
+      const IntVector group = hn::Set(kIntTag, first_seed << kSeedShift);
+      for (std::size_t first = 0; first < kSketchTileSize; first += kLaneCount) {
+        const auto passes = hn::Gt(hn::Load(kIntTag, scores + first), hn::Load(kIntTag, thresholds_ + first));
+        count += append_selected(hn::Or(group, hn::Iota(kIntTag, first)), passes, groups + count);
+      }
+      if (count >= kListCapacity) apply_groups(seeds, {groups, std::exchange(count, 0)});
+    }
+    apply_groups(seeds, {groups, count});
+  }
+
+  // Computes in float64 the (row, seed) pairs of `groups` whose score passes.
+  HWY_NOINLINE void apply_groups(const Arrays seeds, std::span<const std::int32_t> groups) {
+    const Arrays rows(rows_);
+    std::uint32_t seed_masks[kListCapacity + kSketchTileSize];
+    for (std::size_t index = 0; index < groups.size(); ++index) {
+      const std::size_t row = groups[index] & (kSketchTileSize - 1);
+      const Words<Coordinate> row_words = add_row_offset(rows.broadcast_words(row));
+      std::uint32_t seed_mask = 0;
+      for (std::size_t offset = 0; offset < kGroupSize; offset += kLaneCount) {
+        const std::size_t first = (groups[index] >> kSeedShift) + offset;
+        const IntVector biases = seeds.load_vector(QuantizedSketches::kBiasArray, first);
+        const IntVector scores = compute_scores(row_words, seeds.load_words(first), biases);
+        seed_mask |= hn::BitsFromMask(kIntTag, hn::Gt(scores, hn::Set(kIntTag, thresholds_[row]))) << offset;
+      }
+      seed_masks[index] = seed_mask;
+    }
+    std::ptrdiff_t candidate_count = 0;
     visit_sketches(update_.rows, [&](const auto* sketches) HWY_ATTR {
-      for (; passing_rows != 0; passing_rows &= passing_rows - 1) {
-        const int index = std::countr_zero(passing_rows);
-        const std::uint32_t row = row_indexes[index];
-        // The row's cell precedes these seeds, and reading it would miss the cache.
-        const std::uint64_t current_key = make_key(costs_[index], 0);
-        std::uint64_t key = current_key;
-        for (std::uint32_t lines = line_masks_[index]; lines != 0; lines &= lines - 1) {
-          for (std::uint32_t columns = column_masks_[index]; columns != 0; columns &= columns - 1) {
-            const std::size_t seed = first_seed + std::countr_zero(lines) * kColumnCount + std::countr_zero(columns);
-            if (seed < seed_indexes_.size())
-              key = std::min(key, compute_key(update_, sketches[row], seed_indexes_[seed]));
-          }
+      for (std::size_t index = 0; index < groups.size(); ++index) {
+        const std::size_t row = groups[index] & (kSketchTileSize - 1);
+        for (std::uint32_t seed_mask = seed_masks[index]; seed_mask != 0;
+             seed_mask &= seed_mask - 1, ++candidate_count) {
+          const std::uint32_t seed = seed_indexes_[(groups[index] >> kSeedShift) + std::countr_zero(seed_mask)];
+          keys_[row] = std::min(keys_[row], compute_key(update_, sketches[row_indexes_[row]], seed));
         }
-        if (key < current_key) store_key(update_, row, key);
       }
     });
+    excess_work_ += kCandidateWork * candidate_count;
   }
 
-  static_assert(kSketchTileSize == 64, "a tile's rows are the bits of a mask");
-  HWY_ALIGN float costs_[kSketchTileSize] = {};
-  HWY_ALIGN std::int32_t line_masks_[kSketchTileSize];
-  HWY_ALIGN std::int32_t column_masks_[kSketchTileSize];
+  HWY_ALIGN float limits_[kSketchTileSize];  // The largest quantized distance at which a seed may lower the cost.
+  HWY_ALIGN std::int32_t thresholds_[kSketchTileSize];
+  std::uint64_t keys_[kSketchTileSize];
   const SeedUpdate update_;
   const std::span<const std::uint32_t> seed_indexes_;
-  const SketchGrid& grid_;
+  const SketchGrid grid_;
   FilterWorkspace& workspace_;
+  const QuantizedSketches& rows_;
+  std::span<const std::uint32_t> row_indexes_;
+  std::ptrdiff_t excess_work_ = 0;
+  float seed_error_;
+  std::int32_t max_seed_norm_;
   float steps_per_root_cost_;
+  float tie_distance_;  // Distances that differ by less may round to the same subnormal cost.
 };
 
 void apply_filtered(const SeedUpdate& update, std::span<const std::uint32_t> row_indexes,
-                    std::span<const std::uint32_t> seed_indexes, const SketchBall& ball, FilterWorkspace& workspace) {
-  const SketchGrid grid{.origin = ball.center,
-                        .inverse_step = kMaxInt16Coordinate / std::max(ball.radius, 0x1p-400),
-                        .max_coordinate = kMaxInt16Coordinate};
-  TileFilter filter(update, seed_indexes, grid, workspace);
-  for (std::size_t first = 0; first < row_indexes.size(); first += kSketchTileSize)
-    filter.apply_to_tile(row_indexes.subspan(first, std::min(kSketchTileSize, row_indexes.size() - first)));
+                    std::span<const std::uint32_t> seed_indexes, const SketchBounds& bounds,
+                    FilterWorkspace& workspace) {
+  TileFilter<std::int8_t> int8_filter(update, seed_indexes, bounds, workspace);
+  while (!row_indexes.empty() && !int8_filter.is_grid_too_coarse())
+    row_indexes = int8_filter.apply_to_first_tile(row_indexes);
+  if (row_indexes.empty()) return;
+  TileFilter<std::int16_t> int16_filter(update, seed_indexes, bounds, workspace);
+  while (!row_indexes.empty()) row_indexes = int16_filter.apply_to_first_tile(row_indexes);
 }
 
 }  // namespace
@@ -248,9 +299,9 @@ void apply_seeds_directly(const SeedUpdate& update, std::span<const std::uint32_
 }
 
 void apply_seeds_filtered(const SeedUpdate& update, std::span<const std::uint32_t> row_indexes,
-                          std::span<const std::uint32_t> seed_indexes, const SketchBall& ball,
+                          std::span<const std::uint32_t> seed_indexes, const SketchBounds& bounds,
                           FilterWorkspace& workspace) {
-  HWY_DYNAMIC_DISPATCH(apply_filtered)(update, row_indexes, seed_indexes, ball, workspace);
+  HWY_DYNAMIC_DISPATCH(apply_filtered)(update, row_indexes, seed_indexes, bounds, workspace);
 }
 
 }  // namespace coreset

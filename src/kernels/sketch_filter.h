@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <span>
 
+#include "base/buffer.h"
 #include "base/sketch.h"
 #include "kernels/sketch_grid.h"
 #include "kernels/sketch_span.h"
@@ -11,18 +12,15 @@
 // The SIMD kernels that lower rows' costs with new seeds. All run on the calling thread.
 namespace coreset {
 
-struct SketchBall {
-  Sketch center;
-  double radius;
-};
+inline constexpr std::size_t kMaxFilterSeedCount = 8192;
 
 // The assignment of `rows` that `seeds` may improve. `costs` and `cells` are indexed like `rows`.
 struct SeedUpdate {
   SketchSpan rows;
   std::span<float> costs;
   std::span<std::uint32_t> cells;
-  std::span<const Sketch> seeds;
-  std::uint32_t first_cell;  // The cell of seeds[0].
+  std::span<const Sketch> seeds;  // At most kMaxFilterSeedCount.
+  std::uint32_t first_cell;       // The cell of seeds[0].
   double cost_scale;
 };
 
@@ -34,12 +32,13 @@ void apply_seeds_directly(const SeedUpdate& update, std::span<const std::uint32_
 struct FilterWorkspace {
   QuantizedSketches rows;
   QuantizedSketches seeds;
+  Buffer<std::int32_t> group_scores;
 };
 
 // Has the same effect as apply_seeds_directly, but computes in float64 only the pairs that integers cannot rule out.
-// `ball` must contain the rows and seeds.
+// `bounds` must contain the rows and seeds.
 void apply_seeds_filtered(const SeedUpdate& update, std::span<const std::uint32_t> row_indexes,
-                          std::span<const std::uint32_t> seed_indexes, const SketchBall& ball,
+                          std::span<const std::uint32_t> seed_indexes, const SketchBounds& bounds,
                           FilterWorkspace& workspace);
 
 }  // namespace coreset

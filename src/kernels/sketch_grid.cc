@@ -41,7 +41,6 @@ HWY_FLATTEN void compute_distances(SketchSpan sketches, std::span<const std::uin
   visit_sketches(sketches, [&](const auto* data) HWY_ATTR {
     const SketchVectors center_vectors = load_sketch(center);
     const auto get_squares = [&](std::size_t index) HWY_ATTR {
-      __builtin_prefetch(&data[indexes[std::min(index + kPrefetchDistance, indexes.size() - 1)]]);
       const SketchVectors vectors = load_sketch(data[indexes[index]]);
       auto squares = hn::Zero(kDoubleTag);
       for (std::size_t part = 0; part < kPartCount; ++part) {
@@ -58,11 +57,42 @@ HWY_FLATTEN void compute_distances(SketchSpan sketches, std::span<const std::uin
   });
 }
 
-// For the first tile of `indexes`, writes each sketch's coordinates.
+void extend(SketchSpan sketches, std::span<const std::uint32_t> indexes, SketchBounds& bounds) {
+  if (indexes.empty()) return;
+  visit_sketches(sketches, [&]<typename StoredSketch>(const StoredSketch* data) HWY_ATTR {
+    const hn::ScalableTag<typename StoredSketch::value_type> tag;
+    constexpr std::size_t kStep = hn::MaxLanes(tag);
+    hn::Vec<decltype(tag)> lower[kSketchDimension / kStep];
+    hn::Vec<decltype(tag)> upper[kSketchDimension / kStep];
+    for (std::size_t part = 0; part < std::size(lower); ++part)
+      lower[part] = upper[part] = hn::LoadU(tag, &data[indexes[0]][part * kStep]);
+    for (std::size_t index = 0; index < indexes.size(); ++index) {
+      __builtin_prefetch(&data[indexes[std::min(index + kPrefetchDistance, indexes.size() - 1)]]);
+      for (std::size_t part = 0; part < std::size(lower); ++part) {
+        const auto values = hn::LoadU(tag, &data[indexes[index]][part * kStep]);
+        lower[part] = hn::Min(lower[part], values);
+        upper[part] = hn::Max(upper[part], values);
+      }
+    }
+    StoredSketch lower_values;
+    StoredSketch upper_values;
+    for (std::size_t part = 0; part < std::size(lower); ++part) {
+      hn::StoreU(lower[part], tag, &lower_values[part * kStep]);
+      hn::StoreU(upper[part], tag, &upper_values[part * kStep]);
+    }
+    for (std::size_t axis = 0; axis < kSketchDimension; ++axis) {
+      bounds.lower[axis] = std::min<double>(bounds.lower[axis], lower_values[axis]);
+      bounds.upper[axis] = std::max<double>(bounds.upper[axis], upper_values[axis]);
+    }
+  });
+}
+
+// For the first tile of `indexes`, writes each sketch's coordinates and one vector of its squared errors.
 // scale_values(sketch, axis) returns the vector of unrounded coordinates that starts at `axis`.
 template <typename StoredSketch, typename UnsignedCoordinate, typename ScaleValues>
 HWY_INLINE void round_coordinates(const StoredSketch* sketches, std::span<const std::uint32_t> indexes,
-                                  const ScaleValues& scale_values, UnsignedCoordinate* coordinates) {
+                                  const ScaleValues& scale_values, UnsignedCoordinate* coordinates,
+                                  float* squared_errors) {
   const hn::Rebind<UnsignedCoordinate, decltype(kIntTag)> coordinate_tag;
   const auto shift = hn::Set(kFloatTag, 0x1.8p23F);  // Adding it rounds to an integer, which it leaves in the low bits.
   for (std::size_t index = 0; index < std::min(kSketchTileSize, indexes.size()); ++index) {
@@ -71,19 +101,23 @@ HWY_INLINE void round_coordinates(const StoredSketch* sketches, std::span<const 
       __builtin_prefetch(&upcoming.front());
       __builtin_prefetch(&upcoming.back());
     }
+    auto squares = hn::Zero(kFloatTag);
     for (std::size_t axis = 0; axis < kSketchDimension; axis += kLaneCount) {
       const auto values = scale_values(sketches[indexes[index]], axis);
       const auto shifted = hn::Add(values, shift);
+      const auto errors = hn::Sub(values, hn::Sub(shifted, shift));
+      squares = hn::MulAdd(errors, errors, squares);
       const auto truncated = hn::TruncateTo(coordinate_tag, hn::BitCast(hn::ScalableTag<std::uint32_t>(), shifted));
       hn::StoreU(truncated, coordinate_tag, coordinates + index * kSketchDimension + axis);
     }
+    hn::Store(squares, kFloatTag, squared_errors + index * kLaneCount);
   }
 }
 
 // Calls round_coordinates with float32 arithmetic if the sketches and the grid allow it, otherwise with float64.
 template <typename UnsignedCoordinate>
 HWY_INLINE void quantize_tile(SketchSpan sketches, std::span<const std::uint32_t> indexes, const SketchGrid& grid,
-                              UnsignedCoordinate* coordinates) {
+                              UnsignedCoordinate* coordinates, float* squared_errors) {
   const auto upper = hn::Set(kFloatTag, grid.max_coordinate);
   const auto lower = hn::Neg(upper);
   if (sketches.is_float32() && grid.inverse_step > 0x1p-100 && grid.inverse_step < 0x1p100 &&
@@ -96,7 +130,7 @@ HWY_INLINE void quantize_tile(SketchSpan sketches, std::span<const std::uint32_t
           hn::Mul(hn::Sub(hn::LoadU(kFloatTag, &sketch[axis]), hn::LoadU(kFloatTag, &origin[axis])), inverse_step),
           lower, upper);
     };
-    round_coordinates(sketches.get_float32_sketches().data(), indexes, scale_values, coordinates);
+    round_coordinates(sketches.get_float32_sketches().data(), indexes, scale_values, coordinates, squared_errors);
     return;
   }
   const SketchVectors origin = load_sketch(grid.origin);
@@ -109,8 +143,9 @@ HWY_INLINE void quantize_tile(SketchSpan sketches, std::span<const std::uint32_t
     return hn::Clamp(hn::Combine(kFloatTag, scale_half(sketch, axis + kDoubleLaneCount), scale_half(sketch, axis)),
                      lower, upper);
   };
-  visit_sketches(sketches,
-                 [&](const auto* data) HWY_ATTR { round_coordinates(data, indexes, scale_values, coordinates); });
+  visit_sketches(sketches, [&](const auto* data) HWY_ATTR {
+    round_coordinates(data, indexes, scale_values, coordinates, squared_errors);
+  });
 }
 
 // Returns the words of kLaneCount sketches that lie one after another.
@@ -131,16 +166,19 @@ HWY_INLINE Words<Coordinate> load_transposed(const std::int32_t* values) {
 }
 
 template <typename Coordinate>
-HWY_FLATTEN void quantize_as(SketchSpan sketches, std::span<const std::uint32_t> indexes, const SketchGrid& grid,
-                             QuantizedSketches& output) {
+HWY_FLATTEN float quantize_as(SketchSpan sketches, std::span<const std::uint32_t> indexes, const SketchGrid& grid,
+                              QuantizedSketches& output) {
   using Traits = GridTraits<Coordinate>;
   output.resize(indexes.size());
+  auto max_errors = hn::Zero(kFloatTag);
   for (std::size_t first = 0; first < indexes.size(); first += kSketchTileSize) {
     const std::size_t count = std::min(kSketchTileSize, indexes.size() - first);
     HWY_ALIGN std::int32_t coordinates[kSketchTileSize * Traits::kWordCount];
+    HWY_ALIGN float squared_errors[kSketchTileSize * kLaneCount];
     quantize_tile(sketches, indexes.subspan(first), grid,
-                  reinterpret_cast<std::make_unsigned_t<Coordinate>*>(coordinates));
+                  reinterpret_cast<std::make_unsigned_t<Coordinate>*>(coordinates), squared_errors);
     std::fill(coordinates + count * Traits::kWordCount, std::end(coordinates), 0);
+    std::fill(squared_errors + count * kLaneCount, std::end(squared_errors), 0);
     for (std::size_t index = 0; index < kSketchTileSize; index += kLaneCount) {
       const auto store = [&](std::size_t array, IntVector vector)
                              HWY_ATTR { hn::Store(vector, kIntTag, output.get_array(array) + first + index); };
@@ -153,17 +191,20 @@ HWY_FLATTEN void quantize_as(SketchSpan sketches, std::span<const std::uint32_t>
       store(QuantizedSketches::kBiasArray,
             hn::IfThenElse(is_used, hn::Sub(offsets, hn::ShiftRight<1>(norms)), hn::Set(kIntTag, kPaddingBias)));
       store(QuantizedSketches::kNormArray, norms);
+      const auto errors = hn::Sqrt(sum_each_vector<kLaneCount>(kFloatTag, index, [&](std::size_t sketch) HWY_ATTR {
+        return hn::Load(kFloatTag, squared_errors + sketch * kLaneCount);
+      }));
+      store(QuantizedSketches::kErrorArray, hn::BitCast(kIntTag, errors));
+      max_errors = hn::Max(max_errors, errors);
     }
   }
+  return hn::ReduceMax(kFloatTag, max_errors);
 }
 
-void quantize(SketchSpan sketches, std::span<const std::uint32_t> indexes, const SketchGrid& grid,
-              QuantizedSketches& output) {
-  if (grid.max_coordinate <= kMaxInt8Coordinate) {
-    quantize_as<std::int8_t>(sketches, indexes, grid, output);
-  } else {
-    quantize_as<std::int16_t>(sketches, indexes, grid, output);
-  }
+float quantize(SketchSpan sketches, std::span<const std::uint32_t> indexes, const SketchGrid& grid,
+               QuantizedSketches& output) {
+  return grid.max_coordinate <= kMaxInt8Coordinate ? quantize_as<std::int8_t>(sketches, indexes, grid, output)
+                                                   : quantize_as<std::int16_t>(sketches, indexes, grid, output);
 }
 
 void find_nearest(const QuantizedSketches& quantized_rows, const QuantizedSketches& quantized_centers,
@@ -210,6 +251,7 @@ HWY_AFTER_NAMESPACE();
 namespace coreset {
 
 HWY_EXPORT(compute_distances);
+HWY_EXPORT(extend);
 HWY_EXPORT(quantize);
 HWY_EXPORT(find_nearest);
 
@@ -218,9 +260,13 @@ void compute_center_distances(SketchSpan sketches, std::span<const std::uint32_t
   HWY_DYNAMIC_DISPATCH(compute_distances)(sketches, indexes, center, output);
 }
 
-void quantize_sketches(SketchSpan sketches, std::span<const std::uint32_t> indexes, const SketchGrid& grid,
-                       QuantizedSketches& output) {
-  HWY_DYNAMIC_DISPATCH(quantize)(sketches, indexes, grid, output);
+void extend_bounds(SketchSpan sketches, std::span<const std::uint32_t> indexes, SketchBounds& bounds) {
+  HWY_DYNAMIC_DISPATCH(extend)(sketches, indexes, bounds);
+}
+
+float quantize_sketches(SketchSpan sketches, std::span<const std::uint32_t> indexes, const SketchGrid& grid,
+                        QuantizedSketches& output) {
+  return HWY_DYNAMIC_DISPATCH(quantize)(sketches, indexes, grid, output);
 }
 
 void find_nearest_quantized(const QuantizedSketches& rows, const QuantizedSketches& centers,

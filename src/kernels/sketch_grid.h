@@ -11,8 +11,13 @@
 // The SIMD kernels that map sketches to an integer grid. All run on the calling thread.
 namespace coreset {
 
-// The number of sketches that are quantized together.
+// The number of rows that the kernels hold in registers.
 inline constexpr std::size_t kSketchTileSize = 64;
+
+struct SketchBounds {
+  Sketch lower;
+  Sketch upper;
+};
 
 // Maps a value to round((value - origin) * inverse_step), clamped to [-max_coordinate, max_coordinate].
 struct SketchGrid {
@@ -22,15 +27,17 @@ struct SketchGrid {
 };
 
 // The limits that keep products and their sums from overflowing. Without VNNI, four int8 products are added in int16.
-inline constexpr int kMaxInt8Coordinate = 63;
-inline constexpr int kMaxInt16Coordinate = 16384;  // It also limits the norm.
+inline constexpr int kMaxInt8Coordinate = 127;
+inline constexpr int kMaxPortableInt8Coordinate = 63;
+inline constexpr int kMaxInt16Coordinate = 4095;
 
 // Sketches on a grid, as a structure of int32 arrays that are padded to a multiple of kSketchTileSize.
 class QuantizedSketches {
  public:
   static constexpr std::size_t kNormArray = 0;       // The squared norm.
-  static constexpr std::size_t kBiasArray = 1;       // The term that compute_scores adds for a seed.
-  static constexpr std::size_t kFirstWordArray = 2;  // Each of the rest holds four int8 or two int16 coordinates.
+  static constexpr std::size_t kErrorArray = 1;      // The float32 bits of the quantization error's norm, in steps.
+  static constexpr std::size_t kBiasArray = 2;       // The term that compute_scores adds for a seed.
+  static constexpr std::size_t kFirstWordArray = 3;  // Each of the rest holds four int8 or two int16 coordinates.
 
   // Leaves the contents unspecified.
   void resize(std::size_t size) {
@@ -55,14 +62,18 @@ class QuantizedSketches {
 void compute_center_distances(SketchSpan sketches, std::span<const std::uint32_t> indexes, const Sketch& center,
                               std::span<double> output);
 
-// Quantizes the sketches at `indexes`. The result does not depend on the instruction set.
-void quantize_sketches(SketchSpan sketches, std::span<const std::uint32_t> indexes, const SketchGrid& grid,
-                       QuantizedSketches& output);
+// Extends `bounds` to contain the sketches at `indexes`.
+void extend_bounds(SketchSpan sketches, std::span<const std::uint32_t> indexes, SketchBounds& bounds);
+
+// Quantizes the sketches at `indexes`. Returns the largest quantization error's norm, in steps. Only the errors depend
+// on the instruction set.
+float quantize_sketches(SketchSpan sketches, std::span<const std::uint32_t> indexes, const SketchGrid& grid,
+                        QuantizedSketches& output);
 
 inline constexpr std::size_t kMaxQuantizedCenterCount = 1024;
 
 // Sets output[i] to kMaxQuantizedCenterCount * (squared distance, to within 1) + index for the center nearest to
-// row i. The grid must be within kMaxInt8Coordinate, and `output` padded to whole tiles.
+// row i. The grid must be within kMaxPortableInt8Coordinate, and `output` padded to whole tiles.
 void find_nearest_quantized(const QuantizedSketches& rows, const QuantizedSketches& centers,
                             std::span<std::uint32_t> output);
 

@@ -136,8 +136,8 @@ void order_node(SketchSpan sketches, std::span<std::uint32_t> indexes, std::size
   const double squared_radius = sample.compute_squared_radius(SketchSample::kSize - 3);
   if (squared_radius == 0) return;  // Nearly all rows are identical.
   const SketchGrid grid{.origin = sample.get_center(),
-                        .inverse_step = kMaxInt8Coordinate / std::sqrt(squared_radius),
-                        .max_coordinate = kMaxInt8Coordinate};
+                        .inverse_step = kMaxPortableInt8Coordinate / std::sqrt(squared_radius),
+                        .max_coordinate = kMaxPortableInt8Coordinate};
   const std::size_t cluster_count = std::min(indexes.size() / kTargetClusterSize, kMaxClusterCount);
   std::vector<Sketch> centers = train_centers(sketches, indexes, grid, cluster_count);
   chain_centers(centers);

@@ -16,16 +16,17 @@ class SketchSearch {
                    std::span<const std::uint32_t> seed_indexes);
 
  private:
-  // Moves the pending rows to core_rows_, apart from outliers, which would coarsen the grid. Returns a ball that
-  // contains the core rows.
-  SketchBall select_core_rows(SketchSpan rows);
-  // Fills nearby_seeds_ with the seeds that may lower a core row's cost. Returns their largest distance from the
-  // center.
-  double select_nearby_seeds(const SeedUpdate& update, std::span<const std::uint32_t> seed_indexes,
-                             const SketchBall& ball);
-  // Keeps the indexes whose entry of distances_ is at most `squared_radius`, and returns their radius. `output` may
-  // hold `indexes`.
-  double select_within(std::span<const std::uint32_t> indexes, double squared_radius, Buffer<std::uint32_t>& output);
+  // Describes core_rows_.
+  struct CoreExtent {
+    Sketch center;
+    double radius;  // No core row is farther from the center.
+    SketchBounds bounds;
+  };
+
+  // Moves the pending rows to core_rows_, apart from outliers, which would coarsen the grid.
+  CoreExtent select_core_rows(SketchSpan rows);
+  // Removes from nearby_seeds_ the seeds that can lower no core row's cost.
+  void select_nearby_seeds(const SeedUpdate& update, const CoreExtent& extent);
 
   Buffer<std::uint32_t> pending_rows_;
   Buffer<std::uint32_t> core_rows_;

@@ -31,8 +31,11 @@ template <typename Coordinate>
 struct GridTraits {
   static constexpr bool kIsInt8 = sizeof(Coordinate) == 1;
   static constexpr std::size_t kWordCount = kSketchDimension * sizeof(Coordinate) / sizeof(std::int32_t);
+  static constexpr int kMaxCoordinate = !kIsInt8   ? kMaxInt16Coordinate
+                                        : kHasVnni ? kMaxInt8Coordinate
+                                                   : kMaxPortableInt8Coordinate;
   // The int8 instructions need one unsigned operand.
-  static constexpr int kRowOffset = kIsInt8 ? kMaxInt8Coordinate + 1 : 0;
+  static constexpr int kRowOffset = kIsInt8 ? kMaxCoordinate + 1 : 0;
   // The number of row vectors that stay in registers while seeds stream past.
   static constexpr std::size_t kResidentVectorCount = (kHasVnni ? 16 : 8) / kWordCount;
 };
@@ -46,8 +49,6 @@ struct Words {
 // The arrays of a QuantizedSketches. A local copy stays in registers, although vector stores may alias anything.
 template <typename Coordinate>
 struct QuantizedArrays {
-  static constexpr std::size_t kWordCount = GridTraits<Coordinate>::kWordCount;
-
   explicit QuantizedArrays(const QuantizedSketches& sketches)
       : values(sketches.get_array(0)), stride(sketches.get_array(1) - values), size(sketches.get_size()) {}
 
@@ -83,14 +84,6 @@ HWY_INLINE Words<Coordinate> add_row_offset(Words<Coordinate> words) {
   return words;
 }
 
-// Adds the two products of each lane's int16 halves to `sums`.
-HWY_INLINE IntVector add_int16_products(IntVector left, IntVector right, IntVector sums) {
-  const hn::ScalableTag<std::int16_t> tag;
-  IntVector unused_sums = hn::Zero(kIntTag);
-  sums = hn::ReorderWidenMulAccumulate(kIntTag, hn::BitCast(tag, left), hn::BitCast(tag, right), sums, unused_sums);
-  return hn::RearrangeToOddPlusEven(sums, unused_sums);
-}
-
 // Returns bias + (offset row . seed). A seed's bias is -kRowOffset * (sum of its coordinates) - floor(|seed|^2 / 2),
 // so |row|^2 - 2 * score is the squared distance or 1 less.
 template <typename Coordinate>
@@ -103,8 +96,10 @@ HWY_INLINE IntVector compute_scores(const Words<Coordinate>& offset_rows, const 
                             HWY_ATTR { return hn::BitCast(hn::ScalableTag<Coordinate>(), seeds.vectors[word]); };
   for (std::size_t word = 0; word < Traits::kWordCount; word += 2) {
     if constexpr (!Traits::kIsInt8) {
-      bias = add_int16_products(offset_rows.vectors[word], seeds.vectors[word], bias);
-      bias = add_int16_products(offset_rows.vectors[word + 1], seeds.vectors[word + 1], bias);
+      IntVector unused_sums = hn::Zero(kIntTag);
+      bias = hn::ReorderWidenMulAccumulate(kIntTag, get_row(word), get_seed(word), bias, unused_sums);
+      bias = hn::ReorderWidenMulAccumulate(kIntTag, get_row(word + 1), get_seed(word + 1), bias, unused_sums);
+      bias = hn::RearrangeToOddPlusEven(bias, unused_sums);
     } else if constexpr (kHasVnni) {
       bias = hn::SumOfMulQuadAccumulate(kIntTag, get_row(word), get_seed(word), bias);
       bias = hn::SumOfMulQuadAccumulate(kIntTag, get_row(word + 1), get_seed(word + 1), bias);
