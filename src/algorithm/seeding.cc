@@ -15,7 +15,12 @@ namespace {
 // Round 0 draws one row uniformly, and round 1 learns every site's cost against it.
 constexpr std::uint32_t kFirstAdaptiveRound = 2;
 constexpr double kMinBatchSize = 640;
+// Most draws against a single seed are rejected. Enough of them for all seeds take less time than another round trip.
+constexpr double kFirstDrawsPerSeed = 6;
+constexpr double kMaxFirstDrawCount = 8192;
 constexpr double kBatchGrowth = 12;
+// A round's expected acceptance rate over the previous round's.
+constexpr double kAcceptanceDecay = 0.65;
 constexpr double kMinAcceptanceRate = 1.0 / 16;
 constexpr std::size_t kCandidateBlockSize = 256;
 
@@ -45,7 +50,9 @@ std::uint32_t LazySeeding::choose_draw_count() const {
   const auto seed_count = static_cast<double>(seeds_.size() - correction_count_);
   const double batch_size =
       std::max(kMinBatchSize, std::min(limits_.seed_count - seed_count, kBatchGrowth * seed_count));
-  const double draw_count = batch_size / std::max(acceptance_rate_, kMinAcceptanceRate);
+  const double draw_count = round_ == kFirstAdaptiveRound
+                                ? std::clamp(kFirstDrawsPerSeed * limits_.seed_count, kMinBatchSize, kMaxFirstDrawCount)
+                                : batch_size / std::max(kAcceptanceDecay * acceptance_rate_, kMinAcceptanceRate);
   // Half of the remaining allowance, so that later rounds still have some.
   const std::uint64_t remaining_count = limits_.candidate_count - candidate_count_;
   return static_cast<std::uint32_t>(std::min(static_cast<std::uint64_t>(draw_count), (remaining_count + 1) / 2));
