@@ -4,46 +4,28 @@
 
 #include "base/error.h"
 #include "base/parallel.h"
-#include "base/random.h"
 
 namespace coreset {
 
-RegionSummary::RegionSummary(const proto::RegionSetup& setup, Reservoir reservoir, proto::CoresetPlan coreset_plan)
+RegionSummary::RegionSummary(const proto::RegionSetup& setup, Reservoir& reservoir, AnchorSearch& anchor_search,
+                             proto::CoresetPlan coreset_plan)
     : plan_(setup.job()),
-      region_seed_(RandomStream{setup.job().seed(), setup.region_index()}.draw_bits()),
+      region_seed_(derive_region_seed(setup)),
       coreset_plan_(std::move(coreset_plan)),
-      reservoir_(std::move(reservoir)),
-      tracker_(reservoir_.points),
-      refinement_(reservoir_, tracker_, setup.job()) {
+      reservoir_(reservoir),
+      anchor_search_(anchor_search),
+      refinement_(reservoir_, anchor_search.get_tracker(), setup.job()) {
   const std::uint32_t part_count = coreset_plan_.stage_part_counts().empty() ? 0 : coreset_plan_.stage_part_counts(0);
   check_argument(part_count >= 1 && std::cmp_less_equal(part_count, coreset_plan_.part_ends_size()),
                  "cannot use the coreset plan: the first stage has part_count={}, expected 1 to {}", part_count,
                  coreset_plan_.part_ends_size());
   for (std::size_t row = 0; row < reservoir_.weights.size(); ++row) {
-    reservoir_.weights[row] *= coreset_plan_.cell_factors(static_cast<int>(reservoir_.cells[row]));
+    reservoir.weights[row] *= coreset_plan_.cell_factors(static_cast<int>(reservoir_.cells[row]));
   }
-}
-
-const Anchors& RegionSummary::get_anchors() {
-  const std::lock_guard lock(anchors_mutex_);
-  if (!anchors_) {
-    anchors_ = std::make_unique<Anchors>(
-        coreset_plan_.is_complete()
-            ? Anchors{.points = Matrix(1, plan_.dimension, 0)}
-            : compute_anchors(plan_, reservoir_, coreset_plan_.cell_factors_size(), region_seed_));
-  }
-  return *anchors_;
-}
-
-const Assignment& RegionSummary::get_anchor_assignment() {
-  const std::lock_guard lock(assignment_mutex_);
-  if (!anchor_assignment_)
-    anchor_assignment_ = std::make_unique<Assignment>(remove_noise(tracker_.assign(get_anchors().points), reservoir_));
-  return *anchor_assignment_;
 }
 
 ResidualRows RegionSummary::view_rows(const Sample& sample, std::span<const std::size_t> row_indexes) {
-  return {reservoir_.points, row_indexes, get_anchor_assignment().labels, sample.selection.weights,
+  return {reservoir_.points, row_indexes, anchor_search_.get_assignment().labels, sample.selection.weights,
           sample.selection.noise_costs};
 }
 
@@ -51,7 +33,7 @@ const RegionSummary::Sample& RegionSummary::get_sample() {
   const std::lock_guard lock(sample_mutex_);
   if (sample_) return *sample_;
   const Matrix& anchors = get_anchors().points;
-  const Assignment& assignment = get_anchor_assignment();
+  const Assignment& assignment = anchor_search_.get_assignment();
   Sample sample;
   if (coreset_plan_.is_complete()) {
     std::vector<std::size_t>& exact_rows = sample.selection.priority_rows.front();
@@ -99,7 +81,7 @@ proto::CoresetPart RegionSummary::encode_part(const proto::PartRequest& request)
 
 proto::RegionMoments RegionSummary::refine_centers(std::span<const proto::CenterUpdate> updates) {
   check_argument(!updates.empty(), "cannot refine centers: update_count=0, expected at least 1");
-  const Assignment& anchor_assignment = get_anchor_assignment();
+  const Assignment& anchor_assignment = anchor_search_.get_assignment();
   const std::lock_guard lock(refinement_mutex_);
   while (round_replies_.size() < updates.size()) {
     const proto::CenterUpdate& update = updates[round_replies_.size()];

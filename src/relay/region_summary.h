@@ -12,6 +12,7 @@
 #include "algorithm/refinement.h"
 #include "algorithm/reservoir.h"
 #include "codec/residual_codec.h"
+#include "relay/anchor_search.h"
 
 namespace coreset {
 
@@ -19,9 +20,11 @@ namespace coreset {
 // Thread-safe: parts are encoded while refinement rounds run.
 class RegionSummary {
  public:
-  RegionSummary(const proto::RegionSetup& setup, Reservoir reservoir, proto::CoresetPlan coreset_plan);
+  // Waits for the anchors, then rescales the weights of `reservoir`. Both references outlive the object.
+  RegionSummary(const proto::RegionSetup& setup, Reservoir& reservoir, AnchorSearch& anchor_search,
+                proto::CoresetPlan coreset_plan);
 
-  [[nodiscard]] const Anchors& get_anchors();
+  [[nodiscard]] const Anchors& get_anchors() const { return anchor_search_.get_anchors(); }
   [[nodiscard]] proto::CoresetPart encode_part(const proto::PartRequest& request);
 
   // Returns the reply to the last of `updates`, after running the rounds that have not run here.
@@ -35,20 +38,15 @@ class RegionSummary {
     std::array<std::unique_ptr<ResidualCodec>, kTierCount> codecs;
   };
 
-  [[nodiscard]] const Assignment& get_anchor_assignment();
   [[nodiscard]] const Sample& get_sample();
   [[nodiscard]] ResidualRows view_rows(const Sample& sample, std::span<const std::size_t> row_indexes);
 
   JobPlan plan_;
   std::uint64_t region_seed_;
   proto::CoresetPlan coreset_plan_;
-  Reservoir reservoir_;
-  NearestCenterTracker tracker_;  // Used for the anchors once, then only by refinement_.
+  const Reservoir& reservoir_;
+  const AnchorSearch& anchor_search_;
 
-  std::mutex anchors_mutex_;
-  std::unique_ptr<Anchors> anchors_;
-  std::mutex assignment_mutex_;
-  std::unique_ptr<Assignment> anchor_assignment_;
   std::mutex sample_mutex_;
   std::optional<Sample> sample_;
   std::mutex refinement_mutex_;

@@ -20,7 +20,7 @@ struct RelayJob::LogView {
 };
 
 RelayJob::RelayJob(const std::string& job_id, Transport& transport, Runtime& runtime)
-    : session_id_(runtime.generate_identifier()), client_(job_id, transport, runtime) {}
+    : runtime_(runtime), session_id_(runtime.generate_identifier()), client_(job_id, transport, runtime) {}
 
 std::optional<RelayJob::LogView> RelayJob::merge_log(const proto::LogSuffix& suffix) {
   if (!log_.merge_suffix(suffix)) return std::nullopt;
@@ -106,6 +106,11 @@ ReservoirCollector& RelayJob::get_collector(const SiteAccess& access, const LogV
   return *collector_;
 }
 
+void RelayJob::start_anchor_search(const LogView& log, bool is_complete) {
+  anchor_search_ =
+      std::make_unique<AnchorSearch>(log.sites->get_setup(), reservoir_, log.cell_count, is_complete, runtime_);
+}
+
 const proto::ReservoirSummary& RelayJob::collect_reservoir(SiteAccess& access, const LogView& log) {
   check_argument(log.rates != nullptr, "cannot sample: the log has no sampling rates");
   if (!reservoir_summary_) {
@@ -117,6 +122,7 @@ const proto::ReservoirSummary& RelayJob::collect_reservoir(SiteAccess& access, c
     for (std::size_t row = 0; row < reservoir_.weights.size(); ++row) {
       cell_weights[static_cast<int>(reservoir_.cells[row])] += reservoir_.weights[row];
     }
+    if (!fits_coreset_bytes(log.sites->get_plan(), reservoir_.weights.size())) start_anchor_search(log, false);
   }
   return *reservoir_summary_;
 }
@@ -126,7 +132,8 @@ RegionSummary& RelayJob::get_summary(SiteAccess& access, const LogView& log) {
                  "cannot summarize: the log has no coreset plan for cell_count={}", log.cell_count);
   if (!summary_) {
     std::ignore = collect_reservoir(access, log);
-    summary_ = std::make_unique<RegionSummary>(log.sites->get_setup(), std::move(reservoir_), *log.coreset_plan);
+    if (!anchor_search_ || log.coreset_plan->is_complete()) start_anchor_search(log, log.coreset_plan->is_complete());
+    summary_ = std::make_unique<RegionSummary>(log.sites->get_setup(), reservoir_, *anchor_search_, *log.coreset_plan);
   }
   return *summary_;
 }

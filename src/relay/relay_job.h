@@ -40,11 +40,13 @@ class RelayJob {
   [[nodiscard]] proto::VersionList pin_versions(SiteAccess& access, const proto::PinRequest& request);
   [[nodiscard]] proto::DrawReply draw_candidates(SiteAccess& access, const LogView& log,
                                                  const proto::DrawRequest& request);
-  // The next three require sites_mutex_.
+  // The next four require sites_mutex_.
+  void start_anchor_search(const LogView& log, bool is_complete);
   [[nodiscard]] ReservoirCollector& get_collector(const SiteAccess& access, const LogView& log);
   [[nodiscard]] const proto::ReservoirSummary& collect_reservoir(SiteAccess& access, const LogView& log);
   [[nodiscard]] RegionSummary& get_summary(SiteAccess& access, const LogView& log);
 
+  Runtime& runtime_;
   std::uint64_t session_id_;
   SiteClient client_;
 
@@ -65,7 +67,8 @@ class RelayJob {
   std::pair<std::uint64_t, std::uint32_t> draw_position_;  // The latest epoch and its latest round.
   std::vector<std::optional<proto::SiteCandidates>> candidates_;
   std::unique_ptr<ReservoirCollector> collector_;
-  Reservoir reservoir_;  // Moves into summary_.
+  Reservoir reservoir_;
+  std::unique_ptr<AnchorSearch> anchor_search_;
   std::unique_ptr<proto::ReservoirSummary> reservoir_summary_;
   std::unique_ptr<RegionSummary> summary_;
 };
