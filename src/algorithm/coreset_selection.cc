@@ -112,9 +112,7 @@ std::vector<proto::CoresetPlan> plan_coreset(const JobPlan& plan, std::span<cons
   const std::uint64_t row_count =
       std::accumulate(reservoir_row_counts.begin(), reservoir_row_counts.end(), std::uint64_t{0});
   // The second condition covers data with at most k distinct rows. It spends the bytes that anchors would take.
-  const bool is_complete =
-      row_count * plan.exact_row_size_bytes <= plan.coreset_row_count * plan.residual_row_size_bytes ||
-      row_count <= plan.k * sample_sizes.size();
+  const bool is_complete = fits_coreset_bytes(plan, row_count) || row_count <= plan.k * sample_sizes.size();
   const std::uint64_t coreset_row_count = std::min(plan.coreset_row_count, row_count);
   const auto get_fraction = [&](std::uint64_t count) {
     return is_complete ? 1 : std::min(1.0, static_cast<double>(count) / static_cast<double>(coreset_row_count));
@@ -197,6 +195,8 @@ CoresetSelection select_coreset(const JobPlan& plan, const Reservoir& reservoir,
                              [&](std::size_t row) { return std::pair(coincident_groups[row], assignment.costs[row]); });
   });
 
+  // A resumed solver cannot find all outliers that its first stage has missed.
+  const double priority_score = plan.first_stage_row_count < plan.solver_row_count ? 1 : kPriorityScore;
   RandomStream random{seed, kSampleCoreset};
   CoresetSelection selection{.weights = reservoir.weights, .noise_costs = reservoir.noise_costs};
   for (const std::size_t row : sample_systematically(groups.get_all_items(), probabilities, random)) {
@@ -206,7 +206,7 @@ CoresetSelection select_coreset(const JobPlan& plan, const Reservoir& reservoir,
     const auto tier = std::ranges::upper_bound(plan.tier_distortions, distortion) - plan.tier_distortions.begin() - 1;
     if (std::cmp_greater_equal(tier, kDensestCellTier))
       selection.noise_costs[row] += rounding_costs[assignment.labels[row]];
-    (score >= kPriorityScore ? selection.priority_rows : selection.ordinary_rows)[tier].push_back(row);
+    (score >= priority_score ? selection.priority_rows : selection.ordinary_rows)[tier].push_back(row);
   }
   return selection;
 }
