@@ -56,7 +56,8 @@ bool InvariantChecker::is_stored(const std::string& job_id, const std::string& p
 
 void InvariantChecker::check_payload(const CallRecord& call, const std::string& payload) {
   if (call.operation != "part" && call.operation != "anchors") return;
-  if (call.epoch < load_epoch()) return;
+  // Blobs are compared by value, and all parts without rows are equal.
+  if (call.epoch < load_epoch() || payload.empty()) return;
   check_condition(!is_stored(call.job_id, payload), "job_id={} fetched a stored {} again from {}", call.job_id,
                   call.operation, call.server->name);
   last_parts_[call.job_id] = payload;
