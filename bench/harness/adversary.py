@@ -111,13 +111,13 @@ class Adversary:
             centers = centers + sign * ASCENT_STEP_SIZE * (1 - step / step_count) * velocity
         return best
 
-    def anneal(self, centers: FloatArray, sign: int, step_count: int) -> Candidate:
+    def anneal(self, centers: FloatArray, sign: int, step_count: int, step_scale: float = 1) -> Candidate:
         """Nesterov ascent on gradients at randomly displaced centers, which moves idle centers into costly clusters.
 
-        The displacement smooths the error of discrete data.
+        The displacement smooths the error of discrete data. `step_scale` multiplies it and the step size.
         """
         best = self.evaluate_centers(centers)
-        radii = _compute_radii(self.data.compute_moments(centers))
+        radii = step_scale * _compute_radii(self.data.compute_moments(centers))
         velocity = np.zeros(centers.shape)
         for step in range(step_count):
             decay = 1 - step / step_count

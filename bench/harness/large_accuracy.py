@@ -28,6 +28,7 @@ from harness.oracle import compute_cost, compute_ratio
 from harness.product import JobOutput, read_input, run_job
 from harness.structured_kinds import generate_subspaces
 
+ROW_COUNT = 20_000_000
 EPSILONS = (0.05, 0.1)
 ASCENT_SIGNS = {"minimized": -1, "maximized": 1}
 JOB_MEASUREMENTS = ("families", *ASCENT_SIGNS)
@@ -42,6 +43,7 @@ class Workload:
     kind: str
     shape: Shape
     step_count: int = ATTACK_STEP_COUNT
+    step_scale: float = 1
     seed: int = 100
 
     def get_path(self, directory: Path, measurement: str) -> Path:
@@ -63,16 +65,12 @@ def _generate_low_rank_region(shape: Shape, random: Random) -> Dataset:
 
 GENERATORS = DATA_KINDS | {"rank_8_one_region": _generate_low_rank_region}
 WORKLOADS = [
-    Workload(kind, Shape(20_000_000, dimension, k))
-    for kind, dimension, k in (
-        ("nightly", 256, 200),
-        ("nightly", 256, 5000),
-        ("unclustered", 256, 200),
-        ("unclustered", 256, 5000),
-        ("unclustered", 32, 5000),
-        ("rank_8_one_region", 64, 200),
-        ("rank_8_one_region", 64, 5000),
-    )
+    *(Workload("nightly", Shape(ROW_COUNT, 256, k)) for k in (200, 5000)),
+    # Here the centers are only 0.3 radii apart, and shorter steps find larger errors.
+    Workload("unclustered", Shape(ROW_COUNT, 256, 200), step_scale=0.4),
+    Workload("unclustered", Shape(ROW_COUNT, 256, 5000), step_count=60, step_scale=0.4),
+    Workload("unclustered", Shape(ROW_COUNT, 32, 5000)),
+    *(Workload("rank_8_one_region", Shape(ROW_COUNT, 64, k)) for k in (200, 5000)),
 ]
 
 
@@ -109,7 +107,8 @@ def _measure_output(workload: Workload, points: FloatArray, output: JobOutput, m
     adversary = Adversary(points, output, centers, k, random)
     result = {"digest": output.report["digest"], "coreset_row_count": len(output.points)}
     if measurement in ASCENT_SIGNS:
-        worst_centers = adversary.anneal(centers, ASCENT_SIGNS[measurement], workload.step_count).centers
+        sign = ASCENT_SIGNS[measurement]
+        worst_centers = adversary.anneal(centers, sign, workload.step_count, workload.step_scale).centers
         costs = compute_cost(output.points, worst_centers, output.weights), compute_cost(points, worst_centers)
         return result | {"errors": {measurement: compute_ratio(*costs) - 1}}
 
