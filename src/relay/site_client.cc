@@ -1,6 +1,8 @@
 #include "relay/site_client.h"
 
 #include <algorithm>
+#include <atomic>
+#include <boost/scope/scope_exit.hpp>
 
 #include "algorithm/message_bounds.h"
 #include "base/message.h"
@@ -113,17 +115,32 @@ void SiteClient::complete_tasks(const SiteAccess& access, std::vector<std::size_
                                 const std::function<std::string(std::size_t)>& get_site_name,
                                 const std::function<void(std::size_t)>& run_task) {
   const Milliseconds deadline = runtime_.get_monotonic_time() + access.wait_time;
+  const auto attempt_task = [&](std::size_t task) -> TaskOutcome {
+    try {
+      run_task(task);
+      return {};
+    } catch (const DeniedCall& denial) {
+      return denial.outcome;
+    } catch (const Error& error) {
+      if (!is_retryable(error)) throw Error(error.get_code(), "site={}: {}", get_site_name(task), error.what());
+      return {.failure = error.what()};
+    }
+  };
   for (std::uint32_t failure_count = 0; !pending.empty();) {
     std::vector<TaskOutcome> outcomes(pending.size());
+    std::atomic<std::size_t> first_attempt_count = 0;  // In progress.
     run_concurrently(runtime_, pending.size(), kMaxConcurrentCallCount, [&](std::size_t index) {
-      try {
-        run_task(pending[index]);
-      } catch (const DeniedCall& denial) {
-        outcomes[index] = denial.outcome;
-      } catch (const Error& error) {
-        if (!is_retryable(error))
-          throw Error(error.get_code(), "site={}: {}", get_site_name(pending[index]), error.what());
-        outcomes[index].failure = error.what();
+      TaskOutcome& outcome = outcomes[index];
+      {
+        ++first_attempt_count;
+        const boost::scope::scope_exit end_attempt([&] { --first_attempt_count; });
+        outcome = attempt_task(pending[index]);
+      }
+      // A site that restarts can then repeat its work while the others still do theirs.
+      for (std::uint32_t retry_count = 1; outcome.failure && outcome.denied_bytes == 0; ++retry_count) {
+        if (first_attempt_count == 0 || stop_source_.stop_requested()) break;
+        runtime_.sleep_for(compute_backoff(retry_count), stop_source_.get_token());
+        outcome = attempt_task(pending[index]);
       }
     });
 
