@@ -109,11 +109,18 @@ proto::RegionMoments RegionRefinement::run_round(const proto::CenterUpdate& upda
   return reply;
 }
 
-CenterRefinement::CenterRefinement(const ClusterMoments& solution, std::size_t region_count)
-    : centers_(solution.means.get_row_count(), solution.means.get_dimension(), 0) {
-  update_.set_center_count(static_cast<std::uint32_t>(centers_.get_row_count()));
-  update_.set_differences(encode_differences(solution.means, compute_tolerances(solution, kCenterDistortion),
-                                             kExactBitCount, centers_.get_mutable_view()));
+proto::CenterUpdate encode_first_update(const ClusterMoments& solution) {
+  Matrix centers(solution.means.get_row_count(), solution.means.get_dimension(), 0);
+  proto::CenterUpdate update;
+  update.set_center_count(static_cast<std::uint32_t>(centers.get_row_count()));
+  update.set_differences(encode_differences(solution.means, compute_tolerances(solution, kCenterDistortion),
+                                            kExactBitCount, centers.get_mutable_view()));
+  return update;
+}
+
+CenterRefinement::CenterRefinement(proto::CenterUpdate first_update, std::size_t dimension, std::size_t region_count)
+    : centers_(first_update.center_count(), dimension, 0), update_(std::move(first_update)) {
+  apply_differences(update_.differences(), centers_.get_mutable_view());
   region_means_.assign(region_count, centers_);
 }
 

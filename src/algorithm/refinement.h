@@ -57,11 +57,13 @@ struct RefinementResult {
 // Returns each cluster's cost around its own mean.
 std::vector<double> compute_scatters(const ClusterMoments& moments, MatrixView centers);
 
+// Returns the update that makes the means of `solution` the first centers.
+proto::CenterUpdate encode_first_update(const ClusterMoments& solution);
+
 // The coordinator's side. Not thread-safe.
 class CenterRefinement {
  public:
-  // The means of `solution` are the first centers.
-  CenterRefinement(const ClusterMoments& solution, std::size_t region_count);
+  CenterRefinement(proto::CenterUpdate first_update, std::size_t dimension, std::size_t region_count);
 
   [[nodiscard]] const proto::CenterUpdate& get_update() const { return update_; }
   // The centers that get_update() encodes. They no longer change once that is final.

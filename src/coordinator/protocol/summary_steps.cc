@@ -20,6 +20,7 @@ namespace {
 
 // The probes are not chosen against the coreset, so they must pass with room for center sets that are.
 constexpr double kProbeErrorFraction = 0.5;
+constexpr const char* kSolutionKey = "solution";
 
 // A quota is an expected count. The margin is free, because the assembly touches memory only as rows are added.
 std::size_t bound_coreset_rows(std::span<const proto::CoresetPlan> coreset_plans) {
@@ -50,8 +51,8 @@ class SummarySteps {
   }
 
   proto::JobResult run_steps(MatrixView initial_centers) {
-    const ClusterMoments solution = solve_in_stages(initial_centers);
     if (coreset_plans_.front().is_complete()) {
+      const ClusterMoments solution = solve_in_stages(initial_centers);
       // The coreset is the reservoirs themselves, so there is nothing to refine, calibrate or compare.
       CoresetCandidate candidate{.weights = compute_solver_weights(0)};
       const MatrixView points = assembly_.get_points();
@@ -60,7 +61,7 @@ class SummarySteps {
       normalize_weights(candidate.weights, static_cast<double>(job_.row_count()));
       return store_result(candidate, solution.means, moments.weights, moments.costs);
     }
-    const RefinementResult reservoirs = refine_centers(solution);
+    const RefinementResult reservoirs = refine_centers(load_or_solve(initial_centers));
     const CoresetCandidate candidate = choose_candidate(reservoirs);
     return store_result(candidate, reservoirs.moments.means, reservoirs.moments.weights,
                         compute_scatters(reservoirs.moments, reservoirs.partition_centers));
@@ -72,6 +73,7 @@ class SummarySteps {
   // Adds the parts that a stage of the solver is the first to use, as they arrive. Stage get_stage_count() has the
   // rest.
   void receive_parts(int stage) {
+    received_stage_count_ = stage + 1;
     const int max_part_count =
         std::ranges::max_element(coreset_plans_, {}, &proto::CoresetPlan::part_ends_size)->part_ends_size();
     for (int part_index = 0; part_index < max_part_count; ++part_index) {
@@ -121,6 +123,18 @@ class SummarySteps {
     return solution;
   }
 
+  // The solution is stored, so that a job that resumes need not compute it again.
+  proto::CenterUpdate load_or_solve(MatrixView initial_centers) {
+    JobContext& context = operation_.dependencies.context;
+    if (const auto stored = context.load_blob(kSolutionKey)) {
+      operation_.progress.finish_step("solve");
+      return parse_message<proto::CenterUpdate>(*stored);
+    }
+    proto::CenterUpdate update = encode_first_update(solve_in_stages(initial_centers));
+    context.store_blob(kSolutionKey, update.SerializeAsString());
+    return update;
+  }
+
   std::optional<RefinementResult> run_round(CenterRefinement& refinement, std::uint32_t round) {
     proto::RelayLogEntry entry;
     *entry.mutable_centers() = refinement.get_update();
@@ -136,9 +150,9 @@ class SummarySteps {
   }
 
   // Meanwhile decodes the remaining parts, and assigns their rows as soon as the final round's centers are known.
-  RefinementResult refine_centers(const ClusterMoments& solution) {
+  RefinementResult refine_centers(proto::CenterUpdate first_update) {
     operation_.progress.start_step("refine");
-    CenterRefinement refinement(solution, regions_.size());
+    CenterRefinement refinement(std::move(first_update), job_.dimension(), regions_.size());
     Runtime& runtime = operation_.dependencies.runtime;
     std::uint32_t round = 0;
     const std::shared_future<void> early_rounds = runtime.start_task([&] {
@@ -156,7 +170,7 @@ class SummarySteps {
           result = run_round(refinement, round);
           operation_.progress.finish_step("refine");
         } else {
-          receive_parts(get_stage_count());
+          for (int stage = received_stage_count_; stage <= get_stage_count(); ++stage) receive_parts(stage);
           early_rounds.get();
           assembly_.assign_rows(partition_centers_, true);
         }
@@ -235,6 +249,7 @@ class SummarySteps {
   std::span<const proto::CoresetPlan> coreset_plans_;
   CoresetAssembly assembly_;
   CoresetTransfer transfer_;
+  int received_stage_count_ = 0;
   std::vector<SolverBlock> solver_blocks_;  // In the order of the assembly's rows.
   Matrix partition_centers_;                // Constant once has_partition_centers_ is set.
   std::atomic<bool> has_partition_centers_ = false;

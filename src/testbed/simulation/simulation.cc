@@ -265,6 +265,7 @@ class Run {
   // Deletes all jobs in a random order, under faults at `point_counts` unless that is empty.
   void delete_jobs(const EventCounts& point_counts) {
     std::vector<std::string> job_ids;
+    job_ids.reserve(submissions_.size());
     for (const auto& [key, submission] : submissions_) job_ids.push_back(submission.job_id);
     scheduler_.get_random().shuffle(std::span(job_ids));
     faults_.resume_faults();
