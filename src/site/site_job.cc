@@ -82,6 +82,15 @@ const SiteCells& SiteJob::get_cells() {
   return *cells_;
 }
 
+Matrix SiteJob::read_sorted_rows(std::span<const std::uint64_t> row_indexes) const {
+  Matrix rows(row_indexes.size(), plan_.dimension);
+  rows_.read_rows(row_indexes, rows.get_mutable_view());
+  scale_values(rows.get_mutable_view(), value_scale_);
+  // Turns -0 into 0, so that equal rows have equal hashes.
+  for (float& value : rows.get_mutable_view().get_values()) value += 0.0F;
+  return rows;
+}
+
 Matrix SiteJob::read_rows(std::span<const std::uint64_t> row_indexes) const {
   std::vector<std::size_t> order(row_indexes.size());
   std::iota(order.begin(), order.end(), 0);
@@ -92,10 +101,7 @@ Matrix SiteJob::read_rows(std::span<const std::uint64_t> row_indexes) const {
     sorted_indexes[rank] = row_indexes[order[rank]];
     ranks[order[rank]] = rank;
   }
-  Matrix rows(order.size(), plan_.dimension);
-  rows_.read_rows(sorted_indexes, rows.get_mutable_view());
-  scale_values(rows.get_mutable_view(), value_scale_);
-  return gather_rows(rows, ranks);
+  return gather_rows(read_sorted_rows(sorted_indexes), ranks);
 }
 
 std::string SiteJob::read_references(const proto::ReferenceRequest& request) {
@@ -120,12 +126,10 @@ proto::SampledRows SiteJob::encode_page(std::span<const SampledRow> page) const 
   run_parallel_blocks(page.size(), kReadBlockRowCount, [&](std::size_t begin, std::size_t end) {
     std::vector<std::uint64_t> row_indexes(end - begin);
     std::ranges::transform(page.subspan(begin, end - begin), row_indexes.begin(), &SampledRow::row_index);
-    Matrix rows(row_indexes.size(), plan_.dimension);
-    rows_.read_rows(row_indexes, rows.get_mutable_view());
-    scale_values(rows.get_mutable_view(), value_scale_);
+    const Matrix rows = read_sorted_rows(row_indexes);
     std::string& payload = payloads[begin / kReadBlockRowCount];
     for (std::size_t index = begin; index < end; ++index) {
-      const std::span<const float> row = std::as_const(rows).get_row(index - begin);
+      const std::span<const float> row = rows.get_row(index - begin);
       hashes[index] = compute_row_hash(row);
       probabilities[index] = page[index].probability;
       if (plan_.is_reservoir_exact) {

@@ -30,6 +30,8 @@ class SiteJob {
   // Makes assignment_ reflect exactly the seeds in the first `log_size` entries.
   void apply_seeds(std::size_t log_size);
   [[nodiscard]] const SiteCells& get_cells();
+  // Both return scaled rows without -0.
+  [[nodiscard]] Matrix read_sorted_rows(std::span<const std::uint64_t> row_indexes) const;
   [[nodiscard]] Matrix read_rows(std::span<const std::uint64_t> row_indexes) const;
   [[nodiscard]] std::string read_references(const proto::ReferenceRequest& request);
   [[nodiscard]] std::string read_sample(const proto::SampleRequest& request);
