@@ -1,6 +1,7 @@
 #include "algorithm/seeding.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "algorithm/random_step.h"
@@ -80,7 +81,7 @@ std::vector<proto::SiteDraw> LazySeeding::plan_round() const {
 
 void LazySeeding::update_cost(Candidate& candidate, std::size_t first_seed, std::size_t end_seed) const {
   for (std::size_t index = first_seed; index < end_seed; ++index) {
-    const auto cost = static_cast<float>(compute_sketch_distance(candidate.sketch, seeds_[index]) * cost_scale_);
+    const float cost = round_sketch_cost(compute_sketch_distance(candidate.sketch, seeds_[index]) * cost_scale_);
     if (cost < candidate.cost) {
       candidate.cost = cost;
       candidate.cell = static_cast<std::uint32_t>(index);
@@ -90,7 +91,9 @@ void LazySeeding::update_cost(Candidate& candidate, std::size_t first_seed, std:
 
 void LazySeeding::accept_candidate(const Candidate& candidate, std::string& encoded) {
   // If the cost is mostly the nearest seed's quantization error, the cluster is tighter than an offset can resolve.
-  const bool is_correction = !seeds_.empty() && candidate.cost <= 4 * quantization_costs_[candidate.cell] &&
+  // At kMinSketchCost the nearest seed is unknown.
+  const bool is_correction = !seeds_.empty() &&
+                             candidate.cost <= std::max(kMinSketchCost, 4 * quantization_costs_[candidate.cell]) &&
                              correction_count_ < limits_.correction_count;
   Sketch decoded = candidate.sketch;
   if (seeds_.empty() || is_correction) {
@@ -99,6 +102,7 @@ void LazySeeding::accept_candidate(const Candidate& candidate, std::string& enco
     decoded = append_offset_seed(encoded, candidate.sketch, seeds_, candidate.cell);
   }
   correction_count_ += is_correction ? 1 : 0;
+  separated_seed_count_ += std::isnormal(candidate.cost) && !is_correction ? 1 : 0;
   seeds_.push_back(decoded);
   quantization_costs_.push_back(static_cast<float>(compute_sketch_distance(decoded, candidate.sketch) * cost_scale_));
 }

@@ -26,6 +26,8 @@ class LazySeeding {
   [[nodiscard]] bool is_done() const;
   [[nodiscard]] std::uint32_t get_round() const { return round_; }
   [[nodiscard]] const std::vector<Sketch>& get_seeds() const { return seeds_; }
+  // Excludes corrections, and seeds whose cost underflowed.
+  [[nodiscard]] std::uint32_t get_separated_seed_count() const { return separated_seed_count_; }
 
   // Returns the sites to contact in this round, in ascending order of site_index.
   [[nodiscard]] std::vector<proto::SiteDraw> plan_round() const;
@@ -48,6 +50,7 @@ class LazySeeding {
   std::vector<Sketch> seeds_;
   std::vector<float> quantization_costs_;  // Per seed: its distance from the row that was drawn.
   std::uint32_t correction_count_ = 0;     // Seeds that only repair an earlier seed's quantization.
+  std::uint32_t separated_seed_count_ = 0;
   std::uint32_t round_ = 0;
   std::uint64_t candidate_count_ = 0;
   double acceptance_rate_ = 1;  // Seeds per draw in the last round.

@@ -18,6 +18,7 @@
 #include "base/matrix_operations.h"
 #include "base/parallel.h"
 #include "base/random.h"
+#include "base/value_scale.h"
 #include "kernels/distance.h"
 #include "kernels/nearest_center.h"
 
@@ -335,6 +336,22 @@ Solution find_best_solution(MatrixView points, std::span<const double> weights, 
   return std::move(best);
 }
 
+// Throws if the distances that underflowed may outweigh the others.
+void check_underflow(MatrixView points, std::span<const double> weights, const ClusterMoments& clusters,
+                     const SolverOptions& options) {
+  const double min_cost = compute_min_resolved_cost(points.dimension);
+  const double cost = std::accumulate(clusters.costs.begin(), clusters.costs.end(), 0.0);
+  if (options.max_magnitude == 0 || cost >= min_cost * std::accumulate(weights.begin(), weights.end(), 0.0)) return;
+  const Assignment assignment = find_nearest_centers(points, clusters.means);
+  double underflow_weight = 0;
+  for (std::size_t row = 0; row < points.row_count; ++row) {
+    if (assignment.costs[row] < min_cost &&
+        !std::ranges::equal(points.get_row(row), clusters.means.get_row(assignment.labels[row])))
+      underflow_weight += weights[row];
+  }
+  if (cost < min_cost * underflow_weight) throw_underflow_error(options.max_magnitude, options.k);
+}
+
 }  // namespace
 
 ClusterMoments solve_clusters(MatrixView points, std::span<const double> weights, const SolverOptions& options) {
@@ -346,15 +363,18 @@ ClusterMoments solve_clusters(MatrixView points, std::span<const double> weights
 
   // A power of two that brings the largest weight near 1, so that no weighted cost overflows.
   const double scale = std::ldexp(1.0, std::min(-std::ilogb(std::ranges::max(weights)), 1023));
-  ClusterMoments best = find_best_solution(points, scale_weights(weights, scale), options).clusters;
+  const std::vector<double> scaled_weights = scale_weights(weights, scale);
+  ClusterMoments best = find_best_solution(points, scaled_weights, options).clusters;
 
   // Centers coincide, or are missing, only if float32 cannot resolve the distances between distinct rows.
   DistinctRows centers;
   centers.add_rows(best.means, options.k);
-  if (centers.get_row_count() == options.k && !best.weights.empty())
-    return {scale_weights(best.weights, 1 / scale), std::move(best.means), scale_weights(best.costs, 1 / scale)};
-  centers.add_rows(points, options.k);
-  return measure_clusters(points, weights, centers.copy_rows(points.dimension));
+  if (centers.get_row_count() < options.k || best.weights.empty()) {
+    centers.add_rows(points, options.k);
+    best = measure_clusters(points, scaled_weights, centers.copy_rows(points.dimension));
+  }
+  check_underflow(points, scaled_weights, best, options);
+  return {scale_weights(best.weights, 1 / scale), std::move(best.means), scale_weights(best.costs, 1 / scale)};
 }
 
 Matrix solve_kmeans(MatrixView points, std::span<const double> weights, const SolverOptions& options) {

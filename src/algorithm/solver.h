@@ -22,13 +22,15 @@ struct SolverOptions {
   // At most k rows, scaled like the points. The solution that starts from them is returned unless the one from scratch
   // is clearly better.
   MatrixView initial_centers;
+  // The largest magnitude before scaling. If positive, a solution whose cost underflows is refused.
+  float max_magnitude = 0;
 };
 
 // Solves weighted k-means on the compute threads. Returns min(k, distinct rows) distinct centers; if there are at most
 // k distinct rows, exactly those. The result depends on neither the thread count nor the instruction set.
 //
 // `points` is scaled by compute_value_scale(), and `weights` has one positive finite entry per row. Throws
-// kInvalidArgument if k is 0 or the weights are invalid.
+// kInvalidArgument if k is 0, the weights are invalid, or the cost underflows.
 Matrix solve_kmeans(MatrixView points, std::span<const double> weights, const SolverOptions& options);
 
 // Also returns each cluster's weight and cost in the solver's last partition. The means are the centers.

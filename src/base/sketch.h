@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
+#include <limits>
 
 namespace coreset {
 
@@ -22,6 +24,13 @@ inline double compute_sketch_distance(const Sketch& left, const Sketch& right) {
     }
   }
   return (sums[0] + sums[2]) + (sums[1] + sums[3]);
+}
+
+inline constexpr float kMinSketchCost = std::numeric_limits<float>::denorm_min();
+
+// Returns a scaled distance as a cost, which is 0 only for equal sketches: seeding ends when all costs are 0.
+inline float round_sketch_cost(double cost) {
+  return std::max(static_cast<float>(cost), cost > 0 ? kMinSketchCost : 0);
 }
 
 }  // namespace coreset

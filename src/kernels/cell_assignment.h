@@ -13,7 +13,7 @@ namespace coreset {
 
 // Tracks each row's seed (its cell) and cost while seeds are appended.
 //
-// A row's cost is the minimum of float(compute_sketch_distance(get_sketch(position), seed) * cost_scale) over the
+// A row's cost is the minimum of round_sketch_cost(compute_sketch_distance(its sketch, seed) * cost_scale) over the
 // pivots and the later seeds that apply to the row's pivot (kernels/sketch_pivots.h). Its cell is the lowest index
 // among them with that cost. Both are functions of the row's sketch and the seeds alone: neither depends on other rows,
 // batching, thread count or instruction set.

@@ -63,7 +63,7 @@ std::vector<CostAndCell> search_scalar(std::span<const Sketch> rows, std::span<c
   run_parallel(rows.size(), [&](std::size_t row) {
     std::vector<float> costs(seeds.size());
     for (std::size_t seed = 0; seed < seeds.size(); ++seed)
-      costs[seed] = static_cast<float>(compute_sketch_distance(rows[row], seeds[seed]) * cost_scale);
+      costs[seed] = round_sketch_cost(compute_sketch_distance(rows[row], seeds[seed]) * cost_scale);
     CostAndCell& result = results[row];
     for (std::uint32_t seed = 0; seed < pivot_count; ++seed) result = std::min(result, {costs[seed], seed});
     for (const std::uint32_t index : seed_lists[result.second])

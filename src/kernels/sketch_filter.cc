@@ -57,7 +57,7 @@ HWY_INLINE std::uint64_t make_key(float cost, std::uint32_t cell) {
 
 template <typename StoredSketch>
 HWY_INLINE std::uint64_t compute_key(const SeedUpdate& update, const StoredSketch& row, std::uint32_t seed) {
-  return make_key(static_cast<float>(compute_distance(row, update.seeds[seed]) * update.cost_scale),
+  return make_key(round_sketch_cost(compute_distance(row, update.seeds[seed]) * update.cost_scale),
                   update.first_cell + seed);
 }
 

@@ -7,6 +7,8 @@
 #include "algorithm/row_transform.h"
 #include "base/hash.h"
 #include "base/matrix_operations.h"
+#include "base/parallel.h"
+#include "base/value_scale.h"
 #include "kernels/nearest_center.h"
 #include "site/row_scan.h"
 
@@ -16,10 +18,43 @@ namespace {
 // Each search prepares the centers again, which costs as much as searching for a few hundred rows.
 constexpr std::size_t kMinBatchRowCount = 8192;
 constexpr std::size_t kMaxBatchValueCount = std::size_t{8} << 20;
+constexpr std::size_t kExactSearchBlockRowCount = 1024;
+
+// Returns the squared distance, or a value of at least `max_cost` if it reaches that.
+double compute_float64_cost(std::span<const float> row, std::span<const float> center, double max_cost) {
+  double cost = 0;
+  for (std::size_t column = 0; column < row.size() && cost < max_cost; ++column) {
+    const double difference = double{row[column]} - center[column];
+    cost += difference * difference;
+  }
+  return cost;
+}
+
+// Returns the costs of `assignment`. A row whose cost underflowed is assigned again in float64.
+std::vector<double> resolve_underflows(MatrixView rows, MatrixView centers, Assignment& assignment) {
+  std::vector<double> costs(assignment.costs.begin(), assignment.costs.end());
+  const auto has_underflow = [&](double cost) { return cost < compute_min_resolved_cost(rows.dimension); };
+  if (std::ranges::none_of(costs, has_underflow)) return costs;
+  run_parallel_blocks(costs.size(), kExactSearchBlockRowCount, [&](std::size_t begin, std::size_t end) {
+    for (std::size_t row = begin; row < end; ++row) {
+      if (!has_underflow(costs[row]) || std::ranges::equal(rows.get_row(row), centers.get_row(assignment.labels[row])))
+        continue;
+      costs[row] = std::numeric_limits<double>::infinity();
+      for (std::uint32_t center = 0; center < centers.row_count; ++center) {
+        const double cost = compute_float64_cost(rows.get_row(row), centers.get_row(center), costs[row]);
+        if (cost < costs[row]) assignment.labels[row] = center;
+        costs[row] = std::min(costs[row], cost);
+      }
+    }
+  });
+  return costs;
+}
 
 // Fills `output`, apart from the IDs, and adds the rows to `summary`.
-void summarize_batch(const Assignment& assignment, std::span<const std::size_t> zero_rows, const LabelingTask& task,
-                     LabelBatch& output, proto::LabelSummary& summary) {
+void label_batch(MatrixView rows, std::span<const std::size_t> zero_rows, const LabelingTask& task, LabelBatch& output,
+                 proto::LabelSummary& summary) {
+  Assignment assignment = find_nearest_centers(rows, task.centers);
+  const std::vector<double> costs = resolve_underflows(rows, task.centers, assignment);
   output.labels.assign(assignment.labels.begin(), assignment.labels.end());
   output.distances.assign(assignment.labels.size(), std::numeric_limits<float>::quiet_NaN());
   for (const std::size_t row : zero_rows) output.labels[row] = kNoLabel;
@@ -30,7 +65,7 @@ void summarize_batch(const Assignment& assignment, std::span<const std::size_t> 
   double batch_cost = 0;
   for (std::size_t row = 0; row < output.labels.size(); ++row) {
     if (output.labels[row] == kNoLabel) continue;
-    const double cost = assignment.costs[row] * cost_factor;
+    const double cost = costs[row] * cost_factor;
     output.distances[row] = static_cast<float>(is_cosine ? cost : std::sqrt(cost));
     ++cluster_sizes[output.labels[row]];
     batch_cost += cost;
@@ -58,7 +93,7 @@ proto::LabelSummary label_rows(const Snapshot& snapshot, LabelingTask task, cons
     scan_rows(*reader, min_batch_row_count, stop_token, [&](RowBatch& batch, std::uint64_t /*first_row_index*/) {
       const std::vector<std::size_t> zero_rows = transformer.transform_rows(batch.rows.get_mutable_view());
       scale_values(batch.rows.get_mutable_view(), task.value_scale);
-      summarize_batch(find_nearest_centers(batch.rows, task.centers), zero_rows, task, output, summary);
+      label_batch(batch.rows, zero_rows, task, output, summary);
       output.ids.swap(batch.ids);
       append_batch(output);
     });

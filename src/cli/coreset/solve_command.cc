@@ -77,9 +77,11 @@ void run_solve(const SolveArguments& arguments) {
   for (const float value : problem.points.get_view().get_values()) {
     max_bits = std::max(max_bits, std::bit_cast<std::uint32_t>(std::abs(value)));
   }
-  const double scale = compute_value_scale(std::bit_cast<float>(max_bits));
+  const auto max_magnitude = std::bit_cast<float>(max_bits);
+  const double scale = compute_value_scale(max_magnitude);
   scale_values(problem.points.get_mutable_view(), scale);
-  Matrix centers = solve_kmeans(problem.points, problem.weights, {.k = k, .seed = arguments.seed});
+  Matrix centers =
+      solve_kmeans(problem.points, problem.weights, {.k = k, .seed = arguments.seed, .max_magnitude = max_magnitude});
   scale_values(centers.get_mutable_view(), 1 / scale);
   write_npy(arguments.output_path, centers.get_view());
   if (centers.get_row_count() < k) {

@@ -132,7 +132,8 @@ proto::JobResult recluster_coreset(JobOperation& operation, const proto::JobSetu
   const WeightedPoints coreset = load_coreset(operation, source.coreset_blobs, value_scale);
   operation.progress.advance_fraction(0.2);
   proto::JobResult result = inherit_result(source);
-  Matrix centers = solve_kmeans(coreset.points, coreset.weights, {.k = job.k(), .seed = job.seed()});
+  Matrix centers = solve_kmeans(coreset.points, coreset.weights,
+                                {.k = job.k(), .seed = job.seed(), .max_magnitude = job.max_magnitude()});
   if (result.transform().should_normalize()) {
     centers = fit_cosine_centers(coreset, std::move(centers), result);
   } else {

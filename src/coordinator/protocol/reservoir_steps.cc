@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <numeric>
 
 #include "algorithm/coreset_selection.h"
 #include "algorithm/message_bounds.h"
@@ -104,6 +105,7 @@ class ReservoirSteps {
       if (!entry.seeds().empty()) append_everywhere(entry);
     }
     cell_count_ = seeding.get_seeds().size();
+    separated_seed_count_ = seeding.get_separated_seed_count();
     outcome_.seeding.set_seed_count(cell_count_);
     outcome_.seeding.set_round_count(seeding.get_round());
     operation_.progress.finish_step("seed");
@@ -153,10 +155,20 @@ class ReservoirSteps {
            setup.versions_size() * (8 * cell_count_ + 2 * kSiteCallBytes);
   }
 
+  // Refuses, before rows are sampled, a job in which k centers leave only costs that underflow. The solver refuses
+  // those near the limit.
+  void check_underflow(const CellTotals& totals) const {
+    const double cost = std::accumulate(totals.costs.begin(), totals.costs.end(), 0.0);
+    if (separated_seed_count_ <= plan_.k && cost > 0 &&
+        cost < compute_min_resolved_cost(1) * static_cast<double>(job_.row_count()))
+      throw_underflow_error(job_.max_magnitude(), plan_.k);
+  }
+
   void sample_reservoirs(const std::vector<proto::CellCounts>& counts) {
     operation_.progress.start_step("sample");
     CellTotals totals(cell_count_);
     for (const proto::CellCounts& region_counts : counts) add_cell_counts(totals, region_counts);
+    check_underflow(totals);
     const std::vector<CellRate> rates =
         compute_cell_rates(totals, static_cast<double>(plan_.reservoir_row_count), kReservoirEqualShare);
     proto::RelayLogEntry entry;
@@ -220,6 +232,7 @@ class ReservoirSteps {
   JobPlan plan_;
   std::uint64_t seed_size_bytes_ = 0;
   std::size_t cell_count_ = 0;
+  std::size_t separated_seed_count_ = 0;
   ReservoirOutcome outcome_;
 };
 

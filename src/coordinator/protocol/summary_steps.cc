@@ -108,7 +108,8 @@ class SummarySteps {
   }
 
   ClusterMoments solve_in_stages(MatrixView initial_centers) {
-    SolverOptions options{.k = job_.k(), .seed = job_.seed(), .initial_centers = initial_centers};
+    SolverOptions options{
+        .k = job_.k(), .seed = job_.seed(), .initial_centers = initial_centers, .max_magnitude = job_.max_magnitude()};
     ClusterMoments solution;
     for (int stage = 0; stage < get_stage_count(); ++stage) {
       receive_parts(stage);
