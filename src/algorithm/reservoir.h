@@ -7,7 +7,7 @@
 
 namespace coreset {
 
-// One region's sensitivity sample of distinct rows. Every member has one entry per row.
+// One region's sensitivity sample of distinct rows. Every container has one entry per row.
 struct Reservoir {
   Matrix points;
   std::vector<double> weights;
@@ -16,6 +16,7 @@ struct Reservoir {
   // The expected squared quantization error, which every cost must exclude.
   std::vector<float> noise_costs;
   std::vector<std::uint32_t> cells;
+  double unresolved_cost = 0;  // The sum of SampledRows.unresolved_cost.
 };
 
 }  // namespace coreset

@@ -104,7 +104,8 @@ ReservoirAssembly list_missing_rows(Reservoir reservoir, std::vector<const Sampl
     check_argument(
         failed_share * (1 / fraction - 1) <= kMaxAddedVariance,
         "cannot sample accurately: {} of {} sampled rows differ from their neighbors only in digits that their "
-        "sketches do not resolve; subtract the large offsets from the columns, or use --standardize",
+        "sketches do not resolve; remove fill values and ID columns, subtract large offsets from the columns, or use "
+        "--standardize",
         light_rows.size(), sample_size);
     thin_rows(reservoir, light_rows, fraction, RandomStream{seed, kThinResends});
     std::vector<std::size_t> kept_rows;
@@ -152,6 +153,9 @@ ReservoirAssembly assemble_reservoir(const JobPlan& plan, std::span<const SitePa
   const std::size_t row_count = first_rows.back();
   Reservoir reservoir{Matrix(row_count, plan.dimension), std::vector<double>(row_count), std::vector<float>(row_count),
                       std::vector<float>(row_count), std::vector<std::uint32_t>(row_count)};
+  for (const SitePages& pages : sites) {
+    for (const proto::SampledRows& page : pages) reservoir.unresolved_cost += page.unresolved_cost();
+  }
   std::vector<const SampleEntry*> missing_sources(row_count);
   const ModuloCodec codec(plan.dimension, seed);
   run_parallel(cell_count, [&](std::size_t cell) {

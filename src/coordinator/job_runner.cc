@@ -70,6 +70,7 @@ proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, s
 
   const ReservoirOutcome outcome = build_reservoirs(operation, regions, setups);
   proto::JobResult result = summarize_reservoirs(operation, regions, job, outcome.coreset_plans, initial_centers);
+  check_sketch_resolution(outcome, job, result.estimated_cost());
   *result.mutable_seeding() = outcome.seeding;
   result.set_reservoir_row_count(outcome.reservoir_row_count);
   *result.mutable_transform() = rows.transform;

@@ -117,6 +117,7 @@ const proto::ReservoirSummary& RelayJob::collect_reservoir(SiteAccess& access, c
     reservoir_ = get_collector(access, log).collect_reservoir(access, *log.rates);
     reservoir_summary_ = std::make_unique<proto::ReservoirSummary>();
     reservoir_summary_->set_row_count(reservoir_.weights.size());
+    reservoir_summary_->set_unresolved_cost(reservoir_.unresolved_cost);
     auto& cell_weights = *reservoir_summary_->mutable_cell_weights();
     cell_weights.resize(static_cast<int>(log.cell_count), 0);
     for (std::size_t row = 0; row < reservoir_.weights.size(); ++row) {

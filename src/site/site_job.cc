@@ -11,11 +11,14 @@
 #include "base/value_scale.h"
 #include "codec/modulo_codec.h"
 #include "codec/seed_codec.h"
+#include "kernels/distance.h"
 
 namespace coreset {
 namespace {
 
 constexpr std::size_t kReadBlockRowCount = 512;
+// A cost below this multiple of a rounding cost says little about the distance.
+constexpr double kMinResolvedRatio = 9;
 
 // Returns the squared distance of one typical float32 spacing in every coordinate, by the mean exponent.
 double compute_resolution_cost(std::span<const float> row) {
@@ -32,15 +35,14 @@ double compute_resolution_cost(std::span<const float> row) {
 // Returns the cost that sets the quantizer's step. A cost that is mostly the sketch's rounding error says only that the
 // distance is small, and noise cannot be subtracted from rows a few float32 values apart. Both get a lossless step.
 double limit_reference_cost(double cost, double rounding_cost, std::span<const float> row) {
-  constexpr double kMaxLosslessRatio = 9;
   // A step of 0.39 spacings. One that divides the spacing would concentrate the error in a few coordinates.
   constexpr double kLosslessFactor = 0.61;
   // The noise is isotropic, so it blurs a cell of low rank even after its cost is subtracted. A finer step than this
   // would make too many rows fail to decode.
   constexpr double kLossyFactor = 0.6;
-  if (cost >= kMaxLosslessRatio * rounding_cost) return kLossyFactor * cost;
+  if (cost >= kMinResolvedRatio * rounding_cost) return kLossyFactor * cost;
   const double resolution_cost = compute_resolution_cost(row);
-  return cost < std::max(rounding_cost, kMaxLosslessRatio * resolution_cost)
+  return cost < std::max(rounding_cost, kMinResolvedRatio * resolution_cost)
              ? std::min(cost, kLosslessFactor * resolution_cost)
              : kLossyFactor * cost;
 }
@@ -115,11 +117,45 @@ std::string SiteJob::read_references(const proto::ReferenceRequest& request) {
   return std::string(view_bytes(read_rows(row_indexes).get_view().get_values()));
 }
 
+double SiteJob::estimate_unresolved_cost(std::span<const SampledRow> sample, MatrixView rows) const {
+  // Below this ratio the sketch resolves the row's values nearly as well as float32 does.
+  constexpr double kMinRoundingRatio = 0x1p12;
+  std::vector<std::size_t> suspects;
+  std::vector<std::uint64_t> reference_indexes;
+  for (std::size_t index = 0; index < sample.size(); ++index) {
+    const std::uint64_t position = sample[index].position;
+    const double rounding_cost = assignment_->get_rounding_cost(position);
+    if (assignment_->get_costs()[position] >= kMinResolvedRatio * rounding_cost ||
+        rounding_cost < kMinRoundingRatio * compute_resolution_cost(rows.get_row(index)))
+      continue;
+    suspects.push_back(index);
+    reference_indexes.push_back(
+        assignment_->get_row_index(cells_->nearest_positions[assignment_->get_cells()[position]]));
+  }
+  if (suspects.empty()) return 0;
+
+  const Matrix references = read_rows(reference_indexes);
+  double cost = 0;
+  for (std::size_t rank = 0; rank < suspects.size(); ++rank) {
+    const SampledRow& suspect = sample[suspects[rank]];
+    const std::span<const float> row = rows.get_row(suspects[rank]);
+    const double rounding_cost = assignment_->get_rounding_cost(suspect.position);
+    if (std::ranges::equal(row, references.get_row(rank)) ||
+        compute_squared_distance(row, references.get_row(rank)) > rounding_cost / 4)
+      continue;
+    // An unsampled row may be anywhere within the rounding error. A sampled one only diverts seeds and samples.
+    const double probability = widen_bfloat16(suspect.probability);
+    cost += probability < 1 ? rounding_cost / probability : assignment_->get_costs()[suspect.position];
+  }
+  return cost;
+}
+
 proto::SampledRows SiteJob::encode_page(std::span<const SampledRow> page) const {
   proto::SampledRows reply;
   std::vector<std::uint32_t> hashes(page.size());
   std::vector<Bfloat16> probabilities(page.size());
   std::vector<std::string> payloads((page.size() + kReadBlockRowCount - 1) / kReadBlockRowCount);
+  std::vector<double> unresolved_costs(payloads.size());
   const ModuloCodec codec(plan_.dimension, setup_.seed());
   const std::size_t encoded_size = ModuloCodec::get_row_size_bytes(plan_.dimension);
 
@@ -127,6 +163,7 @@ proto::SampledRows SiteJob::encode_page(std::span<const SampledRow> page) const 
     std::vector<std::uint64_t> row_indexes(end - begin);
     std::ranges::transform(page.subspan(begin, end - begin), row_indexes.begin(), &SampledRow::row_index);
     const Matrix rows = read_sorted_rows(row_indexes);
+    unresolved_costs[begin / kReadBlockRowCount] = estimate_unresolved_cost(page.subspan(begin, end - begin), rows);
     std::string& payload = payloads[begin / kReadBlockRowCount];
     for (std::size_t index = begin; index < end; ++index) {
       const std::span<const float> row = rows.get_row(index - begin);
@@ -154,6 +191,7 @@ proto::SampledRows SiteJob::encode_page(std::span<const SampledRow> page) const 
 
   for (const SampledRow& row : page) reply.add_cells(assignment_->get_cells()[row.position]);
   reply.mutable_row_hashes()->Assign(hashes.begin(), hashes.end());
+  reply.set_unresolved_cost(std::accumulate(unresolved_costs.begin(), unresolved_costs.end(), 0.0));
   reply.set_probabilities(view_bytes(probabilities));
   reply.mutable_payloads()->reserve(payloads.empty() ? 0 : payloads.size() * payloads.front().size());
   for (const std::string& payload : payloads) *reply.mutable_payloads() += payload;
@@ -162,6 +200,7 @@ proto::SampledRows SiteJob::encode_page(std::span<const SampledRow> page) const 
 
 std::string SiteJob::read_sample(const proto::SampleRequest& request) {
   if (!sample_) {
+    std::ignore = get_cells();
     rates_ = decode_rates(request.rates(), assignment_->get_seed_count());
     sample_ = sample_site(*assignment_, rates_, RandomStream{setup_.seed(), kSampleReservoir, site_key_});
   }

@@ -35,6 +35,8 @@ class SiteJob {
   [[nodiscard]] Matrix read_rows(std::span<const std::uint64_t> row_indexes) const;
   [[nodiscard]] std::string read_references(const proto::ReferenceRequest& request);
   [[nodiscard]] std::string read_sample(const proto::SampleRequest& request);
+  // `rows` has the values of `sample`. Requires cells_.
+  [[nodiscard]] double estimate_unresolved_cost(std::span<const SampledRow> sample, MatrixView rows) const;
   [[nodiscard]] proto::SampledRows encode_page(std::span<const SampledRow> page) const;
 
   SegmentStore& store_;

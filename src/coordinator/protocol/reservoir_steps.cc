@@ -15,6 +15,7 @@ namespace coreset {
 namespace {
 
 constexpr double kReservoirEqualShare = 0.5;
+constexpr double kMaxUnresolvedCostRatio = 0.5;
 constexpr const char* kStartedKey = "started";
 // What a relay reserves for one site call apart from its payloads.
 constexpr std::uint64_t kSiteCallBytes = compute_call_byte_bound(2 * kEnvelopeSizeBytes);
@@ -191,6 +192,10 @@ class ReservoirSteps {
           return call;
         });
     plan_coresets(totals, sample_sizes, payloads);
+    // If every row was sampled, its cost had no effect.
+    if (std::ranges::all_of(rates,
+                            [](const CellRate& cell) { return cell.rate == 0 || compute_probability(cell, 0) >= 1; }))
+      outcome_.unresolved_cost = 0;
     operation_.progress.finish_step("sample");
     operation_.progress.advance_fraction(0.1);
   }
@@ -206,6 +211,7 @@ class ReservoirSteps {
       std::ranges::transform(sampled_weights, summary.cell_weights(), sampled_weights.begin(), std::plus());
       row_counts.push_back(summary.row_count());
       outcome_.reservoir_row_count += summary.row_count();
+      outcome_.unresolved_cost += summary.unresolved_cost();
     }
     // Rescaling over all regions together matters: within one region it gives outliers their neighbors' counts.
     std::vector<double> factors(cell_count_);
@@ -241,6 +247,17 @@ class ReservoirSteps {
 ReservoirOutcome build_reservoirs(JobOperation& operation, const RegionClients& regions,
                                   std::span<const proto::RegionSetup> setups) {
   return ReservoirSteps(operation, regions, setups).run_steps();
+}
+
+void check_sketch_resolution(const ReservoirOutcome& outcome, const proto::JobSetup& job, double cost) {
+  const double value_scale = compute_value_scale(job.max_magnitude());
+  const double unresolved_cost = outcome.unresolved_cost / value_scale / value_scale;
+  check_argument(
+      unresolved_cost <= kMaxUnresolvedCostRatio * cost,
+      "cannot sample accurately: beside max_magnitude={:.3g}, sketches do not resolve the differences in other "
+      "columns (unresolved_cost={:.3g}, expected at most {:.3g}); remove fill values and ID columns, subtract "
+      "large offsets from the columns, or use --standardize",
+      job.max_magnitude(), unresolved_cost, kMaxUnresolvedCostRatio * cost);
 }
 
 }  // namespace coreset

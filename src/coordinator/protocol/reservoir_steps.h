@@ -11,6 +11,7 @@ namespace coreset {
 struct ReservoirOutcome {
   proto::SeedingStatistics seeding;
   std::uint64_t reservoir_row_count = 0;
+  double unresolved_cost = 0;  // See SampledRows.unresolved_cost.
   // One per region, already appended to its log.
   std::vector<proto::CoresetPlan> coreset_plans;
 };
@@ -19,5 +20,9 @@ struct ReservoirOutcome {
 // with at least one site, for each of `regions`, whose logs are empty.
 ReservoirOutcome build_reservoirs(JobOperation& operation, const RegionClients& regions,
                                   std::span<const proto::RegionSetup> setups);
+
+// Throws kInvalidArgument if the sketches' rounding errors were too large for the sample to determine `cost`, the
+// unscaled cost of the job's centers.
+void check_sketch_resolution(const ReservoirOutcome& outcome, const proto::JobSetup& job, double cost);
 
 }  // namespace coreset
