@@ -5,10 +5,9 @@
 #include <limits>
 
 #include "algorithm/row_transform.h"
+#include "algorithm/underflow.h"
 #include "base/hash.h"
 #include "base/matrix_operations.h"
-#include "base/parallel.h"
-#include "base/value_scale.h"
 #include "kernels/nearest_center.h"
 #include "site/row_scan.h"
 
@@ -18,37 +17,6 @@ namespace {
 // Each search prepares the centers again, which costs as much as searching for a few hundred rows.
 constexpr std::size_t kMinBatchRowCount = 8192;
 constexpr std::size_t kMaxBatchValueCount = std::size_t{8} << 20;
-constexpr std::size_t kExactSearchBlockRowCount = 1024;
-
-// Returns the squared distance, or a value of at least `max_cost` if it reaches that.
-double compute_float64_cost(std::span<const float> row, std::span<const float> center, double max_cost) {
-  double cost = 0;
-  for (std::size_t column = 0; column < row.size() && cost < max_cost; ++column) {
-    const double difference = double{row[column]} - center[column];
-    cost += difference * difference;
-  }
-  return cost;
-}
-
-// Returns the costs of `assignment`. A row whose cost underflowed is assigned again in float64.
-std::vector<double> resolve_underflows(MatrixView rows, MatrixView centers, Assignment& assignment) {
-  std::vector<double> costs(assignment.costs.begin(), assignment.costs.end());
-  const auto has_underflow = [&](double cost) { return cost < compute_min_resolved_cost(rows.dimension); };
-  if (std::ranges::none_of(costs, has_underflow)) return costs;
-  run_parallel_blocks(costs.size(), kExactSearchBlockRowCount, [&](std::size_t begin, std::size_t end) {
-    for (std::size_t row = begin; row < end; ++row) {
-      if (!has_underflow(costs[row]) || std::ranges::equal(rows.get_row(row), centers.get_row(assignment.labels[row])))
-        continue;
-      costs[row] = std::numeric_limits<double>::infinity();
-      for (std::uint32_t center = 0; center < centers.row_count; ++center) {
-        const double cost = compute_float64_cost(rows.get_row(row), centers.get_row(center), costs[row]);
-        if (cost < costs[row]) assignment.labels[row] = center;
-        costs[row] = std::min(costs[row], cost);
-      }
-    }
-  });
-  return costs;
-}
 
 // Fills `output`, apart from the IDs, and adds the rows to `summary`.
 void label_batch(MatrixView rows, std::span<const std::size_t> zero_rows, const LabelingTask& task, LabelBatch& output,

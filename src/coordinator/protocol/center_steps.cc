@@ -8,6 +8,7 @@
 #include "algorithm/cluster_moments.h"
 #include "algorithm/solver.h"
 #include "algorithm/spherical_kmeans.h"
+#include "algorithm/underflow.h"
 #include "base/matrix_operations.h"
 #include "base/value_scale.h"
 #include "coordinator/result_reader.h"
@@ -41,8 +42,9 @@ WeightedPoints load_coreset(JobOperation& operation, BlobReader& blobs, double v
 // Sets the cluster sizes and the cost, which is `cost_factor` times the sum of squared distances.
 void estimate_clusters(const WeightedPoints& coreset, MatrixView centers, double cost_factor,
                        proto::JobResult& result) {
-  const ClusterMoments moments =
-      compute_cluster_moments(coreset.points, coreset.weights, find_nearest_centers(coreset.points, centers), centers);
+  Assignment assignment = find_nearest_centers(coreset.points, centers);
+  resolve_underflows(coreset.points, centers, assignment);
+  const ClusterMoments moments = compute_cluster_moments(coreset.points, coreset.weights, assignment, centers);
   result.mutable_cluster_sizes()->Assign(moments.weights.begin(), moments.weights.end());
   result.set_estimated_cost(std::accumulate(moments.costs.begin(), moments.costs.end(), 0.0) * cost_factor);
 }

@@ -8,6 +8,7 @@
 #include "algorithm/coreset_selection.h"
 #include "algorithm/message_bounds.h"
 #include "algorithm/solver.h"
+#include "algorithm/underflow.h"
 #include "base/bytes.h"
 #include "base/hash.h"
 #include "base/message.h"
@@ -56,8 +57,9 @@ class SummarySteps {
       // The coreset is the reservoirs themselves, so there is nothing to refine, calibrate or compare.
       CoresetCandidate candidate{.weights = compute_solver_weights(0)};
       const MatrixView points = assembly_.get_points();
-      const ClusterMoments moments = compute_cluster_moments(
-          points, candidate.weights, NearestCenterTracker(points).assign(solution.means), solution.means);
+      Assignment assignment = NearestCenterTracker(points).assign(solution.means);
+      resolve_underflows(points, solution.means, assignment);
+      const ClusterMoments moments = compute_cluster_moments(points, candidate.weights, assignment, solution.means);
       normalize_weights(candidate.weights, static_cast<double>(job_.row_count()));
       return store_result(candidate, solution.means, moments.weights, moments.costs);
     }
