@@ -25,25 +25,44 @@ RoundTrip run_round_trip(const ModuloCodec& codec, std::span<const float> row, s
   return result;
 }
 
+// Encodes Gaussian rows around the origin and around 1e5, with the dither key `compute_key(row_index, row)`.
+void expect_reported_error(std::size_t dimension, const auto& compute_key) {
+  for (const float origin : {0.0F, 1e5F}) {
+    SCOPED_TRACE(fmt::format("dimension={} origin={}", dimension, origin));
+    const ModuloCodec codec(dimension, 1);
+    Matrix rows = generate_rows(RowKind::kGaussian, 20000 / dimension, dimension, 1);
+    for (float& value : rows.get_mutable_view().get_values()) value += origin;
+    const std::vector<float> reference(dimension, origin);
+    double error = 0;
+    double reported_error = 0;
+    for (std::size_t row = 0; row < rows.get_row_count(); ++row) {
+      const RoundTrip result =
+          run_round_trip(codec, rows.get_row(row), reference, dimension, compute_key(row, rows.get_row(row)));
+      ASSERT_TRUE(result.reported_error);
+      error += measure_squared_error(result.row, rows.get_row(row));
+      reported_error += *result.reported_error;
+    }
+    EXPECT_NEAR(error / reported_error, 1, 0.03);
+    EXPECT_NEAR(reported_error / (rows.get_row_count() * dimension), 1.0 / 48, 0.002);
+  }
+}
+
 TEST(ModuloCodecTest, ErrorMatchesTheReportedErrorAtAnyDistanceFromTheOrigin) {
   for (const std::size_t dimension : {1, 2, 3, 8, 13, 100, 256, 1025}) {
-    for (const float origin : {0.0F, 1e5F}) {
-      SCOPED_TRACE(fmt::format("dimension={} origin={}", dimension, origin));
-      const ModuloCodec codec(dimension, 1);
-      Matrix rows = generate_rows(RowKind::kGaussian, 20000 / dimension, dimension, 1);
-      for (float& value : rows.get_mutable_view().get_values()) value += origin;
-      const std::vector<float> reference(dimension, origin);
-      double error = 0;
-      double reported_error = 0;
-      for (std::size_t row = 0; row < rows.get_row_count(); ++row) {
-        const RoundTrip result = run_round_trip(codec, rows.get_row(row), reference, dimension, mix_bits(row));
-        ASSERT_TRUE(result.reported_error);
-        error += measure_squared_error(result.row, rows.get_row(row));
-        reported_error += *result.reported_error;
-      }
-      EXPECT_NEAR(error / reported_error, 1, 0.03);
-      EXPECT_NEAR(reported_error / (rows.get_row_count() * dimension), 1.0 / 48, 0.002);
-    }
+    expect_reported_error(dimension, [](std::size_t row_index, auto /*row*/) { return mix_bits(row_index); });
+  }
+}
+
+TEST(ModuloCodecTest, ErrorMatchesTheReportedErrorWithoutDither) {
+  for (const std::size_t dimension : {1, 2, 3, 8, 13, 100, 256, 1025}) {
+    expect_reported_error(dimension, [](std::size_t /*row_index*/, auto /*row*/) { return 0; });
+  }
+}
+
+// Sites use this key. With dimension=1, the rows at 1e5 have too few distinct values, and so keys, for the tolerance.
+TEST(ModuloCodecTest, ErrorMatchesTheReportedErrorWithTheRowChecksumAsKey) {
+  for (const std::size_t dimension : {2, 3, 8, 13, 33, 100, 256, 1025}) {
+    expect_reported_error(dimension, [](std::size_t /*row_index*/, auto row) { return compute_checksum(row); });
   }
 }
 
