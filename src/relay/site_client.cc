@@ -64,7 +64,7 @@ std::string SiteClient::exchange_bytes(SiteAccess& access, const std::string& st
     step_bytes_[step].sent += bytes.sent;
     step_bytes_[step].received += bytes.received + lost_bytes;
     committed_bytes_ = committed_bytes_ - reserved_bytes + bytes.sent + bytes.received + lost_bytes;
-    is_upper_bound_ |= lost_bytes > 0;
+    is_upper_bound_ |= is_count_upper_bound(bytes, lost_bytes);
   };
   try {
     std::string reply = transport_.call(site, request, {max_reply_bytes, stop_source_.get_token()}, bytes);

@@ -38,4 +38,9 @@ inline std::uint64_t bound_lost_bytes(const ByteCount& byte_count, std::uint64_t
   return may_have_replied ? std::min(unused_bytes, kMaxHandshakeReplyBytes) : 0;
 }
 
+// Whether a call's count may exceed what its link carried. A handshake that failed may not have reached the peer.
+inline bool is_count_upper_bound(const ByteCount& byte_count, std::uint64_t lost_bytes) {
+  return lost_bytes > 0 || (byte_count.request_state == RequestState::kUnsent && byte_count.sent > 0);
+}
+
 }  // namespace coreset

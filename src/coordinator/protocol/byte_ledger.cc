@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/message.h"
+#include "rpc/retry.h"
 
 namespace coreset {
 namespace {
@@ -206,7 +207,7 @@ std::uint64_t ByteLedger::settle_call(const ByteReservation& reservation, const 
   account.reserved_link_bytes -= reservation.link_bytes - reservation.payload_bytes;
   account.link_bytes += bytes.sent + bytes.received;
   add_link_bytes(links_, account, false, step, bytes);
-  is_upper_bound_ |= outcome.lost_bytes > 0;
+  is_upper_bound_ |= reply == nullptr && is_count_upper_bound(outcome.bytes, outcome.lost_bytes);
 
   if (is_current) {
     account.payloads.close_call(reservation.payload_bytes, received_payload_bytes, unanswered_payload_bytes);

@@ -101,6 +101,13 @@ TEST_F(ByteLedgerTest, AnsweredCallsAreCountedExactlyAndSurviveFlushAndRestart) 
   EXPECT_FALSE(get_progress().bytes_are_upper_bound());
 }
 
+TEST_F(ByteLedgerTest, FailedHandshakeMakesTheCountAnUpperBoundButARefusedConnectionDoesNot) {
+  ledger_->settle_call(reserve_site_bytes(0), "pin", {});
+  EXPECT_FALSE(get_progress().bytes_are_upper_bound());
+  ledger_->settle_call(reserve_site_bytes(0), "pin", {.bytes = {.sent = 173}});
+  EXPECT_TRUE(get_progress().bytes_are_upper_bound());
+}
+
 TEST_F(ByteLedgerTest, ReservationOpenAtCrashStaysCharged) {
   open_session(1);
   std::ignore = ledger_->reserve_bytes("remote", {.link_bytes = 2 * kMegabyte, .site_bytes = 30 * kMegabyte});
