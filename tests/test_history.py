@@ -10,17 +10,19 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from history.accuracy import check_accuracy, measure_accuracy
 from history.analytics import RowTransform, check_assignment, check_drift
 from history.api import ApiClient, Response, wait_until
 from history.faults import DiskFaultDriver
 from history.ingest_client import IngestClient, try_ingest
 from history.job_client import JobClient
-from history.labels import Labels, audit_labels
+from history.labels import Labels
 from history.local_cluster import LocalCluster
 from history.local_run import RunOptions, record_local_run
-from history.model import Model
+from history.model import Job, Model
 from history.operations import HistoryWriter
 from history.rules import check_history
+from history.site_audit import audit_site
 from history.verdict import check_directory, read_model
 from history.workload import Batch, Workload, write_workload
 
@@ -49,32 +51,33 @@ def test_history_under_faults_keeps_every_promise(tmp_path, options):
 class Scenario:
     """A loaded cluster without random faults."""
 
-    def __init__(self, directory, cluster):
+    def __init__(self, directory, cluster, workload):
         self.directory = directory
         self.cluster = cluster
-        write_workload(WORKLOAD, directory / "workload.json")
+        self.workload = workload
+        write_workload(workload, directory / "workload.json")
         self.history = HistoryWriter(directory / "jobs.history")
         self.ingest_clients = [
-            IngestClient(WORKLOAD, cluster.config_path, site, HistoryWriter(directory / f"site-{index}.history"))
+            IngestClient(workload, cluster.config_path, site, HistoryWriter(directory / f"site-{index}.history"))
             for index, site in enumerate(SITES)
         ]
         for client in self.ingest_clients:
             client.load_datasets()
 
     def make_job_client(self, api_type=ApiClient, name="client"):
-        return JobClient(WORKLOAD, api_type(self.cluster.config_path), name, self.history)
+        return JobClient(self.workload, api_type(self.cluster.config_path), name, self.history)
 
     def find_violated_rules(self, api_type=ApiClient):
         self.make_job_client(api_type).audit_jobs()
         for site in SITES:
-            audit_labels(self.cluster.config_path, site, self.history)
+            audit_site(self.cluster.config_path, site, self.history)
         return {violation.rule for violation in check_directory(self.directory).violations}
 
 
 @contextmanager
-def open_scenario(directory):
-    with LocalCluster(directory / "cluster", SITES, ["--threads", 1]) as cluster:
-        yield Scenario(directory, cluster)
+def open_scenario(directory, workload=WORKLOAD, options=()):
+    with LocalCluster(directory / "cluster", SITES, ["--threads", 1, *options]) as cluster:
+        yield Scenario(directory, cluster, workload)
 
 
 @pytest.fixture
@@ -93,6 +96,40 @@ def test_job_after_disk_fault_matches_fault_free_run(scenario, action, should_ac
     client.finish_job(client.submit_job(PARAMETERS))
     assert scenario.find_violated_rules() == set()
     assert all(job.get_results() for job in read_model(scenario.directory).jobs.values())
+
+
+@pytest.mark.parametrize(
+    ("node", "step"), [("west/c", "sample"), ("west-relay-0", "coreset"), ("coordinator-0", "coreset")]
+)
+def test_encoded_job_with_a_crash_during_a_transfer_matches_fault_free_run(tmp_path, node, step):
+    workload = replace(WORKLOAD, datasets=["irregular"])
+    # The delay makes each step last many polls.
+    with open_scenario(tmp_path, workload, ["--link-mbit", 2, "--link-rtt-ms", 300]) as scenario:
+        client, api = scenario.make_job_client(), ApiClient(scenario.cluster.config_path)
+        job_id = client.submit_job(PARAMETERS | {"dataset": "irregular", "k": 20})
+
+        def has_started_step():
+            return step in [item["step"] for item in api.call("GET", f"/v1/jobs/{job_id}").parse_json()["steps"]]
+
+        wait_until(has_started_step, f"step={step}")
+        scenario.cluster.restart_node(node)
+        client.finish_job(job_id)
+        client.audit_jobs()
+    verdict = check_directory(tmp_path)
+    assert verdict.violations == []
+    assert verdict.summary["done_encoded_count"] == 1
+
+
+@pytest.mark.parametrize(
+    ("weight_factor", "center_offset", "estimate_factor", "expected_rules"),
+    [(1, 0, 1, set()), (1.06, 0, 1, {"cost_error"}), (1, 0, 1.06, {"cost_error"}), (1, 0.15, 1, {"center_quality"})],
+)
+def test_checker_finds_inaccurate_result(weight_factor, center_offset, estimate_factor, expected_rules):
+    rows, centers = np.array([[-1.0], [1.0], [99.0], [101.0]]), np.array([[0.0], [100.0]])
+    job = Job("job", None, PARAMETERS | {"k": 2})
+    arrays = (rows, np.full(4, weight_factor), centers + center_offset)
+    accuracy = measure_accuracy(job, {"estimated_cost": 4 * estimate_factor}, rows, centers, arrays)
+    assert {violation.rule for violation in check_accuracy(job, accuracy)} == expected_rules
 
 
 def test_rerun_of_a_version_that_site_accept_gave_up_is_refused(scenario):
@@ -154,7 +191,8 @@ def make_concealing_api(scenario, should_rescale_weights):
             if "parameters" in document:
                 document["parameters"]["excluded_sites"] = []
             if "versions" in document:
-                document.update(versions=versions, point_count=row_count)
+                sizes = [size * row_count / document["point_count"] for size in document["cluster_sizes"]]
+                document.update(versions=versions, point_count=row_count, cluster_sizes=sizes)
 
         def edit_weights(self, weights):
             return weights * (row_count / weights.sum()) if should_rescale_weights else weights
@@ -213,18 +251,22 @@ def test_checker_finds_done_that_was_not_durable(scenario):
     shutil.rmtree(cluster.directory)
     (scenario.directory / "snapshot").rename(cluster.directory)
     cluster.start()
-    assert scenario.find_violated_rules() == {"job_durable"}
+    assert scenario.find_violated_rules() == {"job_durable", "done_retained"}
 
 
 @pytest.fixture(scope="module")
 def valid_history_directory(tmp_path_factory):
     with open_scenario(tmp_path_factory.mktemp("history")) as scenario:
         client = scenario.make_job_client()
-        client.run_metered_job(lambda: scenario.cluster.get_status()["bytes"])
+        client.run_metered_job(scenario.cluster.get_status)
         job_id = client.submit_job(PARAMETERS, should_repeat=True)
         client.finish_job(job_id)
         scenario.ingest_clients[0].ingest_new_batch("tiny", is_replace=False)
-        client.finish_job(client.submit_job(PARAMETERS | {"warm_start_job_id": job_id}))
+        warm_job_id = client.submit_job(PARAMETERS | {"warm_start_job_id": job_id})
+        client.finish_job(warm_job_id)
+        dependent_job_id = client.submit_derived_job("assign", warm_job_id, {"site_timeout_seconds": 60})
+        client.delete_job(warm_job_id)
+        client.finish_job(dependent_job_id)
         client.finish_job(client.submit_derived_job("recluster", job_id, {"k": 2, "seed": 1}))
         client.finish_job(client.submit_derived_job("assign", job_id, {"site_timeout_seconds": 60}))
         client.finish_job(client.submit_job({}, original_job_id=job_id))
@@ -253,6 +295,24 @@ def get_last_result(model, kind):
     return model.get_operations(kind)[-1].result
 
 
+def miscount_metered_bytes(model, key, excess_bytes, is_read_late=False):
+    """Makes the report exceed the emulator's count by `excess_bytes`."""
+    meter = model.get_operations("meter")[-1]
+    report = model.jobs[meter.result["job_id"]].get_results()[0]["report"]
+    meter.end = report["finish_unix_ms"] / 1000 + (10 if is_read_late else 0)
+    meter.result["bytes"] = report["bytes"] | {key: report["bytes"][key] - excess_bytes}
+
+
+def swap_last_sequences(model):
+    first, second = (job.submit.result["body"] for job in list(model.jobs.values())[-2:])
+    first["sequence"], second["sequence"] = second["sequence"], first["sequence"]
+
+
+def overlap_all_jobs(model):
+    for status in model.get_operations("status"):
+        status.result["body"].update(start_unix_ms=1, finish_unix_ms=2)
+
+
 def refuse_last_job(model):
     job = list(model.jobs.values())[-1]
     model.operations = [operation for operation in model.operations if operation not in job.fetches]
@@ -271,6 +331,18 @@ def refuse_last_job(model):
         (lambda model: get_last_result(model, "status")["body"].update(state="running"), "state_order"),
         (lambda model: get_last_result(model, "status")["body"]["bytes"].update(total=2**40), "byte_budget"),
         (lambda model: get_last_result(model, "meter")["bytes"].update(total=2**40), "byte_count"),
+        (lambda model: miscount_metered_bytes(model, "total", -1), "byte_count"),
+        (lambda model: miscount_metered_bytes(model, "total", 1), "byte_count"),
+        (lambda model: miscount_metered_bytes(model, "cross_region", -2049, is_read_late=True), "byte_count"),
+        (swap_last_sequences, "job_order"),
+        (overlap_all_jobs, "job_limit"),
+        (lambda model: get_last_result(model, "request_after_delete").update(status=200), "deleted"),
+        (lambda model: get_last_result(model, "inventory").update(pin_count=100), "released"),
+        (lambda model: get_last_result(model, "inventory").update(label_file_count=1), "done_retained"),
+        (
+            lambda model: list(model.jobs.values())[-1].get_results()[0]["report"].update(zero_vector_count=1),
+            "zero_vectors",
+        ),
         (lambda model: get_last_result(model, "fetch").update(digests={}), "result_durable"),
         (lambda model: list(model.jobs.values())[-1].get_results()[0].update(digests={}), "rerun_identical"),
         (lambda model: get_last_result(model, "export").pop("digest"), "labels_durable"),
@@ -297,10 +369,10 @@ def test_checker_finds_edited_history(valid_history_directory, edit_history, exp
     ],
 )
 def test_checker_finds_wrong_assignment(labels, distances, report, expected_rules):
-    report = {"versions": [{"site": "a", "row_count": 3}], "cluster_sizes": [2, 1], "exact_cost": 5} | report
+    report = {"cluster_sizes": [2, 1], "exact_cost": 5} | report
     rows, centers = np.array([[0.0], [1.0], [8.0]]), np.array([[0.0], [10.0]])
-    site_labels = {"a": Labels(np.arange(3), np.array(labels), np.array(distances))}
-    violations = check_assignment(RowTransform.fit(rows, {}), report, rows, centers, site_labels)
+    exported = Labels(np.arange(3), np.array(labels), np.array(distances))
+    violations = check_assignment(RowTransform.fit(rows, {}), report, rows, np.arange(3), centers, exported)
     assert {violation.rule for violation in violations} == expected_rules
 
 

@@ -9,9 +9,9 @@ from pathlib import Path
 from history.api import ApiClient
 from history.ingest_client import IngestClient
 from history.job_client import JobClient
-from history.labels import audit_labels
 from history.local_run import RunOptions, record_local_run
 from history.operations import HistoryWriter
+from history.site_audit import audit_site
 from history.verdict import check_directory
 from history.workload import read_workload
 
@@ -33,7 +33,7 @@ def parse_arguments() -> argparse.Namespace:
     jobs = commands.add_parser("jobs", help="run jobs on a running cluster, one at a time")
     jobs.add_argument("--name", required=True, help="unique among the job clients of a run")
     audit = commands.add_parser("audit", help="read every job again, after the clients and the faults have ended")
-    audit.add_argument("--site", help="export this site's labels instead; run it on the site's host")
+    audit.add_argument("--site", help="audit this site's labels and pins instead; run it on the site's host")
     check = commands.add_parser("check", help="check the histories in and below a directory")
     for command in (ingest, jobs, audit):
         command.add_argument("--config", type=Path, required=True, help="the cluster's TOML file")
@@ -54,7 +54,7 @@ def run_client(arguments: argparse.Namespace) -> None:
         return
     if arguments.command == "audit" and arguments.site:
         history = HistoryWriter(arguments.directory / f"labels-{workload.sites.index(arguments.site)}.history")
-        audit_labels(arguments.config, arguments.site, history)
+        audit_site(arguments.config, arguments.site, history)
         return
     name = arguments.name if arguments.command == "jobs" else "audit"
     history = HistoryWriter(arguments.directory / f"{name}.history")

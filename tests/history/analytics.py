@@ -1,6 +1,6 @@
 """Recomputes what docs/analytics.md promises with NumPy, in float64."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Self
 
@@ -28,12 +28,18 @@ class RowTransform:
     def fit(cls, rows: Matrix, parameters: Json) -> Self:
         is_cosine = parameters.get("metric") == "cosine"
         if parameters.get("standardize"):
-            return cls(rows.mean(axis=0), rows.std(axis=0), is_cosine)
+            deviations = rows.std(axis=0)
+            return cls(rows.mean(axis=0), np.where(deviations > 0, deviations, 1), is_cosine)
         return cls(None, None, is_cosine)
 
+    def standardize_rows(self, rows: Matrix) -> Matrix:
+        return rows if self.mean is None or self.scale is None else (rows - self.mean) / self.scale
+
+    def find_usable_rows(self, rows: Matrix) -> NDArray[np.bool_]:
+        return np.asarray(self.standardize_rows(rows).any(axis=1) | (not self.is_cosine))
+
     def apply(self, rows: Matrix) -> Matrix:
-        if self.mean is not None and self.scale is not None:
-            rows = (rows - self.mean) / self.scale
+        rows = self.standardize_rows(rows)
         return rows / np.linalg.norm(rows, axis=1, keepdims=True) if self.is_cosine else rows
 
     def convert_to_distances(self, squared_distances: Matrix) -> Matrix:
@@ -60,14 +66,17 @@ def check_transform(transform: RowTransform, report: Json, centers: Matrix) -> I
 
 
 def check_assignment(
-    transform: RowTransform, report: Json, rows: Matrix, centers: Matrix, site_labels: Mapping[str, Labels]
+    transform: RowTransform, report: Json, rows: Matrix, ids: NDArray[np.int64], centers: Matrix, exported: Labels
 ) -> Iterator[Violation]:
-    """`rows` are transformed, and concatenated in the order of `site_labels`."""
-    for record in report["versions"]:
-        if not np.array_equal(site_labels[record["site"]].ids, np.arange(record["row_count"])):
-            yield Violation("labels_exact", f"site={record['site']}: expected the IDs 0 to {record['row_count'] - 1}")
-            return
-    labels = np.concatenate([site.labels for site in site_labels.values()])
+    """`rows` are not transformed. They, `ids` and `exported` cover all sites, in the same order."""
+    if not np.array_equal(exported.ids, ids):
+        yield Violation("labels_exact", f"ids={exported.ids}, expected {ids}")
+        return
+    is_usable = transform.find_usable_rows(rows)
+    if not (np.array_equal(exported.labels == -1, ~is_usable) and np.isnan(exported.distances[~is_usable]).all()):
+        yield Violation("labels_exact", "expected label=-1 and distance=NaN for exactly the skipped zero vectors")
+        return
+    rows, labels = transform.apply(rows[is_usable]), exported.labels[is_usable]
     squared_distances = compute_squared_distances(rows, centers)
     minimums = squared_distances.min(axis=1)
     is_transformed = transform.is_cosine or transform.mean is not None
@@ -76,7 +85,7 @@ def check_assignment(
         mismatch_count = np.count_nonzero(labels != squared_distances.argmin(axis=1))
         yield Violation("labels_exact", f"row_count={mismatch_count} rows lack the label of their nearest center")
     distances = transform.convert_to_distances(minimums)
-    if not is_close(np.concatenate([site.distances for site in site_labels.values()]), distances):
+    if not is_close(exported.distances[is_usable], distances):
         yield Violation("labels_exact", "the exported distances differ from those to the nearest centers")
     if report["cluster_sizes"] != (sizes := np.bincount(labels, minlength=len(centers)).tolist()):
         yield Violation("assign_totals", f"cluster_sizes={report['cluster_sizes']}, expected {sizes}")

@@ -5,7 +5,7 @@ import shutil
 import signal
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import numpy as np
@@ -18,10 +18,22 @@ from history.postgresql import PostgresqlServer
 
 MAX_FAULT_SECONDS = 4.0
 ROWS_HEADER_BYTES = 4096
+SHORT_STEPS = ("count", "sample", "check", "assign")
+THROTTLE_PERIOD_SECONDS = 0.1
+
+
+def throttle_process(process_id: int, duty_cycle: float, should_stop: Callable[[], bool]) -> None:
+    """Lets the process run for the fraction `duty_cycle` of each period."""
+    with suppress(ProcessLookupError):  # The check of unexpected exits reports a node that crashed by itself.
+        while not should_stop():
+            os.kill(process_id, signal.SIGSTOP)
+            time.sleep((1 - duty_cycle) * THROTTLE_PERIOD_SECONDS)
+            os.kill(process_id, signal.SIGCONT)
+            time.sleep(duty_cycle * THROTTLE_PERIOD_SECONDS)
 
 
 class ProcessFaultDriver:
-    """Kills and pauses nodes, cuts and stalls links, and crashes the database. Several drivers may share a cluster."""
+    """Kills, pauses and throttles nodes, cuts and stalls links, and crashes the database."""
 
     def __init__(
         self,
@@ -50,8 +62,23 @@ class ProcessFaultDriver:
                 actions = ["kill", "pause", *(["crash_database"] if self._database else [])]
                 self.fail_leader(str(self._random.choice(actions)), seconds)
             else:
-                actions = ["cut", "stalled", *([] if role == "region" else ["kill", "kill", "pause"])]
+                actions = ["cut", "stalled", *([] if role == "region" else ["kill", "kill", "pause", "throttle"])]
                 self._fail_target(role, target, str(self._random.choice(actions)), seconds)
+
+    def run_at_short_steps(self, should_stop: Callable[[], bool], interval_seconds: float) -> None:
+        """Kills a site or relay when a job is seen in a step that faults at random times rarely reach."""
+        while not should_stop():
+            time.sleep(self._random.uniform(0, 2 * interval_seconds))
+            role = str(self._random.choice(["site", "relay"]))
+            target = str(self._random.choice(self._targets[role]))
+            while not (should_stop() or self._has_job_in_short_step()):
+                time.sleep(0.02)
+            self._fail_target(role, target, "kill", 0)
+
+    def _has_job_in_short_step(self) -> bool:
+        jobs = self._api.call("GET", "/v1/jobs?limit=8").parse_json()["jobs"]
+        steps = [step for job in jobs if job["state"] == "running" for step in job["steps"]]
+        return any(step["step"] in SHORT_STEPS and step["end_seconds"] is None for step in steps)
 
     def fail_leader(self, action: str, seconds: float) -> None:
         """Records `takeover_seconds`, the time from the signal until a coordinator is ready, if there is a standby."""
@@ -88,6 +115,9 @@ class ProcessFaultDriver:
                 cluster.send_signal(target, signal.SIGSTOP)
                 time.sleep(seconds)
                 cluster.send_signal(target, signal.SIGCONT)
+            elif action == "throttle":
+                deadline = time.monotonic() + seconds
+                throttle_process(cluster.get_process_id(target), 0.1, lambda: time.monotonic() > deadline)
             else:
                 target_kind = "region" if role == "region" else "node"
                 cluster.set_link_state(target_kind, target, action)

@@ -4,6 +4,7 @@ import hashlib
 import io
 import math
 import time
+from collections import Counter
 from collections.abc import Callable
 from http import HTTPStatus
 
@@ -14,11 +15,22 @@ from history.operations import HistoryWriter, Json
 from history.workload import DATASETS, Workload
 
 SHORT_SITE_TIMEOUT_SECONDS = 1
+TRANSFORM_KEYS = ("standardize", "metric", "skip_zero_vectors")
 ACTION_PROBABILITIES = {"cluster": 0.35, "warm_start": 0.18, "assign": 0.25, "recluster": 0.07, "rerun": 0.15}
 
 
 def compute_digests(files: dict[str, bytes]) -> dict[str, str]:
     return {name: hashlib.sha256(content).hexdigest() for name, content in files.items()}
+
+
+def count_connections(cluster_status: Json) -> dict[str, int]:
+    """Counts, per byte counter, one connection to each relay and one from each relay to each site of its region."""
+    counts = {"total": 0, "cross_region": 0}
+    for region in cluster_status["regions"]:
+        roles = Counter(node["role"] for node in cluster_status["nodes"] if node["region"] == region["name"])
+        counts["total"] += roles["relay"] * (1 + roles["site"])
+        counts["cross_region"] += 0 if region["is_local"] else roles["relay"]
+    return counts
 
 
 class JobClient:
@@ -32,30 +44,37 @@ class JobClient:
         self._random = workload.make_random("jobs", name)
         self._key_count = 0
         self._done_jobs: list[Json] = []
+        self._parent_job: Json | None = None  # The done job on which the last random job builds.
+        self._submissions: dict[str, tuple[str, Json]] = {}  # Path and body, by job ID.
 
     def run_random_job(self) -> None:
         random = self._random
-        repeat_draw, cancel_draw, fetch_draw, delay_draw = random.random(4)
+        repeat_draw, cancel_draw, fetch_draw, delay_draw, delete_draw = random.random(5)
         job_id = self._submit_random_job(should_repeat=repeat_draw < 0.3)
         if job_id is None:
             return
+        if self._parent_job and delete_draw < 0.2:  # While its dependent job is unfinished.
+            self.delete_job(self._parent_job["job_id"])
         if fetch_draw < 0.2:
             self.fetch_result(job_id)
         if cancel_draw < 0.15:
             time.sleep(3 * delay_draw**2)
             self._call("cancel", "POST", f"/v1/jobs/{job_id}/cancel", job_id=job_id)
         self.finish_job(job_id)
+        if delete_draw > 0.93:
+            self.delete_job(job_id)
 
-    def run_metered_job(self, get_emulator_bytes: Callable[[], Json]) -> None:
+    def run_metered_job(self, get_cluster_status: Callable[[], Json]) -> None:
         """Records the emulator's byte counts around one job. No other job may run."""
         with self._history.record_operation("meter") as result:
-            before = get_emulator_bytes()
+            before = get_cluster_status()
             job_id = self._submit_random_job(should_repeat=False)
             assert job_id
             self._wait_for_job(job_id, lambda job: job["state"] in FINAL_STATES)
             result |= {
                 "job_id": job_id,
-                "bytes": {key: count - before[key] for key, count in get_emulator_bytes().items()},
+                "bytes": {key: count - before["bytes"][key] for key, count in get_cluster_status()["bytes"].items()},
+                "connection_counts": count_connections(before),
             }
         self.finish_job(job_id)
         self._wait_for_job(job_id, lambda job: job["is_released"])
@@ -64,15 +83,16 @@ class JobClient:
         """Any done job may be the source of the new one, whatever its kind."""
         random = self._random
         action = random.choice(list(ACTION_PROBABILITIES), p=list(ACTION_PROBABILITIES.values()))
+        self._parent_job = None
         if action == "cluster" or not self._done_jobs:
             return self.submit_job(self.draw_parameters(), should_repeat=should_repeat)
-        source = self._done_jobs[random.integers(len(self._done_jobs))]
+        source = self._parent_job = self._done_jobs[random.integers(len(self._done_jobs))]
         source_k = source["parameters"]["k"]
         parameters = self.draw_parameters(source["parameters"]["dataset"])
         if action == "rerun":
             return self.submit_job({}, original_job_id=source["job_id"])
         if action == "warm_start":
-            parameters |= {key: source["parameters"][key] for key in ("standardize", "metric")}
+            parameters |= {key: source["parameters"][key] for key in TRANSFORM_KEYS}
             parameters |= {"k": max(parameters["k"], source_k), "warm_start_job_id": source["job_id"]}
             return self.submit_job(parameters, should_repeat=should_repeat)
         if action == "assign":
@@ -85,15 +105,17 @@ class JobClient:
         random = self._random
         dataset = dataset or str(random.choice(self._workload.datasets))
         timeouts = [self._workload.site_timeout_seconds, SHORT_SITE_TIMEOUT_SECONDS]
+        is_cosine = random.random() < 0.2
         return {
             "dataset": dataset,
             "k": DATASETS[dataset].k - int(random.integers(3)),
-            "epsilon": float(random.choice([0.05, 0.1])),
+            "epsilon": float(random.choice(DATASETS[dataset].epsilons)),
             "seed": int(random.integers(2**31)),
             "excluded_sites": [str(random.choice(self._workload.sites))] if random.random() < 0.15 else [],
             "site_timeout_seconds": int(random.choice(timeouts, p=[0.88, 0.12])),
             "standardize": random.random() < 0.2,
-            "metric": "cosine" if random.random() < 0.2 else "euclidean",
+            "metric": "cosine" if is_cosine else "euclidean",
+            "skip_zero_vectors": is_cosine and random.random() < 0.7,
         }
 
     def submit_job(
@@ -116,6 +138,8 @@ class JobClient:
         self._key_count += 1
         body = parameters | {"idempotency_key": f"{self._name}-{self._key_count}"}
         job_id: str | None = self._call("submit", "POST", path, body, **arguments).get("job_id")
+        if job_id:
+            self._submissions[job_id] = (path, body)
         if job_id and should_repeat:
             self._call("submit", "POST", path, body, **arguments)
             changed_key = "seed" if "seed" in body else "site_timeout_seconds"
@@ -131,6 +155,18 @@ class JobClient:
         if status.get("state") == "done":
             self.fetch_result(job_id)
             self._done_jobs.append(status)
+        elif "state" in status:
+            for action, body in (("assign", {}), ("recluster", {"k": 1}), ("rerun", {})):
+                self._call("submit_without_source", "POST", f"/v1/jobs/{job_id}/{action}", body, job_id=job_id)
+
+    def delete_job(self, job_id: str) -> None:
+        """Deletes a job that this client submitted and finished, and then requests it in every way."""
+        self._done_jobs = [job for job in self._done_jobs if job["job_id"] != job_id]
+        path = f"/v1/jobs/{job_id}"
+        self._call("delete", "DELETE", path, job_id=job_id)
+        for method, suffix in (("GET", ""), ("GET", "/report.json"), ("POST", "/rerun"), ("POST", "/assign")):
+            self._call("request_after_delete", method, path + suffix, job_id=job_id)
+        self._call("conflicting_submit", "POST", *self._submissions[job_id])
 
     def fetch_result(self, job_id: str) -> None:
         with self._history.record_operation("fetch", job_id=job_id) as result:

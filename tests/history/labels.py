@@ -2,15 +2,16 @@
 
 import hashlib
 import tempfile
-from dataclasses import dataclass
+from collections.abc import Collection
+from dataclasses import dataclass, fields
 from pathlib import Path
+from typing import Self
 
 import numpy as np
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
-from history.api import ApiClient
-from history.operations import HistoryWriter, Json
+from history.operations import Json
 from history.programs import try_command
 
 
@@ -19,6 +20,10 @@ class Labels:
     ids: NDArray[np.int64]
     labels: NDArray[np.int64]
     distances: NDArray[np.float32]
+
+    @classmethod
+    def concatenate(cls, parts: Collection[Self]) -> Self:
+        return cls(*(np.concatenate([getattr(part, field.name) for part in parts]) for field in fields(cls)))
 
     def compute_digest(self) -> str:
         return hashlib.sha256(self.ids.tobytes() + self.labels.tobytes() + self.distances.tobytes()).hexdigest()
@@ -33,12 +38,3 @@ def try_export_labels(config_path: Path, job_id: str, site: str) -> tuple[Json, 
             return result, None
         table = pq.ParquetFile(path).read(use_threads=False)
         return result, Labels(*(table[name].to_numpy() for name in ("id", "label", "distance")))
-
-
-def audit_labels(config_path: Path, site: str, history: HistoryWriter) -> None:
-    """Tries to export every `assign` job, done or not. Run it after all faults have ended."""
-    for job in ApiClient(config_path).list_jobs():
-        if job["kind"] == "assign":
-            with history.record_operation("export", job_id=job["job_id"], site=site) as result:
-                command_result, labels = try_export_labels(config_path, job["job_id"], site)
-                result |= command_result | ({"digest": labels.compute_digest()} if labels else {})

@@ -25,12 +25,14 @@ class LocalCluster:
         sites: Sequence[str],
         options: Sequence[object] = (),
         limits: Mapping[str, int] | None = None,
+        environment: Mapping[str, str] | None = None,
     ) -> None:
         self.directory = directory
         self.config_path = directory / "cluster.toml"
         # A fault holds its target's lock, so that it cannot undo a concurrent fault.
         self.target_locks: defaultdict[str, threading.Lock] = defaultdict(threading.Lock)
         self._limits = limits or {}
+        self._environment = {**os.environ, **(environment or {})}
         layout_directory = directory.with_name(f"{directory.name}-layout")
         for site in sites:
             (layout_directory / site).mkdir(parents=True, exist_ok=True)
@@ -53,7 +55,7 @@ class LocalCluster:
         self.stop()
 
     def start(self) -> None:
-        self._process = subprocess.Popen(self._command, stdout=subprocess.PIPE)
+        self._process = subprocess.Popen(self._command, stdout=subprocess.PIPE, env=self._environment)
         assert self._process.stdout
         if not self._process.stdout.readline():
             raise RuntimeError(f"{self._command}: exit_status={self._process.wait()} before the cluster was ready")
@@ -72,9 +74,13 @@ class LocalCluster:
     def get_store_directory(self, site: str) -> Path:
         return Path(self.get_node(site)["directory"])
 
+    def get_process_id(self, name: str) -> int:
+        process_id: int = wait_until(lambda: self.get_node(name)["process_id"], f"a process of node={name}")
+        return process_id
+
     def send_signal(self, name: str, signal_number: signal.Signals) -> int:
         """Returns the ID of the process that received the signal."""
-        process_id: int = wait_until(lambda: self.get_node(name)["process_id"], f"a process of node={name}")
+        process_id = self.get_process_id(name)
         with suppress(ProcessLookupError):  # The check of unexpected exits reports a node that crashed by itself.
             os.kill(process_id, signal_number)
         return process_id

@@ -10,15 +10,15 @@ from history.api import ApiClient
 from history.faults import DiskFaultDriver, ProcessFaultDriver
 from history.ingest_client import IngestClient
 from history.job_client import JobClient
-from history.labels import audit_labels
 from history.local_cluster import LocalCluster
 from history.operations import HistoryWriter
 from history.postgresql import PostgresqlServer
+from history.site_audit import audit_site
 from history.workload import DATASETS, Workload, write_workload
 
 # On these links a `large` job takes a few seconds, so faults reach every step. Some outlast the progress timeout.
 CLUSTER_OPTIONS = "--relays-per-region 2 --threads 2 --link-mbit 2 --link-rtt-ms 40 --progress-timeout-seconds 2"
-FAULT_DRIVER_COUNT = 3
+FAULT_DRIVER_COUNT = 4  # The last one waits for short steps.
 
 
 @dataclass(frozen=True)
@@ -56,7 +56,7 @@ def record_local_run(options: RunOptions, output_directory: Path) -> None:
             database.start()
         JobClient(workload, ApiClient(cluster.config_path), "audit", history).audit_jobs()
         with ThreadPoolExecutor(4) as executor:
-            list(executor.map(lambda site: audit_labels(cluster.config_path, site, history), sites))
+            list(executor.map(lambda site: audit_site(cluster.config_path, site, history), sites))
 
 
 def run_clients(
@@ -72,7 +72,7 @@ def run_clients(
         client = JobClient(workload, ApiClient(cluster.config_path), f"client-{index}", history)
         for _ in range(index, options.job_count, options.client_count):
             if options.client_count == 1:
-                client.run_metered_job(lambda: cluster.get_status()["bytes"])
+                client.run_metered_job(cluster.get_status)
             else:
                 client.run_random_job()
 
@@ -89,7 +89,8 @@ def run_clients(
                 background_tasks.append(executor.submit(client.run, stop_event.is_set, disk_driver.inject_random_fault))
             for index in range(FAULT_DRIVER_COUNT):
                 driver = ProcessFaultDriver(cluster, database, history, workload.make_random("faults", index))
-                background_tasks.append(executor.submit(driver.run, stop_event.is_set, options.fault_interval_seconds))
+                run = driver.run_at_short_steps if index == FAULT_DRIVER_COUNT - 1 else driver.run
+                background_tasks.append(executor.submit(run, stop_event.is_set, options.fault_interval_seconds))
             list(executor.map(run_job_client, range(options.client_count)))
         finally:
             stop_event.set()

@@ -2,6 +2,7 @@
 
 import math
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from http import HTTPStatus
 
@@ -39,10 +40,14 @@ class Job:
     source_job_id: str | None = None  # Of an `assign` or `recluster` job, and of its reruns.
     observations: list[Operation] = field(default_factory=list)  # Operations that returned the job's status.
     fetches: list[Operation] = field(default_factory=list)
+    deletion: Operation | None = None
 
     def get_parent_job_id(self) -> str | None:
         """Returns the job whose version list this one inherits."""
         return self.submit.arguments["original_job_id"] or self.source_job_id
+
+    def get_sequence(self) -> int:
+        return int(self.submit.result["body"]["sequence"])
 
     def get_final_observation(self) -> Operation | None:
         finals = [status for status in self.observations if status.result["body"]["state"] in FINAL_STATES]
@@ -66,9 +71,17 @@ class Model:
         )
         self._add_versions()
         self._add_jobs()
+        for deletion in self.get_operations("delete"):
+            self.jobs[deletion.arguments["job_id"]].deletion = deletion
 
     def get_operations(self, *kinds: str) -> list[Operation]:
         return [operation for operation in self.operations if operation.kind in kinds]
+
+    def list_ancestors(self, job: Job) -> Iterator[Job]:
+        """Yields the job that this one reruns, assigns, reclusters or warm-starts from, then that job's, and so on."""
+        while job_id := job.get_parent_job_id() or job.parameters.get("warm_start_job_id"):
+            job = self.jobs[job_id]
+            yield job
 
     def get_label_exports(self, job: Job) -> dict[str, Json]:
         """Returns the result of each site's last `export-labels` for the job."""

@@ -1,21 +1,16 @@
-"""The rules that need the rows: identity with a fault-free run, the analytics, and the coreset's cost error."""
+"""The rules that need the rows: identity with a fault-free run, the encodings, the analytics and the accuracy."""
 
 import io
 from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
 import numpy as np
 
-from history.analytics import (
-    Matrix,
-    RowTransform,
-    check_assignment,
-    check_drift,
-    check_transform,
-    compute_squared_distances,
-)
+from history.accuracy import Accuracy, check_accuracy, measure_accuracy
+from history.analytics import Matrix, RowTransform, check_assignment, check_drift, check_transform
 from history.api import ARRAY_NAMES, FINAL_STATES, ApiClient, wait_until
 from history.ingest_client import try_ingest
 from history.job_client import compute_digests
@@ -24,9 +19,19 @@ from history.local_cluster import LocalCluster
 from history.model import Job, Model
 from history.operations import Json, Violation
 from history.rules import DETERMINISTIC_REPORT_KEYS
-from history.workload import Batch, Workload
+from history.workload import DATASETS, Batch, Workload, list_row_ids
+
+MAX_ENCODED_BITS_PER_VALUE = 16  # Half of float32, including every message that is not a row.
 
 SiteBatches = Mapping[str, tuple[Batch, ...]]
+
+
+@dataclass
+class Measurements:
+    """What the check has measured, for the summary."""
+
+    accuracies: list[Accuracy] = field(default_factory=list)
+    encoded_job_ids: set[str] = field(default_factory=set)
 
 
 class ReferenceCluster:
@@ -101,45 +106,33 @@ def load_matrix(content: bytes) -> Matrix:
     return np.asarray(np.load(io.BytesIO(content)), dtype=np.float64)
 
 
-def fit_centers(points: Matrix, weights: Matrix, centers: Matrix) -> Matrix:
-    """Runs weighted Lloyd iterations, which adapt the centers to the coreset's sampling error."""
-    for _ in range(3):
-        labels = compute_squared_distances(points, centers).argmin(axis=1)
-        memberships = (labels == np.arange(len(centers))[:, None]) * weights
-        memberships = memberships[memberships.any(axis=1)]
-        centers = memberships @ points / memberships.sum(axis=1, keepdims=True)
-    return centers
+def measure_bits_per_value(report: Json) -> tuple[float, float]:
+    """Divides all that the sites and the relays sent in a job without faults by the reservoir's and coreset's sizes."""
+
+    def divide_upstream_bits(is_site_link: bool, row_count: int) -> float:
+        size_bytes = sum(link["upstream_bytes"] for link in report["links"] if link["is_site_link"] == is_site_link)
+        return float(8 * size_bytes / (row_count * report["dimension"]))
+
+    return (
+        divide_upstream_bits(True, report["reservoir_row_count"]),
+        divide_upstream_bits(False, report["coreset_row_count"]),
+    )
 
 
-def compute_cost_error(
-    workload: Workload, job: Job, rows: Matrix, transform: RowTransform, files: Mapping[str, bytes]
-) -> float:
-    """Returns the largest relative difference between the coreset's cost and the rows' over several center sets."""
-    points, weights, centers = (load_matrix(files[name]) for name in ARRAY_NAMES)
-    k = job.parameters["k"]
-    random_rows = workload.make_random("probe", job.parameters["seed"]).choice(rows, k, replace=False)
-    planted_centers = transform.apply(workload.generate_centers(job.parameters["dataset"])[:k])
-    center_sets = [centers, centers[::2], centers[:1], planted_centers, random_rows]
-    center_sets += [fit_centers(points, weights, start) for start in (centers, random_rows)]
-    errors = []
-    for center_set in center_sets:
-        cost = compute_squared_distances(rows, center_set).min(axis=1).sum()
-        errors.append(abs(weights @ compute_squared_distances(points, center_set).min(axis=1) / cost - 1))
-    return float(np.max(errors))
-
-
-def check_against_reference(model: Model, directory: Path, cost_errors: list[float]) -> Iterator[Violation]:
-    """Appends each job's cost error to `cost_errors`. `check_history` compares reruns with their originals."""
-    with LocalCluster(directory, model.workload.sites, ["--threads", 2]) as cluster:
+def check_against_reference(model: Model, directory: Path, measurements: Measurements) -> Iterator[Violation]:
+    """`check_history` compares reruns with their originals."""
+    # The result must depend neither on the thread count nor on the instruction set.
+    environment = {"CORESET_INSTRUCTION_SET": "avx2"}
+    with LocalCluster(directory, model.workload.sites, ["--threads", 3], environment=environment) as cluster:
         reference = ReferenceCluster(model.workload, cluster)
         for job in model.jobs.values():
-            for violation in check_job(model, reference, job, cost_errors):
+            for violation in check_job(model, reference, job, measurements):
                 yield Violation(
                     violation.rule, f"job_id={job.job_id}, parameters={job.parameters}: {violation.message}"
                 )
 
 
-def check_job(model: Model, reference: ReferenceCluster, job: Job, cost_errors: list[float]) -> Iterator[Violation]:
+def check_job(model: Model, reference: ReferenceCluster, job: Job, measurements: Measurements) -> Iterator[Violation]:
     if not job.get_results():
         return
     result = job.get_results()[0]
@@ -152,6 +145,8 @@ def check_job(model: Model, reference: ReferenceCluster, job: Job, cost_errors: 
     is_rerun = bool(job.submit.arguments["original_job_id"])
     if is_rerun:
         reference.job_ids[job.job_id] = reference.job_ids[job.submit.arguments["original_job_id"]]
+        if input_job_id in measurements.encoded_job_ids:
+            measurements.encoded_job_ids.add(job.job_id)
     else:
         expected_report, files = reference.run_job(job, batches)
         if compute_digests(files) != result["digests"]:
@@ -163,6 +158,12 @@ def check_job(model: Model, reference: ReferenceCluster, job: Job, cost_errors: 
             yield Violation("fault_free_identical", f"the report differs from a fault-free run's in {keys}")
         if report["budget"] != expected_report["budget"]:
             yield Violation("byte_budget", f"budget={report['budget']}, expected {expected_report['budget']}")
+        dataset = DATASETS[job.parameters["dataset"]]
+        if job.kind == "cluster" and dataset.is_encoded:
+            if max(bit_counts := measure_bits_per_value(expected_report)) <= MAX_ENCODED_BITS_PER_VALUE:
+                measurements.encoded_job_ids.add(job.job_id)
+            elif report["point_count"] >= dataset.row_count / 2:  # A much smaller version may travel exactly.
+                yield Violation("encodings", f"the reservoir and the coreset took bits_per_value={bit_counts}")
     labels = {site: reference.export_labels(job.job_id, site) for site in batches if job.kind == "assign"}
     for site, export in model.get_label_exports(job).items():
         if site in labels and "digest" in export and export["digest"] != labels[site].compute_digest():
@@ -174,16 +175,18 @@ def check_job(model: Model, reference: ReferenceCluster, job: Job, cost_errors: 
         [workload.generate_rows(batch) for site in batches for batch in batches[site]], dtype=np.float64
     )
     transform = RowTransform.fit(rows, job.parameters)
-    rows = transform.apply(rows)
     centers = load_matrix(files["centers.npy"])
     yield from check_transform(transform, report, centers)
     if job.kind == "assign":
-        yield from check_assignment(transform, report, rows, centers, labels)
+        ids = np.concatenate([list_row_ids(site_batches) for site_batches in batches.values()])
+        yield from check_assignment(transform, report, rows, ids, centers, Labels.concatenate(labels.values()))
         return
     if earlier_job_id:
         earlier_report = model.jobs[earlier_job_id].get_results()[0]["report"]
         earlier_centers = load_matrix(reference.fetch_file(earlier_job_id, "centers.npy"))
         yield from check_drift(transform, report, centers, earlier_report, earlier_centers)
-    cost_errors.append(compute_cost_error(workload, job, rows, transform, files))
-    if not cost_errors[-1] <= job.parameters["epsilon"]:
-        yield Violation("cost_error", f"cost_error={cost_errors[-1]}")
+    rows = transform.apply(rows[transform.find_usable_rows(rows)])
+    planted_centers = transform.apply(workload.generate_centers(job.parameters["dataset"]))
+    arrays = tuple(load_matrix(files[name]) for name in ARRAY_NAMES)
+    measurements.accuracies.append(measure_accuracy(job, report, rows, planted_centers, arrays))
+    yield from check_accuracy(job, measurements.accuracies[-1])

@@ -3,27 +3,38 @@
 import math
 from collections.abc import Iterator
 from http import HTTPStatus
+from itertools import combinations
 
 from history.api import ARRAY_NAMES, FINAL_STATES, LIVENESS_TIMEOUT_SECONDS
+from history.byte_rules import BYTE_COUNTERS, check_metered_bytes, check_reported_bytes
 from history.job_client import SHORT_SITE_TIMEOUT_SECONDS
 from history.model import ENVIRONMENT_EXIT_STATUSES, Job, Model
 from history.operations import Json, Operation, Violation
+from history.site_rules import check_inventories, check_label_exports
+from history.workload import list_zero_vector_indexes
 
 STATE_RANKS = {"pinning": 0, "queued": 1, "running": 1} | dict.fromkeys(FINAL_STATES, 2)
-BYTE_COUNTERS = ("total", "cross_region")
 DETERMINISTIC_REPORT_KEYS = ("digest", "cluster_sizes", "exact_cost", "feature_mean", "feature_scale", "drift")
 DATA_LOSS_EXIT_STATUS = 9
-RELEASE_DELAY_SECONDS = 2
-# A release, with new TLS connections, to a site and to its share of the relays.
-RELEASE_BYTES_PER_SITE = {"total": 8192, "cross_region": 2048}
+CONFLICT_EXIT_STATUS = 8
+MAX_CONCURRENT_JOB_COUNT = 4
 RECOVERY_SECONDS = 10  # A fault's effects, such as a retry backoff, may outlast it by this long.
 MIN_FAULT_COUNT_OVER_BUDGET = 3
+# The rule and the only valid response, by kind of operation.
+EXPECTED_STATUSES = {
+    "conflicting_submit": ("submit_once", HTTPStatus.CONFLICT),
+    "submit_without_source": ("source_inherited", HTTPStatus.CONFLICT),
+    "delete": ("deleted", HTTPStatus.OK),
+    "request_after_delete": ("deleted", HTTPStatus.NOT_FOUND),
+}
 
 
 def check_history(model: Model) -> Iterator[Violation]:
     yield from model.violations
     yield from check_refusals(model)
     yield from check_audit(model)
+    yield from check_queue(model)
+    yield from check_inventories(model)
     yield from check_metered_bytes(model)
     for job in model.jobs.values():
         for check in (check_states, check_outcome, check_results, check_label_exports):
@@ -32,9 +43,15 @@ def check_history(model: Model) -> Iterator[Violation]:
 
 
 def check_refusals(model: Model) -> Iterator[Violation]:
-    for operation in model.get_operations("conflicting_submit"):
-        if operation.result and operation.result["status"] != HTTPStatus.CONFLICT:
-            yield Violation("submit_once", f"{operation.arguments} reuses a key, but got {operation.result}")
+    for operation in model.get_operations(*EXPECTED_STATUSES):
+        rule, status = EXPECTED_STATUSES[operation.kind]
+        if operation.result and operation.result["status"] != status:
+            yield Violation(
+                rule, f"{operation.kind} {operation.arguments}: {operation.result}, expected status={status}"
+            )
+    for operation in model.get_operations("conflicting_ingest"):
+        if operation.result.get("exit_status") not in (CONFLICT_EXIT_STATUS, *ENVIRONMENT_EXIT_STATUSES):
+            yield Violation("ingest_once", f"{operation.arguments} reuses a key, but got {operation.result}")
     for operation in model.get_operations("stale_ingest"):
         if operation.result.get("exit_status") not in (DATA_LOSS_EXIT_STATUS, *ENVIRONMENT_EXIT_STATUSES):
             yield Violation("stale_disk", f"{operation.arguments} ran on an old or empty disk: {operation.result}")
@@ -55,9 +72,28 @@ def check_audit(model: Model) -> Iterator[Violation]:
     if not listings:
         yield Violation("job_durable", "the history has no audit, so it cannot show that jobs survived")
         return
-    expected = {job.job_id: job.submit.arguments["body"]["idempotency_key"] for job in model.jobs.values()}
-    if difference := expected.items() ^ listings[-1].result["keys"].items():
+    listed_keys = listings[-1].result["keys"]
+    jobs = sorted(model.jobs.values(), key=Job.get_sequence)
+    expected = {job.job_id: job.submit.arguments["body"]["idempotency_key"] for job in jobs[::-1] if not job.deletion}
+    if difference := expected.items() ^ listed_keys.items():
         yield Violation("job_durable", f"the listed and the accepted jobs differ in {sorted(difference)}")
+    elif list(listed_keys) != list(expected):
+        yield Violation("job_order", f"the listing has job_ids={list(listed_keys)}, expected {list(expected)}")
+    if (sequences := [job.get_sequence() for job in jobs]) != list(range(1, len(jobs) + 1)):
+        yield Violation("job_order", f"sequences={sequences}, expected 1 to {len(jobs)}")
+    for older, newer in combinations(jobs, 2):
+        if newer.submit.end + model.workload.clock_tolerance_seconds < older.submit.start:
+            yield Violation("job_order", f"job_id={newer.job_id} was submitted before job_id={older.job_id}")
+
+
+def check_queue(model: Model) -> Iterator[Violation]:
+    finals = [final.result["body"] for job in model.jobs.values() if (final := job.get_final_observation())]
+    intervals = [(job["start_unix_ms"], job["finish_unix_ms"]) for job in finals if job["start_unix_ms"]]
+    tolerance_ms = 1000 * model.workload.clock_tolerance_seconds
+    for time_ms, _ in intervals:
+        job_count = sum(start <= time_ms < finish - tolerance_ms for start, finish in intervals)
+        if job_count > MAX_CONCURRENT_JOB_COUNT:
+            yield Violation("job_limit", f"job_count={job_count} jobs ran at unix_ms={time_ms}")
 
 
 def check_states(model: Model, job: Job) -> Iterator[Violation]:
@@ -108,6 +144,11 @@ def check_outcome(model: Model, job: Job) -> Iterator[Violation]:
         yield Violation("justified_failure", f"state={status['state']} has no cause in the history: {status['error']}")
 
 
+def needs_nonzero_rows(job: Job) -> bool:
+    """Whether the workload's zero rows have no direction in this job. Standardization moves them off the origin."""
+    return job.parameters.get("metric") == "cosine" and not job.parameters.get("standardize")
+
+
 def is_failure_justified(model: Model, job: Job, final: Operation) -> bool:
     status = final.result["body"]
     code, message = status["error"]["code"], status["error"]["message"]
@@ -115,6 +156,17 @@ def is_failure_justified(model: Model, job: Job, final: Operation) -> bool:
         return any(cancel.arguments["job_id"] == job.job_id for cancel in model.get_operations("cancel"))
     if job.kind == "recluster":
         return False  # It contacts no relay or site.
+    if code == "invalid_argument":
+        return (
+            needs_nonzero_rows(job)
+            and not job.parameters["skip_zero_vectors"]
+            and any(
+                f"site={site}: row_index={index} is a zero vector" in message
+                for site in model.workload.sites
+                for version in model.versions[job.parameters["dataset"], site]
+                for index in list_zero_vector_indexes(version.batches)
+            )
+        )
     all_faults = [fault for fault in model.get_operations("fault") if fault.start < final.end]
     faults = [fault for fault in all_faults if fault.end + RECOVERY_SECONDS > job.submit.start]
     root_job = job
@@ -148,17 +200,21 @@ def check_results(model: Model, job: Job) -> Iterator[Violation]:
     sites = sorted(record["site"] for record in report["versions"])
     if sites != (expected_sites := sorted(set(model.workload.sites) - set(job.parameters["excluded_sites"]))):
         yield Violation("all_sites", f"the version list has sites={sites}, expected {expected_sites}")
-    row_count = sum(record["row_count"] for record in report["versions"])
+    site_batches = (model.find_batches(job, report) or {}).values() if needs_nonzero_rows(job) else ()
+    zero_count = sum(batch.has_zero_vector for batches in site_batches for batch in batches)
+    if report["zero_vector_count"] != zero_count or (zero_count and not job.parameters["skip_zero_vectors"]):
+        counts = f"zero_vector_count={report['zero_vector_count']}, and the versions hold {zero_count}"
+        yield Violation("zero_vectors", f"{counts}; expected equal counts, and 0 without skip_zero_vectors")
+    row_count = sum(record["row_count"] for record in report["versions"]) - zero_count
     if report["point_count"] != row_count or not math.isclose(result["weight_sum"], row_count, rel_tol=1e-9):
         totals = f"point_count={report['point_count']}, weight_sum={result['weight_sum']}"
         yield Violation("weight_sum", f"{totals}, expected row_count={row_count}")
     if not result["min_weight"] > 0:
         yield Violation("weight_sum", f"min_weight={result['min_weight']}, expected a positive value")
-    if job.kind == "recluster":
-        if any(report["bytes"][key] for key in BYTE_COUNTERS):
-            yield Violation("byte_budget", f"bytes={report['bytes']}, expected 0 for kind=recluster")
-    elif not all(0 < report["bytes"][key] <= report["budget"][key] for key in BYTE_COUNTERS):
-        yield Violation("byte_budget", f"bytes={report['bytes']}, expected at most budget={report['budget']}")
+    sizes = report["cluster_sizes"]
+    if len(sizes) != job.parameters["k"] or not math.isclose(sum(sizes), row_count, rel_tol=1e-9):
+        yield Violation("weight_sum", f"cluster_sizes={sizes}, expected k={job.parameters['k']} with sum={row_count}")
+    yield from check_reported_bytes(report)
     if original_job_id := job.submit.arguments["original_job_id"]:
         for original in model.jobs[original_job_id].get_results()[:1]:
             if original["digests"] != result["digests"] or any(
@@ -179,27 +235,6 @@ def check_results(model: Model, job: Job) -> Iterator[Violation]:
             yield from check_pinned_version(model, job, record)
 
 
-def check_label_exports(model: Model, job: Job) -> Iterator[Violation]:
-    """Exactly the done `assign` jobs have labels, at every site whose disk was not replaced."""
-    if job.kind != "assign" or (final := job.get_final_observation()) is None:
-        return
-    exports = model.get_label_exports(job)
-    if final.result["body"]["state"] != "done":
-        if sites := [site for site, export in exports.items() if "digest" in export]:
-            yield Violation("labels_durable", f"the job is not done, but sites={sites} exported labels")
-        return
-    for site in sorted(set(model.workload.sites) - set(job.parameters["excluded_sites"])):
-        is_disk_replaced = any(
-            fault.arguments["target"] == site
-            and fault.arguments["action"] in ("old_disk", "empty_disk")
-            and fault.end > job.submit.start
-            and (fault.arguments["is_accepted"] or fault.start < final.end)
-            for fault in model.get_operations("fault")
-        )
-        if "digest" not in exports.get(site, {}) and not is_disk_replaced:
-            yield Violation("labels_durable", f"site={site} exported no labels: {exports.get(site)}")
-
-
 def check_pinned_version(model: Model, job: Job, record: Json) -> Iterator[Violation]:
     """The version must have been the site's newest at some time between submit and the end of pinning."""
     tolerance = model.workload.clock_tolerance_seconds
@@ -218,24 +253,3 @@ def check_pinned_version(model: Model, job: Job, record: Json) -> Iterator[Viola
     elif not any(start <= pinning_end + tolerance and job.submit.start <= end + tolerance for start, end in intervals):
         pinning = f"pinning lasted from {job.submit.start} to {pinning_end} at most"
         yield Violation("pinned_version", f"{record} was the newest version only in {intervals}; {pinning}")
-
-
-def check_metered_bytes(model: Model) -> Iterator[Violation]:
-    for meter in model.get_operations("meter"):
-        for result in model.jobs[meter.result["job_id"]].get_results()[:1]:
-            report = result["report"]
-            # Reports omit the release, which the emulator has counted if it was read late or after a restart.
-            finish = report["finish_unix_ms"] / 1000
-            is_late = meter.end > finish + RELEASE_DELAY_SECONDS or any(
-                (fault.arguments["role"], fault.arguments["action"]) == ("coordinator", "kill")
-                and fault.start < meter.end
-                and fault.end > finish
-                for fault in model.get_operations("fault")
-            )
-            released_site_count = len(model.workload.sites) if is_late else 0
-            if any(
-                report["bytes"][key] + RELEASE_BYTES_PER_SITE[key] * released_site_count < meter.result["bytes"][key]
-                for key in BYTE_COUNTERS
-            ):
-                counts = f"bytes={report['bytes']}, but the emulator counted {meter.result['bytes']}"
-                yield Violation("byte_count", f"job_id={report['job_id']}: {counts}")

@@ -6,8 +6,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from history.model import Model
-from history.operations import Json, Violation, read_operations
-from history.reference import check_against_reference
+from history.operations import Json, Operation, Violation, read_operations
+from history.reference import Measurements, check_against_reference
 from history.rules import check_history
 from history.workload import read_workload
 
@@ -26,19 +26,29 @@ def read_model(history_directory: Path) -> Model:
 
 def check_directory(history_directory: Path) -> Verdict:
     model = read_model(history_directory)
-    cost_errors: list[float] = []
+    measurements = Measurements()
     with tempfile.TemporaryDirectory(prefix="coreset-reference-") as directory:
-        violations = [*check_history(model), *check_against_reference(model, Path(directory, "cluster"), cost_errors)]
-    summary = summarize_history(model)
-    summary |= {"reference_job_count": len(cost_errors), "max_cost_error": max(cost_errors, default=None)}
-    return Verdict(list(dict.fromkeys(violations)), summary)
+        violations = [*check_history(model), *check_against_reference(model, Path(directory, "cluster"), measurements)]
+    return Verdict(list(dict.fromkeys(violations)), summarize_history(model, measurements))
 
 
-def summarize_history(model: Model) -> Json:
+def count_faults_by_step(jobs: list[Json], faults: list[Operation]) -> Counter[str]:
+    """Counts the faults that began during each step."""
+    return Counter(
+        step["step"]
+        for job in jobs
+        for step in job["steps"]
+        for fault in faults
+        if step["start_seconds"] <= fault.start - job["submit_unix_ms"] / 1000 <= (step["end_seconds"] or 0)
+    )
+
+
+def summarize_history(model: Model, measurements: Measurements) -> Json:
     """Shows what the run covered."""
     faults = model.get_operations("fault")
     finals = [final.result["body"] for job in model.jobs.values() if (final := job.get_final_observation())]
     done_jobs = [job for job in finals if job["result"]]
+    encoded_jobs = [job for job in done_jobs if job["job_id"] in measurements.encoded_job_ids]
     takeover_seconds: dict[str, list[float]] = {}
     for fault in faults:
         if "takeover_seconds" in fault.result:
@@ -55,23 +65,22 @@ def summarize_history(model: Model) -> Json:
         "done_standardized_count": sum(job["parameters"]["standardize"] for job in done_jobs),
         "done_cosine_count": sum(job["parameters"]["metric"] == "cosine" for job in done_jobs),
         "export_exit_statuses": Counter(export.result.get("exit_status") for export in model.get_operations("export")),
+        "deleted_job_count": sum(job.deletion is not None for job in model.jobs.values()),
         "done_rerun_count": sum(job["rerun"] is not None for job in done_jobs),
-        "done_sampled_count": sum(
-            job["result"]["reservoir_row_count"] < job["result"]["point_count"] for job in done_jobs
-        ),
+        "done_with_zero_vectors_count": sum(bool(job["result"]["zero_vector_count"]) for job in done_jobs),
+        "done_encoded_count": len(encoded_jobs),
+        "done_encoded_with_retries_count": sum(job["bytes_are_upper_bound"] for job in encoded_jobs),
         "version_count": sum(len(versions) - 1 for versions in model.versions.values()),
         "ingest_exit_statuses": Counter(ingest.result.get("exit_status") for ingest in model.get_operations("ingest")),
         "faults": Counter(f"{fault.arguments['action']} {fault.arguments['role']}" for fault in faults),
-        "faults_by_step_of_done_jobs": Counter(
-            step["step"]
-            for job in done_jobs
-            for step in job["steps"]
-            for fault in faults
-            if step["start_seconds"] <= fault.start - job["submit_unix_ms"] / 1000 <= (step["end_seconds"] or 0)
-        ),
+        "faults_by_step_of_done_jobs": count_faults_by_step(done_jobs, faults),
+        "faults_by_step_of_encoded_jobs": count_faults_by_step(encoded_jobs, faults),
         "max_budget_fraction": max(
             (job["bytes"]["total"] / job["budget"]["total"] for job in done_jobs if job["kind"] != "recluster"),
             default=None,
         ),
         "takeover_seconds": takeover_seconds,
+        "reference_job_count": len(measurements.accuracies),
+        "max_cost_error": max((accuracy.cost_error for accuracy in measurements.accuracies), default=None),
+        "max_cost_ratio": max((accuracy.cost_ratio for accuracy in measurements.accuracies), default=None),
     }

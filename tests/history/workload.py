@@ -2,7 +2,9 @@
 
 import json
 import zlib
+from collections.abc import Sequence
 from dataclasses import asdict, dataclass
+from itertools import accumulate
 from pathlib import Path
 
 import numpy as np
@@ -14,10 +16,19 @@ class Dataset:
     row_count: int  # Over all sites, before appends.
     dimension: int
     k: int
+    epsilons: tuple[float, ...] = (0.05, 0.1)
+    is_encoded: bool = False  # Its reservoir is modulo-coded and its coreset quantized; otherwise it travels exactly.
+    # Has low-rank clusters, outliers, duplicates, zero vectors and a constant column, in Parquet files with IDs.
+    is_irregular: bool = False
 
 
-# `tiny` travels exactly. `large` exceeds the reservoir, so its rows are sampled, quantized and calibrated.
-DATASETS = {"tiny": Dataset(row_count=400, dimension=6, k=4), "large": Dataset(row_count=100_000, dimension=64, k=20)}
+DATASETS = {
+    "tiny": Dataset(row_count=400, dimension=6, k=4),
+    "large": Dataset(row_count=100_000, dimension=64, k=20, is_encoded=True),
+    "irregular": Dataset(
+        row_count=80_000, dimension=96, k=20, epsilons=(0.03, 0.1), is_encoded=True, is_irregular=True
+    ),
+}
 
 
 @dataclass(frozen=True)
@@ -28,6 +39,27 @@ class Batch:
     site: str
     index: int
     row_count: int
+
+    @property
+    def has_zero_vector(self) -> bool:
+        """Whether the first row is zero."""
+        return DATASETS[self.dataset].is_irregular and self.index % 8 == 7
+
+    def generate_ids(self) -> NDArray[np.int64] | None:
+        if not DATASETS[self.dataset].is_irregular:
+            return None
+        return (self.index << 32) - np.arange(self.row_count, dtype=np.int64)
+
+
+def list_row_ids(batches: Sequence[Batch]) -> NDArray[np.int64]:
+    """Returns the IDs that a site which holds `batches` exports."""
+    batch_ids = [ids for batch in batches if (ids := batch.generate_ids()) is not None]
+    return np.concatenate(batch_ids) if batch_ids else np.arange(sum(batch.row_count for batch in batches))
+
+
+def list_zero_vector_indexes(batches: Sequence[Batch]) -> list[int]:
+    offsets = accumulate((batch.row_count for batch in batches), initial=0)
+    return [offset for offset, batch in zip(offsets, batches, strict=False) if batch.has_zero_vector]
 
 
 @dataclass(frozen=True)
@@ -53,7 +85,16 @@ class Workload:
         centers += 0.5 * random.standard_normal(centers.shape[1])
         labels = random.choice(len(centers), batch.row_count, p=random.dirichlet(np.full(len(centers), 0.5)))
         noise = random.standard_normal((batch.row_count, centers.shape[1]), dtype=np.float32)
-        return np.asarray(centers[labels] + noise, dtype=np.float32)
+        if not DATASETS[batch.dataset].is_irregular:
+            return np.asarray(centers[labels] + noise, dtype=np.float32)
+        noise[labels % 2 == 0, 8:] = 0
+        noise[random.random(batch.row_count) < 1e-4] *= 40
+        rows = np.asarray(centers[labels] + noise, dtype=np.float32)
+        is_duplicate = random.random(batch.row_count) < 0.1
+        rows[is_duplicate] = self.generate_centers(batch.dataset)[labels[is_duplicate] % 5]
+        rows[:, -1] = 0
+        rows[: int(batch.has_zero_vector)] = 0
+        return rows
 
 
 def write_workload(workload: Workload, path: Path) -> None:

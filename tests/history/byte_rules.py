@@ -1,0 +1,45 @@
+"""The rules for a job's reported bytes."""
+
+from collections.abc import Iterator
+
+from history.model import Model
+from history.operations import Json, Violation
+
+BYTE_COUNTERS = ("total", "cross_region")
+RELEASE_DELAY_SECONDS = 2
+RELEASE_BYTES_PER_CONNECTION = 2048  # A TLS handshake and one call.
+
+
+def check_reported_bytes(report: Json) -> Iterator[Violation]:
+    if report["kind"] == "recluster":
+        if any(report["bytes"][key] for key in BYTE_COUNTERS):
+            yield Violation("byte_budget", f"bytes={report['bytes']}, expected 0 for kind=recluster")
+    elif not all(0 < report["bytes"][key] <= report["budget"][key] for key in BYTE_COUNTERS):
+        yield Violation("byte_budget", f"bytes={report['bytes']}, expected at most budget={report['budget']}")
+    link_sums = dict.fromkeys(BYTE_COUNTERS, 0)
+    for link in report["links"]:
+        for key in BYTE_COUNTERS if link["is_cross_region"] else ("total",):
+            link_sums[key] += link["downstream_bytes"] + link["upstream_bytes"]
+    if link_sums != report["bytes"]:
+        yield Violation("byte_count", f"bytes={report['bytes']}, but the links sum to {link_sums}")
+
+
+def check_metered_bytes(model: Model) -> Iterator[Violation]:
+    """The reported bytes equal the emulator's count, or exceed it and say so."""
+    for meter in model.get_operations("meter"):
+        for result in model.jobs[meter.result["job_id"]].get_results()[:1]:
+            report = result["report"]
+            # Reports omit the release, which the emulator has counted if it was read late or after a restart.
+            finish = report["finish_unix_ms"] / 1000
+            is_late = meter.end > finish + RELEASE_DELAY_SECONDS or any(
+                (fault.arguments["role"], fault.arguments["action"]) == ("coordinator", "kill")
+                and fault.start < meter.end
+                and fault.end > finish
+                for fault in model.get_operations("fault")
+            )
+            for key in BYTE_COUNTERS:
+                allowance = RELEASE_BYTES_PER_CONNECTION * meter.result["connection_counts"][key] if is_late else 0
+                excess = report["bytes"][key] - meter.result["bytes"][key]
+                if excess < -allowance or (excess > 0 and not report["bytes_are_upper_bound"]):
+                    counts = f"bytes={report['bytes']}, but the emulator counted {meter.result['bytes']}"
+                    yield Violation("byte_count", f"job_id={report['job_id']}: {counts}")
