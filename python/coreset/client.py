@@ -100,7 +100,7 @@ class Client:
         return cast(Job, self._request_json("POST", f"{make_job_target(job_id)}/cancel"))
 
     def delete_job(self, job_id: str) -> list[str]:
-        """Deletes a job that has ended, for good. Returns the jobs whose deletion must follow to free its data."""
+        """Permanently deletes a job that has ended. Returns the jobs whose deletion must follow to free its data."""
         return cast(list[str], self._request_json("DELETE", make_job_target(job_id))["dependent_job_ids"])
 
     def get_job(self, job_id: str) -> Job:

@@ -5,7 +5,9 @@
 #include <tbb/task_arena.h>
 
 #include <atomic>
+#include <exception>
 #include <optional>
+#include <vector>
 
 #include "base/runtime.h"
 
@@ -35,6 +37,25 @@ void run_parallel(std::size_t count, const std::function<void(std::size_t)>& bod
 #else
   tbb::this_task_arena::isolate([&] { tbb::parallel_for(std::size_t{0}, count, body); });
 #endif
+}
+
+void run_parallel_in_order(std::size_t count, std::size_t max_concurrency,
+                           const std::function<void(std::size_t index, std::size_t worker_index)>& body) {
+  std::vector<std::exception_ptr> failures(count);
+  std::atomic<std::size_t> next_index = 0;
+  run_parallel(std::min(count, max_concurrency), [&](std::size_t worker_index) {
+    for (std::size_t index = next_index++; index < count; index = next_index++) {
+      try {
+        body(index, worker_index);
+      } catch (...) {
+        failures[index] = std::current_exception();
+        next_index = count;
+      }
+    }
+  });
+  for (const std::exception_ptr& failure : failures) {
+    if (failure) std::rethrow_exception(failure);
+  }
 }
 
 }  // namespace coreset

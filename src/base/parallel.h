@@ -21,4 +21,10 @@ void run_parallel_blocks(std::size_t count, std::size_t block_size, const Body& 
                [&](std::size_t block) { body(block * block_size, std::min(count, (block + 1) * block_size)); });
 }
 
+// Like run_parallel, but starts indexes in ascending order, runs at most `max_concurrency` at a time, and rethrows the
+// exception of the lowest index that fails. Concurrent calls have different values of `worker_index`, below
+// `max_concurrency`.
+void run_parallel_in_order(std::size_t count, std::size_t max_concurrency,
+                           const std::function<void(std::size_t index, std::size_t worker_index)>& body);
+
 }  // namespace coreset

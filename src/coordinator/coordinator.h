@@ -22,7 +22,7 @@ class Coordinator {
   // Answers one API request, including its authentication. Blocks during a long poll. Reports errors as responses.
   HttpResponse handle_request(const HttpRequest& request);
 
-  // Interrupts the jobs, which the next leader resumes, ends long polls and gives up the lease. Idempotent.
+  // Interrupts the jobs, which the next leader resumes, ends long polls and releases the lease. Idempotent.
   void stop();
 
  private:

@@ -116,7 +116,7 @@ proto::JobRecord JobLifecycle::submit_job(const proto::JobParameters& parameters
     const proto::VersionList versions =
         select_versions(record.specification(), store_.list_site_versions(parameters.dataset()));
     const JobSize size = compute_job_size(record.specification(), versions);
-    // A site without a record may have rows that a restored job store does not know of; pinning will tell.
+    // A site without a record may have rows that a restored job store does not list; they are counted after pinning.
     if (std::cmp_equal(versions.versions_size(), size.shape.site_count)) {
       check_row_count(record.specification(), size.shape);
     }
@@ -325,7 +325,7 @@ std::vector<std::string> JobLifecycle::list_ready_jobs_locked() const {
   for (const ActiveJob* job : idle_jobs) {
     if (is_final_state(job->record.state())) continue;
     if (job->record.state() != proto::JOB_STATE_PINNING && !job->is_admitted) {
-      // Usage only grows in this loop, so a small job never overtakes a large one.
+      // Usage only grows in this loop, so a small job never starts before an earlier, larger one.
       usage.add_job(job->memory);
       is_queue_blocked = !usage.is_within_limits(config_.limits);
       if (is_queue_blocked) continue;

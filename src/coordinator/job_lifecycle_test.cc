@@ -172,7 +172,7 @@ TEST_F(JobLifecycleTest, RerunWaitsForAnOlderDiskUntilItIsAcceptedAndIsThenRefus
   EXPECT_EQ(rerun_job()["rerun"]["is_identical"], true);
 }
 
-TEST_F(JobLifecycleTest, PinningRecordsVersionsThatTheStoreHasForgotten) {
+TEST_F(JobLifecycleTest, PinningRecordsVersionsThatTheStoreLacks) {
   database.run_transaction(Access::kWrite, [](Transaction& sql) { sql.execute("DELETE FROM site_versions"); });
   EXPECT_EQ(run_job().result().point_count(), 4 * kSiteRowCount);
   EXPECT_EQ(store->list_site_versions("default").versions_size(), 4);

@@ -94,7 +94,7 @@ void LeaderElection::end_term() {
   try {
     renew_lease(database_, term->get_store().get_epoch(), Milliseconds(0));
   } catch (const Error& error) {
-    spdlog::info("the lease was not given up: {}", error.what());
+    spdlog::info("cannot release the lease: {}", error.what());
   }
 }
 

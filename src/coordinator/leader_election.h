@@ -31,7 +31,7 @@ class LeaderElection {
   // A leader whose lease may have expired, as after a pause, counts as a standby until it has renewed it.
   [[nodiscard]] Leadership get_leadership() const;
 
-  // Ends the term and gives up the lease. Idempotent.
+  // Ends the term and releases the lease. Idempotent.
   void stop();
 
  private:

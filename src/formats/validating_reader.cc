@@ -41,8 +41,16 @@ bool ValidatingReader::read_batch(RowBatch& batch) {
     decoded_row_count_ += row_count;
     if (batch.rows.get_row_count() > 0) return true;
   }
+  if (read_file_version() != initial_file_version_) {
+    refuse_file("the file changed while it was read; retry once it is complete");
+  }
   check_precision();
   return false;
+}
+
+ValidatingReader::FileVersion ValidatingReader::read_file_version() const {
+  std::error_code ignored;
+  return {std::filesystem::file_size(path_, ignored), std::filesystem::last_write_time(path_, ignored)};
 }
 
 std::string ValidatingReader::describe_row(std::uint64_t row_index) const { return fmt::format("row {}", row_index); }

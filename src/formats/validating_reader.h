@@ -78,6 +78,9 @@ class ValidatingReader : public RowReader {
   }
 
  private:
+  // The size and the modification time, or placeholders if the file is missing.
+  using FileVersion = std::pair<std::uintmax_t, std::filesystem::file_time_type>;
+
   static constexpr std::size_t kBatchValueCount = std::size_t{1} << 16;
 
   // Returns `value - rounded`, exactly even for 64-bit integers.
@@ -92,12 +95,14 @@ class ValidatingReader : public RowReader {
     }
   }
 
+  [[nodiscard]] FileVersion read_file_version() const;
   void reject_non_finite_rows(MatrixView rows);
   void remove_rejected_rows(RowBatch& batch);
   void check_precision() const;
 
   std::filesystem::path path_;
   ReaderOptions options_;
+  FileVersion initial_file_version_ = read_file_version();
   std::size_t dimension_ = 0;
   std::vector<std::string> column_names_;
   std::uint64_t decoded_row_count_ = 0;

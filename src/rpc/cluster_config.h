@@ -68,6 +68,9 @@ struct ClusterLimits {
   // results and gains nothing, so the file has no such key; the simulation sets it (journal 0065).
   std::uint32_t max_message_row_count = 0;
 
+  [[nodiscard]] Milliseconds get_retention() const {
+    return std::chrono::duration_cast<Milliseconds>(retention_days * std::chrono::days(1));
+  }
   bool operator==(const ClusterLimits&) const = default;
 };
 

@@ -23,7 +23,7 @@ std::optional<HttpRequest> read_request(Socket& socket, HttpConnection& connecti
   } catch (const Error&) {
     return std::nullopt;
   }
-  // Anyone can connect, so trickling bytes must not hold a thread.
+  // Anyone can connect, so a slow sender must not hold a thread indefinitely.
   socket.set_time_limit(options.timeout);
   std::optional<HttpRequest> request;
   try {

@@ -9,7 +9,7 @@
 
 namespace coreset {
 
-// Returns whether time or an operator can cure `error`, so that a job should wait instead of failing.
+// Returns whether `error` is transient or an operator can resolve it, so that a job should wait instead of failing.
 inline bool is_retryable(const Error& error) {
   return error.get_code() == ErrorCode::kUnavailable || error.get_code() == ErrorCode::kPermissionDenied;
 }

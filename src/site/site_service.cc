@@ -9,7 +9,8 @@
 namespace coreset {
 namespace {
 
-// Runs `operation` and turns errors with `code`, which an operator can cure, into kUnavailable so that the job waits.
+// Runs `operation` and turns errors with `code`, which an operator can resolve, into kUnavailable so that the job
+// waits.
 template <typename Operation>
 auto wait_on_error(ErrorCode code, const Operation& operation) {
   try {

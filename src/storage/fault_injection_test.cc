@@ -24,6 +24,7 @@ class Workload : public SiteFixture {
   Workload() {
     flat_input_ = write_flat_input(disk, "/copied.npy", make_rows(70, 2));
     disk.open_file("/copied.npy")->sync_contents();
+    disk.sync_directory("/");
   }
 
   // The client repeats a step until it returns.

@@ -33,7 +33,7 @@ std::set<std::uint64_t> mark_unneeded_versions(const DatasetDirectory& directory
       needed_file_ids.insert(manifest.contents.file_id());
       continue;
     }
-    // An ingest may have died before it synced the manifest that replaces these rows.
+    // An ingest may have crashed before it synced the manifest that replaces these rows.
     if (!std::exchange(is_newest_durable, true)) directory.sync_entries();
     file_system.create_file(directory.get_collected_marker_path(version));
     ++report.collected_version_count;

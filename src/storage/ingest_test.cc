@@ -137,6 +137,15 @@ TEST_F(IngestTest, FullDiskIsRefusedAndLeavesNoFiles) {
   EXPECT_EQ(read_version(pin_newest("job")), make_rows(100, 1));
 }
 
+TEST_F(IngestTest, RegisteredFileThatWasNeverSyncedSurvivesPowerLoss) {
+  create_durable_directory(disk, "/export");
+  const Matrix rows = make_rows(100, 1);
+  const IngestReport report =
+      ingest_inputs({write_flat_input(disk, "/export/rows.npy", rows)}, {.should_register = true});
+  disk.simulate_crash();
+  EXPECT_EQ(read_version(report.version), rows);
+}
+
 TEST_F(IngestTest, IdenticalContentIsSkippedUnlessItHasANewKey) {
   const Matrix rows = make_rows(100, 1);
   ingest_rows(rows);

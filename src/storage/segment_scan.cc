@@ -1,8 +1,6 @@
 #include "storage/segment_scan.h"
 
 #include <algorithm>
-#include <atomic>
-#include <exception>
 #include <vector>
 
 #include "base/bytes.h"
@@ -19,25 +17,6 @@ constexpr std::size_t kChunkSizeBytes = std::size_t{256} << 10;
 constexpr std::size_t kChunksPerTask = 32;
 
 }  // namespace
-
-void run_parallel_in_order(std::size_t count, std::size_t max_concurrency,
-                           const std::function<void(std::size_t index, std::size_t worker_index)>& body) {
-  std::vector<std::exception_ptr> failures(count);
-  std::atomic<std::size_t> next_index = 0;
-  run_parallel(std::min(count, max_concurrency), [&](std::size_t worker_index) {
-    for (std::size_t index = next_index++; index < count; index = next_index++) {
-      try {
-        body(index, worker_index);
-      } catch (...) {
-        failures[index] = std::current_exception();
-        next_index = count;
-      }
-    }
-  });
-  for (const std::exception_ptr& failure : failures) {
-    if (failure) std::rethrow_exception(failure);
-  }
-}
 
 void scan_segment(const RowTable& table, std::uint64_t first_row, std::size_t row_count, const Projection* projection,
                   SegmentScan& scan, const ChunkVisitor& visit_chunk) {

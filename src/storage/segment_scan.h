@@ -29,10 +29,4 @@ using ChunkVisitor = std::function<void(const ExtentRange&, MatrixView rows, std
 void scan_segment(const RowTable& table, std::uint64_t first_row, std::size_t row_count, const Projection* projection,
                   SegmentScan& scan, const ChunkVisitor& visit_chunk = nullptr);
 
-// Like run_parallel, but starts indexes in ascending order, runs at most `max_concurrency` at a time, and rethrows the
-// exception of the lowest index that fails. Concurrent calls have different values of `worker_index`, below
-// `max_concurrency`.
-void run_parallel_in_order(std::size_t count, std::size_t max_concurrency,
-                           const std::function<void(std::size_t index, std::size_t worker_index)>& body);
-
 }  // namespace coreset

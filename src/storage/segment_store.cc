@@ -46,7 +46,7 @@ void reserve_features(VersionRegistry& registry, const proto::Manifest& manifest
                                compute_feature_name_checksum(manifest));
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kConflict || manifest.feature_names().empty()) throw;
-    // The registry knows only a checksum of the names.
+    // The registry stores only a checksum of the names.
     throw Error(ErrorCode::kConflict, "{}; this site has the feature columns {:.1000}", error.what(),
                 fmt::format("{}", manifest.feature_names()));
   }
@@ -261,7 +261,7 @@ IngestReport SegmentStore::ingest_rows(const IngestRequest& request, VersionRegi
     reserve_features(registry, manifest);
     report.version = make_site_version(staged.commit_manifest());
   } else if (!chain.empty()) {
-    // An earlier attempt may have died between its rename and its record.
+    // An earlier attempt may have crashed between its rename and its record.
     directory.sync_entries();
     report.version = make_site_version(chain.back());
   }

@@ -7,10 +7,12 @@
 #include <bit>
 #include <cmath>
 #include <mutex>
+#include <set>
 
 #include "base/bytes.h"
 #include "base/error.h"
 #include "base/hash.h"
+#include "base/parallel.h"
 #include "base/random.h"
 #include "storage/row_table.h"
 #include "storage/segment_scan.h"
@@ -288,8 +290,13 @@ void StagedVersion::check_sources_unchanged() const {
 }
 
 void StagedVersion::sync_rows() {
+  std::set<std::filesystem::path> directories;
   for (const proto::Extent& extent : manifest_.extents()) {
-    if (extent.has_registered()) file_system_.open_file(extent.registered().path())->sync_contents();
+    if (!extent.has_registered()) continue;
+    const std::filesystem::path path = extent.registered().path();
+    file_system_.open_file(path)->sync_contents();
+    // A new file's name is not durable until its directory is synced.
+    if (directories.insert(path.parent_path()).second) file_system_.sync_directory(path.parent_path());
   }
   if (row_file_ == nullptr) return;
   row_file_->sync_contents();

@@ -98,7 +98,6 @@ inline IngestInput write_flat_input(FileSystem& file_system, const std::filesyst
     bytes.append(gap_bytes, 'x').append(view_bytes(rows.get_row(row)));
   }
   file_system.create_file(path)->write_at(0, bytes);
-  file_system.sync_directory(path.parent_path());
   const FlatLayout layout{path, gap_bytes, gap_bytes + rows.get_dimension() * sizeof(float), rows.get_row_count()};
   return make_input({.rows = rows, .layout = layout}, path.string());
 }

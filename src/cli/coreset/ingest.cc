@@ -26,11 +26,10 @@ IngestInput make_input(const std::filesystem::path& path, const ReaderOptions& o
 }  // namespace
 
 SegmentStore open_site_store(const ClusterConfig& config, const std::string& site, FileSystem& file_system) {
-  const auto retention = std::chrono::duration_cast<Milliseconds>(config.limits.retention_days * std::chrono::days(1));
   return {file_system,
           config.get_node(NodeRole::kSite, site).directory,
           get_system_runtime(),
-          {.open_row_source = open_synthetic_source, .retention = retention}};
+          {.open_row_source = open_synthetic_source, .retention = config.limits.get_retention()}};
 }
 
 IngestReport ingest_site(const ClusterConfig& config, ApiClient& client, const std::string& site,

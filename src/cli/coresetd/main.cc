@@ -43,10 +43,8 @@ void wait_for_shutdown(const NodeConfig& node) {
 }
 
 void run_site(ClusterConfig config, const NodeConfig& node) {
-  const std::chrono::duration<double, std::chrono::days::period> retention(config.limits.retention_days);
-  SegmentStore store(
-      get_system_file_system(), node.directory, get_system_runtime(),
-      {.open_row_source = &open_synthetic_source, .retention = std::chrono::duration_cast<Milliseconds>(retention)});
+  SegmentStore store(get_system_file_system(), node.directory, get_system_runtime(),
+                     {.open_row_source = &open_synthetic_source, .retention = config.limits.get_retention()});
   SiteService service(node.name, store, get_system_runtime());
   const RpcServer server(config, node, std::bind_front(&SiteService::handle_request, &service));
   // Parsing a large cluster's configuration takes more memory than the rest of an idle site.

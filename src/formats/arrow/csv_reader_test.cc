@@ -142,6 +142,13 @@ TEST_F(CsvReaderTest, LineAboveTheSizeLimitIsRefusedWithTheLimit) {
   EXPECT_THAT(get_refusal("1,2\n" + line), HasSubstr("1 MiB"));
 }
 
+TEST_F(CsvReaderTest, FileThatIsStillBeingWrittenIsRefused) {
+  const std::filesystem::path path = write_file("rows.csv", "a,b\n1,2\n3,4");
+  const std::unique_ptr<RowReader> reader = open_row_reader(path, {});
+  std::ofstream(path, std::ios::app) << "5\n6,7\n";
+  EXPECT_THAT(capture_refusal([&] { read_contents(*reader); }), HasSubstr("changed while it was read"));
+}
+
 TEST_F(CsvReaderTest, GzipFileIsReadUnlessTruncated) {
   const std::filesystem::path path = get_path("rows.csv.gz");
   const auto codec = arrow::util::Codec::Create(arrow::Compression::GZIP).ValueOrDie();

@@ -23,11 +23,11 @@ struct LeaseAttempt {
 
 // Creates the schema if it is missing, and takes the lease if it has expired or its holder is known to have ended.
 // The new epoch exceeds every earlier one and is at least the database's Unix time in milliseconds, so it also exceeds
-// the epochs that a restored or recreated job store has forgotten. Throws kConflict for an unknown schema version.
+// the epochs that a restored or recreated job store lacks. Throws kConflict for an unknown schema version.
 [[nodiscard]] LeaseAttempt acquire_lease(Database& database, const std::string& holder,
                                          std::chrono::milliseconds duration);
 
-// Makes the lease expire `duration` from now; zero gives it up. Throws kFenced if a later epoch exists.
+// Makes the lease expire `duration` from now; zero releases it. Throws kFenced if a later epoch exists.
 void renew_lease(Database& database, std::uint64_t epoch, std::chrono::milliseconds duration);
 
 // Throws kFenced unless `epoch` is current, and otherwise keeps it current until `transaction` ends.

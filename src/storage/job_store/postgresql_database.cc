@@ -17,7 +17,7 @@ constexpr std::size_t kMaxValueSizeBytes = 536'000'000;
 // The SQLSTATE codes data_corrupted and index_corrupted.
 constexpr std::array<std::string_view, 2> kCorruptionStates{"XX001", "XX002"};
 
-// These detect a server that has vanished, and select the primary if the connection string lists several hosts.
+// These detect an unreachable server, and select the primary if the connection string lists several hosts.
 constexpr auto kConnectionParameters = std::to_array<std::pair<const char*, const char*>>({
     {"connect_timeout", "3"},
     {"tcp_user_timeout", "5000"},
