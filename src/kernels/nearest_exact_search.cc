@@ -36,11 +36,12 @@ void search_in_float32(MatrixView points, MatrixView centers, Assignment& assign
       const MatrixView rows = points.slice_rows(begin, std::min(kFilterRowCount, block_end - begin));
       estimate_float32_costs(rows, transposed_centers, centers.row_count, output);
       for (std::size_t row = 0; row < rows.row_count; ++row) {
+        prefetch_values(points.get_row(std::min(begin + row + kFilterRowCount, points.row_count - 1)));
         const float* estimates = output.estimates[row].data();
         // The first radius bounds that center's exact cost, and the second the estimate of any center as near.
         const float lowest_radius = get_cost_radius(find_minimum(estimates, centers.row_count), points.dimension);
         const float radius = get_cost_radius(lowest_radius * lowest_radius, points.dimension);
-        output.masks[row] = compare_panel(estimates, radius * radius) & center_mask;
+        output.masks[row] = compare_values(estimates, centers.row_count, radius * radius) & center_mask;
       }
       for (std::size_t row = 0; row < rows.row_count; ++row) {
         NearestVisitor visitor(rows.get_row(row), centers.data);
