@@ -184,7 +184,10 @@ class CoresetKMeans(ClassNamePrefixFeaturesOutMixin, TransformerMixin, ClusterMi
     def _validate_rows(self, X: Any, *, reset: bool) -> NDArray[Any]:
         if np.ma.is_masked(X):
             raise InvalidArgumentError(f"X has masked_count={np.sum(X.mask)}, expected 0")
-        rows: NDArray[Any] = validate_data(self, X, dtype=[np.float64, np.float32], reset=reset)
+        # The predictor checks that new rows are finite, on all its threads.
+        rows: NDArray[Any] = validate_data(
+            self, X, dtype=[np.float64, np.float32], reset=reset, ensure_all_finite=reset
+        )
         return rows
 
     def _validate_new_rows(self, X: ArrayLike) -> NDArray[Any]:

@@ -8,21 +8,23 @@ from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
+from sklearn.utils import assert_all_finite
 from threadpoolctl import ThreadpoolController
 
 from coreset.documents import Report
 from coreset.errors import InvalidArgumentError
 
 # Rows and scores per batch. With smaller batches, the threads spend their time waiting for the interpreter lock.
-BATCH_VALUE_COUNT = 1 << 21
+BATCH_VALUE_COUNT = 1 << 22
 
 Float64Array = NDArray[np.float64]
 
 
 class Predictor:
-    """Computes in float64, relative to the centers' mean, since dot products lose precision far from the origin.
+    """Computes relative to the centers' median, since dot products lose precision far from the origin.
 
-    A skipped zero vector gets the label -1 and NaN as its distances and cost.
+    Results are those of float64. A skipped zero vector gets the label -1 and NaN as its distances and cost. Every
+    method raises ValueError if a row is not finite.
     """
 
     def __init__(self, centers: NDArray[np.float32], report: Report, thread_count: int | None) -> None:
@@ -30,54 +32,85 @@ class Predictor:
         self._feature_scale = np.array(report["feature_scale"] or 1.0)
         self._is_cosine = report["parameters"]["metric"] == "cosine"
         self._skips_zero_vectors = report["parameters"]["skip_zero_vectors"]
-        self._origin = centers.mean(axis=0, dtype=np.float64)
-        self._centers = centers - self._origin
+        self._origin: NDArray[np.float32] = np.quantile(centers, 0.5, axis=0, method="lower")
+        self._centers = self._subtract_origin(centers)
         self._half_squared_norms = np.square(self._centers).sum(axis=1) / 2
+        with np.errstate(over="ignore"):
+            # Multiplying a row and a trailing 1 by this gives the row's scores.
+            self._score_matrix = np.vstack([self._centers.T, -self._half_squared_norms]).astype(np.float32)
         self._thread_count = thread_count or os.cpu_count()
 
     def compute_labels(self, rows: NDArray[Any]) -> NDArray[np.int64]:
         return self._map_batches(rows, self._find_labels)
 
     def compute_costs(self, rows: NDArray[Any]) -> Float64Array:
-        def compute_batch(batch: Float64Array) -> Float64Array:
-            costs: Float64Array = np.square(batch - self._centers[self._find_labels(batch)]).sum(axis=1)
+        def compute_batch(batch: NDArray[Any]) -> Float64Array:
+            differences = self._subtract_origin(batch) - self._centers[self._find_labels(batch)]
+            costs: Float64Array = np.square(differences).sum(axis=1)
             return costs / 2 if self._is_cosine else costs
 
         return self._map_batches(rows, compute_batch)
 
     def compute_distances(self, rows: NDArray[Any]) -> Float64Array:
-        def compute_batch(batch: Float64Array) -> Float64Array:
-            half_squares = np.maximum(np.square(batch).sum(axis=1, keepdims=True) / 2 - self._compute_scores(batch), 0)
+        def compute_batch(batch: NDArray[Any]) -> Float64Array:
+            offsets = self._subtract_origin(batch)
+            half_norms = np.square(offsets).sum(axis=1, keepdims=True) / 2
+            half_squares = np.maximum(half_norms - self._compute_scores(offsets), 0)
             distances: Float64Array = half_squares if self._is_cosine else np.sqrt(2 * half_squares)
             return distances
 
         return self._map_batches(rows, compute_batch)
 
-    def _compute_scores(self, batch: Float64Array) -> Float64Array:
-        scores: Float64Array = batch @ self._centers.T
+    def _subtract_origin(self, batch: NDArray[Any]) -> Float64Array:
+        offsets: Float64Array = np.subtract(batch, self._origin, dtype=np.float64)
+        return offsets
+
+    def _compute_scores(self, offsets: Float64Array) -> Float64Array:
+        scores: Float64Array = offsets @ self._centers.T
         scores -= self._half_squared_norms
         return scores
 
-    def _find_labels(self, batch: Float64Array) -> NDArray[np.int64]:
-        return np.where(np.isnan(batch[:, 0]), -1, self._compute_scores(batch).argmax(axis=1))
+    def _find_labels(self, batch: NDArray[Any]) -> NDArray[np.int64]:
+        labels, is_certain = self._estimate_labels(batch)
+        offsets = self._subtract_origin(batch[~is_certain])
+        labels[~is_certain] = np.where(np.isnan(offsets[:, 0]), -1, self._compute_scores(offsets).argmax(axis=1))
+        return labels
 
-    def _transform_rows(self, rows: NDArray[Any], first_row_index: int) -> Float64Array:
-        batch = rows.astype(np.float64)
+    def _estimate_labels(self, batch: NDArray[Any]) -> tuple[NDArray[np.int64], NDArray[np.bool_]]:
+        """Returns the best center by float32 scores, and whether its lead exceeds their rounding errors."""
+        row_count, dimension = batch.shape
+        row_indexes = np.arange(row_count)
+        extended_offsets = np.empty((row_count, dimension + 1), np.float32)
+        extended_offsets[:, dimension] = 1
+        # Overflow leaves an infinite margin or a NaN lead, so the label is uncertain.
+        with np.errstate(all="ignore"):
+            offsets = np.subtract(batch, self._origin, out=extended_offsets[:, :dimension])
+            scores = extended_offsets @ self._score_matrix
+            labels = scores.argmax(axis=1)
+            leads = scores[row_indexes, labels]
+            scores[row_indexes, labels] = -np.inf
+            leads -= scores[row_indexes, scores.argmax(axis=1)]
+            # The nearest center is within this radius of the origin, so its score's terms sum to at most its square.
+            radii = 2 * np.sqrt(np.einsum("ij,ij->i", offsets, offsets)) + np.sqrt(-2 * self._score_matrix[-1, labels])
+            return labels, leads > (dimension + 8) * (2.0**-23 * np.square(radii) + 2.0**-120)
+
+    def _transform_rows(self, batch: NDArray[Any], first_row_index: int) -> NDArray[Any]:
+        assert_all_finite(batch, input_name="X")
         if self._feature_mean is not None:
-            batch -= self._feature_mean
+            batch = batch - self._feature_mean
             batch /= self._feature_scale
         if self._is_cosine:
+            batch = batch.astype(np.float64, copy=False)
             norms = np.linalg.norm(batch, axis=1, keepdims=True)
             if not self._skips_zero_vectors and not norms.all():
                 raise InvalidArgumentError(
                     f"row_index={first_row_index + norms.argmin()} is a zero vector, which has no cosine distance; "
                     "remove it, or fit with skip_zero_vectors=True"
                 )
-            batch /= np.where(norms == 0, np.nan, norms)
-        batch -= self._origin
+            batch = batch / np.where(norms == 0, np.nan, norms)
         return batch
 
-    def _map_batches(self, rows: NDArray[Any], compute_batch: Callable[[Float64Array], NDArray[Any]]) -> NDArray[Any]:
+    def _map_batches(self, rows: NDArray[Any], compute_batch: Callable[[NDArray[Any]], NDArray[Any]]) -> NDArray[Any]:
         batch_size = max(1, BATCH_VALUE_COUNT // sum(self._centers.shape))
 
         def process_batch(first: int) -> NDArray[Any]:
