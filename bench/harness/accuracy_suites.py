@@ -78,6 +78,19 @@ SUITES: dict[str, Callable[[int], Table]] = {
             *((Shape(240_000, dimension, 24), 0.05) for dimension in (1, 2, 4, 8, 16, 17, 128, 1024)),
         ],
     ),
+    "constant_columns": partial(
+        build_sweep_table,
+        ("constant_3_percent", "constant_30_percent", "one_hot_8_fields", "missing_value_codes"),
+        [
+            (Shape(2_000_000, 64, 20), 0.01),
+            (Shape(1_200_000, 64, 20), 0.02),
+            (Shape(600_000, 256, 20), 0.02),
+            (Shape(1_500_000, 40, 500), 0.05),
+            (Shape(240_000, 128, 24), 0.05),
+            (Shape(400_000, 256, 200), 0.05),
+            (Shape(200_000, 512, 100), 0.05),
+        ],
+    ),
     "rows_per_center": partial(
         build_sweep_table,
         ("unclustered", "nightly", "overlapping_clusters", "image_patches"),

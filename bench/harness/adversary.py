@@ -17,6 +17,7 @@ from harness.product import JobOutput
 
 RELOCATION_COUNT = 6
 MOMENTUM = 0.8
+COVARIANCE_ROW_COUNT = 20_000
 # Initial values in cluster radii. They decay linearly to 0.
 ASCENT_STEP_SIZE, ANNEALING_STEP_SIZE, ANNEALING_NOISE = 0.15, 0.12, 0.25
 # A center is idle below these shares of the mean cluster's rows and cost.
@@ -65,7 +66,7 @@ class Adversary:
     ) -> None:
         self.data = CellIndex(points, None, anchors)
         self.coreset = CellIndex(output.points, output.weights, anchors)
-        self._output, self._k, self._random = output, k, random
+        self._points, self._output, self._k, self._random = points, output, k, random
 
     def evaluate_centers(self, centers: FloatArray) -> Candidate:
         costs = (index.compute_moments(centers).total_cost for index in (self.coreset, self.data))
@@ -137,6 +138,29 @@ class Adversary:
                 centers[idle] = centers[sources] + 0.3 * radii[sources] * self._draw_directions(centers[idle])
                 radii[idle], velocity[idle] = radii[sources], 0
         return best
+
+    def find_tied_centers(self, step_count: int) -> Candidate:
+        """Returns the set of lowest error among those that differ only in directions in which the rows barely vary.
+
+        A true row is equally far from all such centers, whereas a quantized row is nearer to the one that its noise
+        points to. The error is therefore proportional to the noise's standard deviation, not to its variance. An ascent
+        of `step_count` short steps follows.
+        """
+        points, weights, k = self._output.points, self._output.weights, self._k
+        rows = self._points[self._random.integers(len(self._points), size=COVARIANCE_ROW_COUNT)]
+        candidates = []
+        for group_count in sorted({1, max(1, k // 8)}):
+            means = fit_centers(points, weights, group_count, self._random)
+            residuals = rows - means[assign_rows(rows, means)[0]]
+            axes = np.linalg.eigh(residuals.T @ residuals).eigenvectors.T  # By increasing variance.
+            groups = np.arange(k) % len(means)
+            radii = _compute_radii(self.data.compute_moments(means))[groups]
+            for axis_count in (2**exponent for exponent in range(min(len(axes), 128).bit_length())):
+                offsets = self._random.standard_normal((k, axis_count)) @ axes[:axis_count]
+                offsets /= np.linalg.norm(offsets, axis=1, keepdims=True)
+                candidates.append(self.evaluate_centers(means[groups] + radii * offsets))
+        best = min(candidates, key=lambda candidate: candidate.error)
+        return self.anneal(best.centers, -1, step_count, step_scale=0.3)
 
     def _draw_directions(self, centers: FloatArray) -> FloatArray:
         """Returns a random vector per center, with a mean squared norm of 1."""

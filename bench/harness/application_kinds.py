@@ -128,6 +128,13 @@ def draw_mostly_zero_rows(shape: Shape, random: Random) -> FloatArray:
     return rows * (random.random((shape.row_count, 1)) < 0.3)
 
 
+def draw_constant_columns(share: float, shape: Shape, random: Random) -> FloatArray:
+    """Unclustered rows, in which `share` of the columns are always 0."""
+    rows = random.standard_normal((shape.row_count, shape.dimension), np.float32)
+    rows[:, : round(share * shape.dimension)] = 0
+    return rows
+
+
 def _generate_dataset(draw_rows: RowGenerator, shape: Shape, random: Random) -> Dataset:
     return split_unevenly(draw_rows(shape, random), shape.k)
 
@@ -157,6 +164,7 @@ _ROW_GENERATORS: dict[str, RowGenerator] = {
     "uniform_cube": draw_uniform_cube,
     "locations": draw_locations,
     "mostly_zero_rows": draw_mostly_zero_rows,
+    **{f"constant_{percent}_percent": partial(draw_constant_columns, percent / 100) for percent in (3, 30)},
 }
 APPLICATION_KINDS: dict[str, Callable[[Shape, Random], Dataset]] = {
     **{name: partial(_generate_dataset, draw_rows) for name, draw_rows in _ROW_GENERATORS.items()},

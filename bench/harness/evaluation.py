@@ -90,6 +90,7 @@ def evaluate_output(
         families.setdefault(family, []).append(adversary.evaluate_centers(centers))
     if attack_step_count:
         starts = [candidate for candidates in families.values() for candidate in candidates]
+        families["tied centers"] = [adversary.find_tied_centers(attack_step_count // 4)]
         families["minimized by gradient steps"] = [adversary.attack(starts, -1, attack_step_count)]
         families["maximized by gradient steps"] = [adversary.attack(starts, 1, attack_step_count)]
 
