@@ -93,6 +93,15 @@ def test_k_distinct_rows_beside_a_fill_value_are_exact(tmp_path, dimension):
     assert compute_cost(distinct_rows, solve_rows(tmp_path, rows)) == 0
 
 
+def test_solve_does_not_take_rows_that_scaling_rounds_to_zero_for_equal(tmp_path):
+    rows = make_filled_rows(4, 1, 2000) * np.float32(1e-25)
+    rows[0, 0] = 3.4e38
+
+    np.testing.assert_array_equal(solve_rows(tmp_path, rows[:K]), rows[:K])
+    with pytest.raises(CommandError, match="fill values"):
+        solve_rows(tmp_path, rows)
+
+
 def test_underflow_inside_more_than_k_clusters_is_not_refused():
     random = np.random.default_rng(0)
     rows = np.eye(12)[random.integers(12, size=40_000)] + 1e-30 * random.random((40_000, 12))

@@ -354,12 +354,16 @@ void check_underflow(MatrixView points, std::span<const double> weights, const C
 
 }  // namespace
 
+Matrix list_distinct_rows(MatrixView points, std::size_t max_row_count) {
+  DistinctRows rows;
+  rows.add_rows(points, max_row_count);
+  return rows.copy_rows(points.dimension);
+}
+
 ClusterMoments solve_clusters(MatrixView points, std::span<const double> weights, const SolverOptions& options) {
   check_problem(points, weights, options.k);
-  DistinctRows distinct_rows;
-  distinct_rows.add_rows(points, std::min(options.k, points.row_count) + 1);
-  if (distinct_rows.get_row_count() <= options.k)
-    return measure_clusters(points, weights, distinct_rows.copy_rows(points.dimension));
+  Matrix distinct_rows = list_distinct_rows(points, std::min(options.k, points.row_count) + 1);
+  if (distinct_rows.get_row_count() <= options.k) return measure_clusters(points, weights, std::move(distinct_rows));
 
   // A power of two that brings the largest weight near 1, so that no weighted cost overflows.
   const double scale = std::ldexp(1.0, std::min(-std::ilogb(std::ranges::max(weights)), 1023));

@@ -26,6 +26,9 @@ struct SolverOptions {
   float max_magnitude = 0;
 };
 
+// Returns the first distinct rows of `points`, at most `max_row_count`. 0 and -0 are equal.
+Matrix list_distinct_rows(MatrixView points, std::size_t max_row_count);
+
 // Solves weighted k-means on the compute threads. Returns min(k, distinct rows) distinct centers; if there are at most
 // k distinct rows, exactly those. The result depends on neither the thread count nor the instruction set.
 //
