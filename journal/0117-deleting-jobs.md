@@ -31,3 +31,7 @@ The coordinator compared the requested version with the recorded one, which prov
 same number. The site has the manifest chain, so it now gets both: if it has the recorded version and lacks the requested
 one, no restore is pending. This also covers a site that has ingested past the lost number, and costs about 30 bytes per
 site in a rerun or an `assign`.
+
+Jobs that were already waiting still held a slot until their timeout, for 95 to 265 s in one run of the history checker.
+The accept request now refuses them. At that moment the comparison is exact enough, since the accepted version is the
+disk's newest and the command holds the dataset's writer lock.

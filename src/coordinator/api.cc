@@ -206,7 +206,7 @@ HttpResponse record_site_version(const Call& call) {
 
 HttpResponse accept_site_version(const Call& call) {
   const proto::SiteVersion version = call.get_site_version();
-  call.get_store().accept_site_version(call.get_dataset(), version);
+  call.get_lifecycle().accept_site_version(call.get_dataset(), version);
   spdlog::warn("an operator accepted version={} of dataset={} at site={}", version.version(), call.get_dataset(),
                version.site());
   return make_json_response(Json::object());

@@ -67,6 +67,9 @@ class JobLifecycle {
   // release removes its blobs, pins and labels. Returns the jobs that still depend on this one, newest first.
   // Idempotent. Throws kConflict unless the job's state is final.
   std::vector<std::string> delete_job(const std::string& job_id);
+  // Records `version` as the site's newest, whatever was recorded before, and refuses each unfinished job that needs a
+  // version which this discards.
+  void accept_site_version(const std::string& dataset, const proto::SiteVersion& version);
 
   // Returns the record with the job's current progress. Does not use the store for an unreleased job. Throws kNotFound
   // for an unknown or deleted job.

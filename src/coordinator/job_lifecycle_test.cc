@@ -172,6 +172,33 @@ TEST_F(JobLifecycleTest, RerunWaitsForAnOlderDiskUntilItIsAcceptedAndIsThenRefus
   EXPECT_EQ(rerun_job()["rerun"]["is_identical"], true);
 }
 
+TEST_F(JobLifecycleTest, AcceptingAnOlderDiskRefusesOnlyTheJobsThatNeedALostVersion) {
+  const auto queue_job = [&] {
+    const std::string job_id = submit_job();
+    lifecycle->advance_job(job_id);
+    return job_id;
+  };
+  const std::string older_id = queue_job();
+  const proto::SiteVersion older_version = store->find_site_version("default", "west/1").value();
+  const MemoryFileSystem older_disk = cluster.get_disk("west/1");
+  cluster.ingest_rows(*store, "west/1", 50);
+  const std::vector<std::string> refused_ids = {queue_job(), submit_job()};
+  proto::JobParameters parameters = make_parameters();
+  parameters.add_excluded_sites("west/1");
+  const std::string excluding_id = submit_job(parameters);
+
+  cluster.get_disk("west/1") = older_disk;
+  lifecycle->accept_site_version("default", older_version);
+  for (const std::string& job_id : refused_ids) {
+    EXPECT_EQ(get_state(job_id), "refused");
+    EXPECT_THAT(lifecycle->get_job(job_id).error_message(), HasSubstr("version=2 of site=west/1"));
+  }
+  const std::string later_id = submit_job();
+  lifecycle->accept_site_version("default", older_version);
+  run_jobs();
+  for (const std::string& job_id : {older_id, excluding_id, later_id}) EXPECT_EQ(get_state(job_id), "done");
+}
+
 TEST_F(JobLifecycleTest, PinningRecordsVersionsThatTheStoreLacks) {
   database.run_transaction(Access::kWrite, [](Transaction& sql) { sql.execute("DELETE FROM site_versions"); });
   EXPECT_EQ(run_job().result().point_count(), 4 * kSiteRowCount);

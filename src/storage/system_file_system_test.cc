@@ -49,6 +49,9 @@ TEST_F(SystemFileSystemTest, MappingOfATruncatedFileReadsZerosAndReportsTheFault
 }
 
 TEST_F(SystemFileSystemTest, BusErrorInAnotherMappingStillEndsTheProcess) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "the sanitizer's own SIGBUS handler would write a report";
+#endif
   const std::unique_ptr<File> file = file_system_.create_file(directory_ / "file");
   file->write_at(0, "x");
   const std::unique_ptr<MappedRegion> guarded_region = file->map_contents();
