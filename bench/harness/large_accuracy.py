@@ -29,7 +29,6 @@ from harness.product import JobOutput, read_input, run_job
 from harness.structured_kinds import generate_subspaces
 
 ROW_COUNT = 20_000_000
-EPSILONS = (0.05, 0.1)
 ASCENT_SIGNS = {"minimized": -1, "maximized": 1}
 JOB_MEASUREMENTS = ("families", *ASCENT_SIGNS)
 TABLE_HEADER = (
@@ -42,6 +41,7 @@ TABLE_HEADER = (
 class Workload:
     kind: str
     shape: Shape
+    epsilons: tuple[float, ...] = (0.05, 0.1)
     step_count: int = ATTACK_STEP_COUNT
     step_scale: float = 1
     seed: int = 100
@@ -68,7 +68,7 @@ WORKLOADS = [
     *(Workload("nightly", Shape(ROW_COUNT, 256, k)) for k in (200, 5000)),
     # Here the centers are only 0.3 radii apart, and shorter steps find larger errors.
     Workload("unclustered", Shape(ROW_COUNT, 256, 200), step_scale=0.4),
-    Workload("unclustered", Shape(ROW_COUNT, 256, 5000), step_count=60, step_scale=0.4),
+    Workload("unclustered", Shape(ROW_COUNT, 256, 5000), (0.05,), step_count=100, step_scale=0.4),
     Workload("unclustered", Shape(ROW_COUNT, 32, 5000)),
     *(Workload("rank_8_one_region", Shape(ROW_COUNT, 64, k)) for k in (200, 5000)),
 ]
@@ -134,7 +134,9 @@ def measure_workload(workload: Workload, directory: Path, pattern: str, job_dire
 
     get_job_path = partial(workload.get_job_path, directory)
     runs = [index for index in range(BASELINE_RUN_COUNT) if is_pending(workload.get_baseline_path(directory, index))]
-    epsilons = [item for item in EPSILONS if any(is_pending(get_job_path(item, name)) for name in JOB_MEASUREMENTS)]
+    epsilons = [
+        item for item in workload.epsilons if any(is_pending(get_job_path(item, name)) for name in JOB_MEASUREMENTS)
+    ]
     if not runs and not epsilons:
         return
     points, outputs = _run_jobs(workload, epsilons, job_directory)
@@ -149,7 +151,7 @@ def measure_workload(workload: Workload, directory: Path, pattern: str, job_dire
 def summarize_workload(workload: Workload, directory: Path) -> Iterator[tuple[str, list[str]]]:
     """Yields a table row and the violations for each epsilon whose files are all present."""
     baseline_paths = [workload.get_baseline_path(directory, index) for index in range(BASELINE_RUN_COUNT)]
-    for epsilon in EPSILONS:
+    for epsilon in workload.epsilons:
         job_paths = [workload.get_job_path(directory, epsilon, name) for name in JOB_MEASUREMENTS]
         if not all(path.exists() for path in baseline_paths + job_paths):
             continue
