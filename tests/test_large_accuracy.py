@@ -7,7 +7,7 @@ from harness.large_accuracy import Workload, measure_workload, summarize_workloa
 
 
 def test_measurements_of_separate_runs_combine_unless_their_coresets_differ(tmp_path):
-    workload = Workload("mixture", Shape(20_000, 20, 5), step_count=5)
+    workload = Workload("mixture", Shape(20_000, 20, 5), step_count=5, is_low_rank=True)
 
     measure_workload(workload, tmp_path, "epsilon0.1-m", job_directory=None)
     assert list(summarize_workload(workload, tmp_path)) == []

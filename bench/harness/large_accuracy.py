@@ -44,6 +44,7 @@ class Workload:
     epsilons: tuple[float, ...] = (0.05, 0.1)
     step_count: int = ATTACK_STEP_COUNT
     step_scale: float = 1
+    is_low_rank: bool = False  # Adds the search for tied centers, whose passes are slow.
     seed: int = 100
 
     def get_path(self, directory: Path, measurement: str) -> Path:
@@ -70,7 +71,7 @@ WORKLOADS = [
     Workload("unclustered", Shape(ROW_COUNT, 256, 200), step_scale=0.4),
     Workload("unclustered", Shape(ROW_COUNT, 256, 5000), (0.05,), step_count=100, step_scale=0.4),
     Workload("unclustered", Shape(ROW_COUNT, 32, 5000)),
-    *(Workload("rank_8_one_region", Shape(ROW_COUNT, 64, k)) for k in (200, 5000)),
+    *(Workload("rank_8_one_region", Shape(ROW_COUNT, 64, k), is_low_rank=True) for k in (200, 5000)),
 ]
 
 
@@ -118,6 +119,8 @@ def _measure_output(workload: Workload, points: FloatArray, output: JobOutput, m
     # The refined centers stand in for the baseline's as the solution that was fitted on all rows.
     for family, center_set in generate_center_sets(points, output, adversary, refined_centers, k, random):
         errors[family] = max(errors.get(family, 0), adversary.evaluate_centers(center_set).error, key=abs)
+    if workload.is_low_rank:
+        errors["tied centers"] = adversary.find_tied_centers(workload.step_count // 4).error
     return result | {
         "errors": errors,
         "cost": cost,
