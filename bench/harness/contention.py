@@ -17,8 +17,8 @@ from typing import Any
 
 from harness.evaluation import check_output
 from harness.nightly import check_accuracy
+from harness.node_fault import find_largest_site
 from harness.product import DEFAULT_EPSILON, read_output, run_command
-from harness.site_fault import find_largest_site
 from harness.site_work import start_cluster
 from harness.workload import ReferenceSample, Workload
 
