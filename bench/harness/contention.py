@@ -17,7 +17,7 @@ from typing import Any
 
 from harness.evaluation import check_output
 from harness.nightly import check_accuracy
-from harness.node_fault import find_largest_site
+from harness.node_fault import choose_node
 from harness.product import DEFAULT_EPSILON, read_output, run_command
 from harness.site_work import start_cluster
 from harness.workload import ReferenceSample, Workload
@@ -98,7 +98,7 @@ def main() -> None:
 
             with ThreadPoolExecutor(8) as executor:
                 list(executor.map(ingest_site, process_ids))
-            site_process_id = process_ids[find_largest_site(input_directory)]
+            site_process_id = process_ids[choose_node(input_directory, "site")]
             jobs = run_scenarios(partial(run_job, config_path, workload.k), site_process_id, arguments.repeats)
             reference = ReferenceSample(input_directory, workload.seed)
             for job in jobs["four concurrent jobs"][: len(JOB_SEEDS)]:
