@@ -29,6 +29,18 @@ std::vector<SqlRow> run_query(Database& database, const std::string& statement,
   return rows;
 }
 
+// Returns the key under which a job stores the payload of an "anchors" or "part" call.
+std::string make_blob_key(const Workload& workload, const CallRecord& call) {
+  std::size_t region_index = 0;  // Among the regions that have rows.
+  for (const RegionConfig& region : workload.config.regions) {
+    if (region.name == call.server->region) break;
+    const auto has_rows = [&](const NodeConfig& site) { return workload.row_counts.at(site.name) > 0; };
+    region_index += std::ranges::any_of(region.sites, has_rows) ? 1 : 0;
+  }
+  return call.operation == "anchors" ? fmt::format("anchors/{}", region_index)
+                                     : fmt::format("part/0/{}/{}", region_index, call.part_index);
+}
+
 bool has_labels(SegmentStore& store, const std::string& job_id) {
   try {
     std::ignore = store.locate_labels().open_labels(job_id);
@@ -48,24 +60,21 @@ std::uint64_t InvariantChecker::load_epoch() {
   return run_query(*cluster_.get_database().sqlite, "SELECT epoch FROM lease")[0].get_integer(0);
 }
 
-bool InvariantChecker::is_stored(const std::string& job_id, const std::string& payload) {
-  return !run_query(*cluster_.get_database().sqlite, "SELECT 1 FROM blobs WHERE job_id = $1 AND value = $2",
-                    {job_id, SqlBytes{payload}})
-              .empty();
-}
-
 void InvariantChecker::check_payload(const CallRecord& call, const std::string& payload) {
-  if (call.operation != "part" && call.operation != "anchors") return;
-  // Blobs are compared by value, and all parts without rows are equal.
-  if (call.epoch < load_epoch() || payload.empty()) return;
-  check_condition(!is_stored(call.job_id, payload), "job_id={} fetched a stored {} again from {}", call.job_id,
-                  call.operation, call.server->name);
-  last_parts_[call.job_id] = payload;
+  if ((call.operation != "part" && call.operation != "anchors") || call.epoch < load_epoch()) return;
+  const std::string key = make_blob_key(cluster_.get_workload(), call);
+  check_condition(!store_.load_blob(call.job_id, key), "job_id={} fetched the stored key={} again from {}", call.job_id,
+                  key, call.server->name);
+  downloads_[call.job_id][key] = payload;
 }
 
 std::uint64_t InvariantChecker::check_result(const proto::JobRecord& job) {
   const std::string& job_id = job.specification().job_id();
-  check_condition(is_stored(job_id, last_parts_[job_id]), "job_id={} did not store its last part as received", job_id);
+  check_condition(!downloads_[job_id].empty(), "job_id={} is done without a download", job_id);
+  for (const auto& [key, payload] : downloads_[job_id]) {
+    check_condition(store_.load_blob(job_id, key) == payload, "job_id={} did not store key={} as received", job_id,
+                    key);
+  }
   const Workload& workload = cluster_.get_workload();
   const proto::AccuracyCheck& accuracy = job.result().accuracy();
   check_condition(accuracy.probe_count() == 0 || workload.moment_fault != MomentFault::kWrongAnchorCost,

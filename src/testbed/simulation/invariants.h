@@ -57,14 +57,13 @@ class InvariantChecker {
   [[nodiscard]] bool has_pin(const std::string& site, const proto::JobRecord& job);
   void check_session_expiry(ServerProcess& relay);
   [[nodiscard]] std::uint64_t load_epoch();
-  [[nodiscard]] bool is_stored(const std::string& job_id, const std::string& payload);
 
   SimulatedCluster& cluster_;
   const FaultInjector& faults_;
   SimulationReport& report_;
   JobStore store_;
-  std::map<std::pair<std::string, std::string>, Release> releases_;  // The last, by relay and job.
-  std::map<std::string, std::string> last_parts_;                    // By job.
+  std::map<std::pair<std::string, std::string>, Release> releases_;      // The last, by relay and job.
+  std::map<std::string, std::map<std::string, std::string>> downloads_;  // By job and blob key.
 };
 
 }  // namespace coreset

@@ -22,6 +22,7 @@ void describe_request(std::string_view bytes, CallRecord& call) {
   call.job_id = request.job_id();
   call.epoch = request.epoch();
   call.operation = Request::descriptor()->FindFieldByNumber(request.operation_case())->name();
+  if constexpr (std::is_same_v<Request, proto::RelayRequest>) call.part_index = request.part().part_index();
 }
 
 }  // namespace

@@ -31,6 +31,7 @@ struct CallRecord {
   std::string job_id;
   std::string operation;  // The name of the request's `operation` field.
   std::uint64_t epoch = 0;
+  std::uint32_t part_index = 0;  // Of the operation "part".
 };
 
 // Carries calls between processes with the failure behavior of the TLS transport, and counts each job's bytes
