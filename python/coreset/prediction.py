@@ -15,7 +15,8 @@ from coreset.documents import Report
 from coreset.errors import InvalidArgumentError
 
 # Rows and scores per batch. With smaller batches, the threads spend their time waiting for the interpreter lock.
-BATCH_VALUE_COUNT = 1 << 22
+LABEL_BATCH_VALUE_COUNT = 1 << 23
+DISTANCE_BATCH_VALUE_COUNT = 1 << 21  # These batches take fewer calls, and several float64 copies.
 
 Float64Array = NDArray[np.float64]
 
@@ -41,15 +42,17 @@ class Predictor:
         self._thread_count = thread_count or os.cpu_count()
 
     def compute_labels(self, rows: NDArray[Any]) -> NDArray[np.int64]:
-        return self._map_batches(rows, self._find_labels)
+        return self._map_batches(rows, self._find_labels, LABEL_BATCH_VALUE_COUNT)
 
     def compute_costs(self, rows: NDArray[Any]) -> Float64Array:
         def compute_batch(batch: NDArray[Any]) -> Float64Array:
-            differences = self._subtract_origin(batch) - self._centers[self._find_labels(batch)]
-            costs: Float64Array = np.square(differences).sum(axis=1)
+            labels = self._find_labels(batch)
+            differences = self._subtract_origin(batch)
+            differences -= self._centers[labels]
+            costs: Float64Array = np.einsum("ij,ij->i", differences, differences)
             return costs / 2 if self._is_cosine else costs
 
-        return self._map_batches(rows, compute_batch)
+        return self._map_batches(rows, compute_batch, LABEL_BATCH_VALUE_COUNT)
 
     def compute_distances(self, rows: NDArray[Any]) -> Float64Array:
         def compute_batch(batch: NDArray[Any]) -> Float64Array:
@@ -59,7 +62,7 @@ class Predictor:
             distances: Float64Array = half_squares if self._is_cosine else np.sqrt(2 * half_squares)
             return distances
 
-        return self._map_batches(rows, compute_batch)
+        return self._map_batches(rows, compute_batch, DISTANCE_BATCH_VALUE_COUNT)
 
     def _subtract_origin(self, batch: NDArray[Any]) -> Float64Array:
         offsets: Float64Array = np.subtract(batch, self._origin, dtype=np.float64)
@@ -110,8 +113,10 @@ class Predictor:
             batch = batch / np.where(norms == 0, np.nan, norms)
         return batch
 
-    def _map_batches(self, rows: NDArray[Any], compute_batch: Callable[[NDArray[Any]], NDArray[Any]]) -> NDArray[Any]:
-        batch_size = max(1, BATCH_VALUE_COUNT // sum(self._centers.shape))
+    def _map_batches(
+        self, rows: NDArray[Any], compute_batch: Callable[[NDArray[Any]], NDArray[Any]], value_count: int
+    ) -> NDArray[Any]:
+        batch_size = max(1, value_count // sum(self._centers.shape))
 
         def process_batch(first: int) -> NDArray[Any]:
             return compute_batch(self._transform_rows(rows[first : first + batch_size], first))

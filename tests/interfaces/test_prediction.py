@@ -38,7 +38,7 @@ def test_ties_go_to_the_lowest_index():
 @pytest.mark.parametrize("method", ["compute_labels", "compute_costs", "compute_distances"])
 @pytest.mark.parametrize(("value", "message"), [(np.nan, "NaN"), (np.inf, "infinity")])
 def test_non_finite_value_in_the_last_batch_is_refused(method, value, message):
-    rows = np.zeros((5000, 2), np.float32)
+    rows = np.zeros((10_000, 2), np.float32)
     rows[-1, 1] = value
     predictor = Predictor(np.zeros((1000, 2), np.float32), PLAIN_REPORT, 2)
     with pytest.raises(ValueError, match=f"X contains {message}"):
