@@ -10,8 +10,8 @@ namespace {
 
 // Planning figures: the sequential round trips of a job, and one core's time for each row of a site.
 constexpr double kRoundTripCount = 30;
-constexpr double kSiteRowSeconds = 8e-8;
-constexpr double kSiteRowSecondsPerCenter = 1e-10;
+constexpr double kSiteRowSeconds = 1.2e-7;
+constexpr double kSiteRowSecondsPerCenter = 5e-11;
 // Of one core in a pass that measures or sketches all rows.
 constexpr double kScanValuesPerSecond = 5e8;
 constexpr std::uint32_t kMaxDimension = 1U << 20U;
