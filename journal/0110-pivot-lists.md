@@ -31,7 +31,7 @@ The last five rows leave out the seeds on outliers, which the triangle inequalit
 256 pivots, and a bisector within 0.2: 739 pairs a row with padding, at a cost of 1.051. On eight other kinds of sketches
 the cost is 1.03 to 1.07. Further stages save no pairs and add a pass each.
 
-The bisector rule is the only one with both few pairs and a bound: a row is less than six times as far from its seed as from
+The bisector rule needs about as few pairs as any, and has a bound: a row is less than six times as far from its seed as from
 the nearest. With a fixed number of pivots per seed, ties can hide a seed from the very row that it was drawn from. A rule
 per stored tile was not built, because it would give identical rows different cells.
 

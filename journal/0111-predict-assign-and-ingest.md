@@ -32,7 +32,7 @@ A row took 169 ns: 80 in the search, 55 to read and verify it, and the rest to w
 | Comparing only a panel's used lanes | The search is 3 to 5% faster; 10 to 23% at d = 16, k = 8 |
 | Batches of 256 KiB instead of 4 MiB | 4 to 19% less CPU time in all. Not kept: it leaves larger k too few rows for several threads |
 
-The whole assign went from 5.5 to 7.0M rows per CPU second to 6.5 to 7.3M, which equals FAISS.
+In three paired runs, the whole assign did 6.5 to 7.3M rows per CPU second, which equals FAISS. Before, it did 5.5 to 7.0M.
 
 ## Ingest on AVX2: no change
 
