@@ -10,7 +10,8 @@
 namespace coreset {
 namespace {
 
-constexpr std::size_t kBlockRowCount = 8192;
+// A block's calibrated copy stays in the cache.
+constexpr std::size_t kBlockRowCount = 384;
 constexpr std::size_t kBatchRowCount = 65536;
 
 }  // namespace
@@ -26,14 +27,16 @@ void CoresetAssembly::add_rows(const DecodedRows& rows, MatrixView anchors) {
 }
 
 void CoresetAssembly::assign_rows(MatrixView partition_centers, bool includes_remainder) {
-  for (std::size_t first = assignment_.labels.size(); first < weights_.size(); first += kBatchRowCount) {
-    const std::size_t row_count = std::min(kBatchRowCount, weights_.size() - first);
-    if (row_count < kBatchRowCount && !includes_remainder) return;
-    NearestCenterTracker tracker(get_points().slice_rows(first, row_count));
-    const Assignment& added = tracker.assign(partition_centers);
-    assignment_.labels.append_range(added.labels);
-    assignment_.costs.append_range(added.costs);
-  }
+  const std::size_t first = assignment_.labels.size();
+  const std::size_t last = weights_.size() - (includes_remainder ? 0 : weights_.size() % kBatchRowCount);
+  assignment_.labels.resize(last);
+  assignment_.costs.resize(last);
+  run_parallel_blocks(last - first, kBatchRowCount, [&](std::size_t begin, std::size_t end) {
+    NearestCenterTracker tracker(get_points().slice_rows(first + begin, end - begin));
+    const Assignment& batch = tracker.assign(partition_centers);
+    std::ranges::copy(batch.labels, &assignment_.labels[first + begin]);
+    std::ranges::copy(batch.costs, &assignment_.costs[first + begin]);
+  });
 }
 
 std::vector<double> CoresetAssembly::measure_costs(const CoresetCandidate& candidate,
@@ -56,9 +59,8 @@ std::vector<double> CoresetAssembly::measure_costs(const CoresetCandidate& candi
     if (candidate.calibration && !is_appended) candidate.calibration->transform_rows(labels, rows.get_mutable_view());
 
     std::vector<double>& costs = block_costs[block];
-    NearestCenterTracker tracker(rows);
     for (std::size_t probe = 0; probe < probes.size(); ++probe)
-      costs[probe] = compute_weighted_cost(weights, tracker.assign(probes[probe]).costs);
+      costs[probe] = compute_weighted_cost(weights, find_nearest_centers(rows, probes[probe]).costs);
     for (std::size_t index = 0; index < labels.size(); ++index) {
       const std::span<const float> row = std::as_const(rows).get_row(index);
       costs[probes.size()] +=

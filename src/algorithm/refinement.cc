@@ -102,8 +102,8 @@ proto::RegionMoments RegionRefinement::run_round(const proto::CenterUpdate& upda
       update.is_final() ? kFinalMeanBitCount : kRefinementBitCount, sent_means_.get_mutable_view()));
   if (update.is_final()) {
     for (const Matrix& probe : choose_probe_centers(centers_, seed_)) {
-      reply.add_probe_costs(
-          compute_weighted_cost(reservoir_.weights, remove_noise(tracker_.assign(probe), reservoir_).costs));
+      reply.add_probe_costs(compute_weighted_cost(
+          reservoir_.weights, remove_noise(find_nearest_centers(reservoir_.points, probe), reservoir_).costs));
     }
   }
   return reply;

@@ -26,7 +26,7 @@ class CoresetTransfer {
 
   [[nodiscard]] const proto::StoredSample& get_sample(std::size_t region) const { return streams_[region].sample; }
 
-  // Both wait for the download.
+  // Both wait for the download, and may be called concurrently for different regions.
   [[nodiscard]] const SampleDecoder& get_decoder(std::size_t region);
   [[nodiscard]] DecodedPart decode_part(std::size_t region, std::size_t part_index);
 

@@ -21,6 +21,8 @@ namespace {
 
 // The probes are not chosen against the coreset, so they must pass with room for center sets that are.
 constexpr double kProbeErrorFraction = 0.5;
+// One part does not occupy all cores, because its blocks differ in size.
+constexpr std::size_t kMaxDecoderCount = 4;
 constexpr const char* kSolutionKey = "solution";
 
 // A quota is an expected count. The margin is free, because the assembly touches memory only as rows are added.
@@ -79,23 +81,29 @@ class SummarySteps {
     const int max_part_count =
         std::ranges::max_element(coreset_plans_, {}, &proto::CoresetPlan::part_ends_size)->part_ends_size();
     for (int part_index = 0; part_index < max_part_count; ++part_index) {
-      for (std::size_t region = 0; region < regions_.size(); ++region) {
+      std::vector<std::optional<DecodedPart>> parts(regions_.size());
+      run_concurrently(operation_.dependencies.runtime, parts.size(), kMaxDecoderCount, [&](std::size_t region) {
         const proto::CoresetPlan& plan = coreset_plans_[region];
-        if (part_index >= plan.part_ends_size() || std::ranges::count_if(plan.stage_part_counts(), [&](auto count) {
-                                                     return std::cmp_less_equal(count, part_index);
-                                                   }) != stage)
-          continue;
-        const DecodedPart part = transfer_.decode_part(region, part_index);
-        proto::StoredPart& stored_part = *stored_.add_parts();
-        stored_part.set_sample_index(region);
-        stored_part.set_part_index(part_index);
-        for (const auto& [rows, is_priority] : part) {
-          assembly_.add_rows(rows, transfer_.get_decoder(region).get_anchors());
-          stored_part.set_row_count(stored_part.row_count() + rows.weights.size());
-          if (stage < get_stage_count()) solver_blocks_.push_back({region, is_priority, rows.weights});
-        }
-        if (has_partition_centers_) assembly_.assign_rows(partition_centers_, false);
+        const auto part_stage = std::ranges::count_if(
+            plan.stage_part_counts(), [&](auto count) { return std::cmp_less_equal(count, part_index); });
+        if (part_index < plan.part_ends_size() && part_stage == stage)
+          operation_.run_task([&] { parts[region] = transfer_.decode_part(region, part_index); });
+      });
+      for (std::size_t region = 0; region < parts.size(); ++region) {
+        if (const std::optional<DecodedPart>& part = parts[region]) add_part(*part, region, part_index, stage);
       }
+      if (has_partition_centers_) assembly_.assign_rows(partition_centers_, false);
+    }
+  }
+
+  void add_part(const DecodedPart& part, std::size_t region, int part_index, int stage) {
+    proto::StoredPart& stored_part = *stored_.add_parts();
+    stored_part.set_sample_index(region);
+    stored_part.set_part_index(part_index);
+    for (const auto& [rows, is_priority] : part) {
+      assembly_.add_rows(rows, transfer_.get_decoder(region).get_anchors());
+      stored_part.set_row_count(stored_part.row_count() + rows.weights.size());
+      if (stage < get_stage_count()) solver_blocks_.push_back({region, is_priority, rows.weights});
     }
   }
 
@@ -113,12 +121,21 @@ class SummarySteps {
     SolverOptions options{
         .k = job_.k(), .seed = job_.seed(), .initial_centers = initial_centers, .max_magnitude = job_.max_magnitude()};
     ClusterMoments solution;
-    for (int stage = 0; stage < get_stage_count(); ++stage) {
-      receive_parts(stage);
-      // On fewer rows the solution from scratch fits its sample more closely, and would displace a warm start.
-      if (initial_centers.row_count > 0 && stage + 1 < get_stage_count()) continue;
-      if (options.effort == SolverEffort::kFull) operation_.progress.start_step("solve");
-      solution = solve_clusters(assembly_.get_points(), compute_solver_weights(stage), options);
+    // On fewer rows the solution from scratch fits its sample more closely, and would displace a warm start.
+    const int first_stage = initial_centers.row_count > 0 ? get_stage_count() - 1 : 0;
+    for (int stage = 0; stage <= first_stage; ++stage) receive_parts(stage);
+    operation_.progress.start_step("solve");
+    for (int stage = first_stage; stage < get_stage_count(); ++stage) {
+      // Adding the next stage's rows does not move these.
+      const MatrixView points = assembly_.get_points();
+      const std::vector<double> weights = compute_solver_weights(stage);
+      run_concurrently(operation_.dependencies.runtime, stage + 1 < get_stage_count() ? 2 : 1, 2,
+                       [&](std::size_t task) {
+                         operation_.run_task([&] {
+                           if (task == 1) return receive_parts(stage + 1);
+                           solution = solve_clusters(points, weights, options);
+                         });
+                       });
       options.effort = SolverEffort::kResume;
       options.initial_centers = solution.means;
     }
