@@ -163,12 +163,15 @@ class DiskFaultDriver:
             for path in sorted(self._store.glob("dataset-*/*.sketch")):
                 content = bytearray(path.read_bytes())
                 offset = int(self._random.random() * len(content))
-                path.unlink()  # Overwriting a sketch in place during a job is documented as unsafe.
                 mode = self._random.choice(["delete", "truncate", "flip"])
-                if mode != "delete" and content:  # An earlier fault may have left the file empty.
-                    content[offset] ^= 0x40
-                    damaged_path = self._store.with_name("damaged.sketch")
-                    damaged_path.write_bytes(content[:offset] if mode == "truncate" else content)
+                if mode == "delete" or not content:  # An earlier fault may have left the file empty.
+                    path.unlink()
+                    continue
+                content[offset] ^= 0x40
+                is_in_place = self._random.random() < 0.5
+                damaged_path = path if is_in_place else self._store.with_name("damaged.sketch")
+                damaged_path.write_bytes(content[:offset] if mode == "truncate" else content)
+                if not is_in_place:
                     damaged_path.replace(path)
 
     def _damage_rows(self) -> None:
