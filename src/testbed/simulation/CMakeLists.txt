@@ -21,9 +21,9 @@ foreach(program simulate count-survived-faults)
 endforeach()
 
 # Each test uses one thread, so they run in several processes.
-set_tests_properties(simulation_test PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=6;GTEST_SHARD_INDEX=0")
-foreach(shard_index RANGE 1 5)
+set_tests_properties(simulation_test PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=8;GTEST_SHARD_INDEX=0")
+foreach(shard_index RANGE 1 7)
   add_test(NAME simulation_test_${shard_index} COMMAND simulation_test)
   set_tests_properties(simulation_test_${shard_index}
-    PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=6;GTEST_SHARD_INDEX=${shard_index}")
+    PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=8;GTEST_SHARD_INDEX=${shard_index}")
 endforeach()

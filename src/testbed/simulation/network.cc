@@ -121,7 +121,11 @@ std::string Network::run_exchange(Process& caller, const std::shared_ptr<Exchang
   check_not_cancelled();
   if (!server->is_alive()) {
     // A proxy in front of a dead node accepts the connection and then closes it.
-    if (compute_checksum(node) % 2 == 0) send_bytes(kClientHelloBytes);
+    if (compute_checksum(node) % 2 == 0) {
+      send_bytes(kClientHelloBytes);
+    } else if (random.draw_index(4) == 0) {
+      byte_count.sent += kClientHelloBytes;  // Written to the socket, but never carried.
+    }
     throw fail_call(false);
   }
   // A new connection to a silent node fails in its handshake, so only a pooled one gets as far as the request.

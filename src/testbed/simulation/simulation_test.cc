@@ -6,12 +6,13 @@
 namespace coreset {
 namespace {
 
-constexpr std::uint64_t kSeedCount = 300;
+constexpr std::uint64_t kSeedsPerTest = 150;
 
 // `options` are those of the simulate program that select `moment_fault`.
-EventCounts run_seeds(std::uint64_t seed_count, MomentFault moment_fault, const std::string& options) {
+EventCounts run_seeds(std::uint64_t first_seed, std::uint64_t seed_count, MomentFault moment_fault,
+                      const std::string& options) {
   EventCounts events;
-  for (std::uint64_t seed = 0; seed < seed_count; ++seed) {
+  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     const SimulationReport report = run_simulation(seed, moment_fault);
     EXPECT_THAT(report.violations, testing::IsEmpty())
         << "replay with: build/tests/simulate " << seed << " --trace " << options;
@@ -20,8 +21,11 @@ EventCounts run_seeds(std::uint64_t seed_count, MomentFault moment_fault, const 
   return events;
 }
 
-TEST(SimulationTest, SeedsKeepEveryInvariantAndReachEveryFaultAndPath) {
-  EventCounts events = run_seeds(kSeedCount, MomentFault::kNone, "");
+class SeedRangeTest : public testing::TestWithParam<std::uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(FirstSeeds, SeedRangeTest, testing::Values(0, kSeedsPerTest));
+
+TEST_P(SeedRangeTest, SeedsKeepEveryInvariantAndReachEveryFaultAndPath) {
+  EventCounts events = run_seeds(GetParam(), kSeedsPerTest, MomentFault::kNone, "");
 
   for (const char* name : {"client: ingest during a job",
                            "client: assign",
@@ -61,14 +65,15 @@ TEST(SimulationTest, SeedsKeepEveryInvariantAndReachEveryFaultAndPath) {
 }
 
 TEST(SimulationTest, MissOfTheCalibratedCoresetGivesTheSameUncalibratedOneUnderFaults) {
-  EventCounts events = run_seeds(2 * kWorkloadCount, MomentFault::kWrongSpread, "--moment-fault wrong-spread");
+  EventCounts events = run_seeds(0, 2 * kWorkloadCount, MomentFault::kWrongSpread, "--moment-fault wrong-spread");
 
   EXPECT_GT(events["path: uncalibrated coreset"], 0);
   EXPECT_GT(events["fault: coordinator crash"], 0);
 }
 
 TEST(SimulationTest, MissOfBothCoresetsFailsTheJobUnderFaults) {
-  EventCounts events = run_seeds(2 * kWorkloadCount, MomentFault::kWrongAnchorCost, "--moment-fault wrong-anchor-cost");
+  EventCounts events =
+      run_seeds(0, 2 * kWorkloadCount, MomentFault::kWrongAnchorCost, "--moment-fault wrong-anchor-cost");
 
   EXPECT_GT(events["job: failed"], 0);
   EXPECT_GT(events["fault: coordinator crash"], 0);
