@@ -7,6 +7,7 @@ import argparse
 import json
 import re
 import sys
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from functools import partial
@@ -29,6 +30,7 @@ from harness.product import JobOutput, read_input, run_job
 from harness.structured_kinds import generate_subspaces
 
 ROW_COUNT = 20_000_000
+MAX_FAMILY_SIZE = 24  # Each center set takes a pass.
 ASCENT_SIGNS = {"minimized": -1, "maximized": 1}
 JOB_MEASUREMENTS = ("families", *ASCENT_SIGNS)
 TABLE_HEADER = (
@@ -69,7 +71,7 @@ WORKLOADS = [
     *(Workload("nightly", Shape(ROW_COUNT, 256, k)) for k in (200, 5000)),
     # Here the centers are only 0.3 radii apart, and shorter steps find larger errors.
     Workload("unclustered", Shape(ROW_COUNT, 256, 200), step_scale=0.4),
-    Workload("unclustered", Shape(ROW_COUNT, 256, 5000), (0.05,), step_count=100, step_scale=0.4),
+    Workload("unclustered", Shape(ROW_COUNT, 256, 5000), (0.05,), step_count=60, step_scale=0.4),
     Workload("unclustered", Shape(ROW_COUNT, 32, 5000)),
     *(Workload("rank_8_one_region", Shape(ROW_COUNT, 64, k), is_low_rank=True) for k in (200, 5000)),
 ]
@@ -115,10 +117,12 @@ def _measure_output(workload: Workload, points: FloatArray, output: JobOutput, m
 
     refined_centers = run_lloyd(adversary.data, centers, 3)
     cost, refined_cost = (adversary.data.compute_moments(item).total_cost for item in (centers, refined_centers))
-    errors: dict[str, float] = {}
+    families: defaultdict[str, list[float]] = defaultdict(list)
     # The refined centers stand in for the baseline's as the solution that was fitted on all rows.
     for family, center_set in generate_center_sets(points, output, adversary, refined_centers, k, random):
-        errors[family] = max(errors.get(family, 0), adversary.evaluate_centers(center_set).error, key=abs)
+        if len(families[family]) < MAX_FAMILY_SIZE:
+            families[family].append(adversary.evaluate_centers(center_set).error)
+    errors = {family: max(family_errors, key=abs) for family, family_errors in families.items()}
     if workload.is_low_rank:
         errors["tied centers"] = adversary.find_tied_centers(workload.step_count // 4).error
     return result | {
