@@ -46,7 +46,8 @@ proto::CellCounts ReservoirCollector::collect_counts(SiteAccess& access) {
   return encode_cell_counts(totals);
 }
 
-void ReservoirCollector::choose_reference_sites() {
+void ReservoirCollector::fetch_references(SiteAccess& access) {
+  const JobPlan& plan = sites_.get_plan();
   std::vector<float> min_costs(cell_count_, std::numeric_limits<float>::infinity());
   std::vector<std::size_t> nearest_sites(cell_count_, counts_.size());
   for (std::size_t site = 0; site < counts_.size(); ++site) {
@@ -61,33 +62,30 @@ void ReservoirCollector::choose_reference_sites() {
       }
     }
   }
-  for (std::uint32_t cell = 0; cell < cell_count_; ++cell) {
-    if (nearest_sites[cell] < counts_.size()) reference_cells_[nearest_sites[cell]].push_back(cell);
-  }
-  references_ = Matrix(cell_count_, sites_.get_plan().dimension, 0);
-}
+  std::vector<std::vector<std::uint32_t>> site_cells(counts_.size() + 1);
+  for (std::uint32_t cell = 0; cell < cell_count_; ++cell) site_cells[nearest_sites[cell]].push_back(cell);
 
-void ReservoirCollector::fetch_references(SiteAccess& access, std::size_t site) {
-  fetch_float_rows<std::uint32_t>(
-      reference_cells_[site], sites_.get_plan(),
-      [&](std::span<const std::uint32_t> cells, std::uint64_t size_bytes) {
-        proto::SiteRequest request;
-        request.mutable_reference()->mutable_cells()->Assign(cells.begin(), cells.end());
-        return sites_.call_site(access, "sample", site, request, size_bytes);
-      },
-      [&](std::uint32_t cell, std::span<const float> row) {
-        std::ranges::copy(row, references_.get_row(cell).begin());
-      });
+  if (references_.get_row_count() == 0) references_ = Matrix(cell_count_, plan.dimension, 0);
+  sites_.fill_slots(access, has_references_, [&](std::size_t site) {
+    fetch_float_rows<std::uint32_t>(
+        site_cells[site], plan,
+        [&](std::span<const std::uint32_t> cells, std::uint64_t size_bytes) {
+          proto::SiteRequest request;
+          request.mutable_reference()->mutable_cells()->Assign(cells.begin(), cells.end());
+          return sites_.call_site(access, "sample", site, request, size_bytes);
+        },
+        [&](std::uint32_t cell, std::span<const float> row) {
+          std::ranges::copy(row, references_.get_row(cell).begin());
+        });
+    return true;
+  });
 }
 
 void ReservoirCollector::fetch_samples(SiteAccess& access, const proto::SamplingRates& rates) {
   const JobPlan& plan = sites_.get_plan();
   const std::vector<CellRate> cell_rates = decode_rates(rates, cell_count_);
   pages_.resize(sites_.get_site_count());
-  reference_cells_.resize(sites_.get_site_count());
-  if (!plan.is_reservoir_exact && references_.get_row_count() == 0) choose_reference_sites();
   sites_.fill_slots(access, has_pages_, [&](std::size_t site) {
-    fetch_references(access, site);
     CellTotals totals(cell_count_);
     add_cell_counts(totals, counts_[site].value());
     // A row that spans two strata can be sampled twice.
@@ -128,6 +126,7 @@ void ReservoirCollector::fetch_exact_rows(SiteAccess& access, const proto::Sampl
 Reservoir ReservoirCollector::collect_reservoir(SiteAccess& access, const proto::SamplingRates& rates) {
   if (!assembly_) {
     fetch_counts(access);
+    if (!sites_.get_plan().is_reservoir_exact) fetch_references(access);
     fetch_samples(access, rates);
     assembly_ =
         assemble_reservoir(sites_.get_plan(), pages_, references_, cell_count_, sites_.get_setup().job().seed());

@@ -25,8 +25,7 @@ class ReservoirCollector {
 
  private:
   void fetch_counts(SiteAccess& access);
-  void choose_reference_sites();
-  void fetch_references(SiteAccess& access, std::size_t site);
+  void fetch_references(SiteAccess& access);
   void fetch_samples(SiteAccess& access, const proto::SamplingRates& rates);
   void fetch_exact_rows(SiteAccess& access, const proto::SamplingRates& rates);
 
@@ -35,7 +34,7 @@ class ReservoirCollector {
   std::vector<std::optional<proto::CellCounts>> counts_;
 
   Matrix references_;  // One row per cell; undefined for a cell that is empty in this region.
-  std::vector<std::vector<std::uint32_t>> reference_cells_;  // Per site, those not yet fetched.
+  std::vector<std::optional<bool>> has_references_;
 
   std::vector<SitePages> pages_;
   std::vector<std::optional<bool>> has_pages_;
