@@ -1,10 +1,13 @@
 """Tests of the oracle, the baseline and the adversary themselves. They do not run the product."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 import pytest
 from scipy.spatial.distance import cdist
 from sklearn.cluster import KMeans
 
+from harness import accuracy
 from harness.baseline import fit_centers, run_lloyd
 from harness.cell_index import CellIndex
 from harness.data_kinds import DATA_KINDS, generate_dataset
@@ -74,3 +77,28 @@ def test_center_sets_refute_a_sample_without_the_outliers():
     dataset = generate_dataset("outlier_site", SMALL_SHAPE, seed=0)
 
     assert evaluate_rows(dataset, np.arange(3000), attack_step_count=0).errors["omitted outliers"] < -0.3
+
+
+def test_shards_of_the_accuracy_command_run_each_selected_case_once(tmp_path, monkeypatch, capsys):
+    measured_names = []
+
+    def measure_case(case):
+        measured_names.append(case.name)
+        return {"max_error": 0.0123, "cost_ratio": 1.0, "lloyd_gain": 0.0, "violations": []}
+
+    monkeypatch.setattr(accuracy, "measure_case", measure_case)
+    monkeypatch.setattr(accuracy, "ProcessPoolExecutor", ThreadPoolExecutor)
+
+    def run_accuracy(*options):
+        monkeypatch.setattr("sys.argv", ["accuracy", str(tmp_path), "--filter=^mixture-", *options])
+        with pytest.raises(SystemExit) as exit_info:
+            accuracy.main()
+        assert exit_info.value.code is None
+
+    for shard_index in range(2):
+        run_accuracy("--shard-count=2", f"--shard-index={shard_index}")
+        assert len(set(measured_names)) == len(measured_names) == 2 * (shard_index + 1)
+    run_accuracy()
+
+    assert len(measured_names) == 4
+    assert "| `mixture` | 1.23% | 1.23% | 1.23% | 1.23% | 1.0000 | 0.00% |" in capsys.readouterr().out

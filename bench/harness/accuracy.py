@@ -1,4 +1,4 @@
-"""Runs the suites of docs/accuracy.md and prints their tables: bench/accuracy OUTPUT_DIRECTORY [SUITE...]."""
+"""Runs the suites of docs/accuracy.md and prints their tables: bench/accuracy OUTPUT_DIRECTORY."""
 
 import argparse
 import json
@@ -51,7 +51,7 @@ def format_table(table: Table, results: Results) -> Iterator[str]:
 def main() -> None:
     parser = argparse.ArgumentParser(prog="bench/accuracy", description="Exits with 1 on a violation.")
     parser.add_argument("output_directory", type=Path, help="gets a file per case; existing files are not recomputed")
-    parser.add_argument("suites", nargs="*", choices=SUITES, help="all by default")
+    parser.add_argument("--suites", nargs="+", choices=SUITES, default=list(SUITES), help="all by default")
     parser.add_argument("--seed", type=int, default=DEFAULT_SEED, help="of the data, the jobs and the checks")
     parser.add_argument("--filter", default="", help="a regular expression that selects cases by file name")
     parser.add_argument("--shard-count", type=int, default=1, help="divides the cases, for example among machines")
@@ -60,7 +60,7 @@ def main() -> None:
     arguments = parser.parse_args()
     if not 0 <= arguments.shard_index < arguments.shard_count:
         parser.error(f"shard_index={arguments.shard_index}, expected 0 to {arguments.shard_count - 1}")
-    tables = {name: SUITES[name](arguments.seed) for name in arguments.suites or SUITES}
+    tables = {name: SUITES[name](arguments.seed) for name in arguments.suites}
     all_cases = {case for table in tables.values() for row in table.rows for case in row.cases}
     selected_cases = [case for case in all_cases if re.search(arguments.filter, case.name)]
     if not selected_cases:
