@@ -6,6 +6,7 @@ The environment's libraries are not instrumented, and building them would take l
 |---|---|---|
 | TSan cannot see TBB's synchronization | The TSan build runs `run_parallel` on three plain threads. Suppressing TBB would hide every race in a loop body, whose stacks contain TBB's frames | The one line that calls TBB |
 | 29 reports on reference counts between Arrow's CSV threads | One suppression, `race:libarrow.so` | Races with an Arrow frame in either stack |
+| A later report on two threads that build Protobuf descriptors, under an uninstrumented Abseil mutex | One suppression, `DescriptorPool` | Races inside that pool |
 | Protobuf writes into containers that our inlined code has marked | `detect_container_overflow=0`; `_GLIBCXX_ASSERTIONS` checks standard containers | Overruns within a repeated field's capacity |
 | GCC rejects Abseil's hash tables under UBSan's null checks | Those checks are off in one file | |
 | Fibers crashed under ASan's use-after-return check | It is off in the simulation's programs | |
