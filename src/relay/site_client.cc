@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <boost/scope/scope_exit.hpp>
+#include <utility>
 
 #include "algorithm/message_bounds.h"
 #include "base/message.h"
@@ -71,6 +72,7 @@ std::string SiteClient::exchange_bytes(SiteAccess& access, const std::string& st
     lock.lock();
     settle_call(0);
     state.first_failure_time.reset();
+    state.has_answered = true;
     return reply;
   } catch (const Error& error) {
     const Milliseconds now = runtime_.get_monotonic_time();
@@ -160,8 +162,15 @@ void SiteClient::complete_tasks(const SiteAccess& access, std::vector<std::size_
     pending = std::move(remaining);
     // Completed calls return the unused part of their reservation, which may now suffice for the denied ones.
     if (pending.empty() || (blockage.denied_bytes() > 0 && has_progressed)) continue;
-    if (blockage.denied_bytes() > 0 || runtime_.get_monotonic_time() >= deadline)
+    if (blockage.denied_bytes() > 0 || runtime_.get_monotonic_time() >= deadline) {
+      const std::lock_guard lock(mutex_);
+      for (const proto::BlockingNode& site : blockage.sites()) {
+        const auto entry = sites_.find(site.node());
+        if (entry != sites_.end() && std::exchange(entry->second.has_answered, false))
+          blockage.set_has_reached_site(true);
+      }
       throw BlockedRequest(std::move(blockage));
+    }
     runtime_.sleep_for(compute_backoff(++failure_count), stop_source_.get_token());
     if (stop_source_.stop_requested()) throw Error(ErrorCode::kCancelled, "job_id={} was released", job_id_);
   }

@@ -64,7 +64,8 @@ class SiteClient {
 
  private:
   struct SiteState {
-    std::size_t log_size = 0;  // As far as known.
+    std::size_t log_size = 0;   // As far as known.
+    bool has_answered = false;  // Since the last blockage that listed the site.
     // Set from a failed call to the next that succeeds.
     std::optional<Milliseconds> first_failure_time;
     std::string failure;

@@ -134,7 +134,8 @@ void RegionClient::handle_site_blockage(const proto::SiteBlockage& blockage, Ret
   // The fault may be in the relay's own links. If every relay is blocked, the job returns to the one that has its data.
   const std::lock_guard lock(mutex_);
   if (relay_index_ != retry.relay_index || region_.relays_size() == 1) return;
-  if (probe_origin_index_ == relay_index_) probe_origin_index_.reset();
+  // A probed relay that reached the site before it failed is the better one to wait at.
+  if (probe_origin_index_ == relay_index_ || blockage.has_reached_site()) probe_origin_index_.reset();
   // A probed relay whose calls were denied has not tried yet.
   if (probe_origin_index_ && blockage.denied_bytes() > 0) return;
   if (!probe_origin_index_) {

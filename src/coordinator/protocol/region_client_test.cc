@@ -103,6 +103,24 @@ TEST_F(RegionClientTest, SiteThatNoRelayReachesLeavesTheJobAtItsRelay) {
   EXPECT_LT(call_count_, 100);
 }
 
+TEST_F(RegionClientTest, JobWaitsAtTheProbedRelayIfTheSiteAnsweredItBeforeFailing) {
+  int second_call_count = 0;
+  Milliseconds site_return_time = Milliseconds::max();
+  const std::string payload = call_region([&](const std::string& relay, const auto& request) {
+    if (relay == "second" && runtime_.get_monotonic_time() >= site_return_time) return make_payload(relay);
+    proto::RelayReply reply = wait_for_site(request, "site");
+    if (relay == "second" && ++second_call_count == 1) {
+      reply.mutable_blockage()->set_has_reached_site(true);
+      site_return_time = runtime_.get_monotonic_time() + seconds(5);
+    }
+    return reply;
+  });
+
+  EXPECT_EQ(payload, "second");
+  EXPECT_GT(second_call_count, 1);
+  EXPECT_LT(runtime_.get_monotonic_time(), site_return_time + seconds(10));
+}
+
 TEST_F(RegionClientTest, SiteTimeoutAppliesToEachSiteSeparately) {
   const auto block_in_turn = [&](const auto&, const auto& request) {
     return wait_for_site(request, runtime_.get_monotonic_time() < seconds(200) ? "early" : "late");
