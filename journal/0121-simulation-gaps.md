@@ -42,3 +42,27 @@ of 1.01. It helped where sampling noise dominates, at k = 1, but there the error
 calibration costs no bytes and lowered the error in 18% of the jobs, so it stays.
 
 Blob keys still read `part/0/REGION/PART`, because they are part of the digest.
+
+## 20,000 seeds
+
+Seeds 0 to 9,999 and 200,000 to 209,999, the second half new, with the sample sizes of algorithm version 2.
+
+The first run failed one seed, 202381, with a refusal and no wrong result. The job's relay was cut off from its only site.
+Each of eight probes of the standby met another fault, and the job returned to the cut-off relay every time, although the
+site had answered the standby in four of them. A relay now reports that a blocking site has answered it, and the job stays
+there. Alternating between the relays was not built: it would fetch the reservoir again after half of all long
+site outages.
+
+The second run, which included 10458 and 18666, had no violation. Neither had 500 further seeds with each altered moment.
+
+| Count | |
+|---|---|
+| 264,918 | Faults |
+| 23,053 | Done jobs, all identical to the fault-free run; the largest used 37% of its budget |
+| 3,048 and 1,511 | Cancelled jobs, and jobs refused for a lost site |
+| 13,373 | Quantized, calibrated coresets |
+| 5,998 | Seeds with modulo-coded reservoirs |
+| 2 | Exempt sessions, both of which expired |
+
+These budgets are too loose to be reached, so `RepeatedFaultsTest` exhausts them. By gcov, 96 seeds run every line of the
+relay but one. They do not reach warm starts, the thinning of undecodable rows, or over-relaxed refinement rounds.
