@@ -30,3 +30,21 @@ step is a share of a cluster's radius, and the centers there are much nearer to 
 
 On `nightly` (2M x 256, k = 500, 100 steps) the shorter step was weaker, −2.13% against −2.36%, so it is a parameter of
 the unclustered cases and not the default.
+
+## Coresets behind the manual's table
+
+| Data | d | k | ε | Digest |
+|---|---|---|---|---|
+| `nightly` | 256 | 200 | 0.05 | `624626d4ea2a73fa` |
+| `nightly` | 256 | 200 | 0.1 | `8fd121a71acba551` |
+| `nightly` | 256 | 5,000 | 0.05 | `bbfe24ecf61f6e01` |
+| `nightly` | 256 | 5,000 | 0.1 | `1ecc4e41df9bcc26` |
+| `rank_8_one_region` | 64 | 200 | 0.05 | `27e87ae6100393b6` |
+| `rank_8_one_region` | 64 | 200 | 0.1 | `1d83a0f0a4f80208` |
+| `rank_8_one_region` | 64 | 5,000 | 0.05 | `e6b8d56780d43ce5` |
+| `rank_8_one_region` | 64 | 5,000 | 0.1 | `346ffc54ad5911ec` |
+| `unclustered` | 256 | 200 | 0.05 | `93c19850b0e6252c` |
+| `unclustered` | 256 | 200 | 0.1 | `60f08c74bc680d37` |
+| `unclustered` | 256 | 5,000 | 0.05 | `0b41bc131c285804` |
+| `unclustered` | 32 | 5,000 | 0.05 | `3cebe51ae3f826bd` |
+| `unclustered` | 32 | 5,000 | 0.1 | `2c06fcf2d475035d` |
