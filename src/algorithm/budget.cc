@@ -65,17 +65,17 @@ ByteBudget compute_byte_budget(const JobShape& shape) {
 ByteBudget estimate_bytes(const JobShape& shape) {
   const JobPlan plan(shape);
   const std::uint64_t reservoir_row_count = std::min(shape.row_count, plan.reservoir_row_count);
-  // Typical cells need half the rows and two thirds of the bytes per row that the hardest do.
+  // Typical cells need a third of the rows and three fifths of the bytes per row that the hardest do. Anchors,
+  // centers and all refinement rounds take about three bytes per coordinate of a center.
   const std::uint64_t encoded_bytes =
-      std::min(reservoir_row_count, plan.coreset_row_count / 2) * plan.residual_row_size_bytes * 2 / 3;
-  const std::uint64_t exact_bytes = reservoir_row_count * plan.exact_row_size_bytes;
-  // Reservoirs that fit the hardest data's bytes are sent exactly.
-  const std::uint64_t coreset_bytes =
-      exact_bytes <= plan.coreset_row_count * plan.residual_row_size_bytes ? exact_bytes : encoded_bytes;
+      std::min(reservoir_row_count, plan.coreset_row_count / 3) * plan.residual_row_size_bytes * 3 / 5 +
+      3 * plan.k * plan.dimension * shape.region_count;
+  const std::uint64_t coreset_bytes = plan.is_reservoir_sent_whole(reservoir_row_count)
+                                          ? reservoir_row_count * plan.exact_row_size_bytes
+                                          : encoded_bytes;
   const std::uint64_t seed_bytes = plan.seeding.seed_count * (kOffsetSeedSizeBytes + 10);
-  // Anchors, centers and all refinement rounds take about three bytes per coordinate of a center.
-  const std::uint64_t relay_link_bytes = coreset_bytes + shape.site_count * kSiteCrossRegionBytes / 8 +
-                                         shape.region_count * (3 * plan.k * plan.dimension + 3 * seed_bytes);
+  const std::uint64_t relay_link_bytes =
+      coreset_bytes + shape.site_count * kSiteCrossRegionBytes / 8 + 3 * seed_bytes * shape.region_count;
   const std::uint64_t site_link_bytes =
       bound_sample_bytes(plan, reservoir_row_count) + shape.site_count * (seed_bytes + kSiteOverheadBytes / 8);
   return {.total = relay_link_bytes + site_link_bytes,

@@ -12,6 +12,9 @@ namespace {
 
 // A cluster with very few rows has an unreliable spread, which is not worth matching at any scale.
 constexpr double kMaxScale = 2;
+// Quantization noise hides structure that the final centers do not use, but others could: it raises their cost by 0 to
+// 0.09 of the noise for structure too weak to detect. Lowering every cost by this share centers that error.
+constexpr double kDistortionBias = 0.04;
 
 }  // namespace
 
@@ -29,7 +32,8 @@ void Calibration::transform_rows(std::span<const std::uint32_t> labels, MutableM
   });
 }
 
-Calibration compute_calibration(const ClusterMoments& sample, const RefinementResult& reservoirs, double epsilon) {
+Calibration compute_calibration(const ClusterMoments& sample, std::span<const double> noise_costs,
+                                const RefinementResult& reservoirs, double epsilon) {
   const ClusterMoments& target = reservoirs.moments;
   const std::vector<double> sample_scatters = compute_scatters(sample, reservoirs.partition_centers);
   const std::vector<double> target_scatters = compute_scatters(target, reservoirs.partition_centers);
@@ -47,8 +51,9 @@ Calibration compute_calibration(const ClusterMoments& sample, const RefinementRe
         calibration.sample_means.get_row(cluster)[column] = target_mean[column];
     }
     if (sample_scatters[cluster] == 0) continue;
-    const double variance_ratio =
-        (target_scatters[cluster] / target.weights[cluster]) / (sample_scatters[cluster] / sample.weights[cluster]);
+    const double bias = kDistortionBias * noise_costs[cluster] / sample.costs[cluster];
+    const double variance_ratio = (1 - bias) * (target_scatters[cluster] / target.weights[cluster]) /
+                                  (sample_scatters[cluster] / sample.weights[cluster]);
     calibration.scales[cluster] = static_cast<float>(std::min(std::sqrt(variance_ratio), kMaxScale));
   }
   return calibration;

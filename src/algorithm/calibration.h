@@ -10,7 +10,8 @@
 
 namespace coreset {
 
-// Maps each final cluster's coreset rows so that their weight, mean and cost equal the reservoirs'.
+// Maps each final cluster's coreset rows so that their weight, mean and cost equal the reservoirs'. The cost is
+// lower by a small part of the quantization noise, at most 1%.
 struct Calibration {
   Matrix sample_means;
   Matrix target_means;
@@ -21,8 +22,10 @@ struct Calibration {
   void transform_rows(std::span<const std::uint32_t> labels, MutableMatrixView rows) const;
 };
 
-// `sample` holds the coreset's moments around reservoirs.partition_centers.
-Calibration compute_calibration(const ClusterMoments& sample, const RefinementResult& reservoirs, double epsilon);
+// `sample` holds the coreset's moments around reservoirs.partition_centers, and `noise_costs` the part of each
+// cluster's cost that is quantization noise.
+Calibration compute_calibration(const ClusterMoments& sample, std::span<const double> noise_costs,
+                                const RefinementResult& reservoirs, double epsilon);
 
 // Scales `weights` so that they sum to `total`.
 void normalize_weights(std::span<double> weights, double total);

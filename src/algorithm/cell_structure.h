@@ -11,15 +11,18 @@ namespace coreset {
 
 // What sampling and quantization errors a center set could exploit in one anchor's cell. Each value is in [0, 1].
 struct CellStructure {
-  // The mean squared cosine between differences of random rows: about 1/m if the variance is spread over m directions,
-  // and at least s² if one direction has the share s. Sparse rows count as concentrated too: a center can
-  // take the share of one large coordinate from many of them.
+  // The share of the variance along the principal axis. One axis exposes quantization errors, but few sampling errors.
+  double axis_share = 0;
+  // About 1/m if the rest is spread over m directions. Sparse rows count as concentrated too: a center can take the
+  // share of one large coordinate from many of them.
   double concentration = 1;
   // The fraction of the cost that further centers could remove because the rows form sub-clusters. Hundreds of those
   // have a low concentration.
   double subcluster_share = 0;
   // The probability that two rows are so close that they would get the same quantization error.
   double coincidence = 0;
+  // From estimate_alignments. estimate_cell_structure leaves it unchanged.
+  double alignment = 1;
 };
 
 // Estimates the structure of points[rows], which a center set might give `center_count` centers. `costs` is indexed

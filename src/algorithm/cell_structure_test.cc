@@ -15,25 +15,36 @@ constexpr std::size_t kDimension = 256;
 constexpr std::size_t kRowCount = 2000;
 
 // Rows are drawn from `atom_count` Gaussian points in the first `rank` coordinates, around an anchor at the origin.
-CellStructure estimate_structure(std::size_t rank, std::size_t atom_count, std::size_t center_count) {
+// The first coordinate is multiplied by `first_scale`.
+CellStructure estimate_structure(std::size_t rank, std::size_t atom_count, std::size_t center_count,
+                                 float first_scale = 1) {
   Matrix points(kRowCount, kDimension, 0);
   std::vector<float> costs(kRowCount);
   for (std::size_t row = 0; row < kRowCount; ++row) {
     RandomStream random{row % atom_count};
     for (float& value : points.get_row(row).first(rank)) {
       value = static_cast<float>(random.draw_normal());
-      costs[row] += value * value;
     }
+    points.get_row(row)[0] *= first_scale;
+    for (const float value : points.get_row(row)) costs[row] += value * value;
   }
   std::vector<std::size_t> rows(kRowCount);
   std::ranges::iota(rows, 0);
-  return estimate_cell_structure(points, costs, rows, center_count, {1});
+  CellStructure structure = estimate_cell_structure(points, costs, rows, center_count, {1});
+  structure.alignment = 0;
+  return structure;
 }
 
-TEST(CellStructureTest, ConcentrationIsInverseOfRank) {
+TEST(CellStructureTest, ConcentrationIsInverseOfRankWithoutPrincipalAxis) {
   for (const std::size_t rank : {4, 32, 256}) {
-    EXPECT_NEAR(estimate_structure(rank, kRowCount, 1).concentration * static_cast<double>(rank), 1, 0.3) << rank;
+    EXPECT_NEAR(estimate_structure(rank, kRowCount, 1).concentration * static_cast<double>(rank - 1), 1, 0.3) << rank;
   }
+}
+
+TEST(CellStructureTest, PrincipalAxisIsReportedApartFromConcentration) {
+  const CellStructure structure = estimate_structure(kDimension, kRowCount, 1, 8);
+  EXPECT_NEAR(structure.axis_share, 0.2, 0.07);
+  EXPECT_NEAR(structure.concentration * kDimension, 1, 0.3);
 }
 
 TEST(CellStructureTest, SubclustersAreFoundInCellThatLooksIsotropic) {

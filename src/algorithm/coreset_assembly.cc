@@ -23,6 +23,7 @@ void CoresetAssembly::add_rows(const DecodedRows& rows, MatrixView anchors) {
                  points_.get_row_count());
   copy_rows(rows.points, points_.get_mutable_view().slice_rows(weights_.size(), row_count));
   weights_.append_range(rows.weights);
+  distortions_.resize(weights_.size(), rows.relative_distortion);
   for (const std::uint32_t anchor : rows.anchor_indexes) anchors_.push_back(anchors.get_row(anchor).data());
 }
 
@@ -81,7 +82,10 @@ CoresetCandidate CoresetAssembly::build_candidate(const RefinementResult& reserv
     const std::vector<double>& target_weights = reservoirs.moments.weights;
     const ClusterMoments sample =
         compute_cluster_moments(get_points(), weights_, assignment_, reservoirs.partition_centers);
-    candidate.calibration = compute_calibration(sample, reservoirs, job.epsilon());
+    std::vector<double> noise_costs(target_weights.size());
+    for (std::size_t row = 0; row < weights_.size(); ++row)
+      noise_costs[assignment_.labels[row]] += weights_[row] * assignment_.costs[row] * distortions_[row];
+    candidate.calibration = compute_calibration(sample, noise_costs, reservoirs, job.epsilon());
     for (std::size_t row = 0; row < weights_.size(); ++row) {
       const std::uint32_t label = assignment_.labels[row];
       if (target_weights[label] > 0) candidate.weights[row] *= target_weights[label] / sample.weights[label];

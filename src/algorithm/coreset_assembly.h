@@ -51,6 +51,7 @@ class CoresetAssembly {
 
   Matrix points_;
   std::vector<double> weights_;
+  std::vector<double> distortions_;
   std::vector<const float*> anchors_;  // Each row's anchor.
   Assignment assignment_;
 };

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "algorithm/cell_alignment.h"
 #include "algorithm/cell_structure.h"
 #include "algorithm/cluster_groups.h"
 #include "algorithm/cluster_moments.h"
@@ -20,16 +21,16 @@ namespace {
 
 constexpr double kRowsPerAnchor = 16;
 constexpr double kMinAnchorRowCount = 4096;
-// An anchor's squared error over its cell's squared radius. Finer anchors would cost more than their residuals save.
-constexpr double kAnchorDistortion = 0.015;
-constexpr double kCoresetEqualShare = 0.3;
+// An anchor's squared error over its cell's squared radius. In the directions that the quantizer drops, all rows of the
+// cell inherit this error, and a center set can exploit it in proportion to its root.
+constexpr double kAnchorDistortion = 0.001;
 constexpr double kPriorityScore = 8;
 constexpr double kMinPartRowCount = 12288;
 // Of the solver's rows. A larger first stage would delay the solution.
 constexpr double kMaxFirstStageShare = 0.6;
-// A row that stands for m samples has no sampling noise, but its quantization noise does not average out either. At
-// this distortion times 1/m, it has half the noise of m sampled rows, in far fewer bytes.
-constexpr double kScoreDistortion = 0.5;
+// A row that stands for m samples has no sampling noise, but its quantization noise does not average out either. It
+// gets this distortion times 1/m, in far fewer bytes than m rows.
+constexpr double kScoreDistortion = 0.15;
 
 // Half of the subsample is spread equally over the region's cells, so that a cell that is rare here has anchors too.
 WeightedPoints sample_anchor_rows(const JobPlan& plan, const Reservoir& reservoir, std::size_t cell_count,
@@ -112,7 +113,7 @@ std::vector<proto::CoresetPlan> plan_coreset(const JobPlan& plan, std::span<cons
   const std::uint64_t row_count =
       std::accumulate(reservoir_row_counts.begin(), reservoir_row_counts.end(), std::uint64_t{0});
   // The second condition covers data with at most k distinct rows. It spends the bytes that anchors would take.
-  const bool is_complete = fits_coreset_bytes(plan, row_count) || row_count <= plan.k * sample_sizes.size();
+  const bool is_complete = plan.is_reservoir_sent_whole(row_count) || row_count <= plan.k * sample_sizes.size();
   const std::uint64_t coreset_row_count = std::min(plan.coreset_row_count, row_count);
   const auto get_fraction = [&](std::uint64_t count) {
     return is_complete ? 1 : std::min(1.0, static_cast<double>(count) / static_cast<double>(coreset_row_count));
@@ -156,7 +157,7 @@ CoresetSelection select_coreset(const JobPlan& plan, const Reservoir& reservoir,
     totals.weights[assignment.labels[row]] += reservoir.weights[row];
     totals.costs[assignment.labels[row]] += reservoir.weights[row] * assignment.costs[row];
   }
-  const std::vector<CellRate> rates = compute_cell_rates(totals, static_cast<double>(row_quota), kCoresetEqualShare);
+  const std::vector<CellRate> rates = compute_cell_rates(totals, static_cast<double>(row_quota), kEqualShare);
 
   std::vector<double> probabilities(row_count);
   const double total_cost = std::accumulate(totals.costs.begin(), totals.costs.end(), 0.0);
@@ -168,14 +169,16 @@ CoresetSelection select_coreset(const JobPlan& plan, const Reservoir& reservoir,
     return coincident_groups[row] > 0 ? coincident_precision : precisions[assignment.labels[row]];
   };
   ClusterRows groups = group_rows_by_label(assignment.labels, anchor_count);
+  const std::vector<double> alignments = estimate_alignments(reservoir, groups, anchors, seed);
   run_parallel(anchor_count, [&](std::size_t anchor) {
     const std::span<std::size_t> rows = groups.get_mutable_items(anchor);
     // A center set can give a cell about twice the centers that its share of the cost suggests.
     const double cost_share = total_cost > 0 ? totals.costs[anchor] / total_cost : 0;
     const auto center_count = static_cast<std::size_t>(2 * cost_share * static_cast<double>(plan.k));
     const RandomStream cell_random{seed, kEstimateStructure, anchor};
-    const CellStructure structure =
+    CellStructure structure =
         estimate_cell_structure(reservoir.points, assignment.costs, rows, center_count, cell_random);
+    structure.alignment = alignments[anchor];
     find_coincident_groups(reservoir.points, assignment.costs, rows, structure, cell_random, coincident_groups);
     const std::span<const float> anchor_row = anchors.get_row(anchor);
     const double variance = rates[anchor].mean_cost / static_cast<double>(plan.dimension);

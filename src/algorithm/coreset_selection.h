@@ -14,11 +14,6 @@
 
 namespace coreset {
 
-// Returns whether `row_count` exact rows take no more bytes than a sampled coreset may.
-inline bool fits_coreset_bytes(const JobPlan& plan, std::uint64_t row_count) {
-  return row_count * plan.exact_row_size_bytes <= plan.coreset_row_count * plan.residual_row_size_bytes;
-}
-
 // Divides the coreset among regions in proportion to `sample_sizes`, their expected reservoir sizes before capping.
 // Leaves cell_factors empty. Every region has at least one part.
 std::vector<proto::CoresetPlan> plan_coreset(const JobPlan& plan, std::span<const double> sample_sizes,

@@ -12,9 +12,13 @@ namespace {
 
 // Rows per center, times ε². docs/accuracy.md has the measurements behind them.
 constexpr double kReservoirRowFactor = 3.2;
-constexpr double kCoresetRowFactor = 1.7;
-constexpr double kMinReservoirRowsPerCenter = 900;
+constexpr double kCoresetRowFactor = 2.6;
+constexpr double kMinReservoirRowsPerCenter = 870;
 constexpr double kMinCoresetRowsPerCenter = 96;
+// In few dimensions, centers fitted to few rows are over 1% worse at any ε. Short rows are cheap, so they get more.
+constexpr double kMinCoresetValuesPerCenter = 12288;
+constexpr double kShortRowsPerCenter = 512;
+constexpr double kMinReservoirRatio = 3;
 constexpr double kSolverRowsPerCenter = 160;
 constexpr double kFirstStageRowsPerCenter = 56;
 // Below this k·d the solver takes too little time to gain from two stages, which can raise the cost by 0.3%.
@@ -26,6 +30,9 @@ constexpr std::uint64_t kMinSolverRowCount = 32768;
 
 constexpr std::size_t kMaxExactReservoirDimension = 32;
 constexpr std::size_t kMaxExactCoresetDimension = 16;
+// Sending the reservoirs exactly may add this many bytes, or this fraction of the hardest data's coreset.
+constexpr std::uint64_t kMinExactSizeBytes = 4 << 20;
+constexpr std::uint64_t kExactSizeDivisor = 8;
 constexpr std::size_t kPageValueCount = std::size_t{4} << 20;
 constexpr std::size_t kPartValueCount = std::size_t{12} << 20;
 
@@ -34,13 +41,25 @@ std::uint64_t count_rows(std::size_t k, double rows_per_center) {
       std::llround(static_cast<double>(std::max(k, kMinSizingCenterCount)) * rows_per_center));
 }
 
-// Quantization raises the worst cost error by about distortion * sqrt(concentration) / 2, where the concentration of
-// isotropic noise in many dimensions does not count.
-constexpr double kDistortionFactor = 0.24;
-constexpr std::size_t kMinIsotropicDimension = 256;
+// Quantization raises the worst cost error by about half of the distortion times the share of the residuals that
+// centers can remove. What they remove from isotropic noise in many dimensions does not count.
+constexpr double kDistortionFactor = 0.22;
+constexpr double kIsotropicDimension = 256;
+// That share is about this factor times the root of the alignment. Weak structure is underestimated most, because
+// anchors do not find it. What the minimum leaves out is covered by calibration's kDistortionBias.
+constexpr double kAlignmentFactor = 1.35;
+constexpr double kMinAlignment = 0.025;
+// Two centers remove this share of the variance along an axis.
+constexpr double kAxisFactor = 0.64;
 // Tier distortions over ε.
-constexpr std::array<double, kTierCount> kTierFactors{0, 1.0 / 32, 1.0 / 6, 0.5, 0.85, 1.3, 1.9, 2.8};
+constexpr std::array<double, kTierCount> kTierFactors{0, 1.0 / 32, 0.1, 0.25, 0.37, 0.55, 0.85, 1.3, 1.9, 2.8};
 constexpr double kMaxDistortion = 0.25;
+// Shares of the hardest data's rows that keep the worst sampling error constant. Between the minimum and 1, the share
+// is the factor times the root of the concentration relative to isotropic rows.
+constexpr double kMinRowFraction = 0.425;
+constexpr double kAlignedRowFraction = 0.575;
+constexpr double kRowFractionFactor = 0.27;
+constexpr double kMaxShortnessRoot = 3.2;
 
 }  // namespace
 
@@ -72,7 +91,10 @@ JobPlan::JobPlan(const JobShape& shape) : dimension(shape.dimension), k(shape.k)
   seeding.round_count = 40;
   seeding.candidate_count = 4 * get_max_cell_count() + 8192;
 
-  reservoir_row_count = count_rows(k, std::max(kMinReservoirRowsPerCenter, kReservoirRowFactor * inverse_square));
+  const double min_rows_per_center = std::clamp(kMinCoresetValuesPerCenter / static_cast<double>(dimension),
+                                                kMinCoresetRowsPerCenter, kShortRowsPerCenter);
+  reservoir_row_count = count_rows(k, std::max({kMinReservoirRowsPerCenter, kMinReservoirRatio * min_rows_per_center,
+                                                kReservoirRowFactor * inverse_square}));
   reservoir_row_size_bytes = std::max(ModuloCodec::get_row_size_bytes(dimension),
                                       std::min(dimension, kMaxExactReservoirDimension) * sizeof(float));
   is_reservoir_exact = std::min(shape.row_count, reservoir_row_count) * float_row_size_bytes <=
@@ -80,9 +102,9 @@ JobPlan::JobPlan(const JobShape& shape) : dimension(shape.dimension), k(shape.k)
   sample_page_row_count = std::max<std::size_t>(1, kPageValueCount / std::max<std::size_t>(dimension, 16));
 
   anchor_count = k + k / 16 + 1;
-  coreset_row_count = std::max(kMinCoresetRowCount,
-                               count_rows(k, std::max(kMinCoresetRowsPerCenter, kCoresetRowFactor * inverse_square)));
-  solver_row_count = std::max(kMinSolverRowCount, count_rows(k, kSolverRowsPerCenter));
+  coreset_row_count =
+      std::max(kMinCoresetRowCount, count_rows(k, std::max(min_rows_per_center, kCoresetRowFactor * inverse_square)));
+  solver_row_count = std::max(kMinSolverRowCount, count_rows(k, std::max(kSolverRowsPerCenter, min_rows_per_center)));
   // If most rows arrive after the solver's, their transfer hides its time.
   const bool is_staged = k * dimension >= kMinStagedValueCount && 2 * solver_row_count > coreset_row_count;
   first_stage_row_count = is_staged ? count_rows(k, kFirstStageRowsPerCenter) : solver_row_count;
@@ -101,17 +123,28 @@ JobPlan::JobPlan(const JobShape& shape) : dimension(shape.dimension), k(shape.k)
                       : get_row_size(get_max_residual_size(part_row_count, dimension, anchor_count, distortion));
 }
 
+bool JobPlan::is_reservoir_sent_whole(std::uint64_t row_count) const {
+  const std::uint64_t max_size_bytes = coreset_row_count * residual_row_size_bytes;
+  const std::uint64_t extra_size_bytes =
+      row_count * (exact_row_size_bytes - std::min(exact_row_size_bytes, residual_row_size_bytes));
+  return row_count * exact_row_size_bytes <= max_size_bytes &&
+         extra_size_bytes <= std::max(kMinExactSizeBytes, max_size_bytes / kExactSizeDivisor);
+}
+
 CellPrecision choose_cell_precision(const JobPlan& plan, const CellStructure& structure) {
-  const double concentration = structure.concentration;
-  const double isotropic = 1 / static_cast<double>(std::max(plan.dimension, kMinIsotropicDimension));
-  const double distortion = kDistortionFactor * plan.epsilon /
-                            std::max(structure.subcluster_share, std::sqrt(std::max(concentration - isotropic, 1e-6)));
-  // Short rows hide sparsity from the estimates, and are cheap, so they count as more concentrated than they look.
-  const double shortness = static_cast<double>(kMinIsotropicDimension) / static_cast<double>(plan.dimension);
-  const double sampling_concentration = std::max(concentration, shortness * shortness / kMinIsotropicDimension);
-  // The worst sampling error is about 0.75 / sqrt(rows per center) at 256 directions, and 1 / sqrt(rows) at 20 or
-  // fewer.
-  return {.row_fraction = std::clamp(2.15 * std::sqrt(std::sqrt(sampling_concentration)), 0.5, 1.0),
+  // Short rows hide sparsity from the estimates, and are cheap, so they count as harder than they look.
+  const double shortness = kIsotropicDimension / static_cast<double>(plan.dimension);
+  const double isotropic_concentration = std::min(1.0, shortness) / kIsotropicDimension;
+  const double aligned_share = kAlignmentFactor * std::sqrt(std::max(0.0, structure.alignment - kMinAlignment));
+  const double removable_share =
+      std::max({structure.subcluster_share, aligned_share, kAxisFactor * structure.axis_share,
+                std::sqrt(std::max(structure.concentration - isotropic_concentration, 1e-6))});
+  const double distortion = kDistortionFactor * plan.epsilon / (removable_share * std::sqrt(std::max(1.0, shortness)));
+
+  const double root =
+      std::max(std::sqrt(structure.concentration * kIsotropicDimension), std::min(shortness, kMaxShortnessRoot));
+  const double min_row_fraction = std::min(kMinRowFraction + aligned_share / 2, kAlignedRowFraction);
+  return {.row_fraction = std::clamp(kRowFractionFactor * root, min_row_fraction, 1.0),
           .relative_distortion = std::max(plan.tier_distortions[kDensestCellTier], distortion)};
 }
 

@@ -50,8 +50,11 @@ inline constexpr std::size_t kMinResendBytes = 3 << 20;  // Per region, beyond t
 // A sampled row's cell, probability and hash.
 inline constexpr std::size_t kSampleHeaderSizeBytes = 3 + 2 + 4;
 
+// The share of the reservoir and of the coreset that cells divide equally. The rest follows their cost.
+inline constexpr double kEqualShare = 0.3;
+
 // Each coreset row is quantized at one of this many precisions.
-inline constexpr std::size_t kTierCount = 8;
+inline constexpr std::size_t kTierCount = 10;
 // The finest that a whole cell gets. Only coincident rows and rows that stand for many samples get finer ones.
 inline constexpr std::size_t kDensestCellTier = 3;
 
@@ -69,6 +72,9 @@ struct JobPlan {
   [[nodiscard]] std::uint64_t get_max_coreset_size_bytes() const {
     return coreset_row_count * residual_row_size_bytes * 17 / 16;
   }
+
+  // Whether reservoirs of `row_count` rows in all are the coreset, as float32, because encoding would save little.
+  [[nodiscard]] bool is_reservoir_sent_whole(std::uint64_t row_count) const;
 
   std::size_t dimension = 0;
   std::size_t k = 0;

@@ -15,6 +15,7 @@ enum RandomStep : std::uint8_t {
   kSampleCoreset = 7,
   kChooseProbes = 8,
   kEstimateStructure = 9,
+  kEstimateAlignment = 10,
 };
 
 }  // namespace coreset

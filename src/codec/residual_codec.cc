@@ -278,6 +278,7 @@ DecodedRows ResidualCodec::decode_rows(std::string_view bytes) const {
   const std::size_t row_count = reader.read_value<std::uint32_t>();
   DecodedRows rows = model_->relative_distortion == 0 ? read_exact_rows(reader, row_count, anchors_)
                                                       : read_lossy_rows(reader, row_count, anchors_, *model_);
+  rows.relative_distortion = model_->relative_distortion;
   for (const double weight : rows.weights) {
     check_argument(std::isfinite(weight) && weight > 0,
                    "cannot decode residual rows: weight={}, expected a positive finite value", weight);

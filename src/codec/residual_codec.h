@@ -36,6 +36,7 @@ struct DecodedRows {
   Matrix points;
   std::vector<double> weights;
   std::vector<std::uint32_t> anchor_indexes;
+  double relative_distortion = 0;  // Of the model; 0 if the rows are exact.
 };
 
 struct ResidualModel;

@@ -123,7 +123,7 @@ const proto::ReservoirSummary& RelayJob::collect_reservoir(SiteAccess& access, c
     for (std::size_t row = 0; row < reservoir_.weights.size(); ++row) {
       cell_weights[static_cast<int>(reservoir_.cells[row])] += reservoir_.weights[row];
     }
-    if (!fits_coreset_bytes(log.sites->get_plan(), reservoir_.weights.size())) start_anchor_search(log, false);
+    if (!log.sites->get_plan().is_reservoir_sent_whole(reservoir_.weights.size())) start_anchor_search(log, false);
   }
   return *reservoir_summary_;
 }

@@ -30,7 +30,7 @@ CoresetTransfer::CoresetTransfer(JobOperation& operation, const RegionClients& r
     const proto::CoresetPlan& coreset_plan = coreset_plans[region];
     RegionStream& stream = streams_[region];
     if (!coreset_plan.is_complete()) {
-      RegionCall call{.payload_bytes = plan.anchor_count * (plan.dimension * 3 / 2 + 16) + 4096};
+      RegionCall call{.payload_bytes = plan.anchor_count * (plan.dimension * 7 / 4 + 16) + 4096};
       call.request.mutable_anchors();
       stream.sample.set_anchors_key(fmt::format("anchors/{}", region));
       stream.anchors = start_download(*regions[region], "anchors", stream.sample.anchors_key(), call, {});

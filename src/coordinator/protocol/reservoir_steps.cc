@@ -14,7 +14,6 @@
 namespace coreset {
 namespace {
 
-constexpr double kReservoirEqualShare = 0.5;
 constexpr double kMaxUnresolvedCostRatio = 0.5;
 constexpr const char* kStartedKey = "started";
 // What a relay reserves for one site call apart from its payloads.
@@ -171,7 +170,7 @@ class ReservoirSteps {
     for (const proto::CellCounts& region_counts : counts) add_cell_counts(totals, region_counts);
     check_underflow(totals);
     const std::vector<CellRate> rates =
-        compute_cell_rates(totals, static_cast<double>(plan_.reservoir_row_count), kReservoirEqualShare);
+        compute_cell_rates(totals, static_cast<double>(plan_.reservoir_row_count), kEqualShare);
     proto::RelayLogEntry entry;
     *entry.mutable_rates() = encode_rates(rates);
     append_everywhere(entry);
