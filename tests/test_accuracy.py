@@ -21,6 +21,9 @@ SEPARATELY_TESTED_KINDS = [
 ]
 SYNTHETIC_KINDS = [kind for kind in DATA_KINDS if kind not in SEPARATELY_TESTED_KINDS]
 SWEEP_KINDS = ["unclustered", "outlier_site"]
+COARSE_CENTER_MARK = pytest.mark.xfail(
+    strict=True, reason="a cluster spans 7 float32 values, so rounding the centers costs over 1%; see docs/accuracy.md"
+)
 
 
 def mark_large(*values):
@@ -61,6 +64,18 @@ def test_floor_holds_against_gradient_attack(assert_floor, kind, seed):
 @pytest.mark.parametrize("seed", SEEDS[1:])
 def test_floor_holds_on_fixed_center_sets(assert_floor, kind, seed):
     assert_floor(kind, Shape(row_count=60_000, dimension=32, k=8), seed, attack_step_count=0)
+
+
+@pytest.mark.parametrize("kind", APPLICATION_KINDS)
+def test_floor_holds_on_application_data(assert_floor, kind):
+    assert_floor(kind, Shape(row_count=80_000, dimension=40, k=20), attack_step_count=20)
+
+
+@pytest.mark.parametrize("seed", SEEDS[:5])
+@pytest.mark.parametrize("dimension", [2, 4])
+def test_centers_are_good_on_few_dimensions_at_a_large_epsilon(assert_floor, dimension, seed):
+    """Such data has many local optima, and a small coreset does not rank them correctly."""
+    assert_floor("sphere_4", Shape(200_000, dimension, 20), seed, epsilon=0.1, attack_step_count=0)
 
 
 @pytest.mark.parametrize("kind", ZERO_COST_KINDS)
@@ -116,6 +131,15 @@ def test_floor_holds_on_larger_data(assert_floor, kind, shape):
         ("one_hot_noisy", Shape(150_000, 128, 64), 0.1, 0),
         ("one_hot_noisy", Shape(100_000, 256, 24), 0.05, 10),
         ("one_hot_8_fields", Shape(100_000, 256, 24), 0.05, 0),
+        ("rotated_one_hot_2_fields", Shape(100_000, 64, 24), 0.05, 60),
+        ("rotated_noisy_3_fields", Shape(150_000, 64, 24), 0.05, 60),
+        ("sums_of_3_in_3k", Shape(120_000, 128, 24), 0.05, 60),
+        ("distinct_rows_50k", Shape(60_000, 64, 24), 0.05, 100),
+        ("sphere_8", Shape(200_000, 64, 24), 0.05, 60),
+        ("cheap_regions", Shape(200_000, 64, 24), 0.05, 60),
+        mark_large("sums_of_8_in_10k", Shape(240_000, 256, 24), 0.05, ATTACK_STEP_COUNT),
+        mark_large("rotated_one_hot_8_fields", Shape(240_000, 128, 24), 0.05, ATTACK_STEP_COUNT),
+        mark_large("rank_32_one_region", Shape(1_000_000, 64, 100), 0.05, 100),
         ("ulp_0.5", Shape(100_000, 64, 24), 0.05, 10),
         ("ulp_1", Shape(100_000, 64, 24), 0.05, 10),
         ("ulp_3", Shape(100_000, 64, 24), 0.05, 10),
@@ -134,7 +158,8 @@ def test_floor_holds_with_structure_inside_clusters(assert_floor, kind, shape, e
         ("fashion_mnist", Shape(k=10)),
         ("fashion_mnist", Shape(k=50)),
         ("image_patches", Shape(2_000_000, 256, 200)),
-        *((kind, Shape(1_000_000, 256, 100)) for kind in SYNTHETIC_KINDS),
+        *((kind, Shape(1_000_000, 256, 100)) for kind in SYNTHETIC_KINDS if kind != "timestamp_column"),
+        pytest.param("timestamp_column", Shape(1_000_000, 256, 100), marks=COARSE_CENTER_MARK),
     ],
     ids=str,
 )
