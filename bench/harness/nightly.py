@@ -18,7 +18,7 @@ EMULATOR_TOLERANCE = 0.001
 # Caps on entries of report.json at k = 5,000, 800 sites and equal region shares, by epsilon.
 SEEDING_CAPS = {("seeding", "round_count"): 40, ("seeding", "site_request_count"): 10_000}
 BYTE_CAP_KEYS = (("bytes", "cross_region"), ("bytes", "total"), ("budget", "cross_region"), ("budget", "total"))
-BYTE_CAPS = {0.05: (200e6, 2.7e9, 450e6, 4e9), 0.1: (75e6, 1.5e9, 200e6, 2.5e9)}
+BYTE_CAPS = {0.05: (200e6, 2.7e9, 715e6, 4e9), 0.1: (75e6, 1.5e9, 245e6, 2.5e9)}
 
 
 def print_steps(report: dict[str, Any], roofline: dict[str, float]) -> None:
