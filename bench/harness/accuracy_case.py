@@ -10,8 +10,16 @@ from harness.arrays import FloatArray
 from harness.baseline import LLOYD_ITERATION_COUNT, run_lloyd, seed_centers
 from harness.data_kinds import generate_dataset
 from harness.datasets import Shape
-from harness.evaluation import ATTACK_STEP_COUNT, BASELINE_RUN_COUNT, Evaluation, check_output, evaluate_output
-from harness.oracle import compute_cost, compute_ratio
+from harness.evaluation import (
+    ATTACK_STEP_COUNT,
+    BASELINE_RUN_COUNT,
+    Evaluation,
+    check_output,
+    compute_coreset_error,
+    compute_lloyd_gain,
+    evaluate_output,
+)
+from harness.oracle import compute_cost
 from harness.product import DEFAULT_EPSILON, CommandError, JobOutput, run_dataset
 
 
@@ -46,14 +54,11 @@ def _evaluate_by_ascent(case: Case, points: FloatArray, output: JobOutput) -> Ev
         "minimized by gradient steps": adversary.anneal(centers, -1, case.step_count).centers,
         "maximized by gradient steps": adversary.anneal(centers, 1, case.step_count).centers,
     }
-    errors = {
-        family: compute_ratio(compute_cost(output.points, item, output.weights), compute_cost(points, item)) - 1
-        for family, item in center_sets.items()
-    }
+    errors = {family: compute_coreset_error(points, output, item) for family, item in center_sets.items()}
     seeds = (seed_centers(points, None, case.shape.k, random) for _ in range(BASELINE_RUN_COUNT))
     baseline_costs = [compute_cost(points, run_lloyd(adversary.data, item, LLOYD_ITERATION_COUNT)) for item in seeds]
     cost, refined_cost = compute_cost(points, centers), compute_cost(points, run_lloyd(adversary.data, centers, 3))
-    return Evaluation(errors, cost, float(np.median(baseline_costs)), max(0.0, 1 - compute_ratio(refined_cost, cost)))
+    return Evaluation(errors, cost, float(np.median(baseline_costs)), compute_lloyd_gain(cost, refined_cost))
 
 
 def measure_case(case: Case) -> dict[str, Any]:

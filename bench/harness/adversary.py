@@ -59,7 +59,7 @@ def _find_idle_centers(centers: FloatArray, moments: ClusterMoments) -> IndexArr
 
 
 class Adversary:
-    """Not thread-safe. `anchors` must be a good solution: it bounds the rounding error of the search."""
+    """Not thread-safe. `anchors` affects only the speed, which is best for a good solution."""
 
     def __init__(
         self, points: FloatArray, output: JobOutput, anchors: FloatArray, k: int, random: np.random.Generator

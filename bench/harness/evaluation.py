@@ -41,6 +41,15 @@ def check_output(output: JobOutput, row_count: int, k: int) -> list[str]:
     return [message for message, holds in properties.items() if not holds]
 
 
+def compute_coreset_error(points: FloatArray, output: JobOutput, centers: FloatArray) -> float:
+    """Returns the coreset's signed relative cost error on `centers`, by the oracle."""
+    return compute_ratio(compute_cost(output.points, centers, output.weights), compute_cost(points, centers)) - 1
+
+
+def compute_lloyd_gain(cost: float, refined_cost: float) -> float:
+    return max(0.0, 1 - compute_ratio(refined_cost, cost))
+
+
 @dataclass(frozen=True)
 class Evaluation:
     errors: dict[str, float]  # The signed coreset error of largest magnitude in each family of center sets.
@@ -78,7 +87,7 @@ class Evaluation:
 def evaluate_output(
     points: FloatArray, output: JobOutput, k: int, seed: int = 0, attack_step_count: int = ATTACK_STEP_COUNT
 ) -> Evaluation:
-    """The search runs in float32; the oracle recomputes each family's worst center set in float64."""
+    """The oracle recomputes the error of each family's worst center set."""
     random = np.random.default_rng([seed, 0xAD])
     runs = [fit_centers(points, None, k, random) for _ in range(BASELINE_RUN_COUNT)]
     baseline_costs = [compute_cost(points, centers) for centers in runs]
@@ -97,12 +106,10 @@ def evaluate_output(
     errors = {}
     for family, candidates in families.items():
         centers = max(candidates, key=lambda candidate: abs(candidate.error)).centers
-        coreset_cost = compute_cost(output.points, centers, output.weights)
-        errors[family] = compute_ratio(coreset_cost, compute_cost(points, centers)) - 1
+        errors[family] = compute_coreset_error(points, output, centers)
     cost = compute_cost(points, output.centers)
     refined_cost = compute_cost(points, run_lloyd(adversary.data, output.centers, 3))
-    lloyd_gain = max(0.0, 1 - compute_ratio(refined_cost, cost))
-    return Evaluation(errors, cost, float(np.median(baseline_costs)), lloyd_gain)
+    return Evaluation(errors, cost, float(np.median(baseline_costs)), compute_lloyd_gain(cost, refined_cost))
 
 
 def main() -> None:

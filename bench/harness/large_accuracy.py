@@ -23,9 +23,15 @@ from harness.baseline import fit_centers, run_lloyd
 from harness.center_sets import generate_center_sets
 from harness.data_kinds import DATA_KINDS
 from harness.datasets import Dataset, Random, Shape
-from harness.evaluation import ATTACK_STEP_COUNT, BASELINE_RUN_COUNT, Evaluation, check_output
+from harness.evaluation import (
+    ATTACK_STEP_COUNT,
+    BASELINE_RUN_COUNT,
+    Evaluation,
+    check_output,
+    compute_coreset_error,
+    compute_lloyd_gain,
+)
 from harness.native import find_nearest
-from harness.oracle import compute_cost, compute_ratio
 from harness.product import JobOutput, read_input, run_job
 from harness.structured_kinds import generate_subspaces
 
@@ -112,8 +118,7 @@ def _measure_output(workload: Workload, points: FloatArray, output: JobOutput, m
     if measurement in ASCENT_SIGNS:
         sign = ASCENT_SIGNS[measurement]
         worst_centers = adversary.anneal(centers, sign, workload.step_count, workload.step_scale).centers
-        costs = compute_cost(output.points, worst_centers, output.weights), compute_cost(points, worst_centers)
-        return result | {"errors": {measurement: compute_ratio(*costs) - 1}}
+        return result | {"errors": {measurement: compute_coreset_error(points, output, worst_centers)}}
 
     refined_centers = run_lloyd(adversary.data, centers, 3)
     cost, refined_cost = (adversary.data.compute_moments(item).total_cost for item in (centers, refined_centers))
@@ -128,7 +133,7 @@ def _measure_output(workload: Workload, points: FloatArray, output: JobOutput, m
     return result | {
         "errors": errors,
         "cost": cost,
-        "lloyd_gain": max(0.0, 1 - compute_ratio(refined_cost, cost)),
+        "lloyd_gain": compute_lloyd_gain(cost, refined_cost),
         "violations": check_output(output, len(points), k),
     }
 
