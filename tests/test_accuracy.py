@@ -21,9 +21,6 @@ SEPARATELY_TESTED_KINDS = [
 ]
 SYNTHETIC_KINDS = [kind for kind in DATA_KINDS if kind not in SEPARATELY_TESTED_KINDS]
 SWEEP_KINDS = ["unclustered", "outlier_site"]
-COARSE_CENTER_MARK = pytest.mark.xfail(
-    strict=True, reason="a cluster spans 7 float32 values, so rounding the centers costs over 1%; see docs/accuracy.md"
-)
 
 
 def mark_large(*values):
@@ -158,8 +155,7 @@ def test_floor_holds_with_structure_inside_clusters(assert_floor, kind, shape, e
         ("fashion_mnist", Shape(k=10)),
         ("fashion_mnist", Shape(k=50)),
         ("image_patches", Shape(2_000_000, 256, 200)),
-        *((kind, Shape(1_000_000, 256, 100)) for kind in SYNTHETIC_KINDS if kind != "timestamp_column"),
-        pytest.param("timestamp_column", Shape(1_000_000, 256, 100), marks=COARSE_CENTER_MARK),
+        *((kind, Shape(1_000_000, 256, 100)) for kind in SYNTHETIC_KINDS),
     ],
     ids=str,
 )

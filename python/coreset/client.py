@@ -134,7 +134,7 @@ class Client:
     def fetch_report(self, job_id: str) -> Report:
         return cast(Report, self._request_json("GET", f"{make_job_target(job_id)}/report.json"))
 
-    def fetch_centers(self, job_id: str) -> NDArray[np.float32]:
+    def fetch_centers(self, job_id: str) -> NDArray[np.float64]:
         return self._fetch_array(job_id, "centers.npy")
 
     def fetch_output(self, job_id: str) -> JobOutput:

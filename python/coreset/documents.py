@@ -165,7 +165,7 @@ class Report(JobSummary, JobResult):
 class JobOutput:
     """A done job's centers, weighted coreset and report."""
 
-    centers: NDArray[np.float32]
+    centers: NDArray[np.float64]
     coreset_points: NDArray[np.float32]
     coreset_weights: NDArray[np.float64]
     report: Report = field(repr=False)

@@ -44,7 +44,7 @@ class CoresetKMeans(ClassNamePrefixFeaturesOutMixin, TransformerMixin, ClusterMi
     job_id_, report_ : The job and its report.
     """
 
-    cluster_centers_: NDArray[np.float32]
+    cluster_centers_: NDArray[np.float64]
     cluster_sizes_: NDArray[np.float64]
     inertia_: float
     labels_: NDArray[np.int64]

@@ -28,12 +28,13 @@ class Predictor:
     method raises ValueError if a row is not finite.
     """
 
-    def __init__(self, centers: NDArray[np.float32], report: Report, thread_count: int | None) -> None:
+    def __init__(self, centers: Float64Array, report: Report, thread_count: int | None) -> None:
         self._feature_mean = None if report["feature_mean"] is None else np.array(report["feature_mean"])
         self._feature_scale = np.array(report["feature_scale"] or 1.0)
         self._is_cosine = report["parameters"]["metric"] == "cosine"
         self._skips_zero_vectors = report["parameters"]["skip_zero_vectors"]
-        self._origin: NDArray[np.float32] = np.quantile(centers, 0.5, axis=0, method="lower")
+        # A float32 origin keeps the subtraction from float32 rows in float32.
+        self._origin: NDArray[np.float32] = np.quantile(centers, 0.5, axis=0, method="lower").astype(np.float32)
         self._centers = self._subtract_origin(centers)
         self._half_squared_norms = np.square(self._centers).sum(axis=1) / 2
         with np.errstate(over="ignore"):

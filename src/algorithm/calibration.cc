@@ -37,13 +37,13 @@ Calibration compute_calibration(const ClusterMoments& sample, std::span<const do
   const ClusterMoments& target = reservoirs.moments;
   const std::vector<double> sample_scatters = compute_scatters(sample, reservoirs.partition_centers);
   const std::vector<double> target_scatters = compute_scatters(target, reservoirs.partition_centers);
-  Calibration calibration{sample.means, target.means, std::vector<float>(target.weights.size(), 1)};
+  Calibration calibration{round_means(sample), round_means(target), std::vector<float>(target.weights.size(), 1)};
   for (std::size_t cluster = 0; cluster < calibration.scales.size(); ++cluster) {
+    const std::span<const float> target_mean = calibration.target_means.get_row(cluster);
     if (target.weights[cluster] == 0) {
-      std::ranges::copy(target.means.get_row(cluster), calibration.sample_means.get_row(cluster).begin());
+      std::ranges::copy(target_mean, calibration.sample_means.get_row(cluster).begin());
       continue;
     }
-    const std::span<const float> target_mean = target.means.get_row(cluster);
     const double variance =
         target_scatters[cluster] / target.weights[cluster] / static_cast<double>(target_mean.size());
     for (std::size_t column = 0; column < target_mean.size(); ++column) {

@@ -15,11 +15,22 @@ struct ClusterMoments {
   Matrix means;
   // The sum of weight times assignment cost: the cost around the center, not around the mean.
   std::vector<double> costs;
+  // Empty, unless float32 is too coarse for the means. Each mean, and each center that it is compared with, is then
+  // relative to its row of this matrix (float64_centers.h).
+  Matrix origins;
 };
 
 // Sums in float64 and in row order, on the compute threads. `weights` has one non-negative entry per row.
+// `centers` is relative to `origins`, if that has rows.
 ClusterMoments compute_cluster_moments(MatrixView points, std::span<const double> weights, const Assignment& assignment,
-                                       MatrixView centers);
+                                       MatrixView centers, MatrixView origins = {});
+
+// These return the means with their origins added.
+Float64Matrix compute_means(const ClusterMoments& moments);
+Matrix round_means(const ClusterMoments& moments);
+
+// Returns each cluster's cost around its own mean.
+std::vector<double> compute_scatters(const ClusterMoments& moments, MatrixView centers);
 
 // Recomputes entry `cluster` of `moments` from that cluster's `rows`. The mean is unchanged if their weight is 0.
 // Concurrent calls for different clusters are safe.

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "algorithm/float64_centers.h"
 #include "base/matrix_operations.h"
 #include "kernels/distance.h"
 
@@ -27,14 +28,15 @@ void CoresetAssembly::add_rows(const DecodedRows& rows, MatrixView anchors) {
   for (const std::uint32_t anchor : rows.anchor_indexes) anchors_.push_back(anchors.get_row(anchor).data());
 }
 
-void CoresetAssembly::assign_rows(MatrixView partition_centers, bool includes_remainder) {
+void CoresetAssembly::assign_rows(Float64MatrixView partition_centers, bool includes_remainder) {
   const std::size_t first = assignment_.labels.size();
   const std::size_t last = weights_.size() - (includes_remainder ? 0 : weights_.size() % kBatchRowCount);
   assignment_.labels.resize(last);
   assignment_.costs.resize(last);
   run_parallel_blocks(last - first, kBatchRowCount, [&](std::size_t begin, std::size_t end) {
-    NearestCenterTracker tracker(get_points().slice_rows(first + begin, end - begin));
-    const Assignment& batch = tracker.assign(partition_centers);
+    const MatrixView rows = get_points().slice_rows(first + begin, end - begin);
+    Assignment batch = NearestCenterTracker(rows).assign(convert_matrix<float>(partition_centers));
+    correct_assignment(rows, partition_centers, batch);
     std::ranges::copy(batch.labels, &assignment_.labels[first + begin]);
     std::ranges::copy(batch.costs, &assignment_.costs[first + begin]);
   });
@@ -42,7 +44,9 @@ void CoresetAssembly::assign_rows(MatrixView partition_centers, bool includes_re
 
 std::vector<double> CoresetAssembly::measure_costs(const CoresetCandidate& candidate,
                                                    const RefinementResult& reservoirs, std::uint64_t seed) const {
-  const std::vector<Matrix> probes = choose_probe_centers(reservoirs.partition_centers, seed);
+  const Float64Matrix partition_centers = add_origins(reservoirs.moments.origins, reservoirs.partition_centers);
+  const Matrix means = round_means(reservoirs.moments);
+  const std::vector<Matrix> probes = choose_probe_centers(partition_centers, seed);
   const std::size_t row_count = weights_.size();
   // The last block holds the appended centers.
   const std::size_t block_count = (row_count + kBlockRowCount - 1) / kBlockRowCount + 1;
@@ -55,8 +59,7 @@ std::vector<double> CoresetAssembly::measure_costs(const CoresetCandidate& candi
                     : std::span(assignment_.labels).subspan(first, std::min(kBlockRowCount, row_count - first));
     if (labels.empty()) return;
     const std::span<const double> weights = std::span(candidate.weights).subspan(first, labels.size());
-    Matrix rows = is_appended ? gather_rows(reservoirs.moments.means, labels)
-                              : Matrix(get_points().slice_rows(first, labels.size()));
+    Matrix rows = is_appended ? gather_rows(means, labels) : Matrix(get_points().slice_rows(first, labels.size()));
     if (candidate.calibration && !is_appended) candidate.calibration->transform_rows(labels, rows.get_mutable_view());
 
     std::vector<double>& costs = block_costs[block];
@@ -64,8 +67,7 @@ std::vector<double> CoresetAssembly::measure_costs(const CoresetCandidate& candi
       costs[probe] = compute_weighted_cost(weights, find_nearest_centers(rows, probes[probe]).costs);
     for (std::size_t index = 0; index < labels.size(); ++index) {
       const std::span<const float> row = std::as_const(rows).get_row(index);
-      costs[probes.size()] +=
-          weights[index] * compute_squared_distance(row, reservoirs.partition_centers.get_row(labels[index]));
+      costs[probes.size()] += weights[index] * compute_float64_cost(row, partition_centers.get_row(labels[index]));
       if (!is_appended)
         costs.back() += weights[index] * compute_squared_distance(row, {anchors_[first + index], row.size()});
     }
@@ -80,8 +82,8 @@ CoresetCandidate CoresetAssembly::build_candidate(const RefinementResult& reserv
   CoresetCandidate candidate{.weights = weights_};
   if (is_calibrated) {
     const std::vector<double>& target_weights = reservoirs.moments.weights;
-    const ClusterMoments sample =
-        compute_cluster_moments(get_points(), weights_, assignment_, reservoirs.partition_centers);
+    const ClusterMoments sample = compute_cluster_moments(get_points(), weights_, assignment_,
+                                                          reservoirs.partition_centers, reservoirs.moments.origins);
     std::vector<double> noise_costs(target_weights.size());
     for (std::size_t row = 0; row < weights_.size(); ++row)
       noise_costs[assignment_.labels[row]] += weights_[row] * assignment_.costs[row] * distortions_[row];

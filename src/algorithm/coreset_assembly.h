@@ -38,7 +38,7 @@ class CoresetAssembly {
 
   // Assigns added rows in batches of a fixed size, so that the result does not depend on when it is called. A last,
   // smaller batch waits until `includes_remainder`, in the last call. Every call has the same `partition_centers`.
-  void assign_rows(MatrixView partition_centers, bool includes_remainder);
+  void assign_rows(Float64MatrixView partition_centers, bool includes_remainder);
 
   // Requires that all rows are assigned. The weights sum to the job's row count.
   [[nodiscard]] CoresetCandidate build_candidate(const RefinementResult& reservoirs, bool is_calibrated,

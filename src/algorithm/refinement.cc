@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <numeric>
 
+#include "algorithm/float64_centers.h"
 #include "algorithm/job_plan.h"
 #include "algorithm/random_step.h"
 #include "base/error.h"
 #include "base/matrix_operations.h"
 #include "base/random.h"
 #include "codec/difference_codec.h"
-#include "kernels/distance.h"
 
 namespace coreset {
 namespace {
@@ -29,6 +29,13 @@ constexpr std::size_t kMaxProbeCenterCount = 64;
 
 double sum_values(std::span<const double> values) { return std::accumulate(values.begin(), values.end(), 0.0); }
 
+Matrix decode_origins(const proto::CenterUpdate& first_update, std::size_t dimension) {
+  if (first_update.origins().empty()) return {};
+  Matrix origins(first_update.center_count(), dimension, 0);
+  apply_differences(first_update.origins(), origins.get_mutable_view());
+  return origins;
+}
+
 }  // namespace
 
 std::vector<float> compute_tolerances(const ClusterMoments& moments, double relative_cost) {
@@ -41,14 +48,14 @@ std::vector<float> compute_tolerances(const ClusterMoments& moments, double rela
   return tolerances;
 }
 
-std::vector<Matrix> choose_probe_centers(MatrixView centers, std::uint64_t seed) {
+std::vector<Matrix> choose_probe_centers(Float64MatrixView centers, std::uint64_t seed) {
   std::vector<std::size_t> order(centers.row_count);
   std::iota(order.begin(), order.end(), 0);
   RandomStream random{seed, kChooseProbes};
   std::vector<Matrix> probes;
   for (std::size_t count = std::min(centers.row_count / 8 + 1, kMaxProbeCenterCount); count > 0; count /= 16) {
     random.shuffle(std::span(order));
-    probes.push_back(gather_rows(centers, std::span(order).first(count)));
+    probes.push_back(convert_matrix<float>(gather_rows<double>(centers, std::span(order).first(count)).get_view()));
   }
   return probes;
 }
@@ -64,15 +71,6 @@ Assignment remove_noise(Assignment assignment, const Reservoir& reservoir) {
   return assignment;
 }
 
-std::vector<double> compute_scatters(const ClusterMoments& moments, MatrixView centers) {
-  std::vector<double> scatters(moments.costs.size());
-  for (std::size_t cluster = 0; cluster < scatters.size(); ++cluster) {
-    const double offset = compute_squared_distance(moments.means.get_row(cluster), centers.get_row(cluster));
-    scatters[cluster] = std::max(0.0, moments.costs[cluster] - moments.weights[cluster] * offset);
-  }
-  return scatters;
-}
-
 RegionRefinement::RegionRefinement(const Reservoir& reservoir, NearestCenterTracker& tracker,
                                    const proto::JobSetup& job)
     : reservoir_(reservoir),
@@ -83,12 +81,18 @@ RegionRefinement::RegionRefinement(const Reservoir& reservoir, NearestCenterTrac
 
 proto::RegionMoments RegionRefinement::run_round(const proto::CenterUpdate& update) {
   const bool is_first = centers_.get_row_count() == 0;
-  if (is_first) centers_ = Matrix(update.center_count(), reservoir_.points.get_dimension(), 0);
+  if (is_first) {
+    origins_ = decode_origins(update, reservoir_.points.get_dimension());
+    centers_ = Matrix(update.center_count(), reservoir_.points.get_dimension(), 0);
+  }
   apply_differences(update.differences(), centers_.get_mutable_view());
   if (is_first) sent_means_ = centers_;
-  const Assignment assignment =
-      remove_noise(is_first ? tracker_.reassign(centers_) : tracker_.update(centers_), reservoir_);
-  ClusterMoments moments = compute_cluster_moments(reservoir_.points, reservoir_.weights, assignment, centers_);
+  const Float64Matrix centers = add_origins(origins_, centers_);
+  const Matrix rounded_centers = convert_matrix<float>(centers.get_view());
+  Assignment assignment = is_first ? tracker_.reassign(rounded_centers) : tracker_.update(rounded_centers);
+  correct_assignment(reservoir_.points, centers, assignment);
+  ClusterMoments moments = compute_cluster_moments(reservoir_.points, reservoir_.weights,
+                                                   remove_noise(std::move(assignment), reservoir_), centers_, origins_);
 
   proto::RegionMoments reply;
   for (std::size_t cluster = 0; cluster < moments.weights.size(); ++cluster) {
@@ -101,7 +105,7 @@ proto::RegionMoments RegionRefinement::run_round(const proto::CenterUpdate& upda
       moments.means, compute_tolerances(moments, update.is_final() ? final_distortion_ : kMeanDistortion),
       update.is_final() ? kFinalMeanBitCount : kRefinementBitCount, sent_means_.get_mutable_view()));
   if (update.is_final()) {
-    for (const Matrix& probe : choose_probe_centers(centers_, seed_)) {
+    for (const Matrix& probe : choose_probe_centers(centers, seed_)) {
       reply.add_probe_costs(compute_weighted_cost(
           reservoir_.weights, remove_noise(find_nearest_centers(reservoir_.points, probe), reservoir_).costs));
     }
@@ -113,16 +117,27 @@ proto::CenterUpdate encode_first_update(const ClusterMoments& solution) {
   Matrix centers(solution.means.get_row_count(), solution.means.get_dimension(), 0);
   proto::CenterUpdate update;
   update.set_center_count(static_cast<std::uint32_t>(centers.get_row_count()));
-  update.set_differences(encode_differences(solution.means, compute_tolerances(solution, kCenterDistortion),
-                                            kExactBitCount, centers.get_mutable_view()));
+  const std::vector<float> tolerances = compute_tolerances(solution, kCenterDistortion);
+  if (solution.origins.get_row_count() == 0) {
+    update.set_differences(encode_differences(solution.means, tolerances, kExactBitCount, centers.get_mutable_view()));
+    return update;
+  }
+  Matrix origins = centers;
+  update.set_origins(encode_differences(solution.origins, tolerances, kExactBitCount, origins.get_mutable_view()));
+  update.set_differences(encode_differences(subtract_origins(add_origins(solution.origins, solution.means), origins),
+                                            tolerances, kRefinementBitCount, centers.get_mutable_view()));
   return update;
 }
 
 CenterRefinement::CenterRefinement(proto::CenterUpdate first_update, std::size_t dimension, std::size_t region_count)
-    : centers_(first_update.center_count(), dimension, 0), update_(std::move(first_update)) {
+    : origins_(decode_origins(first_update, dimension)),
+      centers_(first_update.center_count(), dimension, 0),
+      update_(std::move(first_update)) {
   apply_differences(update_.differences(), centers_.get_mutable_view());
   region_means_.assign(region_count, centers_);
 }
+
+Float64Matrix CenterRefinement::compute_centers() const { return add_origins(origins_, centers_); }
 
 ClusterMoments CenterRefinement::merge_moments(std::span<const proto::RegionMoments> replies) {
   const std::size_t center_count = centers_.get_row_count();
@@ -134,7 +149,7 @@ ClusterMoments CenterRefinement::merge_moments(std::span<const proto::RegionMome
         center_count);
     apply_differences(reply.mean_differences(), region_means_[region].get_mutable_view());
   }
-  ClusterMoments moments{std::vector<double>(center_count), centers_, std::vector<double>(center_count)};
+  ClusterMoments moments{std::vector<double>(center_count), centers_, std::vector<double>(center_count), origins_};
   run_parallel(center_count, [&](std::size_t cluster) {
     const std::span<float> mean = moments.means.get_row(cluster);
     std::vector<double> offsets(mean.size());
@@ -172,8 +187,10 @@ std::optional<RefinementResult> CenterRefinement::finish_round(std::span<const p
   const double cost = sum_values(moments.costs);
   const double gain = cost - sum_values(compute_scatters(moments, centers_));
   ++round_;
-  update_.set_is_final(gain <= (kMinRelativeGain + kMeanDistortion / 2) * cost ||
-                       round_ + 1 == kMaxRefinementRoundCount);
+  // Origins take the byte budget of the first update, and their offsets that of one round.
+  const std::uint32_t max_round_count = kMaxRefinementRoundCount - (origins_.get_row_count() > 0 ? 1 : 0);
+  update_.clear_origins();
+  update_.set_is_final(gain <= (kMinRelativeGain + kMeanDistortion / 2) * cost || round_ + 1 == max_round_count);
   // The first step removes the solver's sampling error, which needs no overshoot.
   if (round_ > 1 && !update_.is_final()) {
     const std::span<float> targets = moments.means.get_mutable_view().get_values();

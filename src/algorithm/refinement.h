@@ -19,8 +19,8 @@ namespace coreset {
 // the fraction `relative_cost`.
 std::vector<float> compute_tolerances(const ClusterMoments& moments, double relative_cost);
 
-// Returns the center subsets on which the accuracy check compares the coreset with the reservoirs.
-std::vector<Matrix> choose_probe_centers(MatrixView centers, std::uint64_t seed);
+// Returns the rounded center subsets on which the accuracy check compares the coreset with the reservoirs.
+std::vector<Matrix> choose_probe_centers(Float64MatrixView centers, std::uint64_t seed);
 
 // Returns the sum of weights[i] * costs[i].
 double compute_weighted_cost(std::span<const double> weights, std::span<const float> costs);
@@ -42,20 +42,18 @@ class RegionRefinement {
   NearestCenterTracker& tracker_;
   std::uint64_t seed_;
   double final_distortion_;
+  Matrix origins_;  // Of centers_ and sent_means_; see ClusterMoments.
   Matrix centers_;
   Matrix sent_means_;
 };
 
 // What the final round measured over all reservoirs.
 struct RefinementResult {
-  Matrix partition_centers;  // The centers that define the clusters.
+  Matrix partition_centers;  // The centers that define the clusters, relative to moments.origins.
   ClusterMoments moments;    // Around partition_centers. The means are the job's centers.
   std::vector<double> probe_costs;
   double anchor_cost = 0;
 };
-
-// Returns each cluster's cost around its own mean.
-std::vector<double> compute_scatters(const ClusterMoments& moments, MatrixView centers);
 
 // Returns the update that makes the means of `solution` the first centers.
 proto::CenterUpdate encode_first_update(const ClusterMoments& solution);
@@ -67,7 +65,7 @@ class CenterRefinement {
 
   [[nodiscard]] const proto::CenterUpdate& get_update() const { return update_; }
   // The centers that get_update() encodes. They no longer change once that is final.
-  [[nodiscard]] MatrixView get_centers() const { return centers_; }
+  [[nodiscard]] Float64Matrix compute_centers() const;
 
   // Takes every region's reply to get_update(). Returns the result after the final round, and otherwise prepares the
   // next update.
@@ -76,6 +74,7 @@ class CenterRefinement {
  private:
   [[nodiscard]] ClusterMoments merge_moments(std::span<const proto::RegionMoments> replies);
 
+  Matrix origins_;                    // Of centers_ and region_means_; see ClusterMoments.
   Matrix centers_;                    // As the relays decode them.
   std::vector<Matrix> region_means_;  // As last decoded.
   proto::CenterUpdate update_;

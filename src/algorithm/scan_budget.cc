@@ -27,9 +27,10 @@ std::uint64_t bound_feature_table_bytes(std::uint64_t dimension) { return 2 * di
 
 std::uint64_t bound_label_summary_bytes(std::uint64_t center_count) { return 10 * center_count + 64; }
 
-std::uint64_t bound_assign_link_bytes(std::uint64_t center_count, std::uint64_t dimension) {
-  const std::uint64_t payload_bytes = center_count * dimension * sizeof(float) + bound_feature_table_bytes(dimension) +
-                                      bound_label_summary_bytes(center_count);
+std::uint64_t bound_assign_link_bytes(std::uint64_t center_count, std::uint64_t dimension, bool has_float64_centers) {
+  const std::uint64_t value_size_bytes = has_float64_centers ? sizeof(double) : sizeof(float);
+  const std::uint64_t payload_bytes = center_count * dimension * value_size_bytes +
+                                      bound_feature_table_bytes(dimension) + bound_label_summary_bytes(center_count);
   // TLS records and the envelope of each chunk add under 1/64.
   return payload_bytes + payload_bytes / 64 + kAssignOverheadBytes;
 }
@@ -42,7 +43,7 @@ std::uint64_t bound_transform_link_bytes(const proto::JobParameters& parameters,
 ByteBudget compute_job_budget(const proto::JobParameters& parameters, const JobShape& shape) {
   if (parameters.kind() == proto::JOB_KIND_RECLUSTER) return {};
   if (parameters.kind() == proto::JOB_KIND_ASSIGN) {
-    return sum_links(shape, bound_assign_link_bytes(shape.k, shape.dimension));
+    return sum_links(shape, bound_assign_link_bytes(shape.k, shape.dimension, parameters.has_float64_centers()));
   }
   const ByteBudget budget = compute_byte_budget(shape);
   const ByteBudget extra = sum_links(shape, bound_transform_link_bytes(parameters, shape.dimension));

@@ -17,7 +17,7 @@ std::uint64_t bound_feature_table_bytes(std::uint64_t dimension);
 std::uint64_t bound_label_summary_bytes(std::uint64_t center_count);
 
 // The bytes that an assign job needs on one link, to a site or to a relay, without faults.
-std::uint64_t bound_assign_link_bytes(std::uint64_t center_count, std::uint64_t dimension);
+std::uint64_t bound_assign_link_bytes(std::uint64_t center_count, std::uint64_t dimension, bool has_float64_centers);
 // The bytes that standardization or normalization adds to one link without faults; 0 if the job has neither.
 std::uint64_t bound_transform_link_bytes(const proto::JobParameters& parameters, std::uint64_t dimension);
 

@@ -12,10 +12,10 @@ namespace {
 constexpr std::size_t kBlockRowCount = 1024;
 
 // Returns the squared distance, or a value of at least `max_cost` if it reaches that.
-double compute_float64_cost(std::span<const float> row, std::span<const float> center, double max_cost) {
+double compute_bounded_cost(std::span<const float> row, std::span<const double> center, double max_cost) {
   double cost = 0;
   for (std::size_t column = 0; column < row.size() && cost < max_cost; ++column) {
-    const double difference = double{row[column]} - center[column];
+    const double difference = row[column] - center[column];
     cost += difference * difference;
   }
   return cost;
@@ -23,7 +23,7 @@ double compute_float64_cost(std::span<const float> row, std::span<const float> c
 
 }  // namespace
 
-std::vector<double> resolve_underflows(MatrixView rows, MatrixView centers, Assignment& assignment) {
+std::vector<double> resolve_underflows(MatrixView rows, Float64MatrixView centers, Assignment& assignment) {
   std::vector<double> costs(assignment.costs.begin(), assignment.costs.end());
   const auto has_underflow = [&](double cost) { return cost < compute_min_resolved_cost(rows.dimension); };
   if (std::ranges::none_of(costs, has_underflow)) return costs;
@@ -33,7 +33,7 @@ std::vector<double> resolve_underflows(MatrixView rows, MatrixView centers, Assi
         continue;
       costs[row] = std::numeric_limits<double>::infinity();
       for (std::uint32_t center = 0; center < centers.row_count; ++center) {
-        const double cost = compute_float64_cost(rows.get_row(row), centers.get_row(center), costs[row]);
+        const double cost = compute_bounded_cost(rows.get_row(row), centers.get_row(center), costs[row]);
         if (cost < costs[row]) assignment.labels[row] = center;
         costs[row] = std::min(costs[row], cost);
       }

@@ -27,28 +27,32 @@ struct BasicMatrixView {
 
 using MatrixView = BasicMatrixView<const float>;
 using MutableMatrixView = BasicMatrixView<float>;
+using Float64MatrixView = BasicMatrixView<const double>;
 
-// Owns row-major float32 values.
-class Matrix {
+// Owns row-major values.
+template <typename T>
+class BasicMatrix {
  public:
-  Matrix() = default;
+  using View = BasicMatrixView<const T>;
+
+  BasicMatrix() = default;
   // Leaves the values uninitialized.
-  Matrix(std::size_t row_count, std::size_t dimension)
+  BasicMatrix(std::size_t row_count, std::size_t dimension)
       : values_(row_count * dimension), row_count_(row_count), dimension_(dimension) {}
-  Matrix(std::size_t row_count, std::size_t dimension, float value)
+  BasicMatrix(std::size_t row_count, std::size_t dimension, T value)
       : values_(row_count * dimension, value), row_count_(row_count), dimension_(dimension) {}
-  explicit Matrix(MatrixView source) : Matrix(source.row_count, source.dimension) {
+  explicit BasicMatrix(View source) : BasicMatrix(source.row_count, source.dimension) {
     std::ranges::copy(source.get_values(), values_.begin());
   }
 
   [[nodiscard]] std::size_t get_row_count() const { return row_count_; }
   [[nodiscard]] std::size_t get_dimension() const { return dimension_; }
-  [[nodiscard]] MatrixView get_view() const { return {values_.data(), row_count_, dimension_}; }
-  [[nodiscard]] MutableMatrixView get_mutable_view() { return {values_.data(), row_count_, dimension_}; }
-  [[nodiscard]] std::span<const float> get_row(std::size_t index) const { return get_view().get_row(index); }
-  [[nodiscard]] std::span<float> get_row(std::size_t index) { return get_mutable_view().get_row(index); }
+  [[nodiscard]] View get_view() const { return {values_.data(), row_count_, dimension_}; }
+  [[nodiscard]] BasicMatrixView<T> get_mutable_view() { return {values_.data(), row_count_, dimension_}; }
+  [[nodiscard]] std::span<const T> get_row(std::size_t index) const { return get_view().get_row(index); }
+  [[nodiscard]] std::span<T> get_row(std::size_t index) { return get_mutable_view().get_row(index); }
   // NOLINTNEXTLINE(google-explicit-constructor)
-  operator MatrixView() const { return get_view(); }
+  operator View() const { return get_view(); }
 
   // Keeps the existing rows; added rows are uninitialized.
   void resize_rows(std::size_t row_count) {
@@ -56,13 +60,16 @@ class Matrix {
     row_count_ = row_count;
   }
 
-  bool operator==(const Matrix&) const = default;
+  bool operator==(const BasicMatrix&) const = default;
 
  private:
-  Buffer<float> values_;
+  Buffer<T> values_;
   std::size_t row_count_ = 0;
   std::size_t dimension_ = 0;
 };
+
+using Matrix = BasicMatrix<float>;
+using Float64Matrix = BasicMatrix<double>;
 
 // Rows with one positive weight each.
 struct WeightedPoints {

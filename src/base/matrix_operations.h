@@ -8,19 +8,29 @@
 
 namespace coreset {
 
-// Returns the float32 rows in `bytes`. Throws kInvalidArgument, naming `description`, unless they are whole rows.
-inline Matrix parse_matrix(std::string_view bytes, std::size_t dimension, std::string_view description) {
-  Matrix rows(bytes.size() / (dimension * sizeof(float)), dimension);
+// Returns the rows in `bytes`. Throws kInvalidArgument, naming `description`, unless they are whole rows.
+template <typename T = float>
+BasicMatrix<T> parse_matrix(std::string_view bytes, std::size_t dimension, std::string_view description) {
+  BasicMatrix<T> rows(bytes.size() / (dimension * sizeof(T)), dimension);
   ByteReader reader(bytes, description);
   reader.read_values(rows.get_mutable_view().get_values());
   reader.check_end();
   return rows;
 }
 
+// Returns `source` with each value converted to T.
+template <typename T, typename Source>
+BasicMatrix<T> convert_matrix(BasicMatrixView<const Source> source) {
+  BasicMatrix<T> rows(source.row_count, source.dimension);
+  std::ranges::transform(source.get_values(), rows.get_mutable_view().data,
+                         [](Source value) { return static_cast<T>(value); });
+  return rows;
+}
+
 // Returns the rows of `source` at `row_indexes`.
-template <typename Indexes>
-Matrix gather_rows(MatrixView source, const Indexes& row_indexes) {
-  Matrix rows(row_indexes.size(), source.dimension);
+template <typename T = float, typename Indexes>
+BasicMatrix<T> gather_rows(typename BasicMatrix<T>::View source, const Indexes& row_indexes) {
+  BasicMatrix<T> rows(row_indexes.size(), source.dimension);
   run_parallel_blocks(row_indexes.size(), 1024, [&](std::size_t begin, std::size_t end) {
     for (std::size_t index = begin; index < end; ++index) {
       std::ranges::copy(source.get_row(row_indexes[index]), rows.get_row(index).begin());
@@ -37,9 +47,10 @@ inline void copy_rows(MatrixView source, MutableMatrixView destination) {
 }
 
 // Multiplies every value by `scale`, a power of two that float32 need not be able to hold.
-inline void scale_values(MutableMatrixView rows, double scale) {
+template <typename T>
+void scale_values(BasicMatrixView<T> rows, double scale) {
   if (scale == 1) return;
-  for (float& value : rows.get_values()) value = static_cast<float>(value * scale);
+  for (T& value : rows.get_values()) value = static_cast<T>(value * scale);
 }
 
 }  // namespace coreset

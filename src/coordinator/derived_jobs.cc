@@ -44,6 +44,7 @@ proto::JobRecord make_assign_record(const ClusterConfig& config, const proto::Jo
   proto::JobRecord record = derive_record(source, proto::JOB_KIND_ASSIGN);
   *record.mutable_specification() = make_rerun_specification(config, record.specification());
   record.mutable_specification()->mutable_parameters()->set_site_timeout_seconds(site_timeout_seconds);
+  record.mutable_specification()->mutable_parameters()->set_has_float64_centers(source.result().has_float64_centers());
   return record;
 }
 

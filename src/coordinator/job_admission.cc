@@ -20,7 +20,9 @@ void set_relays(const RegionConfig& source, proto::Region& region) {
 MemoryEstimate estimate_job_memory(const proto::JobSpecification& specification, const JobSize& size) {
   JobShape shape = size.shape;
   if (specification.parameters().kind() == proto::JOB_KIND_ASSIGN) {
-    const std::uint64_t center_bytes = std::uint64_t{shape.k} * shape.dimension * sizeof(float);
+    const std::uint64_t center_bytes =
+        std::uint64_t{shape.k} * shape.dimension *
+        (specification.parameters().has_float64_centers() ? sizeof(double) : sizeof(float));
     const std::uint64_t call_bytes =
         3 * std::min<std::uint64_t>(center_bytes, kCenterChunkSizeBytes) + 2 * bound_label_summary_bytes(shape.k);
     return {.relay_bytes = 4 * center_bytes + shape.site_count * call_bytes,

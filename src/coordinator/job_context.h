@@ -28,7 +28,7 @@ class JobContext : public BlobReader {
 // The done job on which another job builds.
 struct SourceJob {
   proto::JobResult result;
-  Matrix centers;
+  Float64Matrix centers;
   // The job that stored the coreset.
   std::string coreset_job_id;
   BlobReader& coreset_blobs;

@@ -21,6 +21,7 @@ proto::JobSetup describe_job(const proto::JobParameters& parameters, const proto
   job.set_k(parameters.k());
   job.set_epsilon(parameters.epsilon());
   job.set_seed(parameters.seed());
+  job.set_has_float64_centers(parameters.has_float64_centers());
   const proto::SiteVersion* first = nullptr;
   for (const proto::SiteVersion& version : versions.versions()) {
     if (version.row_count() == 0) continue;
@@ -65,8 +66,9 @@ proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, s
   TransformOutcome rows;
   if (setups.front().job().has_transform()) rows = transform_rows(operation, regions, setups);
   const proto::JobSetup& job = setups.front().job();
-  const Matrix initial_centers =
-      warm_start == nullptr ? Matrix() : scale_initial_centers(convert_centers(*warm_start, rows.transform), job);
+  const Float64Matrix initial_centers = warm_start == nullptr
+                                            ? Float64Matrix()
+                                            : scale_initial_centers(convert_centers(*warm_start, rows.transform), job);
 
   const ReservoirOutcome outcome = build_reservoirs(operation, regions, setups);
   proto::JobResult result = summarize_reservoirs(operation, regions, job, outcome.coreset_plans, initial_centers);

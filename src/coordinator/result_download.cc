@@ -59,8 +59,8 @@ HttpResponse make_download_response(std::shared_ptr<JobStore> store, const proto
   HttpResponse response{.headers = {{"content-type", "application/octet-stream"}}};
   if (array == ResultArray::kCenters) {
     JobBlobs blobs(std::move(store), job_id);
-    const Matrix centers = load_centers(blobs, result);
-    response.body = make_npy_header("<f4", {centers.get_row_count(), centers.get_dimension()});
+    const Float64Matrix centers = load_centers(blobs, result);
+    response.body = make_npy_header("<f8", {centers.get_row_count(), centers.get_dimension()});
     response.body += view_bytes(centers.get_view().get_values());
     return response;
   }

@@ -16,6 +16,7 @@ class ResultReader {
   explicit ResultReader(BlobReader& blobs);
   ~ResultReader();
 
+  // The job's own centers, from load_centers(), can differ from these.
   [[nodiscard]] MatrixView get_centers() const;
   // One weight per coreset row.
   [[nodiscard]] std::span<const double> get_weights() const;

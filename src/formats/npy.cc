@@ -17,6 +17,14 @@ void write_array(const std::filesystem::path& path, std::string_view header, std
   file.commit();
 }
 
+void read_float64_values(const InputFile& file, const NpyHeader& header, std::span<double> output) {
+  visit_npy_type(header.type_code, [&]<typename T>(T /*value*/) {
+    Buffer<T> values(output.size());
+    read_npy_values<T>(file, header, 0, values);
+    std::ranges::transform(values, output.begin(), [](T value) { return static_cast<double>(value); });
+  });
+}
+
 }  // namespace
 
 Matrix read_npy_matrix(const std::filesystem::path& path) {
@@ -34,17 +42,22 @@ Matrix read_npy_matrix(const std::filesystem::path& path) {
   return matrix;
 }
 
+Float64Matrix read_npy_float64_matrix(const std::filesystem::path& path) {
+  const InputFile file(path);
+  const NpyHeader header = read_npy_header(file, path);
+  check_argument(!header.is_fortran_order, "cannot read {}: fortran_order=True, expected False", path.string());
+  Float64Matrix matrix(header.row_count, header.column_count);
+  read_float64_values(file, header, matrix.get_mutable_view().get_values());
+  return matrix;
+}
+
 std::vector<double> read_npy_vector(const std::filesystem::path& path) {
   const InputFile file(path);
   const NpyHeader header = read_npy_header(file, path);
   check_argument(header.column_count == 1, "cannot read {}: shape=({}, {}), expected one column", path.string(),
                  header.row_count, header.column_count);
   std::vector<double> result(header.row_count);
-  visit_npy_type(header.type_code, [&]<typename T>(T /*value*/) {
-    Buffer<T> values(header.row_count);
-    read_npy_values<T>(file, header, 0, values);
-    std::ranges::transform(values, result.begin(), [](T value) { return static_cast<double>(value); });
-  });
+  read_float64_values(file, header, result);
   return result;
 }
 
@@ -61,6 +74,10 @@ std::string make_npy_header(std::string_view dtype, const std::vector<std::uint6
 
 void write_npy(const std::filesystem::path& path, MatrixView values) {
   write_array(path, make_npy_header("<f4", {values.row_count, values.dimension}), view_bytes(values.get_values()));
+}
+
+void write_npy(const std::filesystem::path& path, Float64MatrixView values) {
+  write_array(path, make_npy_header("<f8", {values.row_count, values.dimension}), view_bytes(values.get_values()));
 }
 
 void write_npy(const std::filesystem::path& path, std::span<const double> values) {

@@ -15,6 +15,9 @@ namespace coreset {
 // Accepts any real dtype and layout; a one-dimensional array is one column. Validates like RowReader.
 Matrix read_npy_matrix(const std::filesystem::path& path);
 
+// Reads an array in C order at float64 precision. The values are not validated.
+Float64Matrix read_npy_float64_matrix(const std::filesystem::path& path);
+
 // Reads an array of shape (n,) or (n, 1) at float64 precision. The values are not validated.
 std::vector<double> read_npy_vector(const std::filesystem::path& path);
 
@@ -23,6 +26,7 @@ std::string make_npy_header(std::string_view dtype, const std::vector<std::uint6
 
 // These replace `path` atomically, and throw like OutputFile.
 void write_npy(const std::filesystem::path& path, MatrixView values);
+void write_npy(const std::filesystem::path& path, Float64MatrixView values);
 void write_npy(const std::filesystem::path& path, std::span<const double> values);
 
 }  // namespace coreset

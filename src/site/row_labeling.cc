@@ -4,11 +4,11 @@
 #include <cmath>
 #include <limits>
 
+#include "algorithm/float64_centers.h"
 #include "algorithm/row_transform.h"
 #include "algorithm/underflow.h"
 #include "base/hash.h"
 #include "base/matrix_operations.h"
-#include "kernels/nearest_center.h"
 #include "site/row_scan.h"
 
 namespace coreset {
@@ -19,9 +19,11 @@ constexpr std::size_t kMinBatchRowCount = 8192;
 constexpr std::size_t kMaxBatchValueCount = std::size_t{8} << 20;
 
 // Fills `output`, apart from the IDs, and adds the rows to `summary`.
-void label_batch(MatrixView rows, std::span<const std::size_t> zero_rows, const LabelingTask& task, LabelBatch& output,
+void label_batch(MatrixView rows, std::span<const std::size_t> zero_rows, const LabelingTask& task,
+                 MatrixView rounded_centers, bool has_float64_centers, LabelBatch& output,
                  proto::LabelSummary& summary) {
-  Assignment assignment = find_nearest_centers(rows, task.centers);
+  Assignment assignment = find_nearest_centers(rows, rounded_centers);
+  if (has_float64_centers) correct_assignment(rows, task.centers, assignment);
   const std::vector<double> costs = resolve_underflows(rows, task.centers, assignment);
   output.labels.assign(assignment.labels.begin(), assignment.labels.end());
   output.distances.assign(assignment.labels.size(), std::numeric_limits<float>::quiet_NaN());
@@ -50,6 +52,8 @@ proto::LabelSummary label_rows(const Snapshot& snapshot, LabelingTask task, cons
   const std::size_t dimension = snapshot.get_version().dimension();
   const RowTransformer transformer(task.transform, dimension);
   scale_values(task.centers.get_mutable_view(), task.value_scale);
+  const Matrix rounded_centers = convert_matrix<float>(task.centers.get_view());
+  const bool has_float64_centers = !is_float32(task.centers);
   proto::LabelSummary summary;
   summary.mutable_cluster_sizes()->resize(static_cast<int>(task.centers.get_row_count()), 0);
   const std::size_t min_batch_row_count =
@@ -61,7 +65,7 @@ proto::LabelSummary label_rows(const Snapshot& snapshot, LabelingTask task, cons
     scan_rows(*reader, min_batch_row_count, stop_token, [&](RowBatch& batch, std::uint64_t /*first_row_index*/) {
       const std::vector<std::size_t> zero_rows = transformer.transform_rows(batch.rows.get_mutable_view());
       scale_values(batch.rows.get_mutable_view(), task.value_scale);
-      label_batch(batch.rows, zero_rows, task, output, summary);
+      label_batch(batch.rows, zero_rows, task, rounded_centers, has_float64_centers, output, summary);
       output.ids.swap(batch.ids);
       append_batch(output);
     });

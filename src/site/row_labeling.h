@@ -14,7 +14,7 @@ struct LabelingTask {
   std::string job_id;
   proto::RowTransform transform;
   // In the units of the transformed rows.
-  Matrix centers;
+  Float64Matrix centers;
   // Keeps the squared distances of transformed rows within float32.
   double value_scale = 1;
 };

@@ -3,6 +3,7 @@
 import hashlib
 from pathlib import Path
 
+import numpy as np
 import pyarrow.parquet as pq
 
 import coreset
@@ -15,10 +16,16 @@ def summarize_array(array):
     return {"dtype": array.dtype.str, "shape": list(array.shape), "sha256": hashlib.sha256(array).hexdigest()}
 
 
+def summarize_centers(centers):
+    """Centers that float32 holds exactly are recorded in that type."""
+    rounded_centers = centers.astype(np.float32)
+    return summarize_array(rounded_centers if np.array_equal(rounded_centers, centers) else centers)
+
+
 def read_job(client, job_id):
     report = client.fetch_report(job_id)
     values = {"report": {key: report[key] for key in REPORT_KEYS}}
-    values["centers"] = summarize_array(client.fetch_centers(job_id))
+    values["centers"] = summarize_centers(client.fetch_centers(job_id))
     if report["kind"] != "assign":
         output = client.fetch_output(job_id)
         values["report"]["accuracy"] = report["accuracy"]

@@ -87,7 +87,7 @@ std::vector<std::string> write_parquet_files(ApiClient& client, const std::files
                                     {"parameters", report.at("parameters").dump()},
                                     {"versions", report.at("versions").dump()}};
   std::vector<std::string> names = {kCoresetParquetFile, kCentersParquetFile};
-  const Matrix centers = read_npy_matrix(directory / kCentersFile);
+  const Float64Matrix centers = read_npy_float64_matrix(directory / kCentersFile);
   download_coreset_parquet(client, report.at("job_id"), directory / names[0], read_npy_vector(directory / kWeightsFile),
                            centers.get_dimension(), metadata);
   std::vector<std::int64_t> ids(centers.get_row_count());
@@ -150,15 +150,15 @@ Json fetch_result(ApiClient& client, const std::string& job_id, const OutputOpti
   const std::filesystem::path& directory = staging.get_path();
 
   const auto row_count = report.at("coreset_row_count").get<std::uint64_t>();
-  const std::uint64_t row_size_bytes = report.at("dimension").get<std::uint64_t>() * sizeof(float);
+  const auto dimension = report.at("dimension").get<std::uint64_t>();
   download_file(client, job_id, directory / kWeightsFile, row_count * sizeof(double));
   download_file(client, job_id, directory / kCentersFile,
-                report.at("center_count").get<std::uint64_t>() * row_size_bytes);
+                report.at("center_count").get<std::uint64_t>() * dimension * sizeof(double));
   std::vector<std::string> names = {kPointsFile, kWeightsFile, kCentersFile};
   if (options.format == "parquet") {
     names = write_parquet_files(client, directory, report);
   } else {
-    download_file(client, job_id, directory / kPointsFile, row_count * row_size_bytes);
+    download_file(client, job_id, directory / kPointsFile, row_count * dimension * sizeof(float));
   }
   if (write_extra_files) names.append_range(write_extra_files(directory));
   file_system.create_file(directory / kReportFile)->write_at(0, format_json(report, 2) + "\n");

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "algorithm/float64_solver.h"
 #include "algorithm/solver.h"
 #include "base/error.h"
 #include "base/matrix_operations.h"
@@ -63,9 +64,10 @@ WeightedPoints read_problem(const SolveArguments& arguments) {
   return problem;
 }
 
-Matrix solve_problem(WeightedPoints problem, std::size_t k, std::uint64_t seed) {
+Float64Matrix solve_problem(WeightedPoints problem, std::size_t k, std::uint64_t seed) {
   // Scaling can round distinct rows to equal ones, so they are counted before and after it.
-  if (Matrix rows = list_distinct_rows(problem.points, k + 1); rows.get_row_count() <= k) return rows;
+  if (const Matrix rows = list_distinct_rows(problem.points, k + 1); rows.get_row_count() <= k)
+    return convert_matrix<double>(rows.get_view());
 
   // The bit patterns of finite magnitudes order like their values, and an integer maximum vectorizes.
   std::uint32_t max_bits = 0;
@@ -76,8 +78,8 @@ Matrix solve_problem(WeightedPoints problem, std::size_t k, std::uint64_t seed) 
   const double scale = compute_value_scale(max_magnitude);
   scale_values(problem.points.get_mutable_view(), scale);
   if (list_distinct_rows(problem.points, k + 1).get_row_count() <= k) throw_underflow_error(max_magnitude, k);
-  Matrix centers =
-      solve_kmeans(problem.points, problem.weights, {.k = k, .seed = seed, .max_magnitude = max_magnitude});
+  Float64Matrix centers =
+      solve_float64_kmeans(problem.points, problem.weights, {.k = k, .seed = seed, .max_magnitude = max_magnitude});
   scale_values(centers.get_mutable_view(), 1 / scale);
   return centers;
 }
@@ -92,7 +94,7 @@ void run_solve(const SolveArguments& arguments) {
                  "cannot solve k-means on {}: k={} exceeds row_count={} (rows of positive weight); lower --k",
                  arguments.points_path.string(), k, problem.weights.size());
 
-  const Matrix centers = solve_problem(std::move(problem), k, arguments.seed);
+  const Float64Matrix centers = solve_problem(std::move(problem), k, arguments.seed);
   write_npy(arguments.output_path, centers.get_view());
   if (centers.get_row_count() < k) {
     fmt::print(stderr, "warning: distinct_row_count={} is below k={}; the centers are those rows, and the cost is 0\n",
@@ -111,7 +113,7 @@ void define_solve_command(CLI::App& command) {
       ->capture_default_str();
   command.add_option("--threads", arguments->thread_count, "Compute threads; by default one per core")
       ->check(CLI::Range(0, 4096));
-  command.add_option("--output", arguments->output_path, ".npy file for the float32 centers")->required();
+  command.add_option("--output", arguments->output_path, ".npy file for the float64 centers")->required();
   command.callback([arguments] { run_solve(*arguments); });
 }
 

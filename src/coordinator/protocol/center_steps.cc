@@ -6,7 +6,8 @@
 
 #include "algorithm/center_matching.h"
 #include "algorithm/cluster_moments.h"
-#include "algorithm/solver.h"
+#include "algorithm/float64_centers.h"
+#include "algorithm/float64_solver.h"
 #include "algorithm/spherical_kmeans.h"
 #include "algorithm/underflow.h"
 #include "base/matrix_operations.h"
@@ -20,9 +21,7 @@ namespace {
 // No scaled row and no standardized row is larger, and squared distances up to it fit float32.
 constexpr double kMaxScaledMagnitude = 0x1p45;
 
-float clamp_magnitude(double value) {
-  return static_cast<float>(std::clamp(value, -kMaxScaledMagnitude, kMaxScaledMagnitude));
-}
+double clamp_magnitude(double value) { return std::clamp(value, -kMaxScaledMagnitude, kMaxScaledMagnitude); }
 
 WeightedPoints load_coreset(JobOperation& operation, BlobReader& blobs, double value_scale) {
   const ResultReader reader(blobs);
@@ -40,34 +39,38 @@ WeightedPoints load_coreset(JobOperation& operation, BlobReader& blobs, double v
 }
 
 // Sets the cluster sizes and the cost, which is `cost_factor` times the sum of squared distances.
-void estimate_clusters(const WeightedPoints& coreset, MatrixView centers, double cost_factor,
+void estimate_clusters(const WeightedPoints& coreset, Float64MatrixView centers, double cost_factor,
                        proto::JobResult& result) {
   Assignment assignment = find_nearest_centers(coreset.points, centers);
   resolve_underflows(coreset.points, centers, assignment);
-  const ClusterMoments moments = compute_cluster_moments(coreset.points, coreset.weights, assignment, centers);
+  const ClusterMoments moments =
+      compute_cluster_moments(coreset.points, coreset.weights, assignment, convert_matrix<float>(centers));
   result.mutable_cluster_sizes()->Assign(moments.weights.begin(), moments.weights.end());
   result.set_estimated_cost(std::accumulate(moments.costs.begin(), moments.costs.end(), 0.0) * cost_factor);
 }
 
-Matrix fit_cosine_centers(const WeightedPoints& coreset, Matrix centers, proto::JobResult& result) {
-  centers = fit_unit_centers(coreset.points, coreset.weights, std::move(centers));
+Float64Matrix fit_cosine_centers(const WeightedPoints& coreset, Float64MatrixView initial_centers,
+                                 proto::JobResult& result) {
+  Float64Matrix centers = convert_matrix<double>(
+      fit_unit_centers(coreset.points, coreset.weights, convert_matrix<float>(initial_centers)).get_view());
   estimate_clusters(coreset, centers, 0.5, result);
   return centers;
 }
 
-double compute_drift(std::span<const float> previous, std::span<const float> center, bool is_cosine) {
+double compute_drift(std::span<const double> previous, std::span<const double> center, bool is_cosine) {
   double sum = 0;
   for (std::size_t column = 0; column < center.size(); ++column) {
-    const double difference = double{center[column]} - previous[column];
+    const double difference = center[column] - previous[column];
     sum += difference * difference;
   }
   return is_cosine ? sum / 2 : std::sqrt(sum);
 }
 
-Matrix keep_segment_ids(MatrixView centers, const SourceJob& source, proto::JobResult& result) {
-  Matrix previous = convert_centers(source, result.transform());
+Float64Matrix keep_segment_ids(Float64MatrixView centers, const SourceJob& source, proto::JobResult& result) {
+  Float64Matrix previous = convert_centers(source, result.transform());
   previous.resize_rows(std::min(previous.get_row_count(), centers.row_count));
-  const CenterMatching matching = match_centers(previous, centers);
+  const CenterMatching matching =
+      match_centers(convert_matrix<float>(previous.get_view()), convert_matrix<float>(centers));
   const auto cluster_sizes = result.cluster_sizes();
   result.clear_cluster_sizes();
   for (const std::size_t center : matching.order) result.add_cluster_sizes(cluster_sizes[static_cast<int>(center)]);
@@ -79,7 +82,7 @@ Matrix keep_segment_ids(MatrixView centers, const SourceJob& source, proto::JobR
                                       result.transform().should_normalize()));
     drift.add_previous_cluster_sizes(source.result.cluster_sizes(static_cast<int>(id)));
   }
-  return gather_rows(centers, matching.order);
+  return gather_rows<double>(centers, matching.order);
 }
 
 // Returns what a job shares with the job whose coreset it uses.
@@ -94,14 +97,14 @@ proto::JobResult inherit_result(const SourceJob& source) {
 
 }  // namespace
 
-Matrix convert_centers(const SourceJob& source, const proto::RowTransform& transform) {
-  Matrix centers = source.centers;
+Float64Matrix convert_centers(const SourceJob& source, const proto::RowTransform& transform) {
+  Float64Matrix centers = source.centers;
   // Normalization has discarded the length that the conversion needs, so directions are compared as they are.
   if (transform.means().empty() || transform.should_normalize()) return centers;
   const proto::RowTransform& previous = source.result.transform();
   for (std::size_t row = 0; row < centers.get_row_count(); ++row) {
     for (int column = 0; column < transform.means_size(); ++column) {
-      float& value = centers.get_row(row)[column];
+      double& value = centers.get_row(row)[column];
       value = clamp_magnitude((value * previous.scales(column) + (previous.means(column) - transform.means(column))) /
                               transform.scales(column));
     }
@@ -109,10 +112,10 @@ Matrix convert_centers(const SourceJob& source, const proto::RowTransform& trans
   return centers;
 }
 
-Matrix scale_initial_centers(MatrixView previous_centers, const proto::JobSetup& job) {
+Float64Matrix scale_initial_centers(Float64MatrixView previous_centers, const proto::JobSetup& job) {
   const double value_scale = compute_value_scale(job.max_magnitude());
-  Matrix centers(previous_centers);
-  for (float& value : centers.get_mutable_view().get_values()) value = clamp_magnitude(value * value_scale);
+  Float64Matrix centers(previous_centers);
+  for (double& value : centers.get_mutable_view().get_values()) value = clamp_magnitude(value * value_scale);
   return centers;
 }
 
@@ -121,8 +124,8 @@ void finish_centers(JobOperation& operation, const SourceJob* warm_start, proto:
   if (!is_cosine && warm_start == nullptr) return;
   operation.progress.start_step("finish");
   JobContext& context = operation.dependencies.context;
-  Matrix centers = load_centers(context, result);
-  if (is_cosine) centers = fit_cosine_centers(load_coreset(operation, context, 1), std::move(centers), result);
+  Float64Matrix centers = load_centers(context, result);
+  if (is_cosine) centers = fit_cosine_centers(load_coreset(operation, context, 1), centers, result);
   if (warm_start != nullptr) centers = keep_segment_ids(centers, *warm_start, result);
   store_centers(context, centers, result);
   operation.progress.finish_step("finish");
@@ -134,10 +137,10 @@ proto::JobResult recluster_coreset(JobOperation& operation, const proto::JobSetu
   const WeightedPoints coreset = load_coreset(operation, source.coreset_blobs, value_scale);
   operation.progress.advance_fraction(0.2);
   proto::JobResult result = inherit_result(source);
-  Matrix centers = solve_kmeans(coreset.points, coreset.weights,
-                                {.k = job.k(), .seed = job.seed(), .max_magnitude = job.max_magnitude()});
+  Float64Matrix centers = solve_float64_kmeans(
+      coreset.points, coreset.weights, {.k = job.k(), .seed = job.seed(), .max_magnitude = job.max_magnitude()});
   if (result.transform().should_normalize()) {
-    centers = fit_cosine_centers(coreset, std::move(centers), result);
+    centers = fit_cosine_centers(coreset, centers, result);
   } else {
     estimate_clusters(coreset, centers, 1 / value_scale / value_scale, result);
     scale_values(centers.get_mutable_view(), 1 / value_scale);

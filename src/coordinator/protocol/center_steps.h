@@ -8,10 +8,10 @@
 namespace coreset {
 
 // Returns the centers of `source` in the units of a job with `transform`.
-[[nodiscard]] Matrix convert_centers(const SourceJob& source, const proto::RowTransform& transform);
+[[nodiscard]] Float64Matrix convert_centers(const SourceJob& source, const proto::RowTransform& transform);
 
 // Returns `previous_centers` as starting points for the solver, whose rows are scaled for `job`.
-[[nodiscard]] Matrix scale_initial_centers(MatrixView previous_centers, const proto::JobSetup& job);
+[[nodiscard]] Float64Matrix scale_initial_centers(Float64MatrixView previous_centers, const proto::JobSetup& job);
 
 // Completes the `result` of a cluster job: under cosine distance, constrains the centers to unit length; with a
 // `warm_start` job, which may be null, orders them by its IDs and reports the drift.

@@ -8,6 +8,7 @@
 #include "algorithm/row_transform.h"
 #include "algorithm/scan_budget.h"
 #include "base/bytes.h"
+#include "base/matrix_operations.h"
 #include "base/message.h"
 
 namespace coreset {
@@ -115,11 +116,14 @@ TransformOutcome transform_rows(JobOperation& operation, RegionClients& regions,
 
 proto::LabelSummary assign_rows(JobOperation& operation, const RegionClients& regions,
                                 const std::vector<proto::RegionSetup>& setups, const proto::RowTransform& transform,
-                                MatrixView centers) {
+                                Float64MatrixView centers) {
   operation.progress.start_step("centers");
   append_scan_setups(regions, setups);
   append_transform(regions, transform);
-  const std::string_view center_bytes = view_bytes(centers.get_values());
+  const bool is_float64 = setups.front().job().has_float64_centers();
+  const Matrix rounded_centers = convert_matrix<float>(centers);
+  const std::string_view center_bytes =
+      is_float64 ? view_bytes(centers.get_values()) : view_bytes(rounded_centers.get_view().get_values());
   const std::size_t chunk_count = (center_bytes.size() + kCenterChunkSizeBytes - 1) / kCenterChunkSizeBytes;
   for (std::size_t chunk = 0; chunk < chunk_count; ++chunk) {
     proto::RelayLogEntry entry;
@@ -136,8 +140,9 @@ proto::LabelSummary assign_rows(JobOperation& operation, const RegionClients& re
   RegionCall call{.payload_bytes = bound_label_summary_bytes(centers.row_count)};
   call.request.mutable_assign();
   proto::LabelSummary total;
-  for (const std::string& payload : call_sites(operation, regions, setups, "assign", call,
-                                               bound_assign_link_bytes(centers.row_count, centers.dimension))) {
+  for (const std::string& payload :
+       call_sites(operation, regions, setups, "assign", call,
+                  bound_assign_link_bytes(centers.row_count, centers.dimension, is_float64))) {
     merge_label_summary(total, parse_message<proto::LabelSummary>(payload));
   }
   check_scanned_row_count(

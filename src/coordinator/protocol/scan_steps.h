@@ -23,6 +23,6 @@ struct TransformOutcome {
 // Sends `centers` to the sites, which label their rows. Returns the sum over all sites.
 [[nodiscard]] proto::LabelSummary assign_rows(JobOperation& operation, const RegionClients& regions,
                                               const std::vector<proto::RegionSetup>& setups,
-                                              const proto::RowTransform& transform, MatrixView centers);
+                                              const proto::RowTransform& transform, Float64MatrixView centers);
 
 }  // namespace coreset

@@ -6,15 +6,19 @@
 
 #include "algorithm/coreset_assembly.h"
 #include "algorithm/coreset_selection.h"
+#include "algorithm/float64_centers.h"
+#include "algorithm/float64_solver.h"
 #include "algorithm/message_bounds.h"
 #include "algorithm/solver.h"
 #include "algorithm/underflow.h"
 #include "base/bytes.h"
 #include "base/hash.h"
+#include "base/matrix_operations.h"
 #include "base/message.h"
 #include "base/value_scale.h"
 #include "coordinator/protocol/coreset_transfer.h"
 #include "coordinator/protocol/stored_result.h"
+#include "coordinator/stored_centers.h"
 
 namespace coreset {
 namespace {
@@ -53,21 +57,24 @@ class SummarySteps {
       *stored_.add_samples() = transfer_.get_sample(region);
   }
 
-  proto::JobResult run_steps(MatrixView initial_centers) {
+  proto::JobResult run_steps(Float64MatrixView initial_centers) {
     if (coreset_plans_.front().is_complete()) {
       const ClusterMoments solution = solve_in_stages(initial_centers);
       // The coreset is the reservoirs themselves, so there is nothing to refine, calibrate or compare.
       CoresetCandidate candidate{.weights = compute_solver_weights(0)};
       const MatrixView points = assembly_.get_points();
-      Assignment assignment = NearestCenterTracker(points).assign(solution.means);
-      resolve_underflows(points, solution.means, assignment);
-      const ClusterMoments moments = compute_cluster_moments(points, candidate.weights, assignment, solution.means);
+      Float64Matrix centers = compute_means(solution);
+      Assignment assignment = NearestCenterTracker(points).assign(round_means(solution));
+      correct_assignment(points, centers, assignment);
+      resolve_underflows(points, centers, assignment);
+      const ClusterMoments moments =
+          compute_cluster_moments(points, candidate.weights, assignment, solution.means, solution.origins);
       normalize_weights(candidate.weights, static_cast<double>(job_.row_count()));
-      return store_result(candidate, solution.means, moments.weights, moments.costs);
+      return store_result(candidate, std::move(centers), moments.weights, moments.costs);
     }
     const RefinementResult reservoirs = refine_centers(load_or_solve(initial_centers));
     const CoresetCandidate candidate = choose_candidate(reservoirs);
-    return store_result(candidate, reservoirs.moments.means, reservoirs.moments.weights,
+    return store_result(candidate, compute_means(reservoirs.moments), reservoirs.moments.weights,
                         compute_scatters(reservoirs.moments, reservoirs.partition_centers));
   }
 
@@ -117,9 +124,10 @@ class SummarySteps {
     return weights;
   }
 
-  ClusterMoments solve_in_stages(MatrixView initial_centers) {
+  ClusterMoments solve_in_stages(Float64MatrixView initial_centers) {
+    const Matrix rounded_centers = convert_matrix<float>(initial_centers);
     SolverOptions options{
-        .k = job_.k(), .seed = job_.seed(), .initial_centers = initial_centers, .max_magnitude = job_.max_magnitude()};
+        .k = job_.k(), .seed = job_.seed(), .initial_centers = rounded_centers, .max_magnitude = job_.max_magnitude()};
     ClusterMoments solution;
     // On fewer rows the solution from scratch fits its sample more closely, and would displace a warm start.
     const int first_stage = initial_centers.row_count > 0 ? get_stage_count() - 1 : 0;
@@ -139,12 +147,14 @@ class SummarySteps {
       options.effort = SolverEffort::kResume;
       options.initial_centers = solution.means;
     }
+    solution = resolve_center_rounding(assembly_.get_points(), compute_solver_weights(get_stage_count() - 1),
+                                       std::move(solution), job_.seed(), initial_centers);
     operation_.progress.finish_step("solve");
     return solution;
   }
 
   // The solution is stored, so that a job that resumes need not compute it again.
-  proto::CenterUpdate load_or_solve(MatrixView initial_centers) {
+  proto::CenterUpdate load_or_solve(Float64MatrixView initial_centers) {
     JobContext& context = operation_.dependencies.context;
     if (const auto stored = context.load_blob(kSolutionKey)) {
       operation_.progress.finish_step("solve");
@@ -178,7 +188,7 @@ class SummarySteps {
     const std::shared_future<void> early_rounds = runtime.start_task([&] {
       operation_.run_task([&] {
         while (!refinement.get_update().is_final()) run_round(refinement, round++);
-        partition_centers_ = Matrix(refinement.get_centers());
+        partition_centers_ = refinement.compute_centers();
         has_partition_centers_ = true;
       });
     });
@@ -216,14 +226,14 @@ class SummarySteps {
                 operation_.specification.job_id(), errors[0], errors[1], max_error);
   }
 
-  proto::JobResult store_result(const CoresetCandidate& candidate, MatrixView centers,
+  proto::JobResult store_result(const CoresetCandidate& candidate, Float64Matrix centers,
                                 std::span<const double> cluster_sizes, std::span<const double> cluster_costs) {
     operation_.progress.start_step("store");
     const double value_scale = compute_value_scale(job_.max_magnitude());
     stored_.set_format_version(kResultFormatVersion);
     stored_.set_dimension(job_.dimension());
     stored_.set_value_scale(value_scale);
-    stored_.set_centers(view_bytes(centers.get_values()));
+    stored_.set_centers(view_bytes(convert_matrix<float>(centers.get_view()).get_view().get_values()));
     stored_.mutable_weights()->Assign(candidate.weights.begin(), candidate.weights.end());
     if (candidate.calibration) {
       proto::StoredCalibration& calibration = *stored_.mutable_calibration();
@@ -249,7 +259,7 @@ class SummarySteps {
     result.set_point_count(job_.row_count());
     result.set_dimension(job_.dimension());
     result.set_coreset_row_count(candidate.weights.size());
-    result.set_center_count(centers.row_count);
+    result.set_center_count(centers.get_row_count());
     result.set_estimated_cost(std::accumulate(cluster_costs.begin(), cluster_costs.end(), 0.0) / value_scale /
                               value_scale);
     result.mutable_cluster_sizes()->Assign(cluster_sizes.begin(), cluster_sizes.end());
@@ -257,6 +267,8 @@ class SummarySteps {
     accuracy.set_max_probe_error(candidate.max_probe_error);
     accuracy.set_probe_count(candidate.probe_count);
     accuracy.set_is_calibrated(candidate.calibration.has_value());
+    scale_values(centers.get_mutable_view(), 1 / value_scale);
+    if (!is_float32(centers)) store_centers(operation_.dependencies.context, centers, result);
     operation_.progress.finish_step("store");
     operation_.progress.advance_fraction(1);
     return result;
@@ -271,7 +283,7 @@ class SummarySteps {
   CoresetTransfer transfer_;
   int received_stage_count_ = 0;
   std::vector<SolverBlock> solver_blocks_;  // In the order of the assembly's rows.
-  Matrix partition_centers_;                // Constant once has_partition_centers_ is set.
+  Float64Matrix partition_centers_;         // Constant once has_partition_centers_ is set.
   std::atomic<bool> has_partition_centers_ = false;
   proto::StoredResult stored_;
 };
@@ -279,7 +291,8 @@ class SummarySteps {
 }  // namespace
 
 proto::JobResult summarize_reservoirs(JobOperation& operation, const RegionClients& regions, const proto::JobSetup& job,
-                                      std::span<const proto::CoresetPlan> coreset_plans, MatrixView initial_centers) {
+                                      std::span<const proto::CoresetPlan> coreset_plans,
+                                      Float64MatrixView initial_centers) {
   return SummarySteps(operation, regions, job, coreset_plans).run_steps(initial_centers);
 }
 

@@ -11,6 +11,7 @@ namespace coreset {
 // the result's blobs. Leaves the result's seeding statistics and reservoir size unset. `initial_centers` is empty, or
 // the scaled centers of a warm start.
 proto::JobResult summarize_reservoirs(JobOperation& operation, const RegionClients& regions, const proto::JobSetup& job,
-                                      std::span<const proto::CoresetPlan> coreset_plans, MatrixView initial_centers);
+                                      std::span<const proto::CoresetPlan> coreset_plans,
+                                      Float64MatrixView initial_centers);
 
 }  // namespace coreset

@@ -158,8 +158,8 @@ TEST_F(ParquetTest, FullDiskWhileWritingIsResourceExhausted) {
 }
 
 TEST_F(ParquetTest, CentersKeepTheirIdsAndSizes) {
-  write_centers_parquet(get_file_path(), std::vector<std::int64_t>{4, 9}, Matrix(2, 1, 0.5F), std::vector{10.0, 20.0},
-                        {});
+  write_centers_parquet(get_file_path(), std::vector<std::int64_t>{4, 9}, Float64Matrix(2, 1, 0.5),
+                        std::vector{10.0, 20.0}, {});
   EXPECT_THAT(read_file().values, ElementsAre(0.5, 0.5));
   const FileContents contents = read_file({.feature_columns = {"cluster_size"}, .id_column = "id"});
   EXPECT_THAT(contents.values, ElementsAre(10, 20));

@@ -104,13 +104,15 @@ std::shared_ptr<arrow::Array> wrap_values(std::span<const T> values) {
                                                                      arrow::Buffer::Wrap(values.data(), values.size()));
 }
 
+template <typename T>
 std::shared_ptr<arrow::DataType> make_vector_type(std::size_t dimension) {
-  return arrow::fixed_size_list(arrow::field("element", arrow::float32(), /*nullable=*/false),
+  return arrow::fixed_size_list(arrow::field("element", arrow::CTypeTraits<T>::type_singleton(), /*nullable=*/false),
                                 static_cast<std::int32_t>(dimension));
 }
 
-std::shared_ptr<arrow::Array> wrap_rows(MatrixView rows) {
-  return std::make_shared<arrow::FixedSizeListArray>(make_vector_type(rows.dimension), rows.row_count,
+template <typename T>
+std::shared_ptr<arrow::Array> wrap_rows(BasicMatrixView<const T> rows) {
+  return std::make_shared<arrow::FixedSizeListArray>(make_vector_type<T>(rows.dimension), rows.row_count,
                                                      wrap_values(rows.get_values()));
 }
 
@@ -126,7 +128,7 @@ struct CoresetWriter::State {
 
 CoresetWriter::CoresetWriter(const std::filesystem::path& path, std::size_t dimension,
                              const ParquetMetadata& metadata) {
-  const arrow::FieldVector fields = {make_field("vector", make_vector_type(dimension)),
+  const arrow::FieldVector fields = {make_field("vector", make_vector_type<float>(dimension)),
                                      make_field("weight", arrow::float64())};
   state_ = std::make_unique<State>(TableWriter(path, fields, dimension + fields.size(), metadata));
 }
@@ -139,10 +141,11 @@ void CoresetWriter::append_rows(MatrixView points, std::span<const double> weigh
 
 void CoresetWriter::commit() { state_->table.commit(); }
 
-void write_centers_parquet(const std::filesystem::path& path, std::span<const std::int64_t> ids, MatrixView centers,
-                           std::span<const double> cluster_sizes, const ParquetMetadata& metadata) {
+void write_centers_parquet(const std::filesystem::path& path, std::span<const std::int64_t> ids,
+                           Float64MatrixView centers, std::span<const double> cluster_sizes,
+                           const ParquetMetadata& metadata) {
   const arrow::FieldVector fields = {make_field("id", arrow::int64()),
-                                     make_field("vector", make_vector_type(centers.dimension)),
+                                     make_field("vector", make_vector_type<double>(centers.dimension)),
                                      make_field("cluster_size", arrow::float64())};
   TableWriter writer(path, fields, centers.dimension + fields.size(), metadata);
   writer.append_columns({wrap_values(ids), wrap_rows(centers), wrap_values(cluster_sizes)});

@@ -31,9 +31,10 @@ class CoresetWriter {
   std::unique_ptr<State> state_;
 };
 
-// Columns: id (int64), vector (fixed-size list of float32), cluster_size (float64).
-void write_centers_parquet(const std::filesystem::path& path, std::span<const std::int64_t> ids, MatrixView centers,
-                           std::span<const double> cluster_sizes, const ParquetMetadata& metadata);
+// Columns: id (int64), vector (fixed-size list of float64), cluster_size (float64).
+void write_centers_parquet(const std::filesystem::path& path, std::span<const std::int64_t> ids,
+                           Float64MatrixView centers, std::span<const double> cluster_sizes,
+                           const ParquetMetadata& metadata);
 
 // Consecutive rows of one site.
 struct AssignedRows {
