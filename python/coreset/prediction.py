@@ -8,6 +8,7 @@ from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
+from scipy.spatial.distance import cdist
 from sklearn.utils import assert_all_finite
 from threadpoolctl import ThreadpoolController
 
@@ -17,6 +18,8 @@ from coreset.errors import InvalidArgumentError
 # Rows and scores per batch. With smaller batches, the threads spend their time waiting for the interpreter lock.
 LABEL_BATCH_VALUE_COUNT = 1 << 23
 DISTANCE_BATCH_VALUE_COUNT = 1 << 21  # These batches take fewer calls, and several float64 copies.
+# A squared distance below this fraction of the squared norm keeps under 9 digits in a float64 dot product.
+MIN_RESOLVED_FRACTION = 1e-7
 
 Float64Array = NDArray[np.float64]
 
@@ -35,11 +38,12 @@ class Predictor:
         self._skips_zero_vectors = report["parameters"]["skip_zero_vectors"]
         # A float32 origin keeps the subtraction from float32 rows in float32.
         self._origin: NDArray[np.float32] = np.quantile(centers, 0.5, axis=0, method="lower").astype(np.float32)
-        self._centers = self._subtract_origin(centers)
-        self._half_squared_norms = np.square(self._centers).sum(axis=1) / 2
+        self._centers = centers
+        self._center_offsets = self._subtract_origin(centers)
+        self._half_squared_norms = np.square(self._center_offsets).sum(axis=1) / 2
         with np.errstate(over="ignore"):
             # Multiplying a row and a trailing 1 by this gives the row's scores.
-            self._score_matrix = np.vstack([self._centers.T, -self._half_squared_norms]).astype(np.float32)
+            self._score_matrix = np.vstack([self._center_offsets.T, -self._half_squared_norms]).astype(np.float32)
         self._thread_count = thread_count or os.cpu_count()
 
     def compute_labels(self, rows: NDArray[Any]) -> NDArray[np.int64]:
@@ -48,8 +52,7 @@ class Predictor:
     def compute_costs(self, rows: NDArray[Any]) -> Float64Array:
         def compute_batch(batch: NDArray[Any]) -> Float64Array:
             labels = self._find_labels(batch)
-            differences = self._subtract_origin(batch)
-            differences -= self._centers[labels]
+            differences = np.subtract(batch, self._centers[labels], dtype=np.float64)
             costs: Float64Array = np.einsum("ij,ij->i", differences, differences)
             return costs / 2 if self._is_cosine else costs
 
@@ -57,9 +60,7 @@ class Predictor:
 
     def compute_distances(self, rows: NDArray[Any]) -> Float64Array:
         def compute_batch(batch: NDArray[Any]) -> Float64Array:
-            offsets = self._subtract_origin(batch)
-            half_norms = np.square(offsets).sum(axis=1, keepdims=True) / 2
-            half_squares = np.maximum(half_norms - self._compute_scores(offsets), 0)
+            half_squares = self._compute_half_squares(batch)
             distances: Float64Array = half_squares if self._is_cosine else np.sqrt(2 * half_squares)
             return distances
 
@@ -69,15 +70,20 @@ class Predictor:
         offsets: Float64Array = np.subtract(batch, self._origin, dtype=np.float64)
         return offsets
 
-    def _compute_scores(self, offsets: Float64Array) -> Float64Array:
-        scores: Float64Array = offsets @ self._centers.T
-        scores -= self._half_squared_norms
-        return scores
+    def _compute_half_squares(self, batch: NDArray[Any]) -> Float64Array:
+        """Returns half of each squared distance. A row whose dot products cancel is compared by differences."""
+        offsets = self._subtract_origin(batch)
+        half_norms = np.square(offsets).sum(axis=1) / 2
+        half_squares: Float64Array = self._half_squared_norms - offsets @ self._center_offsets.T
+        half_squares += half_norms[:, None]
+        has_cancelled = half_squares.min(axis=1) < MIN_RESOLVED_FRACTION * half_norms
+        half_squares[has_cancelled] = cdist(batch[has_cancelled], self._centers, "sqeuclidean") / 2
+        return half_squares
 
     def _find_labels(self, batch: NDArray[Any]) -> NDArray[np.int64]:
         labels, is_certain = self._estimate_labels(batch)
-        offsets = self._subtract_origin(batch[~is_certain])
-        labels[~is_certain] = np.where(np.isnan(offsets[:, 0]), -1, self._compute_scores(offsets).argmax(axis=1))
+        half_squares = self._compute_half_squares(batch[~is_certain])
+        labels[~is_certain] = np.where(np.isnan(half_squares[:, 0]), -1, half_squares.argmin(axis=1))
         return labels
 
     def _estimate_labels(self, batch: NDArray[Any]) -> tuple[NDArray[np.int64], NDArray[np.bool_]]:

@@ -28,6 +28,17 @@ def test_labels_are_exact_where_float32_scores_are_not(dtype, scale, spread, cen
     np.testing.assert_array_equal(labels, find_nearest_centers(rows, centers))
 
 
+def test_centers_between_float32_values_keep_their_precision():
+    random = np.random.default_rng(0)
+    centers = random.choice([1e7, -1e7], (40, 1)) + random.standard_normal((40, 8))
+    rows = (centers[np.arange(2000) % 40] + random.standard_normal((2000, 8))).astype(np.float32)
+    expected_labels = find_nearest_centers(rows, centers)
+    predictor = Predictor(centers, PLAIN_REPORT, 2)
+    np.testing.assert_array_equal(predictor.compute_labels(rows), expected_labels)
+    np.testing.assert_allclose(predictor.compute_costs(rows), np.square(rows - centers[expected_labels]).sum(axis=1))
+    np.testing.assert_allclose(predictor.compute_distances(rows), np.linalg.norm(rows[:, None] - centers, axis=2))
+
+
 def test_ties_go_to_the_lowest_index():
     random = np.random.default_rng(0)
     centers, rows = (random.integers(-2, 3, (count, 3)).astype(np.float32) for count in (30, 2000))
