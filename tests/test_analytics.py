@@ -172,8 +172,9 @@ def test_assign_labels_the_pinned_version_and_sends_centers_once(cluster, tmp_pa
     report = cluster.run_json("assign", job_id)
     centers = fetch_job(cluster, job_id).centers
     check_labels(export_labels(cluster, report["job_id"]), report, rows, centers)
-    assert centers.nbytes < report["bytes"]["cross_region"] < 1.05 * centers.nbytes
-    assert count_bytes(report, "assign", is_site_link=True) < 1.05 * len(SITES) * centers.nbytes
+    center_bytes = centers.astype(np.float32).nbytes
+    assert center_bytes < report["bytes"]["cross_region"] < 1.05 * center_bytes
+    assert count_bytes(report, "assign", is_site_link=True) < 1.05 * len(SITES) * center_bytes
     assert report["budget"] == expected_budget
     np.testing.assert_array_equal(fetch_job(cluster, report["job_id"]).centers, centers)
     assert "identical result" in cluster.run_command("rerun", report["job_id"], wait=True)

@@ -17,7 +17,7 @@
 namespace coreset {
 namespace {
 
-constexpr int kFormatVersion = 1;
+constexpr int kFormatVersion = 2;
 constexpr std::size_t kRowGroupValueCount = std::size_t{1} << 22;
 
 // Adapts OutputFile to Arrow, which expects a status instead of an exception.
