@@ -4,15 +4,13 @@
 #include <cmath>
 #include <limits>
 #include <numeric>
-#include <optional>
 #include <unordered_set>
 #include <utility>
 #include <vector>
 
-#include "algorithm/cluster_groups.h"
 #include "algorithm/cluster_moments.h"
-#include "algorithm/solver_relocation.h"
-#include "algorithm/solver_seeding.h"
+#include "algorithm/solver_search.h"
+#include "algorithm/solver_starts.h"
 #include "base/error.h"
 #include "base/hash.h"
 #include "base/matrix_operations.h"
@@ -25,83 +23,51 @@
 namespace coreset {
 namespace {
 
-// A center moves this fraction beyond its mean while its cluster drifts, which shortens Lloyd's slow tail.
-constexpr float kOverRelaxation = 0.7F;
-// Lloyd's iteration has converged when it changes the cost by less than this fraction.
-constexpr double kCostTolerance = 2e-5;
-// A cost that falls below this fraction when a center moves to its mean is lost in the difference's rounding error.
-constexpr double kMinResolvedCostFraction = 0x1p-10;
-// A round has stalled if it lowers the cost by less than this fraction.
-constexpr double kMinRoundGain = 2e-3;
-constexpr std::size_t kMinAnnealingRoundCount = 4;
-// A cluster splits once per round, so after a split that gains this multiple of the mean cluster cost, a separated
-// cluster may still lack a center. Extra rounds then follow the schedule.
-constexpr double kLargeSplitGain = 3;
-constexpr std::size_t kMaxExtraRoundCount = 6;
-
-struct Schedule {
-  // Seeding candidates per center.
-  std::size_t trial_count;
-  // Each round is one relocation step and up to `round_iteration_count` Lloyd iterations.
-  std::size_t round_count;
-  std::size_t round_iteration_count;
-  // The loss_factor of relocate_centers() starts at 1. After a round stalls, it rises from this value to 1 in the last
-  // round. Its estimates ignore that the neighbors adapt, so relocations that appear to lose often gain.
-  double initial_loss_factor;
-  std::size_t final_iteration_count;
-  std::size_t restart_count;
-  // See solve_from_summary().
-  std::size_t summary_start_count;
-};
-
 // Seeding without greedy selection and a long schedule make the starts on a summary differ more.
-constexpr Schedule kSummarySchedule{.trial_count = 1,
-                                    .round_count = 30,
-                                    .round_iteration_count = 2,
-                                    .initial_loss_factor = 0.3,
-                                    .final_iteration_count = 5};
+constexpr SearchSchedule kSummarySchedule{.trial_count = 1,
+                                          .round_count = 30,
+                                          .round_iteration_count = 2,
+                                          .initial_loss_factor = 0.3,
+                                          .final_iteration_count = 5};
 
-constexpr Schedule kResumeSchedule{
+constexpr SearchSchedule kResumeSchedule{
     .round_count = 4, .round_iteration_count = 1, .initial_loss_factor = 1, .final_iteration_count = 1};
 
 // A warm start relocates a center only for a gain, so that the others keep their rows.
-constexpr Schedule kWarmSchedule{
+constexpr SearchSchedule kWarmSchedule{
     .round_count = 10, .round_iteration_count = 2, .initial_loss_factor = 1, .final_iteration_count = 5};
 // The fraction by which the cost from a warm start may exceed the cost from scratch, which fits a sample more closely.
 constexpr double kWarmCostTolerance = 0.005;
 
-// With few centers the losses of a local optimum do not average out, and one start can end several percent above the
-// best. Up to this k, the solver therefore makes further starts on a summary of the rows.
-constexpr std::size_t kMaxSmallK = 32;
+constexpr SearchSchedule kRoughSchedule{
+    .trial_count = 2, .round_count = 3, .round_iteration_count = 1, .initial_loss_factor = 1};
+constexpr SearchSchedule kFullSchedule{.trial_count = 2,
+                                       .round_count = 10,
+                                       .round_iteration_count = 2,
+                                       .initial_loss_factor = 0.3,
+                                       .final_iteration_count = 5};
+constexpr SearchSchedule kGrownSchedule{.round_count = 2, .round_iteration_count = 2, .initial_loss_factor = 1};
+constexpr SearchSchedule kAnnealingSchedule{.annealing_iteration_count = 20,
+                                            .initial_repulsion = 6,
+                                            .round_count = 2,
+                                            .round_iteration_count = 2,
+                                            .initial_loss_factor = 1,
+                                            .final_iteration_count = 2};
+
+// A row is near a boundary if its second center costs less than this multiple of its own.
+constexpr float kBoundaryCostRatio = 1.5F;
+// Clusters are unseparated if such rows have more than this share of the cost. They then have many poor local optima.
+constexpr double kMaxSeparatedBoundaryShare = 0.5;
+// With more centers the solver is much of a job's time, and Lloyd's iteration on all rows misses the same optima.
+constexpr std::size_t kMaxAnnealedK = 2048;
+
+// Small problems are solved several times, up to about 0.2 s of CPU time.
+constexpr std::size_t kRestartWork = 2'500'000;
+constexpr std::size_t kMaxRestartCount = 8;
+
 constexpr std::size_t kMaxSummaryStartCount = 64;
-constexpr std::size_t kSummaryRowCount = 256;
 // Keeps the time of those starts proportional to the row count.
 constexpr std::size_t kRowsPerSummaryStart = 32;
-
-// Depends on the problem's shape alone, so that the result is reproducible.
-Schedule make_schedule(MatrixView points, const SolverOptions& options) {
-  if (options.effort == SolverEffort::kRough) {
-    return {.trial_count = 2,
-            .round_count = 3,
-            .round_iteration_count = 1,
-            .initial_loss_factor = 1,
-            .final_iteration_count = 0,
-            .restart_count = 1};
-  }
-  // Small problems are solved several times, up to about 0.2 s of CPU time.
-  constexpr std::size_t kRestartWork = 2'500'000;
-  const std::size_t work = points.row_count * (points.dimension + 96) * (1 + options.k / 256);
-  const std::size_t restart_count = std::clamp<std::size_t>(kRestartWork / work, 1, 8);
-  return {.trial_count = 2,
-          .round_count = 10,
-          .round_iteration_count = 2,
-          .initial_loss_factor = 0.3,
-          .final_iteration_count = 5,
-          .restart_count = restart_count,
-          .summary_start_count = options.k > 1 && options.k <= kMaxSmallK
-                                     ? std::min(kMaxSummaryStartCount, points.row_count / kRowsPerSummaryStart)
-                                     : 0};
-}
 
 // Collects rows without duplicates. 0 and -0 are equal.
 class DistinctRows {
@@ -138,130 +104,6 @@ class DistinctRows {
   std::vector<Row> rows_;
 };
 
-struct Solution {
-  ClusterMoments clusters;  // Only the means are set if no iteration ran.
-  double cost = std::numeric_limits<double>::infinity();
-};
-
-// Lloyd's iteration with relocations.
-class LocalSearch {
- public:
-  LocalSearch(MatrixView points, std::span<const double> weights, RandomStream random)
-      : points_(points), weights_(weights), random_(random), tracker_(points) {}
-
-  Solution solve(std::size_t k, const Schedule& schedule) {
-    Matrix centers = seed_centers_greedily(tracker_.get_rows(), weights_, k, schedule.trial_count, random_);
-    if (k == 1 || centers.get_row_count() < k) return {.clusters = {.means = std::move(centers)}, .cost = 0};
-    return improve(std::move(centers), schedule);
-  }
-
-  // `centers` has at least two rows.
-  Solution improve(Matrix centers, const Schedule& schedule) {
-    centers_ = std::move(centers);
-    const std::size_t k = centers_.get_row_count();
-    moments_ = {.weights = std::vector<double>(k), .means = centers_, .costs = std::vector<double>(k)};
-    run_iterations(1);
-    run_rounds(schedule);
-    run_iterations(schedule.final_iteration_count);
-    return std::move(best_);
-  }
-
- private:
-  void run_rounds(const Schedule& schedule) {
-    // Rounds that accept losses start once the others gain little. They can end worse, and best_ then keeps the result.
-    std::size_t round = 0;
-    while (round < schedule.round_count) {
-      const double previous_cost = cost_;
-      ++round;
-      if (!run_round(/*loss_factor=*/1, schedule) && schedule.initial_loss_factor == 1) return;
-      const bool has_stalled = cost_ > previous_cost * (1 - kMinRoundGain);
-      if (has_stalled && round + kMinAnnealingRoundCount <= schedule.round_count) break;
-    }
-    const std::size_t annealing_round_count = schedule.round_count - round;
-    for (std::size_t step = 1; step <= annealing_round_count; ++step) {
-      const double progress = static_cast<double>(step) / static_cast<double>(annealing_round_count);
-      if (!run_round(schedule.initial_loss_factor + (1 - schedule.initial_loss_factor) * progress, schedule)) return;
-    }
-    for (std::size_t step = 0; step < kMaxExtraRoundCount && has_large_split_; ++step)
-      run_round(/*loss_factor=*/1, schedule);
-  }
-
-  // Returns false if nothing was relocated and Lloyd's iteration has converged.
-  bool run_round(double loss_factor, const Schedule& schedule) {
-    if (relocate(loss_factor) == 0 && has_converged_) return false;
-    has_converged_ = false;
-    run_iterations(schedule.round_iteration_count);
-    return true;
-  }
-
-  void run_iterations(std::size_t max_iteration_count) {
-    const std::size_t k = centers_.get_row_count();
-    for (std::size_t iteration = 0; iteration < max_iteration_count && !has_converged_; ++iteration) {
-      const Assignment& assignment = tracker_.update(centers_);
-      clusters_ = group_rows_by_label(assignment.labels, k);
-      std::vector<double> costs(k);
-      run_parallel(k, [&](std::size_t cluster) { costs[cluster] = move_center(cluster, assignment); });
-      const double cost = std::accumulate(costs.begin(), costs.end(), 0.0);
-      has_converged_ = std::abs(cost - cost_) <= kCostTolerance * cost;
-      cost_ = cost;
-      if (cost < best_.cost) best_ = {.clusters = {moments_.weights, moments_.means, std::move(costs)}, .cost = cost};
-    }
-  }
-
-  // Returns the cluster's cost around its new mean.
-  double move_center(std::size_t cluster, const Assignment& assignment) {
-    const std::span<float> center = centers_.get_row(cluster);
-    const std::span<float> mean = moments_.means.get_row(cluster);
-    const double previous_weight = moments_.weights[cluster];
-    std::ranges::copy(center, mean.begin());
-    compute_moments_of_cluster(points_, weights_, assignment.costs, clusters_->get_items(cluster), cluster, moments_);
-    double cost = moments_.costs[cluster] - moments_.weights[cluster] * compute_squared_distance(center, mean);
-    if (cost < kMinResolvedCostFraction * moments_.costs[cluster]) {
-      cost = 0;
-      for (const std::size_t row : clusters_->get_items(cluster)) {
-        cost += weights_[row] * compute_squared_distance(points_.get_row(row), mean);
-      }
-    }
-
-    // An unchanged cluster is at rest, and one that changed much has just been relocated or received rows.
-    const double weight_change = std::abs(moments_.weights[cluster] - previous_weight);
-    const float overshoot = weight_change > 0 && weight_change < previous_weight / 4 ? kOverRelaxation : 0;
-    for (std::size_t column = 0; column < center.size(); ++column) {
-      center[column] = mean[column] + overshoot * (mean[column] - center[column]);
-    }
-    return cost;
-  }
-
-  std::size_t relocate(double loss_factor) {
-    const std::size_t k = centers_.get_row_count();
-    NearestCenterTracker mean_tracker(moments_.means);
-    mean_tracker.assign(moments_.means);
-    const ClusteringView clustering{
-        .points = points_, .weights = weights_, .tracker = tracker_, .moments = moments_, .mean_tracker = mean_tracker};
-    const std::uint64_t key = random_.draw_bits();
-    std::vector<RelocationEstimate> estimates(k);
-    run_parallel(k, [&](std::size_t cluster) {
-      estimates[cluster] = estimate_relocation(clustering, cluster, clusters_->get_items(cluster), {key, cluster});
-    });
-    const std::size_t relocation_count = relocate_centers(estimates, loss_factor, centers_.get_mutable_view());
-    const double max_gain = std::ranges::max_element(estimates, {}, &RelocationEstimate::split_gain)->split_gain;
-    has_large_split_ = relocation_count > 0 && max_gain * static_cast<double>(k) > kLargeSplitGain * cost_;
-    return relocation_count;
-  }
-
-  MatrixView points_;
-  std::span<const double> weights_;
-  RandomStream random_;
-  NearestCenterTracker tracker_;
-  Matrix centers_;
-  std::optional<ClusterRows> clusters_;
-  ClusterMoments moments_;
-  double cost_ = std::numeric_limits<double>::infinity();
-  bool has_converged_ = false;
-  bool has_large_split_ = false;
-  Solution best_;
-};
-
 std::vector<double> scale_weights(std::span<const double> weights, double scale) {
   std::vector<double> scaled(weights.size());
   std::ranges::transform(weights, scaled.begin(), [&](double weight) { return weight * scale; });
@@ -282,22 +124,6 @@ Matrix pad_centers(MatrixView centers, std::size_t k) {
   return gather_rows(centers, row_indexes);
 }
 
-// Makes many starts on the means of a fine partition, and improves the best on all rows. Unlike a subsample, those
-// means keep each cluster's weight exactly, so they rank nearly equal optima correctly.
-Solution solve_from_summary(MatrixView points, std::span<const double> weights, std::size_t k, std::size_t start_count,
-                            RandomStream random) {
-  NearestCenterTracker tracker(points);
-  const Matrix seeds = seed_centers_greedily(tracker.get_rows(), weights, kSummaryRowCount, /*trial_count=*/1, random);
-  const ClusterMoments summary = compute_cluster_moments(points, weights, tracker.assign(seeds), seeds);
-  const std::uint64_t key = random.draw_bits();
-  std::vector<Solution> starts(start_count);
-  run_parallel(starts.size(), [&](std::size_t start) {
-    starts[start] = LocalSearch(summary.means, summary.weights, {key, start}).solve(k, kSummarySchedule);
-  });
-  const Solution& best = *std::ranges::min_element(starts, {}, &Solution::cost);
-  return LocalSearch(points, weights, random).improve(pad_centers(best.clusters.means, k), kWarmSchedule);
-}
-
 void check_problem(MatrixView points, std::span<const double> weights, std::size_t k) {
   check_argument(k > 0, "cannot solve k-means: k=0, expected at least 1");
   check_argument(points.row_count <= std::numeric_limits<std::uint32_t>::max(),
@@ -311,29 +137,72 @@ void check_problem(MatrixView points, std::span<const double> weights, std::size
   }
 }
 
-Solution find_best_solution(MatrixView points, std::span<const double> weights, const SolverOptions& options) {
-  const auto improve_initial_centers = [&](std::size_t stream, const Schedule& schedule) {
-    return LocalSearch(points, weights, {options.seed, stream})
-        .improve(pad_centers(options.initial_centers, options.k), schedule);
+Solution solve_from_summary(MatrixView points, std::span<const double> weights, std::size_t k, RandomStream random) {
+  const std::size_t start_count = std::min(kMaxSummaryStartCount, points.row_count / kRowsPerSummaryStart);
+  if (k == 1 || k > kMaxSummaryK || start_count == 0) return {};
+  const auto solve = [&](MatrixView means, std::span<const double> mean_weights, RandomStream start_random) {
+    return solve_from_seeds(means, mean_weights, k, kSummarySchedule, start_random);
   };
-  const bool has_initial_centers = options.initial_centers.row_count > 0 && options.k > 1;
-  if (has_initial_centers && options.effort == SolverEffort::kResume)
-    return improve_initial_centers(0, kResumeSchedule);
+  const Matrix centers = search_summary(points, weights, start_count, solve, random);
+  return improve_centers(points, weights, pad_centers(centers, k), kWarmSchedule, random);
+}
 
-  const Schedule schedule = make_schedule(points, options);
-  std::vector<Solution> solutions(schedule.restart_count + (schedule.summary_start_count > 0 ? 1 : 0));
+// The number of starts depends on the problem's shape alone, so that the result is reproducible.
+Solution solve_from_scratch(MatrixView points, std::span<const double> weights, std::size_t k, std::uint64_t seed) {
+  const std::size_t work = points.row_count * (points.dimension + 96) * (1 + k / 256);
+  const std::size_t restart_count = std::clamp<std::size_t>(kRestartWork / work, 1, kMaxRestartCount);
+  std::vector<Solution> solutions(restart_count + 1);
   run_parallel(solutions.size(), [&](std::size_t restart) {
-    const RandomStream random{options.seed, restart};
-    solutions[restart] = restart < schedule.restart_count
-                             ? LocalSearch(points, weights, random).solve(options.k, schedule)
-                             : solve_from_summary(points, weights, options.k, schedule.summary_start_count, random);
+    solutions[restart] = restart < restart_count ? solve_from_seeds(points, weights, k, kFullSchedule, {seed, restart})
+                                                 : solve_from_summary(points, weights, k, {seed, restart});
   });
-  Solution& best = *std::ranges::min_element(solutions, {}, &Solution::cost);
-  if (has_initial_centers) {
-    Solution warm = improve_initial_centers(solutions.size(), kWarmSchedule);
-    if (warm.cost <= best.cost * (1 + kWarmCostTolerance)) return warm;
+  return std::move(*std::ranges::min_element(solutions, {}, &Solution::cost));
+}
+
+// `centers` has at least two rows.
+bool has_separated_clusters(MatrixView points, std::span<const double> weights, MatrixView centers) {
+  NearestCenterTracker tracker(points);
+  const Buffer<float>& costs = tracker.assign(centers).costs;
+  std::vector<float> boundary_costs(points.row_count);
+  run_parallel_blocks(points.row_count, 1024, [&](std::size_t begin, std::size_t end) {
+    for (std::size_t row = begin; row < end; ++row) {
+      const float second_cost =
+          compute_squared_distance(points.get_row(row), centers.get_row(tracker.get_second_center(row)));
+      if (second_cost < kBoundaryCostRatio * costs[row]) boundary_costs[row] = costs[row];
+    }
+  });
+  return std::inner_product(weights.begin(), weights.end(), boundary_costs.begin(), 0.0) <=
+         kMaxSeparatedBoundaryShare * std::inner_product(weights.begin(), weights.end(), costs.begin(), 0.0);
+}
+
+// Where clusters are unseparated, also tries grown centers and anneals the better solution, in 2.5 times the total
+// time.
+Solution escape_local_optimum(MatrixView points, std::span<const double> weights, Solution best, RandomStream random) {
+  const std::size_t k = best.clusters.means.get_row_count();
+  if (best.cost == 0 || k > kMaxAnnealedK || has_separated_clusters(points, weights, best.clusters.means)) return best;
+  const auto try_centers = [&](Matrix centers, const SearchSchedule& schedule) {
+    Solution solution = improve_centers(points, weights, std::move(centers), schedule, random);
+    if (solution.cost < best.cost) best = std::move(solution);
+  };
+  try_centers(grow_centers(points, weights, k, random), kGrownSchedule);
+  try_centers(best.clusters.means, kAnnealingSchedule);
+  return best;
+}
+
+Solution find_best_solution(MatrixView points, std::span<const double> weights, const SolverOptions& options) {
+  if (options.effort == SolverEffort::kRough)
+    return solve_from_seeds(points, weights, options.k, kRoughSchedule, {options.seed, 0});
+  Solution warm;
+  if (options.initial_centers.row_count > 0 && options.k > 1) {
+    const bool is_resumed = options.effort == SolverEffort::kResume;
+    warm = improve_centers(points, weights, pad_centers(options.initial_centers, options.k),
+                           is_resumed ? kResumeSchedule : kWarmSchedule, {options.seed, 0});
+    if (is_resumed) return warm;
   }
-  return std::move(best);
+  Solution cold = solve_from_scratch(points, weights, options.k, options.seed);
+  // Annealing fits the sample more closely still, so the comparison precedes it.
+  if (warm.cost <= cold.cost * (1 + kWarmCostTolerance)) return warm;
+  return escape_local_optimum(points, weights, std::move(cold), {options.seed, kMaxRestartCount + 1});
 }
 
 // Throws if the distances that underflowed may outweigh the others.

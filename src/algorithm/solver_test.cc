@@ -146,6 +146,34 @@ TEST(SolverTest, EverySeparatedClusterGetsACenterAtBothEfforts) {
   }
 }
 
+TEST(SolverTest, OneHotFieldsGetTheCostOfTheGridOnTwoFields) {
+  constexpr std::size_t kFieldCount = 8;
+  constexpr std::size_t kCategoryCount = 7;
+  constexpr std::size_t kRowCount = 12000;
+  const auto make_one_hot_points = [&](RandomStream random) {
+    Matrix points(kRowCount, kFieldCount * kCategoryCount, 0);
+    for (std::size_t row = 0; row < kRowCount; ++row) {
+      for (std::size_t field = 0; field < kFieldCount; ++field)
+        points.get_row(row)[field * kCategoryCount + random.draw_index(kCategoryCount)] = 1;
+    }
+    return points;
+  };
+  const std::vector<double> weights(kRowCount, 1.0 / kRowCount);
+  const double grid_cost = (kFieldCount - 2) * (1 - 1.0 / kCategoryCount);
+  for (std::uint64_t seed = 0; seed < 3; ++seed) {
+    const Matrix centers =
+        solve_kmeans(make_one_hot_points({seed, 0}), weights, {.k = kCategoryCount * kCategoryCount, .seed = seed});
+    EXPECT_LE(compute_cost(make_one_hot_points({seed, 1}), weights, centers), 1.01 * grid_cost);
+  }
+}
+
+TEST(SolverTest, UnclusteredRowsCostLessThanAtAFixedPointOfLloydsIteration) {
+  const Matrix points = make_points(PointKind::kUnclustered, 4000, 64, 10);
+  const std::vector<double> weights(points.get_row_count(), 1);
+  EXPECT_LE(compute_cost(points, weights, solve_kmeans(points, weights, {.k = 40})),
+            0.99 * compute_cost(points, weights, solve_reference(points, weights, 40)));
+}
+
 TEST(SolverTest, LargeClusterOfTinyWeightIsResolvedAfterTheHeavyRows) {
   // Once the heavy rows are centers, all candidates of a round fall into the light cluster.
   Matrix points = make_points(PointKind::kUnclustered, 9000, 8, 7);

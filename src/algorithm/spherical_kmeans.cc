@@ -1,15 +1,13 @@
 #include "algorithm/spherical_kmeans.h"
 
-#include <algorithm>
 #include <limits>
 #include <numeric>
 #include <utility>
-#include <vector>
 
 #include "algorithm/cluster_moments.h"
 #include "algorithm/row_transform.h"
 #include "algorithm/solver_seeding.h"
-#include "base/parallel.h"
+#include "algorithm/solver_starts.h"
 #include "base/random.h"
 #include "kernels/nearest_center.h"
 
@@ -21,10 +19,8 @@ constexpr std::size_t kMaxIterationCount = 20;
 constexpr double kCostTolerance = 1e-3;
 
 // Wide clusters rank partitions differently under the cosine and the Euclidean cost, so the Euclidean optimum can lead
-// to centers several percent above the best. With more centers than this, such losses average out.
-constexpr std::size_t kMaxSearchedK = 32;
+// to centers several percent above the best.
 constexpr std::size_t kStartCount = 32;
-constexpr std::size_t kSummaryRowCount = 256;
 // The given centers were refined on more rows, or come from a warm start, so they stay unless clearly worse.
 constexpr double kMinSearchGain = 0.005;
 
@@ -35,12 +31,8 @@ void normalize_centers(Matrix& centers) {
   }
 }
 
-struct UnitSolution {
-  Matrix centers;
-  double cost = std::numeric_limits<double>::infinity();  // Before the last update of the centers, so an upper bound.
-};
-
-UnitSolution run_unit_lloyd(MatrixView points, std::span<const double> weights, Matrix centers) {
+// Sets only the means and the cost, which precedes the last update of the centers and so is an upper bound.
+Solution run_unit_lloyd(MatrixView points, std::span<const double> weights, Matrix centers) {
   normalize_centers(centers);
   NearestCenterTracker tracker(points);
   double cost = std::numeric_limits<double>::infinity();
@@ -51,36 +43,26 @@ UnitSolution run_unit_lloyd(MatrixView points, std::span<const double> weights, 
     const double previous_cost = std::exchange(cost, std::accumulate(moments.costs.begin(), moments.costs.end(), 0.0));
     if (previous_cost - cost <= kCostTolerance * cost) break;
   }
-  return {std::move(centers), cost};
-}
-
-// Returns the best of many starts on the means of a fine partition, or fewer than k rows if the points have no more.
-Matrix search_summary(MatrixView points, std::span<const double> weights, std::size_t k) {
-  RandomStream random({k});
-  NearestCenterTracker tracker(points);
-  const Matrix seeds = seed_centers_greedily(tracker.get_rows(), weights, kSummaryRowCount, /*trial_count=*/1, random);
-  const ClusterMoments summary = compute_cluster_moments(points, weights, tracker.assign(seeds), seeds);
-  std::vector<UnitSolution> starts(kStartCount);
-  run_parallel(starts.size(), [&](std::size_t start) {
-    RandomStream start_random({k, start});
-    Matrix centers = seed_centers_greedily(NearestCenterTracker(summary.means).get_rows(), summary.weights, k,
-                                           /*trial_count=*/1, start_random);
-    starts[start] = run_unit_lloyd(summary.means, summary.weights, std::move(centers));
-  });
-  return std::move(std::ranges::min_element(starts, {}, &UnitSolution::cost)->centers);
+  return {.clusters = {.means = std::move(centers)}, .cost = cost};
 }
 
 }  // namespace
 
 Matrix fit_unit_centers(MatrixView points, std::span<const double> weights, Matrix centers) {
   const std::size_t k = centers.get_row_count();
-  UnitSolution solution = run_unit_lloyd(points, weights, std::move(centers));
-  if (k > 1 && k <= kMaxSearchedK) {
-    UnitSolution other = run_unit_lloyd(points, weights, search_summary(points, weights, k));
-    if (other.centers.get_row_count() == k && other.cost < (1 - kMinSearchGain) * solution.cost)
-      return std::move(other.centers);
+  Solution solution = run_unit_lloyd(points, weights, std::move(centers));
+  if (k > 1 && k <= kMaxSummaryK) {
+    const auto solve = [&](MatrixView means, std::span<const double> mean_weights, RandomStream random) {
+      return run_unit_lloyd(
+          means, mean_weights,
+          seed_centers_greedily(NearestCenterTracker(means).get_rows(), mean_weights, k, /*trial_count=*/1, random));
+    };
+    RandomStream random({k});
+    Solution other = run_unit_lloyd(points, weights, search_summary(points, weights, kStartCount, solve, random));
+    if (other.clusters.means.get_row_count() == k && other.cost < (1 - kMinSearchGain) * solution.cost)
+      solution = std::move(other);
   }
-  return std::move(solution.centers);
+  return std::move(solution.clusters.means);
 }
 
 }  // namespace coreset
