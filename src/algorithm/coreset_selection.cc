@@ -149,7 +149,7 @@ Anchors compute_anchors(const JobPlan& plan, const Reservoir& reservoir, std::si
 }
 
 CoresetSelection select_coreset(const JobPlan& plan, const Reservoir& reservoir, const Assignment& assignment,
-                                MatrixView anchors, std::uint64_t row_quota, std::uint64_t seed) {
+                                MatrixView anchors, const proto::CoresetPlan& coreset_plan, std::uint64_t seed) {
   const std::size_t anchor_count = anchors.row_count;
   const std::size_t row_count = reservoir.weights.size();
   CellTotals totals(anchor_count);
@@ -157,7 +157,8 @@ CoresetSelection select_coreset(const JobPlan& plan, const Reservoir& reservoir,
     totals.weights[assignment.labels[row]] += reservoir.weights[row];
     totals.costs[assignment.labels[row]] += reservoir.weights[row] * assignment.costs[row];
   }
-  const std::vector<CellRate> rates = compute_cell_rates(totals, static_cast<double>(row_quota), kEqualShare);
+  const std::vector<CellRate> rates =
+      compute_cell_rates(totals, static_cast<double>(coreset_plan.row_quota()), kEqualShare);
 
   std::vector<double> probabilities(row_count);
   const double total_cost = std::accumulate(totals.costs.begin(), totals.costs.end(), 0.0);
@@ -199,7 +200,7 @@ CoresetSelection select_coreset(const JobPlan& plan, const Reservoir& reservoir,
   });
 
   // A resumed solver cannot find all outliers that its first stage has missed.
-  const double priority_score = plan.first_stage_row_count < plan.solver_row_count ? 1 : kPriorityScore;
+  const double priority_score = coreset_plan.stage_part_counts_size() > 1 ? 1 : kPriorityScore;
   RandomStream random{seed, kSampleCoreset};
   CoresetSelection selection{.weights = reservoir.weights, .noise_costs = reservoir.noise_costs};
   for (const std::size_t row : sample_systematically(groups.get_all_items(), probabilities, random)) {

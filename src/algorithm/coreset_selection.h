@@ -46,8 +46,8 @@ struct CoresetSelection {
   std::vector<float> noise_costs;  // The reservoir's, and what rounding the decoded row will add.
 };
 
-// Samples at most about `row_quota` rows by their sensitivity to the anchors. `assignment` excludes quantization noise.
+// Samples at most about row_quota() rows by their sensitivity to the anchors. `assignment` excludes quantization noise.
 CoresetSelection select_coreset(const JobPlan& plan, const Reservoir& reservoir, const Assignment& assignment,
-                                MatrixView anchors, std::uint64_t row_quota, std::uint64_t seed);
+                                MatrixView anchors, const proto::CoresetPlan& coreset_plan, std::uint64_t seed);
 
 }  // namespace coreset

@@ -41,7 +41,7 @@ const RegionSummary::Sample& RegionSummary::get_sample() {
     std::iota(exact_rows.begin(), exact_rows.end(), 0);
     sample.selection.weights = reservoir_.weights;
   } else {
-    sample.selection = select_coreset(plan_, reservoir_, assignment, anchors, coreset_plan_.row_quota(), region_seed_);
+    sample.selection = select_coreset(plan_, reservoir_, assignment, anchors, coreset_plan_, region_seed_);
   }
   run_parallel(kTierCount, [&](std::size_t tier) {
     std::vector<std::size_t> rows = sample.selection.priority_rows[tier];
