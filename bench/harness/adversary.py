@@ -58,6 +58,20 @@ def _find_idle_centers(centers: FloatArray, moments: ClusterMoments) -> IndexArr
     return indexes[np.flatnonzero(removal_costs < IDLE_COST_SHARE * moments.costs.mean())]
 
 
+def _tie_centers_at_bounds(rows: FloatArray, means: FloatArray, radii: FloatArray, k: int) -> FloatArray:
+    """Returns at most k centers: each mean, moved beyond the minimum or maximum of one column.
+
+    A row is equally far from all of a mean's centers whose bound it attains. The most frequent bounds are used.
+    """
+    bounds = np.stack([rows.min(axis=0), rows.max(axis=0)])
+    frequencies = np.stack([(rows == bound).sum(axis=0) for bound in bounds])
+    sides, columns = np.unravel_index(np.argsort(-frequencies, axis=None)[: k // len(means)], bounds.shape)
+    gaps = bounds[sides, columns] - means[:, columns]
+    centers = np.repeat(means[:, None, :].astype(np.float64), len(columns), axis=1)
+    centers[:, np.arange(len(columns)), columns] += gaps + (2 * sides - 1) * np.hypot(radii, gaps)
+    return centers.reshape(-1, rows.shape[1])
+
+
 class Adversary:
     """Not thread-safe. `anchors` affects only the speed, which is best for a good solution."""
 
@@ -140,16 +154,15 @@ class Adversary:
         return best
 
     def find_tied_centers(self, step_count: int) -> Candidate:
-        """Returns the set of lowest error among those that differ only in directions in which the rows barely vary.
+        """Returns the set of lowest error among those in which many centers are equally far from each true row.
 
-        A true row is equally far from all such centers, whereas a quantized row is nearer to the one that its noise
-        points to. The error is therefore proportional to the noise's standard deviation, not to its variance. An ascent
-        of `step_count` short steps follows.
+        A quantized row is nearer to the center that its noise points to. The error is therefore proportional to the
+        noise's standard deviation, not to its variance. An ascent of `step_count` short steps follows.
         """
         points, weights, k = self._output.points, self._output.weights, self._k
         rows = self._points[self._random.integers(len(self._points), size=COVARIANCE_ROW_COUNT)]
         candidates = []
-        for group_count in sorted({1, max(1, k // 8)}):
+        for group_count in sorted({1, max(1, k // 64), max(1, k // 8)}):
             means = fit_centers(points, weights, group_count, self._random)
             residuals = rows - means[assign_rows(rows, means)[0]]
             axes = np.linalg.eigh(residuals.T @ residuals).eigenvectors.T  # By increasing variance.
@@ -159,6 +172,7 @@ class Adversary:
                 offsets = self._random.standard_normal((k, axis_count)) @ axes[:axis_count]
                 offsets /= np.linalg.norm(offsets, axis=1, keepdims=True)
                 candidates.append(self.evaluate_centers(means[groups] + radii * offsets))
+            candidates.append(self.evaluate_centers(_tie_centers_at_bounds(rows, means, radii[: len(means)], k)))
         best = min(candidates, key=lambda candidate: candidate.error)
         return self.anneal(best.centers, -1, step_count, step_scale=0.3)
 
