@@ -3,10 +3,11 @@
 import numpy as np
 import pytest
 
+from harness.adversary import Adversary
 from harness.application_kinds import APPLICATION_KINDS
 from harness.data_kinds import DATA_KINDS, ZERO_COST_KINDS, generate_dataset
 from harness.datasets import Shape
-from harness.evaluation import ATTACK_STEP_COUNT, check_output, evaluate_output
+from harness.evaluation import ATTACK_STEP_COUNT, check_output, compute_coreset_error, evaluate_output
 from harness.product import DEFAULT_EPSILON
 from harness.structured_kinds import STRUCTURED_KINDS
 
@@ -145,6 +146,27 @@ def test_floor_holds_on_larger_data(assert_floor, kind, shape):
 )
 def test_floor_holds_with_structure_inside_clusters(assert_floor, kind, shape, epsilon, attack_step_count):
     assert_floor(kind, shape, seed=100, epsilon=epsilon, attack_step_count=attack_step_count)
+
+
+@pytest.mark.parametrize(
+    ("kind", "shape", "epsilon"),
+    [
+        ("sign_bits", Shape(150_000, 48, 96), 0.05),
+        ("few_flags", Shape(300_000, 128, 32), 0.02),
+        ("one_hot_8_fields", Shape(400_000, 64, 20), 0.02),
+        ("constant_30_percent", Shape(1_000_000, 40, 20), 0.01),
+    ],
+    ids=str,
+)
+def test_tied_centers_stay_within_epsilon(run_dataset, kind, shape, epsilon):
+    dataset = generate_dataset(kind, shape, 0)
+    output = run_dataset(dataset, seed=0, epsilon=epsilon)
+    adversary = Adversary(dataset.points, output, output.centers.astype(np.float64), shape.k, np.random.default_rng(0))
+
+    centers = adversary.find_tied_centers(step_count=0).centers
+
+    assert check_output(output, shape.row_count, shape.k) == []
+    assert abs(compute_coreset_error(dataset.points, output, centers)) <= epsilon
 
 
 @pytest.mark.large

@@ -91,6 +91,17 @@ SUITES: dict[str, Callable[[int], Table]] = {
             (Shape(200_000, 512, 100), 0.05),
         ],
     ),
+    "discrete_values": partial(
+        build_sweep_table,
+        ("sign_bits", "ratings", "binary_features", "few_flags"),
+        [
+            (Shape(1_200_000, 128, 32), 0.02),
+            (Shape(400_000, 20, 40), 0.05),
+            (Shape(600_000, 64, 128), 0.05),
+            (Shape(400_000, 256, 256), 0.05),
+            (Shape(400_000, 128, 256), 0.1),
+        ],
+    ),
     "rows_per_center": partial(
         build_sweep_table,
         ("unclustered", "nightly", "overlapping_clusters", "image_patches"),

@@ -135,6 +135,14 @@ def draw_constant_columns(share: float, shape: Shape, random: Random) -> FloatAr
     return rows
 
 
+def draw_few_flags(shape: Shape, random: Random) -> FloatArray:
+    """An eighth of the columns are 0 or 1, and the others vary by a thousandth of that."""
+    rows = random.standard_normal((shape.row_count, shape.dimension), np.float32) / 2000
+    flag_count = max(1, shape.dimension // 8)
+    rows[:, :flag_count] = rows[:, :flag_count] > 0
+    return rows
+
+
 def _generate_dataset(draw_rows: RowGenerator, shape: Shape, random: Random) -> Dataset:
     return split_unevenly(draw_rows(shape, random), shape.k)
 
@@ -163,6 +171,7 @@ _ROW_GENERATORS: dict[str, RowGenerator] = {
     "manifold_6": partial(draw_manifold, 6),
     "uniform_cube": draw_uniform_cube,
     "locations": draw_locations,
+    "few_flags": draw_few_flags,
     "mostly_zero_rows": draw_mostly_zero_rows,
     **{f"constant_{percent}_percent": partial(draw_constant_columns, percent / 100) for percent in (3, 30)},
 }

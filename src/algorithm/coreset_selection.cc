@@ -12,6 +12,7 @@
 #include "algorithm/refinement.h"
 #include "algorithm/sensitivity.h"
 #include "algorithm/solver.h"
+#include "algorithm/tie_exposure.h"
 #include "base/float_rounding.h"
 #include "base/matrix_operations.h"
 #include "codec/difference_codec.h"
@@ -69,6 +70,13 @@ float estimate_rounding_cost(std::span<const float> anchor, double error_varianc
           uniform_cost * compute_rounded_noise(std::sqrt(error_variance), spacing) / (error_variance + uniform_cost);
   }
   return static_cast<float>(cost);
+}
+
+// Returns the reservoir's quantization noise in `rows` over their weighted `cost`.
+double measure_distortion(const Reservoir& reservoir, std::span<const std::size_t> rows, double cost) {
+  double noise_cost = 0;
+  for (const std::size_t row : rows) noise_cost += reservoir.weights[row] * reservoir.noise_costs[row];
+  return cost > 0 ? noise_cost / cost : 0;
 }
 
 // Connections that share a link finish equal parts together and then all wait a round trip. The first parts grow in
@@ -171,6 +179,9 @@ CoresetSelection select_coreset(const JobPlan& plan, const Reservoir& reservoir,
   };
   ClusterRows groups = group_rows_by_label(assignment.labels, anchor_count);
   const std::vector<double> alignments = estimate_alignments(reservoir, groups, anchors, seed);
+  std::vector<double> mean_costs(anchor_count);
+  std::ranges::transform(rates, mean_costs.begin(), &CellRate::mean_cost);
+  const std::vector<double> exposures = estimate_tie_exposures(anchors, mean_costs, plan.k);
   run_parallel(anchor_count, [&](std::size_t anchor) {
     const std::span<std::size_t> rows = groups.get_mutable_items(anchor);
     // A center set can give a cell about twice the centers that its share of the cost suggests.
@@ -189,6 +200,9 @@ CoresetSelection select_coreset(const JobPlan& plan, const Reservoir& reservoir,
                  anchor_row, [&](float value) { return is_mean_too_coarse(value, variance, plan.epsilon); })) >
         plan.dimension;
     precisions[anchor] = choose_cell_precision(plan, is_coarse ? CellStructure() : structure);
+    precisions[anchor].relative_distortion = std::min(
+        precisions[anchor].relative_distortion,
+        limit_tie_distortion(plan, exposures[anchor], measure_distortion(reservoir, rows, totals.costs[anchor])));
     if (is_coarse)
       rounding_costs[anchor] = estimate_rounding_cost(anchor_row, variance * precisions[anchor].relative_distortion);
     for (const std::size_t row : rows) {

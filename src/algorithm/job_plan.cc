@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "algorithm/tie_exposure.h"
 #include "base/error.h"
 #include "codec/modulo_codec.h"
 #include "codec/residual_codec.h"
@@ -51,7 +52,15 @@ constexpr double kAlignmentFactor = 1.35;
 constexpr double kMinAlignment = 0.025;
 // Two centers remove this share of the variance along an axis.
 constexpr double kAxisFactor = 0.64;
-// Tier distortions over ε.
+// Shares of ε for the error on tied centers: in all, from the reservoir's noise, and from the densest cell tier. The
+// squares of the last two add.
+constexpr double kTieShare = 0.76;
+constexpr double kReservoirTieShare = 0.36;
+constexpr double kCoresetTieShare = 0.66;
+// The reservoir's distortion at the fewest bits, times its exposure. More centers raise the exposure, but their seeds
+// lower the sketch costs that set the step by as much.
+constexpr double kReservoirExposedDistortion = 0.066;
+// Tier distortions over ε, unless ties need finer ones.
 constexpr std::array<double, kTierCount> kTierFactors{0, 1.0 / 32, 0.1, 0.25, 0.37, 0.55, 0.85, 1.3, 1.9, 2.8};
 constexpr double kMaxDistortion = 0.25;
 // Shares of the hardest data's rows that keep the worst sampling error constant. Between the minimum and 1, the share
@@ -60,6 +69,32 @@ constexpr double kMinRowFraction = 0.425;
 constexpr double kAlignedRowFraction = 0.575;
 constexpr double kRowFractionFactor = 0.27;
 constexpr double kMaxShortnessRoot = 3.2;
+
+// Returns the distortion at which tied centers lower a cell's cost by `share` of ε.
+double compute_tie_distortion(const JobPlan& plan, double share, double exposure) {
+  return share * share * plan.epsilon * plan.epsilon * static_cast<double>(plan.dimension) / exposure;
+}
+
+int choose_reservoir_bit_count(const JobPlan& plan) {
+  int bit_count = ModuloCodec::kMinBitCount;
+  double limit = compute_tie_distortion(plan, kReservoirTieShare, 1);
+  while (limit < kReservoirExposedDistortion && bit_count < ModuloCodec::kMaxBitCount) {
+    ++bit_count;
+    limit *= 4;
+  }
+  return bit_count;
+}
+
+std::array<double, kTierCount> choose_tier_distortions(const JobPlan& plan) {
+  std::array<double, kTierCount> distortions{};
+  if (plan.dimension <= kMaxExactCoresetDimension) return distortions;
+  const double limit =
+      compute_tie_distortion(plan, kCoresetTieShare, compute_tie_exposure(static_cast<double>(plan.k)));
+  const double scale = std::min(plan.epsilon, limit / kTierFactors[kDensestCellTier]);
+  for (std::size_t tier = 1; tier < kTierCount; ++tier)
+    distortions[tier] = std::clamp(kTierFactors[tier] * scale, kMinRelativeDistortion, kMaxDistortion);
+  return distortions;
+}
 
 }  // namespace
 
@@ -95,7 +130,8 @@ JobPlan::JobPlan(const JobShape& shape) : dimension(shape.dimension), k(shape.k)
                                                 kMinCoresetRowsPerCenter, kShortRowsPerCenter);
   reservoir_row_count = count_rows(k, std::max({kMinReservoirRowsPerCenter, kMinReservoirRatio * min_rows_per_center,
                                                 kReservoirRowFactor * inverse_square}));
-  reservoir_row_size_bytes = std::max(ModuloCodec::get_row_size_bytes(dimension),
+  reservoir_bit_count = choose_reservoir_bit_count(*this);
+  reservoir_row_size_bytes = std::max(ModuloCodec::get_row_size_bytes(dimension, reservoir_bit_count),
                                       std::min(dimension, kMaxExactReservoirDimension) * sizeof(float));
   is_reservoir_exact = std::min(shape.row_count, reservoir_row_count) * float_row_size_bytes <=
                        reservoir_row_count * reservoir_row_size_bytes;
@@ -109,10 +145,7 @@ JobPlan::JobPlan(const JobShape& shape) : dimension(shape.dimension), k(shape.k)
   const bool is_staged = k * dimension >= kMinStagedValueCount && 2 * solver_row_count > coreset_row_count;
   first_stage_row_count = is_staged ? count_rows(k, kFirstStageRowsPerCenter) : solver_row_count;
   part_row_count = std::max<std::size_t>(1, kPartValueCount / std::max<std::size_t>(dimension, 128));
-  if (dimension > kMaxExactCoresetDimension) {
-    std::ranges::transform(kTierFactors, tier_distortions.begin(),
-                           [&](double factor) { return std::min(factor * epsilon, kMaxDistortion); });
-  }
+  tier_distortions = choose_tier_distortions(*this);
   const double distortion = tier_distortions[kDensestCellTier];
   const auto get_row_size = [&](std::size_t part_size_bytes) {
     return (part_size_bytes + part_row_count - 1) / part_row_count;
@@ -121,6 +154,11 @@ JobPlan::JobPlan(const JobShape& shape) : dimension(shape.dimension), k(shape.k)
   residual_row_size_bytes =
       distortion == 0 ? exact_row_size_bytes
                       : get_row_size(get_max_residual_size(part_row_count, dimension, anchor_count, distortion));
+}
+
+std::size_t JobPlan::get_sample_payload_size_bytes() const {
+  return is_reservoir_exact ? dimension * sizeof(float)
+                            : ModuloCodec::get_row_size_bytes(dimension, reservoir_bit_count);
 }
 
 bool JobPlan::is_reservoir_sent_whole(std::uint64_t row_count) const {
@@ -146,6 +184,11 @@ CellPrecision choose_cell_precision(const JobPlan& plan, const CellStructure& st
   const double min_row_fraction = std::min(kMinRowFraction + aligned_share / 2, kAlignedRowFraction);
   return {.row_fraction = std::clamp(kRowFractionFactor * root, min_row_fraction, 1.0),
           .relative_distortion = std::max(plan.tier_distortions[kDensestCellTier], distortion)};
+}
+
+double limit_tie_distortion(const JobPlan& plan, double exposure, double reservoir_distortion) {
+  return std::max(plan.tier_distortions[kDensestCellTier],
+                  compute_tie_distortion(plan, kTieShare, exposure) - reservoir_distortion);
 }
 
 CellPrecision choose_coincident_precision(const JobPlan& plan) {

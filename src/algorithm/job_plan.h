@@ -73,6 +73,9 @@ struct JobPlan {
     return coreset_row_count * residual_row_size_bytes * 17 / 16;
   }
 
+  // The bytes of a sampled row's values on its way to the relay.
+  [[nodiscard]] std::size_t get_sample_payload_size_bytes() const;
+
   // Whether reservoirs of `row_count` rows in all are the coreset, as float32, because encoding would save little.
   [[nodiscard]] bool is_reservoir_sent_whole(std::uint64_t row_count) const;
 
@@ -82,6 +85,7 @@ struct JobPlan {
   SeedingLimits seeding;
 
   std::uint64_t reservoir_row_count = 0;
+  int reservoir_bit_count = 0;  // Per value, unless is_reservoir_exact.
   // The payload bytes that the budget allows per reservoir row.
   std::size_t reservoir_row_size_bytes = 0;
   // Whether sampled rows travel to the relay as float32, because they fit the same bytes.
@@ -110,6 +114,10 @@ struct CellPrecision {
 // Returns how finely to sample and quantize an anchor's cell. If its variance is spread over many directions, no center
 // set can exploit much of its sampling noise, and quantization noise resembles the rows' own spread.
 CellPrecision choose_cell_precision(const JobPlan& plan, const CellStructure& structure);
+
+// Returns the coarsest distortion at which tied centers stay within ε, for a cell with `exposure` (tie_exposure.h)
+// whose rows already have `reservoir_distortion`. The plan leaves room for at least the densest cell tier.
+double limit_tie_distortion(const JobPlan& plan, double exposure, double reservoir_distortion);
 
 // Coincident rows need few samples, but share one quantization error. Their bytes are no more than other rows'.
 CellPrecision choose_coincident_precision(const JobPlan& plan);

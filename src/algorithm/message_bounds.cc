@@ -3,7 +3,6 @@
 #include <cmath>
 
 #include "codec/difference_codec.h"
-#include "codec/modulo_codec.h"
 #include "codec/seed_codec.h"
 
 namespace coreset {
@@ -19,9 +18,7 @@ std::uint64_t bound_seed_bytes(const SeedingLimits& limits) {
 std::uint64_t bound_cell_table_bytes(std::uint64_t cell_count) { return cell_count * 12; }
 
 std::uint64_t bound_sample_bytes(const JobPlan& plan, std::uint64_t row_count) {
-  const std::size_t payload_size_bytes =
-      plan.is_reservoir_exact ? plan.dimension * sizeof(float) : ModuloCodec::get_row_size_bytes(plan.dimension);
-  return row_count * (kSampleHeaderSizeBytes + payload_size_bytes);
+  return row_count * (kSampleHeaderSizeBytes + plan.get_sample_payload_size_bytes());
 }
 
 std::uint64_t bound_moment_bytes(const JobPlan& plan, bool is_final) {

@@ -130,8 +130,7 @@ ReservoirAssembly list_missing_rows(Reservoir reservoir, std::vector<const Sampl
 
 ReservoirAssembly assemble_reservoir(const JobPlan& plan, std::span<const SitePages> sites, MatrixView references,
                                      std::size_t cell_count, std::uint64_t seed) {
-  const std::size_t payload_size =
-      plan.is_reservoir_exact ? plan.dimension * sizeof(float) : ModuloCodec::get_row_size_bytes(plan.dimension);
+  const std::size_t payload_size = plan.get_sample_payload_size_bytes();
   const auto [entries, cells] = list_entries(sites, payload_size, cell_count);
   const auto get_hash = [&entries](std::size_t index) { return entries[index].hash; };
 
@@ -157,7 +156,7 @@ ReservoirAssembly assemble_reservoir(const JobPlan& plan, std::span<const SitePa
     for (const proto::SampledRows& page : pages) reservoir.unresolved_cost += page.unresolved_cost();
   }
   std::vector<const SampleEntry*> missing_sources(row_count);
-  const ModuloCodec codec(plan.dimension, seed);
+  const ModuloCodec codec(plan.dimension, plan.reservoir_bit_count, seed);
   run_parallel(cell_count, [&](std::size_t cell) {
     std::span<const std::size_t> group = groups.get_items(cell);
     if (group.empty()) return;

@@ -20,8 +20,9 @@ constexpr double kPenaltyPerBit = 0.4;
 // A coordinate's variance is restored by amplification up to this multiple of the least-squares gain, and the rest by
 // noise: amplifying rare non-zero levels further would give a heavy-tailed distribution.
 constexpr double kMaxGainRatio = 1.5;
-// The step is at most this multiple of the step for isotropic rows, which limits the distortion of atypical rows.
-constexpr double kMaxStepRatio = 3;
+// The step is at most this multiple of the step for isotropic rows. Rows of low rank would otherwise spend the whole
+// distortion on few directions, and the error on tied centers follows the noise per direction.
+constexpr double kMaxStepRatio = 1.1;
 constexpr double kMaxLevel = 32000;
 
 using Symbols = Buffer<Lanes<std::int16_t>>;

@@ -10,14 +10,16 @@
 namespace coreset {
 namespace {
 
+constexpr int kBitCount = ModuloCodec::kMinBitCount;
+
 struct RoundTrip {
   std::optional<float> reported_error;
   std::vector<float> row;
 };
 
 RoundTrip run_round_trip(const ModuloCodec& codec, std::span<const float> row, std::span<const float> reference,
-                         double sketch_cost, std::uint32_t dither_key = 0) {
-  std::string bytes(ModuloCodec::get_row_size_bytes(row.size()), 0);
+                         double sketch_cost, std::uint32_t dither_key = 0, int bit_count = kBitCount) {
+  std::string bytes(ModuloCodec::get_row_size_bytes(row.size(), bit_count), 0);
   codec.encode_row(row, sketch_cost, dither_key, bytes);
   RoundTrip result{.row = std::vector<float>(row.size())};
   result.reported_error =
@@ -29,7 +31,7 @@ RoundTrip run_round_trip(const ModuloCodec& codec, std::span<const float> row, s
 void expect_reported_error(std::size_t dimension, const auto& compute_key) {
   for (const float origin : {0.0F, 1e5F}) {
     SCOPED_TRACE(fmt::format("dimension={} origin={}", dimension, origin));
-    const ModuloCodec codec(dimension, 1);
+    const ModuloCodec codec(dimension, kBitCount, 1);
     Matrix rows = generate_rows(RowKind::kGaussian, 20000 / dimension, dimension, 1);
     for (float& value : rows.get_mutable_view().get_values()) value += origin;
     const std::vector<float> reference(dimension, origin);
@@ -66,11 +68,47 @@ TEST(ModuloCodecTest, ErrorMatchesTheReportedErrorWithTheRowChecksumAsKey) {
   }
 }
 
+TEST(ModuloCodecTest, EachFurtherBitQuartersTheError) {
+  for (const std::size_t dimension : {33, 100, 256}) {
+    const Matrix rows = generate_rows(RowKind::kGaussian, 100, dimension, 1);
+    const std::vector<float> reference(dimension, 0);
+    double expected_error = static_cast<double>(rows.get_row_count() * dimension) / 48;
+    for (int bit_count = kBitCount; bit_count <= ModuloCodec::kMaxBitCount; ++bit_count, expected_error /= 4) {
+      const ModuloCodec codec(dimension, bit_count, 1);
+      double error = 0;
+      for (std::size_t row = 0; row < rows.get_row_count(); ++row) {
+        const RoundTrip result =
+            run_round_trip(codec, rows.get_row(row), reference, dimension, mix_bits(row), bit_count);
+        ASSERT_TRUE(result.reported_error);
+        error += measure_squared_error(result.row, rows.get_row(row));
+      }
+      EXPECT_NEAR(error / expected_error, 1, 0.06) << "dimension=" << dimension << " bit_count=" << bit_count;
+    }
+  }
+  EXPECT_THROW(ModuloCodec(64, ModuloCodec::kMaxBitCount + 1, 1), Error);
+}
+
+TEST(ModuloCodecTest, ErrorOfSparseRowsIsSpreadOverAllColumns) {
+  constexpr std::size_t kDimension = 256;
+  const ModuloCodec codec(kDimension, kBitCount, 1);
+  const std::vector<float> reference(kDimension, 0);
+  std::vector<double> column_errors(kDimension);
+  for (std::size_t index = 0; index < 4 * kDimension; ++index) {
+    std::vector<float> row = reference;
+    row[index % kDimension] = 1;
+    const RoundTrip result = run_round_trip(codec, row, reference, 1, mix_bits(index));
+    ASSERT_TRUE(result.reported_error);
+    for (std::size_t column = 0; column < kDimension; ++column)
+      column_errors[column] += (result.row[column] - row[column]) * (result.row[column] - row[column]);
+  }
+  EXPECT_LT(std::ranges::max(column_errors), 1.5 * std::ranges::min(column_errors));
+}
+
 TEST(ModuloCodecTest, StepBelowTheFloatSpacingRestoresTheRowAndReportsNoError) {
   std::vector<float> row(64, 1e9F);
   const std::vector<float> reference = row;
   row[5] += 64;
-  const RoundTrip result = run_round_trip(ModuloCodec(64, 1), row, reference, 64 * 64);
+  const RoundTrip result = run_round_trip(ModuloCodec(64, kBitCount, 1), row, reference, 64 * 64);
   EXPECT_EQ(result.row, row);
   EXPECT_EQ(result.reported_error, 0);
 }
@@ -79,7 +117,7 @@ TEST(ModuloCodecTest, AnyRowIsEitherRefusedOrAccurate) {
   std::size_t refused_count = 0;
   for (const RowKind kind : kRowKinds) {
     for (const std::size_t dimension : {1, 5, 64, 300}) {
-      const ModuloCodec codec(dimension, 2);
+      const ModuloCodec codec(dimension, kBitCount, 2);
       const Matrix rows = generate_rows(kind, 41, dimension, 2);
       for (std::size_t row = 1; row < rows.get_row_count(); ++row) {
         const double cost = measure_squared_error(rows.get_row(row), rows.get_row(0));
@@ -99,14 +137,15 @@ TEST(ModuloCodecTest, AnyRowIsEitherRefusedOrAccurate) {
 }
 
 TEST(ModuloCodecTest, SmallColumnBesideHugeColumnIsRefused) {
-  EXPECT_FALSE(run_round_trip(ModuloCodec(2, 1), std::vector{1e30F, 1.0F}, std::vector{1e30F, 0.0F}, 1).reported_error);
+  EXPECT_FALSE(run_round_trip(ModuloCodec(2, kBitCount, 1), std::vector{1e30F, 1.0F}, std::vector{1e30F, 0.0F}, 1)
+                   .reported_error);
 }
 
 TEST(ModuloCodecTest, EveryFlippedBitIsDetected) {
-  const ModuloCodec codec(20, 3);
+  const ModuloCodec codec(20, kBitCount, 3);
   const Matrix rows = generate_rows(RowKind::kGaussian, 2, 20, 3);
   const std::vector<double> prepared = codec.prepare_reference(rows.get_row(1));
-  std::string bytes(ModuloCodec::get_row_size_bytes(20), 0);
+  std::string bytes(ModuloCodec::get_row_size_bytes(20, kBitCount), 0);
   codec.encode_row(rows.get_row(0), 40, 0, bytes);
   std::vector<float> output(20);
   for (std::size_t bit = 0; bit < 8 * bytes.size(); ++bit) {
@@ -120,12 +159,12 @@ TEST(ModuloCodecTest, EveryFlippedBitIsDetected) {
 TEST(ModuloCodecTest, ErrorsOfNearlyIdenticalRowsAverageOut) {
   constexpr std::size_t kDimension = 64;
   constexpr int kRowCount = 400;
-  const ModuloCodec codec(kDimension, 1);
+  const ModuloCodec codec(kDimension, kBitCount, 1);
   const std::vector<float> reference(kDimension, 0);
   std::vector<float> row(kDimension, 0);
   std::vector<float> decoded(kDimension);
   std::vector<float> mean_error(kDimension, 0);
-  std::string bytes(ModuloCodec::get_row_size_bytes(kDimension), 0);
+  std::string bytes(ModuloCodec::get_row_size_bytes(kDimension, kBitCount), 0);
   float noise_cost = 0;
   for (int index = 0; index < kRowCount; ++index) {
     row[0] = 1 + static_cast<float>(index) * 1e-6F;

@@ -26,7 +26,6 @@ namespace {
 
 constexpr std::uint8_t kFormatVersion = 1;
 constexpr std::size_t kModelHeaderSize = 1 + 4 + 8 + 2;
-constexpr double kMinRelativeDistortion = 1e-4;
 constexpr double kMaxRelativeDistortion = 0.5;
 constexpr std::size_t kRowBlockSize = 256;
 // Directions are rotated before they are quantized. On sparse or integer data, the error would otherwise follow the

@@ -12,6 +12,8 @@
 
 namespace coreset {
 
+inline constexpr double kMinRelativeDistortion = 1e-4;
+
 // The rows points[row_indexes[i]]. The last three members are indexed like `points`.
 struct ResidualRows {
   MatrixView points;
@@ -23,6 +25,7 @@ struct ResidualRows {
 
 struct ResidualOptions {
   // The mean over rows of squared error over squared residual norm, from 1e-4 to 0.5. Rounding the norm adds 1e-4.
+  // Rows of low rank get less: no direction has much more error than it would for isotropic rows.
   double relative_distortion = 0;
   bool is_exact = false;              // Keep rows and weights bit for bit; ignores the distortion and noise_costs.
   std::uint64_t total_row_count = 0;  // Rows that will use the model; decides whether a principal basis pays.

@@ -156,8 +156,8 @@ proto::SampledRows SiteJob::encode_page(std::span<const SampledRow> page) const 
   std::vector<Bfloat16> probabilities(page.size());
   std::vector<std::string> payloads((page.size() + kReadBlockRowCount - 1) / kReadBlockRowCount);
   std::vector<double> unresolved_costs(payloads.size());
-  const ModuloCodec codec(plan_.dimension, setup_.seed());
-  const std::size_t encoded_size = ModuloCodec::get_row_size_bytes(plan_.dimension);
+  const ModuloCodec codec(plan_.dimension, plan_.reservoir_bit_count, setup_.seed());
+  const std::size_t encoded_size = plan_.get_sample_payload_size_bytes();
 
   run_parallel_blocks(page.size(), kReadBlockRowCount, [&](std::size_t begin, std::size_t end) {
     std::vector<std::uint64_t> row_indexes(end - begin);

@@ -7,8 +7,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const FuzzInput input(data, size);
   const std::size_t dimension = input.message_index / kRowKinds.size() + 1;
   const Matrix rows = generate_rows(kRowKinds[input.message_index % kRowKinds.size()], 2, dimension, 1);
-  const ModuloCodec codec(dimension, 1);
-  std::string bytes(ModuloCodec::get_row_size_bytes(dimension), 0);
+  constexpr int kBitCountRange = ModuloCodec::kMaxBitCount - ModuloCodec::kMinBitCount + 1;
+  const int bit_count = ModuloCodec::kMinBitCount + static_cast<int>(dimension % kBitCountRange);
+  const ModuloCodec codec(dimension, bit_count, 1);
+  std::string bytes(ModuloCodec::get_row_size_bytes(dimension, bit_count), 0);
   codec.encode_row(rows.get_row(0), measure_squared_error(rows.get_row(0), rows.get_row(1)), 0, bytes);
   Matrix output(1, dimension);
   try {
