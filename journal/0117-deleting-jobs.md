@@ -23,8 +23,9 @@ release is in flight, whose final write would then mark the job released with it
 compares the purge marker.
 
 Dependents are found by reading every record at each deletion. A column for the source would be faster, but needs a
-schema migration. With 1,000 records of 190 KB in SQLite, a deletion took 0.39 to 0.48 s on a loaded host, during which
-other jobs' changes of state wait.
+schema migration. With 1,000 records of 190 KB in SQLite, a deletion took 0.39 to 0.48 s on a loaded host. Other jobs'
+changes of state waited for that at first. Now only other deletions do: while none runs, a new job can need a deleted one
+only through a parent that the search counts.
 
 ## A rerun on a discarded version
 

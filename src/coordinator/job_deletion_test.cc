@@ -101,6 +101,22 @@ TEST_F(JobDeletionTest, WarmStartChainRetainsOneDeletedJobAndStillReruns) {
   EXPECT_THAT(lifecycle->delete_job(second_id), ElementsAre(rerun_id));
 }
 
+TEST_F(JobDeletionTest, JobSubmittedDuringTheSearchForDependentsKeepsItsSource) {
+  const std::string source_id = run_cluster_job();
+  const std::string warm_id = run_cluster_job(source_id);
+  proto::JobRecord rerun;
+  database.after_write = [&] {
+    database.after_next_read = [&] {
+      database.after_write = nullptr;
+      rerun = lifecycle->rerun_job(warm_id, "");
+    };
+  };
+  EXPECT_THAT(lifecycle->delete_job(source_id), ElementsAre(warm_id));
+  EXPECT_THAT(lifecycle->delete_job(warm_id), IsEmpty());
+  const std::string rerun_id = finish_job(rerun);
+  EXPECT_THAT(lifecycle->delete_job(source_id), ElementsAre(rerun_id));
+}
+
 TEST_F(JobDeletionTest, QueuedJobKeepsTheCoresetOfItsSourcesSource) {
   const std::string cluster_id = run_cluster_job();
   const std::string expected_points = download_points(lifecycle->get_job(cluster_id));

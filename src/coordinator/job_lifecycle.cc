@@ -154,7 +154,7 @@ proto::JobRecord JobLifecycle::insert_derived_job(
   proto::JobRecord record = derive_record(parent);
   record.set_idempotency_key(idempotency_key);
   return insert_job(record, [&] {
-    // This runs under write_mutex_, so no purge can come between it and the insert.
+    // This runs under write_mutex_, so no deletion can come between it and the insert.
     check_not_deleted(get_record(parent_job_id));
     check_memory(compute_job_size(record.specification(), record.versions()), config_.limits);
   });
@@ -226,13 +226,12 @@ proto::JobRecord JobLifecycle::cancel_job(const std::string& job_id) {
 }
 
 std::vector<std::string> JobLifecycle::delete_job(const std::string& job_id) {
-  const std::scoped_lock lock(write_mutex_);
+  const std::scoped_lock lock(deletion_mutex_);
   if (const proto::JobState state = get_record(job_id).state(); !is_final_state(state)) {
     throw Error(ErrorCode::kConflict, "cannot delete job_id={}: state={}, expected a final state; cancel it first",
                 job_id, get_state_name(state));
   }
-  write_record(
-      [&] { return store_.update_job(job_id, [](proto::JobRecord& stored) { stored.set_is_deleted(true); }); });
+  update_job(job_id, [](proto::JobRecord& stored) { stored.set_is_deleted(true); });
   std::map<std::string, std::vector<std::string>> dependents = find_dependents_of_deleted_jobs(store_);
   const auto purge_record = [&](proto::JobRecord& stored) {
     stored.set_purge_unix_ms(runtime_.get_unix_time().count());
@@ -242,7 +241,7 @@ std::vector<std::string> JobLifecycle::delete_job(const std::string& job_id) {
     stored.clear_progress();
   };
   for (const auto& [deleted_job_id, dependent_job_ids] : dependents) {
-    if (dependent_job_ids.empty()) write_record([&] { return store_.update_job(deleted_job_id, purge_record); });
+    if (dependent_job_ids.empty()) update_job(deleted_job_id, purge_record);
   }
   return dependents[job_id];
 }

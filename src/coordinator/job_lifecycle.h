@@ -128,6 +128,8 @@ class JobLifecycle {
   std::atomic<bool> is_stopped_ = false;
   std::atomic<bool> needs_reload_ = true;
 
+  // Held during a deletion, which reads every record. Taken before write_mutex_.
+  std::mutex deletion_mutex_;
   // Held across a write to the store and the matching change of jobs_. Taken before mutex_.
   std::mutex write_mutex_;
   // Never held during I/O.

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include <utility>
+
 #include "coordinator/api_json.h"
 #include "coordinator/job_lifecycle.h"
 #include "coordinator/testing/test_cluster.h"
@@ -14,7 +16,7 @@ namespace coreset {
 
 inline constexpr std::uint64_t kSiteRowCount = 100;
 
-// Calls hooks around each write transaction. One that throws after the commit makes a successful write look failed.
+// Calls hooks around transactions. One that throws after the commit makes a successful write look failed.
 class HookedDatabase final : public Database {
  public:
   explicit HookedDatabase(const std::filesystem::path& path) : database_(open_sqlite_database(path)) {}
@@ -25,10 +27,12 @@ class HookedDatabase final : public Database {
     if (access == Access::kWrite && before_write) before_write();
     database_->run_transaction(access, body);
     if (access == Access::kWrite && after_write) after_write();
+    if (access == Access::kRead && after_next_read) std::exchange(after_next_read, nullptr)();
   }
 
   std::function<void()> before_write;
   std::function<void()> after_write;
+  std::function<void()> after_next_read;
 
  private:
   std::unique_ptr<Database> database_;
