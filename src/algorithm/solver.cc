@@ -139,7 +139,6 @@ void check_problem(MatrixView points, std::span<const double> weights, std::size
 
 Solution solve_from_summary(MatrixView points, std::span<const double> weights, std::size_t k, RandomStream random) {
   const std::size_t start_count = std::min(kMaxSummaryStartCount, points.row_count / kRowsPerSummaryStart);
-  if (k == 1 || k > kMaxSummaryK || start_count == 0) return {};
   const auto solve = [&](MatrixView means, std::span<const double> mean_weights, RandomStream start_random) {
     return solve_from_seeds(means, mean_weights, k, kSummarySchedule, start_random);
   };
@@ -151,7 +150,8 @@ Solution solve_from_summary(MatrixView points, std::span<const double> weights, 
 Solution solve_from_scratch(MatrixView points, std::span<const double> weights, std::size_t k, std::uint64_t seed) {
   const std::size_t work = points.row_count * (points.dimension + 96) * (1 + k / 256);
   const std::size_t restart_count = std::clamp<std::size_t>(kRestartWork / work, 1, kMaxRestartCount);
-  std::vector<Solution> solutions(restart_count + 1);
+  const bool uses_summary = k > 1 && k <= kMaxSummaryK && points.row_count >= kRowsPerSummaryStart;
+  std::vector<Solution> solutions(restart_count + (uses_summary ? 1 : 0));
   run_parallel(solutions.size(), [&](std::size_t restart) {
     solutions[restart] = restart < restart_count ? solve_from_seeds(points, weights, k, kFullSchedule, {seed, restart})
                                                  : solve_from_summary(points, weights, k, {seed, restart});
