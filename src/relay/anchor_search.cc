@@ -1,6 +1,9 @@
 #include "relay/anchor_search.h"
 
+#include <malloc.h>
+
 #include "algorithm/refinement.h"
+#include "base/parallel.h"
 #include "base/random.h"
 
 namespace coreset {
@@ -9,9 +12,16 @@ AnchorSearch::AnchorSearch(const proto::RegionSetup& setup, const Reservoir& res
                            bool is_complete, Runtime& runtime)
     : anchors_task_(runtime.start_task(
           [this, &reservoir, plan = JobPlan(setup.job()), seed = derive_region_seed(setup), cell_count, is_complete] {
-            tracker_.emplace(reservoir.points);
-            anchors_ = is_complete ? Anchors{.points = Matrix(1, plan.dimension, 0)}
-                                   : compute_anchors(plan, reservoir, cell_count, seed);
+            run_parallel(2, [&](std::size_t task) {
+              if (task == 0) {
+                anchors_ = is_complete ? Anchors{.points = Matrix(1, plan.dimension, 0)}
+                                       : compute_anchors(plan, reservoir, cell_count, seed);
+              } else {
+                // The tracker's copy of the rows sets the peak memory, so the freed sample pages are returned first.
+                ::malloc_trim(0);
+                tracker_.emplace(reservoir.points);
+              }
+            });
           })),
       assignment_task_(runtime.start_task([this, &reservoir] {
         const Matrix& anchors = get_anchors().points;

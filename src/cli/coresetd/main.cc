@@ -22,6 +22,7 @@ namespace coreset {
 namespace {
 
 constexpr std::chrono::seconds kShutdownTimeout{3};
+constexpr int kRelayArenaCount = 8;
 
 struct DaemonOptions {
   NodeRole role = NodeRole::kSite;
@@ -54,6 +55,8 @@ void run_site(ClusterConfig config, const NodeConfig& node) {
 }
 
 void run_relay(const ClusterConfig& config, const NodeConfig& node) {
+  // Hundreds of threads receive sample pages. With an arena each, the freed pages could not be returned.
+  ::mallopt(M_ARENA_MAX, kRelayArenaCount);
   TlsTransport transport(config, node);
   RelayService service(transport, get_system_runtime());
   const RpcServer server(config, node, std::bind_front(&RelayService::handle_request, &service));
