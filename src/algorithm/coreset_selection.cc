@@ -32,6 +32,9 @@ constexpr double kMaxFirstStageShare = 0.6;
 // A row that stands for m samples has no sampling noise, but its quantization noise does not average out either. It
 // gets this distortion times 1/m, in far fewer bytes than m rows.
 constexpr double kScoreDistortion = 0.15;
+// Noise is relative to a row's cost, so m is at most this multiple of the samples that its cost alone would get. An
+// outlier that is its own anchor then need not travel exactly. The margin covers anchors that are far from optimal.
+constexpr double kCostScoreMargin = 64;
 
 // Half of the subsample is spread equally over the region's cells, so that a cell that is rare here has anchors too.
 WeightedPoints sample_anchor_rows(const JobPlan& plan, const Reservoir& reservoir, std::size_t cell_count,
@@ -220,7 +223,12 @@ CoresetSelection select_coreset(const JobPlan& plan, const Reservoir& reservoir,
   for (const std::size_t row : sample_systematically(groups.get_all_items(), probabilities, random)) {
     const double score = probabilities[row];
     selection.weights[row] /= std::min(1.0, score);
-    const double distortion = std::min(get_precision(row).relative_distortion, kScoreDistortion / score);
+    const double row_cost = reservoir.weights[row] * assignment.costs[row];
+    const double noise_score =
+        row_cost > 0
+            ? std::min(score, kCostScoreMargin * static_cast<double>(coreset_plan.row_quota()) * row_cost / total_cost)
+            : score;
+    const double distortion = std::min(get_precision(row).relative_distortion, kScoreDistortion / noise_score);
     const auto tier = std::ranges::upper_bound(plan.tier_distortions, distortion) - plan.tier_distortions.begin() - 1;
     if (std::cmp_greater_equal(tier, kDensestCellTier))
       selection.noise_costs[row] += rounding_costs[assignment.labels[row]];

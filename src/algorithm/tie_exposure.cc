@@ -10,8 +10,6 @@ namespace coreset {
 namespace {
 
 constexpr std::size_t kMaxSampleSize = 512;
-// A center set can give a group of cells this many centers per anchor, at little cost elsewhere.
-constexpr double kCentersPerAnchor = 2;
 
 }  // namespace
 
@@ -23,7 +21,7 @@ std::vector<double> estimate_tie_exposures(MatrixView anchors, std::span<const d
   // By the number of sampled anchors in the group, besides the cell's own.
   std::vector<double> group_exposures;
   for (std::size_t count = 0; count <= sample_size; ++count) {
-    const double center_count = kCentersPerAnchor * (1 + static_cast<double>(count) * anchors_per_sample);
+    const double center_count = 1 + static_cast<double>(count) * anchors_per_sample;
     group_exposures.push_back(compute_tie_exposure(std::min(center_count, static_cast<double>(k))));
   }
   std::vector<double> exposures(anchors.row_count, group_exposures.front());

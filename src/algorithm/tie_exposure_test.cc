@@ -19,12 +19,12 @@ std::vector<double> estimate_group_exposures(std::size_t k, std::size_t group_si
 
 TEST(TieExposureTest, ExposureFollowsTheNumberOfNearbyAnchors) {
   for (const double exposure : estimate_group_exposures(256, 1)) EXPECT_NEAR(exposure, 1, 0.05);
-  for (const double exposure : estimate_group_exposures(256, 16)) EXPECT_NEAR(exposure, 5, 0.05);
+  for (const double exposure : estimate_group_exposures(256, 16)) EXPECT_NEAR(exposure, 4, 0.05);
   for (const double exposure : estimate_group_exposures(256, 256)) EXPECT_NEAR(exposure, 8, 0.05);
 }
 
 TEST(TieExposureTest, SampleOfManyAnchorsGivesTheSameExposure) {
-  for (const double exposure : estimate_group_exposures(4096, 256)) EXPECT_NEAR(exposure, 9, 0.1);
+  for (const double exposure : estimate_group_exposures(4096, 256)) EXPECT_NEAR(exposure, 8, 0.1);
 }
 
 TEST(TieExposureTest, DensestTierKeepsTheWorstExposureWithinEpsilon) {
