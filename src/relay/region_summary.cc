@@ -8,12 +8,13 @@
 namespace coreset {
 
 RegionSummary::RegionSummary(const proto::RegionSetup& setup, Reservoir& reservoir, AnchorSearch& anchor_search,
-                             proto::CoresetPlan coreset_plan)
+                             proto::CoresetPlan coreset_plan, Runtime& runtime)
     : plan_(setup.job()),
       region_seed_(derive_region_seed(setup)),
       coreset_plan_(std::move(coreset_plan)),
       reservoir_(reservoir),
       anchor_search_(anchor_search),
+      runtime_(runtime),
       refinement_(reservoir_, anchor_search.get_tracker(), setup.job()) {
   const std::uint32_t part_count = coreset_plan_.stage_part_counts().empty() ? 0 : coreset_plan_.stage_part_counts(0);
   check_argument(part_count >= 1 && std::cmp_less_equal(part_count, coreset_plan_.part_ends_size()),
@@ -22,6 +23,10 @@ RegionSummary::RegionSummary(const proto::RegionSetup& setup, Reservoir& reservo
   for (std::size_t row = 0; row < reservoir_.weights.size(); ++row) {
     reservoir.weights[row] *= coreset_plan_.cell_factors(static_cast<int>(reservoir_.cells[row]));
   }
+}
+
+RegionSummary::~RegionSummary() {
+  for (const auto& [part_index, prepared] : prepared_parts_) prepared.task.wait();
 }
 
 ResidualRows RegionSummary::view_rows(const Sample& sample, std::span<const std::size_t> row_indexes) {
@@ -55,10 +60,27 @@ const RegionSummary::Sample& RegionSummary::get_sample() {
   return sample_.emplace(std::move(sample));
 }
 
-proto::CoresetPart RegionSummary::encode_part(const proto::PartRequest& request) {
+proto::CoresetPart RegionSummary::take_part(const proto::PartRequest& request) {
   const auto part_index = static_cast<int>(request.part_index());
   check_argument(part_index >= 0 && part_index < coreset_plan_.part_ends_size(),
                  "cannot encode part_index={}: expected below {}", part_index, coreset_plan_.part_ends_size());
+  std::unique_lock lock(parts_mutex_);
+  const auto prepared = prepared_parts_.extract(part_index);
+  lock.unlock();
+  if (prepared) prepared.mapped().task.get();
+  proto::CoresetPart part = prepared ? std::move(*prepared.mapped().part) : encode_part(part_index);
+
+  const int next_index = part_index + kStreamCount;
+  lock.lock();
+  if (next_index < coreset_plan_.part_ends_size() && !prepared_parts_.contains(next_index)) {
+    const auto next = std::make_shared<proto::CoresetPart>();
+    prepared_parts_[next_index] = {runtime_.start_task([this, next, next_index] { *next = encode_part(next_index); }),
+                                   next};
+  }
+  return part;
+}
+
+proto::CoresetPart RegionSummary::encode_part(int part_index) {
   const Sample& sample = get_sample();
   proto::CoresetPart part;
   if (part_index == 0) part.mutable_residual_models()->Assign(sample.models.begin(), sample.models.end());

@@ -134,7 +134,8 @@ RegionSummary& RelayJob::get_summary(SiteAccess& access, const LogView& log) {
   if (!summary_) {
     std::ignore = collect_reservoir(access, log);
     if (!anchor_search_ || log.coreset_plan->is_complete()) start_anchor_search(log, log.coreset_plan->is_complete());
-    summary_ = std::make_unique<RegionSummary>(log.sites->get_setup(), reservoir_, *anchor_search_, *log.coreset_plan);
+    summary_ = std::make_unique<RegionSummary>(log.sites->get_setup(), reservoir_, *anchor_search_, *log.coreset_plan,
+                                               runtime_);
   }
   return *summary_;
 }
@@ -158,7 +159,7 @@ std::string RelayJob::compute_payload(const proto::RelayRequest& request, const 
   RegionSummary& summary = get_summary(access, log);
   lock.unlock();
   if (request.has_anchors()) return summary.get_anchors().encoded.SerializeAsString();
-  if (request.has_part()) return summary.encode_part(request.part()).SerializeAsString();
+  if (request.has_part()) return summary.take_part(request.part()).SerializeAsString();
   check_argument(request.has_refine(), "cannot serve job_id={}: the request has no operation", request.job_id());
   return summary.refine_centers(log.center_updates).SerializeAsString();
 }
