@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "algorithm/cluster_groups.h"
 #include "algorithm/float64_centers.h"
@@ -91,6 +92,8 @@ ClusterMoments compute_cluster_moments(MatrixView points, std::span<const double
   });
   return moments;
 }
+
+double sum_values(std::span<const double> values) { return std::accumulate(values.begin(), values.end(), 0.0); }
 
 Float64Matrix compute_means(const ClusterMoments& moments) { return add_origins(moments.origins, moments.means); }
 

@@ -25,6 +25,9 @@ struct ClusterMoments {
 ClusterMoments compute_cluster_moments(MatrixView points, std::span<const double> weights, const Assignment& assignment,
                                        MatrixView centers, MatrixView origins = {});
 
+// Adds in index order.
+double sum_values(std::span<const double> values);
+
 // These return the means with their origins added.
 Float64Matrix compute_means(const ClusterMoments& moments);
 Matrix round_means(const ClusterMoments& moments);

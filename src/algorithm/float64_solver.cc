@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <functional>
-#include <numeric>
 #include <vector>
 
 #include "algorithm/float64_centers.h"
@@ -22,8 +21,6 @@ constexpr double kMaxOriginCostRatio = 0x1p32;
 // Squared distances up to this fit float32.
 constexpr double kMaxFramePosition = 0x1p48;
 constexpr std::size_t kBlockRowCount = 1024;
-
-double sum_values(std::span<const double> values) { return std::accumulate(values.begin(), values.end(), 0.0); }
 
 double compute_rounding_cost(float value) { return get_float_spacing(value) * get_float_spacing(value) / 12; }
 

@@ -27,8 +27,6 @@ constexpr float kOverRelaxation = 1.6F;
 // Each probe is a search of all reservoirs after the last round, and of the coreset after the last part.
 constexpr std::size_t kMaxProbeCenterCount = 64;
 
-double sum_values(std::span<const double> values) { return std::accumulate(values.begin(), values.end(), 0.0); }
-
 Matrix decode_origins(const proto::CenterUpdate& first_update, std::size_t dimension) {
   if (first_update.origins().empty()) return {};
   Matrix origins(first_update.center_count(), dimension, 0);

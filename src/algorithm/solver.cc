@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "algorithm/boundary_moves.h"
 #include "algorithm/cluster_moments.h"
 #include "algorithm/solver_search.h"
 #include "algorithm/solver_starts.h"
@@ -38,6 +39,8 @@ constexpr SearchSchedule kWarmSchedule{
     .round_count = 10, .round_iteration_count = 2, .initial_loss_factor = 1, .final_iteration_count = 5};
 // The fraction by which the cost from a warm start may exceed the cost from scratch, which fits a sample more closely.
 constexpr double kWarmCostTolerance = 0.005;
+// With more centers, the few boundaries that Lloyd's iteration leaves tied are a small part of the cost.
+constexpr std::size_t kMaxBoundaryMoveK = 1024;
 
 constexpr SearchSchedule kRoughSchedule{
     .trial_count = 2, .round_count = 3, .round_iteration_count = 1, .initial_loss_factor = 1};
@@ -238,6 +241,8 @@ ClusterMoments solve_clusters(MatrixView points, std::span<const double> weights
   const double scale = std::ldexp(1.0, std::min(-std::ilogb(std::ranges::max(weights)), 1023));
   const std::vector<double> scaled_weights = scale_weights(weights, scale);
   ClusterMoments best = find_best_solution(points, scaled_weights, options).clusters;
+  if (options.effort != SolverEffort::kRough && options.k <= kMaxBoundaryMoveK && best.weights.size() > 1)
+    best = move_boundaries(points, scaled_weights, std::move(best));
 
   // Centers coincide, or are missing, only if float32 cannot resolve the distances between distinct rows.
   DistinctRows centers;
