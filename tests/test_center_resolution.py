@@ -66,6 +66,20 @@ def test_floor_holds(run_dataset, kind, shape):
     assert output.report["estimated_cost"] == pytest.approx(evaluation.cost, rel=0.02)
 
 
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("offset", [0, 2**23])
+def test_lloyd_gains_little_on_an_integer_column_with_three_values_per_center(run_dataset, offset, seed):
+    """All rows with one value can be equally far from two centers."""
+    k, random = 40, np.random.default_rng(seed)
+    rows = 0.01 * random.standard_normal((120_000, 4))
+    rows[:, 0] = offset + random.integers(3 * k, size=len(rows))
+    dataset = split_unevenly(rows, k)
+
+    output = run_dataset(dataset, seed=seed)
+
+    assert evaluate_output(dataset.points, output, k, seed, 0).list_violations(DEFAULT_EPSILON) == []
+
+
 @pytest.mark.parametrize("scale", [1, 2.0**70, 2.0**-140])
 @pytest.mark.parametrize("kind", ["several_start_times", "several_offsets"])
 def test_solve_matches_the_float64_baseline(tmp_path, kind, scale):

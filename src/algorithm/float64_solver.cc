@@ -52,11 +52,10 @@ double estimate_rounding_cost(MatrixView points, std::span<const double> weights
 // position, which keeps the frames apart while the solver distributes the centers among them.
 class FrameEmbedding {
  public:
-  FrameEmbedding(MatrixView centers, double max_origin_cost)
+  FrameEmbedding(MatrixView centers, double max_origin_cost, double frame_distance)
       : frames_(group_centers(centers, std::vector(centers.row_count, max_origin_cost))),
         origins_(gather_rows(centers, frames_.origin_indexes)),
-        frame_distance_(
-            std::min(std::sqrt(max_origin_cost), kMaxFramePosition / static_cast<double>(origins_.get_row_count()))) {}
+        frame_distance_(std::min(frame_distance, kMaxFramePosition / static_cast<double>(origins_.get_row_count()))) {}
 
   // labels[i] is the center nearest to row i.
   template <typename T>
@@ -114,18 +113,26 @@ ClusterMoments resolve_center_rounding(MatrixView points, std::span<const double
   if (estimate_rounding_cost(points, weights, solution.means, assignment.labels) <= kMaxRoundingCost * cost)
     return solution;
 
-  const FrameEmbedding embedding(solution.means, kMaxOriginCostRatio * cost / sum_values(weights));
-  const Matrix embedded_initial_centers = embedding.embed_rows(
-      initial_centers, find_nearest_centers(convert_matrix<float>(initial_centers), solution.means).labels);
+  // At this frame distance, a cluster that spans two frames costs more than the whole solution.
+  const FrameEmbedding embedding(solution.means, kMaxOriginCostRatio * cost / sum_values(weights),
+                                 2 * std::sqrt(cost / std::ranges::min(weights)));
+  const Matrix rows = embedding.embed_rows(points, assignment.labels);
   const std::size_t k = solution.means.get_row_count();
-  const Matrix centers = solve_kmeans(embedding.embed_rows(points, assignment.labels), weights,
-                                      {.k = k, .seed = seed, .initial_centers = embedded_initial_centers});
-  // Translation can make rows equal that differ by a negligible amount, and a cluster can span two frames.
-  if (centers.get_row_count() == k) {
-    ClusterMoments translated_solution = move_centers(points, weights, embedding.restore_centers(centers));
-    if (sum_values(translated_solution.costs) < cost) return translated_solution;
-  }
-  return move_centers(points, weights, convert_matrix<double>(solution.means.get_view()));
+  const auto solve_from = [&](Float64MatrixView centers, SolverEffort effort) {
+    const Assignment nearest = find_nearest_centers(convert_matrix<float>(centers), solution.means);
+    return solve_clusters(
+        rows, weights,
+        {.k = k, .seed = seed, .effort = effort, .initial_centers = embedding.embed_rows(centers, nearest.labels)});
+  };
+  const Float64Matrix rounded_centers = compute_means(solution);
+  const ClusterMoments resumed = solve_from(rounded_centers, SolverEffort::kResume);
+  const ClusterMoments restarted = solve_from(initial_centers, SolverEffort::kFull);
+  const double tolerance = initial_centers.row_count > 0 ? kWarmCostTolerance : 0;
+  const Matrix& centers =
+      sum_values(restarted.costs) <= (1 + tolerance) * sum_values(resumed.costs) ? restarted.means : resumed.means;
+  // Translation can make rows equal that differ by a negligible amount.
+  return move_centers(points, weights,
+                      centers.get_row_count() == k ? embedding.restore_centers(centers) : rounded_centers);
 }
 
 Float64Matrix solve_float64_kmeans(MatrixView points, std::span<const double> weights, const SolverOptions& options) {

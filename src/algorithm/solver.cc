@@ -37,8 +37,6 @@ constexpr SearchSchedule kResumeSchedule{
 // A warm start relocates a center only for a gain, so that the others keep their rows.
 constexpr SearchSchedule kWarmSchedule{
     .round_count = 10, .round_iteration_count = 2, .initial_loss_factor = 1, .final_iteration_count = 5};
-// The fraction by which the cost from a warm start may exceed the cost from scratch, which fits a sample more closely.
-constexpr double kWarmCostTolerance = 0.005;
 // With more centers, the few boundaries that Lloyd's iteration leaves tied are a small part of the cost.
 constexpr std::size_t kMaxBoundaryMoveK = 1024;
 

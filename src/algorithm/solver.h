@@ -9,6 +9,9 @@
 
 namespace coreset {
 
+// The fraction by which the cost from a warm start may exceed the cost from scratch, which fits a sample more closely.
+inline constexpr double kWarmCostTolerance = 0.005;
+
 enum class SolverEffort : std::uint8_t {
   kRough,  // For anchors: low latency, and a center in every separated cluster.
   kFull,
