@@ -58,7 +58,7 @@ constexpr SearchSchedule kAnnealingSchedule{.annealing_iteration_count = 20,
 // A row is near a boundary if its second center costs less than this multiple of its own.
 constexpr float kBoundaryCostRatio = 1.5F;
 // Clusters are unseparated if such rows have more than this share of the cost. They then have many poor local optima.
-constexpr double kMaxSeparatedBoundaryShare = 0.5;
+constexpr double kMaxSeparatedBoundaryShare = 0.7;
 // With more centers the solver is much of a job's time, and Lloyd's iteration on all rows misses the same optima.
 constexpr std::size_t kMaxAnnealedK = 2048;
 
@@ -176,8 +176,7 @@ bool has_separated_clusters(MatrixView points, std::span<const double> weights, 
          kMaxSeparatedBoundaryShare * std::inner_product(weights.begin(), weights.end(), costs.begin(), 0.0);
 }
 
-// Where clusters are unseparated, also tries grown centers and anneals the better solution, in 2.5 times the total
-// time.
+// Where clusters are unseparated, also tries grown centers and anneals the better solution. That triples the time.
 Solution escape_local_optimum(MatrixView points, std::span<const double> weights, Solution best, RandomStream random) {
   const std::size_t k = best.clusters.means.get_row_count();
   if (best.cost == 0 || k > kMaxAnnealedK || has_separated_clusters(points, weights, best.clusters.means)) return best;
