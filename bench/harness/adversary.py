@@ -22,6 +22,8 @@ COVARIANCE_ROW_COUNT = 20_000
 ASCENT_STEP_SIZE, ANNEALING_STEP_SIZE, ANNEALING_NOISE = 0.15, 0.12, 0.25
 # A center is idle below these shares of the mean cluster's rows and cost.
 IDLE_WEIGHT_SHARE, IDLE_COST_SHARE = 0.1, 0.3
+# An axis is weak below one of these multiples of the mean variance.
+WEAK_VARIANCE_RATIOS = np.array([0.001, 0.05, 0.4])
 
 
 @dataclass(frozen=True)
@@ -37,11 +39,15 @@ def _compute_radii(moments: ClusterMoments) -> FloatArray:
     return np.sqrt(moments.costs / np.maximum(moments.weights, 1))[:, None]
 
 
+def _normalize_rows(rows: FloatArray) -> FloatArray:
+    """Returns the rows at unit length or 0."""
+    norms = np.sqrt(compute_squared_norms(rows))
+    return rows / np.where(norms > 0, norms, 1)[:, None]
+
+
 def _compute_directions(expected: ClusterMoments, actual: ClusterMoments, ratio: float) -> FloatArray:
     """Returns the gradient of the error with respect to each center, at unit length or 0."""
-    gradient = ratio * expected.residual_sums - actual.residual_sums
-    norms = np.sqrt(compute_squared_norms(gradient))
-    return gradient / np.where(norms > 0, norms, 1)[:, None]
+    return _normalize_rows(ratio * expected.residual_sums - actual.residual_sums)
 
 
 def _estimate_removal_costs(centers: FloatArray, weights: FloatArray, indexes: IndexArray) -> FloatArray:
@@ -175,6 +181,31 @@ class Adversary:
             candidates.append(self.evaluate_centers(_tie_centers_at_bounds(rows, means, radii[: len(means)], k)))
         best = min(candidates, key=lambda candidate: candidate.error)
         return self.anneal(best.centers, -1, step_count, step_scale=0.3)
+
+    def find_weak_axis_centers(self) -> Candidate:
+        """Returns the set of largest absolute error among those that differ only along axes of low variance.
+
+        Each center is one radius from a mean, toward a cluster of the data or of the coreset on those axes. Structure
+        that only one of them has causes an error in proportion to its amplitude, not to its variance.
+        """
+        points, weights = self._output.points, self._output.weights
+        rows = self._points[self._random.integers(len(self._points), size=COVARIANCE_ROW_COUNT)]
+        coreset_rows = points[self._random.choice(len(points), COVARIANCE_ROW_COUNT, p=weights / weights.sum())]
+        candidates = []
+        for group_count in range(1, min(2, self._k) + 1):
+            means = fit_centers(rows, None, group_count, self._random)
+            # The largest group gets all spare centers.
+            means = means[np.argsort(-np.bincount(assign_rows(rows, means)[0], minlength=len(means)))]
+            samples = [sample[assign_rows(sample, means)[0] == 0] - means[0] for sample in (rows, coreset_rows)]
+            variances, axes = np.linalg.eigh(samples[0].T @ samples[0] / len(samples[0]))
+            candidates.append(self.evaluate_centers(means))
+            for axis_count in np.unique(np.searchsorted(variances, WEAK_VARIANCE_RATIOS * variances.mean())):
+                for sample in samples if axis_count else ():
+                    projections = _normalize_rows(sample @ axes[:, :axis_count])
+                    directions = fit_centers(projections, None, self._k - len(means) + 1, self._random)
+                    offsets = variances.sum() ** 0.5 * _normalize_rows(directions) @ axes.T[:axis_count]
+                    candidates.append(self.evaluate_centers(np.concatenate([means[0] + offsets, means[1:]])))
+        return max(candidates, key=lambda candidate: abs(candidate.error))
 
     def _draw_directions(self, centers: FloatArray) -> FloatArray:
         """Returns a random vector per center, with a mean squared norm of 1."""

@@ -143,6 +143,23 @@ def draw_few_flags(shape: Shape, random: Random) -> FloatArray:
     return rows
 
 
+def draw_numbers_and_category(shape: Shape, random: Random) -> FloatArray:
+    """Columns with a standard deviation of 0.6, and one one-hot field in the other half of the columns."""
+    rows = 0.6 * random.standard_normal((shape.row_count, shape.dimension), np.float32)
+    category_count = max(1, shape.dimension // 2)
+    rows[:, :category_count] = random.integers(category_count, size=(shape.row_count, 1)) == np.arange(category_count)
+    return rows
+
+
+def draw_mixed_record_types(shape: Shape, random: Random) -> FloatArray:
+    """As draw_numbers_and_category, but 30% of the rows are constant in the numeric columns and vary in the others."""
+    rows = draw_numbers_and_category(shape, random)
+    indexes, category_count = np.flatnonzero(random.random(shape.row_count) < 0.3), max(1, shape.dimension // 2)
+    rows[indexes, :category_count] = 0.6 * random.standard_normal((len(indexes), category_count))
+    rows[indexes, category_count:] = 3
+    return rows
+
+
 def _generate_dataset(draw_rows: RowGenerator, shape: Shape, random: Random) -> Dataset:
     return split_unevenly(draw_rows(shape, random), shape.k)
 
@@ -172,6 +189,8 @@ _ROW_GENERATORS: dict[str, RowGenerator] = {
     "uniform_cube": draw_uniform_cube,
     "locations": draw_locations,
     "few_flags": draw_few_flags,
+    "numbers_and_category": draw_numbers_and_category,
+    "mixed_record_types": draw_mixed_record_types,
     "mostly_zero_rows": draw_mostly_zero_rows,
     **{f"constant_{percent}_percent": partial(draw_constant_columns, percent / 100) for percent in (3, 30)},
 }
