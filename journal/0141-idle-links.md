@@ -27,7 +27,7 @@ together, the link waited. The relay now encodes each stream's next part in adva
 
 | | Before | After |
 |---|---|---|
-| Idle time of each link during the transfer on a loaded host, s (one run each) | 0.52 to 0.87 | At most 0.01 |
+| Idle time of each link during the transfer on a loaded host, s (one run each, with different coreset sizes) | 0.5 to 0.9 | At most 0.01 |
 | Job time on the idle host, s (median and range of three alternating runs) | 20.25 (19.91 to 21.92) | 20.17 (19.97 to 20.47) |
 
 The idle host shows no gain beyond the noise. The change is kept for relays whose cores are busy.
