@@ -155,18 +155,22 @@ def test_floor_holds_with_structure_inside_clusters(assert_floor, kind, shape, e
         ("few_flags", Shape(300_000, 128, 32), 0.02),
         ("one_hot_8_fields", Shape(400_000, 64, 20), 0.02),
         ("constant_30_percent", Shape(1_000_000, 40, 20), 0.01),
+        ("numbers_and_category", Shape(100_000, 200, 100), 0.05),
+        ("mixed_record_types", Shape(100_000, 200, 101), 0.05),
+        ("rank_32_one_region", Shape(300_000, 256, 20), 0.02),
     ],
     ids=str,
 )
-def test_tied_centers_stay_within_epsilon(run_dataset, kind, shape, epsilon):
+def test_centers_constructed_against_the_quantizer_stay_within_epsilon(run_dataset, kind, shape, epsilon):
     dataset = generate_dataset(kind, shape, 0)
     output = run_dataset(dataset, seed=0, epsilon=epsilon)
     adversary = Adversary(dataset.points, output, output.centers.astype(np.float64), shape.k, np.random.default_rng(0))
 
-    centers = adversary.find_tied_centers(step_count=0).centers
+    candidates = [adversary.find_tied_centers(step_count=0), adversary.find_weak_axis_centers()]
 
     assert check_output(output, shape.row_count, shape.k) == []
-    assert abs(compute_coreset_error(dataset.points, output, centers)) <= epsilon
+    for candidate in candidates:
+        assert abs(compute_coreset_error(dataset.points, output, candidate.centers)) <= epsilon
 
 
 @pytest.mark.large

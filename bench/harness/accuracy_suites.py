@@ -102,6 +102,15 @@ SUITES: dict[str, Callable[[int], Table]] = {
             (Shape(400_000, 128, 256), 0.1),
         ],
     ),
+    "weak_structure": partial(
+        build_sweep_table,
+        ("numbers_and_category", "mixed_record_types", "rank_32_one_region"),
+        [
+            (Shape(400_000, 256, 20), 0.02),
+            (Shape(300_000, 200, 101), 0.05),
+            (Shape(200_000, 256, 129), 0.1),
+        ],
+    ),
     "rows_per_center": partial(
         build_sweep_table,
         ("unclustered", "nightly", "overlapping_clusters", "image_patches"),

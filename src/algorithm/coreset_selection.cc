@@ -24,7 +24,8 @@ constexpr double kRowsPerAnchor = 16;
 constexpr double kMinAnchorRowCount = 4096;
 // An anchor's squared error over its cell's squared radius. In the directions that the quantizer drops, all rows of the
 // cell inherit this error, and a center set can exploit it in proportion to its root.
-constexpr double kAnchorDistortion = 0.001;
+constexpr double kMaxAnchorDistortion = 0.001;
+constexpr double kAnchorDistortionFactor = 0.25;  // Times ε².
 constexpr double kPriorityScore = 8;
 constexpr double kMinPartRowCount = 12288;
 // Of the solver's rows. A larger first stage would delay the solution.
@@ -154,8 +155,9 @@ Anchors compute_anchors(const JobPlan& plan, const Reservoir& reservoir, std::si
   const Matrix& centers = moments.means;
   Anchors anchors{.points = Matrix(centers.get_row_count(), plan.dimension, 0)};
   anchors.encoded.set_anchor_count(static_cast<std::uint32_t>(centers.get_row_count()));
-  anchors.encoded.set_differences(encode_differences(centers, compute_tolerances(moments, kAnchorDistortion),
-                                                     kExactBitCount, anchors.points.get_mutable_view()));
+  const double distortion = std::min(kMaxAnchorDistortion, kAnchorDistortionFactor * plan.epsilon * plan.epsilon);
+  anchors.encoded.set_differences(encode_differences(centers, compute_tolerances(moments, distortion), kExactBitCount,
+                                                     anchors.points.get_mutable_view()));
   return anchors;
 }
 

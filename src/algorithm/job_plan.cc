@@ -60,6 +60,7 @@ constexpr double kCoresetTieShare = 0.66;
 // The reservoir's distortion at the fewest bits, times its exposure. More centers raise the exposure, but their seeds
 // lower the sketch costs that set the step by as much.
 constexpr double kReservoirExposedDistortion = 0.066;
+constexpr double kLostAmplitudeShare = 0.6;  // Of ε.
 // Tier distortions over ε, unless ties need finer ones.
 constexpr std::array<double, kTierCount> kTierFactors{0, 1.0 / 32, 0.1, 0.25, 0.37, 0.55, 0.85, 1.3, 1.9, 2.8};
 constexpr double kMaxDistortion = 0.25;
@@ -146,6 +147,7 @@ JobPlan::JobPlan(const JobShape& shape) : dimension(shape.dimension), k(shape.k)
   first_stage_row_count = is_staged ? count_rows(k, kFirstStageRowsPerCenter) : solver_row_count;
   part_row_count = std::max<std::size_t>(1, kPartValueCount / std::max<std::size_t>(dimension, 128));
   tier_distortions = choose_tier_distortions(*this);
+  max_lost_amplitude = kLostAmplitudeShare * epsilon;
   const double distortion = tier_distortions[kDensestCellTier];
   const auto get_row_size = [&](std::size_t part_size_bytes) {
     return (part_size_bytes + part_row_count - 1) / part_row_count;

@@ -101,6 +101,8 @@ struct JobPlan {
   std::size_t part_row_count = 0;
   // Squared error over squared residual norm, ascending. A tier with 0, such as the first, is exact.
   std::array<double, kTierCount> tier_distortions{};
+  // See DirectionPrecision. Centers that fit the lost signal, such as a weak one-hot field, err by nearly this much.
+  double max_lost_amplitude = 0;
   // Upper bounds on the bytes of a coreset row: per unit of its expected sample count, and as float32.
   std::size_t residual_row_size_bytes = 0;
   std::size_t exact_row_size_bytes = 0;

@@ -23,10 +23,17 @@ struct DirectionShape {
   std::size_t dimension = 0;
 };
 
-// The mean squared error is about `relative_distortion`, or higher if the result would exceed `max_size_bytes`, which
-// must be at least get_direction_overhead_size.
+struct DirectionPrecision {
+  double relative_distortion = 0;  // The mean squared error.
+  // Limits the root of the share of the variance that decodes as noise. See lost_signal.h.
+  double max_lost_amplitude = 1;
+  double noise_share = 0;  // Of the variance, spread evenly. Losing it does not count.
+};
+
+// Meets `precision`, unless the result would exceed `max_size_bytes`, which must be at least
+// get_direction_overhead_size.
 std::string encode_directions(const DirectionSource& source, DirectionShape shape, const ReflectorBasis& basis,
-                              double relative_distortion, std::size_t max_size_bytes);
+                              const DirectionPrecision& precision, std::size_t max_size_bytes);
 
 // Throws kInvalidArgument if the bytes are malformed.
 void decode_directions(ByteReader& reader, DirectionShape shape, const ReflectorBasis& basis,

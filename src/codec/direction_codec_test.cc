@@ -29,7 +29,7 @@ TEST(DirectionCodecTest, AnySizeLimitDownToTheOverheadIsMet) {
       for (const std::size_t bits_per_value : {0, 1}) {
         const std::size_t max_size =
             get_direction_overhead_size(shape) + shape.row_count * shape.dimension * bits_per_value / 8;
-        const std::string bytes = encode_directions(source, shape, basis, 0.01, max_size);
+        const std::string bytes = encode_directions(source, shape, basis, {.relative_distortion = 0.01}, max_size);
         EXPECT_LE(bytes.size(), max_size);
 
         Matrix decoded(shape.row_count, shape.dimension, NAN);

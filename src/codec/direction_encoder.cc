@@ -7,6 +7,7 @@
 #include "codec/direction_codec.h"
 #include "codec/direction_format.h"
 #include "codec/entropy_coder.h"
+#include "codec/lost_signal.h"
 #include "codec/trellis_quantizer.h"
 
 namespace coreset {
@@ -89,7 +90,7 @@ class DirectionEncoder {
       : source_(source), shape_(shape), basis_(basis) {}
 
   // Fits the classes, the penalties and the step on evenly spaced rows.
-  void calibrate_step(double relative_distortion) {
+  void calibrate_step(const DirectionPrecision& precision) {
     const std::size_t sample_size =
         std::min(shape_.row_count, std::clamp<std::size_t>(kCalibrationValueCount / shape_.dimension, 512, 4096));
     std::vector<Tile> tiles((sample_size + kTileRowCount - 1) / kTileRowCount, Tile(shape_.dimension));
@@ -101,14 +102,22 @@ class DirectionEncoder {
     });
     select_classes(tiles, sample_size);
 
-    const double isotropic_step = 1.9 * std::sqrt(relative_distortion);
+    const double isotropic_step = 1.9 * std::sqrt(precision.relative_distortion);
     const double min_step = std::sqrt(static_cast<double>(shape_.dimension)) / kMaxLevel;
     const double max_step = std::max(kMaxStepRatio * isotropic_step, min_step);
     step_ = std::max(isotropic_step, min_step);
+    std::vector<Symbols> symbols(tiles.size(), Symbols(shape_.dimension));
     const auto measure_statistics = [&] {
       return collect_statistics(tiles.size(), 2, [&](std::size_t tile, Worker& worker) {
-        worker.quantize_tile(tiles[tile], get_tile_size(tile), worker.symbols);
+        worker.quantize_tile(tiles[tile], get_tile_size(tile), symbols[tile]);
       });
+    };
+    // Returns the least ratio of a limit to its measured value.
+    const auto compute_headroom = [&](const Statistics& statistics) {
+      const double lost_share = sum_lost_signal(tiles, symbols, statistics, precision.noise_share) /
+                                static_cast<double>(sample_size * shape_.dimension);
+      return std::min(precision.relative_distortion / statistics.compute_distortion(),
+                      precision.max_lost_amplitude / std::sqrt(std::max(lost_share, 1e-12)));
     };
     // Distortion grows with about the first to second power of the step, so the exponent 5/8 converges for both.
     const auto extrapolate_step = [&](double ratio) {
@@ -117,14 +126,14 @@ class DirectionEncoder {
     for (int round = 0; round < kPenaltyRoundCount; ++round) {
       const Statistics statistics = measure_statistics();
       update_penalties(statistics);
-      step_ = extrapolate_step(relative_distortion / statistics.compute_distortion());
+      step_ = extrapolate_step(compute_headroom(statistics));
     }
 
     // On discrete data, distortion is not continuous in the step, so the search keeps a bracket of measured steps.
     double fine_step = 0;
     double coarse_step = 0;
     for (int round = 0; round < kMaxSearchRoundCount; ++round) {
-      const double ratio = relative_distortion / measure_statistics().compute_distortion();
+      const double ratio = compute_headroom(measure_statistics());
       if (ratio > 0.99 && (ratio < 1.01 || step_ == max_step)) return;
       (ratio > 1 ? fine_step : coarse_step) = step_;
       step_ = fine_step > 0 && coarse_step > 0 ? (fine_step + coarse_step) / 2 : extrapolate_step(ratio);
@@ -174,7 +183,6 @@ class DirectionEncoder {
         : encoder(owner),
           quantizer(owner.shape_.dimension),
           tile(owner.shape_.dimension),
-          symbols(owner.shape_.dimension),
           sums(owner.shape_.dimension, LaneMoments{}),
           histograms(2 * owner.penalties_.size()) {}
 
@@ -207,7 +215,6 @@ class DirectionEncoder {
     const DirectionEncoder& encoder;
     TrellisQuantizer quantizer;
     Tile tile;
-    Symbols symbols;
     Buffer<LaneMoments> sums;
     std::vector<TokenHistogram> histograms;
   };
@@ -227,6 +234,20 @@ class DirectionEncoder {
     });
     for (const Statistics& block : std::span(blocks).subspan(1)) blocks[0].add_statistics(block);
     return std::move(blocks[0]);
+  }
+
+  [[nodiscard]] double sum_lost_signal(std::span<const Tile> tiles, std::span<const Symbols> symbols,
+                                       const Statistics& statistics, double noise_share) const {
+    std::vector<float> gains;
+    for (const Moments& moments : statistics.moments) gains.push_back(static_cast<float>(moments.compute_gain()));
+    const QuantizedCoordinates coordinates{.classes = classes_,
+                                           .gains = gains,
+                                           .mean_slope = static_cast<float>(1 - statistics.compute_distortion() / 2),
+                                           .noise_variance = static_cast<float>(noise_share)};
+    double sum = 0;
+    for (std::size_t tile = 0; tile < tiles.size(); ++tile)
+      sum += estimate_lost_signal(tiles[tile], symbols[tile], coordinates);
+    return sum;
   }
 
   // Orders the indexes by coordinate, then row, so that the decoder uses two tables at a time.
@@ -328,10 +349,10 @@ class DirectionEncoder {
 }  // namespace
 
 std::string encode_directions(const DirectionSource& source, DirectionShape shape, const ReflectorBasis& basis,
-                              double relative_distortion, std::size_t max_size_bytes) {
+                              const DirectionPrecision& precision, std::size_t max_size_bytes) {
   if (shape.row_count == 0) return {};
   DirectionEncoder encoder(source, shape, basis);
-  encoder.calibrate_step(relative_distortion);
+  encoder.calibrate_step(precision);
   std::string bytes = encoder.encode_message();
   for (double increase = 0.04; bytes.size() > max_size_bytes; increase *= 2) {
     if (increase > 1e6) {

@@ -237,7 +237,7 @@ ResidualCodec::ResidualCodec(std::string_view model, MatrixView anchors) : ancho
   check_finite(anchors, "anchors");
 }
 
-std::string ResidualCodec::encode_rows(const ResidualRows& rows) const {
+std::string ResidualCodec::encode_rows(const ResidualRows& rows, const SignalLimits& limits) const {
   const std::size_t row_count = rows.row_indexes.size();
   const std::size_t dimension = anchors_.dimension;
   check_argument(std::in_range<std::uint32_t>(row_count),
@@ -252,22 +252,27 @@ std::string ResidualCodec::encode_rows(const ResidualRows& rows) const {
   }
 
   RowAttributes attributes;
+  double noise_share_sum = 0;
   for (std::size_t position = 0; position < row_count; ++position) {
     const std::size_t row = rows.row_indexes[position];
     const double noise_cost = rows.noise_costs.empty() ? 0 : std::max(0.0F, rows.noise_costs[row]);
     attributes.anchor_indexes.push_back(rows.anchor_indexes[row]);
     attributes.weights.push_back(rows.weights[row]);
     attributes.squared_norms.push_back(std::max(squared_norms[position] - noise_cost, 0.0));
+    if (squared_norms[position] > noise_cost) noise_share_sum += noise_cost / squared_norms[position];
   }
   append_attributes(attributes, bytes);
   const std::vector<std::size_t> positions = list_nonzero_positions(attributes.squared_norms);
-  const std::size_t max_size =
-      get_max_residual_size(row_count, dimension, anchors_.row_count, model_->relative_distortion);
+  const DirectionPrecision precision{.relative_distortion = model_->relative_distortion,
+                                     .max_lost_amplitude = limits.max_lost_amplitude,
+                                     .noise_share = noise_share_sum / static_cast<double>(positions.size() + 1)};
+  const std::size_t max_size = get_max_residual_size(row_count, dimension, anchors_.row_count,
+                                                     std::min(model_->relative_distortion, limits.size_distortion));
   bytes += encode_directions(
       [&](std::size_t index, std::span<float> output) {
         residuals.read_direction(positions[index], squared_norms[positions[index]], output);
       },
-      {positions.size(), dimension}, model_->basis, model_->relative_distortion, max_size - bytes.size());
+      {positions.size(), dimension}, model_->basis, precision, max_size - bytes.size());
   bytes.resize(std::max(bytes.size(), sizeof(std::uint32_t) + get_min_size(row_count, dimension)));
   return bytes;
 }

@@ -35,6 +35,13 @@ struct ResidualOptions {
 // evenly spaced. Any model encodes any rows. Parallel.
 std::string train_residual_model(const ResidualRows& sample, MatrixView anchors, const ResidualOptions& options);
 
+// Rows that would lose weak structure at the model's distortion get a finer step.
+struct SignalLimits {
+  double max_lost_amplitude = 1;  // See DirectionPrecision.
+  // The message may grow to get_max_residual_size at this distortion, if that is lower than the model's.
+  double size_distortion = 1;
+};
+
 struct DecodedRows {
   Matrix points;
   std::vector<double> weights;
@@ -53,7 +60,7 @@ class ResidualCodec {
 
   // Keeps the order of row_indexes. Ascending anchor indexes are the cheapest. A row equal to its anchor decodes
   // exactly.
-  [[nodiscard]] std::string encode_rows(const ResidualRows& rows) const;
+  [[nodiscard]] std::string encode_rows(const ResidualRows& rows, const SignalLimits& limits = {}) const;
 
   // Returns finite rows and positive weights, or throws kInvalidArgument.
   [[nodiscard]] DecodedRows decode_rows(std::string_view bytes) const;

@@ -260,5 +260,24 @@ TEST(ResidualCodecTest, InvalidRowsAreRefused) {
   EXPECT_THROW(run_round_trip(valid, 0.9), Error);
 }
 
+TEST(ResidualCodecTest, SignalLimitKeepsAWeakOneHotField) {
+  constexpr std::size_t kFieldSize = 64;
+  Input input(RowKind::kGaussian, 4000, 2 * kFieldSize);
+  for (const std::size_t row : input.row_indexes) {
+    std::ranges::fill(input.points.get_row(row).first(kFieldSize), 0.0F);
+    input.points.get_row(row)[row % kFieldSize] = 1;
+  }
+  const ResidualCodec codec(train_residual_model(input.get_rows(), input.anchors, {0.1, false, 1'000'000}),
+                            input.anchors);
+  const auto measure_lost_amplitude = [&](const SignalLimits& limits) {
+    const DecodedRows rows = codec.decode_rows(codec.encode_rows(input.get_rows(), limits));
+    double loss = 0;
+    for (const std::size_t row : input.row_indexes) loss += 1 - rows.points.get_row(row)[row % kFieldSize];
+    return loss / static_cast<double>(input.row_indexes.size()) / std::sqrt(kFieldSize + 1.0);
+  };
+  EXPECT_GT(measure_lost_amplitude({}), 0.08);
+  EXPECT_LT(measure_lost_amplitude({.max_lost_amplitude = 0.03, .size_distortion = 0.01}), 0.035);
+}
+
 }  // namespace
 }  // namespace coreset

@@ -84,6 +84,8 @@ proto::CoresetPart RegionSummary::encode_part(int part_index) {
   const Sample& sample = get_sample();
   proto::CoresetPart part;
   if (part_index == 0) part.mutable_residual_models()->Assign(sample.models.begin(), sample.models.end());
+  const SignalLimits limits{.max_lost_amplitude = plan_.max_lost_amplitude,
+                            .size_distortion = plan_.tier_distortions[kDensestCellTier]};
   std::vector<proto::ResidualBlock> blocks(2 * kTierCount);
   run_parallel(blocks.size(), [&](std::size_t index) {
     const std::size_t tier = index % kTierCount;
@@ -93,7 +95,7 @@ proto::CoresetPart RegionSummary::encode_part(int part_index) {
     if (rows.empty()) return;
     blocks[index].set_tier(tier);
     blocks[index].set_is_priority(is_priority);
-    blocks[index].set_rows(sample.codecs[tier]->encode_rows(view_rows(sample, rows)));
+    blocks[index].set_rows(sample.codecs[tier]->encode_rows(view_rows(sample, rows), limits));
   });
   for (proto::ResidualBlock& block : blocks) {
     if (!block.rows().empty()) *part.add_blocks() = std::move(block);
