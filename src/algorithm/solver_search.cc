@@ -49,8 +49,10 @@ class LocalSearch {
     centers_ = std::move(centers);
     const std::size_t k = centers_.get_row_count();
     moments_ = {.weights = std::vector<double>(k), .means = centers_, .costs = std::vector<double>(k)};
-    run_iterations(1);
-    run_annealing(schedule);
+    const Assignment& assignment = tracker_.update(centers_);
+    move_centers(assignment);
+    if (schedule.annealing_iteration_count > 0) run_annealing(schedule, assignment);
+    has_converged_ = false;
     run_rounds(schedule);
     run_iterations(schedule.final_iteration_count);
     return std::move(best_);
@@ -89,20 +91,22 @@ class LocalSearch {
       move_centers(tracker_.update(centers_));
   }
 
-  void run_annealing(const SearchSchedule& schedule) {
+  void run_annealing(const SearchSchedule& schedule, Assignment assignment) {
     for (std::size_t iteration = 0; iteration < schedule.annealing_iteration_count; ++iteration) {
       const double progress = static_cast<double>(iteration) / static_cast<double>(schedule.annealing_iteration_count);
-      move_centers(assign_with_repulsion(schedule.initial_repulsion + (1 - schedule.initial_repulsion) * progress));
+      reassign_with_repulsion(schedule.initial_repulsion + (1 - schedule.initial_repulsion) * progress, assignment);
+      move_centers(assignment);
     }
-    has_converged_ = false;
   }
 
   // Moves a row that would stay in its cluster to its second center, if that is nearer after the repulsion.
-  Assignment assign_with_repulsion(double repulsion) {
-    Assignment assignment = tracker_.update(centers_);
-    run_parallel(centers_.get_row_count(), [&](std::size_t cluster) {
-      for (const std::size_t row : clusters_->get_items(cluster)) {
-        if (assignment.labels[row] != cluster) continue;
+  void reassign_with_repulsion(double repulsion, Assignment& assignment) {
+    const Assignment& nearest = tracker_.update(centers_);
+    run_parallel_blocks(points_.row_count, 1024, [&](std::size_t begin, std::size_t end) {
+      for (std::size_t row = begin; row < end; ++row) {
+        const std::uint32_t cluster = std::exchange(assignment.labels[row], nearest.labels[row]);
+        assignment.costs[row] = nearest.costs[row];
+        if (nearest.labels[row] != cluster) continue;
         const double share = std::min(weights_[row] / moments_.weights[cluster], kMaxRepelledShare);
         const std::uint32_t second_center = tracker_.get_second_center(row);
         const float second_cost = compute_squared_distance(points_.get_row(row), centers_.get_row(second_center));
@@ -112,7 +116,6 @@ class LocalSearch {
         }
       }
     });
-    return assignment;
   }
 
   void move_centers(const Assignment& assignment) {
