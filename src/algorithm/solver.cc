@@ -61,6 +61,11 @@ constexpr float kBoundaryCostRatio = 1.5F;
 constexpr double kMaxSeparatedBoundaryShare = 0.7;
 // With more centers the solver is much of a job's time, and Lloyd's iteration on all rows misses the same optima.
 constexpr std::size_t kMaxAnnealedK = 2048;
+// Annealing gains little if a row barely attracts its center. It runs within either of these limits.
+constexpr std::size_t kMaxAnnealedRowsPerCenter = 1000;
+constexpr std::size_t kMaxAnnealedRowCount = 65536;
+// Beyond them, grown centers are improved only if one iteration brings their cost below this multiple of the best.
+constexpr double kMaxGrownCostRatio = 1.001;
 
 // Small problems are solved several times, up to about 0.2 s of CPU time.
 constexpr std::size_t kRestartWork = 2'500'000;
@@ -176,16 +181,25 @@ bool has_separated_clusters(MatrixView points, std::span<const double> weights, 
          kMaxSeparatedBoundaryShare * std::inner_product(weights.begin(), weights.end(), costs.begin(), 0.0);
 }
 
-// Where clusters are unseparated, also tries grown centers and anneals the better solution. That triples the time.
+// Where clusters are unseparated, also tries grown centers and anneals the better solution. That triples the time, so a
+// large problem is not annealed, and usually gets only one more iteration on all rows.
 Solution escape_local_optimum(MatrixView points, std::span<const double> weights, Solution best, RandomStream random) {
   const std::size_t k = best.clusters.means.get_row_count();
-  if (best.cost == 0 || k > kMaxAnnealedK || has_separated_clusters(points, weights, best.clusters.means)) return best;
+  if (best.cost == 0 || k > kMaxAnnealedK) return best;
   const auto try_centers = [&](Matrix centers, const SearchSchedule& schedule) {
     Solution solution = improve_centers(points, weights, std::move(centers), schedule, random);
     if (solution.cost < best.cost) best = std::move(solution);
   };
-  try_centers(grow_centers(points, weights, k, random), kGrownSchedule);
-  try_centers(best.clusters.means, kAnnealingSchedule);
+  if (points.row_count <= std::max(kMaxAnnealedRowCount, kMaxAnnealedRowsPerCenter * k)) {
+    if (has_separated_clusters(points, weights, best.clusters.means)) return best;
+    try_centers(grow_centers(points, weights, k, random), kGrownSchedule);
+    try_centers(best.clusters.means, kAnnealingSchedule);
+    return best;
+  }
+  const WeightedPoints sample = draw_subsample(points, weights, kMaxAnnealedRowCount, random);
+  if (has_separated_clusters(sample.points, sample.weights, best.clusters.means)) return best;
+  Solution grown = improve_centers(points, weights, grow_centers(points, weights, k, random), {}, random);
+  if (grown.cost < kMaxGrownCostRatio * best.cost) try_centers(std::move(grown.clusters.means), kGrownSchedule);
   return best;
 }
 

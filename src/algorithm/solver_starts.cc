@@ -60,21 +60,26 @@ Matrix search_summary(MatrixView points, std::span<const double> weights, std::s
   return std::move(std::ranges::min_element(starts, {}, &Solution::cost)->clusters.means);
 }
 
-Matrix grow_centers(MatrixView points, std::span<const double> weights, std::size_t k, RandomStream& random) {
+WeightedPoints draw_subsample(MatrixView points, std::span<const double> weights, std::size_t max_row_count,
+                              RandomStream& random) {
   std::vector<std::size_t> rows(points.row_count);
   std::ranges::iota(rows, 0);
   random.shuffle(std::span(rows));
-  rows.resize(std::min(rows.size(), kGrowthRowsPerCenter * k));
+  rows.resize(std::min(rows.size(), max_row_count));
   WeightedPoints sample{.points = gather_rows(points, rows)};
   for (const std::size_t row : rows) sample.weights.push_back(weights[row]);
+  return sample;
+}
 
+Matrix grow_centers(MatrixView points, std::span<const double> weights, std::size_t k, RandomStream& random) {
+  const WeightedPoints sample = draw_subsample(points, weights, kGrowthRowsPerCenter * k, random);
   const MatrixView first_row = sample.points.get_view().slice_rows(0, 1);
   ClusterMoments clusters =
       compute_cluster_moments(sample.points, sample.weights, find_nearest_centers(sample.points, first_row), first_row);
   while (clusters.costs.size() < k) {
     const std::size_t cluster_count = clusters.costs.size();
     const std::size_t split_count = std::clamp<std::size_t>(cluster_count / kGrowthDivisor, 1, k - cluster_count);
-    const std::size_t row_count = std::min(rows.size(), kGrowthRowsPerCenter * (cluster_count + split_count));
+    const std::size_t row_count = std::min(sample.weights.size(), kGrowthRowsPerCenter * (cluster_count + split_count));
     clusters =
         improve_centers(sample.points.get_view().slice_rows(0, row_count), std::span(sample.weights).first(row_count),
                         split_clusters(clusters, split_count, sample.points, random), kGrowthSchedule, random)

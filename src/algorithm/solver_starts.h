@@ -8,7 +8,7 @@
 #include "base/matrix.h"
 #include "base/random.h"
 
-// Initial centers for optima that a local search from k-means++ seeds misses. Both functions run on the compute
+// Initial centers for optima that a local search from k-means++ seeds misses. The searches run on the compute
 // threads.
 namespace coreset {
 
@@ -23,6 +23,10 @@ using SolveFunction = std::function<Solution(MatrixView points, std::span<const 
 // those means keep each cluster's weight exactly, so they rank nearly equal optima correctly.
 Matrix search_summary(MatrixView points, std::span<const double> weights, std::size_t start_count,
                       const SolveFunction& solve, RandomStream& random);
+
+// Returns at most `max_row_count` uniformly drawn rows in random order, with their weights unchanged.
+WeightedPoints draw_subsample(MatrixView points, std::span<const double> weights, std::size_t max_row_count,
+                              RandomStream& random);
 
 // Grows one center to `k`, by splitting the most expensive clusters and iterating after each step. On rows that are
 // sums of independent factors, such as one-hot fields, the best clusters form a hierarchy. Lloyd's iteration finds each

@@ -149,21 +149,23 @@ TEST(SolverTest, EverySeparatedClusterGetsACenterAtBothEfforts) {
 TEST(SolverTest, OneHotFieldsGetTheCostOfTheGridOnTwoFields) {
   constexpr std::size_t kFieldCount = 8;
   constexpr std::size_t kCategoryCount = 7;
-  constexpr std::size_t kRowCount = 12000;
-  const auto make_one_hot_points = [&](RandomStream random) {
-    Matrix points(kRowCount, kFieldCount * kCategoryCount, 0);
-    for (std::size_t row = 0; row < kRowCount; ++row) {
+  const auto make_one_hot_points = [&](std::size_t row_count, RandomStream random) {
+    Matrix points(row_count, kFieldCount * kCategoryCount, 0);
+    for (std::size_t row = 0; row < row_count; ++row) {
       for (std::size_t field = 0; field < kFieldCount; ++field)
         points.get_row(row)[field * kCategoryCount + random.draw_index(kCategoryCount)] = 1;
     }
     return points;
   };
-  const std::vector<double> weights(kRowCount, 1.0 / kRowCount);
   const double grid_cost = (kFieldCount - 2) * (1 - 1.0 / kCategoryCount);
-  for (std::uint64_t seed = 0; seed < 3; ++seed) {
-    const Matrix centers =
-        solve_kmeans(make_one_hot_points({seed, 0}), weights, {.k = kCategoryCount * kCategoryCount, .seed = seed});
-    EXPECT_LE(compute_cost(make_one_hot_points({seed, 1}), weights, centers), 1.01 * grid_cost);
+  // The solver does not anneal the larger problem.
+  for (const std::size_t row_count : {12000, 70000}) {
+    const std::vector<double> weights(row_count, 1.0 / static_cast<double>(row_count));
+    for (std::uint64_t seed = 0; seed < 3; ++seed) {
+      const Matrix centers = solve_kmeans(make_one_hot_points(row_count, {seed, 0}), weights,
+                                          {.k = kCategoryCount * kCategoryCount, .seed = seed});
+      EXPECT_LE(compute_cost(make_one_hot_points(row_count, {seed, 1}), weights, centers), 1.01 * grid_cost);
+    }
   }
 }
 
