@@ -182,7 +182,8 @@ ReservoirAssembly assemble_reservoir(const JobPlan& plan, std::span<const SitePa
         std::memcpy(point.data(), entry.payload, payload_size);
         noise_cost = 0;
       } else if (entry.payload != nullptr && reservoir.scores[row] < kHeavyRowScore) {
-        noise_cost = codec.decode_row({entry.payload, payload_size}, entry.hash, reference, prepared, point);
+        const std::uint32_t dither_key = entry.hash ^ sites[entry.site].front().dither_salt();
+        noise_cost = codec.decode_row({entry.payload, payload_size}, dither_key, reference, prepared, point);
       }
       reservoir.noise_costs[row] = noise_cost.value_or(0);
       if (!noise_cost) missing_sources[row] = &entry;

@@ -238,8 +238,8 @@ class DirectionEncoder {
 
   [[nodiscard]] double sum_lost_signal(std::span<const Tile> tiles, std::span<const Symbols> symbols,
                                        const Statistics& statistics, double noise_share) const {
-    std::vector<float> gains;
-    for (const Moments& moments : statistics.moments) gains.push_back(static_cast<float>(moments.compute_gain()));
+    std::vector<float> gains(shape_.dimension);
+    std::ranges::transform(statistics.moments, gains.begin(), &Moments::compute_gain);
     const QuantizedCoordinates coordinates{.classes = classes_,
                                            .gains = gains,
                                            .mean_slope = static_cast<float>(1 - statistics.compute_distortion() / 2),

@@ -152,6 +152,7 @@ double SiteJob::estimate_unresolved_cost(std::span<const SampledRow> sample, Mat
 
 proto::SampledRows SiteJob::encode_page(std::span<const SampledRow> page) const {
   proto::SampledRows reply;
+  reply.set_dither_salt(static_cast<std::uint32_t>(site_key_));
   std::vector<std::uint32_t> hashes(page.size());
   std::vector<Bfloat16> probabilities(page.size());
   std::vector<std::string> payloads((page.size() + kReadBlockRowCount - 1) / kReadBlockRowCount);
@@ -185,7 +186,7 @@ proto::SampledRows SiteJob::encode_page(std::span<const SampledRow> page) const 
         continue;
       }
       payload.resize(payload.size() + encoded_size);
-      codec.encode_row(row, reference_cost, hashes[index], std::span(payload).last(encoded_size));
+      codec.encode_row(row, reference_cost, hashes[index] ^ reply.dither_salt(), std::span(payload).last(encoded_size));
     }
   });
 
