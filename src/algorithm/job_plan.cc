@@ -12,7 +12,7 @@ namespace coreset {
 namespace {
 
 // Rows per center, times ε². docs/accuracy.md has the measurements behind them.
-constexpr double kReservoirRowFactor = 3.2;
+constexpr double kReservoirRowFactor = 2.9;
 constexpr double kCoresetRowFactor = 2.6;
 constexpr double kMinReservoirRowsPerCenter = 870;
 constexpr double kMinCoresetRowsPerCenter = 96;
@@ -60,6 +60,9 @@ constexpr double kCoresetTieShare = 0.66;
 // The reservoir's distortion at the fewest bits, times its exposure. More centers raise the exposure, but their seeds
 // lower the sketch costs that set the step by as much.
 constexpr double kReservoirExposedDistortion = 0.066;
+// The least ε for the fewest bits. Their distortion reaches 4% of a cell's cost if the seeds miss structure that the
+// anchors find, and centers that fit the cell's remaining structure err by as much.
+constexpr double kCoarseReservoirEpsilon = 0.1;
 constexpr double kLostAmplitudeShare = 0.6;  // Of ε.
 // Tier distortions over ε, unless ties need finer ones.
 constexpr std::array<double, kTierCount> kTierFactors{0, 1.0 / 32, 0.1, 0.25, 0.37, 0.55, 0.85, 1.3, 1.9, 2.8};
@@ -78,10 +81,11 @@ double compute_tie_distortion(const JobPlan& plan, double share, double exposure
 
 int choose_reservoir_bit_count(const JobPlan& plan) {
   int bit_count = ModuloCodec::kMinBitCount;
-  double limit = compute_tie_distortion(plan, kReservoirTieShare, 1);
-  while (limit < kReservoirExposedDistortion && bit_count < ModuloCodec::kMaxBitCount) {
+  double headroom = std::min(compute_tie_distortion(plan, kReservoirTieShare, 1) / kReservoirExposedDistortion,
+                             plan.epsilon / kCoarseReservoirEpsilon);
+  while (headroom < 1 && bit_count < ModuloCodec::kMaxBitCount) {
     ++bit_count;
-    limit *= 4;
+    headroom *= 4;
   }
   return bit_count;
 }
