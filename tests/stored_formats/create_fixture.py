@@ -54,6 +54,9 @@ def populate_cluster(cluster):
         assign_job_id = record_job(f"assign-{dataset}", client.assign_labels, job_id)
         expected["labels"][assign_job_id] = read_labels(cluster, assign_job_id, site, ".")
     record_job("standardized", client.submit_job, 3, dataset="strings", standardize=True)
+    np.save("times.npy", np.float32(1.7e9 + 128 * np.arange(12)))
+    run_command("ingest", "times.npy", site=site, config=cluster.config_path, dataset="times")
+    record_job("float64-centers", client.submit_job, 3, dataset="times")
     expected["versions"] = {dataset: client.list_versions(dataset) for dataset in expected["rows"]}
 
     # Only the results of this dataset are kept, since its rows take 15 MB.
