@@ -207,6 +207,18 @@ class Adversary:
                     candidates.append(self.evaluate_centers(np.concatenate([means[0] + offsets, means[1:]])))
         return max(candidates, key=lambda candidate: abs(candidate.error))
 
+    def find_residual_centers(self, step_count: int) -> Candidate:
+        """Ascends by `step_count` short steps from centers that fit the rows' offsets from the job's centers.
+
+        Their clusters are unrelated to the job's, so calibration corrects neither sampling nor quantization errors.
+        """
+        rows = self._points[self._random.integers(len(self._points), size=max(COVARIANCE_ROW_COUNT, 20 * self._k))]
+        residuals = rows - self._output.centers[assign_rows(rows, self._output.centers)[0]].astype(np.float64)
+        scale = np.abs(residuals).max() or 1.0  # Keeps them within the range of float32.
+        offsets = scale * fit_centers(residuals / scale, None, self._k, self._random)
+        mean = rows.mean(axis=0, dtype=np.float64)
+        return self.anneal(mean + 1.5 * offsets, 1, step_count, step_scale=0.3)
+
     def _draw_directions(self, centers: FloatArray) -> FloatArray:
         """Returns a random vector per center, with a mean squared norm of 1."""
         return self._random.normal(0, centers.shape[1] ** -0.5, centers.shape)

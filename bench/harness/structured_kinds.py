@@ -92,6 +92,22 @@ def generate_token_sums(tokens_per_center: int, term_count: int, shape: Shape, r
     return split_unevenly(reduce(np.add, terms), shape.k)
 
 
+def generate_two_fields(shape: Shape, random: Random) -> Dataset:
+    """Each row adds one vector from each of two sets of k. Solutions fit the first set, whose norms are 10% larger."""
+    points = 0.05 * _draw_normal(random, shape.row_count, shape.dimension)
+    for scale in (1, 0.9):
+        points += (scale * _draw_normal(random, shape.k, shape.dimension))[random.integers(shape.k, size=len(points))]
+    return split_unevenly(points, shape.k)
+
+
+def generate_duplicates_in_regions(shape: Shape, random: Random) -> Dataset:
+    """k separated clusters of six distinct rows, which all occur in each of 16 regions."""
+    rows = np.repeat(5 * _draw_normal(random, shape.k, shape.dimension), 6, axis=0)
+    rows += _draw_normal(random, len(rows), shape.dimension)
+    site_sizes = [[size] for size in divide_rows(shape.row_count, np.ones(16))]
+    return Dataset(rows[random.integers(len(rows), size=shape.row_count)], site_sizes, shape.k)
+
+
 def generate_sphere(rank: int, shape: Shape, random: Random) -> Dataset:
     """Uniform on the unit sphere of a subspace. All rows cost about the same, so sampling by cost gains nothing."""
     points = _draw_low_rank(rank, shape, random)
@@ -149,6 +165,8 @@ STRUCTURED_KINDS: dict[str, Callable[[Shape, Random], Dataset]] = {
         f"sums_of_{terms}_in_{count}k": partial(generate_token_sums, count, terms)
         for count, terms in ((3, 3), (10, 4), (10, 8))
     },
+    "two_fields": generate_two_fields,
+    "duplicates_in_16_regions": generate_duplicates_in_regions,
     **{f"sphere_{rank}": partial(generate_sphere, rank) for rank in (4, 8, 16)},
     **{f"rank_{rank}_one_region": partial(generate_one_cluster, rank, [1]) for rank in (8, 32)},
     "rank_32_dominant_region": partial(generate_one_cluster, 32, [4, 90, 3, 3]),
