@@ -11,7 +11,7 @@ from harness.datasets import Shape, split_unevenly
 from harness.evaluation import MAX_COST_RATIO, check_output, evaluate_output
 from harness.oracle import compute_cost
 from harness.product import DEFAULT_EPSILON, run_command
-from test_analytics import check_labels, export_labels, fetch_job, submit_job, write_sites
+from test_analytics import check_labels, export_labels, fetch_job, normalize, submit_job, write_sites
 from test_job_commands import cluster  # noqa: F401 (a fixture)
 
 CLUSTER_SHAPE = Shape(100_000, 24, 24)
@@ -64,6 +64,18 @@ def test_floor_holds(run_dataset, kind, shape):
     evaluation = evaluate_output(dataset.points, output, shape.k, 0, 0)
     assert check_output(output, shape.row_count, shape.k) + evaluation.list_violations(DEFAULT_EPSILON) == []
     assert output.report["estimated_cost"] == pytest.approx(evaluation.cost, rel=0.02)
+
+
+def test_cosine_centers_match_the_float64_baseline(run_dataset):
+    shape, random = Shape(100_000, 40, 24), np.random.default_rng(0)
+    rows = make_low_rank_rows(shape, [1e7])
+    unit_rows = normalize(rows).astype(np.float32)
+
+    centers = run_dataset(split_unevenly(rows, shape.k), metric="cosine").centers
+
+    np.testing.assert_allclose(np.linalg.norm(centers, axis=1), 1, rtol=1e-12)
+    baseline_cost = compute_cost(unit_rows, normalize(fit_centers(unit_rows, None, shape.k, random)))
+    assert compute_cost(unit_rows, centers) <= MAX_COST_RATIO * baseline_cost
 
 
 @pytest.mark.parametrize("seed", [6, 10, 14, 19])

@@ -49,10 +49,23 @@ void estimate_clusters(const WeightedPoints& coreset, Float64MatrixView centers,
   result.set_estimated_cost(std::accumulate(moments.costs.begin(), moments.costs.end(), 0.0) * cost_factor);
 }
 
-Float64Matrix fit_cosine_centers(const WeightedPoints& coreset, Float64MatrixView initial_centers,
-                                 proto::JobResult& result) {
-  Float64Matrix centers = convert_matrix<double>(
-      fit_unit_centers(coreset.points, coreset.weights, convert_matrix<float>(initial_centers)).get_view());
+Float64Matrix normalize_centers(Float64MatrixView means) {
+  Float64Matrix centers(means);
+  for (std::size_t index = 0; index < means.row_count; ++index) {
+    const std::span<double> center = centers.get_row(index);
+    const double norm = std::sqrt(std::inner_product(center.begin(), center.end(), center.begin(), 0.0));
+    for (double& value : center) value /= norm > 0 ? norm : 1;
+  }
+  return centers;
+}
+
+Float64Matrix fit_cosine_centers(const WeightedPoints& coreset, Float64MatrixView means, proto::JobResult& result) {
+  // Clusters that need float64 are so narrow that their means already have almost unit length.
+  Float64Matrix centers =
+      is_float32(means)
+          ? convert_matrix<double>(
+                fit_unit_centers(coreset.points, coreset.weights, convert_matrix<float>(means)).get_view())
+          : normalize_centers(means);
   estimate_clusters(coreset, centers, 0.5, result);
   return centers;
 }
