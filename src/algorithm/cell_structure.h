@@ -23,6 +23,8 @@ struct CellStructure {
   double coincidence = 0;
   // From estimate_alignments. estimate_cell_structure leaves it unchanged.
   double alignment = 1;
+  // From estimate_residual_repetition, for the whole region. estimate_cell_structure leaves it unchanged.
+  double repetition = 0;
 };
 
 // Estimates the structure of points[rows], which a center set might give `center_count` centers. `costs` is indexed

@@ -10,6 +10,7 @@
 #include "algorithm/cluster_moments.h"
 #include "algorithm/random_step.h"
 #include "algorithm/refinement.h"
+#include "algorithm/residual_repetition.h"
 #include "algorithm/sensitivity.h"
 #include "algorithm/solver.h"
 #include "algorithm/tie_exposure.h"
@@ -184,6 +185,7 @@ CoresetSelection select_coreset(const JobPlan& plan, const Reservoir& reservoir,
   };
   ClusterRows groups = group_rows_by_label(assignment.labels, anchor_count);
   const std::vector<double> alignments = estimate_alignments(reservoir, groups, anchors, seed);
+  const double repetition = estimate_residual_repetition(reservoir.points, assignment.labels, anchors, plan.k);
   std::vector<double> mean_costs(anchor_count);
   std::ranges::transform(rates, mean_costs.begin(), &CellRate::mean_cost);
   const std::vector<double> exposures = estimate_tie_exposures(anchors, mean_costs, plan.k);
@@ -196,6 +198,7 @@ CoresetSelection select_coreset(const JobPlan& plan, const Reservoir& reservoir,
     CellStructure structure =
         estimate_cell_structure(reservoir.points, assignment.costs, rows, center_count, cell_random);
     structure.alignment = alignments[anchor];
+    structure.repetition = repetition;
     find_coincident_groups(reservoir.points, assignment.costs, rows, structure, cell_random, coincident_groups);
     const std::span<const float> anchor_row = anchors.get_row(anchor);
     const double variance = rates[anchor].mean_cost / static_cast<double>(plan.dimension);

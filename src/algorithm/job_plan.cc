@@ -14,7 +14,7 @@ namespace {
 // Rows per center, times ε². docs/accuracy.md has the measurements behind them.
 constexpr double kReservoirRowFactor = 2.9;
 constexpr double kCoresetRowFactor = 2.6;
-constexpr double kMinReservoirRowsPerCenter = 870;
+constexpr double kMinReservoirRowsPerCenter = 750;
 constexpr double kMinCoresetRowsPerCenter = 96;
 // In few dimensions, centers fitted to few rows are over 1% worse at any ε. Short rows are cheap, so they get more.
 constexpr double kMinCoresetValuesPerCenter = 12288;
@@ -52,6 +52,8 @@ constexpr double kAlignmentFactor = 1.35;
 constexpr double kMinAlignment = 0.025;
 // Two centers remove this share of the variance along an axis.
 constexpr double kAxisFactor = 0.64;
+// The repetition that the principal axes of separate clusters cause. kAxisFactor covers them.
+constexpr double kMinRepetition = 0.12;
 // Shares of ε for the error on tied centers: in all, from the reservoir's noise, and from the densest cell tier. The
 // squares of the last two add.
 constexpr double kTieShare = 0.76;
@@ -62,7 +64,7 @@ constexpr double kCoresetTieShare = 0.66;
 constexpr double kReservoirExposedDistortion = 0.066;
 // The least ε for the fewest bits. Their distortion reaches 4% of a cell's cost if the seeds miss structure that the
 // anchors find, and centers that fit the cell's remaining structure err by as much.
-constexpr double kCoarseReservoirEpsilon = 0.1;
+constexpr double kCoarseReservoirEpsilon = 0.2;
 constexpr double kLostAmplitudeShare = 0.6;  // Of ε.
 // Tier distortions over ε, unless ties need finer ones.
 constexpr std::array<double, kTierCount> kTierFactors{0, 1.0 / 32, 0.1, 0.25, 0.37, 0.55, 0.85, 1.3, 1.9, 2.8};
@@ -180,14 +182,16 @@ CellPrecision choose_cell_precision(const JobPlan& plan, const CellStructure& st
   const double shortness = kIsotropicDimension / static_cast<double>(plan.dimension);
   const double isotropic_concentration = std::min(1.0, shortness) / kIsotropicDimension;
   const double aligned_share = kAlignmentFactor * std::sqrt(std::max(0.0, structure.alignment - kMinAlignment));
+  const double repeated_share = (structure.repetition - kMinRepetition) / (1 - kMinRepetition);
   const double removable_share =
-      std::max({structure.subcluster_share, aligned_share, kAxisFactor * structure.axis_share,
+      std::max({structure.subcluster_share, aligned_share, kAxisFactor * structure.axis_share, repeated_share,
                 std::sqrt(std::max(structure.concentration - isotropic_concentration, 1e-6))});
   const double distortion = kDistortionFactor * plan.epsilon / (removable_share * std::sqrt(std::max(1.0, shortness)));
 
   const double root =
       std::max(std::sqrt(structure.concentration * kIsotropicDimension), std::min(shortness, kMaxShortnessRoot));
-  const double min_row_fraction = std::min(kMinRowFraction + aligned_share / 2, kAlignedRowFraction);
+  const double min_row_fraction =
+      std::clamp(repeated_share, std::min(kMinRowFraction + aligned_share / 2, kAlignedRowFraction), 1.0);
   return {.row_fraction = std::clamp(kRowFractionFactor * root, min_row_fraction, 1.0),
           .relative_distortion = std::max(plan.tier_distortions[kDensestCellTier], distortion)};
 }
