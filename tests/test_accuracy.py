@@ -135,6 +135,7 @@ def test_floor_holds_on_larger_data(assert_floor, kind, shape):
         ("distinct_rows_50k", Shape(60_000, 64, 24), 0.05, 100),
         ("sphere_8", Shape(200_000, 64, 24), 0.05, 60),
         ("cheap_regions", Shape(200_000, 64, 24), 0.05, 60),
+        ("duplicates_in_16_regions", Shape(60_000, 208, 24), 0.05, 30),
         mark_large("sums_of_8_in_10k", Shape(240_000, 256, 24), 0.05, ATTACK_STEP_COUNT),
         mark_large("rotated_one_hot_8_fields", Shape(240_000, 128, 24), 0.05, ATTACK_STEP_COUNT),
         mark_large("rank_32_one_region", Shape(1_000_000, 64, 100), 0.05, 100),
@@ -158,6 +159,7 @@ def test_floor_holds_with_structure_inside_clusters(assert_floor, kind, shape, e
         ("numbers_and_category", Shape(100_000, 200, 100), 0.05),
         ("mixed_record_types", Shape(100_000, 200, 101), 0.05),
         ("rank_32_one_region", Shape(300_000, 256, 20), 0.02),
+        ("two_fields", Shape(100_000, 256, 200), 0.1),
     ],
     ids=str,
 )
@@ -166,7 +168,11 @@ def test_centers_constructed_against_the_quantizer_stay_within_epsilon(run_datas
     output = run_dataset(dataset, seed=0, epsilon=epsilon)
     adversary = Adversary(dataset.points, output, output.centers.astype(np.float64), shape.k, np.random.default_rng(0))
 
-    candidates = [adversary.find_tied_centers(step_count=0), adversary.find_weak_axis_centers()]
+    candidates = [
+        adversary.find_tied_centers(step_count=0),
+        adversary.find_weak_axis_centers(),
+        adversary.find_residual_centers(step_count=10),
+    ]
 
     assert check_output(output, shape.row_count, shape.k) == []
     for candidate in candidates:
