@@ -4,6 +4,8 @@
 #include <cmath>
 #include <functional>
 #include <limits>
+#include <map>
+#include <ranges>
 #include <utility>
 
 #include "algorithm/cluster_groups.h"
@@ -33,19 +35,50 @@ Matrix gather_translated_rows(BasicMatrixView<const T> source, std::span<const s
   return rows;
 }
 
+std::size_t find_widest_column(MatrixView rows) {
+  std::vector<float> minima(rows.dimension, std::numeric_limits<float>::max());
+  std::vector<float> maxima(rows.dimension, std::numeric_limits<float>::lowest());
+  for (std::size_t row = 0; row < rows.row_count; ++row) {
+    std::ranges::transform(minima, rows.get_row(row), minima.begin(), std::ranges::min);
+    std::ranges::transform(maxima, rows.get_row(row), maxima.begin(), std::ranges::max);
+  }
+  std::ranges::transform(maxima, minima, maxima.begin(), std::minus());
+  return std::ranges::max_element(maxima) - maxima.begin();
+}
+
+// Orders indexes by the value of one column. Separate clusters each have a frame, and without this index every frame
+// would be compared with every center.
+class ColumnIndex {
+ public:
+  explicit ColumnIndex(MatrixView centers) : column_(find_widest_column(centers)) {}
+
+  void add_entry(std::span<const float> center, std::size_t index) { entries_.emplace(center[column_], index); }
+
+  // Includes every entry whose float32 distance from `center` is at most `radius`.
+  [[nodiscard]] auto list_near_entries(std::span<const float> center, double radius) const {
+    const double margin = kRadiusFactor * radius + kMinRadius;
+    return std::views::values(std::ranges::subrange(entries_.lower_bound(center[column_] - margin),
+                                                    entries_.upper_bound(center[column_] + margin)));
+  }
+
+ private:
+  std::size_t column_;
+  std::multimap<double, std::size_t> entries_;
+};
+
+// Returns, in ascending order, the centers that may be within a radius of a frame's origin.
+using CandidateFunction = std::function<std::vector<std::size_t>(double radius)>;
+
 // Searches for `rows` among the centers that the triangle inequality does not exclude.
 void search_frame(MatrixView points, std::span<const std::size_t> rows, Float64MatrixView centers,
-                  std::span<const float> origin, std::span<const double> min_distances, Assignment& assignment) {
+                  std::span<const float> origin, const CandidateFunction& list_candidates, Assignment& assignment) {
   const Matrix translated_rows = gather_translated_rows(points, rows, origin);
   double radius = 0;
   for (const std::size_t row : rows) {
     radius = std::max(radius, std::sqrt(double{compute_squared_distance(points.get_row(row), origin)}) +
                                   std::sqrt(double{assignment.costs[row]}));
   }
-  std::vector<std::size_t> candidates;
-  for (std::size_t center = 0; center < centers.row_count; ++center) {
-    if (min_distances[center] <= kRadiusFactor * radius + kMinRadius) candidates.push_back(center);
-  }
+  const std::vector<std::size_t> candidates = list_candidates(kRadiusFactor * radius + kMinRadius);
   const Assignment nearest = find_nearest_centers(translated_rows, gather_translated_rows(centers, candidates, origin));
   for (std::size_t index = 0; index < rows.size(); ++index) {
     const auto label = static_cast<std::uint32_t>(candidates[nearest.labels[index]]);
@@ -80,12 +113,23 @@ Matrix subtract_origins(Float64MatrixView centers, MatrixView origins) {
 
 Frames group_centers(MatrixView centers, std::span<const double> max_costs) {
   Frames frames;
+  ColumnIndex frame_index(centers);
   for (std::size_t center = 0; center < centers.row_count; ++center) {
-    const auto origin = std::ranges::find_if(frames.origin_indexes, [&](std::size_t index) {
-      return compute_squared_distance(centers.get_row(center), centers.get_row(index)) <= max_costs[center];
-    });
-    frames.frame_indexes.push_back(static_cast<std::uint32_t>(origin - frames.origin_indexes.begin()));
-    if (origin == frames.origin_indexes.end()) frames.origin_indexes.push_back(center);
+    const std::span<const float> values = centers.get_row(center);
+    const auto is_near = [&](std::size_t frame) {
+      return compute_squared_distance(values, centers.get_row(frames.origin_indexes[frame])) <= max_costs[center];
+    };
+    // A center without a limit takes the first frame, and need not list the others.
+    std::size_t first_frame = center > 0 && is_near(0) ? 0 : frames.origin_indexes.size();
+    if (first_frame > 0) {
+      for (const std::size_t frame : frame_index.list_near_entries(values, std::sqrt(max_costs[center]))) {
+        if (frame < first_frame && is_near(frame)) first_frame = frame;
+      }
+    }
+    frames.frame_indexes.push_back(static_cast<std::uint32_t>(first_frame));
+    if (first_frame < frames.origin_indexes.size()) continue;
+    frames.origin_indexes.push_back(center);
+    frame_index.add_entry(values, first_frame);
   }
   return frames;
 }
@@ -122,16 +166,24 @@ void correct_assignment(MatrixView points, Float64MatrixView centers, Assignment
                                      emit(frames.frame_indexes[assignment.labels[row]], row);
                                  }
                                });
+  const double max_rounding_error = kRadiusFactor * std::ranges::max(rounding_errors);
+  ColumnIndex center_index(rounded_centers);
+  for (std::size_t center = 0; center < centers.row_count; ++center)
+    center_index.add_entry(rounded_centers.get_row(center), center);
   run_parallel(frames.origin_indexes.size(), [&](std::size_t frame) {
     const std::span<const float> origin = rounded_centers.get_row(frames.origin_indexes[frame]);
-    std::vector<double> min_distances(centers.row_count);
-    for (std::size_t center = 0; center < centers.row_count; ++center) {
-      min_distances[center] = std::sqrt(double{compute_squared_distance(rounded_centers.get_row(center), origin)}) -
-                              kRadiusFactor * rounding_errors[center];
-    }
+    const auto list_candidates = [&](double radius) {
+      std::vector<std::size_t> candidates;
+      for (const std::size_t center : center_index.list_near_entries(origin, radius + max_rounding_error)) {
+        const double distance = std::sqrt(double{compute_squared_distance(rounded_centers.get_row(center), origin)});
+        if (distance - kRadiusFactor * rounding_errors[center] <= radius) candidates.push_back(center);
+      }
+      std::ranges::sort(candidates);
+      return candidates;
+    };
     const std::span<const std::size_t> rows = frame_rows.get_items(frame);
     run_parallel_blocks(rows.size(), kBlockRowCount, [&](std::size_t begin, std::size_t end) {
-      search_frame(points, rows.subspan(begin, end - begin), centers, origin, min_distances, assignment);
+      search_frame(points, rows.subspan(begin, end - begin), centers, origin, list_candidates, assignment);
     });
   });
 }

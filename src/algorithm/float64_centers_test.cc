@@ -8,6 +8,7 @@
 
 #include "algorithm/float64_solver.h"
 #include "base/matrix_operations.h"
+#include "kernels/distance.h"
 #include "kernels/nearest_test_data.h"
 
 namespace coreset {
@@ -24,23 +25,62 @@ Float64Matrix make_offset_rows(std::size_t row_count, std::size_t dimension, dou
   return rows;
 }
 
+void expect_nearest_centers(MatrixView points, Float64MatrixView centers) {
+  const Assignment assignment = find_nearest_centers(points, centers);
+
+  for (std::size_t row = 0; row < points.row_count; ++row) {
+    double expected_cost = std::numeric_limits<double>::infinity();
+    for (std::size_t center = 0; center < centers.row_count; ++center)
+      expected_cost = std::min(expected_cost, compute_float64_cost(points.get_row(row), centers.get_row(center)));
+    const double cost = compute_float64_cost(points.get_row(row), centers.get_row(assignment.labels[row]));
+    ASSERT_LE(cost, expected_cost * (1 + 1e-5));
+    ASSERT_EQ(assignment.costs[row], static_cast<float>(cost));
+  }
+}
+
+// Returns rows in 500 groups that are 4 float32 values wide and about 1,000 apart.
+Float64Matrix make_grouped_rows(std::size_t row_count, std::size_t dimension, std::uint64_t seed) {
+  RandomStream random{seed};
+  Float64Matrix rows(row_count, dimension);
+  for (std::size_t row = 0; row < row_count; ++row) {
+    RandomStream group_random{row % 500, dimension};
+    for (double& value : rows.get_row(row)) value = 1e7 + 5e5 * group_random.draw_uniform() + 4 * random.draw_uniform();
+  }
+  return rows;
+}
+
 TEST(Float64CentersTest, NearestCentersMatchAnExhaustiveSearch) {
   for (const std::size_t dimension : {1, 3, 40}) {
     for (const double width : {4.0, 500.0}) {
-      const Matrix points = convert_matrix<float>(make_offset_rows(3000, dimension, width, 1).get_view());
-      const Float64Matrix centers = make_offset_rows(300, dimension, width, 2);
-
-      const Assignment assignment = find_nearest_centers(points, centers);
-
-      for (std::size_t row = 0; row < points.get_row_count(); ++row) {
-        double expected_cost = std::numeric_limits<double>::infinity();
-        for (std::size_t center = 0; center < centers.get_row_count(); ++center)
-          expected_cost = std::min(expected_cost, compute_float64_cost(points.get_row(row), centers.get_row(center)));
-        const double cost = compute_float64_cost(points.get_row(row), centers.get_row(assignment.labels[row]));
-        ASSERT_LE(cost, expected_cost * (1 + 1e-5)) << "dimension=" << dimension << ", width=" << width;
-        ASSERT_EQ(assignment.costs[row], static_cast<float>(cost));
-      }
+      SCOPED_TRACE(testing::Message() << "dimension=" << dimension << ", width=" << width);
+      expect_nearest_centers(convert_matrix<float>(make_offset_rows(3000, dimension, width, 1).get_view()),
+                             make_offset_rows(300, dimension, width, 2));
     }
+  }
+}
+
+TEST(Float64CentersTest, NearestCentersInManyFramesMatchAnExhaustiveSearch) {
+  for (const std::size_t dimension : {1, 3}) {
+    SCOPED_TRACE(testing::Message() << "dimension=" << dimension);
+    expect_nearest_centers(convert_matrix<float>(make_grouped_rows(5000, dimension, 1).get_view()),
+                           make_grouped_rows(2000, dimension, 2));
+  }
+}
+
+TEST(Float64CentersTest, EachCenterJoinsTheFirstFrameWithinItsLimit) {
+  const Matrix centers = convert_matrix<float>(make_grouped_rows(2000, 2, 1).get_view());
+  constexpr std::array kMaxCosts = {0.0, 4.0, 1e9, std::numeric_limits<double>::infinity(), 1e8, 100.0, 1.0};
+  std::vector<double> max_costs(centers.get_row_count());
+  for (std::size_t center = 0; center < centers.get_row_count(); ++center)
+    max_costs[center] = kMaxCosts[center % kMaxCosts.size()];
+
+  const Frames frames = group_centers(centers, max_costs);
+
+  for (std::size_t center = 0; center < centers.get_row_count(); ++center) {
+    const auto expected_origin = std::ranges::find_if(frames.origin_indexes, [&](std::size_t origin) {
+      return compute_squared_distance(centers.get_row(center), centers.get_row(origin)) <= max_costs[center];
+    });
+    ASSERT_EQ(frames.frame_indexes[center], expected_origin - frames.origin_indexes.begin()) << "center=" << center;
   }
 }
 
