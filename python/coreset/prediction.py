@@ -51,9 +51,7 @@ class Predictor:
 
     def compute_costs(self, rows: NDArray[Any]) -> Float64Array:
         def compute_batch(batch: NDArray[Any]) -> Float64Array:
-            labels = self._find_labels(batch)
-            differences = np.subtract(batch, self._centers[labels], dtype=np.float64)
-            costs: Float64Array = np.einsum("ij,ij->i", differences, differences)
+            costs = self._compute_squares(batch, self._find_labels(batch))
             return costs / 2 if self._is_cosine else costs
 
         return self._map_batches(rows, compute_batch, LABEL_BATCH_VALUE_COUNT)
@@ -70,14 +68,26 @@ class Predictor:
         offsets: Float64Array = np.subtract(batch, self._origin, dtype=np.float64)
         return offsets
 
+    def _compute_squares(self, batch: NDArray[Any], labels: NDArray[np.int64]) -> Float64Array:
+        """Returns each row's squared distance to the center that `labels` gives it."""
+        differences = np.subtract(batch, self._centers[labels], dtype=np.float64)
+        squares: Float64Array = np.einsum("ij,ij->i", differences, differences)
+        return squares
+
     def _compute_half_squares(self, batch: NDArray[Any]) -> Float64Array:
-        """Returns half of each squared distance. A row whose dot products cancel is compared by differences."""
+        """Returns half of each squared distance. Where dot products cancel, it is computed from differences."""
         offsets = self._subtract_origin(batch)
         half_norms = np.square(offsets).sum(axis=1) / 2
         half_squares: Float64Array = self._half_squared_norms - offsets @ self._center_offsets.T
         half_squares += half_norms[:, None]
-        has_cancelled = half_squares.min(axis=1) < MIN_RESOLVED_FRACTION * half_norms
-        half_squares[has_cancelled] = cdist(batch[has_cancelled], self._centers, "sqeuclidean") / 2
+        limits = MIN_RESOLVED_FRACTION * half_norms
+        row_indexes = np.flatnonzero(half_squares.min(axis=1) < limits)
+        has_cancelled = half_squares[row_indexes] < limits[row_indexes, None]
+        labels = has_cancelled.argmax(axis=1)
+        half_squares[row_indexes, labels] = self._compute_squares(batch[row_indexes], labels) / 2
+        # cdist is several times slower than a matrix product, so it gets only the rows near several centers.
+        row_indexes = row_indexes[has_cancelled.sum(axis=1) > 1]
+        half_squares[row_indexes] = cdist(batch[row_indexes], self._centers, "sqeuclidean") / 2
         return half_squares
 
     def _find_labels(self, batch: NDArray[Any]) -> NDArray[np.int64]:

@@ -39,6 +39,14 @@ def test_centers_between_float32_values_keep_their_precision():
     np.testing.assert_allclose(predictor.compute_distances(rows), np.linalg.norm(rows[:, None] - centers, axis=2))
 
 
+def test_distances_to_one_nearly_equal_center_keep_their_precision():
+    random = np.random.default_rng(0)
+    centers = random.standard_normal((40, 8))
+    rows = centers[np.arange(300) % 40] + random.choice([0, 1e-9, 1], (300, 1)) * random.standard_normal((300, 8))
+    distances = Predictor(centers, PLAIN_REPORT, 2).compute_distances(rows)
+    np.testing.assert_allclose(distances, np.linalg.norm(rows[:, None] - centers, axis=2))
+
+
 def test_ties_go_to_the_lowest_index():
     random = np.random.default_rng(0)
     centers, rows = (random.integers(-2, 3, (count, 3)).astype(np.float32) for count in (30, 2000))
