@@ -10,11 +10,13 @@
 namespace coreset {
 namespace {
 
-// The tasks make no calls.
-class UnusedTransport final : public Transport {
-  std::string call(const std::string& node, std::string_view /*request*/, const CallOptions& /*options*/,
+// Answers every call with an empty payload.
+class EmptyReplyTransport final : public Transport {
+  std::string call(const std::string& /*node*/, std::string_view /*request*/, const CallOptions& /*options*/,
                    ByteCount& /*byte_count*/) override {
-    throw Error(ErrorCode::kInternal, "unexpected call to node={}", node);
+    proto::SiteReply reply;
+    reply.set_payload("");
+    return reply.SerializeAsString();
   }
 };
 
@@ -25,7 +27,7 @@ class SiteClientTest : public testing::Test {
     client_.fill_slots({}, slots_, [](std::size_t index) { return std::to_string(index); }, fetch_slot);
   }
 
-  UnusedTransport transport_;
+  EmptyReplyTransport transport_;
   SiteClient client_{"job", transport_, get_system_runtime()};
   std::vector<std::optional<int>> slots_ = {std::nullopt, std::nullopt};
 };
@@ -54,6 +56,27 @@ TEST_F(SiteClientTest, FailingSitesDoNotKeepEachOtherRetrying) {
   const auto fail_call = [](std::size_t) -> int { throw Error(ErrorCode::kUnavailable, "connection refused"); };
 
   EXPECT_THROW(fill_slots(fail_call), BlockedRequest);
+}
+
+TEST_F(SiteClientTest, BlockageReportsAnAnswerOfABlockingSiteOnce) {
+  const auto call_site = [&](const std::string& site) {
+    SiteAccess access{.byte_limit = 1 << 20};
+    std::ignore = client_.call_site(access, "count", site, {}, 0);
+  };
+  const auto has_reached_site = [&] {
+    try {
+      fill_slots([](std::size_t site) { return site == 0 ? 0 : throw Error(ErrorCode::kUnavailable, "timeout"); });
+    } catch (const BlockedRequest& blocked) {
+      return blocked.blockage.has_reached_site();
+    }
+    throw Error(ErrorCode::kInternal, "fill_slots returned, expected BlockedRequest");
+  };
+
+  call_site("0");
+  EXPECT_FALSE(has_reached_site());
+  call_site("1");
+  EXPECT_TRUE(has_reached_site());
+  EXPECT_FALSE(has_reached_site());
 }
 
 }  // namespace
