@@ -15,7 +15,7 @@ namespace {
 constexpr double kReservoirRowFactor = 2.9;
 constexpr double kCoresetRowFactor = 2.6;
 constexpr double kMinReservoirRowsPerCenter = 750;
-constexpr double kMinCoresetRowsPerCenter = 96;
+constexpr double kMinCoresetRowsPerCenter = 144;
 // In few dimensions, centers fitted to few rows are over 1% worse at any ε. Short rows are cheap, so they get more.
 constexpr double kMinCoresetValuesPerCenter = 12288;
 constexpr double kShortRowsPerCenter = 512;
@@ -65,14 +65,15 @@ constexpr double kReservoirExposedDistortion = 0.066;
 // The least ε for the fewest bits. Their distortion reaches 4% of a cell's cost if the seeds miss structure that the
 // anchors find, and centers that fit the cell's remaining structure err by as much.
 constexpr double kCoarseReservoirEpsilon = 0.2;
-constexpr double kLostAmplitudeShare = 0.6;  // Of ε.
+constexpr double kLostAmplitudeShare = 0.25;  // Of ε. Sampling errors add to this one.
 // Tier distortions over ε, unless ties need finer ones.
 constexpr std::array<double, kTierCount> kTierFactors{0, 1.0 / 32, 0.1, 0.25, 0.37, 0.55, 0.85, 1.3, 1.9, 2.8};
 constexpr double kMaxDistortion = 0.25;
 // Shares of the hardest data's rows that keep the worst sampling error constant. Between the minimum and 1, the share
 // is the factor times the root of the concentration relative to isotropic rows.
-constexpr double kMinRowFraction = 0.425;
+constexpr double kMinRowFraction = 0.47;
 constexpr double kAlignedRowFraction = 0.575;
+constexpr double kRepeatedRowFactor = 1.3;
 constexpr double kRowFractionFactor = 0.27;
 constexpr double kMaxShortnessRoot = 3.2;
 
@@ -190,8 +191,8 @@ CellPrecision choose_cell_precision(const JobPlan& plan, const CellStructure& st
 
   const double root =
       std::max(std::sqrt(structure.concentration * kIsotropicDimension), std::min(shortness, kMaxShortnessRoot));
-  const double min_row_fraction =
-      std::clamp(repeated_share, std::min(kMinRowFraction + aligned_share / 2, kAlignedRowFraction), 1.0);
+  const double min_row_fraction = std::clamp(kRepeatedRowFactor * repeated_share,
+                                             std::min(kMinRowFraction + aligned_share / 2, kAlignedRowFraction), 1.0);
   return {.row_fraction = std::clamp(kRowFractionFactor * root, min_row_fraction, 1.0),
           .relative_distortion = std::max(plan.tier_distortions[kDensestCellTier], distortion)};
 }
@@ -202,7 +203,7 @@ double limit_tie_distortion(const JobPlan& plan, double exposure, double reservo
 }
 
 CellPrecision choose_coincident_precision(const JobPlan& plan) {
-  return {.row_fraction = 1.0 / 3, .relative_distortion = plan.tier_distortions[1]};
+  return {.row_fraction = 0.5, .relative_distortion = plan.tier_distortions[1]};
 }
 
 }  // namespace coreset
