@@ -157,6 +157,7 @@ def test_floor_holds_with_structure_inside_clusters(assert_floor, kind, shape, e
         ("one_hot_8_fields", Shape(400_000, 64, 20), 0.02),
         ("constant_30_percent", Shape(1_000_000, 40, 20), 0.01),
         ("numbers_and_category", Shape(100_000, 200, 100), 0.05),
+        ("numbers_and_strong_category", Shape(100_000, 200, 100), 0.05),
         ("mixed_record_types", Shape(100_000, 200, 101), 0.05),
         ("rank_32_one_region", Shape(300_000, 256, 20), 0.02),
         ("two_fields", Shape(100_000, 256, 200), 0.1),
@@ -170,7 +171,7 @@ def test_centers_constructed_against_the_quantizer_stay_within_epsilon(run_datas
 
     candidates = [
         adversary.find_tied_centers(step_count=0),
-        adversary.find_weak_axis_centers(),
+        adversary.find_weak_axis_centers(step_count=10),
         adversary.find_residual_centers(step_count=10),
     ]
 

@@ -51,7 +51,7 @@ def _evaluate_by_ascent(case: Case, points: FloatArray, output: JobOutput) -> Ev
     center_sets = {
         "job centers": centers,
         "tied centers": adversary.find_tied_centers(case.step_count // 4).centers,
-        "weak axes": adversary.find_weak_axis_centers().centers,
+        "weak axes": adversary.find_weak_axis_centers(case.step_count // 4).centers,
         "residual clusters": adversary.find_residual_centers(case.step_count // 10).centers,
         "minimized by gradient steps": adversary.anneal(centers, -1, case.step_count).centers,
         "maximized by gradient steps": adversary.anneal(centers, 1, case.step_count).centers,

@@ -104,7 +104,13 @@ SUITES: dict[str, Callable[[int], Table]] = {
     ),
     "weak_structure": partial(
         build_sweep_table,
-        ("numbers_and_category", "mixed_record_types", "rank_32_one_region", "two_fields"),
+        (
+            "numbers_and_category",
+            "numbers_and_strong_category",
+            "mixed_record_types",
+            "rank_32_one_region",
+            "two_fields",
+        ),
         [
             (Shape(400_000, 256, 20), 0.02),
             (Shape(300_000, 200, 101), 0.05),

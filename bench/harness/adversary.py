@@ -182,11 +182,12 @@ class Adversary:
         best = min(candidates, key=lambda candidate: candidate.error)
         return self.anneal(best.centers, -1, step_count, step_scale=0.3)
 
-    def find_weak_axis_centers(self) -> Candidate:
+    def find_weak_axis_centers(self, step_count: int) -> Candidate:
         """Returns the set of largest absolute error among those that differ only along axes of low variance.
 
         Each center is one radius from a mean, toward a cluster of the data or of the coreset on those axes. Structure
-        that only one of them has causes an error in proportion to its amplitude, not to its variance.
+        that only one of them has causes an error in proportion to its amplitude, not to its variance. An ascent of
+        `step_count` short steps follows, which adds the sampling error of these clusters.
         """
         points, weights = self._output.points, self._output.weights
         rows = self._points[self._random.integers(len(self._points), size=COVARIANCE_ROW_COUNT)]
@@ -205,7 +206,8 @@ class Adversary:
                     directions = fit_centers(projections, None, self._k - len(means) + 1, self._random)
                     offsets = variances.sum() ** 0.5 * _normalize_rows(directions) @ axes.T[:axis_count]
                     candidates.append(self.evaluate_centers(np.concatenate([means[0] + offsets, means[1:]])))
-        return max(candidates, key=lambda candidate: abs(candidate.error))
+        best = max(candidates, key=lambda candidate: abs(candidate.error))
+        return self.anneal(best.centers, 1 if best.error > 0 else -1, step_count, step_scale=0.2)
 
     def find_residual_centers(self, step_count: int) -> Candidate:
         """Ascends by `step_count` short steps from centers that fit the rows' offsets from the job's centers.

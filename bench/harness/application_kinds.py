@@ -151,6 +151,14 @@ def draw_numbers_and_category(shape: Shape, random: Random) -> FloatArray:
     return rows
 
 
+def draw_numbers_and_strong_category(shape: Shape, random: Random) -> FloatArray:
+    """As draw_numbers_and_category, but the field is 0.36 of the rows' radius: just too weak for k-means to find."""
+    rows = draw_numbers_and_category(shape, random)
+    category_count = max(1, shape.dimension // 2)
+    rows[:, :category_count] *= 0.36 * 0.6 * (shape.dimension - category_count) ** 0.5
+    return rows
+
+
 def draw_mixed_record_types(shape: Shape, random: Random) -> FloatArray:
     """As draw_numbers_and_category, but 30% of the rows are constant in the numeric columns and vary in the others."""
     rows = draw_numbers_and_category(shape, random)
@@ -190,6 +198,7 @@ _ROW_GENERATORS: dict[str, RowGenerator] = {
     "locations": draw_locations,
     "few_flags": draw_few_flags,
     "numbers_and_category": draw_numbers_and_category,
+    "numbers_and_strong_category": draw_numbers_and_strong_category,
     "mixed_record_types": draw_mixed_record_types,
     "mostly_zero_rows": draw_mostly_zero_rows,
     **{f"constant_{percent}_percent": partial(draw_constant_columns, percent / 100) for percent in (3, 30)},

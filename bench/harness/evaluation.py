@@ -100,7 +100,7 @@ def evaluate_output(
     if attack_step_count:
         starts = [candidate for candidates in families.values() for candidate in candidates]
         families["tied centers"] = [adversary.find_tied_centers(attack_step_count // 4)]
-        families["weak axes"] = [adversary.find_weak_axis_centers()]
+        families["weak axes"] = [adversary.find_weak_axis_centers(attack_step_count // 4)]
         families["residual clusters"] = [adversary.find_residual_centers(attack_step_count // 10)]
         families["minimized by gradient steps"] = [adversary.attack(starts, -1, attack_step_count)]
         families["maximized by gradient steps"] = [adversary.attack(starts, 1, attack_step_count)]
