@@ -19,7 +19,8 @@ been simpler, but widen the tolerance for ties.
 | Frames make digests or labels depend on threads or the instruction set | 16 jobs with `--assign`: one thread against three with AVX2; k from 1, ε from 0.01 to 0.5, scales of 2^-145 and 2^103 | Identical |
 | Origins are lost in a restart | Six reruns of a warm start with float64 centers; all relays or the coordinator killed during the transfer or refinement | Identical |
 | A warm start matches rounded centers, and so swaps IDs | Three data sets on offsets of 1e7 to 8e7, against float64 distances | No wrong ID |
-| The finer quantizers exceed the coreset's bound | Seven jobs, among them two fields and sign bits | At most 0.74 of the bound, and 0.41 of the total budget |
+| The finer quantizers exceed the coreset's bound | Eleven jobs, among them two fields, sign bits and nearly identical rows | At most 0.88 of the bound, and 0.41 of the total budget |
+| Float64 centers are impractical at k = 100,000 | 300,000 x 3 with `--assign`, four threads, one run | 74 s, against 42 s with float32 centers |
 
 Small jobs on separate clusters, or with k ≤ 10, take as long as before. On unclustered rows, annealing raises the CPU time
 of `run` from 1.6 to 2.0 s at 100,000 x 32 and k = 100, and from 2.2 to 5.0 s at 50,000 x 64 and k = 1,000.
