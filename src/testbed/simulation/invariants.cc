@@ -7,6 +7,7 @@
 #include "algorithm/scan_budget.h"
 #include "base/hash.h"
 #include "coordinator/result_reader.h"
+#include "coordinator/stored_centers.h"
 
 namespace coreset {
 namespace {
@@ -99,6 +100,7 @@ std::uint64_t InvariantChecker::check_result(const proto::JobRecord& job) {
                   "job_id={} has weight_sum={}, expected {}", job_id, weight_sum, row_count);
   std::uint64_t checksum = compute_checksum(job.result().SerializeAsString());
   checksum = compute_checksum(reader.get_weights(), compute_checksum(reader.get_centers().get_values(), checksum));
+  checksum = compute_checksum(load_centers(blobs, job.result()).get_view().get_values(), checksum);
   for (std::size_t part = 0; part < reader.get_part_count(); ++part) {
     checksum = compute_checksum(reader.decode_part(part).get_view().get_values(), checksum);
   }

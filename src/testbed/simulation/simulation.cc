@@ -237,6 +237,10 @@ class Run {
     ++report_.events[job.result().accuracy().probe_count() == 0 ? "path: exact coreset"
                      : job.result().accuracy().is_calibrated()  ? "path: calibrated coreset"
                                                                 : "path: uncalibrated coreset"];
+    if (job.result().has_float64_centers()) {
+      ++report_.events[job.result().accuracy().probe_count() == 0 ? "path: float64 centers of an exact coreset"
+                                                                  : "path: refined float64 centers"];
+    }
     if (!job.progress().bytes_are_upper_bound()) ++report_.events["path: exact byte report"];
     done_jobs_.push_back({submission.job_id, kind, version == 3, checker_.check_result(job)});
   }

@@ -58,7 +58,9 @@ TEST_P(SeedRangeTest, SeedsKeepEveryInvariantAndReachEveryFaultAndPath) {
                            "path: exact byte report",
                            "path: exact coreset",
                            "path: failover",
+                           "path: float64 centers of an exact coreset",
                            "path: modulo-coded reservoir",
+                           "path: refined float64 centers",
                            "path: refinement during a download"}) {
     EXPECT_GT(events[name], 0) << name;
   }

@@ -14,11 +14,14 @@ namespace {
 constexpr std::uint64_t kClusterCount = 6;
 constexpr std::uint64_t kIngestRowCount = 200;
 constexpr std::uint32_t kMessageRowCount = 500;
+constexpr std::uint32_t kFirstOffsetWorkloadIndex = 24;
+// A cluster is 4 to 8 float32 values wide at this offset.
+constexpr std::int64_t kValueOffset = 1 << 21;
 
 class WorkloadRows final : public RowSource {
  public:
   explicit WorkloadRows(std::string_view description) {
-    std::istringstream(std::string(description)) >> seed_ >> row_count_ >> dimension_;
+    std::istringstream(std::string(description)) >> seed_ >> row_count_ >> dimension_ >> value_offset_;
   }
 
   [[nodiscard]] std::uint64_t get_row_count() const override { return row_count_; }
@@ -28,10 +31,12 @@ class WorkloadRows final : public RowSource {
     for (std::size_t index = 0; index < row_indexes.size(); ++index) {
       const bool is_duplicate = row_indexes[index] % 50 == 7;
       RandomStream noise{is_duplicate ? 0 : seed_, is_duplicate ? 0 : row_indexes[index]};
-      RandomStream center{noise.draw_index(kClusterCount)};
+      const std::uint64_t cluster = noise.draw_index(kClusterCount);
+      RandomStream center{cluster};
+      const auto offset = static_cast<double>(cluster % 2 == 0 ? value_offset_ : -value_offset_);
       const double spread = row_indexes[index] % 997 == 3 ? 60 : 1;
       for (float& value : output.get_row(index)) {
-        value = static_cast<float>(3 * center.draw_uniform() + spread * (noise.draw_uniform() - 0.5));
+        value = static_cast<float>(offset + 3 * center.draw_uniform() + spread * (noise.draw_uniform() - 0.5));
       }
     }
   }
@@ -40,6 +45,7 @@ class WorkloadRows final : public RowSource {
   std::uint64_t seed_ = 0;
   std::uint64_t row_count_ = 0;
   std::size_t dimension_ = 0;
+  std::int64_t value_offset_ = 0;
 };
 
 }  // namespace
@@ -50,8 +56,8 @@ std::uint64_t Workload::get_added_row_count(const std::string& site, std::uint64
 }
 
 std::string Workload::describe_rows(const std::string& site, std::uint64_t version) const {
-  return fmt::format("{} {} {}", RandomStream{index, compute_checksum(site), version}.draw_bits(),
-                     get_added_row_count(site, version), dimension);
+  return fmt::format("{} {} {} {}", RandomStream{index, compute_checksum(site), version}.draw_bits(),
+                     get_added_row_count(site, version), dimension, value_offset);
 }
 
 Workload make_workload(std::uint32_t index, MomentFault moment_fault) {
@@ -63,6 +69,7 @@ Workload make_workload(std::uint32_t index, MomentFault moment_fault) {
   const Shape shape = kShapes[index % std::size(kShapes)];
   RandomStream random{index};
   Workload workload{.dimension = shape.dimension, .index = index, .moment_fault = moment_fault};
+  workload.value_offset = index >= kFirstOffsetWorkloadIndex ? kValueOffset : 0;
   workload.parameters.set_dataset(kDefaultDataset);
   workload.parameters.set_k(2 + random.draw_index(7));
   workload.parameters.set_epsilon(0.2);

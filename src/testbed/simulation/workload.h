@@ -13,7 +13,7 @@
 namespace coreset {
 
 // Few enough that the fault-free results can be cached.
-inline constexpr std::uint32_t kWorkloadCount = 24;
+inline constexpr std::uint32_t kWorkloadCount = 30;
 
 // How every relay's reply in the final refinement round is altered, to make the accuracy check miss.
 enum class MomentFault : std::uint8_t {
@@ -28,6 +28,8 @@ struct Workload {
   proto::JobParameters parameters;
   std::uint32_t dimension = 0;
   std::uint32_t index = 0;
+  // Added to every value of the even clusters, and subtracted from those of the odd ones.
+  std::int64_t value_offset = 0;
   // The rows that each site holds at the start, in two versions. A site may have none.
   std::map<std::string, std::uint64_t> row_counts;
   // The site to which a third version may be added.
@@ -40,7 +42,8 @@ struct Workload {
 };
 
 // One workload in three is small enough to travel exactly. The others need a residual-coded coreset, refinement and
-// calibration, and half of those a modulo-coded reservoir. Some standardize or normalize their rows.
+// calibration, and half of those a modulo-coded reservoir. Some standardize or normalize their rows, and the last six
+// have an offset at which centers need float64.
 [[nodiscard]] Workload make_workload(std::uint32_t index, MomentFault moment_fault = MomentFault::kNone);
 
 // A RowSourceFactory: uniform clusters, with duplicates and far outliers.
