@@ -99,14 +99,21 @@ def test_job_after_disk_fault_matches_fault_free_run(scenario, action, should_ac
 
 
 @pytest.mark.parametrize(
-    ("node", "step"), [("west/c", "sample"), ("west-relay-0", "coreset"), ("coordinator-0", "coreset")]
+    ("dataset", "node", "step"),
+    [
+        ("irregular", "west/c", "sample"),
+        ("irregular", "west-relay-0", "coreset"),
+        ("irregular", "coordinator-0", "coreset"),
+        ("times", "west-relay-0", "refine"),
+        ("times", "coordinator-0", "refine"),
+    ],
 )
-def test_encoded_job_with_a_crash_during_a_transfer_matches_fault_free_run(tmp_path, node, step):
-    workload = replace(WORKLOAD, datasets=["irregular"])
+def test_encoded_job_with_a_crash_during_a_transfer_matches_fault_free_run(tmp_path, dataset, node, step):
+    workload = replace(WORKLOAD, datasets=[dataset])
     # The delay makes each step last many polls.
     with open_scenario(tmp_path, workload, ["--link-mbit", 2, "--link-rtt-ms", 300]) as scenario:
         client, api = scenario.make_job_client(), ApiClient(scenario.cluster.config_path)
-        job_id = client.submit_job(PARAMETERS | {"dataset": "irregular", "k": 20})
+        job_id = client.submit_job(PARAMETERS | {"dataset": dataset, "k": 20})
 
         def has_started_step():
             return step in [item["step"] for item in api.call("GET", f"/v1/jobs/{job_id}").parse_json()["steps"]]

@@ -38,7 +38,7 @@ def compute_baseline_cost(rows: Matrix, k: int, is_cosine: bool) -> float:
     """Returns the median of three runs of greedy k-means++ and 25 Lloyd iterations."""
     costs = []
     for seed in range(3):
-        centers = KMeans(k, max_iter=25, random_state=seed).fit(rows.astype(np.float32)).cluster_centers_.astype(float)
+        centers = KMeans(k, max_iter=25, random_state=seed).fit(rows).cluster_centers_
         if is_cosine:
             centers /= np.linalg.norm(centers, axis=1, keepdims=True)
         costs.append(compute_costs(rows, centers).sum())

@@ -6,13 +6,14 @@ from typing import Self
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
+from scipy.spatial.distance import cdist
 
 from history.labels import Labels
 from history.operations import Json, Violation
 
 Matrix = NDArray[np.float64]
 
-FLOAT32_TOLERANCE = 1e-5  # Transformed rows, centers and distances are rounded to float32.
+FLOAT32_TOLERANCE = 1e-5  # Transformed rows and distances are rounded to float32.
 FLOAT64_TOLERANCE = 1e-9
 
 
@@ -44,12 +45,16 @@ class RowTransform:
 
     def convert_to_distances(self, squared_distances: Matrix) -> Matrix:
         """For unit vectors, `1 - cos` is half the squared distance."""
-        return squared_distances / 2 if self.is_cosine else np.sqrt(np.maximum(squared_distances, 0))
+        return squared_distances / 2 if self.is_cosine else np.sqrt(squared_distances)
 
 
 def compute_squared_distances(points: Matrix, centers: Matrix) -> Matrix:
-    norms = np.einsum("ij,ij->i", points, points)
-    return np.asarray(norms[:, None] - 2 * (points @ centers.T) + np.square(centers).sum(axis=1))
+    """Sums squared differences, since dot products of Unix times cancel even in float64."""
+    return np.asarray(cdist(points, centers, "sqeuclidean"))
+
+
+def is_float32(values: Matrix) -> bool:
+    return np.array_equal(values, values.astype(np.float32))
 
 
 def is_close(actual: ArrayLike, expected: ArrayLike, tolerance: float = FLOAT32_TOLERANCE) -> bool:
@@ -80,7 +85,8 @@ def check_assignment(
     squared_distances = compute_squared_distances(rows, centers)
     minimums = squared_distances.min(axis=1)
     is_transformed = transform.is_cosine or transform.mean is not None
-    tolerance = FLOAT32_TOLERANCE if is_transformed else FLOAT64_TOLERANCE
+    # docs/architecture.md counts nearly equal distances to centers between float32 values as ties.
+    tolerance = FLOAT32_TOLERANCE if is_transformed or not is_float32(centers) else FLOAT64_TOLERANCE
     if not is_close(squared_distances[np.arange(len(rows)), labels], minimums, tolerance):
         mismatch_count = np.count_nonzero(labels != squared_distances.argmin(axis=1))
         yield Violation("labels_exact", f"row_count={mismatch_count} rows lack the label of their nearest center")

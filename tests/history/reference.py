@@ -10,7 +10,7 @@ from pathlib import Path
 import numpy as np
 
 from history.accuracy import Accuracy, check_accuracy, measure_accuracy
-from history.analytics import Matrix, RowTransform, check_assignment, check_drift, check_transform
+from history.analytics import Matrix, RowTransform, check_assignment, check_drift, check_transform, is_float32
 from history.api import ARRAY_NAMES, FINAL_STATES, ApiClient, wait_until
 from history.ingest_client import try_ingest
 from history.job_client import compute_digests
@@ -19,7 +19,7 @@ from history.local_cluster import LocalCluster
 from history.model import Job, Model
 from history.operations import Json, Violation
 from history.rules import DETERMINISTIC_REPORT_KEYS
-from history.workload import DATASETS, Batch, Workload, list_row_ids
+from history.workload import DATASETS, Batch, Dataset, Workload, list_row_ids
 
 MAX_ENCODED_BITS_PER_VALUE = 16  # Half of float32, including every message that is not a row.
 
@@ -32,6 +32,7 @@ class Measurements:
 
     accuracies: list[Accuracy] = field(default_factory=list)
     encoded_job_ids: set[str] = field(default_factory=set)
+    float64_job_ids: set[str] = field(default_factory=set)  # Their centers lie between float32 values.
 
 
 class ReferenceCluster:
@@ -106,11 +107,13 @@ def load_matrix(content: bytes) -> Matrix:
     return np.asarray(np.load(io.BytesIO(content)), dtype=np.float64)
 
 
-def measure_bits_per_value(report: Json) -> tuple[float, float]:
+def measure_bits_per_value(report: Json, dataset: Dataset) -> tuple[float, float]:
     """Divides all that the sites and the relays sent in a job without faults by the reservoir's and coreset's sizes."""
+    # The cost of times collapses once each start time has a seed, so seeding draws its largest batches of candidates.
+    links = [link for link in report["links"] if not (dataset.has_times and link["step"] == "seed")]
 
     def divide_upstream_bits(is_site_link: bool, row_count: int) -> float:
-        size_bytes = sum(link["upstream_bytes"] for link in report["links"] if link["is_site_link"] == is_site_link)
+        size_bytes = sum(link["upstream_bytes"] for link in links if link["is_site_link"] == is_site_link)
         return float(8 * size_bytes / (row_count * report["dimension"]))
 
     return (
@@ -145,8 +148,9 @@ def check_job(model: Model, reference: ReferenceCluster, job: Job, measurements:
     is_rerun = bool(job.submit.arguments["original_job_id"])
     if is_rerun:
         reference.job_ids[job.job_id] = reference.job_ids[job.submit.arguments["original_job_id"]]
-        if input_job_id in measurements.encoded_job_ids:
-            measurements.encoded_job_ids.add(job.job_id)
+        for job_ids in (measurements.encoded_job_ids, measurements.float64_job_ids):
+            if job.submit.arguments["original_job_id"] in job_ids:
+                job_ids.add(job.job_id)
     else:
         expected_report, files = reference.run_job(job, batches)
         if compute_digests(files) != result["digests"]:
@@ -160,7 +164,7 @@ def check_job(model: Model, reference: ReferenceCluster, job: Job, measurements:
             yield Violation("byte_budget", f"budget={report['budget']}, expected {expected_report['budget']}")
         dataset = DATASETS[job.parameters["dataset"]]
         if job.kind == "cluster" and dataset.is_encoded:
-            if max(bit_counts := measure_bits_per_value(expected_report)) <= MAX_ENCODED_BITS_PER_VALUE:
+            if max(bit_counts := measure_bits_per_value(expected_report, dataset)) <= MAX_ENCODED_BITS_PER_VALUE:
                 measurements.encoded_job_ids.add(job.job_id)
             elif report["point_count"] >= dataset.row_count / 2:  # A much smaller version may travel exactly.
                 yield Violation("encodings", f"the reservoir and the coreset took bits_per_value={bit_counts}")
@@ -177,6 +181,10 @@ def check_job(model: Model, reference: ReferenceCluster, job: Job, measurements:
     transform = RowTransform.fit(rows, job.parameters)
     centers = load_matrix(files["centers.npy"])
     yield from check_transform(transform, report, centers)
+    if not is_float32(centers):
+        measurements.float64_job_ids.add(job.job_id)
+    elif DATASETS[job.parameters["dataset"]].has_times and transform.mean is None and not transform.is_cosine:
+        yield Violation("float64_centers", f"center times={centers[:, 0]}, expected some between float32 values")
     if job.kind == "assign":
         ids = np.concatenate([list_row_ids(site_batches) for site_batches in batches.values()])
         yield from check_assignment(transform, report, rows, ids, centers, Labels.concatenate(labels.values()))

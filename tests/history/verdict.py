@@ -43,12 +43,19 @@ def count_faults_by_step(jobs: list[Json], faults: list[Operation]) -> Counter[s
     )
 
 
+def classify_job(job: Json) -> str:
+    if job["rerun"] is not None:
+        return "rerun"
+    return "warm_start" if job["kind"] == "cluster" and job["parameters"]["warm_start_job_id"] else str(job["kind"])
+
+
 def summarize_history(model: Model, measurements: Measurements) -> Json:
     """Shows what the run covered."""
     faults = model.get_operations("fault")
     finals = [final.result["body"] for job in model.jobs.values() if (final := job.get_final_observation())]
     done_jobs = [job for job in finals if job["result"]]
     encoded_jobs = [job for job in done_jobs if job["job_id"] in measurements.encoded_job_ids]
+    float64_jobs = [job for job in done_jobs if job["job_id"] in measurements.float64_job_ids]
     takeover_seconds: dict[str, list[float]] = {}
     for fault in faults:
         if "takeover_seconds" in fault.result:
@@ -58,23 +65,21 @@ def summarize_history(model: Model, measurements: Measurements) -> Json:
     return {
         "job_count": len(model.jobs),
         "outcomes": Counter(job["state"] + (f" ({job['error']['code']})" if job["error"] else "") for job in finals),
-        "done_kinds": Counter(job["kind"] for job in done_jobs),
-        "done_warm_start_count": sum(
-            job["kind"] == "cluster" and bool(job["parameters"]["warm_start_job_id"]) for job in done_jobs
-        ),
+        "done_kinds": Counter(map(classify_job, done_jobs)),
         "done_standardized_count": sum(job["parameters"]["standardize"] for job in done_jobs),
         "done_cosine_count": sum(job["parameters"]["metric"] == "cosine" for job in done_jobs),
         "export_exit_statuses": Counter(export.result.get("exit_status") for export in model.get_operations("export")),
         "deleted_job_count": sum(job.deletion is not None for job in model.jobs.values()),
-        "done_rerun_count": sum(job["rerun"] is not None for job in done_jobs),
         "done_with_zero_vectors_count": sum(bool(job["result"]["zero_vector_count"]) for job in done_jobs),
         "done_encoded_count": len(encoded_jobs),
         "done_encoded_with_retries_count": sum(job["bytes_are_upper_bound"] for job in encoded_jobs),
+        "done_float64_kinds": Counter(map(classify_job, float64_jobs)),
         "version_count": sum(len(versions) - 1 for versions in model.versions.values()),
         "ingest_exit_statuses": Counter(ingest.result.get("exit_status") for ingest in model.get_operations("ingest")),
         "faults": Counter(f"{fault.arguments['action']} {fault.arguments['role']}" for fault in faults),
         "faults_by_step_of_done_jobs": count_faults_by_step(done_jobs, faults),
         "faults_by_step_of_encoded_jobs": count_faults_by_step(encoded_jobs, faults),
+        "faults_by_step_of_float64_jobs": count_faults_by_step(float64_jobs, faults),
         "max_budget_fraction": max(
             (job["bytes"]["total"] / job["budget"]["total"] for job in done_jobs if job["kind"] != "recluster"),
             default=None,

@@ -20,6 +20,8 @@ class Dataset:
     is_encoded: bool = False  # Its reservoir is modulo-coded and its coreset quantized; otherwise it travels exactly.
     # Has low-rank clusters, outliers, duplicates, zero vectors and a constant column, in Parquet files with IDs.
     is_irregular: bool = False
+    # Its first column holds Unix times, a few float32 values per cluster, so the centers need float64.
+    has_times: bool = False
 
 
 DATASETS = {
@@ -28,7 +30,10 @@ DATASETS = {
     "irregular": Dataset(
         row_count=80_000, dimension=96, k=20, epsilons=(0.03, 0.1), is_encoded=True, is_irregular=True
     ),
+    "times": Dataset(row_count=150_000, dimension=40, k=20, epsilons=(0.025, 0.1), is_encoded=True, has_times=True),
 }
+START_TIMES = (1.70e9, 1.73e9)  # Too distant for their clusters to share an origin.
+TIME_SPACING = 128  # Between float32 values at START_TIMES.
 
 
 @dataclass(frozen=True)
@@ -76,7 +81,10 @@ class Workload:
 
     def generate_centers(self, dataset: str) -> NDArray[np.float64]:
         shape = (DATASETS[dataset].k, DATASETS[dataset].dimension)
-        return 3 * self.make_random("centers", dataset).standard_normal(shape)
+        centers = 3 * self.make_random("centers", dataset).standard_normal(shape)
+        if DATASETS[dataset].has_times:
+            centers[:, 0] += np.resize(START_TIMES, len(centers)) + 3 * TIME_SPACING * np.arange(len(centers))
+        return centers
 
     def generate_rows(self, batch: Batch) -> NDArray[np.float32]:
         """Each batch has its own cluster frequencies and offset, so a missing or repeated batch changes costs."""
@@ -85,6 +93,8 @@ class Workload:
         centers += 0.5 * random.standard_normal(centers.shape[1])
         labels = random.choice(len(centers), batch.row_count, p=random.dirichlet(np.full(len(centers), 0.5)))
         noise = random.standard_normal((batch.row_count, centers.shape[1]), dtype=np.float32)
+        if DATASETS[batch.dataset].has_times:
+            noise[:, 0] *= TIME_SPACING
         if not DATASETS[batch.dataset].is_irregular:
             return np.asarray(centers[labels] + noise, dtype=np.float32)
         noise[labels % 2 == 0, 8:] = 0
