@@ -1,6 +1,7 @@
 #pragma once
 
 #include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
 
 #include <filesystem>
 #include <string>
@@ -31,7 +32,12 @@ struct TestCluster {
             .sites = {make_node(name + "/Zürich 1", NodeRole::kSite, name)}};
   }
 
-  TestCluster() { issue_credentials(config); }
+  TestCluster() {
+    // Creates the logger before any server thread, as both programs do. ThreadSanitizer cannot see the guard under
+    // which the prebuilt spdlog creates it on first use.
+    spdlog::default_logger();
+    issue_credentials(config);
+  }
 
   TestDirectory directory;
   ClusterConfig config{.credentials_directory = directory.get_path() / "credentials",
