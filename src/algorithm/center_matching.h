@@ -16,7 +16,7 @@ struct CenterMatching {
 };
 
 // Pairs mutually nearest centers, then repeats that among the others. `previous` has at most as many rows as `centers`.
-// Values may have any finite magnitude.
-[[nodiscard]] CenterMatching match_centers(MatrixView previous, MatrixView centers);
+// Values may have any magnitude in float32's range. Distances are float64 if `centers` lie between float32 values.
+[[nodiscard]] CenterMatching match_centers(Float64MatrixView previous, Float64MatrixView centers);
 
 }  // namespace coreset

@@ -9,7 +9,9 @@ namespace {
 
 using testing::ElementsAre;
 
-Matrix make_column(const std::vector<float>& values) { return Matrix(MatrixView{values.data(), values.size(), 1}); }
+Float64Matrix make_column(const std::vector<double>& values) {
+  return Float64Matrix(Float64MatrixView{values.data(), values.size(), 1});
+}
 
 TEST(CenterMatchingTest, MutuallyNearestCentersKeepTheirIdsAtAnyScale) {
   for (const float scale : {1.0F, 1e-35F, 1e35F}) {
@@ -20,9 +22,17 @@ TEST(CenterMatchingTest, MutuallyNearestCentersKeepTheirIdsAtAnyScale) {
   }
 }
 
+TEST(CenterMatchingTest, CentersThatRoundToOneFloat32ValueKeepTheirIds) {
+  constexpr double kTime = 1.7e9;  // A multiple of the float32 spacing of 128.
+  const CenterMatching matching =
+      match_centers(make_column({kTime - 50, kTime, kTime + 50}), make_column({kTime + 45, kTime - 45, kTime + 5}));
+  EXPECT_THAT(matching.order, ElementsAre(1, 2, 0));
+  EXPECT_THAT(matching.relocated_ids, ElementsAre());
+}
+
 TEST(CenterMatchingTest, OrderIsPermutationWhenEachRoundPairsOneCenter) {
-  std::vector<float> previous(100);
-  std::vector<float> centers(100);
+  std::vector<double> previous(100);
+  std::vector<double> centers(100);
   std::ranges::iota(previous, -1000);
   std::ranges::iota(centers, 1000);
   const CenterMatching matching = match_centers(make_column(previous), make_column(centers));

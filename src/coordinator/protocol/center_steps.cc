@@ -82,8 +82,7 @@ double compute_drift(std::span<const double> previous, std::span<const double> c
 Float64Matrix keep_segment_ids(Float64MatrixView centers, const SourceJob& source, proto::JobResult& result) {
   Float64Matrix previous = convert_centers(source, result.transform());
   previous.resize_rows(std::min(previous.get_row_count(), centers.row_count));
-  const CenterMatching matching =
-      match_centers(convert_matrix<float>(previous.get_view()), convert_matrix<float>(centers));
+  const CenterMatching matching = match_centers(previous, centers);
   const auto cluster_sizes = result.cluster_sizes();
   result.clear_cluster_sizes();
   for (const std::size_t center : matching.order) result.add_cluster_sizes(cluster_sizes[static_cast<int>(center)]);
