@@ -23,3 +23,16 @@ A machine's first run was its slowest in three of these four series.
   `--kill-site-in` the check is that it lies between the emulator's count and the budget.
 - **Distributed Lloyd** would take about four minutes an iteration. It ran on a tenth of the rows and sites, which keeps
   the rows per site and the bytes per iteration.
+
+## Algorithm version 3
+
+| Machine | Commit | `nightly` job time, s |
+|---|---|---|
+| First | `baseline` | 46.26, 31.09, 31.92 |
+| First | `b7f4197` | 25.10, 21.02, 20.99 |
+| First | Uniform sample and FAISS | 106.42, 98.07, 93.10 |
+| Second | `38031b7` | 26.33, 19.48, 19.62 |
+| Second | `b7f4197` | 21.56, 19.75, 20.39 |
+
+The first machine waited for its host's CPUs in every round, which slowed the peer most: its FAISS time was 58 to 71 s,
+against 43 to 49 s earlier. Speedups therefore still use 78.06 s.
