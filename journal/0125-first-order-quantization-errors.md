@@ -23,7 +23,7 @@ Errors are multiples of ε, on single seeds. Bytes are those of `nightly` betwee
 | The same limited to 0.15 ε, above ε = 0.083 | 0.99 to 0.83 | At ε = 0.05 it would cost 8%, so it stays at ε/4 there |
 | Anchor distortion at most ε²/4 | Rank 32 at ε = 0.02, 1.23 to 0.42; measured with the lost-signal limit | Not measured alone |
 | Dither salted by site | Duplicates in 16 regions, 1.08 to 0.41 | None |
-| Seventh reservoir bit, and 9% fewer reservoir rows | Sums of two categories, 1.47 to 0.96 | +3% on all links |
+| Seventh reservoir bit, and 9% fewer reservoir rows | Sums of two categories, 1.47 to 0.96; measured with the lost-signal limit | +3% on all links |
 | Residual repetition | The same 0.96 to 0.53; with an ascent, at most 0.86 after it also raised the row fraction | Not measured alone |
 | Row fraction of isotropic cells 0.425 to 0.47 | Hidden one-hot field, 0.95 to 0.91 | +6% at k = 100 |
 | At least 144 rows per center, not 96; half of them, not a third, for coincident rows | ε = 0.16: 1.05 to 0.56 | None at ε ≤ 0.13, without duplicates |
