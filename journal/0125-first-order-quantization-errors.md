@@ -27,6 +27,7 @@ Errors are multiples of ε, on single seeds. Bytes are those of `nightly` betwee
 | Residual repetition | The same 0.96 to 0.53; with an ascent, at most 0.86 after it also raised the row fraction | Not measured alone |
 | Row fraction of isotropic cells 0.425 to 0.47 | Hidden one-hot field, 0.95 to 0.91 | +6% at k = 100 |
 | At least 144 rows per center, not 96; half of them, not a third, for coincident rows | ε = 0.16: 1.05 to 0.56 | None at ε ≤ 0.13, without duplicates |
+| Above ε = 0.05, the tie limit grows as ε, not ε² | Found by the held-out run: the hidden field at ε = 0.1, without a basis, gave 1.02 | None at ε ≤ 0.05 |
 
 In all, `nightly` sends 101.8 MB, and took 20.39 s (19.75 to 21.56) against 19.62 s (19.48 to 26.33) for `38031b7`,
 alternately on one machine. That includes the relays' encoding ahead.

@@ -158,6 +158,7 @@ def test_floor_holds_with_structure_inside_clusters(assert_floor, kind, shape, e
         ("constant_30_percent", Shape(1_000_000, 40, 20), 0.01),
         ("numbers_and_category", Shape(100_000, 200, 100), 0.05),
         ("numbers_and_strong_category", Shape(100_000, 200, 100), 0.05),
+        ("numbers_and_strong_category", Shape(100_000, 256, 129), 0.1),
         ("mixed_record_types", Shape(100_000, 200, 101), 0.05),
         ("rank_32_one_region", Shape(300_000, 256, 20), 0.02),
         ("two_fields", Shape(100_000, 256, 200), 0.1),

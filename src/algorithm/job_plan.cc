@@ -59,6 +59,9 @@ constexpr double kMinRepetition = 0.12;
 constexpr double kTieShare = 0.76;
 constexpr double kReservoirTieShare = 0.36;
 constexpr double kCoresetTieShare = 0.66;
+// Above this ε, a cell's limit grows as ε, not ε². Shared centers can also fit structure that the anchors miss, which
+// every row loses in proportion to the distortion.
+constexpr double kLinearLimitEpsilon = 0.05;
 // The reservoir's distortion at the fewest bits, times its exposure. More centers raise the exposure, but their seeds
 // lower the sketch costs that set the step by as much.
 constexpr double kReservoirExposedDistortion = 0.066;
@@ -202,8 +205,9 @@ CellPrecision choose_cell_precision(const JobPlan& plan, const CellStructure& st
 }
 
 double limit_tie_distortion(const JobPlan& plan, double exposure, double reservoir_distortion) {
-  return std::max(plan.tier_distortions[kDensestCellTier],
-                  compute_tie_distortion(plan, kTieShare, exposure) - reservoir_distortion);
+  const double limit =
+      compute_tie_distortion(plan, kTieShare, exposure) * std::min(1.0, kLinearLimitEpsilon / plan.epsilon);
+  return std::max(plan.tier_distortions[kDensestCellTier], limit - reservoir_distortion);
 }
 
 CellPrecision choose_coincident_precision(const JobPlan& plan) {
