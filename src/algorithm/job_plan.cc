@@ -68,11 +68,7 @@ constexpr double kReservoirExposedDistortion = 0.066;
 // The least ε for the fewest bits. Their distortion reaches 4% of a cell's cost if the seeds miss structure that the
 // anchors find, and centers that fit the cell's remaining structure err by as much.
 constexpr double kCoarseReservoirEpsilon = 0.2;
-// Sampling errors add to the lost amplitude, so it gets a small share of ε. Where ε is small that takes many bytes, and
-// the quantizer's other errors are smaller, so it gets more.
-constexpr double kLostAmplitude = 0.0125;
-constexpr double kMinLostAmplitudeShare = 0.15;
-constexpr double kMaxLostAmplitudeShare = 0.25;
+constexpr double kLostAmplitudeShare = 0.15;  // Of ε. Sampling errors add to this one.
 // Tier distortions over ε, unless ties need finer ones.
 constexpr std::array<double, kTierCount> kTierFactors{0, 1.0 / 32, 0.1, 0.25, 0.37, 0.55, 0.85, 1.3, 1.9, 2.8};
 constexpr double kMaxDistortion = 0.25;
@@ -161,7 +157,7 @@ JobPlan::JobPlan(const JobShape& shape) : dimension(shape.dimension), k(shape.k)
   first_stage_row_count = is_staged ? count_rows(k, kFirstStageRowsPerCenter) : solver_row_count;
   part_row_count = std::max<std::size_t>(1, kPartValueCount / std::max<std::size_t>(dimension, 128));
   tier_distortions = choose_tier_distortions(*this);
-  max_lost_amplitude = std::clamp(kLostAmplitude, kMinLostAmplitudeShare * epsilon, kMaxLostAmplitudeShare * epsilon);
+  max_lost_amplitude = kLostAmplitudeShare * epsilon;
   const double distortion = tier_distortions[kDensestCellTier];
   const auto get_row_size = [&](std::size_t part_size_bytes) {
     return (part_size_bytes + part_row_count - 1) / part_row_count;
