@@ -33,6 +33,8 @@ A machine's first run was its slowest in three of these four series.
 | First | Uniform sample and FAISS | 106.42, 98.07, 93.10 |
 | Second | `38031b7` | 26.33, 19.48, 19.62 |
 | Second | `b7f4197` | 21.56, 19.75, 20.39 |
+| Third | `baseline` | 35.60, 31.20, 30.00 |
+| Third | `06b3c7b` | 22.50, 21.98, 21.47 |
 
 The first machine waited for its host's CPUs in every round, which slowed the peer most: its FAISS time was 58 to 71 s,
 against 43 to 49 s earlier. Speedups therefore still use 78.06 s.

@@ -30,8 +30,8 @@ Errors are multiples of ε, on single seeds. Bytes are those of `nightly` betwee
 | Above ε = 0.05, the tie limit grows as ε, not ε² | Found by the held-out run: the hidden field at ε = 0.1, without a basis, gave 1.02 | None at ε ≤ 0.05 |
 | Lost signal limited to 0.15 ε at every ε | The same data at ε = 0.05, 1.00 to 0.88. A row fraction of 0.55 gave 0.92 for more bytes | 101.8 to 110.3 MB |
 
-In all, `nightly` sends 101.8 MB, and took 20.39 s (19.75 to 21.56) against 19.62 s (19.48 to 26.33) for `38031b7`,
-alternately on one machine. That includes the relays' encoding ahead.
+Before the last two changes, `nightly` sent 101.8 MB, and took 20.39 s (19.75 to 21.56) against 19.62 s (19.48 to 26.33) for `38031b7`,
+alternately on one machine. That includes the relays' encoding ahead. After them it took 21.98 s on another machine.
 
 ## Wrong guesses
 
