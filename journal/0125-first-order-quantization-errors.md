@@ -49,3 +49,9 @@ alternately on one machine. That includes the relays' encoding ahead. After them
 - Clusters that the job's centers do not follow are not calibrated, and keep a sampling error near 0.8/√(rows per center).
   That is most of the remaining 0.9 ε.
 - Tiers are 1.5 apart and a limit rounds down, which wastes about 0.14 bits a value by arithmetic.
+
+## Checks after the last change
+
+Commit `06b3c7b`: the 20 jobs of `weak_structure` and the 96 of setting D on a new seed met the floor. The history checker
+found no violation in 80 jobs on one host (SQLite and PostgreSQL), and 1,000 new simulation seeds passed. The other 456
+accuracy jobs, those on 20 million rows, and the runs on separate machines were not repeated.
