@@ -9,7 +9,6 @@
 #include "base/matrix_operations.h"
 #include "base/parallel.h"
 #include "base/value_scale.h"
-#include "codec/ordered_sum.h"
 #include "kernels/nearest_center.h"
 
 namespace coreset {
@@ -36,11 +35,7 @@ std::vector<std::uint32_t> find_float64_labels(Float64MatrixView queries, Float6
     const std::span<const double> query = queries.get_row(index);
     double min_cost = std::numeric_limits<double>::infinity();
     for (std::uint32_t label = 0; label < targets.row_count; ++label) {
-      const std::span<const double> target = targets.get_row(label);
-      const double cost = sum_terms(query.size(), [&](std::size_t column) {
-        const double difference = query[column] - target[column];
-        return difference * difference;
-      });
+      const double cost = compute_float64_cost(query, targets.get_row(label));
       if (cost >= min_cost) continue;
       min_cost = cost;
       labels[index] = label;

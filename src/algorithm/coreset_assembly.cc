@@ -33,9 +33,11 @@ void CoresetAssembly::assign_rows(Float64MatrixView partition_centers, bool incl
   const std::size_t last = weights_.size() - (includes_remainder ? 0 : weights_.size() % kBatchRowCount);
   assignment_.labels.resize(last);
   assignment_.costs.resize(last);
+  if (last == first) return;
+  const Matrix rounded_centers = convert_matrix<float>(partition_centers);
   run_parallel_blocks(last - first, kBatchRowCount, [&](std::size_t begin, std::size_t end) {
     const MatrixView rows = get_points().slice_rows(first + begin, end - begin);
-    Assignment batch = NearestCenterTracker(rows).assign(convert_matrix<float>(partition_centers));
+    Assignment batch = NearestCenterTracker(rows).assign(rounded_centers);
     correct_assignment(rows, partition_centers, batch);
     std::ranges::copy(batch.labels, &assignment_.labels[first + begin]);
     std::ranges::copy(batch.costs, &assignment_.costs[first + begin]);

@@ -35,6 +35,14 @@ Matrix gather_translated_rows(BasicMatrixView<const T> source, std::span<const s
   return rows;
 }
 
+template <typename T>
+double sum_squared_differences(std::span<const T> row, std::span<const double> center) {
+  return sum_terms(row.size(), [&](std::size_t column) {
+    const double difference = row[column] - center[column];
+    return difference * difference;
+  });
+}
+
 std::size_t find_widest_column(MatrixView rows) {
   std::vector<float> minima(rows.dimension, std::numeric_limits<float>::max());
   std::vector<float> maxima(rows.dimension, std::numeric_limits<float>::lowest());
@@ -135,10 +143,11 @@ Frames group_centers(MatrixView centers, std::span<const double> max_costs) {
 }
 
 double compute_float64_cost(std::span<const float> row, std::span<const double> center) {
-  return sum_terms(row.size(), [&](std::size_t column) {
-    const double difference = row[column] - center[column];
-    return difference * difference;
-  });
+  return sum_squared_differences(row, center);
+}
+
+double compute_float64_cost(std::span<const double> row, std::span<const double> center) {
+  return sum_squared_differences(row, center);
 }
 
 void correct_assignment(MatrixView points, Float64MatrixView centers, Assignment& assignment) {

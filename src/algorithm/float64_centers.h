@@ -32,6 +32,7 @@ struct Frames {
 [[nodiscard]] Frames group_centers(MatrixView centers, std::span<const double> max_costs);
 
 [[nodiscard]] double compute_float64_cost(std::span<const float> row, std::span<const double> center);
+[[nodiscard]] double compute_float64_cost(std::span<const double> row, std::span<const double> center);
 
 // Replaces `assignment`, whose labels are those of the rounded centers, with the nearest of `centers`. Distances that
 // differ by less than about 1e-5 of their cluster's RMS distance may count as ties. Changes nothing if

@@ -27,6 +27,13 @@ BasicMatrix<T> convert_matrix(BasicMatrixView<const Source> source) {
   return rows;
 }
 
+// As parse_matrix, for rows that are stored as float64 if `is_float64`, and as float32 otherwise.
+inline Float64Matrix parse_as_float64(std::string_view bytes, bool is_float64, std::size_t dimension,
+                                      std::string_view description) {
+  if (is_float64) return parse_matrix<double>(bytes, dimension, description);
+  return convert_matrix<double>(parse_matrix(bytes, dimension, description).get_view());
+}
+
 // Returns the rows of `source` at `row_indexes`.
 template <typename T = float, typename Indexes>
 BasicMatrix<T> gather_rows(typename BasicMatrix<T>::View source, const Indexes& row_indexes) {

@@ -33,12 +33,11 @@ Float64Matrix load_centers(BlobReader& blobs, const proto::JobResult& result) {
   if (!std::ranges::contains(result.blob_keys(), kCentersKey))
     return convert_matrix<double>(ResultReader(blobs).get_centers());
   const auto stored = parse_message<proto::StoredCenters>(load_required_blob(blobs, kCentersKey));
-  if (stored.format_version() == kFloat32FormatVersion)
-    return convert_matrix<double>(parse_matrix(stored.centers(), result.dimension(), "stored centers").get_view());
-  check_argument(stored.format_version() == kCentersFormatVersion,
+  const bool is_float64 = stored.format_version() == kCentersFormatVersion;
+  check_argument(is_float64 || stored.format_version() == kFloat32FormatVersion,
                  "cannot read the stored centers: format_version={}, expected 1 to {}; upgrade this program",
                  stored.format_version(), kCentersFormatVersion);
-  return parse_matrix<double>(stored.centers(), result.dimension(), "stored centers");
+  return parse_as_float64(stored.centers(), is_float64, result.dimension(), "stored centers");
 }
 
 }  // namespace coreset

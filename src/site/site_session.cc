@@ -7,14 +7,6 @@
 #include "site/row_scan.h"
 
 namespace coreset {
-namespace {
-
-Float64Matrix parse_centers(std::string_view bytes, const proto::JobSetup& job) {
-  if (job.has_float64_centers()) return parse_matrix<double>(bytes, job.dimension(), "centers");
-  return convert_matrix<double>(parse_matrix(bytes, job.dimension(), "centers").get_view());
-}
-
-}  // namespace
 
 proto::RowTransform SiteSession::parse_transform() const {
   check_argument(log_.get_size() > 0, "cannot transform rows: log_size=0, expected the transform as entry 0");
@@ -45,12 +37,14 @@ proto::AssignReply SiteSession::assign_rows(const proto::SiteRequest& request) {
     assignment_.set_held_chunk_count(assign.chunk_index() + 1);
   }
   if (assignment_.held_chunk_count() == assign.chunk_count() && !assignment_.has_summary()) {
-    proto::LabelSummary summary = label_rows(*snapshot_,
-                                             {.job_id = request.job_id(),
-                                              .transform = parse_transform(),
-                                              .centers = parse_centers(center_bytes_, request.setup()),
-                                              .value_scale = compute_value_scale(request.setup().max_magnitude())},
-                                             store_.locate_labels(), stop_source_.get_token());
+    proto::LabelSummary summary =
+        label_rows(*snapshot_,
+                   {.job_id = request.job_id(),
+                    .transform = parse_transform(),
+                    .centers = parse_as_float64(center_bytes_, request.setup().has_float64_centers(),
+                                                request.setup().dimension(), "centers"),
+                    .value_scale = compute_value_scale(request.setup().max_magnitude())},
+                   store_.locate_labels(), stop_source_.get_token());
     *assignment_.mutable_summary() = std::move(summary);
   }
   return assignment_;
