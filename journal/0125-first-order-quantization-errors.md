@@ -55,3 +55,5 @@ alternately on one machine. That includes the relays' encoding ahead. After them
 Commit `06b3c7b`: the 20 jobs of `weak_structure` and the 96 of setting D on a new seed met the floor. The history checker
 found no violation in 80 jobs on one host (SQLite and PostgreSQL), and 1,000 new simulation seeds passed. The other 456
 accuracy jobs, those on 20 million rows, and the runs on separate machines were not repeated.
+
+The job that had failed gives 9.12% at ε = 0.1 on its original seed, and 4.26% at ε = 0.05.

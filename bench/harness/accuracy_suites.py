@@ -10,7 +10,7 @@ from harness.data_kinds import DATA_KINDS, ZERO_COST_KINDS
 from harness.datasets import Shape
 from harness.structured_kinds import STRUCTURED_KINDS
 
-DEFAULT_SEED = 900_002  # No test uses it, and no constant of the product was chosen on it.
+DEFAULT_SEED = 900_002  # No test uses it. Only the limits that `weak_structure` exercises were changed after its run.
 OTHER_KINDS = {*ZERO_COST_KINDS, *STRUCTURED_KINDS, *APPLICATION_KINDS, "fashion_mnist"}
 GENERAL_KINDS = [kind for kind in DATA_KINDS if kind not in OTHER_KINDS]
 SWEEP_KINDS = ("unclustered", "nightly", "sphere_16", "sums_of_3_in_3k")
