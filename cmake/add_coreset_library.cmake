@@ -22,6 +22,7 @@ function(add_coreset_library name)
   if(tests)
     add_executable(${name}_test ${tests})
     set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+    target_compile_options(${name}_test PRIVATE -O1)  # Compiles faster; the libraries do the work.
     target_link_libraries(${name}_test PRIVATE coreset_${name} ${ARGUMENT_TEST_LIBRARIES} GTest::gmock_main)
     add_test(NAME ${name}_test COMMAND ${name}_test)
   endif()

@@ -1,1 +1,1 @@
-add_coreset_library(algorithm LIBRARIES coreset_codec coreset_proto)
+add_coreset_library(algorithm SOURCES */*.cc LIBRARIES coreset_codec coreset_proto)

@@ -1,8 +1,8 @@
 #include "coordinator/coordinator.h"
 
-#include "coordinator/api.h"
-#include "coordinator/leader_election.h"
-#include "coordinator/status_page.h"
+#include "coordinator/api/api.h"
+#include "coordinator/api/status_page.h"
+#include "coordinator/leadership/leader_election.h"
 #include "rpc/credentials.h"
 
 namespace coreset {

@@ -8,13 +8,13 @@
 #include <numeric>
 #include <thread>
 
-#include "coordinator/api.h"
-#include "coordinator/api_json.h"
+#include "coordinator/api/api.h"
+#include "coordinator/api/api_json.h"
 #include "coordinator/testing/test_cluster.h"
 #include "formats/npy.h"
+#include "job_store/lease.h"
+#include "job_store/testing/postgresql_server.h"
 #include "rpc/credentials.h"
-#include "storage/job_store/lease.h"
-#include "storage/job_store/testing/postgresql_server.h"
 
 namespace coreset {
 namespace {

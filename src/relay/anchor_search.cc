@@ -2,7 +2,7 @@
 
 #include <malloc.h>
 
-#include "algorithm/refinement.h"
+#include "algorithm/solver/refinement.h"
 #include "base/parallel.h"
 #include "base/random.h"
 

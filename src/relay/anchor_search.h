@@ -4,8 +4,9 @@
 #include <future>
 #include <optional>
 
-#include "algorithm/coreset_selection.h"
+#include "algorithm/coreset/coreset_selection.h"
 #include "base/runtime.h"
+#include "proto/setup.pb.h"
 
 namespace coreset {
 

@@ -1,9 +1,9 @@
 #include "relay/region_scan.h"
 
-#include "algorithm/label_summary.h"
-#include "algorithm/message_bounds.h"
-#include "algorithm/row_transform.h"
-#include "algorithm/scan_budget.h"
+#include "algorithm/analytics/label_summary.h"
+#include "algorithm/plan/message_bounds.h"
+#include "algorithm/plan/scan_budget.h"
+#include "algorithm/sampling/row_transform.h"
 #include "base/message.h"
 
 namespace coreset {

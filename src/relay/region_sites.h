@@ -3,7 +3,7 @@
 #include <cstddef>
 #include <string>
 
-#include "algorithm/job_plan.h"
+#include "algorithm/plan/job_plan.h"
 #include "proto/protocol.pb.h"
 #include "relay/site_client.h"
 

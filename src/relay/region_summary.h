@@ -10,9 +10,9 @@
 #include <string>
 #include <vector>
 
-#include "algorithm/coreset_selection.h"
-#include "algorithm/refinement.h"
-#include "algorithm/reservoir.h"
+#include "algorithm/coreset/coreset_selection.h"
+#include "algorithm/sampling/reservoir.h"
+#include "algorithm/solver/refinement.h"
 #include "codec/residual_codec.h"
 #include "relay/anchor_search.h"
 

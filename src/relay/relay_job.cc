@@ -2,7 +2,7 @@
 
 #include <limits>
 
-#include "algorithm/message_bounds.h"
+#include "algorithm/plan/message_bounds.h"
 #include "base/message.h"
 #include "codec/seed_codec.h"
 

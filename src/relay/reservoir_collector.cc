@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "algorithm/message_bounds.h"
+#include "algorithm/plan/message_bounds.h"
 #include "base/bfloat16.h"
 #include "base/matrix_operations.h"
 #include "base/message.h"

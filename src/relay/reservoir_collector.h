@@ -4,9 +4,9 @@
 #include <optional>
 #include <vector>
 
-#include "algorithm/reservoir.h"
-#include "algorithm/reservoir_assembly.h"
-#include "algorithm/sensitivity.h"
+#include "algorithm/sampling/reservoir.h"
+#include "algorithm/sampling/reservoir_assembly.h"
+#include "algorithm/sampling/sensitivity.h"
 #include "relay/region_sites.h"
 
 namespace coreset {

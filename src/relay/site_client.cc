@@ -5,7 +5,7 @@
 #include <boost/scope/scope_exit.hpp>
 #include <utility>
 
-#include "algorithm/message_bounds.h"
+#include "algorithm/plan/message_bounds.h"
 #include "base/message.h"
 #include "rpc/node_name.h"
 #include "rpc/retry.h"

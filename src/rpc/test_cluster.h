@@ -6,10 +6,10 @@
 #include <filesystem>
 #include <string>
 
+#include "job_store/testing/error_matchers.h"
 #include "rpc/cluster_config.h"
 #include "rpc/credentials.h"
-#include "storage/job_store/testing/error_matchers.h"
-#include "storage/temporary_directory.h"
+#include "storage/file_system/temporary_directory.h"
 
 namespace coreset {
 

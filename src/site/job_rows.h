@@ -7,8 +7,8 @@
 #include <stop_token>
 #include <vector>
 
-#include "algorithm/row_transform.h"
-#include "storage/segment_store.h"
+#include "algorithm/sampling/row_transform.h"
+#include "storage/partitions/segment_store.h"
 
 namespace coreset {
 

@@ -4,9 +4,9 @@
 #include <cmath>
 #include <limits>
 
-#include "algorithm/float64_centers.h"
-#include "algorithm/row_transform.h"
-#include "algorithm/underflow.h"
+#include "algorithm/clusters/float64_centers.h"
+#include "algorithm/clusters/underflow.h"
+#include "algorithm/sampling/row_transform.h"
 #include "base/hash.h"
 #include "base/matrix_operations.h"
 #include "site/row_scan.h"

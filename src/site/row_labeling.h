@@ -5,8 +5,8 @@
 
 #include "base/matrix.h"
 #include "proto/protocol.pb.h"
-#include "storage/label_directory.h"
-#include "storage/snapshot.h"
+#include "storage/labels/label_directory.h"
+#include "storage/partitions/snapshot.h"
 
 namespace coreset {
 

@@ -4,9 +4,9 @@
 #include <cmath>
 #include <numeric>
 
-#include "algorithm/random_step.h"
-#include "algorithm/row_hash.h"
-#include "algorithm/seeding.h"
+#include "algorithm/plan/random_step.h"
+#include "algorithm/sampling/row_hash.h"
+#include "algorithm/seeding/seeding.h"
 #include "base/matrix_operations.h"
 #include "base/value_scale.h"
 #include "codec/modulo_codec.h"

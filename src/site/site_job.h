@@ -6,13 +6,13 @@
 #include <string>
 #include <vector>
 
-#include "algorithm/job_plan.h"
-#include "algorithm/site_sample.h"
-#include "kernels/cell_assignment.h"
+#include "algorithm/plan/job_plan.h"
+#include "algorithm/sampling/site_sample.h"
+#include "kernels/sketch/cell_assignment.h"
 #include "proto/protocol.pb.h"
 #include "rpc/job_log.h"
 #include "site/job_rows.h"
-#include "storage/segment_store.h"
+#include "storage/partitions/segment_store.h"
 
 namespace coreset {
 

@@ -7,8 +7,8 @@
 #include <thread>
 
 #include "codec/seed_codec.h"
-#include "storage/temporary_directory.h"
-#include "storage/test_fixture.h"
+#include "storage/file_system/temporary_directory.h"
+#include "storage/partitions/test_fixture.h"
 
 namespace coreset {
 namespace {

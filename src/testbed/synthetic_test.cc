@@ -5,7 +5,7 @@
 #include "formats/npy.h"
 #include "formats/reader_test_fixture.h"
 #include "kernels/instruction_set.h"
-#include "kernels/nearest_center.h"
+#include "kernels/nearest/nearest_center.h"
 #include "testbed/synthetic_export.h"
 #include "testbed/synthetic_source.h"
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <atomic>
 
-#include "coordinator/api_json.h"
+#include "coordinator/api/api_json.h"
 #include "rpc/credentials.h"
 #include "rpc/http.h"
 

@@ -7,10 +7,10 @@
 #include <string>
 #include <vector>
 
-#include "algorithm/job_plan.h"
+#include "algorithm/plan/job_plan.h"
 #include "cli/coreset/api_client.h"
-#include "coordinator/api_json.h"
-#include "coordinator/job_admission.h"
+#include "coordinator/api/api_json.h"
+#include "coordinator/lifecycle/job_admission.h"
 
 namespace coreset {
 

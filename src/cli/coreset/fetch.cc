@@ -10,9 +10,9 @@
 #include "cli/coreset/progress.h"
 #include "formats/arrow/parquet_writer.h"
 #include "formats/npy.h"
-#include "storage/file_set.h"
-#include "storage/file_system.h"
-#include "storage/temporary_directory.h"
+#include "storage/file_system/file_set.h"
+#include "storage/file_system/file_system.h"
+#include "storage/file_system/temporary_directory.h"
 
 namespace coreset {
 namespace {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "cli/coreset/api_client.h"
-#include "coordinator/api_json.h"
+#include "coordinator/api/api_json.h"
 
 namespace coreset {
 

@@ -7,7 +7,7 @@
 #include "cli/coreset/api_client.h"
 #include "formats/row_reader.h"
 #include "rpc/cluster_config.h"
-#include "storage/segment_store.h"
+#include "storage/partitions/segment_store.h"
 
 namespace coreset {
 

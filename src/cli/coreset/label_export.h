@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/api_json.h"
+#include "coordinator/api/api_json.h"
 #include "rpc/cluster_config.h"
 
 namespace coreset {

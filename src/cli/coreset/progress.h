@@ -6,7 +6,7 @@
 #include <string_view>
 
 #include "cli/coreset/api_client.h"
-#include "coordinator/api_json.h"
+#include "coordinator/api/api_json.h"
 
 namespace coreset {
 

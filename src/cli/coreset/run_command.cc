@@ -16,7 +16,7 @@
 #include "cli/coreset/progress.h"
 #include "cli/coreset/reader_options.h"
 #include "cli/coreset/run_input.h"
-#include "storage/temporary_directory.h"
+#include "storage/file_system/temporary_directory.h"
 
 namespace coreset {
 namespace {

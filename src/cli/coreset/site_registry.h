@@ -3,7 +3,7 @@
 #include <string>
 
 #include "cli/coreset/api_client.h"
-#include "storage/ingest_request.h"
+#include "storage/partitions/ingest_request.h"
 
 namespace coreset {
 

@@ -6,8 +6,8 @@
 #include <utility>
 #include <vector>
 
-#include "algorithm/float64_solver.h"
-#include "algorithm/solver.h"
+#include "algorithm/solver/float64_solver.h"
+#include "algorithm/solver/solver.h"
 #include "base/error.h"
 #include "base/matrix_operations.h"
 #include "base/parallel.h"

@@ -15,7 +15,7 @@
 #include "rpc/rpc_server.h"
 #include "rpc/tls_transport.h"
 #include "site/site_service.h"
-#include "storage/segment_store.h"
+#include "storage/partitions/segment_store.h"
 #include "testbed/synthetic_source.h"
 
 namespace coreset {

@@ -5,12 +5,12 @@
 
 #include <utility>
 
-#include "coordinator/api_json.h"
-#include "coordinator/job_lifecycle.h"
+#include "coordinator/api/api_json.h"
+#include "coordinator/lifecycle/job_lifecycle.h"
 #include "coordinator/testing/test_cluster.h"
-#include "storage/job_store/lease.h"
-#include "storage/job_store/testing/error_matchers.h"
-#include "storage/temporary_directory.h"
+#include "job_store/lease.h"
+#include "job_store/testing/error_matchers.h"
+#include "storage/file_system/temporary_directory.h"
 
 namespace coreset {
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <mutex>
 
-#include "coordinator/job_context.h"
+#include "coordinator/relay_client/job_context.h"
 
 namespace coreset {
 

@@ -2,7 +2,7 @@
 
 #include "base/error.h"
 #include "base/random.h"
-#include "coordinator/job_admission.h"
+#include "coordinator/lifecycle/job_admission.h"
 
 namespace coreset {
 namespace {

@@ -9,12 +9,12 @@
 #include <string>
 
 #include "base/runtime.h"
+#include "job_store/job_store.h"
 #include "relay/relay_service.h"
 #include "rpc/cluster_config.h"
 #include "site/site_service.h"
-#include "storage/job_store/job_store.h"
-#include "storage/memory/memory_file_system.h"
-#include "storage/segment_store.h"
+#include "storage/file_system/memory/memory_file_system.h"
+#include "storage/partitions/segment_store.h"
 
 namespace coreset {
 

@@ -8,9 +8,9 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "base/parallel.h"
-#include "storage/memory/memory_file_system.h"
-#include "storage/row_table.h"
-#include "storage/segment_store.h"
+#include "storage/file_system/memory/memory_file_system.h"
+#include "storage/partitions/row_table.h"
+#include "storage/partitions/segment_store.h"
 
 namespace coreset {
 namespace {

@@ -5,8 +5,8 @@
 #include "base/error.h"
 #include "base/parallel.h"
 #include "base/random.h"
-#include "kernels/cell_assignment.h"
-#include "kernels/sketch_segment.h"
+#include "kernels/sketch/cell_assignment.h"
+#include "kernels/sketch/sketch_segment.h"
 
 namespace coreset {
 namespace {

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "storage/temporary_directory.h"
+#include "storage/file_system/temporary_directory.h"
 #include "testbed/simulation/nodes.h"
 #include "testbed/simulation/workload.h"
 

@@ -4,10 +4,10 @@
 #include <cmath>
 #include <numeric>
 
-#include "algorithm/scan_budget.h"
+#include "algorithm/plan/scan_budget.h"
 #include "base/hash.h"
-#include "coordinator/result_reader.h"
-#include "coordinator/stored_centers.h"
+#include "coordinator/results/result_reader.h"
+#include "coordinator/results/stored_centers.h"
 
 namespace coreset {
 namespace {

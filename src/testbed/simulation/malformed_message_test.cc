@@ -2,8 +2,8 @@
 #include <gtest/gtest.h>
 
 #include "base/message.h"
+#include "job_store/testing/error_matchers.h"
 #include "rpc/job_log.h"
-#include "storage/job_store/testing/error_matchers.h"
 #include "testbed/simulation/scenario.h"
 
 namespace coreset {

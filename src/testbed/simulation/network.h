@@ -8,7 +8,7 @@
 #include <string>
 #include <utility>
 
-#include "algorithm/budget.h"
+#include "algorithm/plan/budget.h"
 #include "proto/protocol.pb.h"
 #include "testbed/simulation/process.h"
 

@@ -1,6 +1,6 @@
 #include "testbed/simulation/nodes.h"
 
-#include "storage/job_store/lease.h"
+#include "job_store/lease.h"
 #include "testbed/simulation/workload.h"
 
 namespace coreset {

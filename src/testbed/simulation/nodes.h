@@ -5,11 +5,11 @@
 #include <memory>
 #include <optional>
 
-#include "coordinator/job_lifecycle.h"
+#include "coordinator/lifecycle/job_lifecycle.h"
 #include "relay/relay_service.h"
 #include "site/site_service.h"
-#include "storage/memory/memory_file_system.h"
-#include "storage/segment_store.h"
+#include "storage/file_system/memory/memory_file_system.h"
+#include "storage/partitions/segment_store.h"
 #include "testbed/simulation/network.h"
 
 // The production services as simulated processes. Reference arguments must outlive the process.

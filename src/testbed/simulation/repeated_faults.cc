@@ -4,7 +4,7 @@
 #include <ranges>
 
 #include "base/message.h"
-#include "coordinator/job_admission.h"
+#include "coordinator/lifecycle/job_admission.h"
 #include "testbed/simulation/scenario.h"
 
 namespace coreset {

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <string_view>
 
-#include "algorithm/budget.h"
+#include "algorithm/plan/budget.h"
 #include "proto/job_record.pb.h"
 #include "testbed/simulation/workload.h"
 

@@ -8,7 +8,7 @@
 
 #include "base/message.h"
 #include "base/parallel.h"
-#include "coordinator/api_json.h"
+#include "coordinator/api/api_json.h"
 #include "testbed/simulation/invariants.h"
 
 namespace coreset {

@@ -6,7 +6,7 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "base/random.h"
-#include "coordinator/job_admission.h"
+#include "coordinator/lifecycle/job_admission.h"
 
 namespace coreset {
 namespace {

@@ -1,0 +1,91 @@
+#include "algorithm/analytics/center_matching.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <numeric>
+
+#include "algorithm/clusters/float64_centers.h"
+#include "base/matrix_operations.h"
+#include "base/parallel.h"
+#include "base/value_scale.h"
+#include "kernels/nearest/nearest_center.h"
+
+namespace coreset {
+namespace {
+
+// A round pairs about half of the remaining centers, but on a chain of growing gaps only one.
+constexpr std::size_t kMaxRoundCount = 32;
+
+std::vector<std::uint32_t> find_float32_labels(Float64MatrixView queries, Float64MatrixView targets,
+                                               double value_scale) {
+  const auto scale_rows = [&](Float64MatrixView source) {
+    Matrix rows = convert_matrix<float>(source);
+    scale_values(rows.get_mutable_view(), value_scale);
+    return rows;
+  };
+  const Assignment assignment = find_nearest_centers(scale_rows(queries), scale_rows(targets));
+  return {assignment.labels.begin(), assignment.labels.end()};
+}
+
+// Compares all pairs, because the kernels take only float32 queries. Ties go to the lowest label.
+std::vector<std::uint32_t> find_float64_labels(Float64MatrixView queries, Float64MatrixView targets) {
+  std::vector<std::uint32_t> labels(queries.row_count);
+  run_parallel(queries.row_count, [&](std::size_t index) {
+    const std::span<const double> query = queries.get_row(index);
+    double min_cost = std::numeric_limits<double>::infinity();
+    for (std::uint32_t label = 0; label < targets.row_count; ++label) {
+      const double cost = compute_float64_cost(query, targets.get_row(label));
+      if (cost >= min_cost) continue;
+      min_cost = cost;
+      labels[index] = label;
+    }
+  });
+  return labels;
+}
+
+}  // namespace
+
+CenterMatching match_centers(Float64MatrixView previous, Float64MatrixView centers) {
+  float max_magnitude = 0;
+  for (const Float64MatrixView rows : {previous, centers}) {
+    for (const double value : rows.get_values())
+      max_magnitude = std::max(max_magnitude, std::abs(static_cast<float>(value)));
+  }
+  const double value_scale = compute_value_scale(max_magnitude);
+  const bool needs_float64 = !is_float32(centers);
+  const auto find_labels = [&](Float64MatrixView queries, Float64MatrixView targets) {
+    return needs_float64 ? find_float64_labels(queries, targets) : find_float32_labels(queries, targets, value_scale);
+  };
+  const std::size_t unmatched = centers.row_count;
+  CenterMatching matching{.order = std::vector<std::size_t>(centers.row_count, unmatched)};
+  std::vector<bool> is_taken(centers.row_count);
+  std::vector<std::size_t> open_ids(previous.row_count);
+  std::vector<std::size_t> open_centers(centers.row_count);
+  std::ranges::iota(open_ids, 0);
+  std::ranges::iota(open_centers, 0);
+
+  for (std::size_t round = 0; round < kMaxRoundCount && !open_ids.empty(); ++round) {
+    const Float64Matrix previous_rows = gather_rows<double>(previous, open_ids);
+    const Float64Matrix center_rows = gather_rows<double>(centers, open_centers);
+    const std::vector<std::uint32_t> forward = find_labels(previous_rows, center_rows);
+    const std::vector<std::uint32_t> backward = find_labels(center_rows, previous_rows);
+    for (std::size_t index = 0; index < open_ids.size(); ++index) {
+      if (backward[forward[index]] == index) {
+        matching.order[open_ids[index]] = open_centers[forward[index]];
+        is_taken[open_centers[forward[index]]] = true;
+      } else if (round == 0) {
+        matching.relocated_ids.push_back(static_cast<std::uint32_t>(index));
+      }
+    }
+    std::erase_if(open_ids, [&](std::size_t id) { return matching.order[id] != unmatched; });
+    std::erase_if(open_centers, [&](std::size_t center) { return is_taken[center]; });
+  }
+  auto next_center = open_centers.begin();
+  for (std::size_t& center : matching.order) {
+    if (center == unmatched) center = *next_center++;
+  }
+  return matching;
+}
+
+}  // namespace coreset

@@ -1,0 +1,60 @@
+#include "algorithm/plan/budget.h"
+
+#include <gtest/gtest.h>
+
+#include "base/error.h"
+
+namespace coreset {
+namespace {
+
+constexpr JobShape kFullShape{
+    .row_count = 30'000'000'000, .dimension = 256, .k = 5000, .site_count = 800, .region_count = 4};
+
+TEST(BudgetTest, FullShapeStaysUnderPublishedCaps) {
+  JobShape shape = kFullShape;
+  EXPECT_LE(compute_byte_budget(shape).cross_region, 715'000'000);
+  EXPECT_LE(compute_byte_budget(shape).total, 4'000'000'000);
+  shape.epsilon = 0.1;
+  EXPECT_LE(compute_byte_budget(shape).cross_region, 245'000'000);
+  EXPECT_LE(compute_byte_budget(shape).total, 2'500'000'000);
+}
+
+TEST(BudgetTest, DoesNotDependOnRowCount) {
+  JobShape shape = kFullShape;
+  shape.row_count = 5000;
+  EXPECT_EQ(compute_byte_budget(shape).total, compute_byte_budget(kFullShape).total);
+}
+
+TEST(BudgetTest, BytesPerAdditionalSiteDoNotGrowWithDimension) {
+  const auto get_site_bytes = [](std::uint32_t dimension) {
+    JobShape shape = kFullShape;
+    shape.dimension = dimension;
+    shape.site_count = 100'000;
+    const std::uint64_t smaller = compute_byte_budget(shape).total;
+    shape.site_count += 1000;
+    return static_cast<double>(compute_byte_budget(shape).total - smaller) / 1000;
+  };
+  EXPECT_NEAR(get_site_bytes(4096), get_site_bytes(32), 1);
+}
+
+TEST(BudgetTest, EstimateCountsFloat32RowsWhenReservoirIsSentExactly) {
+  const JobShape shape{.row_count = 200'000, .dimension = 1024, .k = 20'000, .site_count = 100, .region_count = 4};
+  const std::uint64_t remote_size_bytes = shape.row_count * shape.dimension * sizeof(float) * 3 / 4;
+  EXPECT_GE(estimate_bytes(shape).cross_region, remote_size_bytes);
+  EXPECT_LE(estimate_bytes(shape).cross_region, remote_size_bytes * 5 / 4);
+}
+
+TEST(BudgetTest, MediumJobIsNotEstimatedAboveLargeJob) {
+  for (JobShape shape = kFullShape; shape.row_count > 0; shape.row_count /= 2)
+    EXPECT_LE(estimate_bytes(shape).cross_region, estimate_bytes(kFullShape).cross_region) << shape.row_count;
+}
+
+TEST(BudgetTest, ParametersOutOfRangeAreRefused) {
+  EXPECT_THROW(validate_parameters(0, 0.05), Error);
+  EXPECT_THROW(validate_parameters(kMaxCenterCount + 1, 0.05), Error);
+  EXPECT_THROW(validate_parameters(5, 0.001), Error);
+  EXPECT_THROW(validate_parameters(5, std::numeric_limits<double>::quiet_NaN()), Error);
+}
+
+}  // namespace
+}  // namespace coreset

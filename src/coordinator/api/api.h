@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "coordinator/leadership/leader_election.h"
+#include "rpc/http.h"
+
+namespace coreset {
+
+struct ApiContext {
+  const ClusterConfig& config;
+  std::string_view node_name;
+  std::string_view token;
+  Leadership leadership;
+};
+
+// Authenticates, routes and answers one request of the API (docs/api.md). Reports every error as a response.
+[[nodiscard]] HttpResponse handle_api_request(const ApiContext& context, const HttpRequest& request);
+
+// Returns "METHOD PATH" for each route, with path parameters in braces.
+[[nodiscard]] std::vector<std::string> list_api_routes();
+
+}  // namespace coreset

@@ -1,0 +1,351 @@
+#include "coordinator/api/api_json.h"
+
+#include <algorithm>
+#include <array>
+#include <boost/algorithm/hex.hpp>
+#include <boost/algorithm/string/case_conv.hpp>
+#include <cmath>
+
+#include "coordinator/lifecycle/job_admission.h"
+#include "job_store/job_store.h"
+
+namespace coreset {
+namespace {
+
+struct ErrorDescription {
+  ErrorCode code;
+  std::string_view name;
+  int http_status;
+};
+
+constexpr auto kErrors = std::to_array<ErrorDescription>({
+    {ErrorCode::kInternal, "internal", 500},
+    {ErrorCode::kInvalidArgument, "invalid_argument", 400},
+    {ErrorCode::kNotFound, "not_found", 404},
+    {ErrorCode::kConflict, "conflict", 409},
+    {ErrorCode::kUnavailable, "unavailable", 503},
+    {ErrorCode::kDataLoss, "data_loss", 500},
+    {ErrorCode::kResourceExhausted, "resource_exhausted", 429},
+    {ErrorCode::kCancelled, "cancelled", 409},
+    {ErrorCode::kFenced, "fenced", 503},
+    {ErrorCode::kPermissionDenied, "permission_denied", 401},
+    {ErrorCode::kDeadlineExceeded, "deadline_exceeded", 504},
+});
+
+const ErrorDescription& describe_error(ErrorCode code) {
+  const auto* description = std::ranges::find(kErrors, code, &ErrorDescription::code);
+  return description == kErrors.end() ? kErrors[0] : *description;
+}
+
+// The deepest request is an object that holds an array of strings.
+constexpr int kMaxRequestDepth = 2;
+
+void check_member(bool is_valid, const std::string& name, const Json& value, std::string_view expected) {
+  check_argument(is_valid, "{}={:.100}, expected {}", name, format_json(value), expected);
+}
+
+std::string decode_hex(const JsonRequest& request, const std::string& name) {
+  const std::string text = request.get_string(name);
+  try {
+    return boost::algorithm::unhex(text);
+  } catch (const boost::algorithm::hex_decode_error&) {
+    throw Error(ErrorCode::kInvalidArgument, "{}={:.100}, expected pairs of hexadecimal digits", name, text);
+  }
+}
+
+template <typename Range, typename Encode>
+Json encode_array(const Range& values, const Encode& encode_value) {
+  Json array = Json::array();
+  for (const auto& value : values) array.push_back(encode_value(value));
+  return array;
+}
+
+Json encode_time(std::int64_t unix_ms) { return unix_ms == 0 ? Json() : Json(unix_ms); }
+
+Json encode_byte_totals(const proto::ByteTotals& totals) {
+  return {{"total", totals.total()}, {"cross_region", totals.cross_region()}};
+}
+
+Json encode_step(const proto::StepTime& step) {
+  return {{"step", step.step()},
+          {"start_seconds", step.start_seconds()},
+          {"end_seconds", step.has_end_seconds() ? Json(step.end_seconds()) : Json()}};
+}
+
+Json encode_link(const proto::LinkBytes& link) {
+  return {{"step", link.step()},
+          {"region", link.region()},
+          {"is_site_link", link.is_site_link()},
+          {"is_cross_region", link.is_cross_region()},
+          {"downstream_bytes", link.downstream_bytes()},
+          {"upstream_bytes", link.upstream_bytes()}};
+}
+
+Json encode_blocking_node(const proto::BlockingNode& node) {
+  return {{"node", node.node()}, {"reason", node.reason()}, {"blocked_seconds", node.blocked_seconds()}};
+}
+
+std::string get_kind_name(proto::JobKind kind) {
+  return boost::algorithm::to_lower_copy(proto::JobKind_Name(kind).substr(std::string_view("JOB_KIND_").size()));
+}
+
+// Null unless the job has a source and `is_applicable`.
+Json encode_source_job_id(const proto::JobParameters& parameters, bool is_applicable) {
+  return is_applicable && !parameters.source_job_id().empty() ? Json(parameters.source_job_id()) : Json();
+}
+
+Json encode_drift(const proto::Drift& drift) {
+  return {{"distances", encode_array(drift.distances(), std::identity())},
+          {"previous_cluster_sizes", encode_array(drift.previous_cluster_sizes(), std::identity())},
+          {"relocated_ids", encode_array(drift.relocated_ids(), std::identity())}};
+}
+
+// The members that a job and its report share.
+Json encode_common_members(const proto::JobRecord& record) {
+  const proto::JobProgress& progress = record.progress();
+  const proto::JobParameters& parameters = record.specification().parameters();
+  Json job = {{"job_id", record.specification().job_id()},
+              {"kind", get_kind_name(parameters.kind())},
+              {"source_job_id", encode_source_job_id(parameters, parameters.kind() != proto::JOB_KIND_CLUSTER)},
+              {"parameters", encode_parameters(parameters)},
+              {"algorithm_version", record.specification().algorithm_version()},
+              {"submit_unix_ms", record.submit_unix_ms()},
+              {"start_unix_ms", encode_time(record.start_unix_ms())},
+              {"finish_unix_ms", encode_time(record.finish_unix_ms())},
+              {"job_seconds", is_final_state(record.state()) ? Json(compute_job_seconds(record)) : Json()},
+              {"bytes", encode_byte_totals(progress.bytes())},
+              {"bytes_are_upper_bound", progress.bytes_are_upper_bound()},
+              {"budget", encode_byte_totals(progress.budget())},
+              {"steps", encode_array(progress.steps(), encode_step)},
+              {"links", encode_array(progress.links(), encode_link)},
+              {"rerun", nullptr}};
+  if (record.has_original()) {
+    const proto::OriginalJob& original = record.original();
+    const bool is_same_algorithm = original.algorithm_version() == record.specification().algorithm_version();
+    job["rerun"] = {
+        {"original_job_id", original.job_id()},
+        {"original_digest", original.digest()},
+        {"original_algorithm_version", original.algorithm_version()},
+        {"is_identical",
+         record.has_result() ? Json(is_same_algorithm && record.result().digest() == original.digest()) : Json()}};
+  }
+  return job;
+}
+
+Json encode_result(const proto::JobResult& result) {
+  return {{"point_count", result.point_count()},
+          {"dimension", result.dimension()},
+          {"center_count", result.center_count()},
+          {"coreset_row_count", result.coreset_row_count()},
+          {"reservoir_row_count", result.reservoir_row_count()},
+          {"estimated_cost", result.estimated_cost()},
+          {"exact_cost", result.has_exact_cost() ? Json(result.exact_cost()) : Json()},
+          {"zero_vector_count", result.zero_vector_count()},
+          {"digest", result.digest()},
+          {"seeding",
+           {{"seed_count", result.seeding().seed_count()},
+            {"round_count", result.seeding().round_count()},
+            {"site_request_count", result.seeding().site_request_count()}}},
+          {"accuracy",
+           {{"max_probe_error", result.accuracy().max_probe_error()},
+            {"probe_count", result.accuracy().probe_count()},
+            {"is_calibrated", result.accuracy().is_calibrated()}}}};
+}
+
+}  // namespace
+
+std::string format_json(const Json& value, int indent) {
+  return value.dump(indent, ' ', false, Json::error_handler_t::replace);
+}
+
+JsonRequest::JsonRequest(std::string_view body, std::initializer_list<std::string_view> known_members) {
+  try {
+    members_ = Json::parse(body.empty() ? "{}" : body, [](int depth, Json::parse_event_t, Json&) {
+      check_argument(depth <= kMaxRequestDepth, "the request body has depth={}, expected at most {}", depth,
+                     kMaxRequestDepth);
+      return true;
+    });
+  } catch (const Json::exception& error) {
+    throw Error(ErrorCode::kInvalidArgument, "cannot parse the request body: {:.300}", error.what());
+  }
+  check_argument(members_.is_object(), "the request body has type={}, expected an object", members_.type_name());
+  for (const auto& [name, value] : members_.items()) {
+    check_argument(std::ranges::contains(known_members, name), "the request body has the unknown member {:.100}", name);
+  }
+}
+
+bool JsonRequest::has_member(const std::string& name) const {
+  return members_.contains(name) && !members_.at(name).is_null();
+}
+
+const Json& JsonRequest::get_member(const std::string& name) const {
+  check_argument(has_member(name), "the request body lacks the member {}", name);
+  return members_.at(name);
+}
+
+std::uint64_t JsonRequest::get_uint64(const std::string& name, std::optional<std::uint64_t> default_value,
+                                      std::uint64_t max_value) const {
+  if (default_value && !has_member(name)) return *default_value;
+  const Json& value = get_member(name);
+  check_member(value.is_number_unsigned() && value.get<std::uint64_t>() <= max_value, name, value,
+               fmt::format("an integer from 0 to {}", max_value));
+  return value.get<std::uint64_t>();
+}
+
+std::uint32_t JsonRequest::get_uint32(const std::string& name, std::optional<std::uint32_t> default_value) const {
+  return static_cast<std::uint32_t>(get_uint64(name, default_value, std::numeric_limits<std::uint32_t>::max()));
+}
+
+double JsonRequest::get_number(const std::string& name, std::optional<double> default_value) const {
+  if (default_value && !has_member(name)) return *default_value;
+  const Json& value = get_member(name);
+  check_member(value.is_number(), name, value, "a number");
+  return value.get<double>();
+}
+
+std::string JsonRequest::get_string(const std::string& name, std::optional<std::string> default_value) const {
+  if (default_value && !has_member(name)) return *default_value;
+  const Json& value = get_member(name);
+  check_member(value.is_string(), name, value, "a string");
+  return value.get<std::string>();
+}
+
+bool JsonRequest::get_boolean(const std::string& name) const {
+  if (!has_member(name)) return false;
+  const Json& value = get_member(name);
+  check_member(value.is_boolean(), name, value, "true or false");
+  return value.get<bool>();
+}
+
+std::vector<std::string> JsonRequest::get_strings(const std::string& name) const {
+  if (!has_member(name)) return {};
+  const Json& value = get_member(name);
+  check_member(value.is_array() && std::ranges::all_of(value, &Json::is_string), name, value, "an array of strings");
+  return value.get<std::vector<std::string>>();
+}
+
+std::string get_state_name(proto::JobState state) {
+  return boost::algorithm::to_lower_copy(proto::JobState_Name(state).substr(std::string_view("JOB_STATE_").size()));
+}
+
+std::string_view get_metric_name(const proto::JobParameters& parameters) {
+  return parameters.is_cosine() ? "cosine" : "euclidean";
+}
+
+std::string_view get_error_name(ErrorCode code) { return describe_error(code).name; }
+
+int get_http_status(ErrorCode code) { return describe_error(code).http_status; }
+
+ErrorCode parse_error_name(std::string_view name) {
+  const auto* description = std::ranges::find(kErrors, name, &ErrorDescription::name);
+  return description == kErrors.end() ? ErrorCode::kInternal : description->code;
+}
+
+double compute_job_seconds(const proto::JobRecord& record) {
+  return static_cast<double>(std::max<std::int64_t>(0, record.finish_unix_ms() - record.submit_unix_ms())) / 1000;
+}
+
+Json encode_error(ErrorCode code, std::string_view message) {
+  return {{"code", get_error_name(code)}, {"message", message}};
+}
+
+Json encode_parameters(const proto::JobParameters& parameters) {
+  return {{"dataset", parameters.dataset()},
+          {"k", parameters.k()},
+          {"epsilon", parameters.epsilon()},
+          {"seed", parameters.seed()},
+          {"excluded_sites", encode_array(parameters.excluded_sites(), std::identity())},
+          {"site_timeout_seconds", parameters.site_timeout_seconds()},
+          {"standardize", parameters.should_standardize()},
+          {"metric", get_metric_name(parameters)},
+          {"skip_zero_vectors", parameters.should_skip_zero_vectors()},
+          {"warm_start_job_id", encode_source_job_id(parameters, parameters.kind() == proto::JOB_KIND_CLUSTER)}};
+}
+
+proto::JobParameters decode_parameters(const JsonRequest& request) {
+  proto::JobParameters parameters;
+  parameters.set_dataset(request.get_string("dataset", std::string(kDefaultDataset)));
+  parameters.set_k(request.get_uint32("k"));
+  parameters.set_epsilon(request.get_number("epsilon", kDefaultEpsilon));
+  parameters.set_seed(request.get_uint64("seed", 0));
+  for (const std::string& site : request.get_strings("excluded_sites")) parameters.add_excluded_sites(site);
+  parameters.set_site_timeout_seconds(request.get_uint32("site_timeout_seconds", kDefaultSiteTimeoutSeconds));
+  parameters.set_should_standardize(request.get_boolean("standardize"));
+  const std::string metric = request.get_string("metric", "euclidean");
+  check_member(metric == "euclidean" || metric == "cosine", "metric", metric, "euclidean or cosine");
+  parameters.set_is_cosine(metric == "cosine");
+  parameters.set_should_skip_zero_vectors(request.get_boolean("skip_zero_vectors"));
+  if (request.has_member("warm_start_job_id")) {
+    parameters.set_source_job_id(request.get_string("warm_start_job_id"));
+    validate_name("warm_start_job_id", parameters.source_job_id());
+  }
+  return parameters;
+}
+
+Json encode_site_version(const proto::SiteVersion& version) {
+  return {{"site", version.site()},
+          {"store_id", fmt::format("{:016x}", version.store_id())},
+          {"version", version.version()},
+          {"digest", boost::algorithm::hex_lower(version.digest())},
+          {"row_count", version.row_count()},
+          {"dimension", version.dimension()},
+          {"commit_unix_ms", version.commit_unix_ms()},
+          {"max_magnitude", version.max_magnitude()},
+          {"projection_seed", version.projection_seed()}};
+}
+
+proto::SiteVersion decode_site_version(std::string_view body) {
+  const JsonRequest request(body, {"site", "store_id", "version", "digest", "row_count", "dimension", "commit_unix_ms",
+                                   "max_magnitude", "projection_seed"});
+  const std::string store_id = decode_hex(request, "store_id");
+  check_argument(store_id.size() == sizeof(std::uint64_t), "store_id has {} digits, expected 16", 2 * store_id.size());
+  proto::SiteVersion version;
+  version.set_site(request.get_string("site"));
+  version.set_store_id(std::stoull(request.get_string("store_id"), nullptr, 16));
+  version.set_version(request.get_uint64("version"));
+  version.set_digest(decode_hex(request, "digest"));
+  version.set_row_count(request.get_uint64("row_count"));
+  version.set_dimension(request.get_uint32("dimension"));
+  version.set_commit_unix_ms(static_cast<std::int64_t>(request.get_uint64("commit_unix_ms")));
+  version.set_max_magnitude(static_cast<float>(request.get_number("max_magnitude")));
+  check_argument(std::isfinite(version.max_magnitude()), "max_magnitude={}, expected a finite float32 value",
+                 request.get_number("max_magnitude"));
+  version.set_projection_seed(request.get_uint64("projection_seed"));
+  return version;
+}
+
+Json encode_versions(const proto::VersionList& versions) {
+  return encode_array(versions.versions(), encode_site_version);
+}
+
+Json encode_job(const proto::JobRecord& record) {
+  Json job = encode_common_members(record);
+  job["state"] = get_state_name(record.state());
+  job["sequence"] = record.sequence();
+  job["idempotency_key"] = record.idempotency_key();
+  job["completed_fraction"] = record.progress().completed_fraction();
+  job["blocking_nodes"] = encode_array(record.progress().blocking_nodes(), encode_blocking_node);
+  job["is_released"] = record.is_released();
+  job["result"] = record.has_result() ? encode_result(record.result()) : Json();
+  job["error"] = record.error_code() == 0
+                     ? Json()
+                     : encode_error(static_cast<ErrorCode>(record.error_code()), record.error_message());
+  return job;
+}
+
+Json encode_report(const proto::JobRecord& record) {
+  Json report = encode_common_members(record);
+  report.update(encode_result(record.result()));
+  report["format_version"] = 1;
+  report["versions"] = encode_versions(record.versions());
+  report["cluster_sizes"] = encode_array(record.result().cluster_sizes(), std::identity());
+  const proto::RowTransform& transform = record.result().transform();
+  report["feature_mean"] = transform.means().empty() ? Json() : encode_array(transform.means(), std::identity());
+  report["feature_scale"] = transform.means().empty() ? Json() : encode_array(transform.scales(), std::identity());
+  report["drift"] = record.result().has_drift() ? encode_drift(record.result().drift()) : Json();
+  // Only `coreset run` ingests as part of a job.
+  report["ingest_seconds"] = nullptr;
+  return report;
+}
+
+}  // namespace coreset

@@ -1,0 +1,86 @@
+#include "coordinator/api/result_download.h"
+
+#include <deque>
+#include <future>
+
+#include "base/bytes.h"
+#include "coordinator/results/result_reader.h"
+#include "coordinator/results/stored_centers.h"
+#include "formats/npy.h"
+
+namespace coreset {
+namespace {
+
+// One part is sent while the others are decoded. Each takes at most about 64 MiB.
+constexpr std::size_t kPipelinedPartCount = 3;
+
+class JobBlobs final : public BlobReader {
+ public:
+  JobBlobs(std::shared_ptr<JobStore> store, std::string job_id)
+      : store_(std::move(store)), job_id_(std::move(job_id)) {}
+
+  std::optional<std::string> load_blob(const std::string& key) override {
+    std::optional<std::string> blob = store_->load_blob(job_id_, key);
+    if (!blob && store_->get_job(job_id_).has_purge_unix_ms()) {
+      throw Error(ErrorCode::kNotFound, "job_id={} was deleted during the download", job_id_);
+    }
+    return blob;
+  }
+
+ private:
+  std::shared_ptr<JobStore> store_;
+  std::string job_id_;
+};
+
+struct StoredCoreset {
+  explicit StoredCoreset(JobBlobs job_blobs) : blobs(std::move(job_blobs)), reader(blobs) {}
+
+  JobBlobs blobs;
+  ResultReader reader;
+};
+
+void write_points(const ResultReader& reader, const BodySink& sink) {
+  // If the sink throws, each future's destructor waits for its task.
+  std::deque<std::future<Matrix>> parts;
+  for (std::size_t next_index = 0; next_index < reader.get_part_count() || !parts.empty(); parts.pop_front()) {
+    for (; next_index < reader.get_part_count() && parts.size() < kPipelinedPartCount; ++next_index) {
+      parts.push_back(std::async(std::launch::async, &ResultReader::decode_part, &reader, next_index));
+    }
+    sink(view_bytes(parts.front().get().get_view().get_values()));
+  }
+}
+
+}  // namespace
+
+HttpResponse make_download_response(std::shared_ptr<JobStore> store, const proto::JobRecord& record,
+                                    ResultArray array) {
+  const std::string& job_id = record.specification().job_id();
+  const proto::JobResult& result = record.result();
+  HttpResponse response{.headers = {{"content-type", "application/octet-stream"}}};
+  if (array == ResultArray::kCenters) {
+    JobBlobs blobs(std::move(store), job_id);
+    const Float64Matrix centers = load_centers(blobs, result);
+    response.body = make_npy_header("<f8", {centers.get_row_count(), centers.get_dimension()});
+    response.body += view_bytes(centers.get_view().get_values());
+    return response;
+  }
+  const auto coreset = std::make_shared<StoredCoreset>(
+      JobBlobs(std::move(store), result.coreset_job_id().empty() ? job_id : result.coreset_job_id()));
+  const std::uint64_t row_count = coreset->reader.get_weights().size();
+  const bool is_weights = array == ResultArray::kWeights;
+  const std::string header =
+      is_weights ? make_npy_header("<f8", {row_count}) : make_npy_header("<f4", {row_count, result.dimension()});
+  response.content_length =
+      header.size() + row_count * (is_weights ? sizeof(double) : result.dimension() * sizeof(float));
+  response.write_body = [coreset, is_weights, header](const BodySink& sink) {
+    sink(header);
+    if (is_weights) {
+      sink(view_bytes(coreset->reader.get_weights()));
+    } else {
+      write_points(coreset->reader, sink);
+    }
+  };
+  return response;
+}
+
+}  // namespace coreset

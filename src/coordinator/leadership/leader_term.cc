@@ -1,0 +1,75 @@
+#include "coordinator/leadership/leader_term.h"
+
+#include <spdlog/spdlog.h>
+
+#include <system_error>
+#include <vector>
+
+namespace coreset {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// Only releases become ready by the passage of time; every other change wakes the scheduler at once.
+constexpr Milliseconds kReleaseCheckInterval{250};
+constexpr Milliseconds kIdleInterval = std::chrono::hours(1);
+
+}  // namespace
+
+LeaderTerm::LeaderTerm(const ClusterConfig& config, Database& database, std::uint64_t epoch, Transport& transport,
+                       Runtime& runtime)
+    : runtime_(runtime),
+      store_(database, epoch),
+      lifecycle_(config, store_, transport, runtime, [this] { notify_change(); }) {
+  lifecycle_.load_jobs();
+  scheduler_ = std::jthread([this] { run_scheduler(); });
+}
+
+LeaderTerm::~LeaderTerm() { stop(); }
+
+void LeaderTerm::notify_change() {
+  const std::scoped_lock lock(mutex_);
+  ++change_count_;
+  changed_.notify_all();
+}
+
+std::uint64_t LeaderTerm::get_change_count() {
+  const std::scoped_lock lock(mutex_);
+  return change_count_;
+}
+
+bool LeaderTerm::wait_for_change(std::uint64_t change_count, Clock::time_point deadline) {
+  std::unique_lock lock(mutex_);
+  return changed_.wait_until(lock, deadline, [&] { return change_count_ != change_count; });
+}
+
+proto::JobRecord LeaderTerm::wait_for_job(const std::string& job_id, Milliseconds timeout) {
+  const Clock::time_point deadline = Clock::now() + timeout;
+  while (true) {
+    const std::uint64_t change_count = get_change_count();
+    proto::JobRecord record = lifecycle_.get_job(job_id);
+    if (is_final_state(record.state()) || lifecycle_.is_stopped() || Clock::now() >= deadline) return record;
+    wait_for_change(change_count, deadline);
+  }
+}
+
+void LeaderTerm::run_scheduler() {
+  std::vector<std::shared_future<void>> stages;
+  for (std::uint64_t change_count = get_change_count(); !lifecycle_.is_stopped(); change_count = get_change_count()) {
+    std::erase_if(stages,
+                  [](const auto& stage) { return stage.wait_for(Milliseconds(0)) == std::future_status::ready; });
+    try {
+      // A job that is listed again before its task has claimed it gets a second task, which returns at once.
+      for (const std::string& job_id : lifecycle_.list_ready_jobs()) {
+        stages.push_back(runtime_.start_task([this, job_id] { lifecycle_.advance_job(job_id); }));
+      }
+    } catch (const std::system_error& error) {
+      spdlog::error("cannot start a thread for a job: {}", error.what());
+    }
+    wait_for_change(change_count,
+                    Clock::now() + (lifecycle_.has_unreleased_jobs() ? kReleaseCheckInterval : kIdleInterval));
+  }
+  for (const auto& stage : stages) stage.wait();
+}
+
+}  // namespace coreset

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <condition_variable>
+#include <cstdint>
+#include <mutex>
+#include <thread>
+
+#include "coordinator/lifecycle/job_lifecycle.h"
+
+namespace coreset {
+
+// One epoch of leadership: drives a JobLifecycle with a thread per stage in progress. Thread-safe.
+class LeaderTerm {
+ public:
+  // Loads the unreleased jobs and resumes them. The references must outlive the object.
+  LeaderTerm(const ClusterConfig& config, Database& database, std::uint64_t epoch, Transport& transport,
+             Runtime& runtime);
+  // Calls stop() and waits for the stages in progress.
+  ~LeaderTerm();
+
+  [[nodiscard]] JobStore& get_store() { return store_; }
+  [[nodiscard]] JobLifecycle& get_lifecycle() { return lifecycle_; }
+
+  // Returns the job as soon as its state is final, and otherwise after `timeout` or when the term ends.
+  [[nodiscard]] proto::JobRecord wait_for_job(const std::string& job_id, Milliseconds timeout);
+
+  // Interrupts the jobs and the calls of wait_for_job.
+  void stop() { lifecycle_.stop(); }
+
+ private:
+  void notify_change();
+  [[nodiscard]] std::uint64_t get_change_count();
+  // Returns false if `deadline` passes first.
+  bool wait_for_change(std::uint64_t change_count, std::chrono::steady_clock::time_point deadline);
+  void run_scheduler();
+
+  Runtime& runtime_;
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::uint64_t change_count_ = 0;
+  JobStore store_;
+  JobLifecycle lifecycle_;
+  std::jthread scheduler_;
+};
+
+}  // namespace coreset

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <stop_token>
+
+#include "algorithm/plan/budget.h"
+#include "coordinator/lifecycle/job_lifecycle.h"
+#include "coordinator/lifecycle/stored_job_context.h"
+#include "coordinator/steps/job_runner.h"
+
+namespace coreset {
+
+// The in-memory state of an unreleased job. Private to the source files of JobLifecycle.
+struct JobLifecycle::ActiveJob {
+  ActiveJob(JobStore& store, Runtime& runtime, const proto::JobSpecification& specification)
+      : job_id(specification.job_id()), context(store, runtime, specification, stop_source.get_token()) {}
+
+  [[nodiscard]] std::shared_ptr<JobRunner> get_runner() const {
+    const std::scoped_lock lock(runner_mutex_);
+    return runner_;
+  }
+
+  void set_runner(std::shared_ptr<JobRunner> runner) {
+    const std::scoped_lock lock(runner_mutex_);
+    runner_.swap(runner);
+  }
+
+  [[nodiscard]] proto::JobProgress get_progress() const {
+    const std::shared_ptr<JobRunner> runner = get_runner();
+    proto::JobProgress progress = runner ? runner->get_progress() : proto::JobProgress();
+    if (const auto outage = context.get_outage()) *progress.add_blocking_nodes() = *outage;
+    return progress;
+  }
+
+  const std::string job_id;
+  // Signaled when the job is cancelled or the life cycle stops.
+  std::stop_source stop_source;
+  StoredJobContext context;
+
+  // JobLifecycle::mutex_ guards these fields.
+  proto::JobRecord record;
+  MemoryEstimate memory;
+  // Whether a call of advance_job is working on the job.
+  bool is_advancing = false;
+  // Whether the job counts against the limits: from leaving the queue to the end of its first release attempt.
+  bool is_admitted = false;
+  // On the monotonic clock.
+  Milliseconds next_release_time = Milliseconds::min();
+  Milliseconds release_delay{1000};
+
+ private:
+  mutable std::mutex runner_mutex_;
+  // One runner serves all stages, so that the job's byte counts and step times are continuous.
+  std::shared_ptr<JobRunner> runner_;
+};
+
+}  // namespace coreset

@@ -1,0 +1,156 @@
+#include "coordinator/lifecycle/job_admission.h"
+
+#include <algorithm>
+#include <set>
+
+#include "algorithm/plan/scan_budget.h"
+#include "base/error.h"
+#include "coordinator/steps/job_runner.h"
+#include "rpc/node_name.h"
+
+namespace coreset {
+namespace {
+
+void set_relays(const RegionConfig& source, proto::Region& region) {
+  region.clear_relays();
+  for (const NodeConfig& relay : source.relays) region.add_relays(relay.name);
+  region.set_is_local(source.is_local);
+}
+
+MemoryEstimate estimate_job_memory(const proto::JobSpecification& specification, const JobSize& size) {
+  JobShape shape = size.shape;
+  if (specification.parameters().kind() == proto::JOB_KIND_ASSIGN) {
+    const std::uint64_t center_bytes =
+        std::uint64_t{shape.k} * shape.dimension *
+        (specification.parameters().has_float64_centers() ? sizeof(double) : sizeof(float));
+    const std::uint64_t call_bytes =
+        3 * std::min<std::uint64_t>(center_bytes, kCenterChunkSizeBytes) + 2 * bound_label_summary_bytes(shape.k);
+    return {.relay_bytes = 4 * center_bytes + shape.site_count * call_bytes,
+            .coordinator_bytes = (3 + shape.region_count) * center_bytes};
+  }
+  if (specification.parameters().kind() == proto::JOB_KIND_CLUSTER) {
+    return estimate_memory(shape, size.largest_region_share);
+  }
+  shape.k = specification.coreset_k();
+  return {.coordinator_bytes = estimate_memory(shape, size.largest_region_share).coordinator_bytes};
+}
+
+}  // namespace
+
+void validate_name(std::string_view parameter, std::string_view value) {
+  check_argument(!value.empty() && value.size() <= kMaxNameSizeBytes, "{} has size_bytes={}, expected 1 to {}",
+                 parameter, value.size(), kMaxNameSizeBytes);
+  const std::string escaped = escape_name(value);
+  check_argument(escaped == value, "{}={}: expected UTF-8 text without control characters", parameter, escaped);
+}
+
+void validate_transform(const proto::JobParameters& parameters) {
+  check_argument(parameters.is_cosine() || !parameters.should_skip_zero_vectors(),
+                 "skip_zero_vectors=true with metric=euclidean, expected metric=cosine");
+}
+
+proto::JobSpecification make_specification(const ClusterConfig& config, proto::JobParameters parameters) {
+  validate_parameters(parameters.k(), parameters.epsilon());
+  validate_name("dataset", parameters.dataset());
+  check_argument(parameters.site_timeout_seconds() > 0, "site_timeout_seconds=0, expected at least 1");
+  validate_transform(parameters);
+  std::set<std::string> excluded_sites(parameters.excluded_sites().begin(), parameters.excluded_sites().end());
+  parameters.mutable_excluded_sites()->Assign(excluded_sites.begin(), excluded_sites.end());
+
+  proto::JobSpecification specification;
+  specification.set_algorithm_version(kAlgorithmVersion);
+  int site_count = 0;
+  for (const RegionConfig& source : config.regions) {
+    proto::Region region;
+    region.set_name(source.name);
+    set_relays(source, region);
+    for (const NodeConfig& site : source.sites) {
+      if (excluded_sites.erase(site.name) == 0) region.add_sites(site.name);
+    }
+    site_count += region.sites_size();
+    // A region without sites is left out, so that its relays need not be reachable.
+    if (!region.sites().empty()) *specification.add_regions() = std::move(region);
+  }
+  if (!excluded_sites.empty()) {
+    throw Error(ErrorCode::kInvalidArgument, "excluded_sites names site={}, which is not in the cluster",
+                escape_name(*excluded_sites.begin()));
+  }
+  check_argument(site_count > 0, "site_count=0 without the {} excluded_sites, expected at least 1",
+                 parameters.excluded_sites_size());
+  *specification.mutable_parameters() = std::move(parameters);
+  return specification;
+}
+
+proto::JobSpecification make_rerun_specification(const ClusterConfig& config, proto::JobSpecification original) {
+  for (proto::Region& region : *original.mutable_regions()) {
+    const auto current = std::ranges::find(config.regions, region.name(), &RegionConfig::name);
+    for (const std::string& site : region.sites()) {
+      check_argument(current != config.regions.end() && std::ranges::contains(current->sites, site, &NodeConfig::name),
+                     "cannot read the rows of job_id={}: site={} is no longer in region={}", original.job_id(), site,
+                     region.name());
+    }
+    set_relays(*current, region);
+  }
+  original.set_algorithm_version(kAlgorithmVersion);
+  return original;
+}
+
+std::map<std::string_view, const proto::SiteVersion*> index_versions(const proto::VersionList& versions) {
+  std::map<std::string_view, const proto::SiteVersion*> index;
+  for (const proto::SiteVersion& version : versions.versions()) index[version.site()] = &version;
+  return index;
+}
+
+proto::VersionList select_versions(const proto::JobSpecification& specification, const proto::VersionList& versions) {
+  const auto index = index_versions(versions);
+  proto::VersionList selected;
+  for (const proto::Region& region : specification.regions()) {
+    for (const std::string& site : region.sites()) {
+      if (const auto entry = index.find(site); entry != index.end()) *selected.add_versions() = *entry->second;
+    }
+  }
+  return selected;
+}
+
+JobSize compute_job_size(const proto::JobSpecification& specification, const proto::VersionList& versions) {
+  const auto index = index_versions(versions);
+  JobSize size{.shape = {.k = specification.parameters().k(), .epsilon = specification.parameters().epsilon()}};
+  std::uint64_t max_region_row_count = 0;
+  for (const proto::Region& region : specification.regions()) {
+    std::uint64_t region_row_count = 0;
+    for (const std::string& site : region.sites()) {
+      ++size.shape.site_count;
+      const auto entry = index.find(site);
+      if (entry == index.end() || entry->second->row_count() == 0) continue;
+      region_row_count += entry->second->row_count();
+      size.shape.dimension = std::max(size.shape.dimension, entry->second->dimension());
+    }
+    ++size.shape.region_count;
+    size.shape.row_count += region_row_count;
+    max_region_row_count = std::max(max_region_row_count, region_row_count);
+  }
+  if (size.shape.row_count > 0) {
+    size.largest_region_share = static_cast<double>(max_region_row_count) / static_cast<double>(size.shape.row_count);
+    size.memory = estimate_job_memory(specification, size);
+  }
+  return size;
+}
+
+void check_row_count(const proto::JobSpecification& specification, const JobShape& shape) {
+  check_argument(shape.k <= shape.row_count, "k={} exceeds row_count={} of dataset={}; lower k or ingest more rows",
+                 shape.k, shape.row_count, specification.parameters().dataset());
+}
+
+void check_memory(const JobSize& size, const ClusterLimits& limits) {
+  const auto check_limit = [&](std::string_view name, std::uint64_t needed_bytes, std::uint64_t limit_bytes) {
+    if (needed_bytes <= limit_bytes) return;
+    throw Error(ErrorCode::kResourceExhausted,
+                "a job with k={}, epsilon={} and dimension={} needs {}={}, but the limit is {}; "
+                "lower k, raise epsilon or raise the limit",
+                size.shape.k, size.shape.epsilon, size.shape.dimension, name, needed_bytes, limit_bytes);
+  };
+  check_limit("relay_memory_bytes", size.memory.relay_bytes, limits.relay_memory_bytes);
+  check_limit("coordinator_memory_bytes", size.memory.coordinator_bytes, limits.coordinator_memory_bytes);
+}
+
+}  // namespace coreset

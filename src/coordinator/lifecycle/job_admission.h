@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string_view>
+
+#include "algorithm/plan/budget.h"
+#include "proto/job.pb.h"
+#include "rpc/cluster_config.h"
+
+namespace coreset {
+
+inline constexpr std::string_view kDefaultDataset = "default";
+inline constexpr std::uint32_t kDefaultSiteTimeoutSeconds = 300;
+
+// Throws kInvalidArgument unless `value` is non-empty UTF-8 without control characters and of a name's size.
+void validate_name(std::string_view parameter, std::string_view value);
+
+// Throws kInvalidArgument if the options that transform the rows contradict each other.
+void validate_transform(const proto::JobParameters& parameters);
+
+// Returns the specification, without a job_id, of a job on the cluster's current membership. Sorts the excluded sites.
+// Throws kInvalidArgument, naming the parameter.
+[[nodiscard]] proto::JobSpecification make_specification(const ClusterConfig& config, proto::JobParameters parameters);
+
+// Returns `original` with its sites, and with the cluster's current relays and algorithm version. Throws
+// kInvalidArgument if one of its sites is no longer in its region.
+[[nodiscard]] proto::JobSpecification make_rerun_specification(const ClusterConfig& config,
+                                                               proto::JobSpecification original);
+
+// Maps each site's name to its version. Keys and values point into `versions`, which must outlive the map.
+[[nodiscard]] std::map<std::string_view, const proto::SiteVersion*> index_versions(const proto::VersionList& versions);
+
+// Returns the versions that belong to the job's sites.
+[[nodiscard]] proto::VersionList select_versions(const proto::JobSpecification& specification,
+                                                 const proto::VersionList& versions);
+
+struct JobSize {
+  JobShape shape;
+  double largest_region_share = 1;
+  // Zero if there are no rows.
+  MemoryEstimate memory;
+};
+
+// A site that is missing from `versions` counts as empty.
+[[nodiscard]] JobSize compute_job_size(const proto::JobSpecification& specification,
+                                       const proto::VersionList& versions);
+
+// Throws kInvalidArgument if k exceeds the row count.
+void check_row_count(const proto::JobSpecification& specification, const JobShape& shape);
+
+// Throws kResourceExhausted, with both figures, if the job alone would exceed a limit.
+void check_memory(const JobSize& size, const ClusterLimits& limits);
+
+}  // namespace coreset

@@ -1,0 +1,354 @@
+// JobLifecycle's client operations, its cache of the job store, and its queue. job_stages.cc holds the stages.
+#include "coordinator/lifecycle/job_lifecycle.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "coordinator/api/api_json.h"
+#include "coordinator/lifecycle/active_job.h"
+#include "coordinator/lifecycle/derived_jobs.h"
+#include "coordinator/lifecycle/job_admission.h"
+#include "coordinator/lifecycle/job_dependents.h"
+#include "rpc/node_name.h"
+
+namespace coreset {
+namespace {
+
+// Bounds the threads that wait for unreachable nodes on behalf of jobs that have ended.
+constexpr std::size_t kMaxConcurrentReleases = 8;
+
+bool is_same_request(const proto::JobRecord& left, const proto::JobRecord& right) {
+  return left.original().job_id() == right.original().job_id() &&
+         left.specification().parameters().SerializeAsString() ==
+             right.specification().parameters().SerializeAsString();
+}
+
+void check_not_deleted(const proto::JobRecord& record) {
+  if (record.is_deleted()) throw Error(ErrorCode::kNotFound, "job_id={} was deleted", record.specification().job_id());
+}
+
+// The jobs that count against the limits.
+struct ResourceUsage {
+  std::size_t job_count = 0;
+  MemoryEstimate memory;
+
+  void add_job(const MemoryEstimate& job_memory) {
+    ++job_count;
+    memory.relay_bytes += job_memory.relay_bytes;
+    memory.coordinator_bytes += job_memory.coordinator_bytes;
+  }
+
+  // A single job always passes, and is refused when it starts if the limits have been lowered since its submission.
+  [[nodiscard]] bool is_within_limits(const ClusterLimits& limits) const {
+    return job_count == 1 ||
+           (job_count <= limits.max_concurrent_jobs && memory.relay_bytes <= limits.relay_memory_bytes &&
+            memory.coordinator_bytes <= limits.coordinator_memory_bytes);
+  }
+};
+
+}  // namespace
+
+JobLifecycle::JobLifecycle(const ClusterConfig& config, JobStore& store, Transport& transport, Runtime& runtime,
+                           std::function<void()> on_change)
+    : config_(config), store_(store), transport_(transport), runtime_(runtime), on_change_(std::move(on_change)) {}
+
+JobLifecycle::~JobLifecycle() = default;
+
+void JobLifecycle::load_jobs() {
+  if (!needs_reload_) return;
+  const std::scoped_lock lock(write_mutex_);
+  load_jobs_locked();
+}
+
+void JobLifecycle::load_jobs_locked() {
+  if (!needs_reload_) return;
+  for (const proto::JobRecord& record : store_.list_unreleased_jobs()) cache_record(record);
+  needs_reload_ = false;
+}
+
+proto::JobRecord JobLifecycle::write_record(const std::function<proto::JobRecord()>& write) {
+  try {
+    proto::JobRecord record = write();
+    cache_record(record);
+    return record;
+  } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::kFenced) stop();
+    needs_reload_ = true;
+    throw;
+  }
+}
+
+void JobLifecycle::cache_record(const proto::JobRecord& record) {
+  const std::string& job_id = record.specification().job_id();
+  const MemoryEstimate memory = compute_job_size(record.specification(), record.versions()).memory;
+  std::shared_ptr<ActiveJob> job;
+  {
+    const std::scoped_lock lock(mutex_);
+    auto [entry, is_new] = jobs_.try_emplace(job_id);
+    if (is_new) entry->second = std::make_shared<ActiveJob>(store_, runtime_, record.specification());
+    job = entry->second;
+    if (!is_new && job->record.state() != record.state()) {
+      spdlog::info("job_id={} state={} {}", job_id, get_state_name(record.state()), record.error_message());
+      if (is_final_state(record.state())) {
+        ++statistics_.finished_job_counts[record.state()];
+        statistics_.finished_total_bytes += record.progress().bytes().total();
+        statistics_.finished_cross_region_bytes += record.progress().bytes().cross_region();
+        statistics_.finished_job_seconds += compute_job_seconds(record);
+      }
+      if (record.state() == proto::JOB_STATE_DONE) {
+        job->next_release_time = runtime_.get_monotonic_time() + kDoneReleaseDelay;
+      }
+    }
+    job->record = record;
+    job->memory = memory;
+    if (record.is_released()) jobs_.erase(entry);
+  }
+  if (is_final_state(record.state())) job->stop_source.request_stop();
+  on_change_();
+}
+
+proto::JobRecord JobLifecycle::submit_job(const proto::JobParameters& parameters, const std::string& idempotency_key) {
+  proto::JobRecord record;
+  *record.mutable_specification() = make_specification(config_, parameters);
+  record.set_idempotency_key(idempotency_key);
+  return insert_job(record, [&] {
+    const proto::VersionList versions =
+        select_versions(record.specification(), store_.list_site_versions(parameters.dataset()));
+    const JobSize size = compute_job_size(record.specification(), versions);
+    // A site without a record may have rows that a restored job store does not list; they are counted after pinning.
+    if (std::cmp_equal(versions.versions_size(), size.shape.site_count)) {
+      check_row_count(record.specification(), size.shape);
+    }
+    check_memory(size, config_.limits);
+    if (!parameters.source_job_id().empty()) {
+      check_warm_start(parameters, size.shape.dimension, get_job(parameters.source_job_id()));
+    }
+  });
+}
+
+proto::JobRecord JobLifecycle::rerun_job(const std::string& original_job_id, const std::string& idempotency_key) {
+  return insert_derived_job(original_job_id, idempotency_key,
+                            [&](const proto::JobRecord& original) { return make_rerun_record(config_, original); });
+}
+
+proto::JobRecord JobLifecycle::submit_assign_job(const std::string& source_job_id, std::uint32_t site_timeout_seconds,
+                                                 const std::string& idempotency_key) {
+  return insert_derived_job(source_job_id, idempotency_key, [&](const proto::JobRecord& source) {
+    return make_assign_record(config_, source, site_timeout_seconds);
+  });
+}
+
+proto::JobRecord JobLifecycle::submit_recluster_job(const std::string& source_job_id, std::uint32_t k,
+                                                    std::uint64_t seed, const std::string& idempotency_key) {
+  return insert_derived_job(source_job_id, idempotency_key,
+                            [&](const proto::JobRecord& source) { return make_recluster_record(source, k, seed); });
+}
+
+proto::JobRecord JobLifecycle::insert_derived_job(
+    const std::string& parent_job_id, const std::string& idempotency_key,
+    const std::function<proto::JobRecord(const proto::JobRecord&)>& derive_record) {
+  const proto::JobRecord parent = get_record(parent_job_id);
+  // A repeated request must find its job even if the parent, which was done, has since been deleted.
+  if (parent.state() != proto::JOB_STATE_DONE) check_not_deleted(parent);
+  proto::JobRecord record = derive_record(parent);
+  record.set_idempotency_key(idempotency_key);
+  return insert_job(record, [&] {
+    // This runs under write_mutex_, so no deletion can come between it and the insert.
+    check_not_deleted(get_record(parent_job_id));
+    check_memory(compute_job_size(record.specification(), record.versions()), config_.limits);
+  });
+}
+
+proto::JobRecord JobLifecycle::insert_job(proto::JobRecord record, const std::function<void()>& check_new_job) {
+  const std::string& key = record.idempotency_key();
+  if (!key.empty()) validate_name("idempotency_key", key);
+  const std::scoped_lock lock(write_mutex_);
+  load_jobs_locked();
+  if (const auto earlier = key.empty() ? std::nullopt : store_.find_job_by_key(key)) {
+    if (earlier->is_deleted() || !is_same_request(*earlier, record)) {
+      throw Error(ErrorCode::kConflict, "idempotency_key={} belongs to job_id={}, which {}; use another key", key,
+                  earlier->specification().job_id(), earlier->is_deleted() ? "was deleted" : "has other parameters");
+    }
+    return write_record([&] { return *earlier; });
+  }
+  check_new_job();
+  {
+    const std::scoped_lock jobs_lock(mutex_);
+    const std::size_t job_count =
+        std::ranges::count_if(jobs_, [](const auto& entry) { return !is_final_state(entry.second->record.state()); });
+    const ClusterLimits& limits = config_.limits;
+    if (job_count >= limits.max_concurrent_jobs + limits.max_queued_jobs) {
+      throw Error(ErrorCode::kResourceExhausted,
+                  "the queue is full: active_job_count={} with max_concurrent_jobs={} and max_queued_jobs={}; "
+                  "submit again when a job has ended",
+                  job_count, limits.max_concurrent_jobs, limits.max_queued_jobs);
+    }
+  }
+  // Random, so that a restored job store cannot repeat an ID under which sites hold a pin.
+  record.mutable_specification()->set_job_id(fmt::format("{:016x}", runtime_.generate_identifier()));
+  record.set_state(proto::JOB_STATE_PINNING);
+  record.set_submit_unix_ms(runtime_.get_unix_time().count());
+  return write_record([&] { return store_.insert_job(record); });
+}
+
+proto::JobRecord JobLifecycle::update_job(const std::string& job_id, const RecordUpdate& modify) {
+  const std::scoped_lock lock(write_mutex_);
+  return write_record([&] { return store_.update_job(job_id, modify); });
+}
+
+void JobLifecycle::set_final_state(proto::JobRecord& record, proto::JobState state,
+                                   const proto::JobProgress& progress) {
+  record.set_state(state);
+  record.set_finish_unix_ms(runtime_.get_unix_time().count());
+  *record.mutable_progress() = progress;
+  // A reason may quote a path, and a stored message does not parse unless its strings are UTF-8.
+  for (proto::BlockingNode& node : *record.mutable_progress()->mutable_blocking_nodes()) {
+    node.set_reason(escape_name(node.reason()));
+  }
+}
+
+proto::JobRecord JobLifecycle::cancel_job(const std::string& job_id) {
+  proto::JobRecord record = get_job(job_id);
+  if (!is_final_state(record.state())) {
+    record = update_job(job_id, [&](proto::JobRecord& stored) {
+      if (is_final_state(stored.state())) return;
+      set_final_state(stored, proto::JOB_STATE_CANCELLED, record.progress());
+      stored.set_error_code(std::to_underlying(ErrorCode::kCancelled));
+      stored.set_error_message("cancelled by a client");
+    });
+  }
+  if (record.state() != proto::JOB_STATE_CANCELLED) {
+    throw Error(ErrorCode::kConflict, "cannot cancel job_id={}: state={} is final", job_id,
+                get_state_name(record.state()));
+  }
+  return record;
+}
+
+std::vector<std::string> JobLifecycle::delete_job(const std::string& job_id) {
+  const std::scoped_lock lock(deletion_mutex_);
+  if (const proto::JobState state = get_record(job_id).state(); !is_final_state(state)) {
+    throw Error(ErrorCode::kConflict, "cannot delete job_id={}: state={}, expected a final state; cancel it first",
+                job_id, get_state_name(state));
+  }
+  update_job(job_id, [](proto::JobRecord& stored) { stored.set_is_deleted(true); });
+  std::map<std::string, std::vector<std::string>> dependents = find_dependents_of_deleted_jobs(store_);
+  const auto purge_record = [&](proto::JobRecord& stored) {
+    stored.set_purge_unix_ms(runtime_.get_unix_time().count());
+    stored.set_is_released(false);
+    stored.clear_result();
+    stored.clear_versions();
+    stored.clear_progress();
+  };
+  for (const auto& [deleted_job_id, dependent_job_ids] : dependents) {
+    if (dependent_job_ids.empty()) update_job(deleted_job_id, purge_record);
+  }
+  return dependents[job_id];
+}
+
+proto::JobRecord JobLifecycle::get_job(const std::string& job_id) {
+  proto::JobRecord record = get_record(job_id);
+  check_not_deleted(record);
+  return record;
+}
+
+std::vector<proto::JobRecord> JobLifecycle::list_jobs(std::int64_t before_sequence, std::int64_t limit) {
+  std::vector<proto::JobRecord> records;
+  if (limit == 0) return records;
+  store_.visit_jobs(before_sequence, [&](proto::JobRecord record) {
+    if (!is_final_state(record.state())) record = get_record(record.specification().job_id());
+    if (!record.is_deleted()) records.push_back(std::move(record));
+    return std::ssize(records) < limit;
+  });
+  return records;
+}
+
+proto::JobRecord JobLifecycle::get_record(const std::string& job_id) {
+  std::unique_lock lock(mutex_);
+  const auto entry = jobs_.find(job_id);
+  if (entry == jobs_.end()) {
+    lock.unlock();
+    proto::JobRecord record = store_.get_job(job_id);
+    // An insert that reported a failure has committed after all.
+    if (!record.is_released()) needs_reload_ = true;
+    return record;
+  }
+  const std::shared_ptr<ActiveJob> job = entry->second;
+  proto::JobRecord record = job->record;
+  lock.unlock();
+  if (!is_final_state(record.state())) *record.mutable_progress() = job->get_progress();
+  return record;
+}
+
+LifecycleStatistics JobLifecycle::get_statistics() const {
+  std::unique_lock lock(mutex_);
+  LifecycleStatistics statistics = statistics_;
+  std::vector<std::shared_ptr<ActiveJob>> unfinished_jobs;
+  for (const auto& [job_id, job] : jobs_) {
+    ++statistics.active_job_counts[job->record.state()];
+    if (!is_final_state(job->record.state())) unfinished_jobs.push_back(job);
+  }
+  lock.unlock();
+  statistics.blocked_job_count = std::ranges::count_if(
+      unfinished_jobs, [](const auto& job) { return !job->get_progress().blocking_nodes().empty(); });
+  return statistics;
+}
+
+bool JobLifecycle::has_unreleased_jobs() const {
+  const std::scoped_lock lock(mutex_);
+  return !jobs_.empty();
+}
+
+std::vector<std::string> JobLifecycle::list_ready_jobs() const {
+  const std::scoped_lock lock(mutex_);
+  return list_ready_jobs_locked();
+}
+
+std::vector<std::string> JobLifecycle::list_ready_jobs_locked() const {
+  if (is_stopped_) return {};
+  std::vector<const ActiveJob*> idle_jobs;
+  ResourceUsage usage;
+  std::size_t release_count = 0;
+  for (const auto& [job_id, job] : jobs_) {
+    if (job->is_admitted) usage.add_job(job->memory);
+    if (!job->is_advancing) idle_jobs.push_back(job.get());
+    if (job->is_advancing && is_final_state(job->record.state())) ++release_count;
+  }
+  // Jobs that an earlier leader was running come first, since the nodes may still hold their memory.
+  std::ranges::sort(idle_jobs, {}, [](const ActiveJob* job) {
+    return std::pair(job->record.state() != proto::JOB_STATE_RUNNING, job->record.sequence());
+  });
+
+  std::vector<std::string> ready_jobs;
+  bool is_queue_blocked = false;
+  for (const ActiveJob* job : idle_jobs) {
+    if (is_final_state(job->record.state())) continue;
+    if (job->record.state() != proto::JOB_STATE_PINNING && !job->is_admitted) {
+      // Usage only grows in this loop, so a small job never starts before an earlier, larger one.
+      usage.add_job(job->memory);
+      is_queue_blocked = !usage.is_within_limits(config_.limits);
+      if (is_queue_blocked) continue;
+    }
+    ready_jobs.push_back(job->job_id);
+  }
+  const Milliseconds now = runtime_.get_monotonic_time();
+  for (const ActiveJob* job : idle_jobs) {
+    if (!is_final_state(job->record.state())) continue;
+    const bool is_due = now >= job->next_release_time;
+    if (job->is_admitted ? is_due || is_queue_blocked : is_due && release_count++ < kMaxConcurrentReleases) {
+      ready_jobs.push_back(job->job_id);
+    }
+  }
+  return ready_jobs;
+}
+
+void JobLifecycle::stop() {
+  is_stopped_ = true;
+  std::unique_lock lock(mutex_);
+  const auto jobs = jobs_;
+  lock.unlock();
+  for (const auto& [job_id, job] : jobs) job->stop_source.request_stop();
+  on_change_();
+}
+
+}  // namespace coreset

@@ -1,0 +1,141 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "base/runtime.h"
+#include "job_store/job_store.h"
+#include "proto/job_record.pb.h"
+#include "rpc/cluster_config.h"
+#include "rpc/transport.h"
+
+namespace coreset {
+
+// A done job keeps its memory on the nodes for this long, unless another job needs it. Clients thus see the job done,
+// and can read their own byte counters, before any traffic that its report does not include.
+inline constexpr Milliseconds kDoneReleaseDelay{2000};
+
+struct LifecycleStatistics {
+  // Jobs in memory, by state.
+  std::map<proto::JobState, std::uint64_t> active_job_counts;
+  std::uint64_t blocked_job_count = 0;
+  // Since this leader took over.
+  std::map<proto::JobState, std::uint64_t> finished_job_counts;
+  std::uint64_t finished_total_bytes = 0;
+  std::uint64_t finished_cross_region_bytes = 0;
+  double finished_job_seconds = 0;
+};
+
+// Moves jobs from pinning through the queue to a final state, and then frees what they held, for the leader of one
+// epoch. Thread-safe, but starts no thread: a driver calls advance_job for each job of list_ready_jobs.
+//
+// Invariant: a state is visible only after the job store has committed it, so a new object on the same store continues
+// correctly after a crash at any instruction.
+class JobLifecycle {
+ public:
+  // The references must outlive the object. `on_change` is called, with no lock that readers need, when a job's state
+  // or readiness may have changed other than by the passage of time.
+  JobLifecycle(
+      const ClusterConfig& config, JobStore& store, Transport& transport, Runtime& runtime,
+      std::function<void()> on_change = [] {});
+  ~JobLifecycle();
+
+  // Loads the unreleased jobs. Call it first, and then periodically: it reads the store again only if a failed write
+  // may have taken effect.
+  void load_jobs();
+
+  // Stores a new job. With the `idempotency_key` of an earlier job, returns that job, or throws kConflict if it was a
+  // different request or is deleted. Throws kInvalidArgument for bad parameters, and kResourceExhausted if the queue
+  // is full or the job cannot fit in memory.
+  proto::JobRecord submit_job(const proto::JobParameters& parameters, const std::string& idempotency_key);
+  // Submits a job that recomputes a done job on its version list. Throws kConflict if the original is not done.
+  proto::JobRecord rerun_job(const std::string& original_job_id, const std::string& idempotency_key);
+  // Both submit a job that builds on a done job, and throw as the functions of derived_jobs.h do.
+  proto::JobRecord submit_assign_job(const std::string& source_job_id, std::uint32_t site_timeout_seconds,
+                                     const std::string& idempotency_key);
+  proto::JobRecord submit_recluster_job(const std::string& source_job_id, std::uint32_t k, std::uint64_t seed,
+                                        const std::string& idempotency_key);
+  // Idempotent. Throws kConflict if the job has ended in another state.
+  proto::JobRecord cancel_job(const std::string& job_id);
+  // Makes a job unknown to every other method, and purges each deleted job on which no remaining job depends: its next
+  // release removes its blobs, pins and labels. Returns the jobs that still depend on this one, newest first.
+  // Idempotent. Throws kConflict unless the job's state is final.
+  std::vector<std::string> delete_job(const std::string& job_id);
+  // Records `version` as the site's newest, whatever was recorded before, and refuses each unfinished job that needs a
+  // version which this discards.
+  void accept_site_version(const std::string& dataset, const proto::SiteVersion& version);
+
+  // Returns the record with the job's current progress. Does not use the store for an unreleased job. Throws kNotFound
+  // for an unknown or deleted job.
+  [[nodiscard]] proto::JobRecord get_job(const std::string& job_id);
+  // Returns at most `limit` such records whose sequence is below `before_sequence`, newest first.
+  [[nodiscard]] std::vector<proto::JobRecord> list_jobs(std::int64_t before_sequence, std::int64_t limit);
+  [[nodiscard]] LifecycleStatistics get_statistics() const;
+  [[nodiscard]] bool has_unreleased_jobs() const;
+
+  // Returns the jobs on which advance_job would act now.
+  [[nodiscard]] std::vector<std::string> list_ready_jobs() const;
+  // Performs the job's next stage (pin, compute and commit, or release) and blocks until it ends. Returns false at once
+  // if the job is not ready. Does not throw.
+  bool advance_job(const std::string& job_id);
+
+  // Interrupts every stage without changing any job's state, and makes no job ready again.
+  void stop();
+  // True after stop(), which also happens when the store or a node reports a later epoch.
+  [[nodiscard]] bool is_stopped() const { return is_stopped_; }
+
+ private:
+  struct ActiveJob;
+  using RecordUpdate = std::function<void(proto::JobRecord&)>;
+
+  // These require write_mutex_.
+  void load_jobs_locked();
+  proto::JobRecord write_record(const std::function<proto::JobRecord()>& write);
+  void cache_record(const proto::JobRecord& record);
+
+  proto::JobRecord insert_job(proto::JobRecord record, const std::function<void()>& check_new_job);
+  // Inserts the job that `derive_record` makes from the record of `parent_job_id`.
+  proto::JobRecord insert_derived_job(const std::string& parent_job_id, const std::string& idempotency_key,
+                                      const std::function<proto::JobRecord(const proto::JobRecord&)>& derive_record);
+  // Like get_job, but also returns a deleted job.
+  [[nodiscard]] proto::JobRecord get_record(const std::string& job_id);
+  proto::JobRecord update_job(const std::string& job_id, const RecordUpdate& modify);
+  // Retries until the store commits, and does nothing to a job whose state is already final.
+  proto::JobRecord update_active_job(ActiveJob& job, const RecordUpdate& modify);
+  void set_final_state(proto::JobRecord& record, proto::JobState state, const proto::JobProgress& progress);
+
+  void run_stage(ActiveJob& job, const proto::JobRecord& record);
+  void pin_job(ActiveJob& job, const proto::JobRecord& record);
+  void compute_job(ActiveJob& job, const proto::JobRecord& record);
+  [[nodiscard]] proto::JobResult compute_result(ActiveJob& job, const proto::JobRecord& record);
+  void fail_job(ActiveJob& job, const Error& error);
+  void release_job(ActiveJob& job, const proto::JobRecord& record);
+
+  // Requires mutex_.
+  [[nodiscard]] std::vector<std::string> list_ready_jobs_locked() const;
+
+  const ClusterConfig& config_;
+  JobStore& store_;
+  Transport& transport_;
+  Runtime& runtime_;
+  std::function<void()> on_change_;
+  std::atomic<bool> is_stopped_ = false;
+  std::atomic<bool> needs_reload_ = true;
+
+  // Held during a deletion, which reads every record. Taken before write_mutex_.
+  std::mutex deletion_mutex_;
+  // Held across a write to the store and the matching change of jobs_. Taken before mutex_.
+  std::mutex write_mutex_;
+  // Never held during I/O.
+  mutable std::mutex mutex_;
+  std::map<std::string, std::shared_ptr<ActiveJob>> jobs_;
+  LifecycleStatistics statistics_;
+};
+
+}  // namespace coreset

@@ -1,0 +1,220 @@
+// The stages through which JobLifecycle::advance_job moves a job.
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "coordinator/lifecycle/active_job.h"
+#include "coordinator/lifecycle/derived_jobs.h"
+#include "coordinator/lifecycle/job_admission.h"
+#include "coordinator/lifecycle/job_lifecycle.h"
+#include "coordinator/results/stored_centers.h"
+
+namespace coreset {
+namespace {
+
+constexpr Milliseconds kMaxReleaseDelay = std::chrono::minutes(1);
+// A node that never returns must not keep a job in memory. Its pins expire with the retention period.
+constexpr Milliseconds kReleaseTimeout = std::chrono::days(1);
+
+proto::JobState select_final_state(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::kDeadlineExceeded:
+    case ErrorCode::kInvalidArgument:
+    case ErrorCode::kNotFound:
+    case ErrorCode::kResourceExhausted:
+    case ErrorCode::kUnavailable:
+      return proto::JOB_STATE_REFUSED;
+    default:
+      return proto::JOB_STATE_FAILED;
+  }
+}
+
+void check_rerun_digest(const proto::JobRecord& record, const proto::JobResult& result) {
+  const proto::OriginalJob& original = record.original();
+  if (record.has_original() && original.algorithm_version() == kAlgorithmVersion &&
+      original.digest() != result.digest()) {
+    throw Error(ErrorCode::kInternal, "the rerun of job_id={} gave digest={}, expected {} (algorithm_version={})",
+                original.job_id(), result.digest(), original.digest(), kAlgorithmVersion);
+  }
+}
+
+}  // namespace
+
+bool JobLifecycle::advance_job(const std::string& job_id) {
+  std::unique_lock lock(mutex_);
+  if (!std::ranges::contains(list_ready_jobs_locked(), job_id)) return false;
+  const std::shared_ptr<ActiveJob> job = jobs_.at(job_id);
+  const proto::JobRecord record = job->record;
+  job->is_advancing = true;
+  job->is_admitted |= record.state() == proto::JOB_STATE_QUEUED || record.state() == proto::JOB_STATE_RUNNING;
+  lock.unlock();
+
+  try {
+    run_stage(*job, record);
+  } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::kFenced) stop();
+    spdlog::warn("job_id={} was interrupted: {}", job_id, error.what());
+  } catch (const std::exception& error) {
+    spdlog::error("job_id={} was interrupted: {}", job_id, error.what());
+  }
+
+  const bool was_release = is_final_state(record.state());
+  if (was_release) job->set_runner(nullptr);
+  lock.lock();
+  job->is_advancing = false;
+  if (was_release) {
+    job->is_admitted = false;
+    job->next_release_time = runtime_.get_monotonic_time() + job->release_delay;
+    job->release_delay = std::min(2 * job->release_delay, kMaxReleaseDelay);
+  }
+  lock.unlock();
+  on_change_();
+  return true;
+}
+
+void JobLifecycle::run_stage(ActiveJob& job, const proto::JobRecord& record) {
+  const auto create_runner = [&] {
+    if (job.get_runner()) return;
+    job.set_runner(std::make_shared<JobRunner>(
+        record.specification(), JobDependencies{.transport = transport_,
+                                                .runtime = runtime_,
+                                                .context = job.context,
+                                                .epoch = store_.get_epoch(),
+                                                .stop_token = job.stop_source.get_token(),
+                                                .max_message_row_count = config_.limits.max_message_row_count}));
+  };
+  if (is_final_state(record.state())) {
+    store_.delete_checkpoints(job.job_id);
+    create_runner();
+    release_job(job, record);
+    return;
+  }
+  try {
+    // Checkpoints and cached state on the nodes are meaningful only to the algorithm that wrote them.
+    check_argument(record.specification().algorithm_version() == kAlgorithmVersion,
+                   "the job was submitted under algorithm_version={}, but the coordinator now runs {}; submit it again",
+                   record.specification().algorithm_version(), kAlgorithmVersion);
+    create_runner();
+    if (record.state() == proto::JOB_STATE_PINNING) {
+      pin_job(job, record);
+    } else {
+      compute_job(job, record);
+    }
+  } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::kFenced) throw;
+    fail_job(job, error);
+  } catch (const std::bad_alloc&) {
+    fail_job(job, Error(ErrorCode::kResourceExhausted, "the coordinator ran out of memory"));
+  } catch (const std::exception& error) {
+    fail_job(job, Error(ErrorCode::kInternal, "{}", error.what()));
+  }
+}
+
+proto::JobRecord JobLifecycle::update_active_job(ActiveJob& job, const RecordUpdate& modify) {
+  proto::JobRecord record;
+  job.context.retry_operation([&] {
+    record = update_job(job.job_id, [&](proto::JobRecord& stored) {
+      if (!is_final_state(stored.state())) modify(stored);
+    });
+  });
+  return record;
+}
+
+void JobLifecycle::pin_job(ActiveJob& job, const proto::JobRecord& record) {
+  const proto::JobSpecification& specification = record.specification();
+  const std::string& dataset = specification.parameters().dataset();
+  const proto::JobKind kind = specification.parameters().kind();
+  proto::VersionList pinned = record.versions();
+  if (kind != proto::JOB_KIND_RECLUSTER) {
+    const bool has_fixed_versions = record.has_original() || kind == proto::JOB_KIND_ASSIGN;
+    proto::VersionList recorded;
+    job.context.retry_operation([&] { recorded = select_versions(specification, store_.list_site_versions(dataset)); });
+    pinned = job.get_runner()->pin_versions(recorded, has_fixed_versions ? &record.versions() : nullptr);
+    if (!has_fixed_versions) {
+      job.context.retry_operation([&] { store_.record_pinned_versions(dataset, recorded, pinned); });
+    }
+  }
+  const JobSize size = compute_job_size(specification, pinned);
+  check_row_count(specification, size.shape);
+  check_memory(size, config_.limits);
+  update_active_job(job, [&](proto::JobRecord& stored) {
+    if (stored.state() != proto::JOB_STATE_PINNING) return;
+    stored.set_state(proto::JOB_STATE_QUEUED);
+    *stored.mutable_versions() = pinned;
+  });
+}
+
+proto::JobResult JobLifecycle::compute_result(ActiveJob& job, const proto::JobRecord& record) {
+  const proto::JobParameters& parameters = record.specification().parameters();
+  if (parameters.source_job_id().empty()) return job.get_runner()->compute_result(record.versions());
+  proto::JobRecord source;
+  proto::JobRecord coreset_source;
+  job.context.retry_operation([&] {
+    source = store_.get_job(parameters.source_job_id());
+    const std::string& coreset_job_id = source.result().coreset_job_id();
+    coreset_source = coreset_job_id.empty() ? source : store_.get_job(coreset_job_id);
+  });
+  if (parameters.kind() == proto::JOB_KIND_CLUSTER) {
+    check_warm_start(parameters, compute_job_size(record.specification(), record.versions()).shape.dimension, source);
+  }
+  StoredJobContext blobs(store_, runtime_, source.specification(), job.stop_source.get_token());
+  StoredJobContext coreset_blobs(store_, runtime_, coreset_source.specification(), job.stop_source.get_token());
+  const SourceJob source_job{.result = source.result(),
+                             .centers = load_centers(blobs, source.result()),
+                             .coreset_job_id = coreset_source.specification().job_id(),
+                             .coreset_blobs = coreset_blobs};
+  return job.get_runner()->compute_result(record.versions(), &source_job);
+}
+
+void JobLifecycle::compute_job(ActiveJob& job, const proto::JobRecord& record) {
+  check_memory(compute_job_size(record.specification(), record.versions()), config_.limits);
+  if (record.state() == proto::JOB_STATE_QUEUED) {
+    const proto::JobRecord started = update_active_job(job, [&](proto::JobRecord& stored) {
+      stored.set_state(proto::JOB_STATE_RUNNING);
+      stored.set_start_unix_ms(runtime_.get_unix_time().count());
+    });
+    if (is_final_state(started.state())) return;
+  }
+  const proto::JobResult result = compute_result(job, record);
+  check_rerun_digest(record, result);
+  proto::JobProgress progress = job.get_progress();
+  progress.clear_blocking_nodes();
+  progress.set_completed_fraction(1);
+  update_active_job(job, [&](proto::JobRecord& stored) {
+    set_final_state(stored, proto::JOB_STATE_DONE, progress);
+    *stored.mutable_result() = result;
+  });
+}
+
+void JobLifecycle::fail_job(ActiveJob& job, const Error& error) {
+  // A cancelled job already has its final state, and a stopped life cycle leaves the job to the next leader.
+  if (job.stop_source.stop_requested()) return;
+  const proto::JobProgress progress = job.get_progress();
+  try {
+    update_active_job(job, [&](proto::JobRecord& stored) {
+      set_final_state(stored, select_final_state(error.get_code()), progress);
+      stored.set_error_code(std::to_underlying(error.get_code()));
+      stored.set_error_message(error.what());
+    });
+  } catch (const std::exception&) {
+    // The record itself is damaged or missing, so this leader's view of the store cannot be trusted.
+    if (!job.stop_source.stop_requested()) stop();
+    throw;
+  }
+}
+
+void JobLifecycle::release_job(ActiveJob& job, const proto::JobRecord& record) {
+  // A done job keeps its pins for the retention period, so that it can be rerun.
+  const bool is_purged = record.has_purge_unix_ms();
+  const bool is_confirmed = record.specification().parameters().kind() == proto::JOB_KIND_RECLUSTER ||
+                            job.get_runner()->release_nodes(record.state() != proto::JOB_STATE_DONE || is_purged);
+  const Milliseconds start_unix_time(is_purged ? record.purge_unix_ms() : record.finish_unix_ms());
+  if (!is_confirmed && runtime_.get_unix_time() - start_unix_time <= kReleaseTimeout) return;
+  update_job(job.job_id, [&](proto::JobRecord& stored) {
+    // A purge during this release needs a release of its own.
+    stored.set_is_released(stored.has_purge_unix_ms() == is_purged);
+    if (is_purged) stored.mutable_specification()->clear_regions();
+  });
+}
+
+}  // namespace coreset

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <stop_token>
+#include <string>
+
+#include "base/runtime.h"
+#include "coordinator/relay_client/job_context.h"
+#include "job_store/job_store.h"
+
+namespace coreset {
+
+// Gives one active job access to the job store, and makes it wait while the store is unavailable. Thread-safe.
+class StoredJobContext final : public JobContext {
+ public:
+  // `store` and `runtime` must outlive the context.
+  StoredJobContext(JobStore& store, Runtime& runtime, const proto::JobSpecification& specification,
+                   std::stop_token stop_token);
+
+  [[nodiscard]] std::optional<std::string> load_blob(const std::string& key) override;
+  // Throws kResourceExhausted if the store's disk stays full for the job's site_timeout_seconds.
+  void store_blob(const std::string& key, std::string_view value) override;
+
+  // Repeats the idempotent `operation` while the store is unavailable, or while its disk is full for at most
+  // `full_disk_timeout`. Throws kCancelled if the stop token is signaled during a wait.
+  void retry_operation(const std::function<void()>& operation, Milliseconds full_disk_timeout = Milliseconds::max());
+
+  // Returns the job store as a blocking node while an operation is waiting for it.
+  [[nodiscard]] std::optional<proto::BlockingNode> get_outage() const;
+
+ private:
+  struct Outage {
+    std::string reason;
+    Milliseconds start_time;
+  };
+
+  void set_outage(std::optional<Outage> outage);
+
+  JobStore& store_;
+  Runtime& runtime_;
+  std::string job_id_;
+  Milliseconds site_timeout_;
+  std::stop_token stop_token_;
+  mutable std::mutex mutex_;
+  std::optional<Outage> outage_;
+};
+
+}  // namespace coreset

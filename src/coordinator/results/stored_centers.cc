@@ -1,0 +1,43 @@
+#include "coordinator/results/stored_centers.h"
+
+#include <algorithm>
+
+#include "algorithm/clusters/float64_centers.h"
+#include "base/hash.h"
+#include "base/matrix_operations.h"
+#include "base/message.h"
+#include "coordinator/results/result_reader.h"
+#include "coordinator/results/sample_decoder.h"
+
+namespace coreset {
+namespace {
+
+constexpr const char* kCentersKey = "centers";
+constexpr std::uint32_t kFloat32FormatVersion = 1;
+constexpr std::uint32_t kCentersFormatVersion = 2;
+
+}  // namespace
+
+void store_centers(JobContext& context, Float64MatrixView centers, proto::JobResult& result) {
+  proto::StoredCenters stored;
+  stored.set_format_version(kCentersFormatVersion);
+  stored.set_centers(view_bytes(centers.get_values()));
+  context.store_blob(kCentersKey, stored.SerializeAsString());
+  if (!std::ranges::contains(result.blob_keys(), kCentersKey)) result.add_blob_keys(kCentersKey);
+  result.set_has_float64_centers(!is_float32(centers));
+  result.set_center_count(centers.row_count);
+  result.set_digest(fmt::format("{:016x}", compute_checksum(stored.centers(), compute_checksum(result.digest()))));
+}
+
+Float64Matrix load_centers(BlobReader& blobs, const proto::JobResult& result) {
+  if (!std::ranges::contains(result.blob_keys(), kCentersKey))
+    return convert_matrix<double>(ResultReader(blobs).get_centers());
+  const auto stored = parse_message<proto::StoredCenters>(load_required_blob(blobs, kCentersKey));
+  const bool is_float64 = stored.format_version() == kCentersFormatVersion;
+  check_argument(is_float64 || stored.format_version() == kFloat32FormatVersion,
+                 "cannot read the stored centers: format_version={}, expected 1 to {}; upgrade this program",
+                 stored.format_version(), kCentersFormatVersion);
+  return parse_as_float64(stored.centers(), is_float64, result.dimension(), "stored centers");
+}
+
+}  // namespace coreset

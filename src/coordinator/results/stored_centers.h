@@ -1,0 +1,15 @@
+#pragma once
+
+#include "base/matrix.h"
+#include "coordinator/relay_client/job_context.h"
+
+// A job whose centers differ from those inside its stored coreset, or that has no coreset, stores them separately.
+namespace coreset {
+
+// Stores `centers` as the job's, replacing any earlier ones, and adds them to the blob keys and the digest of `result`.
+void store_centers(JobContext& context, Float64MatrixView centers, proto::JobResult& result);
+
+// Returns the centers of the job that has `blobs` and `result`. Throws kDataLoss if they are missing or damaged.
+[[nodiscard]] Float64Matrix load_centers(BlobReader& blobs, const proto::JobResult& result);
+
+}  // namespace coreset

@@ -1,0 +1,212 @@
+#include "coordinator/steps/job_runner.h"
+
+#include <algorithm>
+
+#include "algorithm/plan/budget.h"
+#include "algorithm/plan/message_bounds.h"
+#include "algorithm/plan/scan_budget.h"
+#include "base/message.h"
+#include "coordinator/lifecycle/job_admission.h"
+#include "coordinator/steps/center_steps.h"
+#include "coordinator/steps/reservoir_steps.h"
+#include "coordinator/steps/scan_steps.h"
+#include "coordinator/steps/summary_steps.h"
+
+namespace coreset {
+namespace {
+
+proto::JobSetup describe_job(const proto::JobParameters& parameters, const proto::VersionList& versions) {
+  proto::JobSetup job;
+  job.set_dataset(parameters.dataset());
+  job.set_k(parameters.k());
+  job.set_epsilon(parameters.epsilon());
+  job.set_seed(parameters.seed());
+  job.set_has_float64_centers(parameters.has_float64_centers());
+  const proto::SiteVersion* first = nullptr;
+  for (const proto::SiteVersion& version : versions.versions()) {
+    if (version.row_count() == 0) continue;
+    if (first == nullptr) first = &version;
+    check_argument(version.dimension() == first->dimension() && version.projection_seed() == first->projection_seed(),
+                   "dataset={} has dimension={} and projection_seed={} at site={}, but {} and {} at site={}",
+                   parameters.dataset(), version.dimension(), version.projection_seed(), version.site(),
+                   first->dimension(), first->projection_seed(), first->site());
+    job.set_dimension(version.dimension());
+    job.set_row_count(job.row_count() + version.row_count());
+    job.set_max_magnitude(std::max(job.max_magnitude(), version.max_magnitude()));
+  }
+  job.set_has_transform(parameters.should_standardize() || parameters.is_cosine());
+  // A transformed value is at most the square root of the row count, which needs no value scale.
+  if (job.has_transform()) job.set_max_magnitude(1);
+  check_argument(job.k() <= job.row_count(), "k={} is above the row_count={} of dataset={}", job.k(), job.row_count(),
+                 job.dataset());
+  return job;
+}
+
+proto::SiteVersion extract_identity(const proto::SiteVersion& version) {
+  proto::SiteVersion identity;
+  identity.set_store_id(version.store_id());
+  identity.set_version(version.version());
+  identity.set_digest(version.digest());
+  return identity;
+}
+
+ByteBudget derive_budget(const proto::JobSpecification& specification, const proto::VersionList& versions) {
+  JobShape shape{.dimension = 1,
+                 .k = specification.parameters().k(),
+                 .epsilon = specification.parameters().epsilon(),
+                 .region_count = static_cast<std::uint32_t>(specification.regions_size())};
+  for (const proto::Region& region : specification.regions()) shape.site_count += region.sites_size();
+  for (const proto::SiteVersion& version : versions.versions())
+    shape.dimension = std::max(shape.dimension, version.dimension());
+  return compute_job_budget(specification.parameters(), shape);
+}
+
+proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, std::vector<proto::RegionSetup>& setups,
+                              const SourceJob* warm_start) {
+  TransformOutcome rows;
+  if (setups.front().job().has_transform()) rows = transform_rows(operation, regions, setups);
+  const proto::JobSetup& job = setups.front().job();
+  const Float64Matrix initial_centers = warm_start == nullptr
+                                            ? Float64Matrix()
+                                            : scale_initial_centers(convert_centers(*warm_start, rows.transform), job);
+
+  const ReservoirOutcome outcome = build_reservoirs(operation, regions, setups);
+  proto::JobResult result = summarize_reservoirs(operation, regions, job, outcome.coreset_plans, initial_centers);
+  check_sketch_resolution(outcome, job, result.estimated_cost());
+  *result.mutable_seeding() = outcome.seeding;
+  result.set_reservoir_row_count(outcome.reservoir_row_count);
+  *result.mutable_transform() = rows.transform;
+  result.set_zero_vector_count(rows.zero_vector_count);
+  finish_centers(operation, warm_start, result);
+  return result;
+}
+
+}  // namespace
+
+struct JobRunner::State {
+  State(proto::JobSpecification job, JobDependencies job_dependencies)
+      : specification(std::move(job)),
+        dependencies(std::move(job_dependencies)),
+        ledger(specification, dependencies.context),
+        progress(dependencies.runtime) {}
+
+  proto::JobSpecification specification;
+  JobDependencies dependencies;
+  ByteLedger ledger;
+  ProgressTracker progress;
+};
+
+JobRunner::JobRunner(proto::JobSpecification specification, JobDependencies dependencies)
+    : state_(std::make_unique<State>(std::move(specification), std::move(dependencies))) {}
+
+JobRunner::~JobRunner() = default;
+
+proto::VersionList JobRunner::pin_versions(const proto::VersionList& recorded, const proto::VersionList* fixed) {
+  const proto::JobSpecification& specification = state_->specification;
+  const proto::VersionList& required = fixed != nullptr ? *fixed : recorded;
+  state_->ledger.set_budget(derive_budget(specification, required));
+  JobOperation operation(specification, state_->dependencies, state_->ledger, state_->progress);
+  RegionClients regions;
+  for (const proto::Region& region : specification.regions())
+    regions.push_back(std::make_unique<RegionClient>(operation, region));
+
+  operation.progress.start_step("pin");
+  const auto required_versions = index_versions(required);
+  const auto recorded_versions = index_versions(recorded);
+  const std::vector<std::string> payloads = call_regions(operation, regions, "pin", "", [&](std::size_t region) {
+    RegionCall call;
+    proto::PinRequest& pin = *call.request.mutable_pin();
+    pin.set_dataset(specification.parameters().dataset());
+    pin.set_is_rerun(fixed != nullptr);
+    for (const std::string& site : regions[region]->get_region().sites()) {
+      proto::SiteVersion& version = *pin.add_required();
+      if (required_versions.contains(site)) version = *required_versions.at(site);
+      version.set_site(site);
+      if (fixed != nullptr) {
+        *pin.add_recorded() =
+            recorded_versions.contains(site) ? extract_identity(*recorded_versions.at(site)) : proto::SiteVersion();
+      }
+      call.payload_bytes += kSiteEntrySizeBytes + site.size();
+      call.site_bytes += compute_call_byte_bound(2 * kEnvelopeSizeBytes);
+    }
+    return call;
+  });
+  proto::VersionList versions;
+  for (const std::string& payload : payloads) versions.MergeFrom(parse_message<proto::VersionList>(payload));
+  state_->ledger.flush();
+  operation.progress.finish_step("pin");
+  return versions;
+}
+
+proto::JobResult JobRunner::compute_result(const proto::VersionList& versions, const SourceJob* source) {
+  const proto::JobSpecification& specification = state_->specification;
+  proto::JobSetup job = describe_job(specification.parameters(), versions);
+  job.set_max_message_row_count(state_->dependencies.max_message_row_count);
+  state_->ledger.set_budget(derive_budget(specification, versions));
+  JobOperation operation(specification, state_->dependencies, state_->ledger, state_->progress);
+  const proto::JobKind kind = specification.parameters().kind();
+  if (kind == proto::JOB_KIND_RECLUSTER) return recluster_coreset(operation, job, *source);
+
+  // Sites and regions without rows take no further part.
+  RegionClients regions;
+  std::vector<proto::RegionSetup> setups;
+  const auto pinned_versions = index_versions(versions);
+  for (const proto::Region& region : specification.regions()) {
+    proto::RegionSetup setup;
+    *setup.mutable_job() = job;
+    setup.set_region_index(setups.size());
+    for (const std::string& site : region.sites()) {
+      check_argument(pinned_versions.contains(site), "cannot run job_id={}: site={} has no pinned version",
+                     specification.job_id(), site);
+      if (pinned_versions.at(site)->row_count() > 0) *setup.add_versions() = *pinned_versions.at(site);
+    }
+    if (setup.versions().empty()) continue;
+    setups.push_back(std::move(setup));
+    regions.push_back(std::make_unique<RegionClient>(operation, region));
+  }
+
+  proto::JobResult result =
+      kind == proto::JOB_KIND_ASSIGN
+          ? store_assignment(operation, *source,
+                             assign_rows(operation, regions, setups, source->result.transform(), source->centers))
+          : cluster_rows(operation, regions, setups, source);
+  state_->ledger.flush();
+  return result;
+}
+
+bool JobRunner::release_nodes(bool release_pins) {
+  const proto::JobSpecification& specification = state_->specification;
+  std::vector<std::pair<std::string, std::string>> requests;
+  for (const proto::Region& region : specification.regions()) {
+    proto::RelayRequest request;
+    request.set_job_id(specification.job_id());
+    request.set_epoch(state_->dependencies.epoch);
+    request.mutable_release()->set_dataset(specification.parameters().dataset());
+    request.mutable_release()->set_release_pins(release_pins);
+    *request.mutable_release()->mutable_sites() = region.sites();
+    for (const std::string& relay : region.relays()) requests.emplace_back(relay, request.SerializeAsString());
+  }
+  try {
+    run_concurrently(state_->dependencies.runtime, requests.size(), requests.size(), [&](std::size_t index) {
+      const auto& [relay, request] = requests[index];
+      ByteCount bytes;
+      const std::string reply =
+          state_->dependencies.transport.call(relay, request, {.max_reply_bytes = kEnvelopeSizeBytes}, bytes);
+      if (!parse_message<proto::RelayReply>(reply).has_payload()) {
+        throw Error(ErrorCode::kUnavailable, "relay={} could not reach all of its sites", relay);
+      }
+    });
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+proto::JobProgress JobRunner::get_progress() const {
+  proto::JobProgress progress;
+  state_->progress.fill_progress(progress);
+  state_->ledger.fill_progress(progress);
+  return progress;
+}
+
+}  // namespace coreset

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <stop_token>
+
+#include "base/runtime.h"
+#include "coordinator/relay_client/job_context.h"
+#include "proto/job.pb.h"
+#include "rpc/transport.h"
+
+namespace coreset {
+
+// Changes whenever the same parameters and versions can give a different result. If the change is in what a
+// site or relay computes, raise kProtocolVersion too, so that a cluster of mixed releases runs no job.
+inline constexpr std::uint32_t kAlgorithmVersion = 3;
+
+struct JobDependencies {
+  Transport& transport;
+  Runtime& runtime;
+  JobContext& context;
+  // Relays and sites reject requests whose epoch is below the highest that they have seen.
+  std::uint64_t epoch = 0;
+  std::stop_token stop_token;
+  // See ClusterLimits.
+  std::uint32_t max_message_row_count = 0;
+};
+
+// Runs the protocol for one job. After a crash, a new runner with the same context resumes from the job's blobs.
+// Methods block and are called from one thread, except get_progress.
+//
+// Every method retries faults itself, and throws only when the job cannot complete:
+//   kDeadlineExceeded   nodes blocked the job for site_timeout_seconds; the message lists them.
+//   kInvalidArgument    the parameters do not fit the data, or the sites' dimensions differ.
+//   kNotFound           a version to rerun is past its retention period, or was discarded.
+//   kResourceExhausted  the job would pass its byte budget.
+//   kCancelled          stop_token was signaled.
+//   kFenced             another coordinator took over; the job itself has not failed.
+// Errors of `context` propagate unchanged.
+class JobRunner {
+ public:
+  JobRunner(proto::JobSpecification specification, JobDependencies dependencies);
+  ~JobRunner();
+
+  // Durably pins one version at every site and returns them in the specification's order. `recorded` holds the
+  // versions that the job store has recorded; a site may be absent from it. Each site pins its version in `fixed`, or
+  // if that is null its newest, which must descend from the recorded one.
+  [[nodiscard]] proto::VersionList pin_versions(const proto::VersionList& recorded, const proto::VersionList* fixed);
+
+  // Computes the job on the pinned `versions` and stores its coreset and centers as blobs. The caller commits the
+  // result. `source` is the job that the parameters name, or null if they name none.
+  [[nodiscard]] proto::JobResult compute_result(const proto::VersionList& versions, const SourceJob* source = nullptr);
+
+  // Frees the job's memory on relays and sites, and with `release_pins` its pins. Makes one attempt, ignores
+  // stop_token, and returns whether every node confirmed. Idempotent.
+  bool release_nodes(bool release_pins);
+
+  [[nodiscard]] proto::JobProgress get_progress() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace coreset

@@ -1,0 +1,262 @@
+#include "coordinator/steps/reservoir_steps.h"
+
+#include <algorithm>
+#include <functional>
+#include <numeric>
+
+#include "algorithm/coreset/coreset_selection.h"
+#include "algorithm/plan/message_bounds.h"
+#include "algorithm/sampling/sensitivity.h"
+#include "algorithm/seeding/seeding.h"
+#include "base/message.h"
+#include "base/value_scale.h"
+
+namespace coreset {
+namespace {
+
+constexpr double kMaxUnresolvedCostRatio = 0.5;
+constexpr const char* kStartedKey = "started";
+// What a relay reserves for one site call apart from its payloads.
+constexpr std::uint64_t kSiteCallBytes = compute_call_byte_bound(2 * kEnvelopeSizeBytes);
+
+class ReservoirSteps {
+ public:
+  ReservoirSteps(JobOperation& operation, const RegionClients& regions, std::span<const proto::RegionSetup> setups)
+      : operation_(operation), regions_(regions), setups_(setups), job_(setups.front().job()), plan_(job_) {}
+
+  ReservoirOutcome run_steps() {
+    for (std::size_t region = 0; region < regions_.size(); ++region) {
+      proto::RelayLogEntry entry;
+      *entry.mutable_setup() = setups_[region];
+      regions_[region]->append_entry(entry);
+    }
+    const auto run_all = [&] {
+      draw_seeds();
+      sample_reservoirs(count_cells());
+    };
+    // A resumed job sends no empty request, since a reply to it would restart the timeout of a blocked site.
+    if (operation_.dependencies.context.load_blob(kStartedKey)) {
+      run_all();
+    } else {
+      operation_.dependencies.context.store_blob(kStartedKey, "");
+      open_connections_during(run_all);
+    }
+    return outcome_;
+  }
+
+ private:
+  // Runs `task` beside empty requests, which leave connections open for the coreset's concurrent downloads. A new
+  // connection would otherwise delay those by two round trips.
+  void open_connections_during(const std::function<void()>& task) {
+    const std::size_t call_count = regions_.size() * kStreamCount;
+    run_concurrently(operation_.dependencies.runtime, call_count + 1, call_count + 1, [&](std::size_t index) {
+      operation_.run_task([&] {
+        if (index == 0) return task();
+        // Lets `task` take the connection that is already open.
+        operation_.dependencies.runtime.sleep_for(Milliseconds(30), operation_.get_stop_token());
+        RegionCall call;
+        call.request.mutable_deliver();
+        std::ignore = regions_[index % regions_.size()]->call_relay("seed", call, 0);
+      });
+    });
+  }
+
+  void append_everywhere(const proto::RelayLogEntry& entry) {
+    for (const auto& region : regions_) region->append_entry(entry);
+  }
+
+  std::vector<proto::SiteCandidates> fetch_candidates(std::uint32_t round, std::span<const proto::SiteDraw> draws) {
+    // A region without draws is called too: it costs no time, and delivers the seeds ahead of need.
+    std::vector<RegionCall> calls(regions_.size());
+    for (RegionCall& call : calls) call.request.mutable_draw()->set_round(round);
+    std::size_t region = 0;
+    std::uint32_t first_site = 0;
+    for (const proto::SiteDraw& draw : draws) {
+      while (draw.site_index() >= first_site + setups_[region].versions_size())
+        first_site += setups_[region++].versions_size();
+      RegionCall& call = calls[region];
+      (*call.request.mutable_draw()->add_draws() = draw).set_site_index(draw.site_index() - first_site);
+      call.payload_bytes += bound_candidate_bytes(draw.draw_count()) + 32;
+      call.site_bytes += bound_candidate_bytes(draw.draw_count()) + seed_size_bytes_ + kSiteCallBytes;
+    }
+    std::vector<proto::SiteCandidates> replies;
+    for (const std::string& payload : call_regions(operation_, regions_, "seed", fmt::format("seed/{}", round),
+                                                   [&](std::size_t index) { return calls[index]; })) {
+      auto reply = parse_message<proto::DrawReply>(payload);
+      std::ranges::move(*reply.mutable_sites(), std::back_inserter(replies));
+    }
+    return replies;
+  }
+
+  void draw_seeds() {
+    operation_.progress.start_step("seed");
+    std::vector<std::uint64_t> row_counts;
+    for (const proto::RegionSetup& setup : setups_) {
+      for (const proto::SiteVersion& version : setup.versions()) row_counts.push_back(version.row_count());
+    }
+    const double value_scale = compute_value_scale(job_.max_magnitude());
+    LazySeeding seeding(plan_.seeding, row_counts, value_scale * value_scale, job_.seed());
+    while (!seeding.is_done()) {
+      const std::vector<proto::SiteDraw> draws = seeding.plan_round();
+      outcome_.seeding.set_site_request_count(outcome_.seeding.site_request_count() + draws.size());
+      proto::RelayLogEntry entry;
+      entry.set_seeds(seeding.finish_round(draws, fetch_candidates(seeding.get_round(), draws)));
+      seed_size_bytes_ += entry.seeds().size();
+      if (!entry.seeds().empty()) append_everywhere(entry);
+    }
+    cell_count_ = seeding.get_seeds().size();
+    separated_seed_count_ = seeding.get_separated_seed_count();
+    outcome_.seeding.set_seed_count(cell_count_);
+    outcome_.seeding.set_round_count(seeding.get_round());
+    operation_.progress.finish_step("seed");
+    operation_.progress.advance_fraction(0.15);
+  }
+
+  std::vector<proto::CellCounts> count_cells() {
+    operation_.progress.start_step("count");
+    const std::uint64_t table_bytes = bound_cell_table_bytes(cell_count_);
+    const auto get_site_bytes = [&](std::size_t region) {
+      return setups_[region].versions_size() * (table_bytes + seed_size_bytes_ + kSiteCallBytes);
+    };
+    const std::vector<std::string> payloads =
+        call_regions(operation_, regions_, "count", "count", [&](std::size_t region) {
+          RegionCall call{.payload_bytes = table_bytes, .site_bytes = get_site_bytes(region)};
+          call.request.mutable_count();
+          return call;
+        });
+    std::vector<proto::CellCounts> counts;
+    for (std::size_t region = 0; region < regions_.size(); ++region) {
+      counts.push_back(parse_message<proto::CellCounts>(payloads[region]));
+      check_row_count(setups_[region], counts.back());
+      regions_[region]->add_recovery_bytes(setups_[region].versions_size() * (table_bytes + kSiteCallBytes));
+    }
+    operation_.progress.finish_step("count");
+    operation_.progress.advance_fraction(0.05);
+    return counts;
+  }
+
+  static void check_row_count(const proto::RegionSetup& setup, const proto::CellCounts& counts) {
+    std::uint64_t counted = 0;
+    std::uint64_t pinned = 0;
+    for (const std::uint64_t row_count : counts.row_counts()) counted += row_count;
+    for (const proto::SiteVersion& version : setup.versions()) pinned += version.row_count();
+    if (counted != pinned) {
+      throw Error(ErrorCode::kInternal, "region_index={} counted row_count={}, expected {}", setup.region_index(),
+                  counted, pinned);
+    }
+  }
+
+  // Returns an estimate of the bytes between a relay and its sites in the sample step.
+  [[nodiscard]] std::uint64_t estimate_sample_bytes(const proto::RegionSetup& setup, double sample_size) const {
+    std::uint64_t row_count = 0;
+    for (const proto::SiteVersion& version : setup.versions()) row_count += version.row_count();
+    return bound_sample_bytes(plan_, std::min(row_count, bound_sample_size(sample_size))) * 9 / 8 +
+           cell_count_ * plan_.dimension * sizeof(float) +
+           setup.versions_size() * (8 * cell_count_ + 2 * kSiteCallBytes);
+  }
+
+  // Refuses, before rows are sampled, a job in which k centers leave only costs that underflow. The solver refuses
+  // those near the limit.
+  void check_underflow(const CellTotals& totals) const {
+    const double cost = std::accumulate(totals.costs.begin(), totals.costs.end(), 0.0);
+    if (separated_seed_count_ <= plan_.k && cost > 0 &&
+        cost < compute_min_resolved_cost(1) * static_cast<double>(job_.row_count()))
+      throw_underflow_error(job_.max_magnitude(), plan_.k);
+  }
+
+  void sample_reservoirs(const std::vector<proto::CellCounts>& counts) {
+    operation_.progress.start_step("sample");
+    CellTotals totals(cell_count_);
+    for (const proto::CellCounts& region_counts : counts) add_cell_counts(totals, region_counts);
+    check_underflow(totals);
+    const std::vector<CellRate> rates =
+        compute_cell_rates(totals, static_cast<double>(plan_.reservoir_row_count), kEqualShare);
+    proto::RelayLogEntry entry;
+    *entry.mutable_rates() = encode_rates(rates);
+    append_everywhere(entry);
+
+    std::vector<double> sample_sizes;
+    std::vector<std::uint64_t> site_bytes;
+    for (std::size_t region = 0; region < regions_.size(); ++region) {
+      CellTotals region_totals(cell_count_);
+      add_cell_counts(region_totals, counts[region]);
+      sample_sizes.push_back(compute_expected_sample_size(region_totals, rates));
+      site_bytes.push_back(estimate_sample_bytes(setups_[region], sample_sizes.back()));
+      regions_[region]->add_recovery_bytes(site_bytes.back());
+    }
+    const std::vector<std::string> payloads =
+        call_regions(operation_, regions_, "sample", "sample", [&](std::size_t region) {
+          RegionCall call{.payload_bytes = bound_cell_table_bytes(cell_count_), .site_bytes = site_bytes[region]};
+          call.request.mutable_sample();
+          return call;
+        });
+    plan_coresets(totals, sample_sizes, payloads);
+    // If every row was sampled, its cost had no effect.
+    if (std::ranges::all_of(rates,
+                            [](const CellRate& cell) { return cell.rate == 0 || compute_probability(cell, 0) >= 1; }))
+      outcome_.unresolved_cost = 0;
+    operation_.progress.finish_step("sample");
+    operation_.progress.advance_fraction(0.1);
+  }
+
+  void plan_coresets(const CellTotals& totals, std::span<const double> sample_sizes,
+                     std::span<const std::string> payloads) {
+    std::vector<double> sampled_weights(cell_count_);
+    std::vector<std::uint64_t> row_counts;
+    for (const std::string& payload : payloads) {
+      const auto summary = parse_message<proto::ReservoirSummary>(payload);
+      check_argument(std::cmp_equal(summary.cell_weights_size(), cell_count_),
+                     "cannot use a reservoir: cell_count={}, expected {}", summary.cell_weights_size(), cell_count_);
+      std::ranges::transform(sampled_weights, summary.cell_weights(), sampled_weights.begin(), std::plus());
+      row_counts.push_back(summary.row_count());
+      outcome_.reservoir_row_count += summary.row_count();
+      outcome_.unresolved_cost += summary.unresolved_cost();
+    }
+    // Rescaling over all regions together matters: within one region it gives outliers their neighbors' counts.
+    std::vector<double> factors(cell_count_);
+    for (std::size_t cell = 0; cell < cell_count_; ++cell) {
+      if (totals.weights[cell] == 0) continue;
+      if (sampled_weights[cell] == 0) {
+        throw Error(ErrorCode::kInternal, "cell={} with row_count={} has no sampled row", cell, totals.weights[cell]);
+      }
+      factors[cell] = totals.weights[cell] / sampled_weights[cell];
+    }
+    outcome_.coreset_plans = plan_coreset(plan_, sample_sizes, row_counts);
+    for (std::size_t region = 0; region < regions_.size(); ++region) {
+      proto::RelayLogEntry entry;
+      *entry.mutable_coreset_plan() = outcome_.coreset_plans[region];
+      entry.mutable_coreset_plan()->mutable_cell_factors()->Assign(factors.begin(), factors.end());
+      regions_[region]->append_entry(entry);
+    }
+  }
+
+  JobOperation& operation_;
+  const RegionClients& regions_;
+  std::span<const proto::RegionSetup> setups_;
+  const proto::JobSetup& job_;
+  JobPlan plan_;
+  std::uint64_t seed_size_bytes_ = 0;
+  std::size_t cell_count_ = 0;
+  std::size_t separated_seed_count_ = 0;
+  ReservoirOutcome outcome_;
+};
+
+}  // namespace
+
+ReservoirOutcome build_reservoirs(JobOperation& operation, const RegionClients& regions,
+                                  std::span<const proto::RegionSetup> setups) {
+  return ReservoirSteps(operation, regions, setups).run_steps();
+}
+
+void check_sketch_resolution(const ReservoirOutcome& outcome, const proto::JobSetup& job, double cost) {
+  const double value_scale = compute_value_scale(job.max_magnitude());
+  const double unresolved_cost = outcome.unresolved_cost / value_scale / value_scale;
+  check_argument(
+      unresolved_cost <= kMaxUnresolvedCostRatio * cost,
+      "cannot sample accurately: beside max_magnitude={:.3g}, sketches do not resolve the differences in other "
+      "columns (unresolved_cost={:.3g}, expected at most {:.3g}); remove fill values and ID columns, subtract "
+      "large offsets from the columns, or use --standardize",
+      job.max_magnitude(), unresolved_cost, kMaxUnresolvedCostRatio * cost);
+}
+
+}  // namespace coreset

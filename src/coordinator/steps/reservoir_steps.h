@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "coordinator/relay_client/region_client.h"
+
+namespace coreset {
+
+struct ReservoirOutcome {
+  proto::SeedingStatistics seeding;
+  std::uint64_t reservoir_row_count = 0;
+  double unresolved_cost = 0;  // See SampledRows.unresolved_cost.
+  // One per region, already appended to its log.
+  std::vector<proto::CoresetPlan> coreset_plans;
+};
+
+// Runs the seed, count and sample steps, after which each relay holds its region's reservoir. `setups` has one entry,
+// with at least one site, for each of `regions`, whose logs are empty.
+ReservoirOutcome build_reservoirs(JobOperation& operation, const RegionClients& regions,
+                                  std::span<const proto::RegionSetup> setups);
+
+// Throws kInvalidArgument if the sketches' rounding errors were too large for the sample to determine `cost`, the
+// unscaled cost of the job's centers.
+void check_sketch_resolution(const ReservoirOutcome& outcome, const proto::JobSetup& job, double cost);
+
+}  // namespace coreset

@@ -1,0 +1,346 @@
+#include "job_store/job_store.h"
+
+#include <gmock/gmock.h>
+
+#include <future>
+#include <thread>
+
+#include "base/buffer.h"
+#include "base/bytes.h"
+#include "base/runtime.h"
+#include "job_store/lease.h"
+#include "job_store/testing/error_matchers.h"
+#include "job_store/testing/postgresql_server.h"
+
+namespace coreset {
+namespace {
+
+using std::chrono_literals::operator""ms;
+using std::chrono_literals::operator""h;
+
+proto::JobRecord make_record(const std::string& job_id, const std::string& idempotency_key = "") {
+  proto::JobRecord record;
+  record.mutable_specification()->set_job_id(job_id);
+  record.set_idempotency_key(idempotency_key);
+  return record;
+}
+
+proto::SiteVersion make_version(const std::string& site, std::uint64_t number, std::uint64_t store_id = 7) {
+  proto::SiteVersion version;
+  version.set_site(site);
+  version.set_store_id(store_id);
+  version.set_version(number);
+  version.set_digest(fmt::format("digest {}", number));
+  version.set_row_count(10 * number);
+  version.set_dimension(4);
+  return version;
+}
+
+proto::VersionList make_list(std::initializer_list<proto::SiteVersion> versions) {
+  proto::VersionList list;
+  list.mutable_versions()->Add(versions.begin(), versions.end());
+  return list;
+}
+
+void mark_done(proto::JobRecord& record) {
+  record.set_state(proto::JOB_STATE_DONE);
+  record.mutable_result()->add_blob_keys("result");
+}
+
+// The parameter is the back end's name.
+class JobStoreTest : public testing::TestWithParam<std::string> {
+ protected:
+  JobStoreTest()
+      : connection_string(GetParam() == "sqlite" ? "" : PostgresqlServer::get_instance().create_schema()),
+        database(open_database()) {
+    store.emplace(*database, acquire_lease(*database, "first", 1h).epoch.value());
+  }
+
+  std::unique_ptr<Database> open_database() {
+    return connection_string.empty() ? open_sqlite_database(directory.get_path() / "jobs.sqlite")
+                                     : open_postgresql_database(connection_string);
+  }
+
+  void restart_leader() {
+    renew_lease(*database, store->get_epoch(), 0ms);
+    database.reset();
+    database = open_database();
+    store.emplace(*database, acquire_lease(*database, "first", 1h).epoch.value());
+  }
+
+  void run_statement(const std::string& statement, std::initializer_list<SqlParameter> parameters = {}) {
+    database->run_transaction(Access::kWrite, [&](Transaction& sql) { sql.execute(statement, parameters); });
+  }
+
+  TemporaryDirectory directory{testing::TempDir(), "job-store-"};
+  std::string connection_string;
+  std::unique_ptr<Database> database;
+  std::optional<JobStore> store;
+};
+
+using PostgresqlJobStoreTest = JobStoreTest;
+
+INSTANTIATE_TEST_SUITE_P(, JobStoreTest, testing::Values("sqlite", "postgresql"),
+                         [](const auto& test) { return test.param; });
+INSTANTIATE_TEST_SUITE_P(, PostgresqlJobStoreTest, testing::Values("postgresql"),
+                         [](const auto& test) { return test.param; });
+
+TEST_P(JobStoreTest, JobsAndKeysSurviveRestartInSubmissionOrder) {
+  store->insert_job(make_record("b", "it's \"the\" key; $1"));
+  store->insert_job(make_record("007"));
+  store->insert_job(make_record("a"));
+  store->update_job("007", [](proto::JobRecord& record) { record.set_is_released(true); });
+  restart_leader();
+
+  const auto get_ids = [](const std::vector<proto::JobRecord>& records) {
+    std::vector<std::string> ids;
+    ids.reserve(records.size());
+    for (const auto& record : records) ids.push_back(record.specification().job_id());
+    return ids;
+  };
+  EXPECT_THAT(get_ids(store->list_jobs(100, 2)), testing::ElementsAre("a", "007"));
+  EXPECT_THAT(get_ids(store->list_jobs(2, 2)), testing::ElementsAre("b"));
+  EXPECT_THAT(get_ids(store->list_unreleased_jobs()), testing::ElementsAre("b", "a"));
+  EXPECT_EQ(store->find_job_by_key("it's \"the\" key; $1").value().sequence(), 1);
+  EXPECT_FALSE(store->find_job_by_key(""));
+  EXPECT_THAT([&] { return store->get_job("7"); }, throws_error(ErrorCode::kNotFound, "job_id=7"));
+}
+
+TEST_P(JobStoreTest, BlobsOfAnySizeRoundTrip) {
+  store->insert_job(make_record("job"));
+  std::string value(3'000'000, '\0');
+  for (std::size_t index = 0; index < value.size(); ++index) value[index] = static_cast<char>(index * index % 251);
+  store->store_blob("job", "large", "replaced");
+  store->store_blob("job", "large", value);
+  store->store_blob("job", "empty", {});
+  restart_leader();
+  EXPECT_TRUE(store->load_blob("job", "large") == value);
+  EXPECT_EQ(store->load_blob("job", "empty"), "");
+  EXPECT_EQ(store->load_blob("job", "missing"), std::nullopt);
+}
+
+TEST_P(JobStoreTest, DamagedValuesAreReportedAsDataLoss) {
+  store->insert_job(make_record("job"));
+  store->store_blob("job", "part", "value");
+  run_statement("UPDATE blobs SET value = $1", {SqlBytes{"valve"}});
+  run_statement("UPDATE jobs SET value = $1", {SqlBytes{""}});
+  EXPECT_THAT([&] { return store->load_blob("job", "part"); }, throws_error(ErrorCode::kDataLoss, "key=part"));
+  EXPECT_THAT([&] { return store->get_job("job"); }, throws_error(ErrorCode::kDataLoss, "key=job"));
+}
+
+TEST_P(JobStoreTest, JobIsDoneOnlyWithItsBlobsAndThenNeverChanges) {
+  store->insert_job(make_record("job"));
+  EXPECT_THAT([&] { store->update_job("job", mark_done); }, throws_error(ErrorCode::kDataLoss, "key=result"));
+  EXPECT_EQ(store->get_job("job").state(), proto::JOB_STATE_PINNING);
+  store->store_blob("job", "result", "coreset");
+  store->store_blob("job", "checkpoint", "seeds");
+  EXPECT_THAT([&] { store->delete_checkpoints("job"); }, throws_error(ErrorCode::kConflict));
+  store->update_job("job", mark_done);
+
+  const auto mark_cancelled = [](proto::JobRecord& record) { record.set_state(proto::JOB_STATE_CANCELLED); };
+  EXPECT_THAT([&] { store->update_job("job", mark_cancelled); }, throws_error(ErrorCode::kConflict));
+  EXPECT_THAT([&] { store->store_blob("job", "result", "other"); }, throws_error(ErrorCode::kCancelled));
+  store->delete_checkpoints("job");
+  EXPECT_EQ(store->load_blob("job", "result"), "coreset");
+  EXPECT_EQ(store->load_blob("job", "checkpoint"), std::nullopt);
+}
+
+TEST_P(JobStoreTest, RecordedVersionRegressesOnlyByAccept) {
+  store->record_site_version("data", make_version("site", 2));
+  store->record_site_version("data", make_version("site", 2));
+  proto::SiteVersion forked = make_version("site", 2);
+  forked.set_digest("forked");
+  for (const auto& version : {make_version("site", 1), make_version("site", 3, 8), forked}) {
+    EXPECT_THAT([&] { store->record_site_version("data", version); }, throws_error(ErrorCode::kConflict, "site=site"));
+  }
+  EXPECT_EQ(store->find_site_version("data", "site").value().digest(), "digest 2");
+  EXPECT_FALSE(store->find_site_version("other data", "site"));
+
+  store->accept_site_version("data", make_version("site", 0, 0));
+  store->record_site_version("data", make_version("site", 1, 8));
+  EXPECT_EQ(store->list_site_versions("data").versions(0).store_id(), 8);
+}
+
+TEST_P(JobStoreTest, PinnedVersionIsRecordedUnlessTheRecordChangedMeanwhile) {
+  for (const char* site : {"accepted", "ingested", "unacknowledged"}) {
+    store->record_site_version("data", make_version(site, 2));
+  }
+  const proto::VersionList required = store->list_site_versions("data");
+  store->accept_site_version("data", make_version("accepted", 1));
+  store->record_site_version("data", make_version("ingested", 4));
+  store->record_pinned_versions(
+      "data", required,
+      make_list({make_version("accepted", 3), make_version("ingested", 3), make_version("unacknowledged", 3),
+                 make_version("unrecorded", 5), make_version("empty", 0, 0)}));
+  std::map<std::string, int> numbers;
+  for (const auto list = store->list_site_versions("data"); const auto& version : list.versions()) {
+    numbers[version.site()] = static_cast<int>(version.version());
+  }
+  const std::map<std::string, int> expected = {
+      {"accepted", 1}, {"ingested", 4}, {"unacknowledged", 3}, {"unrecorded", 5}};
+  EXPECT_EQ(numbers, expected);
+}
+
+TEST_P(JobStoreTest, SitesOfOneDatasetMustAgreeOnDimensionAndProjectionSeed) {
+  store->reserve_dimension("data", "first", 8, 0);
+  store->record_site_version("data", make_version("first", 1));
+  EXPECT_THAT([&] { store->reserve_dimension("data", "second", 8, 0); },
+              throws_error(ErrorCode::kConflict, "dimension=8, expected 4 as at site=first"));
+  EXPECT_THAT([&] { store->reserve_dimension("data", "second", 4, ~0ULL); },
+              throws_error(ErrorCode::kConflict, "projection_seed=18446744073709551615, expected 0"));
+  store->reserve_dimension("data", "second", 4, 0);
+  store->reserve_dimension("other data", "second", 8, 0);
+}
+
+TEST_P(JobStoreTest, NamedFeatureColumnsMustAgreeAndUnnamedOnesMatchAny) {
+  store->reserve_dimension("data", "unnamed", 4, 0, 0);
+  store->reserve_dimension("data", "first", 4, 0, ~0ULL);
+  store->record_site_version("data", make_version("first", 1));
+  EXPECT_THAT([&] { store->reserve_dimension("data", "second", 4, 0, 9); },
+              throws_error(ErrorCode::kConflict, "feature columns differ"));
+  store->reserve_dimension("data", "second", 4, 0, ~0ULL);
+  store->reserve_dimension("data", "third", 4, 0, 0);
+}
+
+TEST_P(JobStoreTest, ExactlyOneOfConcurrentDifferentDimensionsIsReserved) {
+  std::atomic<int> success_count = 0;
+  run_concurrently(get_system_runtime(), 8, 8, [&](std::size_t index) {
+    try {
+      store->reserve_dimension("data", std::to_string(index), index + 1, 0);
+      ++success_count;
+    } catch (const Error& error) {
+      EXPECT_EQ(error.get_code(), ErrorCode::kConflict) << error.what();
+    }
+  });
+  EXPECT_EQ(success_count, 1);
+}
+
+TEST_P(JobStoreTest, ReadDoesNotWaitForOpenWriteTransaction) {
+  store->insert_job(make_record("job"));
+  store->update_job("job", [&](proto::JobRecord& record) {
+    record.set_state(proto::JOB_STATE_QUEUED);
+    EXPECT_EQ(std::async([&] { return store->get_job("job"); }).get().state(), proto::JOB_STATE_PINNING);
+  });
+  EXPECT_EQ(store->get_job("job").state(), proto::JOB_STATE_QUEUED);
+}
+
+TEST_P(JobStoreTest, SecondCoordinatorStandsByWhileTheLeaseIsHeld) {
+  const LeaseAttempt attempt = acquire_lease(*open_database(), "second", 1h);
+  EXPECT_FALSE(attempt.epoch);
+  EXPECT_EQ(attempt.holder, "first");
+}
+
+TEST_P(JobStoreTest, EveryWriteOfAnEarlierEpochIsFenced) {
+  store->insert_job(make_record("job"));
+  store->insert_job(make_record("ended"));
+  store->store_blob("ended", "checkpoint", "seeds");
+  store->update_job("ended", [](proto::JobRecord& record) { record.set_state(proto::JOB_STATE_FAILED); });
+  const std::uint64_t old_epoch = store->get_epoch();
+  restart_leader();
+  EXPECT_GT(store->get_epoch(), old_epoch);
+
+  JobStore former(*database, old_epoch);
+  const std::vector<std::function<void()>> writes = {
+      [&] { former.insert_job(make_record("other")); },
+      [&] { former.update_job("job", [](proto::JobRecord& record) { record.set_state(proto::JOB_STATE_FAILED); }); },
+      [&] { former.store_blob("job", "key", "value"); },
+      [&] { former.delete_checkpoints("ended"); },
+      [&] { former.reserve_dimension("data", "site", 4, 0); },
+      [&] { former.record_site_version("data", make_version("site", 1)); },
+      [&] { former.accept_site_version("data", make_version("site", 1)); },
+      [&] { former.record_pinned_versions("data", {}, make_list({make_version("site", 1)})); },
+      [&] { renew_lease(*database, old_epoch, 1h); }};
+  for (const auto& write : writes) EXPECT_THAT(write, throws_error(ErrorCode::kFenced));
+  EXPECT_EQ(store->list_jobs(100, 100).size(), 2);
+  EXPECT_EQ(store->get_job("job").state(), proto::JOB_STATE_PINNING);
+  EXPECT_FALSE(store->load_blob("job", "key"));
+  EXPECT_TRUE(store->load_blob("ended", "checkpoint"));
+  EXPECT_FALSE(store->find_site_version("data", "site"));
+}
+
+TEST_P(JobStoreTest, EpochRisesAfterRestoreFromBackupAndAfterClockStepsBack) {
+  const std::uint64_t forgotten_epoch = store->get_epoch();
+  std::this_thread::sleep_for(2ms);
+  run_statement("UPDATE lease SET epoch = 1, expiry_unix_ms = 0");
+  EXPECT_GT(acquire_lease(*database, "first", 0ms).epoch.value(), forgotten_epoch);
+
+  constexpr std::int64_t kFutureEpoch = std::int64_t{1} << 60;
+  run_statement("UPDATE lease SET epoch = $1", {kFutureEpoch});
+  EXPECT_EQ(acquire_lease(*database, "first", 0ms).epoch, kFutureEpoch + 1);
+}
+
+TEST_P(JobStoreTest, BlobThatCouldNotBeReadBackIsRefused) {
+  store->insert_job(make_record("job"));
+  // The pages are never touched.
+  const Buffer<char> value(GetParam() == "sqlite" ? 1'000'000'000 : 1 << 29);
+  EXPECT_THAT([&] { store->store_blob("job", "result", view_bytes(value)); },
+              throws_error(ErrorCode::kInvalidArgument, "lower k or raise epsilon"));
+}
+
+TEST_P(JobStoreTest, UnknownSchemaVersionIsRefused) {
+  run_statement("UPDATE schema_version SET version = 99");
+  EXPECT_THAT([&] { return acquire_lease(*database, "first", 1h); },
+              throws_error(ErrorCode::kConflict, "schema_version=99, expected 1"));
+}
+
+TEST_P(PostgresqlJobStoreTest, ExactlyOneOfConcurrentCoordinatorsLeadsANewStore) {
+  const std::string new_store = PostgresqlServer::get_instance().create_schema();
+  std::atomic<int> leader_count = 0;
+  run_concurrently(get_system_runtime(), 6, 6, [&](std::size_t index) {
+    if (acquire_lease(*open_postgresql_database(new_store), std::to_string(index), 1h).epoch) ++leader_count;
+  });
+  EXPECT_EQ(leader_count, 1);
+}
+
+TEST_P(PostgresqlJobStoreTest, LeaderPausedBeforeCommitCannotBlockTakeoverOrCommitLater) {
+  store->insert_job(make_record("job"));
+  renew_lease(*database, store->get_epoch(), 0ms);
+  const auto commit_after_takeover = [&] {
+    database->run_transaction(Access::kWrite, [&](Transaction& transaction) {
+      transaction.execute("DELETE FROM jobs");
+      check_lease(*database, transaction, store->get_epoch());
+      EXPECT_GT(acquire_lease(*open_database(), "second", 1h).epoch, store->get_epoch());
+    });
+  };
+  EXPECT_THAT(commit_after_takeover, throws_error(ErrorCode::kUnavailable));
+  EXPECT_EQ(store->list_unreleased_jobs().size(), 1);
+}
+
+TEST_P(PostgresqlJobStoreTest, SessionWaitsForSynchronousReplicasAtEveryConfiguredLevel) {
+  for (const auto& [level, expected_level] :
+       {std::pair("off", "on"), {"local", "on"}, {"on", "on"}, {"remote_apply", "remote_apply"}}) {
+    const std::string options = fmt::format("{} options='-c synchronous_commit={}'", connection_string, level);
+    open_postgresql_database(options)->run_transaction(Access::kWrite, [&](Transaction& transaction) {
+      const SqlRow row =
+          transaction.execute("SELECT setting, source FROM pg_settings WHERE name = 'synchronous_commit'").at(0);
+      EXPECT_EQ(row.get_string(0), expected_level);
+      EXPECT_EQ(row.get_string(1), "session");
+    });
+  }
+}
+
+TEST_P(PostgresqlJobStoreTest, ValuesAreReadableWhateverTheConfiguredOutputFormat) {
+  const std::string options = connection_string + " options='-c bytea_output=escape'";
+  open_postgresql_database(options)->run_transaction(Access::kRead, [&](Transaction& transaction) {
+    EXPECT_EQ(transaction.execute("SELECT CAST($1 AS BYTEA)", {SqlBytes{"a\xff"}}).at(0).get_string(0), "a\xff");
+  });
+}
+
+TEST_P(PostgresqlJobStoreTest, CorruptionIsDataLossAndNotAnOutage) {
+  EXPECT_THAT([&] { run_statement("DO $$ BEGIN RAISE 'invalid page' USING ERRCODE = 'data_corrupted'; END $$"); },
+              throws_error(ErrorCode::kDataLoss, "invalid page"));
+}
+
+TEST_P(PostgresqlJobStoreTest, ReconnectsAfterServerCrash) {
+  store->insert_job(make_record("job"));
+  EXPECT_EQ(store->list_unreleased_jobs().size(), 1);
+  PostgresqlServer::get_instance().stop_server();
+  EXPECT_THAT([&] { store->store_blob("job", "key", "value"); }, throws_error(ErrorCode::kUnavailable));
+  EXPECT_THAT([&] { return store->get_job("job"); }, throws_error(ErrorCode::kUnavailable));
+  PostgresqlServer::get_instance().start_server();
+  store->store_blob("job", "key", "value");
+  EXPECT_EQ(store->load_blob("job", "key"), "value");
+}
+
+}  // namespace
+}  // namespace coreset

@@ -1,0 +1,67 @@
+#include "job_store/lease.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "job_store/schema.h"
+
+namespace coreset {
+namespace {
+
+// Returns the holder, the epoch, the expiry and the current time.
+SqlRow read_lease(const Database& database, Transaction& transaction, std::string_view row_lock) {
+  return transaction
+      .execute(fmt::format("SELECT holder, epoch, expiry_unix_ms, {} FROM lease {}",
+                           database.get_dialect().unix_time_ms, row_lock))
+      .at(0);
+}
+
+}  // namespace
+
+LeaseAttempt acquire_lease(Database& database, const std::string& holder, std::chrono::milliseconds duration) {
+  const ProcessLock process_lock = database.try_lock_process();
+  LeaseAttempt attempt;
+  if (process_lock == ProcessLock::kHeldByOther) {
+    database.run_transaction(Access::kRead, [&](Transaction& transaction) {
+      attempt.holder = read_lease(database, transaction, "").get_string(0);
+    });
+    return attempt;
+  }
+  database.run_transaction(Access::kWrite, [&](Transaction& transaction) {
+    create_schema(database, transaction);
+    const auto is_held = [&](const SqlRow& lease) {
+      return process_lock != ProcessLock::kAcquired && lease.get_integer(2) > lease.get_integer(3);
+    };
+    // A standby reads without the row lock first, so that it does not delay the leader's writes.
+    SqlRow lease = read_lease(database, transaction, "");
+    if (!is_held(lease)) lease = read_lease(database, transaction, database.get_dialect().exclusive_row_lock);
+    if (is_held(lease)) {
+      attempt.holder = lease.get_string(0);
+      return;
+    }
+    const std::int64_t epoch = std::max(lease.get_integer(1) + 1, lease.get_integer(3));
+    transaction.execute(fmt::format("UPDATE lease SET epoch = $1, holder = $2, expiry_unix_ms = {} + $3",
+                                    database.get_dialect().unix_time_ms),
+                        {epoch, holder, duration.count()});
+    attempt = {.epoch = epoch, .holder = holder, .is_sole_writer = process_lock == ProcessLock::kAcquired};
+  });
+  return attempt;
+}
+
+void renew_lease(Database& database, std::uint64_t epoch, std::chrono::milliseconds duration) {
+  database.run_transaction(Access::kWrite, [&](Transaction& transaction) {
+    check_lease(database, transaction, epoch);
+    transaction.execute(fmt::format("UPDATE lease SET expiry_unix_ms = {} + $1", database.get_dialect().unix_time_ms),
+                        {duration.count()});
+  });
+}
+
+void check_lease(Database& database, Transaction& transaction, std::uint64_t epoch) {
+  const SqlRow lease = read_lease(database, transaction, database.get_dialect().shared_row_lock);
+  if (static_cast<std::uint64_t>(lease.get_integer(1)) != epoch) {
+    throw Error(ErrorCode::kFenced, "cannot write to job store: epoch={}, but coordinator={} holds epoch={}", epoch,
+                lease.get_string(0), lease.get_integer(1));
+  }
+}
+
+}  // namespace coreset

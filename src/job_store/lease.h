@@ -1,0 +1,36 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "job_store/database.h"
+
+namespace coreset {
+
+// The right of one coordinator to write to the job store. Its expiry is measured on the database's clock, and decides
+// only when another coordinator may take over: the epoch, not the clock, fences writes.
+
+struct LeaseAttempt {
+  // The new epoch, if the attempt succeeded.
+  std::optional<std::uint64_t> epoch;
+  // The name of the coordinator that holds the lease; empty if it is unknown.
+  std::string holder;
+  // True if a process lock excludes other coordinators, so that the lease need not be renewed.
+  bool is_sole_writer = false;
+};
+
+// Creates the schema if it is missing, and takes the lease if it has expired or its holder is known to have ended.
+// The new epoch exceeds every earlier one and is at least the database's Unix time in milliseconds, so it also exceeds
+// the epochs that a restored or recreated job store lacks. Throws kConflict for an unknown schema version.
+[[nodiscard]] LeaseAttempt acquire_lease(Database& database, const std::string& holder,
+                                         std::chrono::milliseconds duration);
+
+// Makes the lease expire `duration` from now; zero releases it. Throws kFenced if a later epoch exists.
+void renew_lease(Database& database, std::uint64_t epoch, std::chrono::milliseconds duration);
+
+// Throws kFenced unless `epoch` is current, and otherwise keeps it current until `transaction` ends.
+void check_lease(Database& database, Transaction& transaction, std::uint64_t epoch);
+
+}  // namespace coreset

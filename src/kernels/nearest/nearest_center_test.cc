@@ -1,0 +1,243 @@
+#include "kernels/nearest/nearest_center.h"
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+#include <optional>
+#include <tuple>
+#include <vector>
+
+#include "base/error.h"
+#include "kernels/distance.h"
+#include "kernels/nearest/nearest_pivot_search.h"
+#include "kernels/nearest/nearest_prefix_search.h"
+#include "kernels/nearest/nearest_test_data.h"
+
+namespace coreset {
+namespace {
+
+Assignment search_exhaustively(MatrixView points, MatrixView centers) {
+  Assignment result{Buffer<std::uint32_t>(points.row_count, 0),
+                    Buffer<float>(points.row_count, std::numeric_limits<float>::infinity())};
+  for (std::size_t row = 0; row < points.row_count; ++row) {
+    for (std::uint32_t center = 0; center < centers.row_count; ++center) {
+      const float cost = compute_squared_distance(points.get_row(row), centers.get_row(center));
+      if (cost >= result.costs[row]) continue;
+      result.labels[row] = center;
+      result.costs[row] = cost;
+    }
+  }
+  return result;
+}
+
+double sum_costs(const Assignment& assignment) {
+  return std::accumulate(assignment.costs.begin(), assignment.costs.end(), 0.0);
+}
+
+void expect_near_exact(const Assignment& actual, MatrixView points, MatrixView centers, double tolerance) {
+  for (std::size_t row = 0; row < points.row_count; ++row) {
+    ASSERT_EQ(actual.costs[row], compute_squared_distance(points.get_row(row), centers.get_row(actual.labels[row])));
+  }
+  EXPECT_LE(sum_costs(actual), sum_costs(find_nearest_centers(points, centers)) * (1 + tolerance));
+}
+
+// Moves each center a little toward each of its rows.
+void move_centers(MatrixView points, const Assignment& assignment, Matrix& centers) {
+  for (std::size_t row = 0; row < points.row_count; ++row) {
+    const std::span<float> center = centers.get_row(assignment.labels[row]);
+    for (std::size_t column = 0; column < center.size(); ++column) {
+      center[column] += 0.02F * (points.get_row(row)[column] - center[column]);
+    }
+  }
+}
+
+TEST(DistanceTest, MatchesFloat64AtEveryDimension) {
+  for (std::size_t dimension = 1; dimension <= 100; ++dimension) {
+    const Matrix points = make_points(PointKind::kTightFarClusters, 3, dimension, dimension);
+    double expected_distance = 0;
+    double expected_product = 0;
+    double product_magnitude = 0;
+    for (std::size_t column = 0; column < dimension; ++column) {
+      const double difference = double{points.get_row(0)[column]} - points.get_row(1)[column];
+      expected_distance += difference * difference;
+      expected_product += difference * points.get_row(2)[column];
+      product_magnitude += std::abs(difference * points.get_row(2)[column]);
+    }
+    EXPECT_NEAR(compute_squared_distance(points.get_row(0), points.get_row(1)), expected_distance,
+                1e-6 * expected_distance);
+    EXPECT_NEAR(compute_centered_product(points.get_row(0), points.get_row(1), points.get_row(2)), expected_product,
+                1e-6 * product_magnitude);
+  }
+}
+
+class NearestCenterKindTest : public testing::TestWithParam<PointKind> {};
+INSTANTIATE_TEST_SUITE_P(AllKinds, NearestCenterKindTest, testing::ValuesIn(kPointKinds));
+
+TEST_P(NearestCenterKindTest, ExactSearchMatchesExhaustiveSearch) {
+  for (const auto& [row_count, dimension, k] :
+       std::vector<std::tuple<std::size_t, std::size_t, std::size_t>>{{1, 1, 1},
+                                                                      {200, 1, 300},
+                                                                      {97, 3, 65},
+                                                                      {301, 5, 700},
+                                                                      {49, 17, 64},
+                                                                      {500, 33, 7},
+                                                                      {211, 256, 333},
+                                                                      {50, 1027, 130},
+                                                                      {100, 1027, 300},
+                                                                      {60, 2, 4200},
+                                                                      {99, 40, 41}}) {
+    SCOPED_TRACE(dimension);
+    const Matrix points = make_points(GetParam(), row_count, dimension, 1);
+    const Matrix centers = make_points(GetParam(), k, dimension, 2);
+    const Assignment expected = search_exhaustively(points, centers);
+    run_in_each_configuration([&] {
+      const Assignment actual = find_nearest_centers(points, centers);
+      EXPECT_EQ(actual.labels, expected.labels);
+      EXPECT_EQ(actual.costs, expected.costs);
+    });
+  }
+}
+
+TEST_P(NearestCenterKindTest, AssignIsNearExactAndIgnoresEarlierCalls) {
+  for (const std::size_t dimension : {2, 24, 130, 256}) {
+    SCOPED_TRACE(dimension);
+    const Matrix points = make_points(GetParam(), 3000, dimension, 3);
+    const Matrix centers = make_points(GetParam(), 600, dimension, 4);
+    NearestCenterTracker tracker(points);
+    EXPECT_EQ(sum_costs(tracker.assign(points)), 0);
+    const Assignment& actual = tracker.assign(centers);
+    expect_near_exact(actual, points, centers, 1e-4);
+    EXPECT_EQ(actual.labels, NearestCenterTracker(points).assign(centers).labels);
+  }
+}
+
+TEST_P(NearestCenterKindTest, UpdateFollowsMovedCentersIdenticallyInEachConfiguration) {
+  const Matrix points = make_points(GetParam(), 4000, 40, 5);
+  std::optional<Assignment> expected;
+  run_in_each_configuration([&] {
+    Matrix centers = make_points(GetParam(), 400, 40, 6);
+    NearestCenterTracker tracker(points);
+    Assignment actual = tracker.assign(centers);
+    for (std::size_t iteration = 0; iteration < 4; ++iteration) {
+      move_centers(points, actual, centers);
+      std::ranges::copy(points.get_row(iteration), centers.get_row(iteration).begin());
+      actual = tracker.update(centers);
+      EXPECT_EQ(actual.costs[iteration], 0);
+    }
+    if (!expected) {
+      expect_near_exact(actual, points, centers, 1e-3);
+      expected = actual;
+    }
+    EXPECT_EQ(actual.labels, expected->labels);
+  });
+}
+
+TEST_P(NearestCenterKindTest, ReassignIsNearExactAndIdenticalInEachConfiguration) {
+  const Matrix points = make_points(GetParam(), 70000, 128, 11);
+  const Matrix previous_centers = make_points(GetParam(), 500, 128, 12);
+  const MatrixView centers = points.get_view().slice_rows(0, 1030);
+  ASSERT_TRUE(is_pivot_search_worthwhile(points, centers.row_count));
+  std::optional<Assignment> expected;
+  run_in_each_configuration([&] {
+    NearestCenterTracker tracker(points);
+    tracker.assign(previous_centers);
+    const Assignment& actual = tracker.reassign(centers);
+    if (!expected) {
+      expect_near_exact(actual, points, centers, 1e-4);
+      EXPECT_EQ(std::ranges::max(std::span(actual.costs).first(centers.row_count)), 0);
+      expected = actual;
+    }
+    EXPECT_EQ(actual.labels, expected->labels);
+  });
+}
+
+TEST(PivotSearchTest, RowsOnALineFindTheCenterOppositeTheirPivot) {
+  const auto make_line = [](std::size_t row_count, std::uint64_t seed) {
+    Matrix points = make_points(PointKind::kUnclustered, row_count, 128, seed);
+    for (std::size_t row = 0; row < row_count; ++row) std::ranges::fill(points.get_row(row), points.get_row(row)[0]);
+    return points;
+  };
+  const Matrix points = make_line(70000, 13);
+  const Matrix centers = make_line(1030, 14);
+  NearestCenterTracker tracker(points);
+  tracker.assign(make_line(20, 15));
+  expect_near_exact(tracker.reassign(centers), points, centers, 1e-4);
+}
+
+bool uses_prefix_search(MatrixView points, MatrixView centers) {
+  const Int8Rows rows(points, ErrorBound::kProbable);
+  const Int8Rows quantized_centers(centers, rows);
+  return PrefixSearch(rows, CenterPanels(quantized_centers)).uses_prefix();
+}
+
+TEST(PrefixSearchTest, SeparatedClustersAreNearExactIncludingRowsThatAreFarOnlyInTheLastColumn) {
+  Matrix points = make_points(PointKind::kMixture, 25001, 200, 7);
+  Matrix centers = make_points(PointKind::kMixture, 700, 200, 8);
+  points.get_row(123).back() = centers.get_row(45).back() = 1000;
+  ASSERT_TRUE(uses_prefix_search(points, centers));
+  const Assignment expected = NearestCenterTracker(points).assign(centers);
+  expect_near_exact(expected, points, centers, 1e-4);
+  EXPECT_EQ(expected.labels[123], 45);
+  run_in_each_configuration([&] { EXPECT_EQ(NearestCenterTracker(points).assign(centers).labels, expected.labels); });
+}
+
+TEST(NearestCenterTest, RowsOfAnyNormFindFarCentersInEverySearch) {
+  const auto scale_some_rows = [](Matrix rows, std::size_t period) {
+    for (std::size_t row = 0; row < rows.get_row_count(); row += period) {
+      for (float& value : rows.get_row(row)) value *= static_cast<float>(1 + row / period % 41);
+    }
+    return rows;
+  };
+  const Matrix points = scale_some_rows(make_points(PointKind::kMixture, 50000, 200, 16), 20);
+  Matrix centers = scale_some_rows(make_points(PointKind::kMixture, 1200, 200, 17), 2);
+  NearestCenterTracker tracker(points);
+  const auto expect_exact_far_rows = [&](const Assignment& actual) {
+    expect_near_exact(actual, points, centers, 1e-4);
+    const Assignment exact = find_nearest_centers(points, centers);
+    for (std::size_t row = 0; row < points.get_row_count(); row += 20) {
+      ASSERT_EQ(exact.costs[row], search_exhaustively(points.get_view().slice_rows(row, 1), centers).costs[0]);
+      ASSERT_LE(actual.costs[row], 1.5F * exact.costs[row]);
+    }
+  };
+  expect_exact_far_rows(tracker.assign(centers));
+  expect_exact_far_rows(tracker.reassign(centers));
+  std::ranges::copy(points.get_row(800), centers.get_row(0).begin());
+  EXPECT_EQ(tracker.update(centers).costs[800], 0);
+}
+
+TEST(PrefixSearchTest, UnclusteredRowsGetTheFullScan) {
+  EXPECT_FALSE(uses_prefix_search(make_points(PointKind::kUnclustered, 25001, 200, 9),
+                                  make_points(PointKind::kUnclustered, 700, 200, 10)));
+}
+
+TEST(NearestCenterTest, AssignIsNearExactOnRepeatedColumns) {
+  for (const std::size_t distinct_count : {1, 2, 3, 8}) {
+    SCOPED_TRACE(distinct_count);
+    const auto make_repeated_columns = [&](std::size_t row_count, std::uint64_t seed) {
+      Matrix points = make_points(PointKind::kUnclustered, row_count, 256, seed);
+      for (std::size_t row = 0; row < row_count; ++row) {
+        const std::span<float> values = points.get_row(row);
+        for (std::size_t column = 0; column < values.size(); ++column) values[column] = values[column % distinct_count];
+      }
+      return points;
+    };
+    const Matrix points = make_repeated_columns(5000, 16);
+    const Matrix centers = make_repeated_columns(1000, 17);
+    expect_near_exact(NearestCenterTracker(points).assign(centers), points, centers, 1e-4);
+  }
+}
+
+TEST(NearestCenterTest, NoRowsGiveAnEmptyAssignment) {
+  const Matrix empty(0, 4);
+  EXPECT_TRUE(find_nearest_centers(empty, empty).labels.empty());
+  EXPECT_TRUE(NearestCenterTracker(empty).update(empty).labels.empty());
+}
+
+TEST(NearestCenterTest, MissingOrMismatchedCentersAreRefused) {
+  const Matrix points(3, 4, 1);
+  EXPECT_THROW(find_nearest_centers(points, Matrix(0, 4)), Error);
+  EXPECT_THROW(NearestCenterTracker(points).assign(Matrix(2, 5, 1)), Error);
+}
+
+}  // namespace
+}  // namespace coreset

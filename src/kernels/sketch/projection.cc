@@ -1,0 +1,156 @@
+#include "kernels/sketch/projection.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cmath>
+#include <numeric>
+
+#include "base/error.h"
+#include "base/random.h"
+#include "kernels/instruction_set.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "kernels/sketch/projection.cc"
+#include <hwy/foreach_target.h>
+// foreach_target.h must come first.
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace coreset::HWY_NAMESPACE {
+namespace {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+constexpr hn::ScalableTag<double> kDoubleTag;
+constexpr std::size_t kDoubleLaneCount = hn::MaxLanes(kDoubleTag);
+constexpr std::size_t kVectorsPerSketch = kSketchDimension / kDoubleLaneCount;
+constexpr std::size_t kTileRowCount = kDoubleLaneCount == 8 ? 8 : 3;  // The accumulators fill the registers.
+constexpr std::size_t kTileColumnCount = 128;
+
+// Returns whether float32 is precise and wide enough for the sketch of `row`.
+HWY_INLINE bool is_float32_sufficient(std::span<const float> row) {
+  // The bits of magnitudes compare like integers. Subtracting 1 makes zero the largest.
+  std::uint32_t max_bits = 0;
+  std::uint32_t min_bits = ~0U;
+  for (const float value : row) {
+    const std::uint32_t bits = std::bit_cast<std::uint32_t>(value) & 0x7fffffffU;
+    max_bits = std::max(max_bits, bits);
+    min_bits = std::min(min_bits, bits - 1);
+  }
+  const auto max_magnitude = std::bit_cast<float>(max_bits);
+  const auto min_magnitude = std::bit_cast<float>(min_bits + 1);
+  return max_magnitude <= 0x1p100F && max_magnitude >= 0x1p-100F && max_magnitude <= min_magnitude * 0x1p16F;
+}
+
+// Rounds each value up or down to float32 by a hash of all of them. Rounding to nearest would give rows that differ in
+// their last bits the same sketch, and seeding could then never tell a rare row from its common neighbor.
+HWY_INLINE void round_sketch(Sketch& sketch) {
+  constexpr std::uint64_t kDroppedBits = (std::uint64_t{1} << 29) - 1;
+  auto values = std::bit_cast<std::array<std::uint64_t, kSketchDimension>>(sketch);
+  const std::uint64_t hash = mix_bits(std::reduce(values.begin(), values.end()));
+  for (std::uint64_t axis = 0; axis < kSketchDimension; ++axis) {
+    values[axis] = (values[axis] + (-((hash >> axis) & 1) & kDroppedBits)) & ~kDroppedBits;
+  }
+  sketch = std::bit_cast<Sketch>(values);
+}
+
+// Each output value is one chain of fused multiply-adds in column order, so the vector width has no effect.
+template <std::size_t kRowCount>
+HWY_INLINE void project_tile(MatrixView rows, const Sketch* column_images, Sketch* output) {
+  hn::Vec<decltype(kDoubleTag)> sums[kRowCount][kVectorsPerSketch];
+  for (auto& row_sums : sums) std::fill_n(row_sums, kVectorsPerSketch, hn::Zero(kDoubleTag));
+  for (std::size_t first = 0; first < rows.dimension; first += kTileColumnCount) {
+    const std::size_t column_count = std::min(kTileColumnCount, rows.dimension - first);
+    HWY_ALIGN double values[kRowCount][kTileColumnCount];
+    for (std::size_t row = 0; row < kRowCount; ++row) {
+      std::copy_n(rows.get_row(row).data() + first, column_count, values[row]);
+    }
+    const float* next_tile = rows.data + (rows.dimension + first) * kRowCount;
+    for (std::size_t column = 0; column < column_count; ++column) {
+      __builtin_prefetch(next_tile + column * kRowCount);
+      HWY_UNROLL(8)
+      for (std::size_t row = 0; row < kRowCount; ++row) {
+        const auto value = hn::Set(kDoubleTag, values[row][column]);
+        for (std::size_t part = 0; part < kVectorsPerSketch; ++part) {
+          const auto image = hn::Load(kDoubleTag, column_images[first + column].data() + part * kDoubleLaneCount);
+          sums[row][part] = hn::MulAdd(value, image, sums[row][part]);
+        }
+      }
+    }
+  }
+  HWY_UNROLL(8)
+  for (std::size_t row = 0; row < kRowCount; ++row) {
+    for (std::size_t part = 0; part < kVectorsPerSketch; ++part) {
+      hn::StoreU(sums[row][part], kDoubleTag, output[row].data() + part * kDoubleLaneCount);
+    }
+  }
+  for (std::size_t row = 0; row < kRowCount; ++row) {
+    if (is_float32_sufficient(rows.get_row(row))) round_sketch(output[row]);
+  }
+}
+
+void project_tiles(MatrixView rows, const Sketch* column_images, Sketch* output) {
+  std::size_t row = 0;
+  for (; row + kTileRowCount <= rows.row_count; row += kTileRowCount) {
+    project_tile<kTileRowCount>(rows.slice_rows(row, kTileRowCount), column_images, output + row);
+  }
+  for (; row < rows.row_count; ++row) project_tile<1>(rows.slice_rows(row, 1), column_images, output + row);
+}
+
+}  // namespace
+}  // namespace coreset::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace coreset {
+namespace {
+
+HWY_EXPORT(project_tiles);
+
+double compute_direction_product(std::span<const Sketch> images, std::size_t left, std::size_t right) {
+  double product = 0;
+  for (const Sketch& image : images) product += image[left] * image[right];
+  return product;
+}
+
+// Applies Gram-Schmidt to Gaussian directions. Each gets the squared norm dimension / kSketchDimension.
+Buffer<Sketch> make_column_images(std::size_t dimension, std::uint64_t projection_seed) {
+  RandomStream random({projection_seed, dimension});
+  Buffer<Sketch> images(dimension);
+  const double squared_norm = static_cast<double>(dimension) / kSketchDimension;
+  for (std::size_t direction = 0; direction < kSketchDimension; ++direction) {
+    for (Sketch& image : images) image[direction] = random.draw_normal();
+    for (std::size_t earlier = 0; earlier < direction; ++earlier) {
+      const double overlap = compute_direction_product(images, direction, earlier) / squared_norm;
+      for (Sketch& image : images) image[direction] -= overlap * image[earlier];
+    }
+    const double scale = std::sqrt(squared_norm / compute_direction_product(images, direction, direction));
+    for (Sketch& image : images) image[direction] *= scale;
+  }
+  return images;
+}
+
+}  // namespace
+
+Projection::Projection(std::size_t dimension, std::uint64_t projection_seed) : dimension_(dimension) {
+  check_argument(dimension > 0, "cannot create projection: dimension=0, expected at least 1");
+  if (dimension > kSketchDimension) column_images_ = make_column_images(dimension, projection_seed);
+}
+
+void Projection::project_rows(MatrixView rows, std::span<Sketch> output) const {
+  check_argument(rows.row_count == output.size() && (rows.dimension == dimension_ || output.empty()),
+                 "cannot project rows: row_count={}, dimension={}, expected {} and {}", rows.row_count, rows.dimension,
+                 output.size(), dimension_);
+  if (!column_images_.empty()) {
+    HWY_DYNAMIC_DISPATCH(project_tiles)(rows, column_images_.data(), output.data());
+    return;
+  }
+  for (std::size_t index = 0; index < rows.row_count; ++index) {
+    output[index] = {};
+    std::ranges::copy(rows.get_row(index), output[index].begin());
+  }
+}
+
+}  // namespace coreset
+#endif

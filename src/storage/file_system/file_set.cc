@@ -1,0 +1,18 @@
+#include "storage/file_system/file_set.h"
+
+namespace coreset {
+
+void publish_file_set(FileSystem& file_system, std::span<const StagedFile> files) {
+  const StagedFile& marker = files.back();
+  const std::filesystem::path directory = marker.target.parent_path();
+  for (const StagedFile& file : files) file_system.open_file(file.source)->sync_contents();
+  // Only a directory sync orders changes to the directory's entries.
+  file_system.remove_file(marker.target);
+  file_system.sync_directory(directory);
+  for (const StagedFile& file : files.first(files.size() - 1)) file_system.rename_file(file.source, file.target);
+  file_system.sync_directory(directory);
+  file_system.rename_file(marker.source, marker.target);
+  file_system.sync_directory(directory);
+}
+
+}  // namespace coreset

@@ -1,0 +1,250 @@
+#include <cmath>
+#include <limits>
+#include <map>
+
+#include "base/parallel.h"
+#include "storage/partitions/test_fixture.h"
+
+namespace coreset {
+namespace {
+
+class IngestTest : public testing::Test, public SiteFixture {
+ protected:
+  std::map<std::filesystem::path, std::string> read_stored_files() {
+    std::map<std::filesystem::path, std::string> files;
+    for (const auto& path : find_files("")) files[path] = read_whole_file(disk, path);
+    return files;
+  }
+};
+
+std::vector<std::string> read_sketch_files(SiteFixture& site) {
+  std::vector<std::string> files;
+  for (const auto& path : site.find_files(".sketch")) files.push_back(read_whole_file(site.disk, path));
+  return files;
+}
+
+TEST_F(IngestTest, AppendKeepsEarlierRowsAndReplaceDropsThem) {
+  Matrix first = make_rows(150, 1);
+  first.get_row(7)[3] = -9;
+  const proto::SiteVersion version_1 = ingest_rows(first).version;
+  const proto::SiteVersion version_2 = ingest_rows(make_rows(30, 2)).version;
+  EXPECT_EQ(read_version(version_1), first);
+  EXPECT_EQ(read_version(version_2), concatenate_rows({first, make_rows(30, 2)}));
+  EXPECT_EQ(version_2.max_magnitude(), 9);
+
+  const proto::SiteVersion version_3 = ingest_rows(make_rows(5, 3), {.should_replace = true}).version;
+  EXPECT_EQ(read_version(version_3), make_rows(5, 3));
+  EXPECT_LE(version_3.max_magnitude(), 0.5);
+  EXPECT_EQ(version_3.store_id(), version_1.store_id());
+  EXPECT_EQ(registry.get_required()->digest(), version_3.digest());
+}
+
+TEST_F(IngestTest, SketchFilesDoNotDependOnFormatBatchingThreadsOrStorage) {
+  const Matrix rows = make_rows(200, 1);
+  ingest_rows(rows);
+  const std::vector<std::string> expected = read_sketch_files(*this);
+  ASSERT_EQ(expected.size(), 4);
+
+  const Matrix head(rows.get_view().slice_rows(0, 70));
+  const Matrix tail(rows.get_view().slice_rows(70, 130));
+  for (const bool should_register : {false, true}) {
+    set_thread_count(should_register ? 1 : 0);
+    for (int layout = 0; layout < 5; ++layout) {
+      SiteFixture site;
+      const std::vector<std::vector<IngestInput>> inputs{
+          {make_input({.rows = rows, .batch_row_count = 1})},
+          {write_flat_input(site.disk, "/a.npy", rows)},
+          {write_flat_input(site.disk, "/a.fvecs", rows, 4)},
+          {write_flat_input(site.disk, "/b.npy", head), make_input({.rows = tail})},
+          {{.name = "a.synthetic", .generator = "70"}, write_flat_input(site.disk, "/c.npy", tail)}};
+      const IngestReport report = site.ingest_inputs(inputs[layout], {.should_register = should_register});
+      EXPECT_EQ(read_sketch_files(site), expected) << layout;
+      EXPECT_EQ(site.read_version(report.version), rows) << layout;
+    }
+  }
+  set_thread_count(0);
+}
+
+TEST_F(IngestTest, GeneratedRowsStoreOnlyTheirSketches) {
+  SiteFixture copied_site;
+  copied_site.ingest_rows(make_rows(kSegmentRowCount, 1));
+  const IngestReport report = ingest_inputs({{.name = "a.synthetic", .generator = std::to_string(kSegmentRowCount)}});
+  EXPECT_EQ(read_version(report.version), make_rows(kSegmentRowCount, 1));
+  EXPECT_THAT(find_files(".rows"), testing::IsEmpty());
+  const std::string expected = read_sketch_files(copied_site).at(0);
+  EXPECT_EQ(read_sketch_files(*this).at(0).substr(64),
+            expected.substr(64, expected.size() - 64 - 4 * kSegmentRowCount));
+}
+
+TEST_F(IngestTest, CopiedRowsOutliveTheInputFile) {
+  const IngestReport report = ingest_inputs({write_flat_input(disk, "/a.npy", make_rows(100, 1))});
+  disk.remove_file("/a.npy");
+  EXPECT_EQ(report.registered_row_count, 0);
+  EXPECT_EQ(read_version(report.version), make_rows(100, 1));
+}
+
+TEST_F(IngestTest, RefusedInputChangesNothingStored) {
+  ingest_inputs({make_input({.rows = make_rows(100, 1), .feature_names = {"x", "y"}})});
+  const auto expected_files = read_stored_files();
+  const IngestInput valid = make_input({.rows = make_rows(100, 2)});
+
+  Matrix invalid = make_rows(300, 3);
+  invalid.get_row(130)[4] = std::numeric_limits<float>::infinity();
+  invalid.get_row(290)[0] = std::nanf("");
+  EXPECT_ERROR(ingest_inputs({valid, write_flat_input(disk, "/bad.npy", invalid)}), ErrorCode::kInvalidArgument,
+               "/bad.npy: row 130, column 4 is inf");
+  EXPECT_ERROR(ingest_rows(make_rows(10, 4, 3)), ErrorCode::kInvalidArgument, "dimension=3, expected 20");
+  EXPECT_ERROR(ingest_rows(make_rows(10, 4, 3), {.should_replace = true}), ErrorCode::kInvalidArgument, "dimension=3");
+  EXPECT_ERROR(ingest_inputs({valid}, {.projection_seed = 5}), ErrorCode::kInvalidArgument, "projection_seed=5");
+  EXPECT_ERROR(ingest_inputs({make_input({.rows = make_rows(1, 5), .ids = {"a"}})}), ErrorCode::kInvalidArgument,
+               "ID column");
+  EXPECT_ERROR(ingest_inputs({make_input({.rows = make_rows(1, 5), .feature_names = {"y", "x"}})}),
+               ErrorCode::kInvalidArgument, R"(column 0 is "y", expected "x")");
+  const std::stop_source stop_source;
+  const auto request_stop = [&](std::uint64_t, std::uint64_t) { stop_source.request_stop(); };
+  EXPECT_ERROR(ingest_inputs({valid}, {.stop_token = stop_source.get_token(), .report_progress = request_stop}),
+               ErrorCode::kCancelled);
+  const auto modify_input = [&](std::uint64_t, std::uint64_t) { flip_bit("/changing.npy", 0); };
+  EXPECT_ERROR(
+      ingest_inputs({write_flat_input(disk, "/changing.npy", make_rows(9, 6))}, {.report_progress = modify_input}),
+      ErrorCode::kInvalidArgument, "changed while it was read");
+  registry.on_reserve = [] { throw Error(ErrorCode::kConflict, "another site has another dimension"); };
+  EXPECT_ERROR(ingest_inputs({valid}), ErrorCode::kConflict);
+
+  EXPECT_EQ(read_stored_files(), expected_files);
+  EXPECT_EQ(registry.get_required()->version(), 1);
+}
+
+TEST_F(IngestTest, OrderOfColumnNamesIsReservedWithTheCoordinator) {
+  const auto reserve_names = [](std::vector<std::string> names) {
+    SiteFixture site;
+    site.ingest_inputs({make_input({.rows = make_rows(1, 1, 2), .feature_names = std::move(names)})});
+    return site.registry.reserved_feature_name_checksum;
+  };
+  EXPECT_EQ(reserve_names({}), 0);
+  EXPECT_EQ(reserve_names({"x", "y"}), reserve_names({"x", "y"}));
+  EXPECT_NE(reserve_names({"x", "y"}), reserve_names({"y", "x"}));
+}
+
+TEST_F(IngestTest, FullDiskIsRefusedAndLeavesNoFiles) {
+  ingest_rows(make_rows(100, 1));
+  const auto expected_files = read_stored_files();
+  disk.set_capacity(100'000);
+  EXPECT_ERROR(ingest_rows(make_rows(1000, 2)), ErrorCode::kResourceExhausted);
+  EXPECT_EQ(read_stored_files(), expected_files);
+  disk.set_capacity(0);
+  EXPECT_ERROR(open_store().allocate_scratch(std::size_t{1} << 30), ErrorCode::kResourceExhausted);
+  EXPECT_EQ(read_version(pin_newest("job")), make_rows(100, 1));
+}
+
+TEST_F(IngestTest, RegisteredFileThatWasNeverSyncedSurvivesPowerLoss) {
+  create_durable_directory(disk, "/export");
+  const Matrix rows = make_rows(100, 1);
+  const IngestReport report =
+      ingest_inputs({write_flat_input(disk, "/export/rows.npy", rows)}, {.should_register = true});
+  disk.simulate_crash();
+  EXPECT_EQ(read_version(report.version), rows);
+}
+
+TEST_F(IngestTest, IdenticalContentIsSkippedUnlessItHasANewKey) {
+  const Matrix rows = make_rows(100, 1);
+  ingest_rows(rows);
+  ingest_rows(make_rows(10, 2));
+  const IngestReport repeated = ingest_inputs({make_input({.rows = Matrix(rows.get_view().slice_rows(0, 40))}),
+                                               make_input({.rows = Matrix(rows.get_view().slice_rows(40, 60))})});
+  EXPECT_EQ(repeated.duplicate_version, 1);
+  EXPECT_EQ(repeated.version.row_count(), 110);
+
+  EXPECT_EQ(ingest_rows(rows, {.key = "again"}).version.row_count(), 210);
+  EXPECT_EQ(ingest_rows(rows, {.key = "again"}).duplicate_version, 3);
+  EXPECT_ERROR(ingest_rows(make_rows(100, 3), {.key = "again"}), ErrorCode::kConflict, "used by version 3");
+  EXPECT_ERROR(ingest_rows(rows, {.should_replace = true, .key = "again"}), ErrorCode::kConflict, "--replace");
+  EXPECT_THAT(find_files(".rows"), testing::SizeIs(3));
+}
+
+TEST_F(IngestTest, ReplacementForgetsContentButNotKeys) {
+  ingest_rows(make_rows(100, 1), {.key = "first"});
+  ingest_rows(make_rows(10, 2), {.should_replace = true});
+  EXPECT_EQ(ingest_rows(make_rows(10, 2), {.should_replace = true}).duplicate_version, 2);
+  EXPECT_EQ(ingest_rows(make_rows(100, 1), {.key = "first"}).version.row_count(), 10);
+  EXPECT_EQ(ingest_rows(make_rows(100, 1)).version.row_count(), 110);
+  EXPECT_EQ(ingest_rows(make_rows(10, 2), {.should_replace = true}).version.row_count(), 10);
+}
+
+TEST_F(IngestTest, MixtureOfOldAndNewFilesIsRefused) {
+  const IngestInput monday = make_input({.rows = make_rows(70, 1)}, "monday.csv");
+  const IngestInput tuesday = make_input({.rows = make_rows(70, 2)}, "tuesday.csv");
+  ingest_inputs({monday});
+  EXPECT_ERROR(ingest_inputs({tuesday, monday}), ErrorCode::kConflict, "tuesday.csv is new, but monday.csv");
+  ingest_inputs({tuesday});
+  EXPECT_EQ(ingest_inputs({tuesday, monday}).duplicate_version, 2);
+}
+
+TEST_F(IngestTest, DuplicateIsNotAcknowledgedUnlessAnIntactCopyIsStored) {
+  const IngestInput input = write_flat_input(disk, "/a.npy", make_rows(100, 1));
+  ingest_inputs({input}, {.should_register = true});
+  EXPECT_ERROR(ingest_inputs({input}), ErrorCode::kConflict, "as registered file /a.npy");
+
+  EXPECT_EQ(ingest_inputs({input}, {.should_replace = true}).version.version(), 2);
+  flip_bit(find_files(".rows").at(0), 5000);
+  EXPECT_ERROR(ingest_inputs({input}), ErrorCode::kDataLoss, "--replace");
+  EXPECT_EQ(read_version(ingest_inputs({input}, {.should_replace = true}).version), make_rows(100, 1));
+}
+
+TEST_F(IngestTest, RetryAfterLostRecordRecordsTheSameVersion) {
+  registry.on_record = [] { throw Error(ErrorCode::kUnavailable, "coordinator is down"); };
+  EXPECT_ERROR(ingest_rows(make_rows(100, 1)), ErrorCode::kUnavailable);
+  registry.on_record = nullptr;
+  EXPECT_EQ(ingest_rows(make_rows(100, 1)).duplicate_version, 1);
+  EXPECT_EQ(registry.get_required()->row_count(), 100);
+}
+
+TEST_F(IngestTest, EmptyInputAddsNoVersionUnlessItReplacesRows) {
+  EXPECT_EQ(ingest_rows(Matrix()).version.version(), 0);
+  EXPECT_FALSE(registry.recorded);
+  ingest_rows(make_rows(3, 1));
+  EXPECT_EQ(ingest_rows(Matrix()).version.version(), 1);
+  const proto::SiteVersion emptied = ingest_rows(Matrix(), {.should_replace = true}).version;
+  EXPECT_EQ(emptied.row_count(), 0);
+  EXPECT_THAT(open_snapshot(emptied)->get_sketches(), testing::IsEmpty());
+  EXPECT_EQ(read_version(ingest_rows(make_rows(3, 1)).version), make_rows(3, 1));
+}
+
+TEST_F(IngestTest, DatasetNamesAreNeverPaths) {
+  const std::vector<std::string> datasets{"..", "../../escape", "/etc/passwd", "A", "a", std::string(1000, 'z')};
+  for (std::size_t index = 0; index < datasets.size(); ++index) {
+    registry.recorded.reset();
+    EXPECT_EQ(ingest_rows(make_rows(index + 1, 1), {.dataset = datasets[index]}).version.row_count(), index + 1);
+  }
+  EXPECT_EQ(open_store().list_datasets(), datasets);
+  EXPECT_THAT(disk.list_directory("/"), testing::ElementsAre("data"));
+  EXPECT_THAT(disk.list_directory("/data"), testing::ElementsAre("site"));
+}
+
+TEST_F(IngestTest, ProjectionSeedIsInheritedAndUsed) {
+  ingest_rows(make_rows(10, 1), {.projection_seed = 7});
+  const Matrix row = make_rows(1, 2);
+  const auto snapshot = open_snapshot(ingest_rows(row).version);
+  Sketch expected;
+  Projection(kDimension, 7).project_rows(row, {&expected, 1});
+  EXPECT_EQ(snapshot->get_version().projection_seed(), 7);
+  EXPECT_EQ(snapshot->get_sketches().at(1).get_sketch(0), expected);
+}
+
+TEST_F(IngestTest, PinProceedsWhileAnIngestRuns) {
+  ingest_rows(make_rows(100, 1));
+  registry.on_reserve = [&] {
+    EXPECT_EQ(read_version(pin_newest("job")), make_rows(100, 1));
+    EXPECT_EQ(collect_garbage().removed_file_count, 0);
+  };
+  EXPECT_EQ(read_version(ingest_rows(make_rows(100, 2)).version).get_row_count(), 200);
+  EXPECT_EQ(pin_newest("job").version(), 2);
+}
+
+TEST_F(IngestTest, ConcurrentIngestsAddEachContentOnce) {
+  run_concurrently(runtime, 12, 6, [&](std::size_t index) { ingest_rows(make_rows(100, index / 3)); });
+  EXPECT_EQ(read_version(pin_newest("job")).get_row_count(), 400);
+}
+
+}  // namespace
+}  // namespace coreset
