@@ -1,0 +1,1 @@
+add_coreset_library(sample_index LIBRARIES coreset_base)
