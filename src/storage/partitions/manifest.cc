@@ -54,12 +54,6 @@ std::string_view find_invalid_field(const proto::Manifest& manifest) {
 
 }  // namespace
 
-std::string compute_digest(std::string_view bytes) {
-  XXH128_canonical_t digest;
-  XXH128_canonicalFromHash(&digest, XXH3_128bits(bytes.data(), bytes.size()));
-  return std::string(view_bytes(digest.digest));
-}
-
 std::string format_digest(std::string_view digest) {
   return fmt::format("{:02x}", fmt::join(std::as_bytes(std::span(digest)), ""));
 }

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/partition_digest.h"
 #include "proto/job.pb.h"
 #include "proto/manifest.pb.h"
 
@@ -18,8 +19,6 @@ struct StoredManifest {
   std::string digest;
 };
 
-// Returns the 16 bytes of the XXH3-128 digest.
-std::string compute_digest(std::string_view bytes);
 std::string format_digest(std::string_view digest);
 
 std::string encode_manifest(const proto::Manifest& manifest);

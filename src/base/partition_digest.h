@@ -1,0 +1,37 @@
+// How the job store and the sites name a list of partitions (docs/data-versions.md).
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "base/hash.h"
+
+namespace coreset {
+
+// Returns the 16 bytes of the XXH3-128 digest.
+inline std::string compute_digest(std::string_view bytes) {
+  XXH128_canonical_t digest;
+  XXH128_canonicalFromHash(&digest, XXH3_128bits(bytes.data(), bytes.size()));
+  return std::string(view_bytes(digest.digest));
+}
+
+// Names are compared as bytes. Both bounds are inclusive, and an empty one is open.
+inline bool is_partition_selected(std::string_view name, std::string_view first, std::string_view last) {
+  return name >= first && (last.empty() || name <= last);
+}
+
+// Covers only each element's name() and digest(). `partitions` is in ascending order of name.
+template <typename Partitions>
+std::string compute_partition_list_digest(Partitions&& partitions) {
+  std::string bytes;
+  for (const auto& partition : partitions) {
+    append_value(bytes, static_cast<std::uint32_t>(partition.name().size()));
+    bytes += partition.name();
+    bytes += partition.digest();
+  }
+  return compute_digest(bytes);
+}
+
+}  // namespace coreset
