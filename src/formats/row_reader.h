@@ -7,16 +7,20 @@
 #include <string>
 #include <vector>
 
+#include "base/error.h"
 #include "base/matrix.h"
+#include "formats/column_rounding.h"
 
 namespace coreset {
 
 struct ReaderOptions {
-  // Parquet and CSV: one list column, or one column per feature. Empty selects the file's only list column, or else
-  // every column except `id_column` and `ignored_columns`; {"*"} does the same and accepts names such as "id".
+  // Tables: one vector column, or one column per feature. Empty selects the only vector column, or else every column
+  // without another role, and refuses one that looks like a key. {"*"} also accepts those, and directory columns.
   std::vector<std::string> feature_columns;
   std::vector<std::string> ignored_columns;
   std::string id_column;
+  // A numeric column. A row whose weight is not positive and within the range of float32 is invalid.
+  std::string weight_column;
   // CSV. The default is a tab for .tsv and a comma otherwise.
   std::optional<char> delimiter;
   // CSV. By default the first line decides, and an ambiguous one is refused.
@@ -29,11 +33,17 @@ struct ReaderOptions {
   bool suggests_options = true;
 };
 
+// The path that names an Arrow IPC stream on standard input, which can be opened only once.
+inline constexpr const char* kStandardInputPath = "-";
+
 enum class IdType : std::uint8_t { kNone, kInteger, kString };
 
 struct RowBatch {
   Matrix rows;                   // Finite values.
   std::vector<std::string> ids;  // One per row, integers in decimal; empty without an ID column.
+  std::vector<double> weights;   // One positive value per row; empty without a weight column.
+  // The zero-based index of each row in its file. Skipped invalid rows leave gaps.
+  std::vector<std::uint64_t> file_row_indexes;
 };
 
 // The position of little-endian float32 rows in a file. Row i starts at offset_bytes + i * row_stride_bytes.
@@ -55,8 +65,11 @@ class RowReader {
   // Zero only for a file without rows whose format then leaves the dimension unknown.
   [[nodiscard]] virtual std::size_t get_dimension() const = 0;
   [[nodiscard]] virtual IdType get_id_type() const { return IdType::kNone; }
+  [[nodiscard]] virtual bool has_weights() const { return false; }
   // One name per coordinate, or none if the file does not name them. Files of one dataset must agree on the order.
   [[nodiscard]] virtual std::vector<std::string> get_feature_names() const { return {}; }
+  // The name of the list or Spark vector column that holds the rows, or empty if there is none.
+  [[nodiscard]] virtual std::string get_vector_column_name() const { return {}; }
 
   // Replaces `batch` with at least one row, about 256 KiB in all, and reuses its memory. Returns false at the end.
   virtual bool read_batch(RowBatch& batch) = 0;
@@ -65,6 +78,21 @@ class RowReader {
   [[nodiscard]] virtual std::uint64_t get_skipped_row_count() const = 0;
   // Names one of those rows and why it is invalid. Empty if there is none.
   [[nodiscard]] virtual std::string describe_skipped_row() const { return {}; }
+
+  // One entry per coordinate, over the rows read so far. Empty if every source type is exact in float32, and under
+  // ReaderOptions::allow_precision_loss.
+  [[nodiscard]] virtual std::vector<ColumnRounding> get_column_rounding() const { return {}; }
+
+  // The row count of each row group, including invalid rows. Unset if the format does not support select_rows. Reaching
+  // a Parquet row decodes the earlier rows of its group. A .npy file is one group, and any row is reached at once.
+  [[nodiscard]] virtual std::optional<std::vector<std::uint64_t>> get_row_group_sizes() const { return std::nullopt; }
+
+  // Makes read_batch return the valid rows among these rows of the file, and then false. May be called repeatedly;
+  // ranges in ascending order decode no row twice. Throws kInvalidArgument if the range exceeds the file.
+  virtual void select_rows(std::uint64_t first_row_index, std::uint64_t row_count) {
+    throw Error(ErrorCode::kInternal, "cannot select row_count={} rows at first_row_index={} of a sequential format",
+                row_count, first_row_index);
+  }
 
   // Set if the file can be registered without a copy, which is never so under skip_invalid_rows. The values have not
   // been validated until read_batch has returned them.

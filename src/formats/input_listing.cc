@@ -1,0 +1,162 @@
+#include "formats/input_listing.h"
+
+#include <fnmatch.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <deque>
+#include <map>
+#include <set>
+#include <string>
+
+#include "base/error.h"
+#include "base/file_descriptor.h"
+#include "formats/row_reader.h"
+#include "formats/table_formats.h"
+
+namespace coreset {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kDataFilePattern = "*.@(npy|fvecs|parquet|pq|[ct]sv?(.gz)|arrow|arrows|feather|synthetic)";
+// Left by archivers, file managers, and the uncommitted tasks of Hadoop, Hive and Spark.
+constexpr const char* kToolEntryPattern =
+    "@(.*|~$*|__MACOSX|__pycache__|Thumbs.db|desktop.ini|lost+found|_temporary|_logs|_tmp.*|_task_tmp.*|__magic*)";
+// Markers, checksums, documentation and scripts. A file of any other unknown type may hold rows, and its reader refuses
+// it.
+constexpr const char* kCompanionFilePattern =
+    "@(_!(*.*)|*_$folder$|@(README|LICEN[CS]E|NOTICE|CHANGELOG|NOTES|*SUMS)?([-_.]*)|"
+    "?(_)@(manifest|metadata|schema|dataset_info)?(.json)|"
+    "*.@(crc|md5|sha1|sha256|md|rst|pdf|docx|html|png|jpg|svg|log|yaml|yml|toml|ipynb|py|sh))";
+
+bool matches_pattern(const fs::path& path, const char* pattern) {
+  return ::fnmatch(pattern, path.filename().c_str(), FNM_EXTMATCH | FNM_CASEFOLD) == 0;
+}
+
+// Removes the leading digits from `text`, and returns them without leading zeros.
+std::string_view take_number(std::string_view& text) {
+  std::string_view digits = text.substr(0, text.find_first_not_of("0123456789"));
+  text.remove_prefix(digits.size());
+  digits.remove_prefix(std::min(digits.size(), digits.find_first_not_of('0')));
+  return digits;
+}
+
+// Spark and Arrow skip such a directory, and other tools read it, so the user has to decide.
+void check_holds_no_data_file(const fs::path& directory) {
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(directory)) {
+    check_argument(!has_data_extension(entry.path()) && !entry.is_symlink(),
+                   "cannot read directory={}: its leading underscore marks it as hidden, but it holds path={}; rename "
+                   "it without the underscore to read it, or with a leading dot to skip it",
+                   directory.string(), entry.path().string());
+  }
+}
+
+DirectoryListing list_entries(const fs::path& directory) {
+  check_directory_is_not_table(directory);
+  DirectoryListing listing;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+    const fs::path& path = entry.path();
+    if (matches_pattern(path, kToolEntryPattern)) continue;
+    // A link to an unmounted disk must not pass for a file that is ignored.
+    check_argument(entry.exists(), "cannot read path={}: it is a broken symbolic link", path.string());
+    if (!entry.is_directory()) {
+      if (has_data_extension(path) || !matches_pattern(path, kCompanionFilePattern)) listing.files.push_back(path);
+    } else if (matches_pattern(path, "_!(*=*)")) {
+      check_holds_no_data_file(path);
+    } else {
+      listing.directories.push_back(path);
+    }
+  }
+  std::ranges::sort(listing.directories, precedes_naturally, &fs::path::native);
+  std::ranges::sort(listing.files, precedes_naturally, &fs::path::native);
+  return listing;
+}
+
+// Symbolic links are followed last, so that a file keeps its own path if it has one below `root`.
+std::vector<fs::path> list_directory_tree(const fs::path& root, const fs::path& excluded_directory) {
+  std::vector<fs::path> files;
+  std::set<fs::path> visited_paths;
+  if (fs::exists(excluded_directory)) visited_paths.insert(fs::canonical(excluded_directory));
+  for (std::deque<fs::path> pending = {root}; !pending.empty();) {
+    const fs::path path = std::move(pending.front());
+    pending.pop_front();
+    if (!visited_paths.insert(fs::canonical(path)).second) continue;
+    if (!fs::is_directory(path)) {
+      files.push_back(path);
+      continue;
+    }
+    DirectoryListing listing = list_entries(path);
+    listing.files.append_range(listing.directories);
+    for (const fs::path& entry : listing.files)
+      fs::is_symlink(entry) ? pending.push_back(entry) : pending.push_front(entry);
+  }
+  std::ranges::sort(files, [](const fs::path& left, const fs::path& right) {
+    return std::ranges::lexicographical_compare(left, right, precedes_naturally, &fs::path::native, &fs::path::native);
+  });
+  return files;
+}
+
+template <typename Operation>
+auto translate_errors(const Operation& operation) {
+  try {
+    return operation();
+  } catch (const fs::filesystem_error& error) {
+    throw Error(ErrorCode::kInvalidArgument, "cannot read path={}: {}", error.path1().string(), error.code().message());
+  }
+}
+
+}  // namespace
+
+bool precedes_naturally(std::string_view left, std::string_view right) {
+  const bool precedes_bytewise = left < right;
+  const auto starts_with_digit = [](std::string_view text) { return text.front() >= '0' && text.front() <= '9'; };
+  while (!left.empty() && !right.empty()) {
+    if (starts_with_digit(left) && starts_with_digit(right)) {
+      const std::string_view left_number = take_number(left);
+      const std::string_view right_number = take_number(right);
+      if (left_number == right_number) continue;
+      return std::pair(left_number.size(), left_number) < std::pair(right_number.size(), right_number);
+    }
+    if (left.front() != right.front()) return left < right;
+    left.remove_prefix(1);
+    right.remove_prefix(1);
+  }
+  return left.empty() && right.empty() ? precedes_bytewise : left.empty();
+}
+
+bool has_data_extension(const fs::path& path) { return matches_pattern(path, kDataFilePattern); }
+
+DirectoryListing list_input_directory(const fs::path& directory) {
+  return translate_errors([&] { return list_entries(directory); });
+}
+
+std::vector<fs::path> list_input_files(std::span<const fs::path> paths, const fs::path& excluded_directory) {
+  return translate_errors([&] {
+    std::vector<fs::path> files;
+    for (const fs::path& path : paths) {
+      files.append_range(fs::is_directory(path) ? list_directory_tree(path, excluded_directory) : std::vector{path});
+    }
+    check_files_are_distinct(files);
+    check_files_are_outside_tables(files);
+    return files;
+  });
+}
+
+void check_files_are_distinct(std::span<const fs::path> files) {
+  std::map<std::pair<dev_t, ino_t>, const fs::path*> first_paths;
+  for (const fs::path& path : files) {
+    struct stat status{};
+    if (path != kStandardInputPath) {
+      const bool has_status = ::stat(path.c_str(), &status) == 0;
+      check_argument(has_status && S_ISREG(status.st_mode), "cannot read path={}: {}; expected a regular file",
+                     path.string(), has_status ? "it is not a regular file" : describe_errno());
+    }
+    const auto [position, is_new] = first_paths.emplace(std::pair(status.st_dev, status.st_ino), &path);
+    check_argument(is_new,
+                   "cannot read path={}: the file is named twice, first as path={}, so its rows would count twice",
+                   path.string(), position->second->string());
+  }
+}
+
+}  // namespace coreset

@@ -1,0 +1,93 @@
+#include "formats/table_formats.h"
+
+#include <fnmatch.h>
+
+#include <algorithm>
+#include <array>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+
+namespace coreset {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A table's root has `subdirectory`, which holds an entry that matches `entry_pattern` unless that is null.
+struct TableMarker {
+  const char* format_name;
+  const char* subdirectory;
+  const char* entry_pattern = nullptr;
+};
+
+constexpr auto kTableMarkers = std::to_array<TableMarker>({
+    {"Delta Lake", "_delta_log"},
+    {"Apache Iceberg", "metadata", "[v0-9][0-9]*.metadata.json*"},
+    {"Apache Hudi", ".hoodie"},
+    {"Apache Paimon", "snapshot", "snapshot-+([0-9])"},
+    {"Lance", "_versions", "*.manifest"},
+    {"Spark Structured Streaming", "_spark_metadata"},
+});
+
+bool matches_pattern(const fs::path& path, const char* pattern) {
+  return ::fnmatch(pattern, path.filename().c_str(), FNM_EXTMATCH) == 0;
+}
+
+// A missing or unreadable directory has no entries: an ancestor need not be readable.
+std::vector<std::string> list_matching_names(const fs::path& directory, const char* pattern) {
+  std::vector<std::string> names;
+  std::error_code ignored;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory, ignored)) {
+    if (matches_pattern(entry.path(), pattern)) names.push_back(entry.path().filename());
+  }
+  return names;
+}
+
+[[noreturn]] void refuse_table(const fs::path& directory, std::string_view format_name) {
+  throw Error(ErrorCode::kInvalidArgument,
+              "cannot read directory={}: it is a table in the {} format, whose files include superseded and deleted "
+              "rows; read it with that format's library and pass it as an Arrow stream, or export it to plain Parquet",
+              directory.string(), format_name);
+}
+
+// Databricks marks each write by _started_ID and _committed_ID, and keeps overwritten files until a VACUUM.
+void check_single_databricks_write(const fs::path& directory) {
+  std::set<std::string> transaction_ids;
+  for (const std::string& name : list_matching_names(directory, "_@(started|committed)_+([0-9])")) {
+    transaction_ids.insert(name.substr(name.rfind('_')));
+  }
+  if (transaction_ids.size() > 1) refuse_table(directory, "Databricks transactional commit");
+}
+
+}  // namespace
+
+void check_directory_is_not_table(const fs::path& directory) {
+  for (const TableMarker& marker : kTableMarkers) {
+    std::error_code ignored;
+    if (!fs::is_directory(directory / marker.subdirectory, ignored)) continue;
+    if (marker.entry_pattern == nullptr ||
+        !list_matching_names(directory / marker.subdirectory, marker.entry_pattern).empty()) {
+      refuse_table(directory, marker.format_name);
+    }
+  }
+}
+
+void check_files_are_outside_tables(std::span<const fs::path> files) {
+  std::set<fs::path> checked_parents;
+  std::set<fs::path> checked_ancestors;
+  for (const fs::path& file : files) {
+    if (file.extension() != ".parquet") continue;
+    const fs::path parent = fs::canonical(file).parent_path();
+    if (matches_pattern(file, "ducklake-*")) refuse_table(parent, "DuckLake");
+    if (!checked_parents.insert(parent).second) continue;
+    if (matches_pattern(parent, "@(base|delta|delete_delta)_000+([0-9_v])")) refuse_table(parent, "Hive ACID");
+    check_single_databricks_write(parent);
+    for (fs::path ancestor = parent; checked_ancestors.insert(ancestor).second; ancestor = ancestor.parent_path()) {
+      check_directory_is_not_table(ancestor);
+    }
+  }
+}
+
+}  // namespace coreset
