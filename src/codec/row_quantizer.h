@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "base/matrix.h"
+#include "codec/quantized_rows.h"
+
+namespace coreset {
+
+// Quantizes rows with subtractive dither: over dither seeds, the error has zero mean and is independent of the row.
+// A decoded row depends on the row, `seed` and the precision alone. docs/encodings.md has the method.
+// Immutable, cheap to copy and thread-safe; quantize_rows and dequantize_rows are parallel.
+class RowQuantizer {
+ public:
+  RowQuantizer(std::size_t dimension, std::uint64_t seed);
+
+  [[nodiscard]] std::size_t get_dimension() const { return dimension_; }
+  [[nodiscard]] std::uint64_t get_seed() const { return seed_; }
+
+  // Over any aligned range of 256 dither seeds, the mean of get_noise_cost is `noise_cost` within 0.5%; one row's is
+  // 0.46 to 1.85 times that. Returns an exact precision if `noise_cost` is 0 or needs less than kMinStepExponent.
+  [[nodiscard]] RowPrecision choose_precision(std::uint16_t dither_seed, double noise_cost) const;
+
+  // Returns a row's expected squared error, before the decoded values are rounded to float32.
+  [[nodiscard]] double get_noise_cost(RowPrecision precision) const;
+
+  // Never coarsens, but keeps a row exact if its decoded values could overflow. Throws kInvalidArgument for a value
+  // that is not finite or an invalid precision.
+  [[nodiscard]] QuantizedRows quantize_rows(MatrixView rows, std::span<const RowPrecision> precisions) const;
+
+  // Writes finite values. `output` must have the shape of `rows`.
+  void dequantize_rows(const QuantizedRows& rows, MutableMatrixView output) const;
+
+ private:
+  std::size_t dimension_;
+  std::uint64_t seed_;
+};
+
+}  // namespace coreset
