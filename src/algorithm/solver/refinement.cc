@@ -70,7 +70,7 @@ Assignment remove_noise(Assignment assignment, const Reservoir& reservoir) {
 }
 
 RegionRefinement::RegionRefinement(const Reservoir& reservoir, NearestCenterTracker& tracker,
-                                   const proto::JobSetup& job)
+                                   const proto::JobSetup& job, MatrixView /*shared_centers*/)
     : reservoir_(reservoir),
       tracker_(tracker),
       seed_(job.seed()),

@@ -33,7 +33,9 @@ Assignment remove_noise(Assignment assignment, const Reservoir& reservoir);
 class RegionRefinement {
  public:
   // `tracker` tracks reservoir.points and is not used elsewhere from now on. Both outlive the object.
-  RegionRefinement(const Reservoir& reservoir, NearestCenterTracker& tracker, const proto::JobSetup& job);
+  // `shared_centers` equals the coordinator's RefineOptions::shared_centers.
+  RegionRefinement(const Reservoir& reservoir, NearestCenterTracker& tracker, const proto::JobSetup& job,
+                   MatrixView shared_centers = {});
 
   // Applies the next update and returns the reservoir's moments around the new centers.
   [[nodiscard]] proto::RegionMoments run_round(const proto::CenterUpdate& update);
