@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
-#include <initializer_list>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -18,6 +17,7 @@ struct SqlBytes {
 };
 
 using SqlParameter = std::variant<std::int64_t, std::string_view, SqlBytes>;
+using SqlParameters = std::vector<SqlParameter>;
 
 // A result row. A column holds an integer, or text or binary data as a string; NULL is the empty string.
 struct SqlRow {
@@ -32,8 +32,11 @@ class Transaction {
   virtual ~Transaction() = default;
 
   // Runs one statement, whose parameters are written $1, $2 and so on.
-  virtual std::vector<SqlRow> execute(const std::string& statement,
-                                      std::initializer_list<SqlParameter> parameters = {}) = 0;
+  virtual std::vector<SqlRow> execute(const std::string& statement, const SqlParameters& parameters = {}) = 0;
+
+  // Inserts rows of equal length in few statements. `conflict_clause` is empty or starts with ON CONFLICT.
+  void insert_rows(std::string_view table, const std::vector<SqlParameters>& rows,
+                   std::string_view conflict_clause = "");
 };
 
 // The SQL and the limits that differ between back ends.

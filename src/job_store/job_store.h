@@ -8,7 +8,8 @@
 #include <string_view>
 #include <vector>
 
-#include "job_store/database.h"
+#include "job_store/catalog.h"
+#include "job_store/fenced_database.h"
 #include "proto/job_record.pb.h"
 
 namespace coreset {
@@ -22,9 +23,10 @@ inline bool is_final_state(proto::JobState state) { return state >= proto::JOB_S
 class JobStore {
  public:
   // `epoch` comes from acquire_lease. `database` must outlive the store.
-  JobStore(Database& database, std::uint64_t epoch) : database_(database), epoch_(epoch) {}
+  JobStore(Database& database, std::uint64_t epoch) : database_(database, epoch), catalog_(database_) {}
 
-  [[nodiscard]] std::uint64_t get_epoch() const { return epoch_; }
+  [[nodiscard]] std::uint64_t get_epoch() const { return database_.get_epoch(); }
+  [[nodiscard]] Catalog& get_catalog() { return catalog_; }
 
   // Stores a new job and returns it with its sequence number. Its job_id and idempotency_key must be unused.
   proto::JobRecord insert_job(proto::JobRecord record);
@@ -50,32 +52,11 @@ class JobStore {
   // Deletes the blobs of a job in a final state, except those of its result.
   void delete_checkpoints(const std::string& job_id);
 
-  // Returns the recorded versions in ascending order of site.
-  [[nodiscard]] proto::VersionList list_site_versions(const std::string& dataset);
-  [[nodiscard]] std::optional<proto::SiteVersion> find_site_version(const std::string& dataset,
-                                                                    const std::string& site);
-  // Reserves these values for the site's next version. Throws kConflict if another site of `dataset` has different
-  // ones. A `feature_name_checksum` of 0 stands for unnamed columns and matches any other.
-  void reserve_dimension(const std::string& dataset, const std::string& site, std::uint32_t dimension,
-                         std::uint64_t projection_seed, std::uint64_t feature_name_checksum = 0);
-  // Records an ingest. Idempotent. Throws kConflict unless `version` is the recorded one or follows it in its store.
-  void record_site_version(const std::string& dataset, const proto::SiteVersion& version);
-  // Records `version` unconditionally.
-  void accept_site_version(const std::string& dataset, const proto::SiteVersion& version);
-  // Records each `pinned` version that is later than the recorded one. Skips a site whose record is no longer the one
-  // in `required`, since an ingest or an accept that raced with the pin takes precedence.
-  void record_pinned_versions(const std::string& dataset, const proto::VersionList& required,
-                              const proto::VersionList& pinned);
-
  private:
-  void run_fenced_transaction(const std::function<void(Transaction&)>& body);
-  std::vector<SqlRow> run_query(const std::string& statement, std::initializer_list<SqlParameter> parameters = {});
   proto::JobRecord lock_job(Transaction& transaction, const std::string& job_id);
-  std::optional<proto::SiteVersion> lock_site_version(Transaction& transaction, const std::string& dataset,
-                                                      const std::string& site);
 
-  Database& database_;
-  std::uint64_t epoch_;
+  FencedDatabase database_;
+  Catalog catalog_;
   // Serializes the transactions that depend on the absence of a row, which no row lock can protect.
   std::mutex insert_mutex_;
 };

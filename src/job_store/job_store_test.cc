@@ -10,7 +10,7 @@
 #include "base/runtime.h"
 #include "job_store/lease.h"
 #include "job_store/testing/error_matchers.h"
-#include "job_store/testing/postgresql_server.h"
+#include "job_store/testing/job_store_fixture.h"
 
 namespace coreset {
 namespace {
@@ -25,60 +25,13 @@ proto::JobRecord make_record(const std::string& job_id, const std::string& idemp
   return record;
 }
 
-proto::SiteVersion make_version(const std::string& site, std::uint64_t number, std::uint64_t store_id = 7) {
-  proto::SiteVersion version;
-  version.set_site(site);
-  version.set_store_id(store_id);
-  version.set_version(number);
-  version.set_digest(fmt::format("digest {}", number));
-  version.set_row_count(10 * number);
-  version.set_dimension(4);
-  return version;
-}
-
-proto::VersionList make_list(std::initializer_list<proto::SiteVersion> versions) {
-  proto::VersionList list;
-  list.mutable_versions()->Add(versions.begin(), versions.end());
-  return list;
-}
-
 void mark_done(proto::JobRecord& record) {
   record.set_state(proto::JOB_STATE_DONE);
   record.mutable_result()->add_blob_keys("result");
 }
 
-// The parameter is the back end's name.
-class JobStoreTest : public testing::TestWithParam<std::string> {
- protected:
-  JobStoreTest()
-      : connection_string(GetParam() == "sqlite" ? "" : PostgresqlServer::get_instance().create_schema()),
-        database(open_database()) {
-    store.emplace(*database, acquire_lease(*database, "first", 1h).epoch.value());
-  }
-
-  std::unique_ptr<Database> open_database() {
-    return connection_string.empty() ? open_sqlite_database(directory.get_path() / "jobs.sqlite")
-                                     : open_postgresql_database(connection_string);
-  }
-
-  void restart_leader() {
-    renew_lease(*database, store->get_epoch(), 0ms);
-    database.reset();
-    database = open_database();
-    store.emplace(*database, acquire_lease(*database, "first", 1h).epoch.value());
-  }
-
-  void run_statement(const std::string& statement, std::initializer_list<SqlParameter> parameters = {}) {
-    database->run_transaction(Access::kWrite, [&](Transaction& sql) { sql.execute(statement, parameters); });
-  }
-
-  TemporaryDirectory directory{testing::TempDir(), "job-store-"};
-  std::string connection_string;
-  std::unique_ptr<Database> database;
-  std::optional<JobStore> store;
-};
-
-using PostgresqlJobStoreTest = JobStoreTest;
+using JobStoreTest = JobStoreFixture;
+using PostgresqlJobStoreTest = JobStoreFixture;
 
 INSTANTIATE_TEST_SUITE_P(, JobStoreTest, testing::Values("sqlite", "postgresql"),
                          [](const auto& test) { return test.param; });
@@ -145,76 +98,6 @@ TEST_P(JobStoreTest, JobIsDoneOnlyWithItsBlobsAndThenNeverChanges) {
   EXPECT_EQ(store->load_blob("job", "checkpoint"), std::nullopt);
 }
 
-TEST_P(JobStoreTest, RecordedVersionRegressesOnlyByAccept) {
-  store->record_site_version("data", make_version("site", 2));
-  store->record_site_version("data", make_version("site", 2));
-  proto::SiteVersion forked = make_version("site", 2);
-  forked.set_digest("forked");
-  for (const auto& version : {make_version("site", 1), make_version("site", 3, 8), forked}) {
-    EXPECT_THAT([&] { store->record_site_version("data", version); }, throws_error(ErrorCode::kConflict, "site=site"));
-  }
-  EXPECT_EQ(store->find_site_version("data", "site").value().digest(), "digest 2");
-  EXPECT_FALSE(store->find_site_version("other data", "site"));
-
-  store->accept_site_version("data", make_version("site", 0, 0));
-  store->record_site_version("data", make_version("site", 1, 8));
-  EXPECT_EQ(store->list_site_versions("data").versions(0).store_id(), 8);
-}
-
-TEST_P(JobStoreTest, PinnedVersionIsRecordedUnlessTheRecordChangedMeanwhile) {
-  for (const char* site : {"accepted", "ingested", "unacknowledged"}) {
-    store->record_site_version("data", make_version(site, 2));
-  }
-  const proto::VersionList required = store->list_site_versions("data");
-  store->accept_site_version("data", make_version("accepted", 1));
-  store->record_site_version("data", make_version("ingested", 4));
-  store->record_pinned_versions(
-      "data", required,
-      make_list({make_version("accepted", 3), make_version("ingested", 3), make_version("unacknowledged", 3),
-                 make_version("unrecorded", 5), make_version("empty", 0, 0)}));
-  std::map<std::string, int> numbers;
-  for (const auto list = store->list_site_versions("data"); const auto& version : list.versions()) {
-    numbers[version.site()] = static_cast<int>(version.version());
-  }
-  const std::map<std::string, int> expected = {
-      {"accepted", 1}, {"ingested", 4}, {"unacknowledged", 3}, {"unrecorded", 5}};
-  EXPECT_EQ(numbers, expected);
-}
-
-TEST_P(JobStoreTest, SitesOfOneDatasetMustAgreeOnDimensionAndProjectionSeed) {
-  store->reserve_dimension("data", "first", 8, 0);
-  store->record_site_version("data", make_version("first", 1));
-  EXPECT_THAT([&] { store->reserve_dimension("data", "second", 8, 0); },
-              throws_error(ErrorCode::kConflict, "dimension=8, expected 4 as at site=first"));
-  EXPECT_THAT([&] { store->reserve_dimension("data", "second", 4, ~0ULL); },
-              throws_error(ErrorCode::kConflict, "projection_seed=18446744073709551615, expected 0"));
-  store->reserve_dimension("data", "second", 4, 0);
-  store->reserve_dimension("other data", "second", 8, 0);
-}
-
-TEST_P(JobStoreTest, NamedFeatureColumnsMustAgreeAndUnnamedOnesMatchAny) {
-  store->reserve_dimension("data", "unnamed", 4, 0, 0);
-  store->reserve_dimension("data", "first", 4, 0, ~0ULL);
-  store->record_site_version("data", make_version("first", 1));
-  EXPECT_THAT([&] { store->reserve_dimension("data", "second", 4, 0, 9); },
-              throws_error(ErrorCode::kConflict, "feature columns differ"));
-  store->reserve_dimension("data", "second", 4, 0, ~0ULL);
-  store->reserve_dimension("data", "third", 4, 0, 0);
-}
-
-TEST_P(JobStoreTest, ExactlyOneOfConcurrentDifferentDimensionsIsReserved) {
-  std::atomic<int> success_count = 0;
-  run_concurrently(get_system_runtime(), 8, 8, [&](std::size_t index) {
-    try {
-      store->reserve_dimension("data", std::to_string(index), index + 1, 0);
-      ++success_count;
-    } catch (const Error& error) {
-      EXPECT_EQ(error.get_code(), ErrorCode::kConflict) << error.what();
-    }
-  });
-  EXPECT_EQ(success_count, 1);
-}
-
 TEST_P(JobStoreTest, ReadDoesNotWaitForOpenWriteTransaction) {
   store->insert_job(make_record("job"));
   store->update_job("job", [&](proto::JobRecord& record) {
@@ -243,19 +126,13 @@ TEST_P(JobStoreTest, EveryWriteOfAnEarlierEpochIsFenced) {
   const std::vector<std::function<void()>> writes = {
       [&] { former.insert_job(make_record("other")); },
       [&] { former.update_job("job", [](proto::JobRecord& record) { record.set_state(proto::JOB_STATE_FAILED); }); },
-      [&] { former.store_blob("job", "key", "value"); },
-      [&] { former.delete_checkpoints("ended"); },
-      [&] { former.reserve_dimension("data", "site", 4, 0); },
-      [&] { former.record_site_version("data", make_version("site", 1)); },
-      [&] { former.accept_site_version("data", make_version("site", 1)); },
-      [&] { former.record_pinned_versions("data", {}, make_list({make_version("site", 1)})); },
+      [&] { former.store_blob("job", "key", "value"); }, [&] { former.delete_checkpoints("ended"); },
       [&] { renew_lease(*database, old_epoch, 1h); }};
   for (const auto& write : writes) EXPECT_THAT(write, throws_error(ErrorCode::kFenced));
   EXPECT_EQ(store->list_jobs(100, 100).size(), 2);
   EXPECT_EQ(store->get_job("job").state(), proto::JOB_STATE_PINNING);
   EXPECT_FALSE(store->load_blob("job", "key"));
   EXPECT_TRUE(store->load_blob("ended", "checkpoint"));
-  EXPECT_FALSE(store->find_site_version("data", "site"));
 }
 
 TEST_P(JobStoreTest, EpochRisesAfterRestoreFromBackupAndAfterClockStepsBack) {
@@ -280,7 +157,7 @@ TEST_P(JobStoreTest, BlobThatCouldNotBeReadBackIsRefused) {
 TEST_P(JobStoreTest, UnknownSchemaVersionIsRefused) {
   run_statement("UPDATE schema_version SET version = 99");
   EXPECT_THAT([&] { return acquire_lease(*database, "first", 1h); },
-              throws_error(ErrorCode::kConflict, "schema_version=99, expected 1"));
+              throws_error(ErrorCode::kConflict, "schema_version=99, expected at most 2"));
 }
 
 TEST_P(PostgresqlJobStoreTest, ExactlyOneOfConcurrentCoordinatorsLeadsANewStore) {

@@ -28,7 +28,7 @@ LeaseAttempt acquire_lease(Database& database, const std::string& holder, std::c
     return attempt;
   }
   database.run_transaction(Access::kWrite, [&](Transaction& transaction) {
-    create_schema(database, transaction);
+    migrate_schema(database, transaction);
     const auto is_held = [&](const SqlRow& lease) {
       return process_lock != ProcessLock::kAcquired && lease.get_integer(2) > lease.get_integer(3);
     };

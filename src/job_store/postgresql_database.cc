@@ -43,7 +43,7 @@ class PostgresqlTransaction final : public Transaction {
  public:
   explicit PostgresqlTransaction(pqxx::connection& connection) : work_(connection) {}
 
-  std::vector<SqlRow> execute(const std::string& statement, std::initializer_list<SqlParameter> parameters) override {
+  std::vector<SqlRow> execute(const std::string& statement, const SqlParameters& parameters) override {
     pqxx::params values;
     for (const SqlParameter& parameter : parameters) {
       if (const auto* integer = std::get_if<std::int64_t>(&parameter)) {

@@ -3,14 +3,13 @@
 #include <array>
 
 #include "base/error.h"
+#include "job_store/catalog_schema.h"
 
 namespace coreset {
 namespace {
 
-constexpr std::int64_t kSchemaVersion = 1;
-
 // `value` is a JobRecord in `jobs` and a SiteVersion in `site_versions`; `checksum` is its XXH3.
-constexpr std::array kStatements = {
+constexpr std::array kVersion1Statements = {
     "CREATE TABLE lease (id BIGINT PRIMARY KEY, epoch BIGINT NOT NULL, holder TEXT NOT NULL,"
     " expiry_unix_ms BIGINT NOT NULL)",
     "INSERT INTO lease VALUES (1, 0, '', 0)",
@@ -25,19 +24,34 @@ constexpr std::array kStatements = {
     " projection_seed BIGINT NOT NULL, feature_name_checksum BIGINT NOT NULL, PRIMARY KEY (dataset, site))",
 };
 
+void create_version_1(const SqlDialect& /*dialect*/, Transaction& transaction) {
+  for (const char* statement : kVersion1Statements) transaction.execute(statement);
+}
+
+void migrate_to_version_2(const SqlDialect& /*dialect*/, Transaction& transaction) {
+  migrate_catalog_to_version_2(transaction);
+}
+
+// Element i converts version i to version i + 1. A released migration never changes.
+constexpr std::array kMigrations = {create_version_1, migrate_to_version_2};
+static_assert(kMigrations.size() == kSchemaVersion);
+
 }  // namespace
 
-void create_schema(Database& database, Transaction& transaction) {
+void migrate_schema(Database& database, Transaction& transaction, std::int64_t target_version) {
   transaction.execute(std::string(database.get_dialect().lock_schema));
   transaction.execute("CREATE TABLE IF NOT EXISTS schema_version (version BIGINT NOT NULL)");
   const std::vector<SqlRow> rows = transaction.execute("SELECT version FROM schema_version");
-  if (rows.empty()) {
-    for (const char* statement : kStatements) transaction.execute(statement);
-    transaction.execute("INSERT INTO schema_version VALUES ($1)", {kSchemaVersion});
-  } else if (rows[0].get_integer(0) != kSchemaVersion) {
+  if (rows.empty()) transaction.execute("INSERT INTO schema_version VALUES (0)");
+  const std::int64_t stored_version = rows.empty() ? 0 : rows[0].get_integer(0);
+  if (stored_version < 0 || stored_version > target_version) {
     throw Error(ErrorCode::kConflict,
-                "cannot open job store: schema_version={}, expected {}; run the release that created it",
-                rows[0].get_integer(0), kSchemaVersion);
+                "cannot open job store: schema_version={}, expected at most {}; run the release that created it",
+                stored_version, target_version);
+  }
+  for (std::int64_t version = stored_version; version < target_version; ++version) {
+    kMigrations.at(version)(database.get_dialect(), transaction);
+    transaction.execute("UPDATE schema_version SET version = $1", {version + 1});
   }
 }
 

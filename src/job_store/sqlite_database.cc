@@ -49,7 +49,7 @@ class SqliteConnection final : public Transaction {
                               nullptr, nullptr, nullptr));
   }
 
-  std::vector<SqlRow> execute(const std::string& text, std::initializer_list<SqlParameter> parameters = {}) override {
+  std::vector<SqlRow> execute(const std::string& text, const SqlParameters& parameters = {}) override {
     sqlite3_stmt* statement = nullptr;
     check_status(sqlite3_prepare_v2(handle_.get(), text.c_str(), -1, &statement, nullptr));
     const std::unique_ptr<sqlite3_stmt, decltype(&sqlite3_finalize)> owner(statement, sqlite3_finalize);

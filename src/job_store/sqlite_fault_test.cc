@@ -28,9 +28,9 @@ std::vector<Operation> list_commit_path() {
          proto::SiteVersion version;
          version.set_site("site");
          version.set_version(1);
-         store.record_site_version("data", version);
+         store.get_catalog().record_site_version("data", version);
        },
-       [](JobStore& store) { return store.find_site_version("data", "site").has_value(); }},
+       [](JobStore& store) { return store.get_catalog().find_site_version("data", "site").has_value(); }},
       {[](JobStore& store) {
          proto::JobRecord record;
          record.mutable_specification()->set_job_id("job");

@@ -185,22 +185,23 @@ HttpResponse get_estimate(const Call& call) {
   if (body.has_member("row_count")) options.row_count = body.get_uint64("row_count");
   if (body.has_member("dimension")) options.dimension = body.get_uint32("dimension");
   const proto::JobSpecification specification = make_specification(call.context.config, decode_parameters(body));
-  return make_json_response(estimate_job(specification,
-                                         call.get_store().list_site_versions(specification.parameters().dataset()),
-                                         call.context.config.limits, options));
+  return make_json_response(estimate_job(
+      specification, call.get_store().get_catalog().list_site_versions(specification.parameters().dataset()),
+      call.context.config.limits, options));
 }
 
 HttpResponse get_dataset(const Call& call) {
-  return make_json_response({{"versions", encode_versions(call.get_store().list_site_versions(call.get_dataset()))}});
+  return make_json_response(
+      {{"versions", encode_versions(call.get_store().get_catalog().list_site_versions(call.get_dataset()))}});
 }
 
 HttpResponse get_site_version(const Call& call) {
-  const auto version = call.get_store().find_site_version(call.get_dataset(), call.get_site());
+  const auto version = call.get_store().get_catalog().find_site_version(call.get_dataset(), call.get_site());
   return make_json_response({{"version", version ? encode_site_version(*version) : Json()}});
 }
 
 HttpResponse record_site_version(const Call& call) {
-  call.get_store().record_site_version(call.get_dataset(), call.get_site_version());
+  call.get_store().get_catalog().record_site_version(call.get_dataset(), call.get_site_version());
   return make_json_response(Json::object());
 }
 
@@ -214,8 +215,9 @@ HttpResponse accept_site_version(const Call& call) {
 
 HttpResponse reserve_dimension(const Call& call) {
   const JsonRequest body(call.request.body, {"dimension", "projection_seed", "feature_name_checksum"});
-  call.get_store().reserve_dimension(call.get_dataset(), call.get_site(), body.get_uint32("dimension"),
-                                     body.get_uint64("projection_seed"), body.get_uint64("feature_name_checksum", 0));
+  call.get_store().get_catalog().reserve_dimension(call.get_dataset(), call.get_site(), body.get_uint32("dimension"),
+                                                   body.get_uint64("projection_seed"),
+                                                   body.get_uint64("feature_name_checksum", 0));
   return make_json_response(Json::object());
 }
 

@@ -114,7 +114,7 @@ proto::JobRecord JobLifecycle::submit_job(const proto::JobParameters& parameters
   record.set_idempotency_key(idempotency_key);
   return insert_job(record, [&] {
     const proto::VersionList versions =
-        select_versions(record.specification(), store_.list_site_versions(parameters.dataset()));
+        select_versions(record.specification(), store_.get_catalog().list_site_versions(parameters.dataset()));
     const JobSize size = compute_job_size(record.specification(), versions);
     // A site without a record may have rows that a restored job store does not list; they are counted after pinning.
     if (std::cmp_equal(versions.versions_size(), size.shape.site_count)) {

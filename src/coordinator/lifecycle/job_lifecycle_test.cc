@@ -179,7 +179,7 @@ TEST_F(JobLifecycleTest, AcceptingAnOlderDiskRefusesOnlyTheJobsThatNeedALostVers
     return job_id;
   };
   const std::string older_id = queue_job();
-  const proto::SiteVersion older_version = store->find_site_version("default", "west/1").value();
+  const proto::SiteVersion older_version = store->get_catalog().find_site_version("default", "west/1").value();
   const MemoryFileSystem older_disk = cluster.get_disk("west/1");
   cluster.ingest_rows(*store, "west/1", 50);
   const std::vector<std::string> refused_ids = {queue_job(), submit_job()};
@@ -202,7 +202,7 @@ TEST_F(JobLifecycleTest, AcceptingAnOlderDiskRefusesOnlyTheJobsThatNeedALostVers
 TEST_F(JobLifecycleTest, PinningRecordsVersionsThatTheStoreLacks) {
   database.run_transaction(Access::kWrite, [](Transaction& sql) { sql.execute("DELETE FROM site_versions"); });
   EXPECT_EQ(run_job().result().point_count(), 4 * kSiteRowCount);
-  EXPECT_EQ(store->list_site_versions("default").versions_size(), 4);
+  EXPECT_EQ(store->get_catalog().list_site_versions("default").versions_size(), 4);
 }
 
 TEST_F(JobLifecycleTest, FencedLeaderStopsWithoutChangingTheJob) {

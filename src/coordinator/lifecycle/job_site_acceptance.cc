@@ -17,7 +17,7 @@ bool is_discarded(const proto::SiteVersion& version, const proto::SiteVersion& n
 
 void JobLifecycle::accept_site_version(const std::string& dataset, const proto::SiteVersion& version) {
   const std::scoped_lock lock(write_mutex_);
-  const proto::VersionList recorded = store_.list_site_versions(dataset);
+  const proto::VersionList recorded = store_.get_catalog().list_site_versions(dataset);
   for (const proto::JobRecord& record : store_.list_unreleased_jobs()) {
     const proto::JobSpecification& specification = record.specification();
     const proto::JobParameters& parameters = specification.parameters();
@@ -42,7 +42,7 @@ void JobLifecycle::accept_site_version(const std::string& dataset, const proto::
     });
   }
   // Last, so that a retry after a failure still finds the discarded record.
-  store_.accept_site_version(dataset, version);
+  store_.get_catalog().accept_site_version(dataset, version);
 }
 
 }  // namespace coreset

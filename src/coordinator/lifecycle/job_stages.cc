@@ -128,10 +128,11 @@ void JobLifecycle::pin_job(ActiveJob& job, const proto::JobRecord& record) {
   if (kind != proto::JOB_KIND_RECLUSTER) {
     const bool has_fixed_versions = record.has_original() || kind == proto::JOB_KIND_ASSIGN;
     proto::VersionList recorded;
-    job.context.retry_operation([&] { recorded = select_versions(specification, store_.list_site_versions(dataset)); });
+    job.context.retry_operation(
+        [&] { recorded = select_versions(specification, store_.get_catalog().list_site_versions(dataset)); });
     pinned = job.get_runner()->pin_versions(recorded, has_fixed_versions ? &record.versions() : nullptr);
     if (!has_fixed_versions) {
-      job.context.retry_operation([&] { store_.record_pinned_versions(dataset, recorded, pinned); });
+      job.context.retry_operation([&] { store_.get_catalog().record_pinned_versions(dataset, recorded, pinned); });
     }
   }
   const JobSize size = compute_job_size(specification, pinned);

@@ -33,17 +33,17 @@ class StoreRegistry final : public VersionRegistry {
   StoreRegistry(JobStore& store, std::string site) : store_(store), site_(std::move(site)) {}
 
   std::optional<proto::SiteVersion> get_recorded_version() override {
-    return store_.find_site_version(dataset_, site_);
+    return store_.get_catalog().find_site_version(dataset_, site_);
   }
   void reserve_dimension(std::uint32_t dimension, std::uint64_t projection_seed,
                          std::uint64_t feature_name_checksum) override {
-    store_.reserve_dimension(dataset_, site_, dimension, projection_seed, feature_name_checksum);
+    store_.get_catalog().reserve_dimension(dataset_, site_, dimension, projection_seed, feature_name_checksum);
   }
   void record_version(const proto::SiteVersion& version) override {
-    store_.record_site_version(dataset_, add_site(version));
+    store_.get_catalog().record_site_version(dataset_, add_site(version));
   }
   void accept_version(const proto::SiteVersion& version) override {
-    store_.accept_site_version(dataset_, add_site(version));
+    store_.get_catalog().accept_site_version(dataset_, add_site(version));
   }
 
  private:

@@ -15,19 +15,21 @@ class LeaderRegistry final : public VersionRegistry {
 
   std::optional<proto::SiteVersion> get_recorded_version() override {
     std::optional<proto::SiteVersion> version;
-    call_store([&](JobStore& store) { version = store.find_site_version(dataset_, process_.get_node().name); });
+    call_store(
+        [&](JobStore& store) { version = store.get_catalog().find_site_version(dataset_, process_.get_node().name); });
     return version;
   }
   void reserve_dimension(std::uint32_t dimension, std::uint64_t projection_seed, std::uint64_t name_checksum) override {
     call_store([&](JobStore& store) {
-      store.reserve_dimension(dataset_, process_.get_node().name, dimension, projection_seed, name_checksum);
+      store.get_catalog().reserve_dimension(dataset_, process_.get_node().name, dimension, projection_seed,
+                                            name_checksum);
     });
   }
   void record_version(const proto::SiteVersion& version) override {
-    call_store([&](JobStore& store) { store.record_site_version(dataset_, add_site(version)); });
+    call_store([&](JobStore& store) { store.get_catalog().record_site_version(dataset_, add_site(version)); });
   }
   void accept_version(const proto::SiteVersion& version) override {
-    call_store([&](JobStore& store) { store.accept_site_version(dataset_, add_site(version)); });
+    call_store([&](JobStore& store) { store.get_catalog().accept_site_version(dataset_, add_site(version)); });
   }
 
  private:

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "job_store/database.h"
+
+namespace coreset {
+
+// Converts the catalog's tables and rows from schema version 1 to version 2.
+void migrate_catalog_to_version_2(Transaction& transaction);
+
+}  // namespace coreset

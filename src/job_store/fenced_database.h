@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "job_store/database.h"
+
+namespace coreset {
+
+// The database as seen by the leader of one epoch. Copyable and thread-safe.
+class FencedDatabase {
+ public:
+  // `epoch` comes from acquire_lease. `database` must outlive the object.
+  FencedDatabase(Database& database, std::uint64_t epoch) : database_(database), epoch_(epoch) {}
+
+  [[nodiscard]] std::uint64_t get_epoch() const { return epoch_; }
+  [[nodiscard]] SqlDialect get_dialect() const { return database_.get_dialect(); }
+
+  // Throws kFenced without effect once a later epoch exists, and otherwise as Database::run_transaction does.
+  void run_write_transaction(const std::function<void(Transaction&)>& body) const;
+  // Runs one statement, which sees one snapshot.
+  [[nodiscard]] std::vector<SqlRow> run_query(const std::string& statement, const SqlParameters& parameters = {}) const;
+
+ private:
+  Database& database_;
+  std::uint64_t epoch_;
+};
+
+}  // namespace coreset

@@ -1,0 +1,24 @@
+#include "job_store/stored_value.h"
+
+#include <bit>
+
+#include "base/hash.h"
+
+namespace coreset {
+
+std::int64_t compute_sql_checksum(std::string_view value) {
+  return std::bit_cast<std::int64_t>(compute_checksum(value));
+}
+
+// Returns the value of a row whose columns are (key, checksum, value).
+const std::string& verify_value(const SqlRow& row, std::string_view description) {
+  const std::int64_t checksum = compute_sql_checksum(row.get_string(2));
+  if (checksum != row.get_integer(1)) {
+    throw Error(ErrorCode::kDataLoss,
+                "cannot read {} (key={}) from job store: checksum={}, expected {}; restore the job store from a backup",
+                description, row.get_string(0), checksum, row.get_integer(1));
+  }
+  return row.get_string(2);
+}
+
+}  // namespace coreset
