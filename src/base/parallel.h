@@ -11,6 +11,7 @@ void set_thread_count(std::size_t thread_count);
 
 // Calls body(index) for each index in [0, count) on the compute threads, and rethrows one of their exceptions.
 // Calls may nest, and the caller may hold a lock: while it waits it runs only iterations of this loop.
+// Returns only if every iteration has finished. Throws kCancelled once the caller's TaskContext is stopped.
 void run_parallel(std::size_t count, const std::function<void(std::size_t)>& body);
 
 // Calls body(begin, end) for consecutive blocks of `block_size` indexes. The blocks do not depend on the thread count,

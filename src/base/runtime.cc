@@ -8,6 +8,8 @@
 #include <random>
 #include <vector>
 
+#include "base/task_context.h"
+
 namespace coreset {
 namespace {
 
@@ -28,7 +30,11 @@ class SystemRuntime final : public Runtime {
   }
 
   std::shared_future<void> start_task(std::function<void()> task) override {
-    return std::async(std::launch::async, std::move(task)).share();
+    auto run_task = [context = get_task_context(), task = std::move(task)] {
+      const TaskScope scope(context);
+      task();
+    };
+    return std::async(std::launch::async, std::move(run_task)).share();
   }
 
   std::uint64_t generate_identifier() override {

@@ -25,6 +25,7 @@ class Runtime {
   virtual void sleep_for(Milliseconds duration, std::stop_token stop_token) = 0;
 
   // Runs `task`, which may block, concurrently with the caller. The caller must wait for the future.
+  // The task inherits the caller's TaskContext.
   [[nodiscard]] virtual std::shared_future<void> start_task(std::function<void()> task) = 0;
 
   // Returns a random non-zero value that differs between processes. No job result depends on it.

@@ -4,6 +4,7 @@
 
 #include "algorithm/plan/message_bounds.h"
 #include "base/message.h"
+#include "base/task_context.h"
 #include "codec/seed_codec.h"
 
 namespace coreset {
@@ -180,6 +181,7 @@ void RelayJob::limit_payload(const proto::RelayRequest& request, proto::RelayRep
 }
 
 proto::RelayReply RelayJob::handle_request(const proto::RelayRequest& request) {
+  const TaskScope scope({.stop_token = client_.get_stop_token()});
   proto::RelayReply reply;
   reply.set_session_id(session_id_);
   std::optional<LogView> log;

@@ -61,6 +61,7 @@ class SiteClient {
 
   // Fails current and later calls with kCancelled.
   void cancel_calls() { stop_source_.request_stop(); }
+  [[nodiscard]] std::stop_token get_stop_token() const { return stop_source_.get_token(); }
 
  private:
   struct SiteState {

@@ -6,13 +6,15 @@
 #include <stop_token>
 
 #include "base/error.h"
+#include "base/task_context.h"
 #include "coordinator/relay_client/byte_ledger.h"
 #include "coordinator/relay_client/progress_tracker.h"
 #include "coordinator/steps/job_runner.h"
 
 namespace coreset {
 
-// What the concurrent tasks of one JobRunner call share. The first task that fails stops the others. Thread-safe.
+// What the concurrent tasks of one JobRunner call share. The first task that fails stops the others. Cancellation also
+// stops parallel loops. Thread-safe; one thread constructs and destroys it.
 class JobOperation {
  public:
   JobOperation(const proto::JobSpecification& job, const JobDependencies& job_dependencies, ByteLedger& job_ledger,
@@ -56,6 +58,7 @@ class JobOperation {
  private:
   std::stop_source stop_source_;
   std::stop_callback<std::function<void()>> stop_callback_;
+  TaskScope scope_{{.stop_token = dependencies.stop_token}};
   mutable std::mutex mutex_;
   std::exception_ptr first_failure_;
 };

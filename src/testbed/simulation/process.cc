@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/task_context.h"
+
 namespace coreset {
 
 Process::Process(Scheduler& scheduler, const NodeConfig& node, FaultHook fault_hook)
@@ -29,7 +31,8 @@ void Process::sleep_for(Milliseconds duration, std::stop_token stop_token) {
 
 std::shared_future<void> Process::start_task(std::function<void()> task) {
   const auto promise = std::make_shared<std::promise<void>>();
-  scheduler_.start_task([self = shared_from_this(), promise, task = std::move(task)] {
+  scheduler_.start_task([self = shared_from_this(), promise, context = get_task_context(), task = std::move(task)] {
+    const TaskScope scope(context);
     try {
       self->wait_until([] { return true; });
       task();

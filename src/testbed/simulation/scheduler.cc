@@ -11,6 +11,7 @@
 #include <mutex>
 
 #include "base/hash.h"
+#include "base/task_context.h"
 
 namespace coreset {
 namespace {
@@ -90,9 +91,11 @@ void Scheduler::wait_until(std::function<bool()> condition, Milliseconds deadlin
   Task& task = *current_task_;
   task.condition = std::move(condition);
   task.deadline = deadline;
+  const TaskContext* context = exchange_task_context(nullptr);
   start_switch(task.scheduler_stack);
   task.scheduler_fiber = std::move(task.scheduler_fiber).resume();
   finish_switch();
+  exchange_task_context(context);
 }
 
 void Scheduler::sleep_for(Milliseconds duration) { wait_until(nullptr, time_ + duration); }
