@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "algorithm/plan/message_bounds.h"
+#include "algorithm/sampling/cell_factors.h"
 #include "base/message.h"
 #include "base/task_context.h"
 #include "codec/seed_codec.h"
@@ -116,14 +117,7 @@ const proto::ReservoirSummary& RelayJob::collect_reservoir(SiteAccess& access, c
   check_argument(log.rates != nullptr, "cannot sample: the log has no sampling rates");
   if (!reservoir_summary_) {
     reservoir_ = get_collector(access, log).collect_reservoir(access, *log.rates);
-    reservoir_summary_ = std::make_unique<proto::ReservoirSummary>();
-    reservoir_summary_->set_row_count(reservoir_.weights.size());
-    reservoir_summary_->set_unresolved_cost(reservoir_.unresolved_cost);
-    auto& cell_weights = *reservoir_summary_->mutable_cell_weights();
-    cell_weights.resize(static_cast<int>(log.cell_count), 0);
-    for (std::size_t row = 0; row < reservoir_.weights.size(); ++row) {
-      cell_weights[static_cast<int>(reservoir_.cells[row])] += reservoir_.weights[row];
-    }
+    reservoir_summary_ = std::make_unique<proto::ReservoirSummary>(summarize_cell_weights(reservoir_, log.cell_count));
     if (!log.sites->get_plan().is_reservoir_sent_whole(reservoir_.weights.size())) start_anchor_search(log, false);
   }
   return *reservoir_summary_;

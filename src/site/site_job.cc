@@ -223,6 +223,15 @@ std::string SiteJob::read_sample(const proto::SampleRequest& request) {
   return reply.SerializeAsString();
 }
 
+Matrix SiteJob::read_sampled_rows(const proto::SiteRequest& request, std::span<const std::uint32_t> sample_indexes) {
+  std::vector<std::uint64_t> row_indexes;
+  for (const std::uint32_t index : sample_indexes) {
+    check_argument(sample_ && index < sample_->size(), "job_id={} has no sample_index={}", request.job_id(), index);
+    row_indexes.push_back((*sample_)[index].row_index);
+  }
+  return read_rows(row_indexes);
+}
+
 proto::SiteReply SiteJob::handle_request(const proto::SiteRequest& request) {
   proto::SiteReply reply;
   apply_seeds(get_prefix_size(request.log()));

@@ -26,6 +26,11 @@ class SiteJob {
   // Serves draw, count, reference and sample requests whose log prefix is in `log`.
   [[nodiscard]] proto::SiteReply handle_request(const proto::SiteRequest& request);
 
+  // Returns rows of the sample that the request's log prefix defines: transformed, times the value scale, without -0.
+  // `sample_indexes` may be in any order.
+  [[nodiscard]] Matrix read_sampled_rows(const proto::SiteRequest& request,
+                                         std::span<const std::uint32_t> sample_indexes);
+
  private:
   // Makes assignment_ reflect exactly the seeds in the first `log_size` entries.
   void apply_seeds(std::size_t log_size);

@@ -43,14 +43,14 @@ WeightedPoints sample_anchor_rows(const JobPlan& plan, const Reservoir& reservoi
                                   std::uint64_t seed) {
   std::vector<double> cell_scores(cell_count);
   for (std::size_t row = 0; row < reservoir.cells.size(); ++row)
-    cell_scores[reservoir.cells[row]] += reservoir.scores[row];
+    cell_scores[reservoir.cells[row]] += reservoir.sample_counts[row];
   const double total_score = std::accumulate(cell_scores.begin(), cell_scores.end(), 0.0);
   const auto nonempty_count =
       static_cast<double>(std::ranges::count_if(cell_scores, [](double score) { return score > 0; }));
   const double sample_size = std::max(kMinAnchorRowCount, kRowsPerAnchor * static_cast<double>(plan.anchor_count));
   std::vector<double> probabilities(reservoir.cells.size());
   for (std::size_t row = 0; row < probabilities.size(); ++row) {
-    probabilities[row] = 0.5 * sample_size * reservoir.scores[row] *
+    probabilities[row] = 0.5 * sample_size * reservoir.sample_counts[row] *
                          (1 / total_score + 1 / (nonempty_count * cell_scores[reservoir.cells[row]]));
   }
   RandomStream random{seed, kSampleAnchorRows};

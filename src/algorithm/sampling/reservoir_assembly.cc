@@ -82,7 +82,7 @@ void thin_rows(Reservoir& reservoir, std::span<const std::size_t> light_rows, do
       const double factor = accumulator >= 1 ? 1 / probability : 0;
       accumulator -= std::floor(accumulator);
       reservoir.weights[row] *= factor;
-      reservoir.scores[row] *= static_cast<float>(factor);
+      reservoir.sample_counts[row] *= static_cast<float>(factor);
     }
     light_rows = light_rows.subspan(row_count);
   }
@@ -93,7 +93,7 @@ ReservoirAssembly list_missing_rows(Reservoir reservoir, std::vector<const Sampl
                                     std::size_t site_count, std::size_t sample_size, std::uint64_t seed) {
   std::vector<std::size_t> light_rows;
   for (std::size_t row = 0; row < sources.size(); ++row) {
-    if (sources[row] != nullptr && reservoir.scores[row] < kHeavyRowScore) light_rows.push_back(row);
+    if (sources[row] != nullptr && reservoir.sample_counts[row] < kHeavyRowScore) light_rows.push_back(row);
   }
   const double allowed_count =
       kResendFraction * static_cast<double>(sample_size) +
@@ -114,9 +114,13 @@ ReservoirAssembly list_missing_rows(Reservoir reservoir, std::vector<const Sampl
     }
     reservoir.points = gather_rows(reservoir.points, kept_rows);
     remove_elements(reservoir.weights, kept_rows);
-    remove_elements(reservoir.scores, kept_rows);
+    remove_elements(reservoir.sample_counts, kept_rows);
     remove_elements(reservoir.noise_costs, kept_rows);
     remove_elements(reservoir.cells, kept_rows);
+    remove_elements(reservoir.relative_variances, kept_rows);
+    remove_elements(reservoir.relative_keys, kept_rows);
+    remove_elements(reservoir.dither_seeds, kept_rows);
+    remove_elements(reservoir.origins, kept_rows);
     remove_elements(sources, kept_rows);
   }
   ReservoirAssembly assembly{std::move(reservoir), std::vector<std::vector<MissingRow>>(site_count)};
@@ -150,11 +154,10 @@ ReservoirAssembly assemble_reservoir(const JobPlan& plan, std::span<const SitePa
   std::partial_sum(first_rows.begin(), first_rows.end(), first_rows.begin());
 
   const std::size_t row_count = first_rows.back();
-  Reservoir reservoir{Matrix(row_count, plan.dimension), std::vector<double>(row_count), std::vector<float>(row_count),
-                      std::vector<float>(row_count), std::vector<std::uint32_t>(row_count)};
-  for (const SitePages& pages : sites) {
-    for (const proto::SampledRows& page : pages) reservoir.unresolved_cost += page.unresolved_cost();
-  }
+  Reservoir reservoir{
+      Matrix(row_count, plan.dimension), std::vector<double>(row_count),        std::vector<float>(row_count),
+      std::vector<float>(row_count),     std::vector<float>(row_count),         std::vector<std::uint32_t>(row_count),
+      std::vector<float>(row_count),     std::vector<std::uint16_t>(row_count), std::vector<RowOrigin>(row_count)};
   std::vector<const SampleEntry*> missing_sources(row_count);
   const ModuloCodec codec(plan.dimension, plan.reservoir_bit_count, seed);
   run_parallel(cell_count, [&](std::size_t cell) {
@@ -167,11 +170,19 @@ ReservoirAssembly assemble_reservoir(const JobPlan& plan, std::span<const SitePa
     for (std::size_t row = first_rows[cell]; !group.empty(); ++row) {
       const SampleEntry& entry = entries[group.front()];
       reservoir.cells[row] = static_cast<std::uint32_t>(cell);
+      RandomStream random{seed, kSampleReservoir, entry.hash};
+      reservoir.relative_keys[row] = static_cast<float>(random.draw_index(1 << 24)) * 0x1p-24F;
+      reservoir.dither_seeds[row] = static_cast<std::uint16_t>(random.draw_bits());
+      reservoir.origins[row] = {entry.site, entry.sample_index};
+      double variance = 0;
       for (; !group.empty() && get_hash(group.front()) == entry.hash; group = group.subspan(1)) {
         const float probability = entries[group.front()].probability;
         reservoir.weights[row] += 1 / std::min(1.0, double{probability});
-        reservoir.scores[row] += std::max(1.0F, probability);
+        reservoir.sample_counts[row] += std::max(1.0F, probability);
+        variance += std::max(0.0, 1.0 - probability) / probability / probability;
       }
+      reservoir.relative_variances[row] =
+          static_cast<float>(variance / reservoir.weights[row] / reservoir.weights[row]);
       if (!group.empty()) __builtin_prefetch(entries[group.front()].payload);
       const std::span<float> point = reservoir.points.get_row(row);
       std::optional<float> noise_cost;
@@ -181,7 +192,7 @@ ReservoirAssembly assemble_reservoir(const JobPlan& plan, std::span<const SitePa
       } else if (entry.payload != nullptr && plan.is_reservoir_exact) {
         std::memcpy(point.data(), entry.payload, payload_size);
         noise_cost = 0;
-      } else if (entry.payload != nullptr && reservoir.scores[row] < kHeavyRowScore) {
+      } else if (entry.payload != nullptr && reservoir.sample_counts[row] < kHeavyRowScore) {
         const std::uint32_t dither_key = entry.hash ^ sites[entry.site].front().dither_salt();
         noise_cost = codec.decode_row({entry.payload, payload_size}, dither_key, reference, prepared, point);
       }

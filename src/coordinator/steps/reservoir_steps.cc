@@ -6,6 +6,7 @@
 
 #include "algorithm/coreset/coreset_selection.h"
 #include "algorithm/plan/message_bounds.h"
+#include "algorithm/sampling/cell_factors.h"
 #include "algorithm/sampling/sensitivity.h"
 #include "algorithm/seeding/seeding.h"
 #include "base/message.h"
@@ -201,27 +202,21 @@ class ReservoirSteps {
 
   void plan_coresets(const CellTotals& totals, std::span<const double> sample_sizes,
                      std::span<const std::string> payloads) {
-    std::vector<double> sampled_weights(cell_count_);
-    std::vector<std::uint64_t> row_counts;
+    std::vector<proto::ReservoirSummary> summaries;
     for (const std::string& payload : payloads) {
-      const auto summary = parse_message<proto::ReservoirSummary>(payload);
-      check_argument(std::cmp_equal(summary.cell_weights_size(), cell_count_),
-                     "cannot use a reservoir: cell_count={}, expected {}", summary.cell_weights_size(), cell_count_);
-      std::ranges::transform(sampled_weights, summary.cell_weights(), sampled_weights.begin(), std::plus());
-      row_counts.push_back(summary.row_count());
-      outcome_.reservoir_row_count += summary.row_count();
-      outcome_.unresolved_cost += summary.unresolved_cost();
+      summaries.push_back(parse_message<proto::ReservoirSummary>(payload));
+      outcome_.region_row_counts.push_back(summaries.back().row_count());
+      outcome_.reservoir_row_count += summaries.back().row_count();
+      outcome_.unresolved_cost += summaries.back().unresolved_cost();
     }
-    // Rescaling over all regions together matters: within one region it gives outliers their neighbors' counts.
+    outcome_.cell_factors = compute_cell_factors(totals.weights, static_cast<double>(job_.row_count()), summaries);
     std::vector<double> factors(cell_count_);
-    for (std::size_t cell = 0; cell < cell_count_; ++cell) {
-      if (totals.weights[cell] == 0) continue;
-      if (sampled_weights[cell] == 0) {
-        throw Error(ErrorCode::kInternal, "cell={} with row_count={} has no sampled row", cell, totals.weights[cell]);
-      }
-      factors[cell] = totals.weights[cell] / sampled_weights[cell];
+    for (int cell = 0; std::cmp_less(cell, cell_count_); ++cell) {
+      double weight = 0;
+      for (const auto& summary : summaries) weight += summary.certain_weights(cell) + summary.uncertain_weights(cell);
+      if (weight > 0) factors[cell] = totals.weights[cell] / weight;
     }
-    outcome_.coreset_plans = plan_coreset(plan_, sample_sizes, row_counts);
+    outcome_.coreset_plans = plan_coreset(plan_, sample_sizes, outcome_.region_row_counts);
     for (std::size_t region = 0; region < regions_.size(); ++region) {
       proto::RelayLogEntry entry;
       *entry.mutable_coreset_plan() = outcome_.coreset_plans[region];

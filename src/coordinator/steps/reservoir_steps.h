@@ -11,6 +11,8 @@ namespace coreset {
 struct ReservoirOutcome {
   proto::SeedingStatistics seeding;
   std::uint64_t reservoir_row_count = 0;
+  std::vector<std::uint64_t> region_row_counts;  // Of each reservoir.
+  proto::CellFactors cell_factors;
   double unresolved_cost = 0;  // See SampledRows.unresolved_cost.
   // One per region, already appended to its log.
   std::vector<proto::CoresetPlan> coreset_plans;
