@@ -41,13 +41,14 @@ struct RelayService::State {
 
   Transport& transport;
   Runtime& runtime;
+  SharedStates shared_states;
   SessionTable<RelayJob> sessions;
   std::mutex epoch_mutex;
   std::uint64_t max_epoch = 0;  // Sites hold the durable copy.
 };
 
 RelayService::RelayService(Transport& transport, Runtime& runtime)
-    : state_(new State{transport, runtime, SessionTable<RelayJob>(runtime)}) {}
+    : state_(new State{transport, runtime, {}, SessionTable<RelayJob>(runtime)}) {}
 
 RelayService::~RelayService() = default;
 
@@ -58,7 +59,7 @@ std::string RelayService::handle_request(std::string_view request) {
   state_->check_epoch(parsed.epoch());
   if (parsed.has_release()) return state_->release_job(parsed).SerializeAsString();
   const auto job = state_->sessions.open_session(parsed.job_id(), parsed.epoch(), [&] {
-    return std::make_shared<RelayJob>(parsed.job_id(), state_->transport, state_->runtime);
+    return std::make_shared<RelayJob>(parsed.job_id(), state_->transport, state_->runtime, state_->shared_states);
   });
   return job->handle_request(parsed).SerializeAsString();
 }

@@ -37,6 +37,13 @@ proto::RelayReply parse_reply(const std::string& relay, std::string_view bytes) 
 
 }  // namespace
 
+struct RegionClient::RegionCall {
+  proto::RelayRequest request;
+  // The relay asks for more if it needs more.
+  std::uint64_t payload_bytes = 64 << 10;
+  std::uint64_t site_bytes = 64 << 10;
+};
+
 struct RegionClient::RetryState {
   int relay_index = 0;
   Milliseconds attempt_time{};
@@ -75,11 +82,6 @@ void RegionClient::append_entry(const proto::RelayLogEntry& entry) {
 void RegionClient::assume_log_delivered() {
   const std::lock_guard lock(mutex_);
   relay_log_sizes_[relay_index_] = log_.get_size();
-}
-
-void RegionClient::add_recovery_bytes(std::uint64_t size_bytes) {
-  const std::lock_guard lock(mutex_);
-  recovery_bytes_ += size_bytes;
 }
 
 void RegionClient::report_blockage(const std::vector<proto::BlockingNode>& nodes, Milliseconds duration) {
@@ -201,12 +203,12 @@ std::optional<proto::RelayReply> RegionClient::attempt_call(const std::string& s
   const std::lock_guard lock(mutex_);
   std::size_t& relay_log_size = relay_log_sizes_[retry.relay_index];
   relay_log_size = reply.has_log_size() ? reply.log_size() : std::max(relay_log_size, log_size);
-  if (reply.session_id() != reservation.session_id) call.site_bytes = std::max(call.site_bytes, recovery_bytes_);
   if (has_finished_sites(request, reply)) probe_origin_index_.reset();
   return reply;
 }
 
-std::string RegionClient::call_relay(const std::string& step, RegionCall call, std::size_t log_size) {
+std::string RegionClient::call_relay(const std::string& step, proto::RelayRequest request, std::size_t log_size) {
+  RegionCall call{std::move(request)};
   call.request.set_job_id(operation_.specification.job_id());
   call.request.set_epoch(operation_.dependencies.epoch);
   for (RetryState retry;;) {
@@ -229,7 +231,7 @@ std::string RegionClient::call_relay(const std::string& step, RegionCall call, s
 
 std::vector<std::string> call_regions(JobOperation& operation, const RegionClients& regions, const std::string& step,
                                       const std::string& checkpoint_key,
-                                      const std::function<RegionCall(std::size_t)>& make_call) {
+                                      const std::function<proto::RelayRequest(std::size_t)>& make_call) {
   JobContext& context = operation.dependencies.context;
   operation.check_running();
   if (const auto stored = checkpoint_key.empty() ? std::nullopt : context.load_blob(checkpoint_key)) {

@@ -15,13 +15,6 @@
 
 namespace coreset {
 
-struct RegionCall {
-  proto::RelayRequest request;  // Only the operation is set.
-  // Estimates, to reserve from the budget. The relay asks for more if it needs more.
-  std::uint64_t payload_bytes = 0;
-  std::uint64_t site_bytes = 0;
-};
-
 // One job's calls to one region: the job's log, retries, failover between relays and byte reservations. Thread-safe.
 class RegionClient {
  public:
@@ -35,13 +28,12 @@ class RegionClient {
   // Records that a previous coordinator process delivered the current log.
   void assume_log_delivered();
 
-  // Adds to the site bytes that a relay needs to rebuild its session.
-  void add_recovery_bytes(std::uint64_t size_bytes);
-
-  // Evaluates `call` on the first `log_size` entries and returns the payload. Throws as JobRunner's methods do.
-  [[nodiscard]] std::string call_relay(const std::string& step, RegionCall call, std::size_t log_size);
+  // Evaluates the operation of `request` on the first `log_size` entries and returns the payload. Requests, entries and
+  // payloads may have any size. Throws as JobRunner's methods do.
+  [[nodiscard]] std::string call_relay(const std::string& step, proto::RelayRequest request, std::size_t log_size);
 
  private:
+  struct RegionCall;
   struct RetryState;
 
   [[nodiscard]] ByteReservation wait_for_reservation(const std::string& relay, const ByteDemand& demand);
@@ -63,7 +55,6 @@ class RegionClient {
   JobLog log_;
   int relay_index_ = 0;
   std::vector<std::size_t> relay_log_sizes_;  // As far as known.
-  std::uint64_t recovery_bytes_ = 0;
   // Set while the other relays are asked whether they reach the sites that block this one.
   std::optional<int> probe_origin_index_;
   Milliseconds next_probe_time_ = Milliseconds::min();
@@ -75,6 +66,6 @@ using RegionClients = std::vector<std::unique_ptr<RegionClient>>;
 // `checkpoint_key`, and a job that resumes takes them from there. An empty key stores nothing.
 std::vector<std::string> call_regions(JobOperation& operation, const RegionClients& regions, const std::string& step,
                                       const std::string& checkpoint_key,
-                                      const std::function<RegionCall(std::size_t)>& make_call);
+                                      const std::function<proto::RelayRequest(std::size_t)>& make_call);
 
 }  // namespace coreset

@@ -8,15 +8,6 @@ namespace {
 
 constexpr double kTransferProgressFraction = 0.65;
 
-// Only the hardest data needs this much, unless the part has many priority rows.
-std::uint64_t estimate_part_bytes(const JobPlan& plan, const proto::CoresetPlan& coreset_plan, int part_index) {
-  const double fraction =
-      coreset_plan.part_ends(part_index) - (part_index == 0 ? 0 : coreset_plan.part_ends(part_index - 1));
-  const auto row_count = static_cast<std::uint64_t>(static_cast<double>(coreset_plan.row_quota()) * fraction) + 16;
-  return row_count * (coreset_plan.is_complete() ? plan.exact_row_size_bytes : plan.residual_row_size_bytes) +
-         4096 * kTierCount + (part_index == 0 ? get_max_residual_model_size(plan.dimension) : 0);
-}
-
 }  // namespace
 
 CoresetTransfer::CoresetTransfer(JobOperation& operation, const RegionClients& regions, const JobPlan& plan,
@@ -30,14 +21,14 @@ CoresetTransfer::CoresetTransfer(JobOperation& operation, const RegionClients& r
     const proto::CoresetPlan& coreset_plan = coreset_plans[region];
     RegionStream& stream = streams_[region];
     if (!coreset_plan.is_complete()) {
-      RegionCall call{.payload_bytes = plan.anchor_count * (plan.dimension * 7 / 4 + 16) + 4096};
-      call.request.mutable_anchors();
+      proto::RelayRequest call;
+      call.mutable_anchors();
       stream.sample.set_anchors_key(fmt::format("anchors/{}", region));
       stream.anchors = start_download(*regions[region], "anchors", stream.sample.anchors_key(), call, {});
     }
     for (int part = 0; part < coreset_plan.part_ends_size(); ++part) {
-      RegionCall call{.payload_bytes = estimate_part_bytes(plan, coreset_plan, part)};
-      call.request.mutable_part()->set_part_index(part);
+      proto::RelayRequest call;
+      call.mutable_part()->set_part_index(part);
       stream.sample.add_part_keys(fmt::format("part/0/{}/{}", region, part));
       stream.parts.push_back(
           start_download(*regions[region], "coreset", *stream.sample.part_keys().rbegin(), call,
@@ -55,7 +46,8 @@ CoresetTransfer::~CoresetTransfer() {
 }
 
 std::shared_future<void> CoresetTransfer::start_download(RegionClient& region, const char* step, std::string key,
-                                                         RegionCall call, std::shared_future<void> predecessor) {
+                                                         proto::RelayRequest call,
+                                                         std::shared_future<void> predecessor) {
   std::uint64_t& checksum = checksums_[key];
   return operation_.dependencies.runtime.start_task([this, &checksum, &region, log_size = region.get_log_size(), step,
                                                      key = std::move(key), call = std::move(call),

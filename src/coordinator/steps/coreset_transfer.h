@@ -42,8 +42,8 @@ class CoresetTransfer {
   };
 
   // Starts a task that waits for `predecessor`, if that is valid, then stores the call's payload under `key`.
-  std::shared_future<void> start_download(RegionClient& region, const char* step, std::string key, RegionCall call,
-                                          std::shared_future<void> predecessor);
+  std::shared_future<void> start_download(RegionClient& region, const char* step, std::string key,
+                                          proto::RelayRequest call, std::shared_future<void> predecessor);
 
   JobOperation& operation_;
   std::size_t dimension_;

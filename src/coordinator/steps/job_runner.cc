@@ -114,8 +114,8 @@ proto::VersionList JobRunner::pin_versions(const proto::VersionList& recorded, c
   const auto required_versions = index_versions(required);
   const auto recorded_versions = index_versions(recorded);
   const std::vector<std::string> payloads = call_regions(operation, regions, "pin", "", [&](std::size_t region) {
-    RegionCall call;
-    proto::PinRequest& pin = *call.request.mutable_pin();
+    proto::RelayRequest call;
+    proto::PinRequest& pin = *call.mutable_pin();
     pin.set_dataset(specification.parameters().dataset());
     pin.set_is_rerun(fixed != nullptr);
     for (const std::string& site : regions[region]->get_region().sites()) {
@@ -126,8 +126,6 @@ proto::VersionList JobRunner::pin_versions(const proto::VersionList& recorded, c
         *pin.add_recorded() =
             recorded_versions.contains(site) ? extract_identity(*recorded_versions.at(site)) : proto::SiteVersion();
       }
-      call.payload_bytes += kSiteEntrySizeBytes + site.size();
-      call.site_bytes += compute_call_byte_bound(2 * kEnvelopeSizeBytes);
     }
     return call;
   });

@@ -16,8 +16,8 @@ RefineOutcome run_refine_step(JobOperation& operation, const RegionClients& regi
     const bool is_final = entry.centers().is_final();
     if (is_final && options.publish_partition) options.publish_partition(refinement.compute_centers());
     for (const auto& region : regions) region->append_entry(entry);
-    RegionCall call{.payload_bytes = bound_moment_bytes(JobPlan(job), is_final) + kEnvelopeSizeBytes};
-    call.request.mutable_refine();
+    proto::RelayRequest call;
+    call.mutable_refine();
     std::vector<proto::RegionMoments> replies;
     for (const std::string& payload : call_regions(operation, regions, "refine", fmt::format("refine/{}", round),
                                                    [&](std::size_t) { return call; })) {

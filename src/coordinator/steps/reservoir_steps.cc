@@ -16,9 +16,6 @@ namespace coreset {
 namespace {
 
 constexpr double kMaxUnresolvedCostRatio = 0.5;
-constexpr const char* kStartedKey = "started";
-// What a relay reserves for one site call apart from its payloads.
-constexpr std::uint64_t kSiteCallBytes = compute_call_byte_bound(2 * kEnvelopeSizeBytes);
 
 class ReservoirSteps {
  public:
@@ -31,54 +28,27 @@ class ReservoirSteps {
       *entry.mutable_setup() = setups_[region];
       regions_[region]->append_entry(entry);
     }
-    const auto run_all = [&] {
-      draw_seeds();
-      sample_reservoirs(count_cells());
-    };
-    // A resumed job sends no empty request, since a reply to it would restart the timeout of a blocked site.
-    if (operation_.dependencies.context.load_blob(kStartedKey)) {
-      run_all();
-    } else {
-      operation_.dependencies.context.store_blob(kStartedKey, "");
-      open_connections_during(run_all);
-    }
+    draw_seeds();
+    sample_reservoirs(count_cells());
     return outcome_;
   }
 
  private:
-  // Runs `task` beside empty requests, which leave connections open for the coreset's concurrent downloads. A new
-  // connection would otherwise delay those by two round trips.
-  void open_connections_during(const std::function<void()>& task) {
-    const std::size_t call_count = regions_.size() * kStreamCount;
-    run_concurrently(operation_.dependencies.runtime, call_count + 1, call_count + 1, [&](std::size_t index) {
-      operation_.run_task([&] {
-        if (index == 0) return task();
-        // Lets `task` take the connection that is already open.
-        operation_.dependencies.runtime.sleep_for(Milliseconds(30), operation_.get_stop_token());
-        RegionCall call;
-        call.request.mutable_deliver();
-        std::ignore = regions_[index % regions_.size()]->call_relay("seed", call, 0);
-      });
-    });
-  }
-
   void append_everywhere(const proto::RelayLogEntry& entry) {
     for (const auto& region : regions_) region->append_entry(entry);
   }
 
   std::vector<proto::SiteCandidates> fetch_candidates(std::uint32_t round, std::span<const proto::SiteDraw> draws) {
     // A region without draws is called too: it costs no time, and delivers the seeds ahead of need.
-    std::vector<RegionCall> calls(regions_.size());
-    for (RegionCall& call : calls) call.request.mutable_draw()->set_round(round);
+    std::vector<proto::RelayRequest> calls(regions_.size());
+    for (proto::RelayRequest& call : calls) call.mutable_draw()->set_round(round);
     std::size_t region = 0;
     std::uint32_t first_site = 0;
     for (const proto::SiteDraw& draw : draws) {
       while (draw.site_index() >= first_site + setups_[region].versions_size())
         first_site += setups_[region++].versions_size();
-      RegionCall& call = calls[region];
-      (*call.request.mutable_draw()->add_draws() = draw).set_site_index(draw.site_index() - first_site);
-      call.payload_bytes += bound_candidate_bytes(draw.draw_count()) + 32;
-      call.site_bytes += bound_candidate_bytes(draw.draw_count()) + seed_size_bytes_ + kSiteCallBytes;
+      proto::RelayRequest& call = calls[region];
+      (*call.mutable_draw()->add_draws() = draw).set_site_index(draw.site_index() - first_site);
     }
     std::vector<proto::SiteCandidates> replies;
     for (const std::string& payload : call_regions(operation_, regions_, "seed", fmt::format("seed/{}", round),
@@ -102,7 +72,6 @@ class ReservoirSteps {
       outcome_.seeding.set_site_request_count(outcome_.seeding.site_request_count() + draws.size());
       proto::RelayLogEntry entry;
       entry.set_seeds(seeding.finish_round(draws, fetch_candidates(seeding.get_round(), draws)));
-      seed_size_bytes_ += entry.seeds().size();
       if (!entry.seeds().empty()) append_everywhere(entry);
     }
     cell_count_ = seeding.get_seeds().size();
@@ -115,21 +84,15 @@ class ReservoirSteps {
 
   std::vector<proto::CellCounts> count_cells() {
     operation_.progress.start_step("count");
-    const std::uint64_t table_bytes = bound_cell_table_bytes(cell_count_);
-    const auto get_site_bytes = [&](std::size_t region) {
-      return setups_[region].versions_size() * (table_bytes + seed_size_bytes_ + kSiteCallBytes);
-    };
-    const std::vector<std::string> payloads =
-        call_regions(operation_, regions_, "count", "count", [&](std::size_t region) {
-          RegionCall call{.payload_bytes = table_bytes, .site_bytes = get_site_bytes(region)};
-          call.request.mutable_count();
-          return call;
-        });
+    const std::vector<std::string> payloads = call_regions(operation_, regions_, "count", "count", [](std::size_t) {
+      proto::RelayRequest call;
+      call.mutable_count();
+      return call;
+    });
     std::vector<proto::CellCounts> counts;
     for (std::size_t region = 0; region < regions_.size(); ++region) {
       counts.push_back(parse_message<proto::CellCounts>(payloads[region]));
       check_row_count(setups_[region], counts.back());
-      regions_[region]->add_recovery_bytes(setups_[region].versions_size() * (table_bytes + kSiteCallBytes));
     }
     operation_.progress.finish_step("count");
     operation_.progress.advance_fraction(0.05);
@@ -145,15 +108,6 @@ class ReservoirSteps {
       throw Error(ErrorCode::kInternal, "region_index={} counted row_count={}, expected {}", setup.region_index(),
                   counted, pinned);
     }
-  }
-
-  // Returns an estimate of the bytes between a relay and its sites in the sample step.
-  [[nodiscard]] std::uint64_t estimate_sample_bytes(const proto::RegionSetup& setup, double sample_size) const {
-    std::uint64_t row_count = 0;
-    for (const proto::SiteVersion& version : setup.versions()) row_count += version.row_count();
-    return bound_sample_bytes(plan_, std::min(row_count, bound_sample_size(sample_size))) * 9 / 8 +
-           cell_count_ * plan_.dimension * sizeof(float) +
-           setup.versions_size() * (8 * cell_count_ + 2 * kSiteCallBytes);
   }
 
   // Refuses, before rows are sampled, a job in which k centers leave only costs that underflow. The solver refuses
@@ -177,20 +131,16 @@ class ReservoirSteps {
     append_everywhere(entry);
 
     std::vector<double> sample_sizes;
-    std::vector<std::uint64_t> site_bytes;
     for (std::size_t region = 0; region < regions_.size(); ++region) {
       CellTotals region_totals(cell_count_);
       add_cell_counts(region_totals, counts[region]);
       sample_sizes.push_back(compute_expected_sample_size(region_totals, rates));
-      site_bytes.push_back(estimate_sample_bytes(setups_[region], sample_sizes.back()));
-      regions_[region]->add_recovery_bytes(site_bytes.back());
     }
-    const std::vector<std::string> payloads =
-        call_regions(operation_, regions_, "sample", "sample", [&](std::size_t region) {
-          RegionCall call{.payload_bytes = bound_cell_table_bytes(cell_count_), .site_bytes = site_bytes[region]};
-          call.request.mutable_sample();
-          return call;
-        });
+    const std::vector<std::string> payloads = call_regions(operation_, regions_, "sample", "sample", [](std::size_t) {
+      proto::RelayRequest call;
+      call.mutable_sample();
+      return call;
+    });
     plan_coresets(totals, sample_sizes, payloads);
     // If every row was sampled, its cost had no effect.
     if (std::ranges::all_of(rates,
@@ -230,7 +180,6 @@ class ReservoirSteps {
   std::span<const proto::RegionSetup> setups_;
   const proto::JobSetup& job_;
   JobPlan plan_;
-  std::uint64_t seed_size_bytes_ = 0;
   std::size_t cell_count_ = 0;
   std::size_t separated_seed_count_ = 0;
   ReservoirOutcome outcome_;

@@ -14,9 +14,6 @@
 namespace coreset {
 namespace {
 
-// A failure repeats at most this many chunks on a thin link.
-constexpr std::size_t kChunksPerCall = 16;
-
 void append_scan_setups(const RegionClients& regions, const std::vector<proto::RegionSetup>& setups) {
   for (std::size_t region = 0; region < regions.size(); ++region) {
     proto::RelayLogEntry entry;
@@ -31,16 +28,11 @@ void append_transform(const RegionClients& regions, const proto::RowTransform& t
   for (const auto& region : regions) region->append_entry(entry);
 }
 
-// Runs one checkpointed step in which each site's link carries at most `site_link_bytes`.
-std::vector<std::string> call_sites(JobOperation& operation, const RegionClients& regions,
-                                    const std::vector<proto::RegionSetup>& setups, const std::string& step,
-                                    const RegionCall& call, std::uint64_t site_link_bytes) {
+// Runs one checkpointed step.
+std::vector<std::string> call_sites(JobOperation& operation, const RegionClients& regions, const std::string& step,
+                                    const proto::RelayRequest& call) {
   operation.progress.start_step(step);
-  std::vector<std::string> payloads = call_regions(operation, regions, step, step, [&](std::size_t region) {
-    RegionCall region_call = call;
-    region_call.site_bytes = setups[region].versions_size() * site_link_bytes;
-    return region_call;
-  });
+  std::vector<std::string> payloads = call_regions(operation, regions, step, step, [&](std::size_t) { return call; });
   operation.progress.finish_step(step);
   return payloads;
 }
@@ -85,15 +77,14 @@ TransformOutcome transform_rows(JobOperation& operation, RegionClients& regions,
                                 std::vector<proto::RegionSetup>& setups) {
   const proto::JobParameters& parameters = operation.specification.parameters();
   const proto::JobSetup job = setups.front().job();
-  const std::uint64_t site_link_bytes = bound_transform_link_bytes(parameters, job.dimension());
   append_scan_setups(regions, setups);
 
   TransformOutcome outcome;
   if (parameters.should_standardize()) {
-    RegionCall call{.payload_bytes = bound_feature_table_bytes(job.dimension())};
-    call.request.mutable_measure();
+    proto::RelayRequest call;
+    call.mutable_measure();
     proto::FeatureMoments moments;
-    for (const std::string& payload : call_sites(operation, regions, setups, "measure", call, site_link_bytes)) {
+    for (const std::string& payload : call_sites(operation, regions, "measure", call)) {
       merge_feature_moments(moments, parse_message<proto::FeatureMoments>(payload));
     }
     check_scanned_row_count(moments.row_count(), job);
@@ -103,11 +94,9 @@ TransformOutcome transform_rows(JobOperation& operation, RegionClients& regions,
   outcome.transform.set_should_skip_zero_vectors(parameters.should_skip_zero_vectors());
   append_transform(regions, outcome.transform);
 
-  RegionCall call{.payload_bytes = kEnvelopeSizeBytes};
-  for (const proto::RegionSetup& setup : setups) call.payload_bytes += 10 * std::uint64_t(setup.versions_size());
-  call.request.mutable_sketch();
-  const std::uint64_t row_count =
-      apply_row_counts(call_sites(operation, regions, setups, "sketch", call, site_link_bytes), regions, setups);
+  proto::RelayRequest call;
+  call.mutable_sketch();
+  const std::uint64_t row_count = apply_row_counts(call_sites(operation, regions, "sketch", call), regions, setups);
   outcome.zero_vector_count = job.row_count() - row_count;
   check_argument(job.k() <= row_count, "k={} exceeds row_count={} of dataset={} without its zero_vector_count={}",
                  job.k(), row_count, job.dataset(), outcome.zero_vector_count);
@@ -129,20 +118,17 @@ proto::LabelSummary assign_rows(JobOperation& operation, const RegionClients& re
     proto::RelayLogEntry entry;
     entry.set_center_chunk(center_bytes.substr(chunk * kCenterChunkSizeBytes, kCenterChunkSizeBytes));
     for (const auto& region : regions) region->append_entry(entry);
-    if ((chunk + 1) % kChunksPerCall != 0 && chunk + 1 < chunk_count) continue;
-    RegionCall call;
-    call.request.mutable_deliver();
-    call_regions(operation, regions, "centers", fmt::format("centers/{}", chunk), [&](std::size_t) { return call; });
   }
+  proto::RelayRequest delivery;
+  delivery.mutable_deliver();
+  call_regions(operation, regions, "centers", "centers/delivered", [&](std::size_t) { return delivery; });
   operation.progress.finish_step("centers");
   operation.progress.advance_fraction(0.1);
 
-  RegionCall call{.payload_bytes = bound_label_summary_bytes(centers.row_count)};
-  call.request.mutable_assign();
+  proto::RelayRequest call;
+  call.mutable_assign();
   proto::LabelSummary total;
-  for (const std::string& payload :
-       call_sites(operation, regions, setups, "assign", call,
-                  bound_assign_link_bytes(centers.row_count, centers.dimension, is_float64))) {
+  for (const std::string& payload : call_sites(operation, regions, "assign", call)) {
     merge_label_summary(total, parse_message<proto::LabelSummary>(payload));
   }
   check_scanned_row_count(

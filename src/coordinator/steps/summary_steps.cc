@@ -169,8 +169,8 @@ class SummarySteps {
     proto::RelayLogEntry entry;
     *entry.mutable_centers() = refinement.get_update();
     for (const auto& region : regions_) region->append_entry(entry);
-    RegionCall call{.payload_bytes = bound_moment_bytes(plan_, entry.centers().is_final()) + kEnvelopeSizeBytes};
-    call.request.mutable_refine();
+    proto::RelayRequest call;
+    call.mutable_refine();
     std::vector<proto::RegionMoments> replies;
     for (const std::string& payload : call_regions(operation_, regions_, "refine", fmt::format("refine/{}", round),
                                                    [&](std::size_t) { return call; })) {

@@ -1,0 +1,31 @@
+#include "relay/region_scan.h"
+#include "relay/step_handlers.h"
+
+namespace coreset {
+
+struct ScanState {
+  RegionScan& get_scan(const StepContext& context) {
+    if (!scan) scan = std::make_unique<RegionScan>(context.client, context.get_sites().get_setup());
+    return *scan;
+  }
+
+  std::unique_ptr<RegionScan> scan;
+};
+
+std::string handle_measure(StepContext& context) {
+  return context.states.scan.lock()->get_scan(context).measure_features(context.access).SerializeAsString();
+}
+
+std::string handle_sketch(StepContext& context) {
+  return context.states.scan.lock()->get_scan(context).sketch_rows(context.access).SerializeAsString();
+}
+
+std::string handle_assign(StepContext& context) {
+  std::vector<std::string_view> center_chunks;
+  for (const proto::RelayLogEntry* entry : context.log) {
+    if (entry->has_center_chunk()) center_chunks.emplace_back(entry->center_chunk());
+  }
+  return context.states.scan.lock()->get_scan(context).assign_rows(context.access, center_chunks).SerializeAsString();
+}
+
+}  // namespace coreset

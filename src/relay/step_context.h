@@ -1,0 +1,63 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "base/guarded.h"
+#include "base/runtime.h"
+#include "proto/protocol.pb.h"
+#include "relay/region_sites.h"
+#include "relay/site_client.h"
+
+namespace coreset {
+
+// What a step caches between requests. Only the step's own file defines State. Thread-safe.
+template <typename State>
+class StepState {
+ public:
+  // Default-constructs the state on first use. The lock may be held while sites are called.
+  Locked<State> lock() {
+    std::unique_lock lock(mutex_);
+    if (!state_) state_ = std::make_shared<State>();
+    lock.unlock();
+    return {mutex_, *state_};
+  }
+
+ private:
+  std::mutex mutex_;
+  std::shared_ptr<State> state_;
+};
+
+// One job's states. A state may refer to those before it, and its lock may be held while theirs are taken.
+struct JobStates {
+  StepState<struct PinState> pin;
+  StepState<struct ScanState> scan;
+  StepState<struct SampleState> sample;
+  StepState<struct SummaryState> summary;
+};
+
+// The states that all jobs of a relay process share.
+struct SharedStates {};
+
+// What the handler of one request may use. All but `request`, `log` and `access` live as long as `states`, and so do
+// the log's entries.
+struct StepContext {
+  // Returns the last entry of that kind, or null.
+  [[nodiscard]] const proto::RelayLogEntry* find_entry(proto::RelayLogEntry::EntryCase kind) const;
+  // These throw kInvalidArgument if the log has no such entry.
+  [[nodiscard]] const proto::RelayLogEntry& get_entry(proto::RelayLogEntry::EntryCase kind) const;
+  [[nodiscard]] const RegionSites& get_sites() const;
+
+  const proto::RelayRequest& request;
+  // The prefix of the job's log on which the request is evaluated.
+  std::vector<const proto::RelayLogEntry*> log;
+  const RegionSites* sites = nullptr;  // Of the last setup in `log`.
+  SiteAccess access;
+  SiteClient& client;
+  Runtime& runtime;
+  JobStates& states;
+  SharedStates& shared_states;
+};
+
+}  // namespace coreset

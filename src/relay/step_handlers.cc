@@ -1,0 +1,52 @@
+#include "relay/step_handlers.h"
+
+#include <array>
+#include <utility>
+
+#include "base/error.h"
+
+namespace coreset {
+namespace {
+
+using Request = proto::RelayRequest;
+
+constexpr auto kHandlers = std::to_array<std::pair<Request::OperationCase, std::string (*)(StepContext&)>>({
+    {Request::kPin, handle_pin},
+
+    {Request::kMeasure, handle_measure},
+    {Request::kSketch, handle_sketch},
+    {Request::kAssign, handle_assign},
+
+    {Request::kDraw, handle_draw},
+    {Request::kCount, handle_count},
+    {Request::kSample, handle_sample},
+
+    {Request::kAnchors, handle_anchors},
+    {Request::kPart, handle_part},
+
+    {Request::kRefine, handle_refine},
+});
+
+}  // namespace
+
+std::string handle_step(StepContext& context) {
+  if (context.request.has_deliver()) return {};
+  for (const auto& [operation, handler] : kHandlers) {
+    if (operation == context.request.operation_case()) return handler(context);
+  }
+  throw Error(ErrorCode::kInvalidArgument, "cannot serve the request: operation={} has no handler",
+              std::to_underlying(context.request.operation_case()));
+}
+
+std::optional<std::string> make_site_log_entry(const proto::RelayLogEntry& entry) {
+  if (entry.has_transform()) return entry.transform().SerializeAsString();
+  if (entry.has_seeds()) return entry.seeds();
+  return std::nullopt;
+}
+
+const proto::RegionSetup* find_region_setup(const proto::RelayLogEntry& entry) {
+  if (entry.has_scan_setup()) return &entry.scan_setup();
+  return entry.has_setup() ? &entry.setup() : nullptr;
+}
+
+}  // namespace coreset

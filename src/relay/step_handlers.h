@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "relay/step_context.h"
+
+// A handler returns the payload of one request, of any size. It runs concurrently with other handlers, may be repeated,
+// and may be the first request that a relay sees, so it computes whatever earlier state it lacks.
+namespace coreset {
+
+// Calls the handler of the request's operation. Throws kInvalidArgument if there is none.
+[[nodiscard]] std::string handle_step(StepContext& context);
+
+// Returns what `entry` adds to the sites' log.
+[[nodiscard]] std::optional<std::string> make_site_log_entry(const proto::RelayLogEntry& entry);
+// Returns the sites that requests use from `entry` on, or null if it does not change them.
+[[nodiscard]] const proto::RegionSetup* find_region_setup(const proto::RelayLogEntry& entry);
+
+std::string handle_pin(StepContext& context);
+
+std::string handle_measure(StepContext& context);
+std::string handle_sketch(StepContext& context);
+std::string handle_assign(StepContext& context);
+
+std::string handle_draw(StepContext& context);
+std::string handle_count(StepContext& context);
+std::string handle_sample(StepContext& context);
+
+std::string handle_anchors(StepContext& context);
+std::string handle_part(StepContext& context);
+
+std::string handle_refine(StepContext& context);
+
+}  // namespace coreset
