@@ -32,6 +32,7 @@ dependencies:
   - tomlplusplus=3.3
   - xxhash=0.8
   - zstd=1.5
+  - nanobind=2.12
   # Tests, benchmarks and the Python client
   - postgresql=18
   - gtest=1.17
@@ -39,6 +40,10 @@ dependencies:
   - python=3.11
   - numpy=2.4
   - pyarrow=25
+  - pandas=3.0
+  - polars=1.44
+  - python-duckdb=1.5
+  - deltalake=1.5
   - pytest=9.1
   - pytest-xdist=3.8
   - ruff=0.16

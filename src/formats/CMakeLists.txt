@@ -1,4 +1,7 @@
-add_coreset_library(formats LIBRARIES coreset_base)
+find_package(Boost CONFIG REQUIRED)
+find_package(nlohmann_json CONFIG REQUIRED)
+add_coreset_library(formats SOURCES *.cc table/*.cc LIBRARIES coreset_base)
+target_link_libraries(coreset_formats PRIVATE Boost::headers nlohmann_json::nlohmann_json)
 add_subdirectory(arrow)
 if(CORESET_FUZZ)
   add_subdirectory(fuzz)

@@ -1,5 +1,11 @@
 #pragma once
 
+#include <algorithm>
+#include <cmath>
+#include <cstddef>
+#include <optional>
+#include <span>
+
 namespace coreset {
 
 // What rounding to float32 did to one column. With e = source value - rounded value, and w = the row's weight:
@@ -16,5 +22,36 @@ struct ColumnRounding {
     return *this;
   }
 };
+
+// Returns the column with the largest rounding error if `cost`, the weighted sum of the rounded rows' squared distances
+// to their centers, may differ from that of the source rows by more than `max_relative_error`. `deviations` holds the
+// columns' standard deviations if the rows were standardized, and is otherwise empty.
+//
+// With E the sum of squared errors, the triangle inequality bounds the difference by 2 * sqrt(E * cost) + E. A column's
+// mean error only translates the rows, and is left out. A cost of 0 is right unless distinct values were merged.
+inline std::optional<std::size_t> find_unresolved_column(std::span<const ColumnRounding> rounding, double total_weight,
+                                                         std::span<const double> deviations, double cost,
+                                                         double max_relative_error) {
+  double total_error = 0;
+  double max_error = 0;
+  std::optional<std::size_t> worst_index;
+  for (std::size_t index = 0; index < rounding.size(); ++index) {
+    const ColumnRounding& column = rounding[index];
+    const double deviation = deviations.empty() ? 1 : deviations[index];
+    if (cost == 0 || deviation == 0) {
+      if (column.has_merged_values) return index;
+      continue;
+    }
+    const double error =
+        std::max(0.0, column.squared_error_sum - column.error_sum * (column.error_sum / total_weight)) /
+        (deviation * deviation);
+    total_error += error;
+    if (error > max_error) {
+      max_error = error;
+      worst_index = index;
+    }
+  }
+  return 2 * std::sqrt(total_error * cost) + total_error > max_relative_error * cost ? worst_index : std::nullopt;
+}
 
 }  // namespace coreset

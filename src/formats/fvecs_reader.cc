@@ -25,7 +25,7 @@ class FvecsReader final : public ValidatingReader {
   [[nodiscard]] std::uint64_t get_stride_bytes() const { return (get_dimension() + 1) * sizeof(float); }
 
   bool decode_batch(RowBatch& batch) override {
-    const std::uint64_t first_row = get_decoded_row_count();
+    const std::uint64_t first_row = get_next_row_index();
     const std::uint64_t offset = first_row * get_stride_bytes();
     const std::uint64_t remaining_size = file_.get_size_bytes() - offset;
     if (remaining_size == 0) return false;

@@ -24,9 +24,13 @@ class NpyReader final : public ValidatingReader {
     return FlatLayout{get_path(), header_.data_offset_bytes, get_dimension() * sizeof(float), header_.row_count};
   }
 
+  [[nodiscard]] std::optional<std::vector<std::uint64_t>> get_row_group_sizes() const override {
+    return std::vector{header_.row_count};
+  }
+
  private:
   bool decode_batch(RowBatch& batch) override {
-    const std::uint64_t first_row = get_decoded_row_count();
+    const std::uint64_t first_row = get_next_row_index();
     if (first_row == header_.row_count) return false;
     header_.is_fortran_order ? decode_fortran_order(batch, first_row) : decode_c_order(batch, first_row);
     return true;
@@ -46,7 +50,7 @@ class NpyReader final : public ValidatingReader {
 
   void decode_fortran_order(RowBatch& batch, std::uint64_t first_row) {
     const std::size_t dimension = get_dimension();
-    if (first_row == block_first_row_ + block_row_count_) {
+    if (first_row < block_first_row_ || first_row >= block_first_row_ + block_row_count_) {
       block_first_row_ = first_row;
       // An odd stride keeps the columns in different cache sets.
       block_row_count_ = std::min((kFortranBlockSizeBytes / sizeof(T) / dimension) | 1, header_.row_count - first_row);
@@ -59,7 +63,7 @@ class NpyReader final : public ValidatingReader {
     const std::size_t offset = first_row - block_first_row_;
     const std::size_t row_count = std::min(get_batch_row_count(), block_row_count_ - offset);
     begin_batch(batch, row_count);
-    visit_column_tiles(row_count, [&](std::size_t column, std::size_t row, std::size_t count) {
+    visit_column_tiles(dimension, row_count, [&](std::size_t column, std::size_t row, std::size_t count) {
       store_values<T>(batch, {&values_[column * block_row_count_ + offset + row], count}, row * dimension + column,
                       dimension);
     });

@@ -19,6 +19,8 @@ struct FileContents {
   std::size_t dimension = 0;
   std::vector<float> values;
   std::vector<std::string> ids;
+  std::vector<double> weights;
+  std::vector<std::uint64_t> file_row_indexes;
   std::uint64_t skipped_row_count = 0;
 };
 
@@ -27,6 +29,8 @@ inline FileContents read_contents(RowReader& reader) {
   for (RowBatch batch; reader.read_batch(batch);) {
     contents.values.append_range(batch.rows.get_view().get_values());
     contents.ids.append_range(batch.ids);
+    contents.weights.append_range(batch.weights);
+    contents.file_row_indexes.append_range(batch.file_row_indexes);
   }
   contents.skipped_row_count = reader.get_skipped_row_count();
   return contents;

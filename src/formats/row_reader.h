@@ -15,14 +15,17 @@ namespace coreset {
 
 struct ReaderOptions {
   // Tables: one vector column, or one column per feature. Empty selects the only vector column, or else every column
-  // without another role, and refuses one that looks like a key. {"*"} also accepts those, and directory columns.
+  // without another role, and refuses one that looks like a key. The entry "*" stands for those columns, and accepts
+  // keys.
   std::vector<std::string> feature_columns;
   std::vector<std::string> ignored_columns;
   std::string id_column;
   // A numeric column. A row whose weight is not positive and within the range of float32 is invalid.
   std::string weight_column;
-  // CSV. The default is a tab for .tsv and a comma otherwise.
+  // CSV. By default the first line decides.
   std::optional<char> delimiter;
+  // CSV: numbers are written as 2,5.
+  bool has_decimal_comma = false;
   // CSV. By default the first line decides, and an ambiguous one is refused.
   std::optional<bool> has_header;
   // Skips and counts null, ragged and non-finite rows instead of refusing the file.

@@ -2,6 +2,8 @@
 
 #include <bit>
 #include <cmath>
+#include <limits>
+#include <numeric>
 
 namespace coreset {
 namespace {
@@ -19,33 +21,62 @@ bool are_all_finite(std::span<const float> values) {
 }  // namespace
 
 bool ValidatingReader::read_batch(RowBatch& batch) {
-  while (decode_batch(batch)) {
+  while (next_row_index_ != end_row_index_ && decode_batch(batch)) {
     const std::size_t row_count = batch.rows.get_row_count();
     reject_non_finite_rows(batch.rows);
     if (first_rejection_ && skipped_row_description_.empty()) {
-      skipped_row_description_ =
-          fmt::format("{}: {}", describe_row(decoded_row_count_ + first_rejection_->first), first_rejection_->second);
+      skipped_row_description_ = fmt::format("{}: {}", describe_row(first_rejection_->first), first_rejection_->second);
     }
     if (first_rejection_ && !options_.skip_invalid_rows) {
       refuse_file("{}; correct the row{}", skipped_row_description_,
                   options_.suggests_options ? ", or pass --skip-invalid-rows" : "");
     }
-    if (!rounding_errors_.empty() && !options_.allow_precision_loss) {
-      if (!precision_checker_) precision_checker_.emplace(dimension_);
-      for (std::size_t row = 0; row < row_count; ++row) {
-        if (is_rejected_[row]) continue;
-        precision_checker_->add_row(batch.rows.get_row(row), {&rounding_errors_[row * dimension_], dimension_});
-      }
-    }
+    measure_rows(batch);
     if (first_rejection_) remove_rejected_rows(batch);
-    decoded_row_count_ += row_count;
+    next_row_index_ += row_count;
     if (batch.rows.get_row_count() > 0) return true;
   }
   if (read_file_version() != initial_file_version_) {
     refuse_file("the file changed while it was read; retry once it is complete");
   }
-  check_precision();
+  if (!end_row_index_) {
+    finish_inspection();
+    check_precision();
+  }
   return false;
+}
+
+void ValidatingReader::select_rows(std::uint64_t first_row_index, std::uint64_t row_count) {
+  const std::optional<std::vector<std::uint64_t>> group_sizes = get_row_group_sizes();
+  if (!group_sizes) return RowReader::select_rows(first_row_index, row_count);
+  const std::uint64_t file_row_count = std::reduce(group_sizes->begin(), group_sizes->end());
+  if (first_row_index > file_row_count || row_count > file_row_count - first_row_index) {
+    refuse_file("row_count={} at first_row_index={} exceeds file_row_count={}", row_count, first_row_index,
+                file_row_count);
+  }
+  next_row_index_ = first_row_index;
+  end_row_index_ = first_row_index + row_count;
+}
+
+std::vector<ColumnRounding> ValidatingReader::get_column_rounding() const {
+  return rounding_meter_ ? rounding_meter_->get_column_rounding() : std::vector<ColumnRounding>{};
+}
+
+void ValidatingReader::measure_rows(const RowBatch& batch) {
+  const bool measures_rounding = !rounding_errors_.empty() && !options_.allow_precision_loss;
+  if (measures_rounding && !rounding_meter_) {
+    rounding_meter_.emplace(dimension_);
+    precision_checker_.emplace(dimension_);
+  }
+  const Float64MatrixView errors{rounding_errors_.data(), is_rejected_.size(),
+                                 rounding_errors_.empty() ? 0 : dimension_};
+  for (std::size_t row = 0; row < is_rejected_.size(); ++row) {
+    if (is_rejected_[row]) continue;
+    if (!end_row_index_) inspect_row(batch.rows.get_row(row), errors.get_row(row));
+    if (!measures_rounding) continue;
+    rounding_meter_->add_row(batch.rows.get_row(row), errors.get_row(row), has_weights() ? batch.weights[row] : 1);
+    precision_checker_->add_row(batch.rows.get_row(row), errors.get_row(row));
+  }
 }
 
 ValidatingReader::FileVersion ValidatingReader::read_file_version() const {
@@ -53,7 +84,9 @@ ValidatingReader::FileVersion ValidatingReader::read_file_version() const {
   return {std::filesystem::file_size(path_, ignored), std::filesystem::last_write_time(path_, ignored)};
 }
 
-std::string ValidatingReader::describe_row(std::uint64_t row_index) const { return fmt::format("row {}", row_index); }
+std::string ValidatingReader::describe_row(std::size_t batch_row_index) const {
+  return fmt::format("row {}", next_row_index_ + batch_row_index);
+}
 
 std::string ValidatingReader::describe_column(std::size_t column_index) const {
   return column_names_.empty() ? fmt::format("column {}", column_index)
@@ -72,9 +105,19 @@ void ValidatingReader::begin_batch(RowBatch& batch, std::size_t row_count) {
   if (batch.rows.get_dimension() != dimension_) batch.rows = Matrix(row_count, dimension_);
   batch.rows.resize_rows(row_count);
   batch.ids.resize(get_id_type() == IdType::kNone ? 0 : row_count);
+  batch.weights.resize(has_weights() ? row_count : 0);
+  batch.file_row_indexes.resize(row_count);
+  std::ranges::iota(batch.file_row_indexes, next_row_index_);
   rounding_errors_.clear();
   is_rejected_.assign(row_count, false);
   first_rejection_.reset();
+}
+
+void ValidatingReader::store_weight(RowBatch& batch, std::size_t batch_row_index, double weight) {
+  batch.weights[batch_row_index] = weight;
+  if (weight >= std::numeric_limits<float>::min() && weight <= std::numeric_limits<float>::max()) return;
+  reject_row(batch_row_index, fmt::format("weight column {:?} is {}, expected a positive value from 1.2e-38 to 3.4e38",
+                                          options_.weight_column, weight));
 }
 
 void ValidatingReader::reject_row(std::size_t batch_row_index, std::string_view reason) {
@@ -106,12 +149,16 @@ void ValidatingReader::remove_rejected_rows(RowBatch& batch) {
     if (kept_count != row) {
       std::ranges::copy(batch.rows.get_row(row), batch.rows.get_row(kept_count).begin());
       if (!batch.ids.empty()) batch.ids[kept_count] = std::move(batch.ids[row]);
+      if (has_weights()) batch.weights[kept_count] = batch.weights[row];
+      batch.file_row_indexes[kept_count] = batch.file_row_indexes[row];
     }
     ++kept_count;
   }
   skipped_row_count_ += is_rejected_.size() - kept_count;
   batch.rows.resize_rows(kept_count);
   if (!batch.ids.empty()) batch.ids.resize(kept_count);
+  if (has_weights()) batch.weights.resize(kept_count);
+  batch.file_row_indexes.resize(kept_count);
 }
 
 void ValidatingReader::check_precision() const {

@@ -13,31 +13,40 @@
 
 #include "base/error.h"
 #include "formats/precision_checker.h"
+#include "formats/rounding_meter.h"
 #include "formats/row_reader.h"
 
 namespace coreset {
 
 // The base of every file reader. A subclass decodes values; this class rounds them to float32, refuses or skips
-// invalid rows, and checks precision, so that all formats treat the same values alike.
+// invalid rows, and measures rounding errors, so that all formats treat the same values alike.
 class ValidatingReader : public RowReader {
  public:
   static constexpr std::size_t kMaxColumnCount = std::size_t{1} << 20;
 
   [[nodiscard]] std::size_t get_dimension() const final { return dimension_; }
   [[nodiscard]] std::vector<std::string> get_feature_names() const final { return column_names_; }
-  [[nodiscard]] std::uint64_t get_skipped_row_count() const override { return skipped_row_count_; }
-  [[nodiscard]] std::string describe_skipped_row() const override { return skipped_row_description_; }
+  [[nodiscard]] std::uint64_t get_skipped_row_count() const final { return skipped_row_count_; }
+  [[nodiscard]] std::string describe_skipped_row() const final { return skipped_row_description_; }
+  [[nodiscard]] bool has_weights() const final { return !options_.weight_column.empty(); }
+  [[nodiscard]] std::vector<ColumnRounding> get_column_rounding() const final;
   bool read_batch(RowBatch& batch) final;
+  void select_rows(std::uint64_t first_row_index, std::uint64_t row_count) final;
 
  protected:
   ValidatingReader(std::filesystem::path path, ReaderOptions options)
       : path_(std::move(path)), options_(std::move(options)) {}
 
-  // Calls begin_batch, then stores or rejects each of its rows. Returns false at the end of the file.
+  // Calls begin_batch with at most get_batch_row_count() rows, then stores or rejects each. Returns false at the end.
   virtual bool decode_batch(RowBatch& batch) = 0;
 
-  // Names the zero-based `row_index` of the file in error messages.
-  [[nodiscard]] virtual std::string describe_row(std::uint64_t row_index) const;
+  // Receives each valid row of a sequential read, with its rounding errors unless the source types are exact.
+  virtual void inspect_row(std::span<const float> /*row*/, std::span<const double> /*errors*/) {}
+  // Called at the end of a sequential read.
+  virtual void finish_inspection() {}
+
+  // Names a row of the current batch in error messages.
+  [[nodiscard]] virtual std::string describe_row(std::size_t batch_row_index) const;
 
   // `column_names` is empty if the format has none.
   void set_columns(std::uint64_t dimension, std::vector<std::string> column_names = {});
@@ -50,16 +59,20 @@ class ValidatingReader : public RowReader {
   // Calls body(column_index, first_row, tile_row_count) over a batch, in an order that keeps a transposition of
   // columnar input in the L1 cache.
   template <typename Body>
-  void visit_column_tiles(std::size_t row_count, const Body& body) const {
+  static void visit_column_tiles(std::size_t column_count, std::size_t row_count, const Body& body) {
     constexpr std::size_t kTileRowCount = 32;
     for (std::size_t row = 0; row < row_count; row += kTileRowCount) {
       const std::size_t count = std::min(kTileRowCount, row_count - row);
-      for (std::size_t column = 0; column < dimension_; ++column) body(column, row, count);
+      for (std::size_t column = 0; column < column_count; ++column) body(column, row, count);
     }
   }
 
+  // Rejects the row if `weight` is invalid.
+  void store_weight(RowBatch& batch, std::size_t batch_row_index, double weight);
+
   // Marks a row of the current batch as invalid. Its values need not be stored.
   void reject_row(std::size_t batch_row_index, std::string_view reason);
+  [[nodiscard]] bool is_row_rejected(std::size_t batch_row_index) const { return is_rejected_[batch_row_index]; }
 
   template <typename... Arguments>
   [[noreturn]] void refuse_file(fmt::format_string<Arguments...> format, Arguments&&... arguments) const {
@@ -70,11 +83,12 @@ class ValidatingReader : public RowReader {
   [[nodiscard]] std::string describe_column(std::size_t column_index) const;
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
   [[nodiscard]] const ReaderOptions& get_options() const { return options_; }
-  // The number of rows in earlier batches, including skipped rows.
-  [[nodiscard]] std::uint64_t get_decoded_row_count() const { return decoded_row_count_; }
-  // A row count whose values stay in the L2 cache.
+  // The index in the file of the first row of the batch that is decoded next.
+  [[nodiscard]] std::uint64_t get_next_row_index() const { return next_row_index_; }
+  // A row count whose values stay in the L2 cache, and that does not exceed the selected rows.
   [[nodiscard]] std::size_t get_batch_row_count() const {
-    return std::max<std::size_t>(1, kBatchValueCount / std::max<std::size_t>(1, dimension_));
+    return std::clamp<std::size_t>(kBatchValueCount / std::max<std::size_t>(1, dimension_), 1,
+                                   end_row_index_.value_or(UINT64_MAX) - next_row_index_);
   }
 
  private:
@@ -97,6 +111,7 @@ class ValidatingReader : public RowReader {
 
   [[nodiscard]] FileVersion read_file_version() const;
   void reject_non_finite_rows(MatrixView rows);
+  void measure_rows(const RowBatch& batch);
   void remove_rejected_rows(RowBatch& batch);
   void check_precision() const;
 
@@ -105,10 +120,12 @@ class ValidatingReader : public RowReader {
   FileVersion initial_file_version_ = read_file_version();
   std::size_t dimension_ = 0;
   std::vector<std::string> column_names_;
-  std::uint64_t decoded_row_count_ = 0;
+  std::uint64_t next_row_index_ = 0;
+  std::optional<std::uint64_t> end_row_index_;  // Set by select_rows.
   std::uint64_t skipped_row_count_ = 0;
   std::string skipped_row_description_;
   std::optional<PrecisionChecker> precision_checker_;
+  std::optional<RoundingMeter> rounding_meter_;
 
   // The state of the current batch.
   Buffer<double> rounding_errors_;  // Indexed like the values; empty if float32 holds every source type exactly.

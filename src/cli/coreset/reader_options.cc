@@ -12,11 +12,11 @@ void add_reader_options(CLI::App& command, ReaderOptions& options) {
     command.add_option(name, columns, description)->delimiter(',')->allow_extra_args(false)->group(group);
   };
   add_column_list("--feature-columns", options.feature_columns,
-                  "Parquet, CSV: one list column, comma-separated numeric columns, or * for all");
-  add_column_list("--ignore-columns", options.ignored_columns,
-                  "Parquet, CSV: comma-separated columns that are not features");
-  command.add_option("--id-column", options.id_column, "Parquet, CSV: integer or string column that identifies a row")
+                  "Tables: one list column, comma-separated numeric columns, or * for all");
+  add_column_list("--ignore-columns", options.ignored_columns, "Tables: comma-separated columns that are not features");
+  command.add_option("--id-column", options.id_column, "Tables: integer or string column that identifies a row")
       ->group(group);
+  command.add_option("--weight-column", options.weight_column, "Tables: column of positive row weights")->group(group);
   command
       .add_option_function<std::string>(
           "--delimiter",
@@ -25,8 +25,9 @@ void add_reader_options(CLI::App& command, ReaderOptions& options) {
             check_argument(is_tab || text.size() == 1, "--delimiter={:?}, expected one ASCII character or 'tab'", text);
             options.delimiter = is_tab ? '\t' : text.front();
           },
-          "CSV: field delimiter, one character or 'tab' (default: tab for .tsv, otherwise comma)")
+          "CSV: field delimiter, one character or 'tab' (default: detected)")
       ->group(group);
+  command.add_flag("--decimal-comma", options.has_decimal_comma, "CSV: numbers are written as 2,5")->group(group);
   command
       .add_flag_function(
           "--header,!--no-header", [&options](std::int64_t count) { options.has_header = count > 0; },

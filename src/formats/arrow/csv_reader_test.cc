@@ -33,6 +33,13 @@ TEST_F(CsvReaderTest, OrdinarySpellingsGiveTheSameRows) {
            ",0,1,2\n7,1,0.5,-2\n8,0,4,1000\n",
            "0,1,2\n1,0.5,-2\n0,4,1000\n",
            "1,0.5,-2,\n0,4,1000,\n",
+           "a,b,c,,\n1,0.5,-2,,\n0,4,1000,,\n,,,,\n,,,,\n",
+           "a;b;c\r1;0.5;-2\r0;4;1000\r;;\r",
+           "sep=:\r\n1:0.5:-2\r\n0:4:1000\r\n",
+           "\"a,x\"\tb\tc\n1\t0.5\t-2\n0\t4\t1000\n",
+           "a|b|c\n1|0.5|-2\n0|4|1000\n",
+           "0,1,2\n1.0,0.5,-2.0\n0,1,2\n0.0,4.0,1000.0\n",
+           "\xef\xbb\xbfx,y,z\n1,0.5,-2\n\xef\xbb\xbfx,y,z\n0,4,1000\n",
        }) {
     EXPECT_THAT(read_text(text).values, ElementsAre(1, 0.5, -2, 0, 4, 1000)) << text;
   }
@@ -43,10 +50,12 @@ TEST_F(CsvReaderTest, OnlyLineNeedsNoLineBreak) {
   EXPECT_EQ(read_text("a,b").dimension, 2);
 }
 
-TEST_F(CsvReaderTest, OtherDelimitersNeedTheOptionOrTheExtension) {
-  EXPECT_THAT(get_refusal("a;b\n1;2\n"), HasSubstr("--delimiter ';'"));
+TEST_F(CsvReaderTest, AmbiguousDelimiterNeedsTheOption) {
   EXPECT_THAT(get_refusal("1,5;2,5\n"), HasSubstr("--delimiter ';'"));
-  EXPECT_THAT(get_refusal("1\t2\n"), HasSubstr("--delimiter tab"));
+  EXPECT_THAT(get_refusal("a;b\n1,5;2,5\n"), HasSubstr("--decimal-comma"));
+  EXPECT_THAT(read_text("1,5;2,5\n", {.delimiter = ';', .has_decimal_comma = true}).values, ElementsAre(1.5, 2.5));
+  EXPECT_THAT(get_refusal("a;b\n1.500;2,5\n", {.has_decimal_comma = true, .skip_invalid_rows = true}),
+              HasSubstr("number formatting"));
   EXPECT_THAT(get_refusal("1 2\n"), HasSubstr("--delimiter ' '"));
   EXPECT_THAT(read_text("a;b\n1;2\n", {.delimiter = ';'}).values, ElementsAre(1, 2));
   EXPECT_THAT(read_contents(*open_row_reader(write_file("rows.TSV", "1\t2\n"), {})).values, ElementsAre(1, 2));
@@ -104,7 +113,7 @@ TEST_F(CsvReaderTest, InvalidRowsAreRefusedByIndexOrSkippedAndCounted) {
   for (int row = 0; row < 400'000; ++row) prefix += "1,2\n";
   for (const char* line : {"3", "3,4,5", "3,", "3,NaN", "3,inf", "3,x", "3,1e39", "3,1e400"}) {
     const std::string text = prefix + line + "\n5,6\n";
-    EXPECT_THAT(get_refusal(text), HasSubstr("rows.csv: row 400000 (non-empty line 400002)")) << line;
+    EXPECT_THAT(get_refusal(text), HasSubstr("rows.csv: row 400000 (line 400003)")) << line;
     const FileContents contents = read_text(text, {.skip_invalid_rows = true});
     EXPECT_EQ(contents.skipped_row_count, 1) << line;
     EXPECT_EQ(contents.values.size(), 800'002) << line;
@@ -134,6 +143,88 @@ TEST_F(CsvReaderTest, OpenQuoteIsRefusedInsteadOfHidingLaterRows) {
     options.skip_invalid_rows = true;
     EXPECT_THAT(get_refusal(text, options), HasSubstr("quote is not closed")) << text;
   }
+}
+
+TEST_F(CsvReaderTest, BothStylesOfEscapedQuotesKeepEveryRow) {
+  for (const char* quote : {"\\\"", "\"\""}) {
+    const FileContents contents =
+        read_text(fmt::format("note,a\n\"27{0}\",0.5\nx,1.5\n\"32{0}, {0}b\",100.5\n\"x\ny\",2.5\n", quote),
+                  {.id_column = "note"});
+    EXPECT_THAT(contents.values, ElementsAre(0.5, 1.5, 100.5, 2.5)) << quote;
+    EXPECT_THAT(contents.ids, ElementsAre("27\"", "x", "32\", \"b", "x\ny")) << quote;
+  }
+  EXPECT_THAT(read_text("path,a\n\"C:\\\",1\n\"D:\\\",2\n", {.id_column = "path"}).ids, ElementsAre("C:\\", "D:\\"));
+  EXPECT_THAT(read_text("note,a\n27\",1\n\"a\" b,2\n", {.id_column = "note"}).ids, ElementsAre("27\"", "\"a\" b"));
+}
+
+TEST_F(CsvReaderTest, StrayQuotesNeverMergeRows) {
+  const ReaderOptions options{.id_column = "note", .skip_invalid_rows = true};
+  EXPECT_THAT(get_refusal("note,a\n\"big,1\nx,2\n32\",3\n", options), HasSubstr("joins lines 2 to 4"));
+  EXPECT_THAT(get_refusal("note,a\n\"big,1\nx,2\n\"wide,3\n", options), HasSubstr("line 2 has a field whose quote"));
+}
+
+TEST_F(CsvReaderTest, QuotedIdsKeepTheirSpaces) {
+  EXPECT_THAT(read_text("id,a\n\"u\",1\n\"u \",2\n v ,3\n", {.id_column = "id"}).ids, ElementsAre("u", "u ", "v"));
+}
+
+TEST_F(CsvReaderTest, RepeatedHeaderIsRefusedIfAmbiguousOrReordered) {
+  EXPECT_THAT(get_refusal("0,1,2\n5,0,3\n0,1,2\n", {.has_header = true}), HasSubstr("line 3 equals the header"));
+  EXPECT_THAT(get_refusal("a,b\n1,2\nb,a\n2,1\n", {.skip_invalid_rows = true}), HasSubstr("another order"));
+}
+
+TEST_F(CsvReaderTest, EmptySparkPartHasNoRows) {
+  EXPECT_EQ(read_contents(*open_row_reader(write_file("part-00001-c000.csv", ""), {.id_column = "id"})).dimension, 0);
+}
+
+TEST_F(CsvReaderTest, SkippedRowsKeepWeightsAndRowIndexesAligned) {
+  const char* text = "a,w\n1,2\n,\n,\n3\n4,0\n5,-1\n6,x\n7,0.25\n,\n";
+  EXPECT_THAT(get_refusal(text, {.weight_column = "w"}), HasSubstr("row 1 (line 3)"));
+  const FileContents contents = read_text(text, {.weight_column = "w", .skip_invalid_rows = true});
+  EXPECT_THAT(contents.values, ElementsAre(1, 7));
+  EXPECT_THAT(contents.weights, ElementsAre(2, 0.25));
+  EXPECT_THAT(contents.file_row_indexes, ElementsAre(0, 7));
+  EXPECT_EQ(contents.skipped_row_count, 6);
+}
+
+TEST_F(CsvReaderTest, KeysAreRecognizedByTheirValues) {
+  const auto make_text = [](std::string_view name, const std::function<std::int64_t(std::int64_t)>& make_value) {
+    std::string text = fmt::format("{},spend\n", name);
+    for (int row = 0; row < 200; ++row) text += fmt::format("{},{}.5\n", make_value(row), row % 7);
+    return text;
+  };
+  for (const std::string& text : {make_text("n", [](std::int64_t row) { return row; }),
+                                  make_text("shuffled", [](std::int64_t row) { return 500 + row * 37 % 211; }),
+                                  make_text("sorted", [](std::int64_t row) { return row * row + row; }),
+                                  make_text("hash", [](std::int64_t row) { return row * 2654435761 % 1000000007; }),
+                                  make_text("customerid", [](std::int64_t row) { return row % 40; })}) {
+    EXPECT_THAT(get_refusal(text), HasSubstr("may not be a feature")) << text.substr(0, 20);
+    EXPECT_EQ(read_text(text, {.feature_columns = {"*"}}).dimension, 2);
+  }
+  for (const char* name : {"age", "amount_paid", "number_of_orders"}) {
+    EXPECT_EQ(read_text(make_text(name, [](std::int64_t row) { return row * 7 % 60; })).dimension, 2);
+  }
+  EXPECT_EQ(read_text(make_text("income", [](std::int64_t row) { return row * 7919 % 90001; })).dimension, 2);
+}
+
+TEST_F(CsvReaderTest, WildcardNeverDropsAColumnOfDirectoryNames) {
+  std::filesystem::create_directories(get_path("size=3/dt=2030-01-31"));
+  const std::filesystem::path path = write_file("size=3/dt=2030-01-31/rows.csv", "a,b\n1,2\n");
+  const auto read_values = [&](const ReaderOptions& options) {
+    return read_contents(*open_row_reader(path, options)).values;
+  };
+  EXPECT_THAT(read_values({}), ElementsAre(1, 2));
+  EXPECT_THAT(capture_refusal([&] { read_values({.feature_columns = {"*"}}); }), HasSubstr("'*,size'"));
+  EXPECT_THAT(read_values({.feature_columns = {"*", "size"}}), ElementsAre(1, 2, 3));
+  EXPECT_THAT(read_values({.feature_columns = {"size", "b"}}), ElementsAre(3, 2));
+  EXPECT_THAT(read_values({.feature_columns = {"*"}, .ignored_columns = {"size"}}), ElementsAre(1, 2));
+}
+
+TEST_F(CsvReaderTest, RoundingErrorsAreWeightedSumsPerColumn) {
+  const auto reader =
+      open_row_reader(write_file("rows.csv", "a,b,w\n0.5,16777217,2\n1.5,1000000003,3\n"), {.weight_column = "w"});
+  read_contents(*reader);
+  EXPECT_THAT(reader->get_column_rounding(),
+              ElementsAre(testing::FieldsAre(0, 0, false), testing::FieldsAre(2 + 9, 2 + 27, false)));
 }
 
 TEST_F(CsvReaderTest, LineAboveTheSizeLimitIsRefusedWithTheLimit) {

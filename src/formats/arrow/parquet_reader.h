@@ -7,7 +7,7 @@
 
 namespace coreset {
 
-// Reads one list, large list or fixed-size list column, or one numeric column per feature.
+// Reads one list or Spark vector column, or one numeric column per feature.
 std::unique_ptr<RowReader> open_parquet_reader(const std::filesystem::path& path, const ReaderOptions& options);
 
 }  // namespace coreset

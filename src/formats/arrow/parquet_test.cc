@@ -1,5 +1,6 @@
 #include <arrow/api.h>
 #include <arrow/io/file.h>
+#include <arrow/ipc/writer.h>
 #include <arrow/json/from_string.h>
 #include <parquet/arrow/writer.h>
 #include <parquet/file_reader.h>
@@ -28,16 +29,30 @@ struct Column {
 
 class ParquetTest : public ReaderTestFixture {
  protected:
-  // Writes row groups of two rows.
-  void write_columns(const std::vector<Column>& columns, const std::string& pandas_metadata = "{}") const {
+  static std::shared_ptr<arrow::Table> make_table(const std::vector<Column>& columns,
+                                                  const std::string& pandas_metadata = "{}") {
     arrow::FieldVector fields;
     arrow::ArrayVector arrays;
     for (const Column& column : columns) {
       fields.push_back(arrow::field(column.name, column.type));
       arrays.push_back(arrow::json::ArrayFromJSONString(column.type, column.json).ValueOrDie());
     }
-    const auto schema = arrow::schema(fields, arrow::key_value_metadata({"pandas"}, {pandas_metadata}));
-    ASSERT_TRUE(parquet::arrow::WriteTable(*arrow::Table::Make(schema, arrays), arrow::default_memory_pool(),
+    return arrow::Table::Make(arrow::schema(fields, arrow::key_value_metadata({"pandas"}, {pandas_metadata})), arrays);
+  }
+
+  // Writes record batches of two rows, as an IPC file or stream.
+  [[nodiscard]] std::filesystem::path write_ipc(const std::vector<Column>& columns, bool is_stream = true) const {
+    const auto table = make_table(columns);
+    const auto output = *arrow::io::FileOutputStream::Open(get_path("rows.arrow"));
+    const auto writer = *(is_stream ? arrow::ipc::MakeStreamWriter(output, table->schema())
+                                    : arrow::ipc::MakeFileWriter(output, table->schema()));
+    EXPECT_TRUE(writer->WriteTable(*table, 2).ok() && writer->Close().ok());
+    return get_path("rows.arrow");
+  }
+
+  // Writes row groups of two rows.
+  void write_columns(const std::vector<Column>& columns, const std::string& pandas_metadata = "{}") const {
+    ASSERT_TRUE(parquet::arrow::WriteTable(*make_table(columns, pandas_metadata), arrow::default_memory_pool(),
                                            *arrow::io::FileOutputStream::Open(get_file_path()), 2,
                                            parquet::default_writer_properties(),
                                            parquet::ArrowWriterProperties::Builder().store_schema()->build())
@@ -112,6 +127,93 @@ TEST_F(ParquetTest, InvalidRowsAreRefusedByIndexOrSkippedWithTheirIds) {
   EXPECT_THAT(get_refusal(), HasSubstr("row 2: column \"a\" is null"));
 }
 
+TEST_F(ParquetTest, SparkVectorsAreReadAndNeverLoseToAnotherList) {
+  const auto type = arrow::struct_({{"type", arrow::int8()},
+                                    {"size", arrow::int32()},
+                                    {"indices", arrow::list(arrow::int32())},
+                                    {"values", arrow::list(arrow::float64())}});
+  const Column vectors{"features", type,
+                       "[[1, null, null, [1, 2, 3]], [0, 3, [0, 2], [4, 5]], [0, 3, [3], [1]], [0, 3, [], []], null]"};
+  write_columns({vectors, {"tags", arrow::list(arrow::int32()), "[[1], [2], [3], [4], [5]]"}});
+  EXPECT_THAT(get_refusal(), HasSubstr("\"features\" and \"tags\" could both"));
+  const ReaderOptions options{.feature_columns = {"features"}, .skip_invalid_rows = true};
+  EXPECT_THAT(read_file(options).values, ElementsAre(1, 2, 3, 4, 0, 5, 0, 0, 0));
+  EXPECT_EQ(open_row_reader(get_file_path(), options)->get_vector_column_name(), "features");
+}
+
+TEST_F(ParquetTest, IntegerListBesideOtherCandidatesNeedsTheOption) {
+  for (const Column& column :
+       std::vector<Column>{{"v", arrow::float64(), "[0.5]"},
+                           {"v", arrow::list(arrow::list(arrow::float32())), "[[[1]]]"},
+                           {"v", arrow::struct_({{"values", arrow::list(arrow::float32())}}), "[[[1]]]"}}) {
+    write_columns({{"tags", arrow::list(arrow::int32()), "[[1]]"}, column});
+    EXPECT_THAT(get_refusal(), HasSubstr("\"tags\" and \"v\" could both"));
+  }
+}
+
+TEST_F(ParquetTest, DurationsAreRefusedSinceTheirUnitVaries) {
+  write_columns({{"wait", arrow::duration(arrow::TimeUnit::MILLI), "[1000]"}});
+  EXPECT_THAT(get_refusal(), HasSubstr("column \"wait\" has type duration"));
+  write_columns({{"waits", arrow::list(arrow::duration(arrow::TimeUnit::SECOND)), "[[1]]"}});
+  EXPECT_THAT(get_refusal({.feature_columns = {"waits"}}), HasSubstr("type list<duration>"));
+}
+
+TEST_F(ParquetTest, SelectedRowsAreReadInAnyOrder) {
+  write_columns({{"w", arrow::int8(), "[1, 2, 3, 4, 5]"},
+                 {"v", arrow::list(arrow::float32()), "[[10], [11], null, [13], [14]]"},
+                 {"id", arrow::int64(), "[20, 21, 22, 23, 24]"}});
+  const auto reader =
+      open_row_reader(get_file_path(), {.id_column = "id", .weight_column = "w", .skip_invalid_rows = true});
+  EXPECT_THAT(reader->get_row_group_sizes(), testing::Optional(ElementsAre(2, 2, 1)));
+  reader->select_rows(4, 1);
+  EXPECT_THAT(read_contents(*reader).values, ElementsAre(14));
+  reader->select_rows(1, 3);
+  const FileContents contents = read_contents(*reader);
+  EXPECT_THAT(contents.values, ElementsAre(11, 13));
+  EXPECT_THAT(contents.ids, ElementsAre("21", "23"));
+  EXPECT_THAT(contents.weights, ElementsAre(2, 4));
+  EXPECT_THAT(contents.file_row_indexes, ElementsAre(1, 3));
+  reader->select_rows(5, 0);
+  EXPECT_THAT(read_contents(*reader).values, testing::IsEmpty());
+  EXPECT_THAT(capture_refusal([&] { reader->select_rows(4, 2); }), HasSubstr("file_row_count=5"));
+}
+
+TEST_F(ParquetTest, IpcFilesAndStreamsHoldEveryTypeOfListAndId) {
+  for (const auto& type : {arrow::list(arrow::boolean()), arrow::large_list_view(arrow::boolean()),
+                           arrow::list_view(arrow::boolean()), arrow::fixed_size_list(arrow::boolean(), 2)}) {
+    for (const bool is_stream : {false, true}) {
+      const auto path = write_ipc({{"v", type, "[[true, false], [false, false], [true, true]]"}}, is_stream);
+      EXPECT_THAT(read_contents(*open_row_reader(path, {})).values, ElementsAre(1, 0, 0, 0, 1, 1)) << type->ToString();
+    }
+  }
+  for (const auto& type :
+       {arrow::utf8(), arrow::large_utf8(), arrow::utf8_view(), arrow::dictionary(arrow::int8(), arrow::utf8()),
+        arrow::decimal64(18, 2), arrow::decimal256(40, 2)}) {
+    const auto path = write_ipc({{"a", arrow::decimal32(5, 2), R"(["-0.25", "1.00", "2.50"])"},
+                                 {"id", type, R"(["-0.05", "1234567890123456.00", "7.00"])"}});
+    const FileContents contents = read_contents(*open_row_reader(path, {.id_column = "id"}));
+    EXPECT_THAT(contents.values, ElementsAre(-0.25, 1, 2.5));
+    EXPECT_THAT(contents.ids, ElementsAre("-0.05", "1234567890123456.00", "7.00")) << type->ToString();
+  }
+}
+
+TEST_F(ParquetTest, IpcStreamMustEndAtItsMarker) {
+  const auto path = write_ipc({{"a", arrow::float32(), "[1, 2, 3]"}});
+  const auto read_stream = [&] { read_contents(*open_row_reader(path, {})); };
+  const std::uintmax_t size_bytes = std::filesystem::file_size(path);
+  std::filesystem::resize_file(path, size_bytes + 8);
+  EXPECT_THAT(capture_refusal(read_stream), HasSubstr("expected one stream"));
+  for (std::uintmax_t size = size_bytes; size-- > 0;) {
+    std::filesystem::resize_file(path, size);
+    EXPECT_THAT(capture_refusal(read_stream), HasSubstr("cannot read")) << size;
+  }
+}
+
+TEST_F(ParquetTest, IdThatIsNotUtf8IsRefused) {
+  write_columns({{"a", arrow::int32(), "[1]"}, {"id", arrow::utf8(), "[\"Zo\xeb\"]"}});
+  EXPECT_THAT(get_refusal({.id_column = "id"}), HasSubstr("not UTF-8"));
+}
+
 TEST_F(ParquetTest, DamagedPageHeaderNeverDropsRowsSilently) {
   write_columns({{"a", arrow::int32(), "[1, 2, 3, 4]"}});
   std::string contents = (std::ostringstream() << std::ifstream(get_file_path()).rdbuf()).str();
@@ -123,7 +225,7 @@ TEST_F(ParquetTest, DamagedPageHeaderNeverDropsRowsSilently) {
   // The page's type becomes one that readers skip.
   contents[page_offset + 1] = 2;
   std::ofstream(get_file_path()) << contents;
-  EXPECT_THAT(get_refusal({.skip_invalid_rows = true}), HasSubstr("row_count=2, but its footer has 4"));
+  EXPECT_THAT(get_refusal({.skip_invalid_rows = true}), HasSubstr("row_count=0, but its footer has 2"));
 }
 
 TEST_F(ParquetTest, TruncatedFileIsRefused) {

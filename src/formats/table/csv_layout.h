@@ -7,8 +7,8 @@
 #include <string_view>
 #include <vector>
 
-#include "formats/arrow/column_selection.h"
 #include "formats/row_reader.h"
+#include "formats/table/column_selection.h"
 
 namespace coreset {
 
@@ -18,6 +18,9 @@ std::string_view trim_field(std::string_view field);
 // Parses a trimmed decimal number, NaN, infinity or boolean.
 std::optional<double> parse_number(std::string_view field);
 
+// Like parse_number, for numbers such as 2,5.
+std::optional<double> parse_decimal_comma_number(std::string_view field);
+
 // Whether a field that parse_number refuses is a number in a display format, such as 1,250.5, 2,5, (4.75) or 12%.
 bool is_formatted_number(std::string_view field);
 
@@ -26,12 +29,14 @@ bool is_total_label(std::string_view field);
 
 struct CsvLayout {
   bool has_header = false;
-  bool has_trailing_delimiter = false;     // The last field of every row is empty, and is not in `columns`.
-  std::vector<ColumnDescription> columns;  // Named f0, f1 and so on without a header.
+  // Whether a later line that equals the header is certainly a repetition of it, and not a row.
+  bool is_header_recognizable = false;
+  // Named f0, f1 and so on without a header. Omits the last fields if they are empty in every row.
+  std::vector<ColumnDescription> columns;
 };
 
 // `rows` holds the trimmed fields of the first rows: at least one row, all of equal length. Throws kInvalidArgument if
-// the encoding or delimiter is evidently wrong, or if the first row could be either a header or data.
+// the first row could be either a header or data.
 CsvLayout infer_csv_layout(const std::vector<std::vector<std::string_view>>& rows, const ReaderOptions& options,
                            const std::filesystem::path& path);
 

@@ -1,10 +1,10 @@
-#include "formats/arrow/csv_layout.h"
+#include "formats/table/csv_layout.h"
 
-#include <absl/strings/ascii.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
 #include <array>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/erase.hpp>
 #include <charconv>
 #include <cmath>
@@ -20,15 +20,22 @@ namespace {
 
 using Row = std::vector<std::string_view>;
 
-bool is_number(std::string_view field) { return parse_number(field).has_value(); }
+// The layout does not depend on the decimal separator.
+std::optional<double> parse_any_number(std::string_view field) {
+  return parse_number(field).or_else([&] { return parse_decimal_comma_number(field); });
+}
+
+bool is_number(std::string_view field) { return parse_any_number(field).has_value(); }
 
 // Whether `field` is neither a number nor a usual spelling of a missing value.
 bool is_text(std::string_view field) {
   constexpr std::array kNullValues = {"", "na", "n/a", "#n/a", "<na>", "null", "none", "\\n"};
-  return !is_number(field) && !std::ranges::contains(kNullValues, absl::AsciiStrToLower(field));
+  return !is_number(field) && !std::ranges::contains(kNullValues, boost::algorithm::to_lower_copy(std::string(field)));
 }
 
-bool is_fractional(std::string_view field) { return is_number(field) && field.contains('.'); }
+bool is_fractional(std::string_view field) {
+  return is_number(field) && field.find_first_of(".,") != std::string_view::npos;
+}
 
 // Whether the fields are 0, 1, 2 and so on, which are the default column names of pandas.
 bool is_index_sequence(std::span<const std::string_view> fields) {
@@ -40,7 +47,7 @@ bool is_index_sequence(std::span<const std::string_view> fields) {
 
 bool is_ascending(const Row& row) {
   return std::ranges::all_of(row, is_number) &&
-         std::ranges::adjacent_find(row, std::greater_equal(), parse_number) == row.end();
+         std::ranges::adjacent_find(row, std::greater_equal(), parse_any_number) == row.end();
 }
 
 // Whether the first row could be numeric column names, such as years, item numbers or wavelengths: it ascends, and
@@ -55,33 +62,13 @@ bool has_numeric_names(const std::vector<Row>& rows) {
          (first.size() >= kMinLength && std::ranges::none_of(rows | std::views::drop(1), is_ascending));
 }
 
-void check_first_row(const Row& row, const ReaderOptions& options, const std::filesystem::path& path) {
-  check_argument(!row.front().starts_with("\xff\xfe") && !row.front().starts_with("\xfe\xff"),
-                 "cannot read {}: the encoding is UTF-16, expected UTF-8", path.string());
-  check_argument(
-      std::ranges::none_of(row | std::views::join, [](unsigned char byte) { return byte < '\t'; }),
-      "cannot read {}: line 1 is binary data, expected UTF-8 text; the file may be compressed, a workbook or "
-      "in another format than its extension says",
-      path.string());
-  if (options.delimiter) return;
-  for (const std::string_view field : row) {
-    // The name of an only column may contain a space.
-    const bool starts_with_number = is_number(field.substr(0, field.find(' ')));
-    const std::size_t position = field.find_first_of(row.size() > 1 ? ";\t" : starts_with_number ? ";\t|, " : ";\t|,");
-    if (position == std::string_view::npos) continue;
-    throw Error(ErrorCode::kInvalidArgument,
-                "cannot read {}: line 1 has the field {:?}, which contains another delimiter; pass --delimiter {}",
-                path.string(), field.substr(0, 40),
-                field[position] == '\t' ? "tab" : fmt::format("'{}'", field[position]));
-  }
-}
-
 // Returns nothing if the first row is ambiguous.
 std::optional<bool> detect_header(const std::vector<Row>& rows, const ReaderOptions& options) {
   constexpr std::size_t kMinSequenceLength = 3;
   const Row& first = rows.front();
   const auto is_named_in_options = [&](std::string_view field) {
-    return is_text(field) && (field == options.id_column || std::ranges::contains(options.feature_columns, field) ||
+    return is_text(field) && (field == options.id_column || field == options.weight_column ||
+                              std::ranges::contains(options.feature_columns, field) ||
                               std::ranges::contains(options.ignored_columns, field));
   };
   if (std::ranges::any_of(first, is_named_in_options)) return true;
@@ -115,6 +102,17 @@ ColumnDescription describe_column(std::span<const Row> rows, std::size_t index, 
   return column;
 }
 
+// Whether a later line that equals the header cannot be a row: it has text or an integer above a column of fractions.
+bool is_header_recognizable(const std::vector<Row>& rows) {
+  const Row& header = rows.front();
+  for (std::size_t index = 0; index < header.size(); ++index) {
+    const auto has_fraction = [&](const Row& row) { return row == header || is_fractional(row[index]); };
+    if (!is_number(header[index]) || (!is_fractional(header[index]) && std::ranges::all_of(rows, has_fraction)))
+      return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 std::string_view trim_field(std::string_view field) {
@@ -136,14 +134,24 @@ std::optional<double> parse_number(std::string_view field) {
     constexpr double kLimit = std::numeric_limits<double>::max();
     return std::clamp(std::strtod(std::string(field).c_str(), nullptr), -kLimit, kLimit);
   }
-  const std::string lowercase = absl::AsciiStrToLower(field);
+  const std::string lowercase = boost::algorithm::to_lower_copy(std::string(field));
   if (lowercase == "true" || lowercase == "false") return lowercase == "true" ? 1 : 0;
   return std::nullopt;
 }
 
+std::optional<double> parse_decimal_comma_number(std::string_view field) {
+  if (field.contains('.')) return std::nullopt;  // A thousands separator.
+  std::string text(field);
+  std::ranges::replace(text, ',', '.');
+  return parse_number(text);
+}
+
 bool is_formatted_number(std::string_view field) {
   // The last three are the minus sign, the no-break space and the narrow no-break space.
-  constexpr std::array kSymbols = {",", "'", " ", "(", ")", "%", "$", "€", "£", "\u2212", "\u00a0", "\u202f"};
+  constexpr std::array kSymbols = {",", ".", "'", " ", "(", ")", "%", "$", "€", "£", "\u2212", "\u00a0", "\u202f"};
+  // Dates, versions and IP addresses have several points too, but not before groups of three digits.
+  const std::size_t first_point = field.find('.');
+  if (first_point != field.rfind('.') && field.find('.', first_point + 1) != first_point + 4) return false;
   std::string digits(field.substr(0, field.size() - (field.ends_with('-') ? 1 : 0)));
   for (const char* symbol : kSymbols) boost::algorithm::erase_all(digits, symbol);
   const std::optional<double> value = parse_number(digits);
@@ -152,12 +160,11 @@ bool is_formatted_number(std::string_view field) {
 
 bool is_total_label(std::string_view field) {
   constexpr std::array kLabels = {"total", "totals", "total:", "grand total", "sum"};
-  return std::ranges::contains(kLabels, absl::AsciiStrToLower(field));
+  return std::ranges::contains(kLabels, boost::algorithm::to_lower_copy(std::string(field)));
 }
 
 CsvLayout infer_csv_layout(const std::vector<Row>& rows, const ReaderOptions& options,
                            const std::filesystem::path& path) {
-  check_first_row(rows.front(), options, path);
   const std::optional<bool> has_header = options.has_header ? options.has_header : detect_header(rows, options);
   if (!has_header) {
     throw Error(ErrorCode::kInvalidArgument,
@@ -165,10 +172,12 @@ CsvLayout infer_csv_layout(const std::vector<Row>& rows, const ReaderOptions& op
                 "--no-header",
                 path.string(), fmt::join(rows.front() | std::views::take(4), ", "));
   }
-  CsvLayout layout{.has_header = *has_header};
-  layout.has_trailing_delimiter =
-      rows.front().size() > 1 && std::ranges::all_of(rows, [](const Row& row) { return row.back().empty(); });
-  for (std::size_t index = 0; index < rows.front().size() - (layout.has_trailing_delimiter ? 1 : 0); ++index) {
+  CsvLayout layout{.has_header = *has_header, .is_header_recognizable = is_header_recognizable(rows)};
+  std::size_t column_count = rows.front().size();
+  while (column_count > 1 && std::ranges::all_of(rows, [&](const Row& row) { return row[column_count - 1].empty(); })) {
+    --column_count;
+  }
+  for (std::size_t index = 0; index < column_count; ++index) {
     layout.columns.push_back(describe_column(rows, index, layout.has_header));
   }
   return layout;

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include <vector>
+
+#include "formats/column_rounding.h"
+
+namespace coreset {
+
+// Accumulates the ColumnRounding of one file. Not thread-safe.
+class RoundingMeter {
+ public:
+  explicit RoundingMeter(std::size_t dimension);
+
+  // `errors[i]` is the source value minus `row[i]`. Both are finite.
+  void add_row(std::span<const float> row, std::span<const double> errors, double weight);
+
+  [[nodiscard]] std::vector<ColumnRounding> get_column_rounding() const;
+
+ private:
+  void find_merged_values(std::span<const float> row, std::span<const double> errors);
+
+  std::vector<double> error_sums_;
+  std::vector<double> squared_error_sums_;
+  std::vector<bool> has_merged_values_;
+  std::size_t compared_value_count_ = 0;
+  // The first error of each pair of column index and rounded value.
+  boost::unordered_flat_map<std::uint64_t, double> first_errors_;
+};
+
+}  // namespace coreset

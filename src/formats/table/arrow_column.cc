@@ -1,0 +1,215 @@
+#include "formats/table/arrow_column.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <boost/multiprecision/cpp_int.hpp>
+#include <charconv>
+#include <cmath>
+#include <cstring>
+#include <nlohmann/json.hpp>
+#include <ranges>
+
+namespace coreset {
+namespace {
+
+// The type of the values, also if they are dictionary-encoded.
+std::string_view get_value_format(const ArrowSchema& field) {
+  return field.dictionary != nullptr ? field.dictionary->format : field.format;
+}
+
+std::string_view get_name(const ArrowSchema* field) { return field->name != nullptr ? field->name : ""; }
+
+std::span<ArrowSchema* const> get_children(const ArrowSchema& field) {
+  return {field.children, static_cast<std::size_t>(field.n_children)};
+}
+
+bool has_scalar_format(const ArrowSchema& field, std::string_view first_characters) {
+  return first_characters.contains(get_value_format(field).front());
+}
+
+bool is_number(const ArrowSchema& field) { return has_scalar_format(field, "bcCsSiIlLefgd"); }
+
+bool is_number_list(const ArrowSchema& field) {
+  return field.format[0] == '+' && std::string_view("lLwv").contains(field.format[1]) && is_number(*field.children[0]);
+}
+
+bool is_spark_vector(const ArrowSchema& field) {
+  constexpr auto kMemberNames = std::to_array<std::string_view>({"type", "size", "indices", "values"});
+  return std::string_view(field.format) == "+s" &&
+         std::ranges::equal(get_children(field), kMemberNames, {}, get_name) && is_number(*field.children[0]) &&
+         is_number(*field.children[1]) && is_number_list(*field.children[2]) && is_number_list(*field.children[3]);
+}
+
+bool contains_number_list(const ArrowSchema* field) {
+  return is_number_list(*field) || std::ranges::any_of(get_children(*field), contains_number_list);
+}
+
+bool contains_floating_point(const ArrowSchema* field) {
+  return has_scalar_format(*field, "efg") || std::ranges::any_of(get_children(*field), contains_floating_point);
+}
+
+ColumnKind classify_field(const ArrowSchema& field) {
+  if (is_number(field)) return ColumnKind::kNumber;
+  if (is_number_list(field) || is_spark_vector(field)) return ColumnKind::kVector;
+  return contains_number_list(&field) ? ColumnKind::kNestedVector : ColumnKind::kOther;
+}
+
+std::string describe_type(const ArrowSchema& field) {
+  // The first matching prefix applies.
+  constexpr auto kNames = std::to_array<std::pair<const char*, const char*>>(
+      {{"u", "string"},     {"U", "string"},          {"vu", "string"},   {"z", "binary"},  {"Z", "binary"},
+       {"vz", "binary"},    {"w", "binary"},          {"n", "null"},      {"b", "bool"},    {"e", "float16"},
+       {"f", "float32"},    {"g", "float64"},         {"d", "decimal"},   {"td", "date"},   {"tt", "time"},
+       {"ts", "timestamp"}, {"tD", "duration"},       {"ti", "interval"}, {"+s", "struct"}, {"+m", "map"},
+       {"+u", "union"},     {"+r", "run_end_encoded"}});
+  for (const auto& [prefix, name] : kNames) {
+    if (get_value_format(field).starts_with(prefix)) return name;
+  }
+  if (is_number(field)) return "integer";
+  return field.n_children == 1 ? fmt::format("list<{}>", describe_type(*field.children[0])) : "dictionary";
+}
+
+// The metadata is a count of pairs, then each key and each value with its size. All integers are int32.
+std::string_view find_metadata(const ArrowSchema& schema, std::string_view key) {
+  const char* position = schema.metadata;
+  const auto read_size = [&] {
+    std::uint32_t size = 0;
+    std::memcpy(&size, std::exchange(position, position + sizeof(size)), sizeof(size));
+    return size;
+  };
+  const auto read_text = [&] {
+    const std::size_t size = read_size();
+    return std::string_view(std::exchange(position, position + size), size);
+  };
+  for (std::size_t pair_count = position == nullptr ? 0 : read_size(); pair_count > 0; --pair_count) {
+    const bool is_match = read_text() == key;
+    const std::string_view value = read_text();
+    if (is_match) return value;
+  }
+  return {};
+}
+
+struct Decimal {
+  boost::multiprecision::int512_t unscaled_value;
+  int scale = 0;
+};
+
+// `format` is d:PRECISION,SCALE or d:PRECISION,SCALE,BIT_COUNT.
+Decimal read_decimal(std::string_view format, const std::uint8_t* values, std::size_t index) {
+  Decimal decimal;
+  unsigned bit_count = 128;
+  const char* scale_end = std::from_chars(format.begin() + format.find(',') + 1, format.end(), decimal.scale).ptr;
+  if (scale_end != format.end()) std::from_chars(scale_end + 1, format.end(), bit_count);
+  const std::span bytes(values + index * (bit_count / 8), bit_count / 8);
+  import_bits(decimal.unscaled_value, bytes.data(), bytes.data() + bytes.size(), 8, /*msv_first=*/false);
+  if (bytes.back() >= 0x80) decimal.unscaled_value -= boost::multiprecision::int512_t(1) << bit_count;
+  return decimal;
+}
+
+std::string format_decimal(const Decimal& decimal) {
+  const auto fraction_length = static_cast<std::size_t>(std::max(0, decimal.scale));
+  std::string digits = fmt::format("{:0>{}}", abs(decimal.unscaled_value).str(), fraction_length + 1);
+  if (fraction_length > 0) digits.insert(digits.size() - fraction_length, ".");
+  return fmt::format("{}{}{:0>{}}", decimal.unscaled_value < 0 ? "-" : "", digits, "", std::max(0, -decimal.scale));
+}
+
+}  // namespace
+
+std::vector<ColumnDescription> describe_arrow_columns(const ArrowSchema& schema) {
+  const auto pandas = nlohmann::json::parse(find_metadata(schema, "pandas"), nullptr, /*allow_exceptions=*/false);
+  const nlohmann::json index_names = pandas.contains("index_columns") ? pandas["index_columns"] : nlohmann::json();
+  std::vector<ColumnDescription> columns;
+  for (const ArrowSchema* field : get_children(schema)) {
+    const std::string name(get_name(field));
+    columns.push_back({.name = name,
+                       .kind = classify_field(*field),
+                       .content = "type " + describe_type(*field),
+                       .is_index = name.starts_with("__index_level_") ||
+                                   std::ranges::any_of(index_names, [&](const auto& other) { return other == name; }),
+                       .is_floating_point = contains_floating_point(field)});
+  }
+  return columns;
+}
+
+IdType find_arrow_id_type(const ArrowSchema& field) {
+  // kInteger promises that the IDs fit int64.
+  if (has_scalar_format(field, "cCsSiIl")) return IdType::kInteger;
+  return has_scalar_format(field, "LuUd") || get_value_format(field) == "vu" ? IdType::kString : IdType::kNone;
+}
+
+bool ArrowColumn::is_null(std::size_t index) const {
+  if (array_->null_count != 0 && array_->buffers[0] != nullptr && !get_bit(0, index)) return true;
+  return field_->dictionary != nullptr && get_dictionary_entry(index).is_null(0);
+}
+
+double ArrowColumn::get_number(std::size_t index) const {
+  if (field_->dictionary != nullptr) return get_dictionary_entry(index).get_number(0);
+  double number = 0;
+  if (visit_primitive_values([&](const auto* values) { number = static_cast<double>(values[index]); })) return number;
+  if (field_->format[0] == 'b') return get_bit(1, index) ? 1 : 0;
+  const Decimal decimal = read_decimal(field_->format, get_buffer<std::uint8_t>(1), offset_ + index);
+  return static_cast<double>(decimal.unscaled_value.convert_to<long double>() / std::pow(10.0L, decimal.scale));
+}
+
+void ArrowColumn::format_id(std::size_t index, std::string& output) const {
+  if (field_->dictionary != nullptr) return get_dictionary_entry(index).format_id(0, output);
+  const auto format_integer = [&]<typename T>(const T* values) {
+    if constexpr (std::is_integral_v<T>) output = fmt::format_int(+values[index]).c_str();
+  };
+  if (field_->format[0] == 'd') {
+    output = format_decimal(read_decimal(field_->format, get_buffer<std::uint8_t>(1), offset_ + index));
+  } else if (!visit_primitive_values(format_integer)) {
+    output = get_string(index);
+  }
+}
+
+std::pair<ArrowColumn, std::size_t> ArrowColumn::get_list(std::size_t index) const {
+  const std::string_view format = field_->format;
+  std::size_t first_index = 0;
+  std::size_t length = 0;
+  if (format.starts_with("+w:")) {
+    std::from_chars(format.begin() + 3, format.end(), length);
+    first_index = (offset_ + index) * length;
+  } else {
+    const bool is_large = format.back() == 'L';
+    first_index = get_offset(1, index, is_large);
+    length = format[1] == 'v' ? get_offset(2, index, is_large) : get_offset(1, index + 1, is_large) - first_index;
+  }
+  return {{*field_->children[0], *array_->children[0], first_index}, length};
+}
+
+bool ArrowColumn::get_bit(std::size_t buffer_index, std::size_t index) const {
+  return (get_buffer<std::uint8_t>(buffer_index)[(offset_ + index) / 8] & (1U << ((offset_ + index) % 8))) != 0;
+}
+
+std::size_t ArrowColumn::get_offset(std::size_t buffer_index, std::size_t index, bool is_large) const {
+  return is_large ? get_buffer<std::uint64_t>(buffer_index)[offset_ + index]
+                  : get_buffer<std::uint32_t>(buffer_index)[offset_ + index];
+}
+
+ArrowColumn ArrowColumn::get_dictionary_entry(std::size_t index) const {
+  std::size_t entry_index = 0;
+  static_cast<void>(
+      visit_primitive_values([&](const auto* values) { entry_index = static_cast<std::size_t>(+values[index]); }));
+  return {*field_->dictionary, *array_->dictionary, entry_index};
+}
+
+std::string_view ArrowColumn::get_string(std::size_t index) const {
+  if (field_->format[0] != 'v') {
+    const bool is_large = field_->format[0] == 'U';
+    return {get_buffer<char>(2) + get_offset(1, index, is_large),
+            get_buffer<char>(2) + get_offset(1, index + 1, is_large)};
+  }
+  // A string of up to 12 bytes is stored in its view, from `prefix` on.
+  struct View {
+    std::uint32_t size, prefix, buffer_index, offset;
+  };
+  const View& view = get_buffer<View>(1)[offset_ + index];
+  if (view.size <= sizeof(View) - sizeof(view.size))
+    return {reinterpret_cast<const char*>(&view) + sizeof(view.size), view.size};
+  return {get_buffer<char>(2 + view.buffer_index) + view.offset, view.size};
+}
+
+}  // namespace coreset

@@ -1,0 +1,255 @@
+#include "formats/table/csv_reader.h"
+
+#include <charconv>
+#include <cmath>
+#include <deque>
+#include <ranges>
+
+#include "formats/table/csv_layout.h"
+#include "formats/table/table_reader.h"
+
+namespace coreset {
+namespace {
+
+constexpr std::size_t kSampleRowCount = 100;
+constexpr std::uint64_t kMaxTitleLineCount = 20;
+// Bounds the memory of a batch whose lines have long fields that are not features.
+constexpr std::size_t kBatchSizeBytes = std::size_t{1} << 18U;
+constexpr std::size_t kMaxBatchRowCount = 1024;
+
+auto get_fields(const CsvRecord& record) {
+  return std::views::iota(std::size_t{0}, record.fields.size()) |
+         std::views::transform([&record](std::size_t index) { return record.get_field(index); });
+}
+
+bool has_only_delimiters(const CsvRecord& record) {
+  return record.fields.size() > 1 && std::ranges::all_of(get_fields(record), &std::string_view::empty);
+}
+
+class CsvReader final : public TableReader {
+ public:
+  CsvReader(ByteSource source, const std::filesystem::path& path, const ReaderOptions& options, char default_delimiter)
+      : TableReader(path, options), tokenizer_(std::move(source), path, options.delimiter, default_delimiter) {
+    for (CsvRecord record; unread_records_.size() < kSampleRowCount && tokenizer_.read_record(record);) {
+      unread_records_.push_back(record);
+    }
+    if (unread_records_.empty()) {
+      // Spark writes an empty part for a partition without rows. Any other empty file is left by a failed export.
+      if (path.filename().string().starts_with("part-")) return;
+      refuse_file("size_bytes=0, apart from blank lines; export the file again, or remove it");
+    }
+    field_count_ = unread_records_.front().fields.size();
+    std::vector<std::vector<std::string_view>> sample;
+    for (const CsvRecord& record : unread_records_) {
+      if (record.fields.size() == field_count_) sample.emplace_back(std::from_range, get_fields(record));
+    }
+    check_first_line_is_no_title(sample.size());
+    layout_ = infer_csv_layout(sample, options, path);
+    if (layout_.has_header) {
+      header_ = std::move(unread_records_.front());
+      unread_records_.pop_front();
+    }
+    select_table_columns(layout_.columns, layout_.has_header);
+  }
+
+  [[nodiscard]] IdType get_id_type() const override {
+    return get_options().id_column.empty() ? IdType::kNone : IdType::kString;
+  }
+
+ private:
+  // Under skip_invalid_rows, a title would make every row invalid.
+  void check_first_line_is_no_title(std::size_t matching_count) const {
+    if (2 * matching_count >= unread_records_.size()) return;
+    for (const CsvRecord& record : unread_records_) {
+      if (record.line_number > kMaxTitleLineCount || record.fields.size() <= field_count_ ||
+          has_only_delimiters(record))
+        continue;
+      refuse_file(
+          "line {} has {} fields, expected {} as in the first line, which must hold the column names or data, "
+          "not a title or a comment",
+          record.line_number, record.fields.size(), field_count_);
+    }
+  }
+
+  [[nodiscard]] std::optional<double> parse_value(std::string_view field) const {
+    return get_options().has_decimal_comma ? parse_decimal_comma_number(field) : parse_number(field);
+  }
+
+  [[nodiscard]] bool has_numeric_features(const CsvRecord& record) const {
+    return record.fields.size() == field_count_ &&
+           std::ranges::all_of(get_file_features(), [&](const Feature& feature) {
+             return parse_value(record.get_field(feature.column_index)).has_value();
+           });
+  }
+
+  // A writer that never quotes can emit two stray quotes that enclose several rows.
+  void check_lines_are_one_row(const CsvRecord& record) const {
+    std::size_t row_count = 0;
+    CsvRecord line_record;
+    for (std::string_view text = record.get_source(); !text.empty();) {
+      const std::string_view line = text.substr(0, text.find_first_of("\r\n"));
+      text.remove_prefix(std::min(text.size(), line.size() + 1));
+      split_csv_line(line, tokenizer_.get_delimiter(), line_record);
+      row_count += has_numeric_features(line_record) ? 1 : 0;
+    }
+    if (row_count < 2) return;
+    refuse_file("a quoted field joins lines {} to {}, of which {} are complete rows; remove or escape its quotes",
+                record.line_number, record.line_number + record.line_count - 1, row_count);
+  }
+
+  // Appending to a file, or concatenating files, repeats the header.
+  [[nodiscard]] bool is_repeated_header(const CsvRecord& record) const {
+    if (!std::ranges::equal(get_fields(record), get_fields(header_))) return false;
+    if (layout_.is_header_recognizable) return true;
+    refuse_file(
+        "line {} equals the header, and could be a repetition of it or a row; name the columns with text, or "
+        "remove every header and pass --no-header",
+        record.line_number);
+  }
+
+  // Skipping such a line would swap the columns of all later rows.
+  void check_is_no_reordered_header(const CsvRecord& record) const {
+    if (!std::ranges::contains(get_fields(header_), record.get_field(0))) return;
+    const auto sort_fields = [](const CsvRecord& source) {
+      std::vector<std::string_view> fields(std::from_range, get_fields(source));
+      std::ranges::sort(fields);
+      return fields;
+    };
+    if (sort_fields(record) != sort_fields(header_)) return;
+    refuse_file("line {} repeats the header with the columns in another order; split the file there",
+                record.line_number);
+  }
+
+  bool read_record(CsvRecord& record) {
+    while (true) {
+      if (!unread_records_.empty()) {
+        record = std::move(unread_records_.front());
+        unread_records_.pop_front();
+      } else if (!tokenizer_.read_record(record)) {
+        return false;
+      }
+      if (record.line_count > 1) check_lines_are_one_row(record);
+      if (!is_repeated_header(record)) return true;
+    }
+  }
+
+  // A spreadsheet writes lines of only delimiters after its last row. Before a row, pandas means missing values by
+  // them.
+  bool read_row(CsvRecord& record) {
+    if (pending_empty_row_count_ == 0) {
+      if (!read_record(record)) return false;
+      if (!has_only_delimiters(record)) return true;
+      empty_row_ = record;
+      for (; has_only_delimiters(record); ++pending_empty_row_count_) {
+        if (read_record(record)) continue;
+        pending_empty_row_count_ = 0;
+        return false;
+      }
+      unread_records_.push_front(record);
+    }
+    --pending_empty_row_count_;
+    record = empty_row_;
+    ++empty_row_.line_number;
+    return true;
+  }
+
+  // A line of column sums would be the farthest outlier, and get a center of its own.
+  void check_last_row() const {
+    for (const std::string_view field : get_fields(last_row_)) {
+      if (!is_total_label(field)) continue;
+      refuse_file("the last line has the label {:?}, so it may hold sums; remove it, or move it up if it is data",
+                  field);
+    }
+  }
+
+  [[nodiscard]] std::string describe_row(std::size_t batch_row_index) const override {
+    return fmt::format("{} (line {})", TableReader::describe_row(batch_row_index), rows_[batch_row_index].line_number);
+  }
+
+  bool decode_batch(RowBatch& batch) override {
+    if (field_count_ == 0) return false;
+    rows_.resize(std::min(get_batch_row_count(), kMaxBatchRowCount));
+    std::size_t row_count = 0;
+    for (std::size_t size_bytes = 0; row_count < rows_.size() && size_bytes < kBatchSizeBytes; ++row_count) {
+      if (!read_row(rows_[row_count])) break;
+      size_bytes += rows_[row_count].source_size;
+    }
+    if (row_count == 0) {
+      check_last_row();
+      return false;
+    }
+    last_row_ = rows_[row_count - 1];
+    begin_table_batch(batch, row_count);
+    for (std::size_t row = 0; row < row_count; ++row) decode_row(row, batch);
+    return true;
+  }
+
+  void decode_row(std::size_t row, RowBatch& batch) {
+    const CsvRecord& record = rows_[row];
+    if (record.fields.size() != field_count_) {
+      return reject_row(
+          row, fmt::format("it has {} fields, expected {} as in the first line", record.fields.size(), field_count_));
+    }
+    if (!std::ranges::all_of(get_fields(record) | std::views::drop(layout_.columns.size()), &std::string_view::empty)) {
+      return reject_row(row, "one of the last fields has a value, but is empty in the first lines");
+    }
+    for (const Feature& feature : get_file_features()) {
+      decode_feature(record.get_field(feature.column_index), row, feature.coordinate, batch);
+    }
+    if (const std::optional<std::size_t> index = get_selection().weight_index) {
+      const std::string_view field = record.get_field(*index);
+      const std::optional<double> weight = parse_value(field);
+      weight ? store_weight(batch, row, *weight)
+             : reject_field(field, row, fmt::format("weight column {:?}", get_options().weight_column));
+    }
+    if (const std::optional<std::size_t> index = get_selection().id_index) {
+      batch.ids[row] = record.get_field(*index);
+      if (batch.ids[row].empty()) reject_row(row, fmt::format("ID column {:?} is empty", get_options().id_column));
+      check_id_encoding(row, batch.ids[row]);
+    }
+    if (is_row_rejected(row)) check_is_no_reordered_header(record);
+  }
+
+  void decode_feature(std::string_view field, std::size_t row, std::size_t coordinate, RowBatch& batch) {
+    const std::optional<double> value = parse_value(field);
+    if (!value) return reject_field(field, row, describe_column(coordinate));
+    const std::size_t offset = row * get_dimension() + coordinate;
+    // Above 2^53 a double would hide an integer's low digits from the rounding error.
+    std::int64_t integer = 0;
+    if (std::abs(*value) >= 0x1p53 &&
+        std::from_chars(field.begin(), field.end(), integer) == std::from_chars_result{field.end(), std::errc{}}) {
+      return store_values<std::int64_t>(batch, {&integer, 1}, offset);
+    }
+    store_values<double>(batch, {&*value, 1}, offset);
+  }
+
+  void reject_field(std::string_view field, std::size_t row, std::string_view column) {
+    // Skipping such rows would leave out exactly the large, the fractional or the negative values.
+    if (is_formatted_number(field)) {
+      refuse_file(
+          "{}: {} has the value {:?}, expected a plain number such as {}; export it without number formatting{}",
+          describe_row(row), column, field.substr(0, 40), get_options().has_decimal_comma ? "-1250,5" : "-1250.5",
+          parse_decimal_comma_number(field) ? ", or pass --decimal-comma if that is its decimal separator" : "");
+    }
+    reject_row(row, fmt::format("{} is {:?}, expected a number", column, field.substr(0, 40)));
+  }
+
+  CsvTokenizer tokenizer_;
+  std::deque<CsvRecord> unread_records_;  // Tokenized ahead.
+  CsvLayout layout_;
+  std::size_t field_count_ = 0;
+  CsvRecord header_;  // Has no fields if there is none.
+  CsvRecord empty_row_;
+  std::uint64_t pending_empty_row_count_ = 0;  // Copies of empty_row_ that precede unread_records_.
+  std::vector<CsvRecord> rows_;                // Of the current batch.
+  CsvRecord last_row_;
+};
+
+}  // namespace
+
+std::unique_ptr<RowReader> open_csv_reader(ByteSource source, const std::filesystem::path& path,
+                                           const ReaderOptions& options, char default_delimiter) {
+  return std::make_unique<CsvReader>(std::move(source), path, options, default_delimiter);
+}
+
+}  // namespace coreset
