@@ -80,6 +80,18 @@ void QuantizedRows::append_rows(const QuantizedRows& source) {
   records_.append(source.records_);
 }
 
+void QuantizedRows::append_blocks(std::span<const QuantizedRows> blocks) {
+  std::size_t size = records_.size();
+  std::size_t row_count = get_row_count();
+  for (const QuantizedRows& block : blocks) {
+    size += block.records_.size();
+    row_count += block.get_row_count();
+  }
+  records_.reserve(size);
+  record_starts_.reserve(row_count);
+  for (const QuantizedRows& block : blocks) append_rows(block);
+}
+
 void QuantizedRows::append_integers(RowPrecision precision, std::span<const std::int32_t> points,
                                     std::span<const std::int32_t> offsets) {
   const RecordHeader header{precision, static_cast<std::uint8_t>(compute_packed_width(points)),

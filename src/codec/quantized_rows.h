@@ -48,6 +48,8 @@ class QuantizedRows {
   // Both throw kInvalidArgument if `source` is from another quantizer. `source` must be another object.
   void append_row(const QuantizedRows& source, std::size_t row);
   void append_rows(const QuantizedRows& source);
+  // Like append_rows for each block, but allocates once and no more than needed.
+  void append_blocks(std::span<const QuantizedRows> blocks);
 
   // Fixed-width integers, independent of any anchors. parse throws kInvalidArgument if `bytes` is malformed.
   [[nodiscard]] std::string serialize() const;

@@ -12,7 +12,7 @@
 
 namespace coreset {
 
-// train_row_model reads at most this many rows, evenly spaced. 8 covariances need 64 rows per dimension.
+// train_row_model reads at most this many rows, drawn at random. 8 covariances need 64 rows per dimension.
 inline constexpr std::size_t kMaxTrainingRowCount = 49'152;
 
 // Returns the model of 0, 1 or 8 covariances that minimizes its own size plus that of `planned_row_count` rows like

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <limits>
 #include <numbers>
+#include <span>
 
 #include "base/random.h"
 #include "codec/quantized_rows.h"
@@ -43,6 +44,13 @@ inline float compute_step(RowPrecision precision) {
 
 inline std::uint32_t compute_dither_key(std::uint64_t seed, RowPrecision precision) {
   return static_cast<std::uint32_t>(RandomStream({seed}).get_bits_at(std::bit_cast<std::uint32_t>(precision)));
+}
+
+// Returns the largest magnitude, which is not finite if any value is not.
+inline float find_max_magnitude(std::span<const float> values) {
+  std::int32_t bits = 0;
+  for (const float value : values) bits = std::max(bits, std::bit_cast<std::int32_t>(value) & INT32_MAX);
+  return std::bit_cast<float>(bits);
 }
 
 // Splits a value into an offset, which is a float32 multiple of unit = 2^(step_exponent + 18), and an exact remainder

@@ -2,12 +2,15 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <span>
 
 #include "base/matrix.h"
 #include "codec/quantized_rows.h"
 
 namespace coreset {
+
+class TileRotation;
 
 // Quantizes rows with subtractive dither: over dither seeds, the error has zero mean and is independent of the row.
 // A decoded row depends on the row, `seed` and the precision alone. docs/encodings.md has the method.
@@ -18,6 +21,7 @@ class RowQuantizer {
 
   [[nodiscard]] std::size_t get_dimension() const { return dimension_; }
   [[nodiscard]] std::uint64_t get_seed() const { return seed_; }
+  [[nodiscard]] const TileRotation& get_rotation() const { return *rotation_; }
 
   // Over any aligned range of 256 dither seeds, the mean of get_noise_cost is `noise_cost` within 0.5%; one row's is
   // 0.46 to 1.85 times that. Returns an exact precision if `noise_cost` is 0 or needs less than kMinStepExponent.
@@ -26,7 +30,7 @@ class RowQuantizer {
   // Returns a row's expected squared error, before the decoded values are rounded to float32.
   [[nodiscard]] double get_noise_cost(RowPrecision precision) const;
 
-  // Never coarsens, but keeps a row exact if its decoded values could overflow. Throws kInvalidArgument for a value
+  // Never coarsens, but keeps a row exact if a rotated value exceeds 2^23 steps. Throws kInvalidArgument for a value
   // that is not finite or an invalid precision.
   [[nodiscard]] QuantizedRows quantize_rows(MatrixView rows, std::span<const RowPrecision> precisions) const;
 
@@ -36,6 +40,7 @@ class RowQuantizer {
  private:
   std::size_t dimension_;
   std::uint64_t seed_;
+  std::shared_ptr<const TileRotation> rotation_;
 };
 
 }  // namespace coreset

@@ -9,6 +9,7 @@
 
 #include "base/matrix.h"
 #include "base/random.h"
+#include "codec/row_quantizer.h"
 
 // Row generators for the codec tests and fuzz seeds.
 
@@ -61,6 +62,22 @@ inline double measure_squared_error(std::span<const float> left, std::span<const
     sum += difference * difference;
   }
   return sum;
+}
+
+// Row i gets the dither seed i modulo `seed_count`.
+inline QuantizedRows quantize_evenly(const RowQuantizer& quantizer, MatrixView rows, double noise_cost,
+                                     std::size_t seed_count = 0x10000) {
+  std::vector<RowPrecision> precisions(rows.row_count);
+  for (std::size_t row = 0; row < rows.row_count; ++row) {
+    precisions[row] = quantizer.choose_precision(static_cast<std::uint16_t>(row % seed_count), noise_cost);
+  }
+  return quantizer.quantize_rows(rows, precisions);
+}
+
+inline Matrix dequantize_all(const RowQuantizer& quantizer, const QuantizedRows& rows) {
+  Matrix values(rows.get_row_count(), quantizer.get_dimension());
+  quantizer.dequantize_rows(rows, values.get_mutable_view());
+  return values;
 }
 
 inline bool are_values_finite(MatrixView rows) {
