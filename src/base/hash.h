@@ -1,6 +1,8 @@
 #pragma once
 
 #define XXH_INLINE_ALL
+// Reads through memcpy. The default for GCC violates strict aliasing once it is inlined, and drops stores to the input.
+#define XXH_FORCE_MEMORY_ACCESS 0
 #include <xxhash.h>
 
 #include <cstdint>
