@@ -1,7 +1,9 @@
 #pragma once
 
 #include <bit>
+#include <cmath>
 #include <cstdint>
+#include <numbers>
 
 namespace coreset {
 
@@ -32,6 +34,20 @@ constexpr double estimate_log2(double value) {
   const double square = ratio * ratio;
   const double series = 1 + square * (1.0 / 3 + square * (1.0 / 5 + square * (1.0 / 7 + square / 9)));
   return static_cast<double>(bits >> 52) - 1023 + 2.8853900817779268 * ratio * series;
+}
+
+constexpr double make_power_of_two(int exponent) {
+  return std::bit_cast<double>(static_cast<std::uint64_t>(exponent + 1023) << 52);
+}
+
+// Returns 2^exponent within a relative error of 1e-7, for |exponent| < 1,000.
+inline double estimate_exp2(double exponent) {
+  const double whole = std::floor(exponent);
+  const double argument = (exponent - whole) * std::numbers::ln2;
+  double sum = 1;
+#pragma GCC unroll 9
+  for (int order = 9; order > 0; --order) sum = 1 + sum * (argument * (1.0 / order));
+  return sum * make_power_of_two(static_cast<int>(whole));
 }
 
 }  // namespace coreset

@@ -5,29 +5,15 @@
 #include <cmath>
 #include <cstdint>
 #include <limits>
-#include <numbers>
 #include <span>
 
 #include "base/random.h"
+#include "codec/logarithmic_code.h"
 #include "codec/quantized_rows.h"
 
 // What a RowPrecision means. Stored rows depend on every bit of these functions, so they use only correctly rounded
 // operations.
 namespace coreset {
-
-constexpr double make_power_of_two(int exponent) {
-  return std::bit_cast<double>(static_cast<std::uint64_t>(exponent + 1023) << 52);
-}
-
-// Returns 2^exponent within a relative error of 1e-7, for |exponent| < 1,000.
-inline double estimate_exp2(double exponent) {
-  const double whole = std::floor(exponent);
-  const double argument = (exponent - whole) * std::numbers::ln2;
-  double sum = 1;
-#pragma GCC unroll 9
-  for (int order = 9; order > 0; --order) sum = 1 + sum * (argument * (1.0 / order));
-  return sum * make_power_of_two(static_cast<int>(whole));
-}
 
 // Returns the seed's bits in reverse order, as a fraction: every aligned range of seeds has evenly spaced phases.
 constexpr double get_step_phase(std::uint16_t dither_seed) {

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <chrono>
 #include <cmath>
 #include <nlohmann/json.hpp>
 #include <numeric>
@@ -16,6 +17,7 @@ namespace {
 constexpr int kGeneratorVersion = 1;
 constexpr std::uint64_t kRowsPerOutlier = 5000;
 constexpr std::uint64_t kMaxOutlierCount = 200'000;
+constexpr std::uint32_t kMaxDay = 100'000;
 
 void check_range(std::string_view name, std::uint64_t value, std::uint64_t max_value) {
   check_argument(value >= 1 && value <= max_value, "cannot generate data: {}={}, expected 1 to {}", name, value,
@@ -31,6 +33,10 @@ void check_parameters(const SyntheticParameters& parameters) {
   check_argument(std::ranges::all_of(parameters.region_shares, [](double share) { return share > 0 && share < 1e15; }),
                  "cannot generate data: region_shares={}, expected positive values below 1e15",
                  parameters.region_shares);
+  check_argument(parameters.first_day <= kMaxDay, "cannot generate data: day={}, expected at most {}",
+                 parameters.first_day, kMaxDay);
+  check_argument(parameters.changed_share >= 0 && parameters.changed_share <= 1,
+                 "cannot generate data: changed_share={}, expected 0 to 1", parameters.changed_share);
 }
 
 // Returns integers that are proportional to `weights` and sum to exactly `total`.
@@ -55,7 +61,11 @@ nlohmann::ordered_json convert_to_json(const SyntheticParameters& parameters) {
           {"k", parameters.k},
           {"site_count", parameters.site_count},
           {"region_shares", parameters.region_shares},
-          {"seed", parameters.seed}};
+          {"seed", parameters.seed},
+          {"has_embeddings", parameters.has_embeddings},
+          {"first_day", parameters.first_day},
+          {"revision", parameters.revision},
+          {"changed_share", parameters.changed_share}};
 }
 
 // Returns read_fields(json), with the library's exceptions converted to Error.
@@ -77,10 +87,14 @@ auto parse_description(std::string_view description, const ReadFields& read_fiel
 
 SyntheticParameters get_workload_parameters(std::string_view workload) {
   if (workload == "demo") return {.row_count = 4'000'000, .dimension = 64, .k = 20, .site_count = 16};
-  check_argument(workload == "nightly" || workload == "full", "workload={:?}, expected demo, nightly or full",
-                 workload);
+  check_argument(workload == "nightly" || workload == "embeddings" || workload == "full",
+                 "workload={:?}, expected demo, nightly, embeddings or full", workload);
   const std::uint64_t row_count = workload == "full" ? 30'000'000'000 : 100'000'000;
-  return {.row_count = row_count, .dimension = 256, .k = 5000, .site_count = 800};
+  return {.row_count = row_count,
+          .dimension = 256,
+          .k = 5000,
+          .site_count = 800,
+          .has_embeddings = workload == "embeddings"};
 }
 
 std::vector<SyntheticSite> plan_synthetic_sites(const SyntheticParameters& parameters) {
@@ -103,6 +117,7 @@ std::vector<SyntheticSite> plan_synthetic_sites(const SyntheticParameters& param
     sites[site].first_row = sites[site - 1].first_row + sites[site - 1].row_count;
   }
 
+  if (parameters.has_embeddings) return sites;
   // A site of median size in the second region, which is remote from the coordinator.
   const std::size_t median_site = sites.size() / 2 / region_count * region_count;
   SyntheticSite& site = sites[std::min(median_site + 1, sites.size() - 1)];
@@ -116,9 +131,20 @@ std::string format_region_name(std::size_t region_index) { return fmt::format("r
 
 std::string format_site_name(std::size_t site_index) { return fmt::format("site-{:04}", site_index); }
 
-std::string format_site_description(const SyntheticParameters& parameters, std::size_t site_index) {
+std::string format_day_name(std::uint32_t day) {
+  const std::chrono::year_month_day date(std::chrono::sys_days(std::chrono::year(2026) / 1 / 1) +
+                                         std::chrono::days(day));
+  return fmt::format("dt={}-{:02}-{:02}", int{date.year()}, unsigned{date.month()}, unsigned{date.day()});
+}
+
+std::string format_site_description(const SyntheticParameters& parameters, std::size_t site_index,
+                                    std::optional<std::uint32_t> day) {
   nlohmann::ordered_json json = convert_to_json(parameters);
   json["site_index"] = site_index;
+  if (day) {
+    json.erase("first_day");
+    json["day"] = *day;
+  }
   return json.dump() + '\n';
 }
 
@@ -145,6 +171,10 @@ SyntheticParameters parse_synthetic_parameters(std::string_view description) {
     json.at("site_count").get_to(parameters.site_count);
     json.at("region_shares").get_to(parameters.region_shares);
     json.at("seed").get_to(parameters.seed);
+    parameters.has_embeddings = json.value("has_embeddings", parameters.has_embeddings);
+    parameters.first_day = json.value("first_day", parameters.first_day);
+    parameters.revision = json.value("revision", parameters.revision);
+    parameters.changed_share = json.value("changed_share", parameters.changed_share);
     check_parameters(parameters);
     return parameters;
   });
@@ -153,6 +183,12 @@ SyntheticParameters parse_synthetic_parameters(std::string_view description) {
 std::size_t parse_site_index(std::string_view site_description) {
   return parse_description(site_description,
                            [](const nlohmann::json& json) { return json.at("site_index").get<std::size_t>(); });
+}
+
+std::optional<std::uint32_t> parse_site_day(std::string_view site_description) {
+  return parse_description(site_description, [](const nlohmann::json& json) {
+    return json.contains("day") ? std::optional(json["day"].get<std::uint32_t>()) : std::nullopt;
+  });
 }
 
 }  // namespace coreset

@@ -3,11 +3,16 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 namespace coreset {
+
+// A site's rows are a window of this many days. Day D has the (D mod kWindowDayCount)-th of as many equal ranges of row
+// indexes, so sliding the window by one day replaces the rows of one range.
+inline constexpr std::uint32_t kWindowDayCount = 28;
 
 // Every row is a pure function of these parameters and its index.
 struct SyntheticParameters {
@@ -17,9 +22,14 @@ struct SyntheticParameters {
   std::size_t site_count = 0;
   std::vector<double> region_shares = {25, 25, 25, 25};  // Relative row counts.
   std::uint64_t seed = 0;
+  bool has_embeddings = false;  // Selects the distribution.
+  std::uint32_t first_day = 0;
+  // A revision above 0 replaces a random `changed_share` of the rows of revision 0.
+  std::uint32_t revision = 0;
+  double changed_share = 1;
 };
 
-// Returns the parameters of "demo", "nightly" or "full". Throws kInvalidArgument for another name.
+// Returns the parameters of "demo", "nightly", "embeddings" or "full". Throws kInvalidArgument for another name.
 SyntheticParameters get_workload_parameters(std::string_view workload);
 
 struct SyntheticSite {
@@ -36,14 +46,18 @@ std::vector<SyntheticSite> plan_synthetic_sites(const SyntheticParameters& param
 
 std::string format_region_name(std::size_t region_index);
 std::string format_site_name(std::size_t site_index);
+// Returns dt=2026-01-01 for day 0.
+std::string format_day_name(std::uint32_t day);
 
-// Returns the text of a site's .synthetic file.
-std::string format_site_description(const SyntheticParameters& parameters, std::size_t site_index);
+// Returns the text of the .synthetic file of a site, or of one day at that site, which is the same in every window.
+std::string format_site_description(const SyntheticParameters& parameters, std::size_t site_index,
+                                    std::optional<std::uint32_t> day = {});
 // Returns the text of dataset.json: the parameters and, for other programs, the sites.
 std::string format_dataset_description(const SyntheticParameters& parameters);
 
 // These throw kInvalidArgument on malformed text or another generator version. The first accepts both descriptions.
 SyntheticParameters parse_synthetic_parameters(std::string_view description);
 std::size_t parse_site_index(std::string_view site_description);
+std::optional<std::uint32_t> parse_site_day(std::string_view site_description);
 
 }  // namespace coreset

@@ -118,18 +118,36 @@ void prepare_directory(const std::filesystem::path& directory, double required_s
 }  // namespace
 
 void write_synthetic_dataset(const SyntheticParameters& parameters, const std::filesystem::path& output_directory,
-                             bool is_generated_on_read) {
+                             const SyntheticLayout& layout) {
+  check_argument(layout.day_count <= kWindowDayCount, "cannot generate data: day_count={}, expected at most {}",
+                 layout.day_count, kWindowDayCount);
   const std::vector<SyntheticSite> sites = plan_synthetic_sites(parameters);
-  const double value_count = static_cast<double>(parameters.row_count) * static_cast<double>(parameters.dimension);
-  prepare_directory(output_directory, is_generated_on_read ? 0 : value_count * sizeof(float));
-  run_parallel(sites.size(), [&](std::size_t site) {
-    const auto directory = output_directory / format_region_name(sites[site].region_index) / format_site_name(site);
+  const auto is_selected = [&](std::size_t site) {
+    return layout.site_indexes.empty() || std::ranges::contains(layout.site_indexes, site);
+  };
+  std::uint64_t row_count = 0;
+  for (std::size_t site = 0; site < sites.size(); ++site) row_count += is_selected(site) ? sites[site].row_count : 0;
+  if (layout.day_count > 0) row_count = row_count * layout.day_count / kWindowDayCount;
+  const double value_count = static_cast<double>(row_count) * static_cast<double>(parameters.dimension);
+  prepare_directory(output_directory, layout.is_generated_on_read ? 0 : value_count * sizeof(float));
+
+  const auto write_rows = [&](std::size_t site, std::optional<std::uint32_t> day) {
+    auto directory = output_directory / format_region_name(sites[site].region_index) / format_site_name(site);
+    if (day) directory /= format_day_name(*day);
     std::filesystem::create_directories(directory);
-    if (is_generated_on_read) {
-      write_text(directory / fmt::format("rows{}", kRowSourceExtension), format_site_description(parameters, site));
+    if (layout.is_generated_on_read) {
+      write_text(directory / fmt::format("rows{}", kRowSourceExtension),
+                 format_site_description(parameters, site, day));
     } else {
-      export_rows(*open_synthetic_site(parameters, site), 0, sites[site].row_count, directory / "rows.npy");
+      const std::unique_ptr<RowSource> source = open_synthetic_site(parameters, site, day);
+      export_rows(*source, 0, source->get_row_count(), directory / "rows.npy");
     }
+  };
+  run_parallel(sites.size(), [&](std::size_t site) {
+    if (!is_selected(site)) return;
+    if (layout.day_count == 0) write_rows(site, std::nullopt);
+    for (std::uint32_t age = 1; age <= layout.day_count; ++age)
+      write_rows(site, parameters.first_day + kWindowDayCount - age);
   });
   write_text(output_directory / kDatasetDescriptionName, format_dataset_description(parameters));
 }

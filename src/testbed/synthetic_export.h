@@ -15,10 +15,17 @@ namespace coreset {
 
 inline constexpr std::string_view kDatasetDescriptionName = "dataset.json";
 
+struct SyntheticLayout {
+  bool is_generated_on_read = false;
+  // If positive, only this many last days of the window are written, each to its own subdirectory of the site's.
+  std::uint32_t day_count = 0;
+  std::vector<std::size_t> site_indexes;  // Empty selects all sites.
+};
+
 // Writes <region>/<site>/rows.npy, or rows.synthetic if `is_generated_on_read`, and finally dataset.json. Throws
 // kInvalidArgument if `output_directory` is not empty, and kResourceExhausted if its file system is too small.
 void write_synthetic_dataset(const SyntheticParameters& parameters, const std::filesystem::path& output_directory,
-                             bool is_generated_on_read);
+                             const SyntheticLayout& layout);
 
 struct RowFilter {
   std::optional<std::size_t> region_index;  // Empty selects all regions.

@@ -64,7 +64,8 @@ constexpr float kUniformScale = 1.7320508F * 0x1p-31F;
 
 }  // namespace
 
-void expand_recipes(std::span<const RowRecipe> recipes, const float* spectrum, MutableMatrixView output) {
+void expand_recipes(std::span<const RowRecipe> recipes, const float* spectrum, bool has_cluster_terms,
+                    MutableMatrixView output) {
   const std::size_t lane_count = hn::Lanes(kFloats);
   const Words counter_mask = hn::Dup128VecFromValues(kWords, 0, 0, 0, -1);
   const Words first_counter = hn::And(hn::Iota(kWords, 0), counter_mask);
@@ -82,12 +83,15 @@ void expand_recipes(std::span<const RowRecipe> recipes, const float* spectrum, M
     float* const row = output.get_row(index).data();
     Words counter = first_counter;
     for (std::size_t column = 0; column < output.dimension; column += lane_count) {
-      // S, A and O take their leading bits from different parts of one word.
-      const Words cluster = generate_words(cluster_key, counter);
-      const Floats scale = hn::MulAdd(hn::ConvertTo(kFloats, cluster), noise_scale_slope, noise_scale);
       Floats value = hn::Mul(convert_to_normal(generate_words(family_key, counter)), family_scale);
-      value = hn::MulAdd(hn::ConvertTo(kFloats, hn::ShiftLeft<20>(cluster)), offset_scale, value);
-      value = hn::MulAdd(hn::ConvertTo(kFloats, hn::ShiftLeft<10>(cluster)), axis_scale, value);
+      Floats scale = noise_scale;
+      if (has_cluster_terms) {
+        // S, A and O take their leading bits from different parts of one word.
+        const Words cluster = generate_words(cluster_key, counter);
+        scale = hn::MulAdd(hn::ConvertTo(kFloats, cluster), noise_scale_slope, noise_scale);
+        value = hn::MulAdd(hn::ConvertTo(kFloats, hn::ShiftLeft<20>(cluster)), offset_scale, value);
+        value = hn::MulAdd(hn::ConvertTo(kFloats, hn::ShiftLeft<10>(cluster)), axis_scale, value);
+      }
       value = hn::MulAdd(convert_to_normal(generate_words(noise_key, counter)), scale, value);
       value = hn::Mul(value, hn::LoadU(kFloats, spectrum + column));
       if (column + lane_count <= output.dimension) [[likely]] {
@@ -108,8 +112,9 @@ namespace coreset {
 
 HWY_EXPORT(expand_recipes);
 
-void expand_recipes(std::span<const RowRecipe> recipes, const float* spectrum, MutableMatrixView output) {
-  HWY_DYNAMIC_DISPATCH(expand_recipes)(recipes, spectrum, output);
+void expand_recipes(std::span<const RowRecipe> recipes, const float* spectrum, bool has_cluster_terms,
+                    MutableMatrixView output) {
+  HWY_DYNAMIC_DISPATCH(expand_recipes)(recipes, spectrum, has_cluster_terms, output);
 }
 
 }  // namespace coreset

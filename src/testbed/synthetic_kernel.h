@@ -26,7 +26,8 @@ inline constexpr double kMeanSquaredCoordinateScale = 13.0 / 12;  // E[S^2].
 inline constexpr std::size_t kSpectrumPadding = 16;
 
 // Writes one row per recipe, bit-identically on every instruction set. `spectrum` has at least
-// output.dimension + kSpectrumPadding values.
-void expand_recipes(std::span<const RowRecipe> recipes, const float* spectrum, MutableMatrixView output);
+// output.dimension + kSpectrumPadding values. Without cluster terms, O and A are 0 and S is 1.
+void expand_recipes(std::span<const RowRecipe> recipes, const float* spectrum, bool has_cluster_terms,
+                    MutableMatrixView output);
 
 }  // namespace coreset

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/random.h"
+#include "kernels/rotation.h"
 #include "testbed/synthetic_dataset.h"
 #include "testbed/synthetic_kernel.h"
 
@@ -13,10 +14,9 @@ namespace coreset {
 // The planted mixture. It derives each cluster from counters, so it holds no table of centers. Thread-safe.
 class SyntheticModel {
  public:
-  static constexpr double kDuplicateProbability = 0.03;
-
   explicit SyntheticModel(const SyntheticParameters& parameters);
 
+  [[nodiscard]] double get_duplicate_probability() const { return parameters_.has_embeddings ? 0 : 0.03; }
   // Returns the relative frequencies of the clusters in a region.
   [[nodiscard]] std::vector<double> compute_cluster_weights(std::size_t region_index) const;
   // Returns the root mean square coordinate at which `outlier_count` outliers hold 40% of the expected cost.
@@ -28,8 +28,8 @@ class SyntheticModel {
   [[nodiscard]] RowRecipe make_duplicate_recipe(double uniform) const;
   [[nodiscard]] static RowRecipe make_outlier_recipe(float outlier_scale, std::uint64_t noise_key);
 
-  // The scale of each coordinate, with mean square 1, padded for expand_recipes.
-  [[nodiscard]] const float* get_spectrum() const { return spectrum_.data(); }
+  // Writes one row per recipe. Members of embeddings get unit length, and their centers do not.
+  void expand_rows(std::span<const RowRecipe> recipes, MutableMatrixView output) const;
 
  private:
   // Returns a recipe whose axis_scale and noise_scale are the cluster's standard deviations.
@@ -41,7 +41,8 @@ class SyntheticModel {
   RandomStream family_stream_;
   RandomStream template_stream_;
   std::uint64_t shared_family_count_;
-  std::vector<float> spectrum_;
+  std::vector<float> spectrum_;    // The scale of each coordinate, padded for expand_recipes.
+  BasicRotation<float> rotation_;  // Of embeddings.
 };
 
 }  // namespace coreset

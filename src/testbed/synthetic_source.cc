@@ -9,7 +9,7 @@
 namespace coreset {
 namespace {
 
-enum StreamId : std::uint8_t { kNoise = 16, kChoices, kSiteFactors };
+enum StreamId : std::uint8_t { kNoise = 16, kChoices, kSiteFactors, kChanges };
 
 // Walker's alias method: draws from a discrete distribution with one table lookup.
 class AliasTable {
@@ -73,7 +73,7 @@ class RecipeSource : public RowSource {
         check_argument(row_index < row_count_, "cannot generate row_index={}: row_count={}", row_index, row_count_);
         recipes[index] = make_recipe(row_index);
       }
-      expand_recipes({recipes.data(), count}, model_.get_spectrum(), output.slice_rows(first, count));
+      model_.expand_rows({recipes.data(), count}, output.slice_rows(first, count));
     }
   }
 
@@ -97,17 +97,36 @@ class CenterSource final : public RecipeSource {
   }
 };
 
+// Returns the first row index of the days D with D mod kWindowDayCount = `day_index`.
+std::uint64_t get_day_start(const SyntheticSite& site, std::uint32_t day_index) {
+  return site.row_count * day_index / kWindowDayCount;
+}
+
+// The rows [begin, end) of a site's window.
 class SiteSource final : public RecipeSource {
  public:
-  SiteSource(const SyntheticParameters& parameters, std::size_t site_index, const SyntheticSite& site)
-      : RecipeSource(parameters, site.row_count),
+  SiteSource(const SyntheticParameters& parameters, std::size_t site_index, const SyntheticSite& site,
+             std::uint64_t begin, std::uint64_t end)
+      : RecipeSource(parameters, end - begin),
         site_(site),
-        noise_stream_{parameters.seed, kNoise},
-        choice_stream_{parameters.seed, kChoices},
+        begin_(begin),
+        window_start_(get_day_start(site, parameters.first_day % kWindowDayCount)),
+        first_global_index_(parameters.first_day / kWindowDayCount * parameters.row_count + site.first_row),
+        total_row_count_(parameters.row_count),
+        original_streams_{{parameters.seed, kNoise}, {parameters.seed, kChoices}},
+        revised_streams_{{parameters.seed, kNoise, parameters.revision},
+                         {parameters.seed, kChoices, parameters.revision}},
+        change_stream_{parameters.seed, kChanges, parameters.revision},
+        changed_share_(parameters.revision == 0 ? 0 : parameters.changed_share),
         clusters_(compute_site_weights(parameters.seed, site_index)),
         outlier_scale_(site.outlier_count > 0 ? get_model().compute_outlier_scale(site.outlier_count) : 0) {}
 
  private:
+  struct RowStreams {
+    RandomStream noise;
+    RandomStream choices;
+  };
+
   // Each site has its own mixture: the region's, with each cluster scaled by 0.25 to 1.75.
   [[nodiscard]] std::vector<double> compute_site_weights(std::uint64_t seed, std::size_t site_index) const {
     std::vector<double> weights = get_model().compute_cluster_weights(site_.region_index);
@@ -117,24 +136,34 @@ class SiteSource final : public RecipeSource {
   }
 
   [[nodiscard]] RowRecipe make_recipe(std::uint64_t row_index) const override {
-    const std::uint64_t global_index = site_.first_row + row_index;
+    row_index += begin_;
+    const std::uint64_t global_index =
+        first_global_index_ + row_index + (row_index < window_start_ ? total_row_count_ : 0);
+    const bool is_changed = changed_share_ > 0 && change_stream_.get_uniform_at(global_index) < changed_share_;
+    const RowStreams& streams = is_changed ? revised_streams_ : original_streams_;
     // get_bits_at is a bijection, so no two rows share their noise.
-    const std::uint64_t noise_key = noise_stream_.get_bits_at(global_index);
+    const std::uint64_t noise_key = streams.noise.get_bits_at(global_index);
     if (site_.outlier_count > 0 && row_index % site_.outlier_stride == 0 &&
         row_index / site_.outlier_stride < site_.outlier_count) {
       return SyntheticModel::make_outlier_recipe(outlier_scale_, noise_key);
     }
-    const double uniform = choice_stream_.get_uniform_at(2 * global_index);
-    if (uniform < SyntheticModel::kDuplicateProbability) {
-      return get_model().make_duplicate_recipe(uniform / SyntheticModel::kDuplicateProbability);
+    const double uniform = streams.choices.get_uniform_at(2 * global_index);
+    if (uniform < get_model().get_duplicate_probability()) {
+      return get_model().make_duplicate_recipe(uniform / get_model().get_duplicate_probability());
     }
-    const std::uint32_t cluster_index = clusters_.draw_index(choice_stream_.get_bits_at(2 * global_index + 1));
+    const std::uint32_t cluster_index = clusters_.draw_index(streams.choices.get_bits_at(2 * global_index + 1));
     return get_model().make_member_recipe(cluster_index, noise_key);
   }
 
   SyntheticSite site_;
-  RandomStream noise_stream_;
-  RandomStream choice_stream_;
+  std::uint64_t begin_;
+  std::uint64_t window_start_;  // The rows before it are from the next cycle of kWindowDayCount days.
+  std::uint64_t first_global_index_;
+  std::uint64_t total_row_count_;
+  RowStreams original_streams_;
+  RowStreams revised_streams_;
+  RandomStream change_stream_;
+  double changed_share_;
   AliasTable clusters_;
   float outlier_scale_;
 };
@@ -142,13 +171,20 @@ class SiteSource final : public RecipeSource {
 }  // namespace
 
 std::unique_ptr<RowSource> open_synthetic_source(std::string_view description) {
-  return open_synthetic_site(parse_synthetic_parameters(description), parse_site_index(description));
+  return open_synthetic_site(parse_synthetic_parameters(description), parse_site_index(description),
+                             parse_site_day(description));
 }
 
-std::unique_ptr<RowSource> open_synthetic_site(const SyntheticParameters& parameters, std::size_t site_index) {
-  const std::vector<SyntheticSite> sites = plan_synthetic_sites(parameters);
+std::unique_ptr<RowSource> open_synthetic_site(const SyntheticParameters& parameters, std::size_t site_index,
+                                               std::optional<std::uint32_t> day) {
+  SyntheticParameters window = parameters;
+  window.first_day = day.value_or(parameters.first_day);
+  const std::vector<SyntheticSite> sites = plan_synthetic_sites(window);
   check_argument(site_index < sites.size(), "cannot generate site_index={}: site_count={}", site_index, sites.size());
-  return std::make_unique<SiteSource>(parameters, site_index, sites[site_index]);
+  const SyntheticSite& site = sites[site_index];
+  const std::uint32_t day_index = day.value_or(0) % kWindowDayCount;
+  return std::make_unique<SiteSource>(window, site_index, site, get_day_start(site, day_index),
+                                      get_day_start(site, day ? day_index + 1 : kWindowDayCount));
 }
 
 std::unique_ptr<RowSource> open_planted_centers(const SyntheticParameters& parameters) {

@@ -112,11 +112,60 @@ TEST_F(SyntheticTest, ShuffledPrefixIsAUniformSample) {
 }
 
 TEST_F(SyntheticTest, FilesAndDescriptionsGiveTheSameRows) {
-  write_synthetic_dataset(kParameters, get_path("data"), /*is_generated_on_read=*/false);
+  write_synthetic_dataset(kParameters, get_path("data"), {});
   EXPECT_TRUE(read_npy_matrix(get_path("data/region-1/site-0005/rows.npy")) ==
               read_all(*open_synthetic_source(format_site_description(kParameters, 5))));
-  EXPECT_THAT(capture_refusal([&] { write_synthetic_dataset(kParameters, get_path("data"), true); }),
+  EXPECT_THAT(capture_refusal([&] { write_synthetic_dataset(kParameters, get_path("data"), {}); }),
               HasSubstr("is not empty"));
+}
+
+TEST_F(SyntheticTest, DailyFilesPartitionTheWindow) {
+  SyntheticParameters parameters = kParameters;
+  parameters.first_day = 40;
+  write_synthetic_dataset(parameters, get_path("data"), {.day_count = kWindowDayCount, .site_indexes = {5}});
+  EXPECT_FALSE(std::filesystem::exists(get_path("data/region-0")));
+  std::map<std::uint64_t, int> counts;
+  for (std::uint32_t day = 40; day < 40 + kWindowDayCount; ++day) {
+    const Matrix rows = read_npy_matrix(get_path("data/region-1/site-0005/" + format_day_name(day) + "/rows.npy"));
+    EXPECT_TRUE(rows == read_all(*open_synthetic_source(format_site_description(kParameters, 5, day))));
+    counts = count_rows(rows, std::move(counts));
+  }
+  EXPECT_TRUE(counts == count_rows(read_all(*open_synthetic_site(parameters, 5))));
+  EXPECT_EQ(format_day_name(59), "dt=2026-03-01");
+}
+
+TEST_F(SyntheticTest, LaterWindowsAndRevisionsReplaceTheirShareOfTheRows) {
+  const auto original = count_rows(read_all(*open_synthetic_site(kParameters, 0)));
+  const auto measure_new_share = [&](std::uint32_t first_day, std::uint32_t revision, double changed_share) {
+    SyntheticParameters parameters = kParameters;
+    parameters.first_day = first_day;
+    parameters.revision = revision;
+    parameters.changed_share = changed_share;
+    const Matrix rows = read_all(*open_synthetic_source(format_site_description(parameters, 0)));
+    return static_cast<double>(count_rows(rows, original).size() - original.size()) / rows.get_row_count();
+  };
+  // The planted duplicates, 3% of the rows, recur on every day.
+  EXPECT_NEAR(measure_new_share(1, 0, 1), 0.97 / 28, 0.001);
+  EXPECT_NEAR(measure_new_share(7, 0, 1), 0.97 / 4, 0.005);
+  EXPECT_NEAR(measure_new_share(30, 0, 1), 0.97, 0.01);
+  EXPECT_NEAR(measure_new_share(0, 1, 1), 0.97, 0.01);
+  EXPECT_NEAR(measure_new_share(0, 2, 0.1), 0.097, 0.007);
+}
+
+// A changed checksum means that stored descriptions now yield other rows: increment the generator version.
+TEST_F(SyntheticTest, EmbeddingsAreUnitRowsAroundThePlantedCenters) {
+  SyntheticParameters parameters = {.row_count = 20'000, .dimension = 100, .k = 10, .site_count = 4};
+  parameters.has_embeddings = true;
+  for (const InstructionSet instruction_set : list_instruction_sets()) {
+    set_instruction_set(instruction_set);
+    const Matrix rows = read_all(*open_synthetic_rows(parameters, {}));
+    EXPECT_EQ(compute_checksum(rows.get_view().get_values()), 2240387124813767305U);
+    EXPECT_THAT(find_nearest_centers(rows, Matrix(1, 100, 0)).costs, testing::Each(testing::FloatNear(1, 1e-5)));
+    // Noise has 1 / 1.49 of the variance, and the k clusters without a planted center have 19% of the rows.
+    const Assignment assignment = find_nearest_centers(rows, read_all(*open_planted_centers(parameters)));
+    EXPECT_NEAR(std::accumulate(assignment.costs.begin(), assignment.costs.end(), 0.0) / 20'000, 0.75, 0.04);
+  }
+  set_instruction_set(get_default_instruction_set());
 }
 
 TEST_F(SyntheticTest, DatasetWithFewerRowsThanSitesIsComplete) {

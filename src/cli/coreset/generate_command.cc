@@ -21,7 +21,11 @@ struct GenerateOptions {
   std::optional<std::size_t> site_count;
   std::vector<double> region_shares;
   std::uint64_t seed = 0;
-  bool is_generated_on_read = false;
+  std::uint32_t first_day = 0;
+  std::uint32_t revision = 0;
+  double changed_share = 1;
+  std::vector<std::string> site_names;
+  SyntheticLayout layout;
 };
 
 struct ExportOptions {
@@ -35,6 +39,15 @@ struct ExportOptions {
   std::string site;
 };
 
+std::size_t find_name_index(std::string_view option, const std::string& name, std::size_t count,
+                            std::string (*format_name)(std::size_t)) {
+  for (std::size_t index = 0; index < count; ++index) {
+    if (format_name(index) == name) return index;
+  }
+  throw Error(ErrorCode::kInvalidArgument, "{}={:?}, expected {} to {}", option, name, format_name(0),
+              format_name(count - 1));
+}
+
 void generate_dataset(const GenerateOptions& options) {
   check_argument(!options.output_directory.empty(), "--output-directory is required");
   SyntheticParameters parameters = get_workload_parameters(options.workload);
@@ -45,19 +58,17 @@ void generate_dataset(const GenerateOptions& options) {
   parameters.seed = options.seed;
   parameters.region_shares.resize(std::min(parameters.region_shares.size(), parameters.site_count));
   if (!options.region_shares.empty()) parameters.region_shares = options.region_shares;
-  write_synthetic_dataset(parameters, options.output_directory, options.is_generated_on_read);
+  parameters.first_day = options.first_day;
+  parameters.revision = options.revision;
+  parameters.changed_share = options.changed_share;
+  SyntheticLayout layout = options.layout;
+  for (const std::string& name : options.site_names) {
+    layout.site_indexes.push_back(find_name_index("--only-sites", name, parameters.site_count, format_site_name));
+  }
+  write_synthetic_dataset(parameters, options.output_directory, layout);
   fmt::print(stderr, "Generated {} rows of dimension {} in {} clusters, on {} sites in {} regions, under {}\n",
              parameters.row_count, parameters.dimension, parameters.k, parameters.site_count,
              parameters.region_shares.size(), options.output_directory.string());
-}
-
-std::size_t find_name_index(std::string_view option, const std::string& name, std::size_t count,
-                            std::string (*format_name)(std::size_t)) {
-  for (std::size_t index = 0; index < count; ++index) {
-    if (format_name(index) == name) return index;
-  }
-  throw Error(ErrorCode::kInvalidArgument, "{}={:?}, expected {} to {}", option, name, format_name(0),
-              format_name(count - 1));
 }
 
 std::unique_ptr<RowSource> open_part(const SyntheticParameters& parameters, const ExportOptions& options) {
@@ -113,7 +124,7 @@ void define_generate_command(CLI::App& command) {
   const auto options = std::make_shared<GenerateOptions>();
   command.description("Generate a seeded synthetic dataset with skewed sites, clusters and outliers");
   command.add_option("--output-directory", options->output_directory, "New or empty directory");
-  command.add_option("--workload", options->workload, "Preset sizes: demo, nightly or full")->capture_default_str();
+  command.add_option("--workload", options->workload, "demo, nightly, embeddings or full")->capture_default_str();
   command.add_option("--rows", options->row_count, "Total row count");
   command.add_option("--dimension", options->dimension, "Values per row");
   command.add_option("--k", options->k, "Number of planted clusters");
@@ -121,7 +132,15 @@ void define_generate_command(CLI::App& command) {
   command.add_option("--region-shares", options->region_shares, "Relative region sizes, such as 55,25,15,5")
       ->delimiter(',');
   command.add_option("--seed", options->seed, "Seed of the data")->capture_default_str();
-  command.add_flag("--on-read", options->is_generated_on_read, "Write small descriptions instead of rows");
+  command.add_flag("--on-read", options->layout.is_generated_on_read, "Write small descriptions instead of rows");
+  command.add_option("--first-day", options->first_day, "First day of the window of 28 days")->capture_default_str();
+  command.add_option("--days", options->layout.day_count,
+                     "Write this many last days of the window, as dt=DATE partitions");
+  command.add_option("--revision", options->revision, "Above 0, rewrite the rows of revision 0")->capture_default_str();
+  command.add_option("--changed-share", options->changed_share, "Share of the rows that --revision replaces")
+      ->capture_default_str();
+  command.add_option("--only-sites", options->site_names, "Write only these, such as site-0003,site-0007")
+      ->delimiter(',');
   command.require_subcommand(0, 1);
   define_export_command(*command.add_subcommand("export", "Write part of a generated dataset as a .npy file"));
   command.callback([options, &command] {
