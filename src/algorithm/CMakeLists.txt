@@ -1,1 +1,2 @@
-add_coreset_library(algorithm SOURCES */*.cc LIBRARIES coreset_codec coreset_proto)
+pkg_check_modules(ZSTD REQUIRED IMPORTED_TARGET libzstd)
+add_coreset_library(algorithm SOURCES */*.cc LIBRARIES coreset_codec coreset_proto PkgConfig::ZSTD)

@@ -82,7 +82,6 @@ RegionSample& collect_sample(StepContext& context) {
 
 std::string handle_sample(StepContext& context) {
   std::ignore = collect_sample(context);
-  start_summary(context);
   return context.states.sample.lock()->summary.SerializeAsString();
 }
 

@@ -15,7 +15,4 @@ struct RegionSample {
 // Fetches the region's reservoir on first use. It lives as long as `context.states`.
 [[nodiscard]] RegionSample& collect_sample(StepContext& context);
 
-// Starts the computation that follows the sample step, ahead of its request.
-void start_summary(StepContext& context);
-
 }  // namespace coreset

@@ -34,11 +34,15 @@ struct JobStates {
   StepState<struct PinState> pin;
   StepState<struct ScanState> scan;
   StepState<struct SampleState> sample;
-  StepState<struct SummaryState> summary;
+  StepState<struct AnchorState> anchors;
+  StepState<struct CoresetState> coreset;
+  StepState<struct RefineState> refine;
 };
 
 // The states that all jobs of a relay process share.
-struct SharedStates {};
+struct SharedStates {
+  StepState<class SentParts> sent_parts;
+};
 
 // What the handler of one request may use. All but `request`, `log` and `access` live as long as `states`, and so do
 // the log's entries.

@@ -22,6 +22,7 @@ constexpr auto kHandlers = std::to_array<std::pair<Request::OperationCase, std::
     {Request::kSample, handle_sample},
 
     {Request::kAnchors, handle_anchors},
+    {Request::kHeader, handle_header},
     {Request::kPart, handle_part},
 
     {Request::kRefine, handle_refine},

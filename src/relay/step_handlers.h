@@ -28,6 +28,7 @@ std::string handle_count(StepContext& context);
 std::string handle_sample(StepContext& context);
 
 std::string handle_anchors(StepContext& context);
+std::string handle_header(StepContext& context);
 std::string handle_part(StepContext& context);
 
 std::string handle_refine(StepContext& context);

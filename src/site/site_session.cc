@@ -3,6 +3,7 @@
 #include "base/matrix_operations.h"
 #include "base/message.h"
 #include "base/value_scale.h"
+#include "site/quantize_handler.h"
 #include "site/row_labeling.h"
 #include "site/row_scan.h"
 
@@ -95,7 +96,8 @@ proto::SiteReply SiteSession::compute_reply(const proto::SiteRequest& request) {
     reply.set_payload(assign_rows(request).SerializeAsString());
   } else {
     if (!job_) job_ = std::make_unique<SiteJob>(store_, request, get_rows(request.setup()), log_);
-    reply = job_->handle_request(request);
+    if (!request.has_quantize()) return job_->handle_request(request);
+    reply.set_payload(handle_quantize(*job_, request));
   }
   return reply;
 }

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 
-#include "base/float_rounding.h"
+#include "algorithm/clusters/cluster_groups.h"
+#include "algorithm/clusters/cluster_moments.h"
 #include "base/parallel.h"
 
 namespace coreset {
@@ -12,56 +12,78 @@ namespace {
 
 // A cluster with very few rows has an unreliable spread, which is not worth matching at any scale.
 constexpr double kMaxScale = 2;
-// Quantization noise hides structure that the final centers do not use, but others could: it raises their cost by 0 to
-// 0.09 of the noise for structure too weak to detect. Lowering every cost by this share centers that error.
-constexpr double kDistortionBias = 0.04;
 
 }  // namespace
 
-void Calibration::transform_rows(std::span<const std::uint32_t> labels, MutableMatrixView rows) const {
+void Calibration::transform_rows(std::span<const std::uint32_t> clusters, MutableMatrixView rows) const {
   run_parallel_blocks(rows.row_count, 1024, [&](std::size_t begin, std::size_t end) {
     for (std::size_t index = begin; index < end; ++index) {
       const std::span<float> row = rows.get_row(index);
-      const std::span<const float> sample_mean = sample_means.get_row(labels[index]);
-      const std::span<const float> target_mean = target_means.get_row(labels[index]);
-      const float scale = scales[labels[index]];
-      for (std::size_t column = 0; column < row.size(); ++column) {
-        row[column] = target_mean[column] + scale * (row[column] - sample_mean[column]);
-      }
+      const std::span<const double> offset = offsets.get_row(clusters[index]);
+      const double scale = scales[clusters[index]];
+      for (std::size_t column = 0; column < row.size(); ++column)
+        row[column] = static_cast<float>(scale * row[column] + offset[column]);
     }
   });
 }
 
-Calibration compute_calibration(const ClusterMoments& sample, std::span<const double> noise_costs,
-                                const RefinementResult& reservoirs, double epsilon) {
-  const ClusterMoments& target = reservoirs.moments;
-  const std::vector<double> sample_scatters = compute_scatters(sample, reservoirs.partition_centers);
-  const std::vector<double> target_scatters = compute_scatters(target, reservoirs.partition_centers);
-  Calibration calibration{round_means(sample), round_means(target), std::vector<float>(target.weights.size(), 1)};
-  for (std::size_t cluster = 0; cluster < calibration.scales.size(); ++cluster) {
-    const std::span<const float> target_mean = calibration.target_means.get_row(cluster);
-    if (target.weights[cluster] == 0) {
-      std::ranges::copy(target_mean, calibration.sample_means.get_row(cluster).begin());
-      continue;
+SampleMoments::SampleMoments(Float64MatrixView partition_centers)
+    : centers_(partition_centers),
+      weights_(partition_centers.row_count),
+      sums_(partition_centers.row_count, partition_centers.dimension, 0),
+      costs_(partition_centers.row_count) {}
+
+void SampleMoments::add_rows(const WeightedPoints& rows, const Assignment& assignment) {
+  const ClusterRows clusters = group_rows_by_label(assignment.labels, weights_.size());
+  run_parallel(weights_.size(), [&](std::size_t cluster) {
+    const std::span<const double> center = centers_.get_row(cluster);
+    const std::span<double> sum = sums_.get_row(cluster);
+    for (const std::size_t index : clusters.get_items(cluster)) {
+      const std::span<const float> row = rows.points.get_row(index);
+      const double weight = rows.weights[index];
+      weights_[cluster] += weight;
+      costs_[cluster] += weight * assignment.costs[index];
+      for (std::size_t column = 0; column < row.size(); ++column)
+        sum[column] += weight * (row[column] - center[column]);
     }
-    const double variance =
-        target_scatters[cluster] / target.weights[cluster] / static_cast<double>(target_mean.size());
-    for (std::size_t column = 0; column < target_mean.size(); ++column) {
-      if (is_mean_too_coarse(target_mean[column], variance, epsilon))
-        calibration.sample_means.get_row(cluster)[column] = target_mean[column];
-    }
-    if (sample_scatters[cluster] == 0) continue;
-    const double bias = kDistortionBias * noise_costs[cluster] / sample.costs[cluster];
-    const double variance_ratio = (1 - bias) * (target_scatters[cluster] / target.weights[cluster]) /
-                                  (sample_scatters[cluster] / sample.weights[cluster]);
-    calibration.scales[cluster] = static_cast<float>(std::min(std::sqrt(variance_ratio), kMaxScale));
-  }
-  return calibration;
+  });
 }
 
-void normalize_weights(std::span<double> weights, double total) {
-  const auto factor = static_cast<double>(total / std::accumulate(weights.begin(), weights.end(), 0.0L));
-  for (double& weight : weights) weight *= factor;
+Calibration SampleMoments::normalize_weights(double total_weight) const {
+  return {std::vector(weights_.size(), total_weight / sum_values(weights_)), std::vector(weights_.size(), 1.0),
+          Float64Matrix(weights_.size(), centers_.get_dimension(), 0)};
+}
+
+Calibration SampleMoments::calibrate_clusters(const RefinedCenters& target, double total_weight) const {
+  Calibration calibration = normalize_weights(total_weight);
+  double calibrated_weight = 0;
+  for (std::size_t cluster = 0; cluster < weights_.size(); ++cluster) {
+    const double weight = weights_[cluster];
+    const double target_weight = target.weights[cluster];
+    calibrated_weight += target_weight > 0 ? target_weight : weight * calibration.weight_factors[cluster];
+    if (target_weight == 0) continue;
+    const std::span<const double> center = centers_.get_row(cluster);
+    const std::span<const double> sum = sums_.get_row(cluster);
+    const std::span<double> offset = calibration.offsets.get_row(cluster);
+    std::ranges::copy(target.means.get_row(cluster), offset.begin());
+    calibration.weight_factors[cluster] = target_weight / (weight > 0 ? weight : 1);
+    if (weight == 0) {
+      calibration.appended_clusters.push_back(cluster);
+      continue;
+    }
+    double variance = costs_[cluster] / weight;
+    double target_variance = target.costs[cluster] / target_weight;
+    for (std::size_t column = 0; column < center.size(); ++column) {
+      variance -= (sum[column] / weight) * (sum[column] / weight);
+      target_variance -= (offset[column] - center[column]) * (offset[column] - center[column]);
+    }
+    const double scale = calibration.scales[cluster] =
+        variance > 0 ? std::min(std::sqrt(std::max(0.0, target_variance) / variance), kMaxScale) : 1;
+    for (std::size_t column = 0; column < center.size(); ++column)
+      offset[column] -= scale * (center[column] + sum[column] / weight);
+  }
+  for (double& factor : calibration.weight_factors) factor *= total_weight / calibrated_weight;
+  return calibration;
 }
 
 }  // namespace coreset

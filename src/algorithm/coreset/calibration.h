@@ -5,29 +5,42 @@
 #include <span>
 #include <vector>
 
-#include "algorithm/solver/refinement.h"
+#include "algorithm/solver/refined_centers.h"
 #include "base/matrix.h"
+#include "kernels/nearest/nearest_center.h"
 
 namespace coreset {
 
-// Maps each final cluster's coreset rows so that their weight, mean and cost equal the reservoirs'. The cost is
-// lower by a small part of the quantization noise, at most 1%.
+// Maps each final cluster's coreset rows so that their weight, mean and cost equal the reservoirs'. The first three
+// members have one entry per cluster.
 struct Calibration {
-  Matrix sample_means;
-  Matrix target_means;
-  std::vector<float> scales;
+  // Moves a row of cluster c to scales[c] * row + offsets[c]. Stored results depend on this arithmetic. Parallel.
+  void transform_rows(std::span<const std::uint32_t> clusters, MutableMatrixView rows) const;
 
-  // Moves row i of cluster c = labels[i] to target_means[c] + scales[c] * (row - sample_means[c]). Parallel.
-  // Stored results depend on this arithmetic.
-  void transform_rows(std::span<const std::uint32_t> labels, MutableMatrixView rows) const;
+  std::vector<double> weight_factors;
+  std::vector<double> scales;
+  Float64Matrix offsets;
+  // Clusters without a row. Each adds a row that has zeros and weight 1 before calibration.
+  std::vector<std::uint32_t> appended_clusters;
 };
 
-// `sample` holds the coreset's moments around reservoirs.partition_centers, and `noise_costs` the part of each
-// cluster's cost that is quantization noise.
-Calibration compute_calibration(const ClusterMoments& sample, std::span<const double> noise_costs,
-                                const RefinementResult& reservoirs, double epsilon);
+// Sums the moments of a coreset's clusters, one batch of rows at a time. Performs no I/O. Not thread-safe.
+class SampleMoments {
+ public:
+  explicit SampleMoments(Float64MatrixView partition_centers);
 
-// Scales `weights` so that they sum to `total`.
-void normalize_weights(std::span<double> weights, double total);
+  // The result depends on the order of the calls. Parallel.
+  void add_rows(const WeightedPoints& rows, const Assignment& assignment);
+
+  // Both make the weights sum to `total_weight`. The second changes nothing else.
+  [[nodiscard]] Calibration calibrate_clusters(const RefinedCenters& target, double total_weight) const;
+  [[nodiscard]] Calibration normalize_weights(double total_weight) const;
+
+ private:
+  Float64Matrix centers_;
+  std::vector<double> weights_;
+  Float64Matrix sums_;  // Of the weighted differences from the centers.
+  std::vector<double> costs_;
+};
 
 }  // namespace coreset

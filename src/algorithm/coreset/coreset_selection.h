@@ -1,53 +1,57 @@
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <cstdint>
-#include <span>
 #include <vector>
 
-#include "algorithm/plan/job_plan.h"
-#include "algorithm/sampling/reservoir.h"
-#include "kernels/nearest/nearest_center.h"
+#include "algorithm/coreset/anchors.h"
+#include "codec/row_quantizer.h"
 #include "proto/coreset.pb.h"
-#include "proto/result.pb.h"
 
 namespace coreset {
 
-// Divides the coreset among regions in proportion to `sample_sizes`, their expected reservoir sizes before capping.
-// Leaves cell_factors empty. Every region has at least one part.
-std::vector<proto::CoresetPlan> plan_coreset(const JobPlan& plan, std::span<const double> sample_sizes,
-                                             std::span<const std::uint64_t> reservoir_row_counts);
-
-// Returns the fraction of the ordinary rows that a stage of the solver uses.
-inline double get_stage_fraction(const proto::CoresetPlan& plan, int stage) {
-  return plan.part_ends(static_cast<int>(plan.stage_part_counts(stage)) - 1);
-}
-
-// Returns those of `rows` that belong to a part. Every part is a stratified sample by itself.
-std::vector<std::size_t> select_part_rows(const proto::CoresetPlan& plan, int part_index,
-                                          std::span<const std::size_t> rows, bool is_priority);
-
-struct Anchors {
-  proto::EncodedAnchors encoded;
-  Matrix points;  // As the coordinator will decode them.
+struct SelectedRow {
+  std::uint32_t reservoir_index = 0;
+  RowPrecision precision;
+  // A priority row stands for several samples, so that every subsample of the coreset must have it.
+  bool is_priority = false;
+  // An ordinary row's weight excludes its anchor's factor.
+  double weight = 0;
 };
 
-// Clusters a subsample of a non-empty reservoir roughly. `seed` includes the region.
-Anchors compute_anchors(const JobPlan& plan, const Reservoir& reservoir, std::size_t cell_count, std::uint64_t seed);
-
-// One region's coreset rows, as reservoir indexes in ascending order of anchor.
 struct CoresetSelection {
-  // By tier. A priority row stands for so many samples that the solver must see it.
-  std::array<std::vector<std::size_t>, kTierCount> priority_rows;
-  std::array<std::vector<std::size_t>, kTierCount> ordinary_rows;
-  // Both are indexed like the reservoir, and meaningful for selected rows.
-  std::vector<double> weights;
-  std::vector<float> noise_costs;  // The reservoir's, and what rounding the decoded row will add.
+  std::vector<SelectedRow> rows;
+  std::vector<float> anchor_factors;
+  DeliveredError error;
 };
 
-// Samples at most about row_quota() rows by their sensitivity to the anchors. `assignment` excludes quantization noise.
-CoresetSelection select_coreset(const JobPlan& plan, const Reservoir& reservoir, const Assignment& assignment,
-                                MatrixView anchors, const proto::CoresetPlan& coreset_plan, std::uint64_t seed);
+// Samples a region's coreset from its reservoir, by sensitivity to the anchors. A row is selected while its key is
+// below its probability, so the selections of similar plans and similar reservoirs have mostly the same rows.
+// Performs no I/O. Thread-safe.
+class CoresetSelector {
+ public:
+  // `reservoir` has rescaled weights, and `base_weights` are those before. The references must outlive the selector.
+  CoresetSelector(const Reservoir& reservoir, std::vector<double> base_weights, const Anchors& anchors);
+
+  [[nodiscard]] double get_mean_cost(std::size_t anchor) const { return mean_costs_[anchor]; }
+
+  // Leaves explained_share unset.
+  [[nodiscard]] proto::AnchorSummary summarize_rates() const;
+
+  // The weights of each anchor's rows sum to its weight in the reservoir.
+  [[nodiscard]] CoresetSelection select_rows(const proto::CoresetPlan& plan, const RowQuantizer& quantizer) const;
+
+ private:
+  // Per unit of weight: half the row's cost, and half the mean cost of its anchor.
+  [[nodiscard]] double get_sensitivity(std::size_t row) const;
+  // Returns the number of samples that a reservoir row gets. Its probability is the minimum of that and 1.
+  [[nodiscard]] double get_sample_count(std::size_t row, double rate) const;
+
+  const Reservoir& reservoir_;
+  std::vector<double> base_weights_;
+  const Assignment& assignment_;
+  std::vector<double> mean_costs_;
+  double cost_ = 0;
+};
 
 }  // namespace coreset

@@ -5,7 +5,7 @@
 
 #include "algorithm/plan/message_bounds.h"
 #include "codec/difference_codec.h"
-#include "codec/residual_codec.h"
+#include "codec/row_coder.h"
 #include "codec/seed_codec.h"
 
 namespace coreset {
@@ -21,18 +21,36 @@ constexpr std::uint64_t kRegionRetryBytes = 4 << 20;
 // TLS records add under 0.4%.
 std::uint64_t add_framing(std::uint64_t size_bytes) { return size_bytes + size_bytes / 256; }
 
+// A coreset row's anchor and weight, and its hash if a relay has lost that.
+constexpr std::uint64_t kRowAttributeBytes = 10;
+// The explained share of embeddings.
+constexpr double kTypicalExplainedShare = 0.3;
+
+std::uint64_t count_coreset_rows(const JobPlan& plan, double explained_share) {
+  return std::max(plan.reservoir_row_count / 4,
+                  static_cast<std::uint64_t>(plan.error_budget.get_effective_row_count(explained_share)));
+}
+
+std::uint64_t get_coded_row_size(const JobPlan& plan, double explained_share) {
+  return get_max_coded_row_size(plan.dimension, plan.error_budget.get_distortion(explained_share));
+}
+
+// Of a coreset row on its way from its site to the relay, with its request.
+std::uint64_t get_fetched_row_size(const JobPlan& plan) { return plan.dimension * 9 / 8 + 16; }
+
 std::uint64_t bound_cross_region_bytes(const JobShape& shape, const JobPlan& plan) {
   const std::uint64_t update_bytes = get_max_difference_size(plan.k, plan.dimension, kRefinementBitCount);
   const std::uint64_t refinement_bytes =
       get_max_difference_size(plan.k, plan.dimension, kExactBitCount) +
       (kMaxRefinementRoundCount - 1) * (update_bytes + bound_moment_bytes(plan, false)) +
       bound_moment_bytes(plan, true);
-  const std::uint64_t region_bytes =
-      bound_seed_bytes(plan.seeding) + 4 * bound_cell_table_bytes(plan.get_max_cell_count()) +
-      get_max_difference_size(plan.anchor_count, plan.dimension, kExactBitCount) +
-      kTierCount * get_max_residual_model_size(plan.dimension) + refinement_bytes + kRegionOverheadBytes;
+  const std::uint64_t region_bytes = bound_seed_bytes(plan.seeding) +
+                                     4 * bound_cell_table_bytes(plan.get_max_cell_count()) +
+                                     get_max_difference_size(2 * plan.k, plan.dimension, kExactBitCount) +
+                                     get_max_row_model_size(plan.dimension) + refinement_bytes + kRegionOverheadBytes;
   return add_framing(shape.site_count * kSiteCrossRegionBytes + bound_candidate_bytes(plan.seeding.candidate_count) +
-                     shape.region_count * region_bytes + plan.get_max_coreset_size_bytes());
+                     shape.region_count * region_bytes +
+                     count_coreset_rows(plan, 1) * (get_coded_row_size(plan, 1) + kRowAttributeBytes));
 }
 
 std::uint64_t bound_site_link_bytes(const JobShape& shape, const JobPlan& plan) {
@@ -48,10 +66,10 @@ std::uint64_t bound_site_link_bytes(const JobShape& shape, const JobPlan& plan) 
   const auto resend_count = static_cast<std::uint64_t>(static_cast<double>(plan.reservoir_row_count) *
                                                        (kResendFraction + 1 / kHeavyRowScore));
   const std::uint64_t allowance =
-      std::max(reservoir_bytes + reservoir_bytes / 16,
-               shape.site_count * correction_bytes + resend_count * (float_row_size_bytes + 4));
+      std::min(reservoir_bytes / 3, shape.site_count * correction_bytes + resend_count * (float_row_size_bytes + 4));
   return add_framing(shape.site_count * site_bytes + bound_candidate_bytes(plan.seeding.candidate_count) +
-                     reservoir_bytes + allowance + shape.region_count * kRegionRetryBytes);
+                     reservoir_bytes + count_coreset_rows(plan, 1) * get_fetched_row_size(plan) + allowance +
+                     shape.region_count * kRegionRetryBytes);
 }
 
 }  // namespace
@@ -65,19 +83,20 @@ ByteBudget compute_byte_budget(const JobShape& shape) {
 ByteBudget estimate_bytes(const JobShape& shape) {
   const JobPlan plan(shape);
   const std::uint64_t reservoir_row_count = std::min(shape.row_count, plan.reservoir_row_count);
-  // Typical cells need a third of the rows and three fifths of the bytes per row that the hardest do. Anchors,
-  // centers and all refinement rounds take about three bytes per coordinate of a center.
-  const std::uint64_t encoded_bytes =
-      std::min(reservoir_row_count, plan.coreset_row_count / 3) * plan.residual_row_size_bytes * 3 / 5 +
-      3 * plan.k * plan.dimension * shape.region_count;
-  const std::uint64_t coreset_bytes = plan.is_reservoir_sent_whole(reservoir_row_count)
-                                          ? reservoir_row_count * plan.exact_row_size_bytes
-                                          : encoded_bytes;
+  const std::uint64_t coreset_row_count =
+      std::min(reservoir_row_count, count_coreset_rows(plan, kTypicalExplainedShare));
+  const std::uint64_t row_size_bytes = plan.is_reservoir_sent_whole(reservoir_row_count, shape.region_count)
+                                           ? get_max_coded_row_size(plan.dimension, 0)
+                                           : get_coded_row_size(plan, kTypicalExplainedShare);
+  // Anchors, centers and all refinement rounds take about three bytes per coordinate of a center.
+  const std::uint64_t coreset_bytes =
+      coreset_row_count * row_size_bytes + 3 * plan.k * plan.dimension * shape.region_count;
   const std::uint64_t seed_bytes = plan.seeding.seed_count * (kOffsetSeedSizeBytes + 10);
   const std::uint64_t relay_link_bytes =
       coreset_bytes + shape.site_count * kSiteCrossRegionBytes / 8 + 3 * seed_bytes * shape.region_count;
-  const std::uint64_t site_link_bytes =
-      bound_sample_bytes(plan, reservoir_row_count) + shape.site_count * (seed_bytes + kSiteOverheadBytes / 8);
+  const std::uint64_t site_link_bytes = bound_sample_bytes(plan, reservoir_row_count) +
+                                        coreset_row_count * get_fetched_row_size(plan) +
+                                        shape.site_count * (seed_bytes + kSiteOverheadBytes / 8);
   return {.total = relay_link_bytes + site_link_bytes,
           .cross_region = relay_link_bytes * (shape.region_count - 1) / shape.region_count};
 }
@@ -86,16 +105,14 @@ MemoryEstimate estimate_memory(const JobShape& shape, double largest_region_shar
   const JobPlan plan(shape);
   const auto dimension = static_cast<double>(shape.dimension);
   const auto reservoir_row_count = static_cast<double>(std::min(shape.row_count, plan.reservoir_row_count));
-  const double coreset_row_count = std::min(reservoir_row_count, static_cast<double>(plan.coreset_row_count));
-  const double solver_row_count = std::min(coreset_row_count, static_cast<double>(plan.solver_row_count));
+  const double solver_row_count =
+      std::min(reservoir_row_count, static_cast<double>(count_coreset_rows(plan, kTypicalExplainedShare))) / 2;
   // float32 rows, their int8 copy for the nearest-center filter, and per-row tables.
   const double row_size_bytes = 5.2 * dimension + 100;
   const double center_bytes = static_cast<double>(plan.get_max_cell_count()) * dimension * 16;
   return {.relay_bytes =
               static_cast<std::uint64_t>(reservoir_row_count * largest_region_share * row_size_bytes + center_bytes),
-          .coordinator_bytes =
-              static_cast<std::uint64_t>(coreset_row_count * (4 * dimension + 48) +
-                                         solver_row_count * (row_size_bytes - 4 * dimension) + center_bytes)};
+          .coordinator_bytes = static_cast<std::uint64_t>(solver_row_count * row_size_bytes + center_bytes)};
 }
 
 }  // namespace coreset

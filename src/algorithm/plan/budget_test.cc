@@ -38,7 +38,7 @@ TEST(BudgetTest, BytesPerAdditionalSiteDoNotGrowWithDimension) {
 }
 
 TEST(BudgetTest, EstimateCountsFloat32RowsWhenReservoirIsSentExactly) {
-  const JobShape shape{.row_count = 200'000, .dimension = 1024, .k = 20'000, .site_count = 100, .region_count = 4};
+  const JobShape shape{.row_count = 160'000, .dimension = 1024, .k = 20'000, .site_count = 100, .region_count = 4};
   const std::uint64_t remote_size_bytes = shape.row_count * shape.dimension * sizeof(float) * 3 / 4;
   EXPECT_GE(estimate_bytes(shape).cross_region, remote_size_bytes);
   EXPECT_LE(estimate_bytes(shape).cross_region, remote_size_bytes * 5 / 4);

@@ -11,11 +11,8 @@ enum RandomStep : std::uint8_t {
   kAcceptCandidates = 3,
   kSampleReservoir = 4,
   kThinResends = 5,
-  kSampleAnchorRows = 6,
-  kSampleCoreset = 7,
+  kDrawResiduals = 6,
   kChooseProbes = 8,
-  kEstimateStructure = 9,
-  kEstimateAlignment = 10,
 };
 
 }  // namespace coreset

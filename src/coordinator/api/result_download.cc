@@ -33,10 +33,10 @@ class JobBlobs final : public BlobReader {
 };
 
 struct StoredCoreset {
-  explicit StoredCoreset(JobBlobs job_blobs) : blobs(std::move(job_blobs)), reader(blobs) {}
+  explicit StoredCoreset(JobBlobs job_blobs) : blobs(std::move(job_blobs)), reader(open_result(blobs)) {}
 
   JobBlobs blobs;
-  ResultReader reader;
+  std::unique_ptr<const ResultReader> reader;
 };
 
 void write_points(const ResultReader& reader, const BodySink& sink) {
@@ -66,7 +66,7 @@ HttpResponse make_download_response(std::shared_ptr<JobStore> store, const proto
   }
   const auto coreset = std::make_shared<StoredCoreset>(
       JobBlobs(std::move(store), result.coreset_job_id().empty() ? job_id : result.coreset_job_id()));
-  const std::uint64_t row_count = coreset->reader.get_weights().size();
+  const std::uint64_t row_count = coreset->reader->get_row_count();
   const bool is_weights = array == ResultArray::kWeights;
   const std::string header =
       is_weights ? make_npy_header("<f8", {row_count}) : make_npy_header("<f4", {row_count, result.dimension()});
@@ -75,9 +75,10 @@ HttpResponse make_download_response(std::shared_ptr<JobStore> store, const proto
   response.write_body = [coreset, is_weights, header](const BodySink& sink) {
     sink(header);
     if (is_weights) {
-      sink(view_bytes(coreset->reader.get_weights()));
+      for (std::size_t index = 0; index < coreset->reader->get_part_count(); ++index)
+        sink(view_bytes(coreset->reader->decode_weights(index)));
     } else {
-      write_points(coreset->reader, sink);
+      write_points(*coreset->reader, sink);
     }
   };
   return response;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "coordinator/lifecycle/cached_jobs.h"
 
 namespace coreset {
 namespace {
@@ -30,6 +31,19 @@ std::optional<std::string> StoredJobContext::load_blob(const std::string& key) {
 
 void StoredJobContext::store_blob(const std::string& key, std::string_view value) {
   retry_operation([&] { store_.store_blob(job_id_, key, value); }, site_timeout_);
+}
+
+std::vector<std::unique_ptr<BlobReader>> StoredJobContext::open_cached_jobs() {
+  std::vector<proto::JobRecord> records;
+  retry_operation([&] {
+    const proto::JobRecord job = store_.get_job(job_id_);
+    if (!job.has_original()) records = list_cached_jobs(store_, job.specification().parameters());
+  });
+  std::vector<std::unique_ptr<BlobReader>> jobs;
+  jobs.reserve(records.size());
+  for (const proto::JobRecord& record : records)
+    jobs.push_back(std::make_unique<StoredJobContext>(store_, runtime_, record.specification(), stop_token_));
+  return jobs;
 }
 
 void StoredJobContext::retry_operation(const std::function<void()>& operation, Milliseconds full_disk_timeout) {

@@ -22,6 +22,8 @@ class StoredJobContext final : public JobContext {
   [[nodiscard]] std::optional<std::string> load_blob(const std::string& key) override;
   // Throws kResourceExhausted if the store's disk stays full for the job's site_timeout_seconds.
   void store_blob(const std::string& key, std::string_view value) override;
+  // Returns none for a rerun, which must prove that the sites still have the rows.
+  [[nodiscard]] std::vector<std::unique_ptr<BlobReader>> open_cached_jobs() override;
 
   // Repeats the idempotent `operation` while the store is unavailable, or while its disk is full for at most
   // `full_disk_timeout`. Throws kCancelled if the stop token is signaled during a wait.

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/matrix.h"
 #include "proto/job.pb.h"
@@ -23,6 +25,9 @@ class JobContext : public BlobReader {
  public:
   // Stores or replaces a blob, durably before it returns. Throws kFenced if this coordinator has lost its lease.
   virtual void store_blob(const std::string& key, std::string_view value) = 0;
+
+  // Returns the earlier jobs whose coreset rows this one may reuse, in order of preference. No result depends on them.
+  [[nodiscard]] virtual std::vector<std::unique_ptr<BlobReader>> open_cached_jobs() { return {}; }
 };
 
 // The done job on which another job builds.

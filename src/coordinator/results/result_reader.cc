@@ -1,79 +1,121 @@
 #include "coordinator/results/result_reader.h"
 
-#include <algorithm>
-#include <deque>
-
 #include "algorithm/coreset/calibration.h"
 #include "base/matrix_operations.h"
 #include "base/message.h"
-#include "coordinator/results/sample_decoder.h"
-#include "coordinator/results/stored_result.h"
+#include "coordinator/results/stored_parts.h"
+#include "coordinator/results/version1_reader.h"
 
 namespace coreset {
+namespace {
 
-struct ResultReader::State {
-  proto::StoredResult stored;
-  Matrix centers;  // In the data's units.
-  Calibration calibration;
-  std::deque<SampleDecoder> decoders;
-  std::vector<std::size_t> first_rows{0};  // Of each part.
+class Version2Reader final : public ResultReader {
+ public:
+  Version2Reader(BlobReader& blobs, proto::StoredCoreset stored)
+      : blobs_(blobs),
+        stored_(std::move(stored)),
+        calibration_{{std::from_range, stored_.weight_factors()},
+                     {std::from_range, stored_.scales()},
+                     parse_matrix<double>(stored_.offsets(), stored_.dimension(), "stored offsets"),
+                     {std::from_range, stored_.appended_clusters()}} {
+    for (const std::string& key : stored_.header_keys()) codecs_.push_back(load_codec(blobs, key));
+  }
+
+  [[nodiscard]] std::uint64_t get_row_count() const override {
+    std::uint64_t row_count = calibration_.appended_clusters.size();
+    for (const proto::CalibratedPart& part : stored_.parts()) row_count += part.attributes().row_count();
+    return row_count;
+  }
+
+  // The last part holds the appended rows.
+  [[nodiscard]] std::size_t get_part_count() const override { return stored_.parts_size() + 1; }
+
+  [[nodiscard]] Matrix decode_part(std::size_t part_index) const override {
+    const std::vector<std::uint32_t> clusters = decode_clusters(part_index);
+    Matrix rows(clusters.size(), stored_.dimension());
+    if (const proto::CalibratedPart* part = find_part(part_index)) {
+      codecs_.front()->dequantize_rows(load_rows(*part), rows.get_mutable_view());
+    } else {
+      std::ranges::fill(rows.get_mutable_view().get_values(), 0);
+    }
+    calibrate_rows(clusters, rows);
+    return rows;
+  }
+
+  [[nodiscard]] std::vector<double> decode_weights(std::size_t part_index) const override {
+    const std::vector<std::uint32_t> clusters = decode_clusters(part_index);
+    std::vector<double> weights(clusters.size(), 1);
+    if (const proto::CalibratedPart* part = find_part(part_index)) {
+      const PartCodec& codec = *codecs_.at(part->region_index());
+      weights = codec.rescale_weights(decode_attributes(part->attributes(), codec.get_anchors().row_count),
+                                      get_range(*part).is_priority);
+    }
+    for (std::size_t row = 0; row < weights.size(); ++row) weights[row] *= calibration_.weight_factors[clusters[row]];
+    return weights;
+  }
+
+  [[nodiscard]] WeightedPoints read_sample(double first_fraction, double end_fraction) override {
+    std::vector<SampledPart> parts;
+    std::vector<std::uint32_t> clusters;
+    for (int index = 0; index < stored_.parts_size(); ++index) {
+      const PartRange part_range = get_range(stored_.parts(index));
+      const PartRange range{part_range.is_priority, first_fraction, end_fraction};
+      if (!range.is_priority && !range.overlaps(part_range)) continue;
+      parts.push_back(sample_part(load_rows(stored_.parts(index)), decode_weights(index), range));
+      const std::vector<std::uint32_t> part_clusters = decode_clusters(index);
+      for (const std::size_t row : parts.back().row_indexes) clusters.push_back(part_clusters[row]);
+    }
+    WeightedPoints sample = dequantize_parts(parts, *codecs_.front());
+    const std::size_t first_appended_value = sample.points.get_view().get_values().size();
+    clusters.append_range(calibration_.appended_clusters);
+    sample.weights.append_range(decode_weights(stored_.parts_size()));
+    sample.points.resize_rows(clusters.size());
+    std::ranges::fill(sample.points.get_mutable_view().get_values().subspan(first_appended_value), 0);
+    calibrate_rows(clusters, sample.points);
+    return sample;
+  }
+
+ private:
+  // Returns null for the last part.
+  [[nodiscard]] const proto::CalibratedPart* find_part(std::size_t part_index) const {
+    return std::cmp_less(part_index, stored_.parts_size()) ? &stored_.parts(static_cast<int>(part_index)) : nullptr;
+  }
+
+  [[nodiscard]] PartRange get_range(const proto::CalibratedPart& part) const {
+    return get_part_range(codecs_.at(part.region_index())->get_header().layout(), part.part_index());
+  }
+
+  [[nodiscard]] QuantizedRows load_rows(const proto::CalibratedPart& part) const {
+    return load_part(blobs_, part.key(), *codecs_.at(part.region_index())).rows;
+  }
+
+  [[nodiscard]] std::vector<std::uint32_t> decode_clusters(std::size_t part_index) const {
+    const proto::CalibratedPart* part = find_part(part_index);
+    if (part == nullptr) return calibration_.appended_clusters;
+    return decompress_sequence(part->clusters(), part->attributes().row_count(), calibration_.scales.size());
+  }
+
+  void calibrate_rows(std::span<const std::uint32_t> clusters, Matrix& rows) const {
+    calibration_.transform_rows(clusters, rows.get_mutable_view());
+    scale_values(rows.get_mutable_view(), 1 / stored_.value_scale());
+  }
+
+  BlobReader& blobs_;
+  proto::StoredCoreset stored_;
+  Calibration calibration_;
+  std::vector<std::unique_ptr<const PartCodec>> codecs_;
 };
 
-ResultReader::ResultReader(BlobReader& blobs) : state_(std::make_unique<State>()) {
-  const proto::StoredResult& stored = state_->stored =
-      parse_message<proto::StoredResult>(load_required_blob(blobs, kResultKey));
-  check_argument(stored.format_version() == kResultFormatVersion,
-                 "cannot read the stored result: format_version={}, expected {}; upgrade this program",
-                 stored.format_version(), kResultFormatVersion);
-  state_->centers = parse_matrix(stored.centers(), stored.dimension(), "stored centers");
-  if (stored.has_calibration()) {
-    const proto::StoredCalibration& calibration = stored.calibration();
-    state_->calibration = {parse_matrix(calibration.sample_means(), stored.dimension(), "stored sample means"),
-                           state_->centers,
-                           {calibration.scales().begin(), calibration.scales().end()}};
-  }
-  scale_values(state_->centers.get_mutable_view(), 1 / stored.value_scale());
-  for (const proto::StoredSample& sample : stored.samples())
-    state_->decoders.emplace_back(blobs, sample, stored.dimension());
-  for (const proto::StoredPart& part : stored.parts())
-    state_->first_rows.push_back(state_->first_rows.back() + part.row_count());
-}
+}  // namespace
 
-ResultReader::~ResultReader() = default;
-
-MatrixView ResultReader::get_centers() const { return state_->centers; }
-
-std::span<const double> ResultReader::get_weights() const { return state_->stored.weights(); }
-
-std::size_t ResultReader::get_part_count() const {
-  return state_->stored.parts_size() + (state_->stored.calibration().appended_centers().empty() ? 0 : 1);
-}
-
-Matrix ResultReader::decode_part(std::size_t part_index) const {
-  const proto::StoredResult& stored = state_->stored;
-  if (std::cmp_equal(part_index, stored.parts_size())) {
-    return gather_rows(state_->centers, std::span<const std::uint32_t>(stored.calibration().appended_centers()));
-  }
-  const proto::StoredPart& part = stored.parts(static_cast<int>(part_index));
-  const DecodedPart blocks = state_->decoders.at(part.sample_index()).decode_part(part.part_index());
-  std::size_t row_count = 0;
-  for (const DecodedBlock& block : blocks) row_count += block.rows.weights.size();
-  if (row_count != part.row_count()) {
-    throw Error(ErrorCode::kDataLoss, "cannot read part_index={}: row_count={}, expected {}", part_index, row_count,
-                part.row_count());
-  }
-  Matrix rows(row_count, stored.dimension());
-  for (std::size_t first = 0; const DecodedBlock& block : blocks) {
-    copy_rows(block.rows.points, rows.get_mutable_view().slice_rows(first, block.rows.weights.size()));
-    first += block.rows.weights.size();
-  }
-  if (stored.has_calibration()) {
-    const std::span<const std::uint32_t> labels = stored.calibration().labels();
-    state_->calibration.transform_rows(labels.subspan(state_->first_rows[part_index], part.row_count()),
-                                       rows.get_mutable_view());
-  }
-  scale_values(rows.get_mutable_view(), 1 / stored.value_scale());
-  return rows;
+std::unique_ptr<ResultReader> open_result(BlobReader& blobs) {
+  const std::string bytes = load_required_blob(blobs, kResultKey);
+  const std::uint32_t version = parse_message<proto::FormatVersion>(bytes).format_version();
+  if (version == 1) return open_version1_result(blobs, parse_message<proto::StoredResult>(bytes));
+  check_argument(version == kResultFormatVersion,
+                 "cannot read the stored result: format_version={}, expected 1 to {}; upgrade this program", version,
+                 kResultFormatVersion);
+  return std::make_unique<Version2Reader>(blobs, parse_message<proto::StoredCoreset>(bytes));
 }
 
 }  // namespace coreset

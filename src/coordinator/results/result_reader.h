@@ -2,32 +2,25 @@
 
 #include <cstddef>
 #include <memory>
-#include <span>
+#include <vector>
 
+#include "algorithm/coreset/coreset_sampler.h"
 #include "base/matrix.h"
 #include "coordinator/relay_client/job_context.h"
 
 namespace coreset {
 
-// Decodes the stored result of a done job. Thread-safe. Throws kDataLoss if a blob is missing or damaged.
-class ResultReader {
+// Decodes the stored coreset of a done job, in the data's units. Thread-safe. Throws kDataLoss if a blob is missing or
+// damaged.
+class ResultReader : public CoresetSampler {
  public:
-  // `blobs` must outlive the reader.
-  explicit ResultReader(BlobReader& blobs);
-  ~ResultReader();
-
-  // The job's own centers, from load_centers(), can differ from these.
-  [[nodiscard]] MatrixView get_centers() const;
-  // One weight per coreset row.
-  [[nodiscard]] std::span<const double> get_weights() const;
-
   // The coreset's rows are the concatenation of its parts, each of which has at most about 64 MiB.
-  [[nodiscard]] std::size_t get_part_count() const;
-  [[nodiscard]] Matrix decode_part(std::size_t part_index) const;
-
- private:
-  struct State;
-  std::unique_ptr<State> state_;
+  [[nodiscard]] virtual std::size_t get_part_count() const = 0;
+  [[nodiscard]] virtual Matrix decode_part(std::size_t part_index) const = 0;
+  [[nodiscard]] virtual std::vector<double> decode_weights(std::size_t part_index) const = 0;
 };
+
+// Reads every released format. `blobs` must outlive the reader.
+std::unique_ptr<ResultReader> open_result(BlobReader& blobs);
 
 }  // namespace coreset

@@ -6,8 +6,8 @@
 #include "base/hash.h"
 #include "base/matrix_operations.h"
 #include "base/message.h"
-#include "coordinator/results/result_reader.h"
-#include "coordinator/results/sample_decoder.h"
+#include "coordinator/results/stored_parts.h"
+#include "coordinator/results/version1_reader.h"
 
 namespace coreset {
 namespace {
@@ -31,7 +31,8 @@ void store_centers(JobContext& context, Float64MatrixView centers, proto::JobRes
 
 Float64Matrix load_centers(BlobReader& blobs, const proto::JobResult& result) {
   if (!std::ranges::contains(result.blob_keys(), kCentersKey))
-    return convert_matrix<double>(ResultReader(blobs).get_centers());
+    return convert_matrix<double>(
+        decode_version1_centers(parse_message<proto::StoredResult>(load_required_blob(blobs, kResultKey))).get_view());
   const auto stored = parse_message<proto::StoredCenters>(load_required_blob(blobs, kCentersKey));
   const bool is_float64 = stored.format_version() == kCentersFormatVersion;
   check_argument(is_float64 || stored.format_version() == kFloat32FormatVersion,

@@ -24,16 +24,8 @@ constexpr double kMaxScaledMagnitude = 0x1p45;
 double clamp_magnitude(double value) { return std::clamp(value, -kMaxScaledMagnitude, kMaxScaledMagnitude); }
 
 WeightedPoints load_coreset(JobOperation& operation, BlobReader& blobs, double value_scale) {
-  const ResultReader reader(blobs);
-  WeightedPoints coreset{Matrix(reader.get_weights().size(), reader.get_centers().dimension),
-                         {reader.get_weights().begin(), reader.get_weights().end()}};
-  std::size_t row_count = 0;
-  for (std::size_t part_index = 0; part_index < reader.get_part_count(); ++part_index) {
-    operation.check_running();
-    const Matrix rows = reader.decode_part(part_index);
-    copy_rows(rows, coreset.points.get_mutable_view().slice_rows(row_count, rows.get_row_count()));
-    row_count += rows.get_row_count();
-  }
+  operation.check_running();
+  WeightedPoints coreset = open_result(blobs)->read_sample(0, 1);
   scale_values(coreset.points.get_mutable_view(), value_scale);
   return coreset;
 }

@@ -71,7 +71,7 @@ proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, s
                                             : scale_initial_centers(convert_centers(*warm_start, rows.transform), job);
 
   const ReservoirOutcome outcome = build_reservoirs(operation, regions, setups);
-  proto::JobResult result = summarize_reservoirs(operation, regions, job, outcome.coreset_plans, initial_centers);
+  proto::JobResult result = summarize_reservoirs(operation, regions, job, outcome, initial_centers);
   check_sketch_resolution(outcome, job, result.estimated_cost());
   *result.mutable_seeding() = outcome.seeding;
   result.set_reservoir_row_count(outcome.reservoir_row_count);

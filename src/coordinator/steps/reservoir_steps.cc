@@ -4,7 +4,6 @@
 #include <functional>
 #include <numeric>
 
-#include "algorithm/coreset/coreset_selection.h"
 #include "algorithm/plan/message_bounds.h"
 #include "algorithm/sampling/cell_factors.h"
 #include "algorithm/sampling/sensitivity.h"
@@ -130,18 +129,12 @@ class ReservoirSteps {
     *entry.mutable_rates() = encode_rates(rates);
     append_everywhere(entry);
 
-    std::vector<double> sample_sizes;
-    for (std::size_t region = 0; region < regions_.size(); ++region) {
-      CellTotals region_totals(cell_count_);
-      add_cell_counts(region_totals, counts[region]);
-      sample_sizes.push_back(compute_expected_sample_size(region_totals, rates));
-    }
     const std::vector<std::string> payloads = call_regions(operation_, regions_, "sample", "sample", [](std::size_t) {
       proto::RelayRequest call;
       call.mutable_sample();
       return call;
     });
-    plan_coresets(totals, sample_sizes, payloads);
+    plan_coresets(totals, payloads);
     // If every row was sampled, its cost had no effect.
     if (std::ranges::all_of(rates,
                             [](const CellRate& cell) { return cell.rate == 0 || compute_probability(cell, 0) >= 1; }))
@@ -150,8 +143,7 @@ class ReservoirSteps {
     operation_.progress.advance_fraction(0.1);
   }
 
-  void plan_coresets(const CellTotals& totals, std::span<const double> sample_sizes,
-                     std::span<const std::string> payloads) {
+  void plan_coresets(const CellTotals& totals, std::span<const std::string> payloads) {
     std::vector<proto::ReservoirSummary> summaries;
     for (const std::string& payload : payloads) {
       summaries.push_back(parse_message<proto::ReservoirSummary>(payload));
@@ -160,19 +152,7 @@ class ReservoirSteps {
       outcome_.unresolved_cost += summaries.back().unresolved_cost();
     }
     outcome_.cell_factors = compute_cell_factors(totals.weights, static_cast<double>(job_.row_count()), summaries);
-    std::vector<double> factors(cell_count_);
-    for (int cell = 0; std::cmp_less(cell, cell_count_); ++cell) {
-      double weight = 0;
-      for (const auto& summary : summaries) weight += summary.certain_weights(cell) + summary.uncertain_weights(cell);
-      if (weight > 0) factors[cell] = totals.weights[cell] / weight;
-    }
-    outcome_.coreset_plans = plan_coreset(plan_, sample_sizes, outcome_.region_row_counts);
-    for (std::size_t region = 0; region < regions_.size(); ++region) {
-      proto::RelayLogEntry entry;
-      *entry.mutable_coreset_plan() = outcome_.coreset_plans[region];
-      entry.mutable_coreset_plan()->mutable_cell_factors()->Assign(factors.begin(), factors.end());
-      regions_[region]->append_entry(entry);
-    }
+    outcome_.mean_cost = std::reduce(totals.costs.begin(), totals.costs.end()) / static_cast<double>(job_.row_count());
   }
 
   JobOperation& operation_;

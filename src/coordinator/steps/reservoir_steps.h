@@ -14,8 +14,7 @@ struct ReservoirOutcome {
   std::vector<std::uint64_t> region_row_counts;  // Of each reservoir.
   proto::CellFactors cell_factors;
   double unresolved_cost = 0;  // See SampledRows.unresolved_cost.
-  // One per region, already appended to its log.
-  std::vector<proto::CoresetPlan> coreset_plans;
+  double mean_cost = 0;        // The seeds' scaled cost per unit of weight.
 };
 
 // Runs the seed, count and sample steps, after which each relay holds its region's reservoir. `setups` has one entry,

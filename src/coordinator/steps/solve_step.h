@@ -1,27 +1,12 @@
 #pragma once
 
-#include <cstdint>
-
+#include "algorithm/coreset/coreset_sampler.h"
 #include "base/matrix.h"
 #include "coordinator/relay_client/job_operation.h"
 #include "proto/refinement.pb.h"
 #include "proto/setup.pb.h"
 
 namespace coreset {
-
-// Reads samples of a coreset whose rows arrive in ascending order of a fraction in [0, 1).
-class CoresetSampler {
- public:
-  virtual ~CoresetSampler() = default;
-
-  // Returns the row count of the whole coreset. Does not wait for rows.
-  [[nodiscard]] virtual std::uint64_t get_row_count() const = 0;
-
-  // Waits for the rows in [first_fraction, end_fraction), which are multiples of 1/16, and returns them with weights
-  // that stand for all rows of the job. Disjoint ranges are independent samples, except that the rows that are sampled
-  // with certainty are in all of them.
-  [[nodiscard]] virtual WeightedPoints read_sample(double first_fraction, double end_fraction) = 0;
-};
 
 // Solves k-means on the first rows of the coreset, and returns the input of run_refine_step(). A job that resumes takes
 // it from a checkpoint, and reads no rows. `initial_centers` is empty, or the scaled centers of a warm start.

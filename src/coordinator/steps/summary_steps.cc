@@ -1,299 +1,113 @@
 #include "coordinator/steps/summary_steps.h"
 
-#include <algorithm>
-#include <atomic>
-#include <numeric>
+#include <spdlog/spdlog.h>
 
-#include "algorithm/clusters/float64_centers.h"
-#include "algorithm/clusters/underflow.h"
-#include "algorithm/coreset/coreset_assembly.h"
-#include "algorithm/coreset/coreset_selection.h"
-#include "algorithm/plan/message_bounds.h"
-#include "algorithm/solver/float64_solver.h"
-#include "algorithm/solver/solver.h"
-#include "base/bytes.h"
-#include "base/hash.h"
+#include <algorithm>
+#include <optional>
+
 #include "base/matrix_operations.h"
-#include "base/message.h"
-#include "base/value_scale.h"
-#include "coordinator/results/stored_centers.h"
-#include "coordinator/results/stored_result.h"
-#include "coordinator/steps/coreset_transfer.h"
+#include "coordinator/steps/anchor_step.h"
+#include "coordinator/steps/calibrate_step.h"
+#include "coordinator/steps/coreset_step.h"
+#include "coordinator/steps/refine_step.h"
+#include "coordinator/steps/solve_step.h"
+#include "coordinator/steps/store_step.h"
 
 namespace coreset {
 namespace {
 
-// The probes are not chosen against the coreset, so they must pass with room for center sets that are.
-constexpr double kProbeErrorFraction = 0.5;
-// One part does not occupy all cores, because its blocks differ in size.
-constexpr std::size_t kMaxDecoderCount = 4;
-constexpr const char* kSolutionKey = "solution";
+// The squared error of a warm start's centers at the relays, over a row's mean cost.
+constexpr double kInitialCenterDistortion = 2e-3;
 
-// A quota is an expected count. The margin is free, because the assembly touches memory only as rows are added.
-std::size_t bound_coreset_rows(std::span<const proto::CoresetPlan> coreset_plans) {
-  std::size_t row_count = 0;
-  for (const proto::CoresetPlan& plan : coreset_plans) row_count += 2 * (plan.row_quota() + 2);
-  return row_count;
+proto::EncodedAnchors encode_initial_centers(Float64MatrixView centers, double mean_cost) {
+  if (centers.row_count == 0) return {};
+  return encode_anchors(convert_matrix<float>(centers),
+                        std::vector(centers.row_count, static_cast<float>(kInitialCenterDistortion * mean_cost)));
 }
 
-struct SolverBlock {
-  std::size_t region;
-  bool is_priority;
-  std::vector<double> weights;
-};
-
-class SummarySteps {
- public:
-  SummarySteps(JobOperation& operation, const RegionClients& regions, const proto::JobSetup& job,
-               std::span<const proto::CoresetPlan> coreset_plans)
-      : operation_(operation),
-        regions_(regions),
-        job_(job),
-        plan_(job),
-        coreset_plans_(coreset_plans),
-        assembly_(bound_coreset_rows(coreset_plans), job.dimension()),
-        transfer_(operation, regions, plan_, coreset_plans) {
-    for (std::size_t region = 0; region < regions.size(); ++region)
-      *stored_.add_samples() = transfer_.get_sample(region);
+// Returns the row counts of the remaining reservoirs.
+std::vector<std::uint64_t> remove_empty_regions(RegionClients& regions, std::vector<std::uint64_t> row_counts) {
+  for (std::size_t region = 0; region < regions.size(); ++region) {
+    if (row_counts[region] == 0) regions[region].reset();
   }
+  std::erase(regions, nullptr);
+  std::erase(row_counts, 0);
+  return row_counts;
+}
 
-  proto::JobResult run_steps(Float64MatrixView initial_centers) {
-    if (coreset_plans_.front().is_complete()) {
-      const ClusterMoments solution = solve_in_stages(initial_centers);
-      // The coreset is the reservoirs themselves, so there is nothing to refine, calibrate or compare.
-      CoresetCandidate candidate{.weights = compute_solver_weights(0)};
-      const MatrixView points = assembly_.get_points();
-      Float64Matrix centers = compute_means(solution);
-      Assignment assignment = NearestCenterTracker(points).assign(round_means(solution));
-      correct_assignment(points, centers, assignment);
-      resolve_underflows(points, centers, assignment);
-      const ClusterMoments moments =
-          compute_cluster_moments(points, candidate.weights, assignment, solution.means, solution.origins);
-      normalize_weights(candidate.weights, static_cast<double>(job_.row_count()));
-      return store_result(candidate, std::move(centers), moments.weights, moments.costs);
-    }
-    const RefinementResult reservoirs = refine_centers(load_or_solve(initial_centers));
-    const CoresetCandidate candidate = choose_candidate(reservoirs);
-    return store_result(candidate, compute_means(reservoirs.moments), reservoirs.moments.weights,
-                        compute_scatters(reservoirs.moments, reservoirs.partition_centers));
-  }
-
- private:
-  [[nodiscard]] int get_stage_count() const { return coreset_plans_.front().stage_part_counts_size(); }
-
-  // Adds the parts that a stage of the solver is the first to use, as they arrive. Stage get_stage_count() has the
-  // rest.
-  void receive_parts(int stage) {
-    received_stage_count_ = stage + 1;
-    const int max_part_count =
-        std::ranges::max_element(coreset_plans_, {}, &proto::CoresetPlan::part_ends_size)->part_ends_size();
-    for (int part_index = 0; part_index < max_part_count; ++part_index) {
-      std::vector<std::optional<DecodedPart>> parts(regions_.size());
-      run_concurrently(operation_.dependencies.runtime, parts.size(), kMaxDecoderCount, [&](std::size_t region) {
-        const proto::CoresetPlan& plan = coreset_plans_[region];
-        const auto part_stage = std::ranges::count_if(
-            plan.stage_part_counts(), [&](auto count) { return std::cmp_less_equal(count, part_index); });
-        if (part_index < plan.part_ends_size() && part_stage == stage)
-          operation_.run_task([&] { parts[region] = transfer_.decode_part(region, part_index); });
-      });
-      for (std::size_t region = 0; region < parts.size(); ++region) {
-        if (const std::optional<DecodedPart>& part = parts[region]) add_part(*part, region, part_index, stage);
-      }
-      if (has_partition_centers_) assembly_.assign_rows(partition_centers_, false);
-    }
-  }
-
-  void add_part(const DecodedPart& part, std::size_t region, int part_index, int stage) {
-    proto::StoredPart& stored_part = *stored_.add_parts();
-    stored_part.set_sample_index(region);
-    stored_part.set_part_index(part_index);
-    for (const auto& [rows, is_priority] : part) {
-      assembly_.add_rows(rows, transfer_.get_decoder(region).get_anchors());
-      stored_part.set_row_count(stored_part.row_count() + rows.weights.size());
-      if (stage < get_stage_count()) solver_blocks_.push_back({region, is_priority, rows.weights});
-    }
-  }
-
-  // Returns the weights that make the rows up to `stage` stand for all rows.
-  [[nodiscard]] std::vector<double> compute_solver_weights(int stage) const {
-    std::vector<double> weights;
-    for (const SolverBlock& block : solver_blocks_) {
-      const double factor = block.is_priority ? 1 : 1 / get_stage_fraction(coreset_plans_[block.region], stage);
-      for (const double weight : block.weights) weights.push_back(weight * factor);
-    }
-    return weights;
-  }
-
-  ClusterMoments solve_in_stages(Float64MatrixView initial_centers) {
-    const Matrix rounded_centers = convert_matrix<float>(initial_centers);
-    SolverOptions options{
-        .k = job_.k(), .seed = job_.seed(), .initial_centers = rounded_centers, .max_magnitude = job_.max_magnitude()};
-    ClusterMoments solution;
-    // On fewer rows the solution from scratch fits its sample more closely, and would displace a warm start.
-    const int first_stage = initial_centers.row_count > 0 ? get_stage_count() - 1 : 0;
-    for (int stage = 0; stage <= first_stage; ++stage) receive_parts(stage);
-    operation_.progress.start_step("solve");
-    for (int stage = first_stage; stage < get_stage_count(); ++stage) {
-      // Adding the next stage's rows does not move these.
-      const MatrixView points = assembly_.get_points();
-      const std::vector<double> weights = compute_solver_weights(stage);
-      run_concurrently(operation_.dependencies.runtime, stage + 1 < get_stage_count() ? 2 : 1, 2,
-                       [&](std::size_t task) {
-                         operation_.run_task([&] {
-                           if (task == 1) return receive_parts(stage + 1);
-                           solution = solve_clusters(points, weights, options);
-                         });
-                       });
-      options.effort = SolverEffort::kResume;
-      options.initial_centers = solution.means;
-    }
-    solution = resolve_center_rounding(assembly_.get_points(), compute_solver_weights(get_stage_count() - 1),
-                                       std::move(solution), job_.seed(), initial_centers);
-    operation_.progress.finish_step("solve");
-    return solution;
-  }
-
-  // The solution is stored, so that a job that resumes need not compute it again.
-  proto::CenterUpdate load_or_solve(Float64MatrixView initial_centers) {
-    JobContext& context = operation_.dependencies.context;
-    if (const auto stored = context.load_blob(kSolutionKey)) {
-      operation_.progress.finish_step("solve");
-      return parse_message<proto::CenterUpdate>(*stored);
-    }
-    proto::CenterUpdate update = encode_first_update(solve_in_stages(initial_centers));
-    context.store_blob(kSolutionKey, update.SerializeAsString());
-    return update;
-  }
-
-  std::optional<RefinementResult> run_round(CenterRefinement& refinement, std::uint32_t round) {
-    proto::RelayLogEntry entry;
-    *entry.mutable_centers() = refinement.get_update();
-    for (const auto& region : regions_) region->append_entry(entry);
-    proto::RelayRequest call;
-    call.mutable_refine();
-    std::vector<proto::RegionMoments> replies;
-    for (const std::string& payload : call_regions(operation_, regions_, "refine", fmt::format("refine/{}", round),
-                                                   [&](std::size_t) { return call; })) {
-      replies.push_back(parse_message<proto::RegionMoments>(payload));
-    }
-    return refinement.finish_round(replies);
-  }
-
-  // Meanwhile decodes the remaining parts, and assigns their rows as soon as the final round's centers are known.
-  RefinementResult refine_centers(proto::CenterUpdate first_update) {
-    operation_.progress.start_step("refine");
-    CenterRefinement refinement(std::move(first_update), job_.dimension(), regions_.size());
-    Runtime& runtime = operation_.dependencies.runtime;
-    std::uint32_t round = 0;
-    const std::shared_future<void> early_rounds = runtime.start_task([&] {
-      operation_.run_task([&] {
-        while (!refinement.get_update().is_final()) run_round(refinement, round++);
-        partition_centers_ = refinement.compute_centers();
-        has_partition_centers_ = true;
-      });
-    });
-    std::optional<RefinementResult> result;
-    run_concurrently(runtime, 2, 2, [&](std::size_t task) {
-      operation_.run_task([&] {
-        if (task == 0) {
-          early_rounds.get();
-          result = run_round(refinement, round);
-          operation_.progress.finish_step("refine");
-        } else {
-          for (int stage = received_stage_count_; stage <= get_stage_count(); ++stage) receive_parts(stage);
-          early_rounds.get();
-          assembly_.assign_rows(partition_centers_, true);
-        }
-      });
-    });
-    return std::move(result).value();
-  }
-
-  // Tries the sample with calibration, then without.
-  CoresetCandidate choose_candidate(const RefinementResult& reservoirs) {
-    const double max_error = kProbeErrorFraction * job_.epsilon();
-    operation_.progress.start_step("check");
-    std::vector<double> errors;
-    for (const bool is_calibrated : {true, false}) {
-      CoresetCandidate candidate = assembly_.build_candidate(reservoirs, is_calibrated, job_);
-      operation_.progress.finish_step("check");
-      if (candidate.max_probe_error <= max_error) return candidate;
-      errors.push_back(candidate.max_probe_error);
-    }
-    throw Error(ErrorCode::kInternal,
-                "job_id={} failed its accuracy check: max_probe_error={:.4f} with calibration and {:.4f} without, "
-                "expected at most {}; submit it with another seed or epsilon",
-                operation_.specification.job_id(), errors[0], errors[1], max_error);
-  }
-
-  proto::JobResult store_result(const CoresetCandidate& candidate, Float64Matrix centers,
-                                std::span<const double> cluster_sizes, std::span<const double> cluster_costs) {
-    operation_.progress.start_step("store");
-    const double value_scale = compute_value_scale(job_.max_magnitude());
-    stored_.set_format_version(kResultFormatVersion);
-    stored_.set_dimension(job_.dimension());
-    stored_.set_value_scale(value_scale);
-    stored_.set_centers(view_bytes(convert_matrix<float>(centers.get_view()).get_view().get_values()));
-    stored_.mutable_weights()->Assign(candidate.weights.begin(), candidate.weights.end());
-    if (candidate.calibration) {
-      proto::StoredCalibration& calibration = *stored_.mutable_calibration();
-      calibration.set_sample_means(view_bytes(candidate.calibration->sample_means.get_view().get_values()));
-      calibration.mutable_scales()->Assign(candidate.calibration->scales.begin(), candidate.calibration->scales.end());
-      calibration.mutable_labels()->Assign(assembly_.get_assignment().labels.begin(),
-                                           assembly_.get_assignment().labels.end());
-      calibration.mutable_appended_centers()->Assign(candidate.appended_centers.begin(),
-                                                     candidate.appended_centers.end());
-    }
-    const std::string serialized = stored_.SerializeAsString();
-    operation_.check_running();
-    operation_.dependencies.context.store_blob(kResultKey, serialized);
-
-    proto::JobResult result;
-    result.add_blob_keys(kResultKey);
-    std::vector<std::uint64_t> checksums{compute_checksum(serialized)};
-    for (const auto& [key, checksum] : transfer_.list_checksums()) {
-      result.add_blob_keys(key);
-      checksums.push_back(checksum);
-    }
-    result.set_digest(fmt::format("{:016x}", compute_checksum(checksums)));
-    result.set_point_count(job_.row_count());
-    result.set_dimension(job_.dimension());
-    result.set_coreset_row_count(candidate.weights.size());
-    result.set_center_count(centers.get_row_count());
-    result.set_estimated_cost(std::accumulate(cluster_costs.begin(), cluster_costs.end(), 0.0) / value_scale /
-                              value_scale);
-    result.mutable_cluster_sizes()->Assign(cluster_sizes.begin(), cluster_sizes.end());
-    proto::AccuracyCheck& accuracy = *result.mutable_accuracy();
-    accuracy.set_max_probe_error(candidate.max_probe_error);
-    accuracy.set_probe_count(candidate.probe_count);
-    accuracy.set_is_calibrated(candidate.calibration.has_value());
-    scale_values(centers.get_mutable_view(), 1 / value_scale);
-    if (!is_float32(centers)) store_centers(operation_.dependencies.context, centers, result);
-    operation_.progress.finish_step("store");
-    operation_.progress.advance_fraction(1);
-    return result;
-  }
-
-  JobOperation& operation_;
-  const RegionClients& regions_;
-  const proto::JobSetup& job_;
-  JobPlan plan_;
-  std::span<const proto::CoresetPlan> coreset_plans_;
-  CoresetAssembly assembly_;
-  CoresetTransfer transfer_;
-  int received_stage_count_ = 0;
-  std::vector<SolverBlock> solver_blocks_;  // In the order of the assembly's rows.
-  Float64Matrix partition_centers_;         // Constant once has_partition_centers_ is set.
-  std::atomic<bool> has_partition_centers_ = false;
-  proto::StoredResult stored_;
-};
+proto::AccuracyCheck estimate_accuracy(const JobPlan& plan, std::span<const proto::AnchorSummary> summaries,
+                                       const CoresetTransfer& transfer, double cost) {
+  const DeliveredError delivered = transfer.get_delivered_error();
+  proto::AccuracyCheck accuracy;
+  accuracy.set_explained_share(merge_explained_shares(summaries));
+  const ErrorEstimate estimate = plan.error_budget.estimate_error(accuracy.explained_share(), delivered, cost);
+  accuracy.set_estimated_error(estimate.get_total());
+  accuracy.set_sampling_error(estimate.sampling_error);
+  accuracy.set_noise_error(estimate.noise_error);
+  accuracy.set_tie_error(estimate.tie_error);
+  accuracy.set_rows_per_center(static_cast<double>(transfer.get_row_count()) / static_cast<double>(plan.k));
+  accuracy.set_distortion(delivered.noise_cost > 0 ? delivered.noise_cost / cost : 0);
+  return accuracy;
+}
 
 }  // namespace
 
-proto::JobResult summarize_reservoirs(JobOperation& operation, const RegionClients& regions, const proto::JobSetup& job,
-                                      std::span<const proto::CoresetPlan> coreset_plans,
-                                      Float64MatrixView initial_centers) {
-  return SummarySteps(operation, regions, job, coreset_plans).run_steps(initial_centers);
+proto::JobResult summarize_reservoirs(JobOperation& operation, RegionClients& regions, const proto::JobSetup& job,
+                                      const ReservoirOutcome& reservoirs, Float64MatrixView initial_centers) {
+  const JobPlan plan(job);
+  const std::vector<std::uint64_t> row_counts = remove_empty_regions(regions, reservoirs.region_row_counts);
+  const bool is_complete = plan.is_reservoir_sent_whole(reservoirs.reservoir_row_count, regions.size());
+  CoresetRequest request{.dimension = plan.dimension,
+                         .initial_centers = encode_initial_centers(initial_centers, reservoirs.mean_cost)};
+  const std::vector<proto::AnchorSummary> summaries =
+      run_anchor_step(operation, regions, reservoirs.cell_factors, request.initial_centers);
+
+  // The anchors' cost stands for that of the final centers until those exist.
+  double planned_cost = sum_anchor_costs(summaries);
+  request.plans = is_complete ? plan_complete_coreset(plan, row_counts) : plan_coreset(plan, summaries, planned_cost);
+  std::optional<CoresetTransfer> transfer(std::in_place, operation, regions, request);
+  const RefineOutcome refined =
+      run_refine_step(operation, regions, job, run_solve_step(operation, job, *transfer, initial_centers),
+                      {.shared_centers = decode_anchors(request.initial_centers, plan.dimension)});
+  const RefinedCenters& clusters = refined.clusters;
+
+  proto::JobResult result;
+  // A later attempt reuses the rows of the first, which the report does not count.
+  const auto finish_transfer = [&] {
+    const proto::Reuse reuse = transfer->wait_for_parts();
+    if (!result.has_reuse()) *result.mutable_reuse() = reuse;
+  };
+  proto::AccuracyCheck accuracy = estimate_accuracy(plan, summaries, *transfer, clusters.estimated_cost);
+  while (!(accuracy.estimated_error() <= plan.epsilon)) {
+    if (is_complete || ++request.attempt == kMaxAttemptCount) {
+      throw Error(ErrorCode::kResourceExhausted,
+                  "job_id={} cannot hold epsilon={}: estimated_error={:.4f} with reservoir_row_count={}; submit it "
+                  "with another seed",
+                  operation.specification.job_id(), plan.epsilon, accuracy.estimated_error(),
+                  reservoirs.reservoir_row_count);
+    }
+    spdlog::info("job_id={} enlarges its coreset: estimated_error={:.4f}, anchors' cost over centers' cost={:.3f}",
+                 operation.specification.job_id(), accuracy.estimated_error(),
+                 sum_anchor_costs(summaries) / clusters.estimated_cost);
+    // The estimate is at least proportional to the root of the planned cost.
+    const double ratio = plan.error_budget.get_planned_error() / accuracy.estimated_error();
+    request.plans = plan_coreset(plan, summaries, planned_cost *= ratio * ratio);
+    finish_transfer();
+    transfer.emplace(operation, regions, request);
+    accuracy = estimate_accuracy(plan, summaries, *transfer, clusters.estimated_cost);
+  }
+  accuracy.set_attempt_count(request.attempt + 1);
+  accuracy.set_is_calibrated(!is_complete);
+  *result.mutable_accuracy() = accuracy;
+
+  LabeledCoreset coreset = run_calibrate_step(operation, *transfer, clusters.partition_centers);
+  finish_transfer();
+  const auto total_weight = static_cast<double>(job.row_count());
+  run_store_step(operation, job, std::move(coreset.stored),
+                 is_complete ? coreset.moments.normalize_weights(total_weight)
+                             : coreset.moments.calibrate_clusters(clusters, total_weight),
+                 clusters, result);
+  return result;
 }
 
 }  // namespace coreset

@@ -1,17 +1,17 @@
 #pragma once
 
-#include <span>
-
 #include "base/matrix.h"
 #include "coordinator/relay_client/region_client.h"
+#include "coordinator/steps/reservoir_steps.h"
 
 namespace coreset {
 
-// Runs every step after the reservoirs exist: transfers the coreset, solves, refines, calibrates, checks, and stores
-// the result's blobs. Leaves the result's seeding statistics and reservoir size unset. `initial_centers` is empty, or
-// the scaled centers of a warm start.
-proto::JobResult summarize_reservoirs(JobOperation& operation, const RegionClients& regions, const proto::JobSetup& job,
-                                      std::span<const proto::CoresetPlan> coreset_plans,
-                                      Float64MatrixView initial_centers);
+// Runs every step after the reservoirs exist: anchors, coreset, solve, refine, calibrate and store. Leaves the result's
+// description of the earlier steps unset, and removes from `regions` those with an empty reservoir. `initial_centers`
+// is empty, or the scaled centers of a warm start.
+//
+// Throws kResourceExhausted if no coreset of these reservoirs has an estimated error within ε.
+proto::JobResult summarize_reservoirs(JobOperation& operation, RegionClients& regions, const proto::JobSetup& job,
+                                      const ReservoirOutcome& reservoirs, Float64MatrixView initial_centers);
 
 }  // namespace coreset

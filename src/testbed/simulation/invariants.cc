@@ -94,17 +94,15 @@ std::uint64_t InvariantChecker::check_result(const proto::JobRecord& job) {
   }
 
   StoredBlobs blobs(store_, job_id);
-  const ResultReader reader(blobs);
-  const double weight_sum = std::accumulate(reader.get_weights().begin(), reader.get_weights().end(), 0.0);
+  const WeightedPoints coreset = open_result(blobs)->read_sample(0, 1);
+  const double weight_sum = std::accumulate(coreset.weights.begin(), coreset.weights.end(), 0.0);
   check_condition(std::abs(weight_sum / static_cast<double>(row_count) - 1) <= 1e-9,
                   "job_id={} has weight_sum={}, expected {}", job_id, weight_sum, row_count);
-  std::uint64_t checksum = compute_checksum(job.result().SerializeAsString());
-  checksum = compute_checksum(reader.get_weights(), compute_checksum(reader.get_centers().get_values(), checksum));
+  proto::JobResult result = job.result();
+  result.clear_reuse();
+  std::uint64_t checksum = compute_checksum(coreset.weights, compute_checksum(result.SerializeAsString()));
   checksum = compute_checksum(load_centers(blobs, job.result()).get_view().get_values(), checksum);
-  for (std::size_t part = 0; part < reader.get_part_count(); ++part) {
-    checksum = compute_checksum(reader.decode_part(part).get_view().get_values(), checksum);
-  }
-  return checksum;
+  return compute_checksum(coreset.points.get_view().get_values(), checksum);
 }
 
 std::uint64_t InvariantChecker::check_labels(const proto::JobRecord& job) {

@@ -1,0 +1,151 @@
+#include "algorithm/coreset/anchors.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "algorithm/clusters/cluster_moments.h"
+#include "algorithm/plan/random_step.h"
+#include "algorithm/solver/refinement.h"
+#include "base/matrix_operations.h"
+#include "base/random.h"
+#include "kernels/distance.h"
+
+namespace coreset {
+namespace {
+
+constexpr int kIterationCount = 2;
+constexpr double kRowsPerAnchor = 32;
+// Of the job's mean cost per center.
+constexpr double kMinAnchorGain = 0.03;
+constexpr std::size_t kNeighborsPerCenter = 4;
+constexpr std::size_t kQueryCount = 4096;
+constexpr std::size_t kBlockRowCount = 4096;
+
+// Returns the means of the non-empty cells, and labels the rows with them. The costs are 0.
+Anchors compute_cell_means(const Reservoir& reservoir) {
+  const std::size_t row_count = reservoir.cells.size();
+  std::vector<std::uint32_t> labels(std::ranges::max(reservoir.cells) + 2);
+  for (const std::uint32_t cell : reservoir.cells) labels[cell + 1] = 1;
+  std::inclusive_scan(labels.begin(), labels.end(), labels.begin());
+  Anchors cells{Matrix(labels.back(), reservoir.points.get_dimension(), 0),
+                {Buffer<std::uint32_t>(row_count), Buffer<float>(row_count, 0)}};
+  for (std::size_t row = 0; row < row_count; ++row) cells.assignment.labels[row] = labels[reservoir.cells[row]];
+  cells.points = compute_cluster_moments(reservoir.points, reservoir.weights, cells.assignment, cells.points).means;
+  return cells;
+}
+
+// Selects by dither seed: a selection by key would make a row's coreset probability depend on its own key.
+WeightedPoints sample_reservoir(const Reservoir& reservoir, double row_count) {
+  const double fraction = row_count / static_cast<double>(reservoir.weights.size());
+  std::vector<std::size_t> rows;
+  std::vector<double> weights;
+  for (std::size_t row = 0; row < reservoir.weights.size(); ++row) {
+    const double probability = std::min(1.0, fraction * reservoir.sample_counts[row]);
+    if (reservoir.dither_seeds[row] * 0x1p-16 >= probability) continue;
+    rows.push_back(row);
+    weights.push_back(reservoir.weights[row] / probability);
+  }
+  return {gather_rows(reservoir.points, rows), std::move(weights)};
+}
+
+// Returns at most `count` distinct rows in random order, drawn by priority sampling on their weighted cost.
+std::vector<std::size_t> draw_rows_by_cost(const Reservoir& reservoir, const Assignment& assignment, std::size_t count,
+                                           RandomStream random) {
+  std::vector<std::pair<double, std::size_t>> priorities;
+  for (std::size_t row = 0; row < reservoir.weights.size(); ++row) {
+    if (assignment.costs[row] > 0)
+      priorities.emplace_back(random.draw_uniform() / (reservoir.weights[row] * assignment.costs[row]), row);
+  }
+  std::vector<std::size_t> rows(std::min(count, priorities.size()));
+  std::ranges::partial_sort(priorities, priorities.begin() + std::ssize(rows));
+  for (std::size_t index = 0; index < rows.size(); ++index) rows[index] = priorities[index].second;
+  random.shuffle(std::span(rows));
+  return rows;
+}
+
+}  // namespace
+
+Anchors compute_cold_anchors(const Reservoir& reservoir, NearestCenterTracker& tracker) {
+  Matrix points = compute_cell_means(reservoir).points;
+  {
+    const WeightedPoints sample =
+        sample_reservoir(reservoir, kRowsPerAnchor * static_cast<double>(points.get_row_count()));
+    NearestCenterTracker sample_tracker(sample.points);
+    for (int iteration = 0; iteration < kIterationCount; ++iteration) {
+      const Assignment& assignment = iteration == 0 ? sample_tracker.assign(points) : sample_tracker.update(points);
+      points = compute_cluster_moments(sample.points, sample.weights, assignment, points).means;
+    }
+  }
+  Assignment assignment = remove_noise(tracker.assign(points), reservoir);
+  return {std::move(points), std::move(assignment)};
+}
+
+Anchors compute_warm_anchors(const Reservoir& reservoir, NearestCenterTracker& tracker, MatrixView initial_centers,
+                             const ErrorBudget& budget) {
+  const std::size_t row_count = reservoir.weights.size();
+  Anchors anchors{Matrix(initial_centers), remove_noise(tracker.assign(initial_centers), reservoir)};
+  Anchors cells = compute_cell_means(reservoir);
+  run_parallel_blocks(row_count, kBlockRowCount, [&](std::size_t begin, std::size_t end) {
+    for (std::size_t row = begin; row < end; ++row) {
+      cells.assignment.costs[row] =
+          compute_squared_distance(reservoir.points.get_row(row), cells.points.get_row(cells.assignment.labels[row]));
+    }
+  });
+  cells.assignment = remove_noise(std::move(cells.assignment), reservoir);
+
+  std::vector<double> gains(cells.points.get_row_count());
+  double cost = 0;
+  double sample_count = 0;
+  for (std::size_t row = 0; row < row_count; ++row) {
+    const float min_cost = std::min(anchors.assignment.costs[row], cells.assignment.costs[row]);
+    gains[cells.assignment.labels[row]] += reservoir.weights[row] * (anchors.assignment.costs[row] - min_cost);
+    cost += reservoir.weights[row] * min_cost;
+    sample_count += reservoir.sample_counts[row];
+  }
+  // A region's share of the samples is about its share of the cost.
+  const double min_gain = kMinAnchorGain * cost * static_cast<double>(budget.get_reservoir_row_count()) / sample_count /
+                          static_cast<double>(budget.get_sizing_center_count());
+
+  std::vector<std::uint32_t> labels(gains.size());
+  for (std::size_t cell = 0; cell < gains.size(); ++cell) {
+    if (gains[cell] <= min_gain) continue;
+    labels[cell] = anchors.points.get_row_count();
+    anchors.points.resize_rows(labels[cell] + 1);
+    std::ranges::copy(cells.points.get_row(cell), anchors.points.get_row(labels[cell]).begin());
+  }
+  for (std::size_t row = 0; row < row_count; ++row) {
+    const std::uint32_t cell = cells.assignment.labels[row];
+    if (gains[cell] <= min_gain || cells.assignment.costs[row] >= anchors.assignment.costs[row]) continue;
+    anchors.assignment.labels[row] = labels[cell];
+    anchors.assignment.costs[row] = cells.assignment.costs[row];
+  }
+  return anchors;
+}
+
+double estimate_explained_share(const Reservoir& reservoir, const Anchors& anchors, const ErrorBudget& budget,
+                                std::uint64_t seed) {
+  const std::vector<std::size_t> rows =
+      draw_rows_by_cost(reservoir, anchors.assignment,
+                        kQueryCount + kNeighborsPerCenter * budget.get_sizing_center_count(), {seed, kDrawResiduals});
+  const std::size_t query_count =
+      rows.size() - std::min(kNeighborsPerCenter * budget.get_sizing_center_count(), rows.size() * 7 / 8);
+  if (query_count == rows.size()) return 1;
+  Matrix directions = gather_rows(reservoir.points, rows);
+  run_parallel_blocks(rows.size(), kBlockRowCount, [&](std::size_t begin, std::size_t end) {
+    for (std::size_t index = begin; index < end; ++index) {
+      const std::span<float> direction = directions.get_row(index);
+      const std::span<const float> anchor = anchors.points.get_row(anchors.assignment.labels[rows[index]]);
+      const float factor = 1 / std::sqrt(compute_squared_distance(direction, anchor));
+      for (std::size_t column = 0; column < direction.size(); ++column)
+        direction[column] = (direction[column] - anchor[column]) * factor;
+    }
+  });
+  const Assignment nearest =
+      find_nearest_centers(directions.get_view().slice_rows(0, query_count),
+                           directions.get_view().slice_rows(query_count, rows.size() - query_count));
+  const double cost = std::accumulate(nearest.costs.begin(), nearest.costs.end(), 0.0);
+  return std::clamp(1 - cost / 2 / static_cast<double>(query_count), 0.0, 1.0);
+}
+
+}  // namespace coreset

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "algorithm/coreset/row_attributes.h"
+#include "codec/row_coder.h"
+#include "proto/coreset.pb.h"
+
+namespace coreset {
+
+inline constexpr std::uint32_t kRegionFormatVersion = 1;
+
+// A slice of one region's coreset. Every container has one entry per row.
+struct PartRows {
+  // Orders the rows by anchor, hash and weight, which depends only on the set of rows.
+  void sort_rows();
+  [[nodiscard]] std::uint64_t compute_digest() const;
+
+  QuantizedRows rows;
+  RowAttributes attributes;
+  std::vector<std::uint64_t> hashes;  // Set by sort_rows.
+};
+
+// Encodes `anchors` with a squared error of about `tolerances`. The first ones are differences from `predictions`.
+proto::EncodedAnchors encode_anchors(MatrixView anchors, std::span<const float> tolerances,
+                                     MatrixView predictions = {});
+Matrix decode_anchors(const proto::EncodedAnchors& encoded, std::size_t dimension, MatrixView predictions = {});
+
+// Encodes and decodes the parts of one region. Performs no I/O. Thread-safe.
+// Throws kInvalidArgument on malformed input, and if decoded rows do not have their part's digest.
+class PartCodec {
+ public:
+  explicit PartCodec(proto::RegionHeader header);
+  PartCodec(const PartCodec&) = delete;
+
+  [[nodiscard]] const proto::RegionHeader& get_header() const { return header_; }
+  [[nodiscard]] MatrixView get_anchors() const { return anchors_; }
+
+  // Omits the values of the rows of the sorted `part` that have one of `cached_hashes`.
+  [[nodiscard]] proto::PartReply encode_part(const PartRows& part, std::span<const std::uint64_t> cached_hashes) const;
+
+  // Adds the omitted values, so that the part needs no other. `cached_rows` have encode_part's cached_hashes.
+  [[nodiscard]] proto::EncodedPart complete_part(proto::PartReply reply, const QuantizedRows& cached_rows) const;
+
+  // Returns sorted rows.
+  [[nodiscard]] PartRows decode_part(const proto::EncodedPart& part) const;
+
+  void dequantize_rows(const QuantizedRows& rows, MutableMatrixView output) const {
+    quantizer_.dequantize_rows(rows, output);
+  }
+
+  // Returns the weights with their anchors' factors.
+  [[nodiscard]] std::vector<double> rescale_weights(const RowAttributes& attributes, bool is_priority) const;
+
+ private:
+  proto::RegionHeader header_;
+  Matrix anchors_;
+  RowQuantizer quantizer_;
+  RowCoder new_row_coder_;
+  // Needs no model, which makes it several times faster. Reused rows do not cross a link.
+  RowCoder reused_row_coder_;
+};
+
+}  // namespace coreset

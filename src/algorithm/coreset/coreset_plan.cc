@@ -1,0 +1,134 @@
+#include "algorithm/coreset/coreset_plan.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <limits>
+#include <numeric>
+
+#include "base/error.h"
+
+namespace coreset {
+namespace {
+
+constexpr std::uint32_t kMaxPartCount = 1 << 16;
+// The solver starts on the first parts while the others arrive. Smaller parts would only add round trips.
+constexpr double kPreferredPartCount = 4;
+constexpr double kMinPartValueCount = 1 << 20;
+
+struct Outcome {
+  double variance = 0;
+  double priority_row_count = 0;
+  double ordinary_row_count = 0;
+};
+
+Outcome interpolate_outcome(const proto::AnchorSummary& summary, double rate) {
+  const auto& outcomes = summary.outcomes();
+  const auto next = std::ranges::upper_bound(outcomes, rate, {}, &proto::RateOutcome::rate);
+  check_argument(next != outcomes.begin(), "cannot plan the coreset: a summary has no outcome below rate={}", rate);
+  const proto::RateOutcome& lower = next[-1];
+  const proto::RateOutcome& upper = next == outcomes.end() ? lower : *next;
+  const double position = next == outcomes.end() ? 0 : (rate - lower.rate()) / (upper.rate() - lower.rate());
+  return {std::lerp(lower.variance(), upper.variance(), position),
+          std::lerp(lower.priority_row_count(), upper.priority_row_count(), position),
+          std::lerp(lower.ordinary_row_count(), upper.ordinary_row_count(), position)};
+}
+
+std::uint32_t count_parts(const JobPlan& plan, double row_count) {
+  const double part_row_count =
+      std::min(static_cast<double>(plan.part_row_count),
+               std::max(row_count / kPreferredPartCount, kMinPartValueCount / static_cast<double>(plan.dimension)));
+  return std::bit_ceil(
+      static_cast<std::uint32_t>(std::clamp<double>(std::ceil(row_count / part_row_count), 1, kMaxPartCount)));
+}
+
+proto::CoresetPlan divide_into_parts(const JobPlan& plan, const Outcome& outcome) {
+  proto::CoresetPlan coreset_plan;
+  coreset_plan.mutable_layout()->set_priority_part_count(count_parts(plan, outcome.priority_row_count));
+  coreset_plan.mutable_layout()->set_ordinary_part_count(count_parts(plan, outcome.ordinary_row_count));
+  coreset_plan.set_expected_row_count(std::llround(outcome.priority_row_count + outcome.ordinary_row_count));
+  return coreset_plan;
+}
+
+}  // namespace
+
+double sum_anchor_costs(std::span<const proto::AnchorSummary> summaries) {
+  double cost = 0;
+  for (const proto::AnchorSummary& summary : summaries) cost += summary.cost();
+  return cost;
+}
+
+double merge_explained_shares(std::span<const proto::AnchorSummary> summaries) {
+  double explained_cost = 0;
+  for (const proto::AnchorSummary& summary : summaries) explained_cost += summary.cost() * summary.explained_share();
+  return explained_cost > 0 ? explained_cost / sum_anchor_costs(summaries) : 0;
+}
+
+std::vector<proto::CoresetPlan> plan_coreset(const JobPlan& plan, std::span<const proto::AnchorSummary> summaries,
+                                             double cost) {
+  const double explained_share = merge_explained_shares(summaries);
+  const double max_variance =
+      sum_anchor_costs(summaries) * cost / plan.error_budget.get_effective_row_count(explained_share);
+  double row_noise_cost = 0;
+  const auto is_sufficient = [&](double rate) {
+    double variance = 0;
+    double row_count = 0;
+    for (const proto::AnchorSummary& summary : summaries) {
+      const Outcome outcome = interpolate_outcome(summary, rate);
+      variance += outcome.variance;
+      row_count += outcome.priority_row_count + outcome.ordinary_row_count;
+    }
+    row_noise_cost = cost * plan.error_budget.get_row_distortion(explained_share, row_count);
+    return variance + row_noise_cost * cost <= max_variance;
+  };
+  double min_rate = 0;
+  double rate = 0;
+  for (const proto::AnchorSummary& summary : summaries) {
+    for (const proto::RateOutcome& outcome : summary.outcomes()) rate = std::max(rate, outcome.rate());
+  }
+  // A region of tiny cost has huge rates, so the bisection can need as many steps as float64 has exponents.
+  while (rate - min_rate > 1e-4 * rate && rate > std::numeric_limits<double>::min()) {
+    const double middle = std::midpoint(min_rate, rate);
+    (is_sufficient(middle) ? rate : min_rate) = middle;
+  }
+  is_sufficient(rate);
+
+  std::vector<proto::CoresetPlan> plans;
+  for (const proto::AnchorSummary& summary : summaries) {
+    plans.push_back(divide_into_parts(plan, interpolate_outcome(summary, rate)));
+    plans.back().set_rate(rate);
+    plans.back().set_row_noise_cost(row_noise_cost);
+  }
+  return plans;
+}
+
+std::vector<proto::CoresetPlan> plan_complete_coreset(const JobPlan& plan, std::span<const std::uint64_t> row_counts) {
+  std::vector<proto::CoresetPlan> plans;
+  for (const std::uint64_t row_count : row_counts) {
+    plans.push_back(divide_into_parts(plan, {.priority_row_count = static_cast<double>(row_count)}));
+    plans.back().set_is_complete(true);
+  }
+  return plans;
+}
+
+std::size_t get_part_count(const proto::PartLayout& layout) {
+  for (const std::uint32_t count : {layout.priority_part_count(), layout.ordinary_part_count()}) {
+    check_argument(std::has_single_bit(count) && count <= kMaxPartCount,
+                   "cannot use a part layout: part_count={}, expected a power of two up to {}", count, kMaxPartCount);
+  }
+  return layout.priority_part_count() + layout.ordinary_part_count();
+}
+
+std::size_t get_part_index(const proto::PartLayout& layout, bool is_priority, std::uint16_t dither_seed) {
+  const std::size_t count = is_priority ? layout.priority_part_count() : layout.ordinary_part_count();
+  return (is_priority ? 0 : layout.priority_part_count()) + (dither_seed * count >> 16);
+}
+
+PartRange get_part_range(const proto::PartLayout& layout, std::size_t part_index) {
+  const bool is_priority = part_index < layout.priority_part_count();
+  const double count = is_priority ? layout.priority_part_count() : layout.ordinary_part_count();
+  const auto index = static_cast<double>(is_priority ? part_index : part_index - layout.priority_part_count());
+  return {is_priority, index / count, (index + 1) / count};
+}
+
+}  // namespace coreset

@@ -1,0 +1,46 @@
+#include "coordinator/lifecycle/cached_jobs.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace coreset {
+namespace {
+
+constexpr int kMaxVisitedJobCount = 256;
+constexpr std::size_t kMaxUnfinishedJobCount = 2;
+
+// Only jobs with the same keys and units can have the same quantized rows.
+bool has_same_rows(const proto::JobParameters& left, const proto::JobParameters& right) {
+  return left.kind() == right.kind() && left.dataset() == right.dataset() && left.seed() == right.seed() &&
+         left.should_standardize() == right.should_standardize() && left.is_cosine() == right.is_cosine();
+}
+
+}  // namespace
+
+std::vector<proto::JobRecord> list_cached_jobs(JobStore& store, const proto::JobParameters& parameters) {
+  const auto has_other_size = [&](const proto::JobRecord& job) {
+    const proto::JobParameters& other = job.specification().parameters();
+    return other.k() != parameters.k() || other.epsilon() != parameters.epsilon();
+  };
+  std::vector<proto::JobRecord> candidates;
+  int visited_count = 0;
+  store.visit_jobs(std::numeric_limits<std::int64_t>::max(), [&](proto::JobRecord job) {
+    if (is_final_state(job.state()) && !job.is_deleted() &&
+        has_same_rows(job.specification().parameters(), parameters)) {
+      candidates.push_back(std::move(job));
+      if (candidates.back().state() == proto::JOB_STATE_DONE && !has_other_size(candidates.back())) return false;
+    }
+    return ++visited_count < kMaxVisitedJobCount;
+  });
+  std::ranges::stable_sort(candidates, {}, has_other_size);
+
+  std::vector<proto::JobRecord> jobs;
+  for (proto::JobRecord& job : candidates) {
+    const bool is_done = job.state() == proto::JOB_STATE_DONE;
+    if (is_done || jobs.size() < kMaxUnfinishedJobCount) jobs.push_back(std::move(job));
+    if (is_done) break;
+  }
+  return jobs;
+}
+
+}  // namespace coreset

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "algorithm/coreset/coreset_part.h"
+#include "algorithm/coreset/coreset_plan.h"
+#include "coordinator/relay_client/job_context.h"
+
+namespace coreset {
+
+// The blob that describes a done job's coreset: a proto::StoredCoreset, or in version 1 a proto::StoredResult.
+inline constexpr const char* kResultKey = "result";
+inline constexpr std::uint32_t kResultFormatVersion = 2;
+// A job selects a larger coreset if the estimated error of the previous one exceeds ε.
+inline constexpr int kMaxAttemptCount = 3;
+
+// The row cache finds other jobs' blobs by these keys. A job that is not done keeps them too.
+std::string get_header_key(int attempt, const std::string& region);
+std::string get_part_key(int attempt, const std::string& region, std::size_t part_index);
+
+// These throw kDataLoss if `key` is missing.
+std::string load_required_blob(BlobReader& blobs, const std::string& key);
+std::unique_ptr<const PartCodec> load_codec(BlobReader& blobs, const std::string& key);
+PartRows load_part(BlobReader& blobs, const std::string& key, const PartCodec& codec);
+
+// The rows of one part that belong to a sample of the coreset.
+struct SampledPart {
+  QuantizedRows rows;
+  std::vector<double> weights;
+  std::vector<std::size_t> row_indexes;  // In the part.
+};
+
+// Returns all rows of a priority part. Of another, returns the rows in `range` with their weights divided by its width.
+SampledPart sample_part(const QuantizedRows& rows, std::span<const double> weights, PartRange range);
+WeightedPoints dequantize_parts(std::span<const SampledPart> parts, const PartCodec& codec);
+
+}  // namespace coreset

@@ -1,0 +1,26 @@
+#include "coordinator/steps/anchor_step.h"
+
+#include "base/message.h"
+
+namespace coreset {
+
+std::vector<proto::AnchorSummary> run_anchor_step(JobOperation& operation, const RegionClients& regions,
+                                                  const proto::CellFactors& cell_factors,
+                                                  const proto::EncodedAnchors& initial_centers) {
+  proto::RelayLogEntry entry;
+  *entry.mutable_anchor_setup()->mutable_cell_factors() = cell_factors;
+  *entry.mutable_anchor_setup()->mutable_initial_centers() = initial_centers;
+  for (const auto& region : regions) region->append_entry(entry);
+
+  operation.progress.start_step("anchors");
+  proto::RelayRequest request;
+  request.mutable_anchors();
+  std::vector<proto::AnchorSummary> summaries;
+  for (const std::string& payload :
+       call_regions(operation, regions, "anchors", "anchors", [&](std::size_t) { return request; }))
+    summaries.push_back(parse_message<proto::AnchorSummary>(payload));
+  operation.progress.finish_step("anchors");
+  return summaries;
+}
+
+}  // namespace coreset

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "algorithm/coreset/calibration.h"
+#include "coordinator/relay_client/job_operation.h"
+#include "proto/result.pb.h"
+#include "proto/setup.pb.h"
+
+namespace coreset {
+
+// Stores the description of the coreset, whose header keys and parts `stored` has, and the centers. Sets the fields of
+// `result` that describe them. The caller commits it.
+void run_store_step(JobOperation& operation, const proto::JobSetup& job, proto::StoredCoreset stored,
+                    const Calibration& calibration, const RefinedCenters& clusters, proto::JobResult& result);
+
+}  // namespace coreset

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "algorithm/clusters/cluster_groups.h"
+#include "algorithm/coreset/coreset_part.h"
+#include "relay/anchor_handler.h"
+
+namespace coreset {
+
+// One region's share of the coreset. Its rows are quantized at their sites, from their exact values, so that they have
+// none of the reservoir's noise and are the same in every job. Const methods are thread-safe.
+class RegionCoreset {
+ public:
+  // Selects the rows. The references must outlive the object.
+  RegionCoreset(const RegionSites& sites, const AnchoredReservoir& anchored, const proto::CoresetPlan& plan);
+
+  // If this throws BlockedRequest, it keeps what it has received, and continues when it is called again.
+  void fetch_rows(SiteAccess& access);
+
+  // Both require that fetch_rows has returned.
+  [[nodiscard]] const PartCodec& get_codec() const { return codec_.value(); }
+  [[nodiscard]] PartRows gather_part(std::size_t part_index) const;
+
+ private:
+  void fetch_page(SiteAccess& access, std::size_t site);
+  [[nodiscard]] PartRows gather_rows(std::span<const std::size_t> selected_indexes) const;
+  [[nodiscard]] std::vector<float> choose_anchor_tolerances() const;
+  [[nodiscard]] proto::RegionHeader make_header() const;
+
+  const RegionSites& sites_;
+  const AnchoredReservoir& anchored_;
+  proto::PartLayout layout_;
+  RowQuantizer quantizer_;
+  CoresetSelection selection_;
+  // Indexes into selection_.rows.
+  ClusterRows site_indexes_;
+  ClusterRows part_indexes_;
+
+  std::vector<QuantizedRows> site_rows_;
+  std::vector<std::uint32_t> site_row_indexes_;  // Of each selected row, in site_rows_.
+  std::vector<std::optional<bool>> has_site_rows_;
+  std::optional<PartCodec> codec_;
+};
+
+}  // namespace coreset

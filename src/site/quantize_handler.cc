@@ -1,0 +1,17 @@
+#include "site/quantize_handler.h"
+
+#include "base/bytes.h"
+#include "codec/row_quantizer.h"
+
+namespace coreset {
+
+std::string handle_quantize(SiteJob& job, const proto::SiteRequest& request) {
+  const proto::QuantizeRequest& quantize = request.quantize();
+  ByteReader reader(quantize.precisions(), "row precisions");
+  const auto precisions = reader.read_vector<RowPrecision>(quantize.sample_indexes_size());
+  reader.check_end();
+  const Matrix rows = job.read_sampled_rows(request, quantize.sample_indexes());
+  return RowQuantizer(rows.get_dimension(), request.setup().seed()).quantize_rows(rows, precisions).serialize();
+}
+
+}  // namespace coreset
