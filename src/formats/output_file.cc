@@ -1,8 +1,11 @@
 #include "formats/output_file.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
+#include <random>
 #include <system_error>
 #include <utility>
 
@@ -10,19 +13,54 @@
 #include "base/file_descriptor.h"
 
 namespace coreset {
+namespace {
 
-OutputFile::OutputFile(std::filesystem::path path) : path_(std::move(path)) {
-  std::error_code ignored;
-  const std::filesystem::file_status status = std::filesystem::symlink_status(path_, ignored);
-  check_argument(!std::filesystem::is_directory(status), "cannot write {}: it is a directory", path_.string());
-  if (!std::filesystem::exists(status) || std::filesystem::is_regular_file(status)) {
-    temporary_path_ = path_.parent_path() / fmt::format(".{}.{}.tmp", path_.filename().string(), ::gettid());
+namespace fs = std::filesystem;
+
+// Follows symbolic links, also to a missing file. Returns an empty path if the target cannot be replaced.
+fs::path find_replaceable_target(const fs::path& path) {
+  std::error_code error;
+  const fs::file_type type = fs::status(path, error).type();
+  check_argument(type != fs::file_type::directory, "cannot write {}: it is a directory", path.string());
+  if (type != fs::file_type::regular && type != fs::file_type::not_found) return {};
+  fs::path target = fs::absolute(path, error);
+  while (fs::is_symlink(target, error)) {
+    const fs::path directory = fs::canonical(target.parent_path(), error);
+    if (directory.native().starts_with("/proc/")) return {};
+    target = directory / fs::read_symlink(target, error);
   }
-  stream_ = std::fopen((temporary_path_.empty() ? path_ : temporary_path_).c_str(), "wbe");
-  check_success(stream_ != nullptr);
+  return target;
 }
 
-OutputFile::~OutputFile() {
+}  // namespace
+
+OutputFile::OutputFile(fs::path path, std::optional<fs::perms> permissions)
+    : path_(std::move(path)), target_path_(find_replaceable_target(path_)) {
+  if (target_path_.empty()) {
+    stream_ = std::fopen(path_.c_str(), "wbe");
+    check_success(stream_ != nullptr);
+    return;
+  }
+  std::error_code error;
+  if (const fs::file_status status = fs::status(target_path_, error); !permissions && !error)
+    permissions = status.permissions();
+  temporary_path_ =
+      target_path_.parent_path() / fmt::format(".coreset-{}-{:08x}.tmp", ::gettid(), std::random_device()());
+  const int descriptor = check_system_call(
+      ::open(temporary_path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, permissions ? 0600 : 0666), "write",
+      path_);
+  if (!permissions || ::fchmod(descriptor, static_cast<mode_t>(*permissions)) == 0)
+    stream_ = ::fdopen(descriptor, "wb");
+  if (stream_ != nullptr) return;
+  const int error_number = errno;
+  ::close(descriptor);
+  discard_file();
+  check_error_number(error_number, "write", path_);
+}
+
+OutputFile::~OutputFile() { discard_file(); }
+
+void OutputFile::discard_file() {
   if (stream_ != nullptr) static_cast<void>(std::fclose(stream_));
   if (!temporary_path_.empty()) ::unlink(temporary_path_.c_str());
 }
@@ -36,8 +74,13 @@ void OutputFile::commit(Durability durability) {
     check_success(std::fflush(stream_) == 0 && ::fsync(::fileno(stream_)) == 0);
   }
   check_success(std::fclose(std::exchange(stream_, nullptr)) == 0);
-  check_success(temporary_path_.empty() || std::rename(temporary_path_.c_str(), path_.c_str()) == 0);
+  if (temporary_path_.empty()) return;
+  check_success(std::rename(temporary_path_.c_str(), target_path_.c_str()) == 0);
   temporary_path_.clear();
+  if (durability == Durability::kUnsynced) return;
+  const FileDescriptor directory(::open(target_path_.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  // A directory without read permission cannot be synced.
+  check_success(directory.is_open() ? ::fsync(directory.get()) == 0 : errno == EACCES);
 }
 
 void OutputFile::check_success(bool has_succeeded) const {

@@ -3,19 +3,21 @@
 #include <cstdint>
 #include <cstdio>
 #include <filesystem>
+#include <optional>
 #include <string_view>
 
 namespace coreset {
 
 // Writes a temporary file beside `path` and renames it on commit(), so that `path` never holds partial output. A
-// device, pipe or symbolic link, such as /dev/stdout, is written directly. Throws like check_error_number. Not
-// thread-safe.
+// symbolic link stays, and its target is replaced. A device, a pipe or a descriptor, such as /dev/stdout, is written
+// directly. Throws like check_error_number. Not thread-safe.
 class OutputFile {
  public:
-  // Whether the contents are synced before the rename. If not, a power loss can leave a truncated file at `path`.
+  // Whether the contents and the rename are synced. If not, a power loss can leave a truncated file at `path`.
   enum class Durability : std::uint8_t { kSynced, kUnsynced };
 
-  explicit OutputFile(std::filesystem::path path);
+  // Without `permissions`, a file keeps those of the file that it replaces, and a new one gets those of the umask.
+  explicit OutputFile(std::filesystem::path path, std::optional<std::filesystem::perms> permissions = std::nullopt);
   // Removes the temporary file unless commit() has succeeded.
   ~OutputFile();
   OutputFile(const OutputFile&) = delete;
@@ -25,9 +27,11 @@ class OutputFile {
   void commit(Durability durability = Durability::kSynced);
 
  private:
+  void discard_file();
   void check_success(bool has_succeeded) const;
 
   std::filesystem::path path_;
+  std::filesystem::path target_path_;
   std::filesystem::path temporary_path_;  // Empty after commit() and when `path_` is written directly.
   std::FILE* stream_ = nullptr;
 };

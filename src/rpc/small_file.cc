@@ -1,14 +1,11 @@
 #include "rpc/small_file.h"
 
-#include <fcntl.h>
-#include <sys/stat.h>
-
-#include <cstdlib>
 #include <fstream>
 #include <sstream>
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "formats/output_file.h"
 
 namespace coreset {
 
@@ -19,23 +16,9 @@ std::string read_small_file(const std::filesystem::path& path) {
 }
 
 void replace_small_file(const std::filesystem::path& path, std::string_view contents, ReplaceOptions options) {
-  std::string temporary_path = path.string() + ".XXXXXX";
-  const FileDescriptor file(check_system_call(::mkostemp(temporary_path.data(), O_CLOEXEC), "write", path));
-  try {
-    if (!options.is_private) check_system_call(::fchmod(file.get(), 0644), "set the mode of", path);
-    write_file_range(file, 0, contents, path);
-    if (options.is_durable) check_system_call(::fsync(file.get()), "sync", path);
-    check_system_call(::rename(temporary_path.c_str(), path.c_str()), "replace", path);
-  } catch (const Error&) {
-    ::unlink(temporary_path.c_str());
-    throw;
-  }
-  if (options.is_durable) {
-    const std::filesystem::path parent = path.parent_path();
-    const FileDescriptor directory(
-        check_system_call(::open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), "open", parent));
-    check_system_call(::fsync(directory.get()), "sync", parent);
-  }
+  OutputFile file(path, std::filesystem::perms{options.is_private ? 0600U : 0644U});
+  file.append_bytes(contents);
+  file.commit(options.is_durable ? OutputFile::Durability::kSynced : OutputFile::Durability::kUnsynced);
 }
 
 }  // namespace coreset

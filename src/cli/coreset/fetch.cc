@@ -1,13 +1,19 @@
 #include "cli/coreset/fetch.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <fstream>
 #include <memory>
 #include <numeric>
 #include <vector>
 
+#include "base/file_descriptor.h"
 #include "cli/coreset/client_options.h"
 #include "cli/coreset/commands.h"
 #include "cli/coreset/interrupt.h"
 #include "cli/coreset/progress.h"
+#include "formats/arrow/parquet_reader.h"
 #include "formats/arrow/parquet_writer.h"
 #include "formats/npy.h"
 #include "storage/file_system/file_set.h"
@@ -97,6 +103,21 @@ std::vector<std::string> write_parquet_files(ApiClient& client, const std::files
   return names;
 }
 
+// Returns the files in `directory` that an earlier job than that of `report` has left.
+std::vector<std::filesystem::path> list_obsolete_files(const std::filesystem::path& directory, const Json& report) {
+  std::vector<std::filesystem::path> paths;
+  const Json old_report = Json::parse(std::ifstream(directory / kReportFile), nullptr, /*allow_exceptions=*/false);
+  if (!old_report.contains("job_id") || old_report["job_id"] != report.at("job_id")) {
+    for (const char* name : {kPointsFile, kWeightsFile, kCentersFile, kCoresetParquetFile, kCentersParquetFile}) {
+      if (std::filesystem::is_regular_file(directory / name)) paths.push_back(directory / name);
+    }
+  }
+  // A file of this name may also be the user's own, or hold this job's exported labels.
+  const std::optional<std::string> labeled_job_id = find_parquet_metadata(directory / kLabelsFile, "source_job_id");
+  if (labeled_job_id && report.at("job_id") != *labeled_job_id) paths.push_back(directory / kLabelsFile);
+  return paths;
+}
+
 struct FetchOptions {
   ClientOptions client;
   OutputOptions output;
@@ -169,7 +190,9 @@ Json fetch_result(ApiClient& client, const std::string& job_id, const OutputOpti
                    (options.directory / name).string());
     files.push_back({.source = directory / name, .target = options.directory / name});
   }
-  publish_file_set(file_system, files);
+  const FileDescriptor lock(::open(options.directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  check_system_call(lock.is_open() ? ::flock(lock.get(), LOCK_EX) : -1, "lock", options.directory);
+  publish_file_set(file_system, files, list_obsolete_files(options.directory, report));
   for (const std::filesystem::path& path : staging.get_created_ancestors()) {
     file_system.sync_directory(path.parent_path());
   }

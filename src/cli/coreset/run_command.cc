@@ -27,7 +27,7 @@ constexpr std::size_t kConcurrentIngestCount = 32;
 constexpr std::uint32_t kLocalSiteTimeoutSeconds = 30;
 
 struct RunOptions {
-  std::filesystem::path input_directory;
+  std::vector<std::filesystem::path> input_paths;
   std::filesystem::path work_directory;
   JobOptions job{.site_timeout_seconds = kLocalSiteTimeoutSeconds};
   OutputOptions output;
@@ -116,9 +116,9 @@ void run_local_job(const RunOptions& options) {
                  "link_mbit={}, expected a finite value of at least 0", options.link.bandwidth_mbit);
   check_argument(std::isfinite(options.link.round_trip_ms) && options.link.round_trip_ms >= 0,
                  "link_rtt_ms={}, expected a finite value of at least 0", options.link.round_trip_ms);
-  const RunInput input = scan_run_input(options.input_directory, options.output.directory);
+  const RunInput input = scan_run_input(options.input_paths, options.output.directory);
   if (!input.ignored_files.empty()) {
-    fmt::print(stderr, "warning: ignored {} data files beside the region directories, such as {}\n",
+    fmt::print(stderr, "warning: ignored {} files outside the site directories, such as {}\n",
                input.ignored_files.size(), input.ignored_files.front().string());
   }
   const std::stop_token interrupt = watch_interrupts();
@@ -141,8 +141,8 @@ void run_local_job(const RunOptions& options) {
     fmt::print(stderr, "warning: skipped {} invalid rows, such as {}\n", totals.skipped_row_count,
                totals.skipped_row_description);
   }
-  check_argument(options.job.k <= totals.row_count, "k={} exceeds row_count={} of input_directory={}", options.job.k,
-                 totals.row_count, options.input_directory.string());
+  check_argument(options.job.k <= totals.row_count, "k={} exceeds row_count={} of input={}", options.job.k,
+                 totals.row_count, options.input_paths.front().string());
 
   const LocalByteTotals bytes_before = cluster.get_byte_totals();
   parameters["idempotency_key"] = generate_idempotency_key();
@@ -178,9 +178,11 @@ void run_local_job(const RunOptions& options) {
 }
 
 const CommandRegistration kRun("run", [](CLI::App& command) {
-  command.description("Start a local cluster over a directory, ingest it, run one job and write the result");
+  command.description("Start a local cluster over files, ingest them, run one job and write the result");
   const auto options = std::make_shared<RunOptions>();
-  command.add_option("INPUT", options->input_directory, "Directory with the layout <region>/<site>/<files>")
+  command
+      .add_option("INPUT", options->input_paths,
+                  "Files and directories, or one directory of the layout <region>/<site>/<files>")
       ->required();
   add_size_options(command, options->job);
   add_execution_options(command, options->job);

@@ -144,4 +144,12 @@ std::unique_ptr<RowReader> open_parquet_reader(const std::filesystem::path& path
   }
 }
 
+std::optional<std::string> find_parquet_metadata(const std::filesystem::path& path, std::string_view key) {
+  parquet::arrow::FileReaderBuilder builder;
+  if (!std::filesystem::is_regular_file(path) || !builder.OpenFile(path.string()).ok()) return std::nullopt;
+  const auto key_values = builder.raw_reader()->metadata()->key_value_metadata();
+  if (!key_values || !key_values->Contains(key)) return std::nullopt;
+  return key_values->Get(key).ValueUnsafe();
+}
+
 }  // namespace coreset

@@ -16,6 +16,8 @@ struct StagedFile {
 // on the file system of the sources. `files` must not be empty.
 //
 // The last target marks a complete set: if it exists after a crash or power loss, the targets are all old or all new.
-void publish_file_set(FileSystem& file_system, std::span<const StagedFile> files);
+// `obsolete_paths` are members of the old set only, and are removed. The caller excludes concurrent publishers.
+void publish_file_set(FileSystem& file_system, std::span<const StagedFile> files,
+                      std::span<const std::filesystem::path> obsolete_paths = {});
 
 }  // namespace coreset

@@ -1,0 +1,41 @@
+#include "formats/output_file.h"
+
+#include <sstream>
+
+#include "formats/reader_test_fixture.h"
+
+namespace coreset {
+namespace {
+
+namespace fs = std::filesystem;
+
+using OutputFileTest = ReaderTestFixture;
+
+std::string read_text(const fs::path& path) { return (std::ostringstream() << std::ifstream(path).rdbuf()).str(); }
+
+void write_text(const fs::path& path, std::string_view text) {
+  OutputFile file(path);
+  file.append_bytes(text);
+  file.commit();
+}
+
+TEST_F(OutputFileTest, TargetOfASymbolicLinkIsReplacedOnlyOnCommit) {
+  fs::create_symlink("target", get_path("link"));
+  write_text(get_path("link"), "old");
+  OutputFile(get_path("link")).append_bytes(std::string(100'000, 'x'));
+  EXPECT_EQ(read_text(get_path("target")), "old");
+  write_text(get_path("link"), "new");
+  EXPECT_EQ(read_text(get_path("target")), "new");
+  EXPECT_TRUE(fs::is_symlink(get_path("link")));
+  EXPECT_EQ(std::ranges::distance(fs::directory_iterator(get_path(""))), 2);
+}
+
+TEST_F(OutputFileTest, ReplacedFileKeepsItsPermissions) {
+  const fs::path path = write_file("labels", "old");
+  fs::permissions(path, fs::perms::owner_read | fs::perms::owner_write);
+  write_text(path, "new");
+  EXPECT_EQ(fs::status(path).permissions(), fs::perms::owner_read | fs::perms::owner_write);
+}
+
+}  // namespace
+}  // namespace coreset

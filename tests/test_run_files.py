@@ -1,0 +1,69 @@
+"""Which files `run` reads, and which files it leaves in its output directory."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+import deltalake
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from harness.product import CommandError, run_command, run_job
+
+ROWS = np.random.default_rng(0).standard_normal((60, 2), np.float32)
+TABLE = pa.table(list(ROWS.T), names=["x", "y"])
+
+
+def write_rows(directory, *names):
+    for name in names:
+        (directory / name).parent.mkdir(parents=True, exist_ok=True)
+        pq.write_table(TABLE, directory / name)
+    return directory
+
+
+def list_names(directory):
+    return {path.name for path in directory.iterdir()}
+
+
+def test_spark_directories_and_links_give_each_committed_row_once(tmp_path):
+    names = ("east/a/_day=0/part-0.parquet", "east/_day=1/v1/part-0.parquet", "_temporary/0/part-0.parquet")
+    directory = write_rows(tmp_path / "input", *names)
+    (directory / "east/_day=1/latest").symlink_to("v1")
+    (directory / "east/a/README.txt").write_text("Exported nightly.")
+    versions = run_job(directory, tmp_path / "output", k=2).report["versions"]
+    assert {version["site"]: version["row_count"] for version in versions} == {"east/a": 60, "east/_day=1": 60}
+
+    (directory / "east/b").symlink_to("a")
+    with pytest.raises(CommandError, match="named twice"):
+        run_job(directory, tmp_path / "output", k=2)
+
+
+def test_overwritten_delta_table_is_refused_by_name(tmp_path):
+    directory = tmp_path / "input/east/a"
+    for _ in range(2):
+        deltalake.write_deltalake(directory, TABLE, mode="overwrite")
+    for paths in ([tmp_path / "input"], [directory], list(directory.glob("*.parquet"))):
+        with pytest.raises(CommandError, match="Delta Lake"):
+            run_command("run", *paths, k=2, output_directory=tmp_path / "output")
+
+
+def test_next_job_removes_the_files_of_the_previous_one(tmp_path):
+    directory, output_directory = write_rows(tmp_path / "input", "rows.parquet"), tmp_path / "output"
+    run_command("run", directory, k=2, assign=True, output_directory=output_directory)
+    run_command("run", directory, k=3, format="parquet", output_directory=output_directory)
+    assert not list_names(output_directory) & {"labels.parquet", "centers.npy", "coreset_points.npy"}
+
+    write_rows(output_directory, "labels.parquet")
+    run_command("run", directory, k=2, output_directory=output_directory)
+    assert "centers.parquet" not in list_names(output_directory)
+    assert pq.read_table(output_directory / "labels.parquet") == TABLE
+
+
+def test_concurrent_runs_leave_the_files_of_one_job(tmp_path):
+    directory, output_directory = write_rows(tmp_path / "input", "rows.parquet"), tmp_path / "output"
+    output_directory.mkdir()
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(lambda k: run_command("run", directory, k=k, output_directory=output_directory), range(2, 6)))
+    report = json.loads((output_directory / "report.json").read_text())
+    assert len(np.load(output_directory / "centers.npy")) == report["center_count"]
