@@ -24,7 +24,7 @@ dependencies:
   - tbb-devel=2023.1
   - eigen=5.0
   - sqlite=3.53
-  - libpqxx=8.0
+  - libpq=18
   - cli11=2.7
   - spdlog=1.17
   - fmt=12.1

@@ -9,8 +9,9 @@ namespace coreset {
 namespace {
 
 std::unique_ptr<Database> open_database(const JobStoreConfig& config) {
-  return config.postgresql_url.empty() ? open_sqlite_database(config.sqlite_path)
-                                       : open_postgresql_database(config.postgresql_url);
+  return config.postgresql_url.empty()
+             ? open_sqlite_database(config.sqlite_path)
+             : open_postgresql_database(config.postgresql_url, config.allows_asynchronous_replicas);
 }
 
 }  // namespace

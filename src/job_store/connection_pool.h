@@ -12,7 +12,7 @@ namespace coreset {
 template <typename Connection>
 class ConnectionPool {
  public:
-  static constexpr std::ptrdiff_t kMaxConnectionCount = 8;
+  static constexpr std::ptrdiff_t kMaxConnectionCount = 4;
 
   // Calls body(connection) on an idle connection, or on one from connect(). Waits if all are in use. Closes the
   // connection if `body` throws, since its state is then unknown.

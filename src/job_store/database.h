@@ -23,8 +23,9 @@ using SqlParameters = std::vector<SqlParameter>;
 struct SqlRow {
   std::vector<std::variant<std::int64_t, std::string>> columns;
 
-  [[nodiscard]] std::int64_t get_integer(std::size_t index) const { return std::get<std::int64_t>(columns[index]); }
-  [[nodiscard]] const std::string& get_string(std::size_t index) const { return std::get<std::string>(columns[index]); }
+  // Both throw kDataLoss if the column has the other type.
+  [[nodiscard]] std::int64_t get_integer(std::size_t index) const;
+  [[nodiscard]] const std::string& get_string(std::size_t index) const;
 };
 
 class Transaction {
@@ -34,12 +35,17 @@ class Transaction {
   // Runs one statement, whose parameters are written $1, $2 and so on.
   virtual std::vector<SqlRow> execute(const std::string& statement, const SqlParameters& parameters = {}) = 0;
 
-  // Inserts rows of equal length in few statements. `conflict_clause` is empty or starts with ON CONFLICT.
+  // Like execute, but takes no round trip. A later statement or the commit throws its error.
+  virtual void execute_deferred(const std::string& statement, const SqlParameters& parameters = {}) {
+    execute(statement, parameters);
+  }
+
+  // Inserts rows of equal length, deferred. `conflict_clause` is empty or starts with ON CONFLICT.
   void insert_rows(std::string_view table, const std::vector<SqlParameters>& rows,
                    std::string_view conflict_clause = "");
 };
 
-// The SQL and the limits that differ between back ends.
+// The SQL that differs between back ends. The defaults suit one that runs one writer at a time.
 struct SqlDialect {
   // An expression for the database's clock.
   std::string_view unix_time_ms;
@@ -48,12 +54,25 @@ struct SqlDialect {
   // A SELECT suffix that excludes only exclusive_row_lock.
   std::string_view shared_row_lock;
   // A statement that excludes other transactions that run it.
-  std::string_view lock_schema;
-  // The largest binary value that can be both written and read.
-  std::size_t max_value_size_bytes = 0;
+  std::string_view lock_schema = "SELECT 1";
+  // A statement that aborts every other write transaction on this job store.
+  std::string_view abort_writers = "SELECT 1";
+  // True if a deleted row's bytes stay in its table's file until the table is dropped.
+  bool retains_deleted_rows = false;
 };
 
-enum class Access : std::uint8_t { kRead, kWrite };
+// Each kind has connections of its own where the back end allows, so that a long transfer delays no other kind.
+enum class Access : std::uint8_t {
+  kRead,
+  kBulkRead,
+  kWrite,
+  kBulkWrite,
+  kMigration,
+  kReservedWrite,  // Ends or deletes a job, and so may use the space that is reserved for a full disk.
+  kLease,          // Likewise, and has small statements and short timeouts.
+};
+
+inline bool is_write(Access access) { return access >= Access::kWrite; }
 
 enum class ProcessLock : std::uint8_t {
   kAcquired,     // No other live process writes to this database.
@@ -62,6 +81,9 @@ enum class ProcessLock : std::uint8_t {
 };
 
 // A SQL database that connects on demand and again after a failure. Thread-safe.
+//
+// Its methods throw kResourceExhausted if the disk is full, kDataLoss if the database is damaged, kInternal if it
+// rejects a statement, and kUnavailable if a retry may succeed.
 class Database {
  public:
   virtual ~Database() = default;
@@ -71,18 +93,24 @@ class Database {
   // Tries to take a lock that lasts until this object is destroyed or the process ends.
   [[nodiscard]] virtual ProcessLock try_lock_process() = 0;
 
-  // Runs `body` in a transaction, which is durable when this returns and is rolled back if `body` throws. A kRead
-  // transaction never waits for a writer.
-  //
-  // Throws kResourceExhausted if the disk is full, kDataLoss if the database is damaged, and otherwise kUnavailable.
-  // A transaction whose commit failed may still have committed.
+  // Runs `body` in a transaction, which is durable when this returns and is rolled back if `body` throws. One whose
+  // commit failed may still have committed. On a full disk, `body` may be rolled back and run again. A read never
+  // waits for a writer, and each of its statements sees one snapshot.
   virtual void run_transaction(Access access, const std::function<void(Transaction&)>& body) = 0;
+
+  // Restores the space that is reserved for Access::kReservedWrite. Throws kResourceExhausted while the disk is full.
+  virtual void reserve_space() {}
+
+  // Removes the copies of deleted values from the write-ahead log, if the back end controls it.
+  virtual void truncate_log() {}
 };
 
 // Creates the file on first use. `vfs_name` selects a registered SQLite VFS; empty is the default.
-std::unique_ptr<Database> open_sqlite_database(std::filesystem::path path, std::string vfs_name = {});
+std::unique_ptr<Database> open_sqlite_database(const std::filesystem::path& path, std::string vfs_name = {});
 
-// `connection_string` is a libpq URL or keyword list. Needs PostgreSQL 17 or later.
-std::unique_ptr<Database> open_postgresql_database(std::string connection_string);
+// `connection_string` is a libpq URL or keyword list; throws kInvalidArgument, without quoting it, if it is malformed.
+// Unless `allows_asynchronous_replicas`, Access::kLease fails on a server whose commits wait for none of its replicas.
+std::unique_ptr<Database> open_postgresql_database(const std::string& connection_string,
+                                                   bool allows_asynchronous_replicas = false);
 
 }  // namespace coreset

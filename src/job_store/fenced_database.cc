@@ -4,8 +4,8 @@
 
 namespace coreset {
 
-void FencedDatabase::run_write_transaction(const std::function<void(Transaction&)>& body) const {
-  database_.run_transaction(Access::kWrite, [&](Transaction& transaction) {
+void FencedDatabase::run_write_transaction(const std::function<void(Transaction&)>& body, Access access) const {
+  database_.run_transaction(access, [&](Transaction& transaction) {
     body(transaction);
     // Last, so that a leader that is paused while it sends a large value holds no lock that a takeover needs.
     check_lease(database_, transaction, epoch_);

@@ -19,9 +19,13 @@ class FencedDatabase {
   [[nodiscard]] SqlDialect get_dialect() const { return database_.get_dialect(); }
 
   // Throws kFenced without effect once a later epoch exists, and otherwise as Database::run_transaction does.
-  void run_write_transaction(const std::function<void(Transaction&)>& body) const;
+  void run_write_transaction(const std::function<void(Transaction&)>& body, Access access = Access::kWrite) const;
+  void run_read_transaction(const std::function<void(Transaction&)>& body, Access access = Access::kRead) const {
+    database_.run_transaction(access, body);
+  }
   // Runs one statement, which sees one snapshot.
   [[nodiscard]] std::vector<SqlRow> run_query(const std::string& statement, const SqlParameters& parameters = {}) const;
+  void truncate_log() const { database_.truncate_log(); }
 
  private:
   Database& database_;

@@ -2,7 +2,7 @@
 
 #include <cstdint>
 #include <functional>
-#include <mutex>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -10,16 +10,19 @@
 
 #include "job_store/catalog.h"
 #include "job_store/fenced_database.h"
-#include "proto/job_record.pb.h"
+#include "job_store/job_table.h"
 
 namespace coreset {
 
-inline bool is_final_state(proto::JobState state) { return state >= proto::JOB_STATE_DONE; }
+// Blobs with this key prefix outlast a job that ends without a result, so that its successor need not fetch them again.
+inline constexpr std::string_view kCachedBlobPrefix = "coreset/";
+// The number of such jobs per dataset that keep them.
+inline constexpr std::size_t kMaxCachedJobCount = 3;
 
 // The coordinator's durable state, as seen by the leader of one epoch. Thread-safe.
 //
 // Every write is durable when it returns, and throws kFenced without effect once a later epoch exists. Database errors
-// propagate; a write that threw one may have taken effect. Reads throw kDataLoss if a checksum does not match.
+// propagate; a write that threw one may have taken effect. A damaged record reads as parse_job describes.
 class JobStore {
  public:
   // `epoch` comes from acquire_lease. `database` must outlive the store.
@@ -28,8 +31,9 @@ class JobStore {
   [[nodiscard]] std::uint64_t get_epoch() const { return database_.get_epoch(); }
   [[nodiscard]] Catalog& get_catalog() { return catalog_; }
 
-  // Stores a new job and returns it with its sequence number. Its job_id and idempotency_key must be unused.
-  proto::JobRecord insert_job(proto::JobRecord record);
+  // Stores a new job and returns it with its sequence number. Its job_id must be unused; it takes its
+  // idempotency_key from any earlier job. `blobs` are stored atomically with it.
+  proto::JobRecord insert_job(proto::JobRecord record, const std::map<std::string, std::string>& blobs = {});
 
   // Applies `modify` to the stored record atomically and returns the result. Throws kNotFound for an unknown job,
   // kConflict if `modify` changes a final state, and kDataLoss if it makes the job done while a result blob is missing.
@@ -37,6 +41,7 @@ class JobStore {
 
   // Throws kNotFound for an unknown job.
   [[nodiscard]] proto::JobRecord get_job(const std::string& job_id);
+  // Throws kDataLoss if the record is damaged.
   [[nodiscard]] std::optional<proto::JobRecord> find_job_by_key(const std::string& idempotency_key);
   // Returns at most `limit` jobs whose sequence is below `before_sequence`, newest first.
   [[nodiscard]] std::vector<proto::JobRecord> list_jobs(std::int64_t before_sequence, std::int64_t limit);
@@ -46,19 +51,30 @@ class JobStore {
   [[nodiscard]] std::vector<proto::JobRecord> list_unreleased_jobs();
 
   // Stores or replaces a blob. Throws kCancelled if the job's state is final, so a committed result never changes.
-  // Throws kInvalidArgument if the database could not return a value of this size.
   void store_blob(const std::string& job_id, const std::string& key, std::string_view value);
+  // Throws kDataLoss if the blob is damaged.
   [[nodiscard]] std::optional<std::string> load_blob(const std::string& job_id, const std::string& key);
-  // Deletes the blobs of a job in a final state, except those of its result.
+  // In ascending order.
+  [[nodiscard]] std::vector<std::string> list_blob_keys(const std::string& job_id);
+  // Returns at most `limit` jobs of `dataset` that have ended and hold a blob with `key_prefix`, newest first.
+  [[nodiscard]] std::vector<std::string> list_jobs_with_blobs(const std::string& dataset, std::string_view key_prefix,
+                                                              std::int64_t limit);
+
+  // Deletes the blobs of a job in a final state, except its result's and its cached ones, and the cached blobs that the
+  // job supersedes. Removes every byte of a purged job's blobs from the database's files. Idempotent, but not atomic.
   void delete_checkpoints(const std::string& job_id);
+  // Likewise removes the blobs of every job of `dataset` that has ended without a result.
+  void delete_cached_blobs(const std::string& dataset);
 
  private:
-  proto::JobRecord lock_job(Transaction& transaction, const std::string& job_id);
+  // Returns the jobs that have blobs and ended without a result, newest first.
+  std::vector<proto::JobRecord> list_cached_jobs(const std::string& dataset);
+  void delete_blobs(const std::string& job_id, const std::function<bool(const std::string&)>& is_kept);
+  void delete_all_blobs(const std::string& job_id);
+  void erase_deleted_bytes();
 
   FencedDatabase database_;
   Catalog catalog_;
-  // Serializes the transactions that depend on the absence of a row, which no row lock can protect.
-  std::mutex insert_mutex_;
 };
 
 }  // namespace coreset

@@ -5,8 +5,6 @@
 #include <future>
 #include <thread>
 
-#include "base/buffer.h"
-#include "base/bytes.h"
 #include "base/runtime.h"
 #include "job_store/lease.h"
 #include "job_store/testing/error_matchers.h"
@@ -72,13 +70,44 @@ TEST_P(JobStoreTest, BlobsOfAnySizeRoundTrip) {
   EXPECT_EQ(store->load_blob("job", "missing"), std::nullopt);
 }
 
-TEST_P(JobStoreTest, DamagedValuesAreReportedAsDataLoss) {
-  store->insert_job(make_record("job"));
-  store->store_blob("job", "part", "value");
-  run_statement("UPDATE blobs SET value = $1", {SqlBytes{"valve"}});
-  run_statement("UPDATE jobs SET value = $1", {SqlBytes{""}});
-  EXPECT_THAT([&] { return store->load_blob("job", "part"); }, throws_error(ErrorCode::kDataLoss, "key=part"));
-  EXPECT_THAT([&] { return store->get_job("job"); }, throws_error(ErrorCode::kDataLoss, "key=job"));
+TEST_P(JobStoreTest, DamagedRecordFailsOnlyItsJobAndIsNotOverwritten) {
+  store->insert_job(make_record("job", "key"));
+  run_statement("UPDATE jobs SET checksum = checksum + 1");
+  store->insert_job(make_record("other"));
+  const std::vector<proto::JobRecord> records = store->list_unreleased_jobs();
+  ASSERT_EQ(records.size(), 2);
+  EXPECT_EQ(records[0].state(), proto::JOB_STATE_FAILED);
+  EXPECT_EQ(records[0].error_code(), std::to_underlying(ErrorCode::kDataLoss));
+  EXPECT_THAT(records[0].error_message(), testing::HasSubstr("key=job"));
+  EXPECT_EQ(records[1].state(), proto::JOB_STATE_PINNING);
+  EXPECT_THAT([&] { return store->find_job_by_key("key"); }, throws_error(ErrorCode::kDataLoss, "key=job"));
+
+  store->update_job("job", [](proto::JobRecord&) {});
+  run_statement("UPDATE jobs SET checksum = checksum - 1 WHERE job_id = 'job'");
+  EXPECT_EQ(store->get_job("job").state(), proto::JOB_STATE_PINNING);
+}
+
+TEST_P(JobStoreTest, RejectedStatementIsNotAnOutage) {
+  for (const char* statement : {"SELEKT 1", "SELECT unknown FROM lease", "INSERT INTO lease SELECT * FROM lease"}) {
+    EXPECT_THAT([&] { run_statement(statement); }, throws_error(ErrorCode::kInternal)) << statement;
+  }
+}
+
+TEST_P(JobStoreTest, ErrorOfADeferredStatementRollsBackEveryBatch) {
+  run_statement("CREATE TABLE numbers (value BIGINT PRIMARY KEY)");
+  std::vector<SqlParameters> rows;
+  for (std::int64_t value = -5000; value < 5000; ++value) rows.push_back({value});
+  const auto insert_rows = [&] {
+    database->run_transaction(Access::kWrite,
+                              [&](Transaction& transaction) { transaction.insert_rows("numbers", rows); });
+  };
+  rows.push_back({0});
+  EXPECT_THAT(insert_rows, throws_error(ErrorCode::kInternal));
+  rows.pop_back();
+  insert_rows();
+  const SqlRow row = FencedDatabase(*database, 0).run_query("SELECT count(*), min(value) FROM numbers").at(0);
+  EXPECT_EQ(row.get_integer(0), 10'000);
+  EXPECT_EQ(row.get_integer(1), -5000);
 }
 
 TEST_P(JobStoreTest, JobIsDoneOnlyWithItsBlobsAndThenNeverChanges) {
@@ -146,14 +175,6 @@ TEST_P(JobStoreTest, EpochRisesAfterRestoreFromBackupAndAfterClockStepsBack) {
   EXPECT_EQ(acquire_lease(*database, "first", 0ms).epoch, kFutureEpoch + 1);
 }
 
-TEST_P(JobStoreTest, BlobThatCouldNotBeReadBackIsRefused) {
-  store->insert_job(make_record("job"));
-  // The pages are never touched.
-  const Buffer<char> value(GetParam() == "sqlite" ? 1'000'000'000 : 1 << 29);
-  EXPECT_THAT([&] { store->store_blob("job", "result", view_bytes(value)); },
-              throws_error(ErrorCode::kInvalidArgument, "lower k or raise epsilon"));
-}
-
 TEST_P(JobStoreTest, UnknownSchemaVersionIsRefused) {
   run_statement("UPDATE schema_version SET version = 99");
   EXPECT_THAT([&] { return acquire_lease(*database, "first", 1h); },
@@ -183,7 +204,7 @@ TEST_P(PostgresqlJobStoreTest, LeaderPausedBeforeCommitCannotBlockTakeoverOrComm
   EXPECT_EQ(store->list_unreleased_jobs().size(), 1);
 }
 
-TEST_P(PostgresqlJobStoreTest, SessionWaitsForSynchronousReplicasAtEveryConfiguredLevel) {
+TEST_P(PostgresqlJobStoreTest, TransactionWaitsForSynchronousReplicasAtEveryConfiguredLevel) {
   for (const auto& [level, expected_level] :
        {std::pair("off", "on"), {"local", "on"}, {"on", "on"}, {"remote_apply", "remote_apply"}}) {
     const std::string options = fmt::format("{} options='-c synchronous_commit={}'", connection_string, level);

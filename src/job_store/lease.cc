@@ -16,6 +16,10 @@ SqlRow read_lease(const Database& database, Transaction& transaction, std::strin
       .at(0);
 }
 
+bool is_free(const SqlRow& lease, ProcessLock process_lock) {
+  return process_lock == ProcessLock::kAcquired || lease.get_integer(2) <= lease.get_integer(3);
+}
+
 }  // namespace
 
 LeaseAttempt acquire_lease(Database& database, const std::string& holder, std::chrono::milliseconds duration) {
@@ -27,32 +31,44 @@ LeaseAttempt acquire_lease(Database& database, const std::string& holder, std::c
     });
     return attempt;
   }
-  database.run_transaction(Access::kWrite, [&](Transaction& transaction) {
-    migrate_schema(database, transaction);
-    const auto is_held = [&](const SqlRow& lease) {
-      return process_lock != ProcessLock::kAcquired && lease.get_integer(2) > lease.get_integer(3);
-    };
-    // A standby reads without the row lock first, so that it does not delay the leader's writes.
-    SqlRow lease = read_lease(database, transaction, "");
-    if (!is_held(lease)) lease = read_lease(database, transaction, database.get_dialect().exclusive_row_lock);
-    if (is_held(lease)) {
-      attempt.holder = lease.get_string(0);
-      return;
-    }
+  std::int64_t schema_version = 0;
+  // Returns whether the lease is free. The schema's lock serializes takeovers.
+  const auto lock_free_lease = [&](Transaction& transaction) {
+    schema_version = lock_schema(database, transaction);
+    if (schema_version == 0) return true;
+    const SqlRow lease = read_lease(database, transaction, "");
+    attempt = {.holder = lease.get_string(0)};
+    return is_free(lease, process_lock);
+  };
+  // A standby ends here, so it neither delays the leader's writes nor migrates the schema under an older leader.
+  bool can_lead = false;
+  database.run_transaction(Access::kLease, [&](Transaction& transaction) { can_lead = lock_free_lease(transaction); });
+  if (!can_lead) return attempt;
+
+  const Access access = schema_version == kSchemaVersion ? Access::kLease : Access::kMigration;
+  database.run_transaction(access, [&](Transaction& transaction) {
+    if (!lock_free_lease(transaction)) return;
+    transaction.execute_deferred(std::string(database.get_dialect().abort_writers));
+    // The lock keeps the holder from renewing the lease during a migration.
+    const std::string_view row_lock = database.get_dialect().exclusive_row_lock;
+    if (schema_version > 0 && !is_free(read_lease(database, transaction, row_lock), process_lock)) return;
+    if (schema_version < kSchemaVersion) migrate_schema(database, transaction);
+    const SqlRow lease = read_lease(database, transaction, "");
     const std::int64_t epoch = std::max(lease.get_integer(1) + 1, lease.get_integer(3));
-    transaction.execute(fmt::format("UPDATE lease SET epoch = $1, holder = $2, expiry_unix_ms = {} + $3",
-                                    database.get_dialect().unix_time_ms),
-                        {epoch, holder, duration.count()});
+    transaction.execute_deferred(fmt::format("UPDATE lease SET epoch = $1, holder = $2, expiry_unix_ms = {} + $3",
+                                             database.get_dialect().unix_time_ms),
+                                 {epoch, holder, duration.count()});
     attempt = {.epoch = epoch, .holder = holder, .is_sole_writer = process_lock == ProcessLock::kAcquired};
   });
   return attempt;
 }
 
 void renew_lease(Database& database, std::uint64_t epoch, std::chrono::milliseconds duration) {
-  database.run_transaction(Access::kWrite, [&](Transaction& transaction) {
+  database.run_transaction(Access::kLease, [&](Transaction& transaction) {
     check_lease(database, transaction, epoch);
-    transaction.execute(fmt::format("UPDATE lease SET expiry_unix_ms = {} + $1", database.get_dialect().unix_time_ms),
-                        {duration.count()});
+    transaction.execute_deferred(
+        fmt::format("UPDATE lease SET expiry_unix_ms = {} + $1", database.get_dialect().unix_time_ms),
+        {duration.count()});
   });
 }
 

@@ -21,7 +21,7 @@ struct LeaseAttempt {
   bool is_sole_writer = false;
 };
 
-// Creates the schema if it is missing, and takes the lease if it has expired or its holder is known to have ended.
+// Takes the lease if it has expired or its holder is known to have ended, and then creates or migrates the schema.
 // The new epoch exceeds every earlier one and is at least the database's Unix time in milliseconds, so it also exceeds
 // the epochs that a restored or recreated job store lacks. Throws kConflict for an unknown schema version.
 [[nodiscard]] LeaseAttempt acquire_lease(Database& database, const std::string& holder,

@@ -1,138 +1,170 @@
-#include <algorithm>
 #include <array>
-#include <pqxx/pqxx>
-#include <span>
+#include <atomic>
 
 #include "base/error.h"
+#include "base/guarded.h"
 #include "job_store/connection_pool.h"
-#include "job_store/database.h"
+#include "job_store/postgresql_connection.h"
 
 namespace coreset {
 namespace {
 
-constexpr pqxx::oid kByteaType = 17;
-constexpr pqxx::oid kBigintType = 20;
-// The server accepts 1 GiB, but returns a value in hexadecimal, in a message of at most that size.
-constexpr std::size_t kMaxValueSizeBytes = 536'000'000;
-// The SQLSTATE codes data_corrupted and index_corrupted.
-constexpr std::array<std::string_view, 2> kCorruptionStates{"XX001", "XX002"};
+struct Timeouts {
+  // The server ends a transaction whose client is silent for this long.
+  std::chrono::seconds idle;
+  // The server ends a wait for a lock, which it would continue after its client has left.
+  std::chrono::seconds lock;
+  std::chrono::seconds progress;
+};
 
-// These detect an unreachable server, and select the primary if the connection string lists several hosts.
-constexpr auto kConnectionParameters = std::to_array<std::pair<const char*, const char*>>({
-    {"connect_timeout", "3"},
-    {"tcp_user_timeout", "5000"},
-    {"keepalives_idle", "2"},
-    {"keepalives_interval", "1"},
-    {"target_session_attrs", "read-write"},
-});
+// A coordinator that is paused in a lease transaction must not delay a takeover. Any other transaction may look idle
+// while its result crosses a slow link; a takeover aborts those itself.
+constexpr Timeouts kLeaseTimeouts{std::chrono::seconds(3), std::chrono::seconds(4), std::chrono::seconds(5)};
+constexpr Timeouts kDefaultTimeouts{std::chrono::seconds(60), std::chrono::seconds(25), std::chrono::seconds(30)};
 
-// The server ends the transactions of a paused client, whose locks would block a takeover. A client that is paused in
-// the middle of a statement does not count as idle, and needs the second timeout.
-//
-// A commit at level `local` does not wait for synchronous replicas. Any other level is set for the session too, so that
-// reloading the server's configuration cannot lower it.
-//
-// libpqxx decodes binary values only from hexadecimal.
-constexpr const char* kSessionSettings =
-    "SET idle_in_transaction_session_timeout = '3s'; SET transaction_timeout = '30s';"
-    "SET bytea_output = hex; SET client_min_messages = error; SET default_transaction_isolation = 'read committed';"
-    "SELECT set_config('synchronous_commit', CASE WHEN level IN ('off', 'local') THEN 'on' ELSE level END, false)"
+// Settings last for one transaction, since a pooler such as PgBouncer may run the next one in another session. A commit
+// at level `local` does not wait for synchronous replicas. Any other level is set too, so that reloading the server's
+// configuration cannot lower it.
+constexpr const char* kApplySettings =
+    "SELECT set_config('idle_in_transaction_session_timeout', $1 || 's', true),"
+    " set_config('lock_timeout', $2 || 's', true),"
+    " set_config('synchronous_commit', CASE WHEN level IN ('off', 'local') THEN 'on' ELSE level END, true)"
     " FROM current_setting('synchronous_commit') AS level";
 
-class PostgresqlTransaction final : public Transaction {
- public:
-  explicit PostgresqlTransaction(pqxx::connection& connection) : work_(connection) {}
+// The shared lock excludes nothing; it marks the transactions that kAbortWriters finds.
+constexpr const char* kMarkWriter =
+    "SELECT pg_advisory_xact_lock_shared(hashtext('coreset writer'), hashtext(current_schema()))";
+constexpr const char* kAbortWriters =
+    "SELECT pg_terminate_backend(pid) FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE locktype = 'advisory'"
+    " AND classid = CAST(hashtext('coreset writer') AS OID) AND objid = CAST(hashtext(current_schema()) AS OID)"
+    " AND datname = current_database() AND usename = current_user AND pid <> pg_backend_pid()";
 
-  std::vector<SqlRow> execute(const std::string& statement, const SqlParameters& parameters) override {
-    pqxx::params values;
-    for (const SqlParameter& parameter : parameters) {
-      if (const auto* integer = std::get_if<std::int64_t>(&parameter)) {
-        values.append(*integer);
-      } else if (const auto* text = std::get_if<std::string_view>(&parameter)) {
-        values.append(std::string(*text));
-      } else {
-        // libpq sends a null pointer as NULL, which an empty view may hold.
-        const std::string_view bytes = std::get<SqlBytes>(parameter).bytes;
-        values.append(pqxx::bytes_view(std::as_bytes(std::span(bytes.empty() ? std::string_view("") : bytes))));
-      }
-    }
-    const pqxx::result result = work_.exec(statement, values);
-    std::vector<SqlRow> rows;
-    for (const auto source : result) {
-      SqlRow& row = rows.emplace_back();
-      for (const auto field : source) {
-        if (field.type() == kBigintType) {
-          row.columns.emplace_back(field.as<std::int64_t>());
-        } else if (field.type() == kByteaType) {
-          const auto bytes = field.as<pqxx::bytes>();
-          row.columns.emplace_back(std::string(reinterpret_cast<const char*>(bytes.data()), bytes.size()));
-        } else {
-          row.columns.emplace_back(std::string(field.view()));
-        }
-      }
-    }
-    return rows;
-  }
+// Each promotion of a replica starts a higher timeline. Fails on a server that is in recovery.
+constexpr const char* kSelectTimeline = "SELECT CAST('0x' || left(pg_walfile_name(pg_current_wal_lsn()), 8) AS BIGINT)";
 
-  void commit() { work_.commit(); }
+// Counts what could be promoted, if commits wait for nothing: streaming replicas, and the slots of disconnected ones.
+// Needs no privilege.
+constexpr const char* kCountAsynchronousReplicas =
+    "SELECT count(*) FROM pg_stat_replication FULL JOIN pg_replication_slots ON pid = active_pid"
+    " WHERE current_setting('synchronous_standby_names') = '' AND slot_type IS DISTINCT FROM 'logical'"
+    " AND coalesce(application_name, '') !~ '^(pg_basebackup|pg_receivewal|barman_)'";
 
- private:
-  pqxx::work work_;
-};
+// The old file is freed only at the commit, so these statements also show that the disk has that much space left.
+constexpr std::array kReplaceReserve{"CREATE UNLOGGED TABLE IF NOT EXISTS space_reserve (value TEXT STORAGE EXTERNAL)",
+                                     "TRUNCATE space_reserve",
+                                     "INSERT INTO space_reserve VALUES (repeat(' ', 8 << 20))"};
 
 class PostgresqlDatabase final : public Database {
  public:
-  explicit PostgresqlDatabase(std::string connection_string) : connection_string_(std::move(connection_string)) {}
+  PostgresqlDatabase(const std::string& connection_string, bool allows_asynchronous_replicas)
+      : allows_asynchronous_replicas_(allows_asynchronous_replicas) {
+    server_.lock()->options = parse_postgresql_options(connection_string);
+  }
 
   [[nodiscard]] SqlDialect get_dialect() const override {
     return {.unix_time_ms = "CAST(EXTRACT(EPOCH FROM clock_timestamp()) * 1000 AS BIGINT)",
             .exclusive_row_lock = "FOR UPDATE",
             .shared_row_lock = "FOR KEY SHARE",
             .lock_schema = "SELECT pg_advisory_xact_lock(hashtext('coreset job store'))",
-            .max_value_size_bytes = kMaxValueSizeBytes};
+            .abort_writers = kAbortWriters,
+            .retains_deleted_rows = true};
   }
 
   ProcessLock try_lock_process() override { return ProcessLock::kUnsupported; }
 
   void run_transaction(Access access, const std::function<void(Transaction&)>& body) override {
     try {
-      (access == Access::kWrite ? writers_ : readers_)
-          .use_connection([&] { return connect(); },
-                          [&](pqxx::connection& connection) {
-                            PostgresqlTransaction transaction(connection);
-                            body(transaction);
-                            transaction.commit();
-                          });
-    } catch (const pqxx::disk_full& failure) {
-      throw Error(ErrorCode::kResourceExhausted, "cannot use PostgreSQL job store: {}", failure.what());
-    } catch (const pqxx::failure& failure) {
-      if (std::ranges::contains(kCorruptionStates, failure.sqlstate())) {
-        throw Error(ErrorCode::kDataLoss, "cannot use PostgreSQL job store: {}", failure.what());
-      }
-      // A server restart breaks every connection.
-      readers_.close_idle_connections();
-      writers_.close_idle_connections();
-      throw Error(ErrorCode::kUnavailable, "cannot use PostgreSQL job store: {}", failure.what());
+      run_attempt(access, body);
+    } catch (const Error& error) {
+      if (error.get_code() == ErrorCode::kUnavailable) reset_connections(access);
+      if (error.get_code() != ErrorCode::kResourceExhausted) throw;
+      needs_reserve_ = true;
+      if (access < Access::kReservedWrite) throw;
+      run_attempt(access, [](Transaction& transaction) { transaction.execute("DROP TABLE IF EXISTS space_reserve"); });
+      run_attempt(access, body);
     }
   }
 
- private:
-  [[nodiscard]] std::unique_ptr<pqxx::connection> connect() const {
-    auto connection = std::make_unique<pqxx::connection>(connection_string_, kConnectionParameters);
-    pqxx::nontransaction(*connection).exec(kSessionSettings);
-    return connection;
+  void reserve_space() override {
+    if (!needs_reserve_) return;
+    run_transaction(Access::kWrite, [](Transaction& transaction) {
+      for (const char* statement : kReplaceReserve) transaction.execute_deferred(statement);
+    });
+    needs_reserve_ = false;
   }
 
-  std::string connection_string_;
-  // Separate, so that reads do not wait for connections that are storing blobs.
-  ConnectionPool<pqxx::connection> writers_;
-  ConnectionPool<pqxx::connection> readers_;
+ private:
+  struct Server {
+    PostgresqlOptions options;
+    // Interrupts the waits of the current connections.
+    std::stop_source stop_source;
+    std::int64_t timeline = 0;
+  };
+
+  void run_attempt(Access access, const std::function<void(Transaction&)>& body) {
+    const Timeouts& timeouts = access == Access::kLease ? kLeaseTimeouts : kDefaultTimeouts;
+    const auto connect = [&] {
+      const PostgresqlOptions options = server_.lock()->options;
+      return std::make_unique<PostgresqlConnection>(options, timeouts.progress);
+    };
+    pools_.at(std::to_underlying(access)).use_connection(connect, [&](PostgresqlConnection& connection) {
+      connection.set_stop_token(server_.lock()->stop_source.get_token());
+      if (is_write(access)) {
+        connection.execute_deferred("BEGIN ISOLATION LEVEL READ COMMITTED");
+        connection.execute_deferred(kApplySettings, {timeouts.idle.count(), timeouts.lock.count()});
+        if (access != Access::kLease && access != Access::kMigration) connection.execute_deferred(kMarkWriter);
+      }
+      connection.send_statement(kSelectTimeline, {},
+                                [this](const auto& rows) { check_timeline(rows.at(0).get_integer(0)); });
+      if (access == Access::kLease && !allows_asynchronous_replicas_) {
+        connection.send_statement(kCountAsynchronousReplicas, {}, check_replicas);
+      }
+      body(connection);
+      if (is_write(access)) connection.commit_transaction();
+    });
+  }
+
+  void check_timeline(std::int64_t timeline) {
+    const auto server = server_.lock();
+    if (timeline < server->timeline) {
+      // libpq would otherwise choose the same host again.
+      server->options["load_balance_hosts"] = "random";
+      throw Error(ErrorCode::kUnavailable,
+                  "cannot use PostgreSQL job store: the server is a former primary (timeline={}, expected {}); stop "
+                  "it, or restart this coordinator if the database was recreated",
+                  timeline, server->timeline);
+    }
+    server->timeline = timeline;
+  }
+
+  static void check_replicas(const std::vector<SqlRow>& rows) {
+    if (rows.at(0).get_integer(0) == 0) return;
+    throw Error(ErrorCode::kUnavailable,
+                "cannot use PostgreSQL job store: replica_count={}, but none is synchronous, so a failover would lose "
+                "done jobs; set synchronous_standby_names on the server, or job_store.allow_asynchronous_replicas if "
+                "these replicas are never promoted",
+                rows[0].get_integer(0));
+  }
+
+  // A restart or failover of the server breaks every connection, and empties the reserve. The lease has the shortest
+  // timeout, so its failure also ends the other connections' waits.
+  void reset_connections(Access failed_access) {
+    needs_reserve_ = true;
+    for (auto& pool : pools_) pool.close_idle_connections();
+    if (failed_access == Access::kLease) std::exchange(server_.lock()->stop_source, {}).request_stop();
+  }
+
+  bool allows_asynchronous_replicas_;
+  Guarded<Server> server_;
+  std::atomic<bool> needs_reserve_ = true;
+  std::array<ConnectionPool<PostgresqlConnection>, std::to_underlying(Access::kLease) + 1> pools_;
 };
 
 }  // namespace
 
-std::unique_ptr<Database> open_postgresql_database(std::string connection_string) {
-  return std::make_unique<PostgresqlDatabase>(std::move(connection_string));
+std::unique_ptr<Database> open_postgresql_database(const std::string& connection_string,
+                                                   bool allows_asynchronous_replicas) {
+  return std::make_unique<PostgresqlDatabase>(connection_string, allows_asynchronous_replicas);
 }
 
 }  // namespace coreset

@@ -3,7 +3,9 @@
 #include <array>
 
 #include "base/error.h"
+#include "job_store/blob_tables.h"
 #include "job_store/catalog_schema.h"
+#include "job_store/job_table.h"
 
 namespace coreset {
 namespace {
@@ -28,7 +30,9 @@ void create_version_1(const SqlDialect& /*dialect*/, Transaction& transaction) {
   for (const char* statement : kVersion1Statements) transaction.execute(statement);
 }
 
-void migrate_to_version_2(const SqlDialect& /*dialect*/, Transaction& transaction) {
+void migrate_to_version_2(const SqlDialect& dialect, Transaction& transaction) {
+  BlobTables::migrate_to_version_2(dialect, transaction);
+  migrate_jobs_to_version_2(transaction);
   migrate_catalog_to_version_2(transaction);
 }
 
@@ -38,18 +42,22 @@ static_assert(kMigrations.size() == kSchemaVersion);
 
 }  // namespace
 
-void migrate_schema(Database& database, Transaction& transaction, std::int64_t target_version) {
-  transaction.execute(std::string(database.get_dialect().lock_schema));
-  transaction.execute("CREATE TABLE IF NOT EXISTS schema_version (version BIGINT NOT NULL)");
+std::int64_t lock_schema(Database& database, Transaction& transaction) {
+  transaction.execute_deferred(std::string(database.get_dialect().lock_schema));
+  transaction.execute_deferred("CREATE TABLE IF NOT EXISTS schema_version (version BIGINT NOT NULL)");
   const std::vector<SqlRow> rows = transaction.execute("SELECT version FROM schema_version");
   if (rows.empty()) transaction.execute("INSERT INTO schema_version VALUES (0)");
   const std::int64_t stored_version = rows.empty() ? 0 : rows[0].get_integer(0);
-  if (stored_version < 0 || stored_version > target_version) {
+  if (stored_version < 0 || stored_version > kSchemaVersion) {
     throw Error(ErrorCode::kConflict,
                 "cannot open job store: schema_version={}, expected at most {}; run the release that created it",
-                stored_version, target_version);
+                stored_version, kSchemaVersion);
   }
-  for (std::int64_t version = stored_version; version < target_version; ++version) {
+  return stored_version;
+}
+
+void migrate_schema(Database& database, Transaction& transaction, std::int64_t target_version) {
+  for (std::int64_t version = lock_schema(database, transaction); version < target_version; ++version) {
     kMigrations.at(version)(database.get_dialect(), transaction);
     transaction.execute("UPDATE schema_version SET version = $1", {version + 1});
   }

@@ -6,9 +6,12 @@ namespace coreset {
 
 inline constexpr std::int64_t kSchemaVersion = 2;
 
+// Excludes other callers until `transaction` ends, and returns the schema's version, which is 0 for a new store. Throws
+// kConflict for a later version than kSchemaVersion.
+std::int64_t lock_schema(Database& database, Transaction& transaction);
+
 // Creates the job store's tables, or converts those of an earlier version. A new store passes through every version,
-// so it equals a migrated one. The change is atomic with `transaction`. Throws kConflict if the store has a later
-// version than `target_version`, which only tests lower.
+// so it equals a migrated one. The change is atomic with `transaction`. Only tests lower `target_version`.
 void migrate_schema(Database& database, Transaction& transaction, std::int64_t target_version = kSchemaVersion);
 
 }  // namespace coreset

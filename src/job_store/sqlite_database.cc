@@ -1,124 +1,44 @@
 #include <fcntl.h>
-#include <sqlite3.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <condition_variable>
 #include <mutex>
+#include <thread>
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "job_store/connection_pool.h"
-#include "job_store/database.h"
+#include "job_store/space_reserve.h"
+#include "job_store/sqlite_connection.h"
 
 namespace coreset {
 namespace {
 
-// Writers of this process queue on a mutex, so only another program, such as a backup, causes this wait.
-constexpr int kBusyTimeoutMs = 5000;
-// SQLite limits a whole row to 10^9 bytes.
-constexpr std::size_t kMaxValueSizeBytes = 999'000'000;
+using Clock = std::chrono::steady_clock;
 
-ErrorCode translate_status(int status) {
-  switch (status) {
-    case SQLITE_FULL:
-      return ErrorCode::kResourceExhausted;
-    case SQLITE_CORRUPT:
-    case SQLITE_NOTADB:
-      return ErrorCode::kDataLoss;
-    default:
-      return ErrorCode::kUnavailable;
-  }
+// Enough for the log of a few transactions that end or delete jobs.
+constexpr std::int64_t kReserveSizeBytes = 16 << 20;
+// Copying the log to the database file doubles the disk's work, so it waits for a pause in the bulk writes, unless the
+// log has reached its maximum size.
+constexpr std::chrono::milliseconds kCheckpointDelay{250};
+constexpr std::int64_t kMinLogSizeBytes = 4 << 20;
+constexpr std::int64_t kMaxLogSizeBytes = 1 << 30;
+
+// A missing file counts as empty.
+std::int64_t get_file_size(const std::string& path) {
+  struct stat status{};
+  return stat(path.c_str(), &status) == 0 ? status.st_size : 0;
 }
-
-class SqliteConnection final : public Transaction {
- public:
-  SqliteConnection(const std::filesystem::path& path, const std::string& vfs_name) : path_(path.string()) {
-    sqlite3* handle = nullptr;
-    const int status = sqlite3_open_v2(path_.c_str(), &handle, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE,
-                                       vfs_name.empty() ? nullptr : vfs_name.c_str());
-    handle_.reset(handle);
-    check_status(status);
-    check_status(sqlite3_busy_timeout(handle, kBusyTimeoutMs));
-    // The log is as durable as the database file, so closing need not wait for a checkpoint.
-    check_status(sqlite3_db_config(handle, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr));
-    // In WAL mode, readers do not wait for the writer. Large pages suit blobs of several megabytes.
-    check_status(sqlite3_exec(handle,
-                              "PRAGMA page_size=16384; PRAGMA journal_mode=WAL; PRAGMA synchronous=FULL;"
-                              "PRAGMA secure_delete=OFF",
-                              nullptr, nullptr, nullptr));
-  }
-
-  std::vector<SqlRow> execute(const std::string& text, const SqlParameters& parameters = {}) override {
-    sqlite3_stmt* statement = nullptr;
-    check_status(sqlite3_prepare_v2(handle_.get(), text.c_str(), -1, &statement, nullptr));
-    const std::unique_ptr<sqlite3_stmt, decltype(&sqlite3_finalize)> owner(statement, sqlite3_finalize);
-    for (int number = 1; const SqlParameter& parameter : parameters) {
-      const int index = sqlite3_bind_parameter_index(statement, fmt::format("${}", number++).c_str());
-      check_status(bind_parameter(statement, index, parameter));
-    }
-    std::vector<SqlRow> rows;
-    int status = SQLITE_OK;
-    while ((status = sqlite3_step(statement)) == SQLITE_ROW) rows.push_back(read_row(statement));
-    if (status != SQLITE_DONE) check_status(status);
-    return rows;
-  }
-
-  void run_transaction(const std::string& begin_statement, const std::function<void(Transaction&)>& body) {
-    try {
-      execute(begin_statement);
-      body(*this);
-      execute("COMMIT");
-    } catch (...) {
-      // Fails harmlessly if the error has already ended the transaction.
-      sqlite3_exec(handle_.get(), "ROLLBACK", nullptr, nullptr, nullptr);
-      throw;
-    }
-  }
-
- private:
-  // SQLite binds a null pointer as NULL, which an empty view may hold.
-  static const char* get_data(std::string_view value) { return value.empty() ? "" : value.data(); }
-
-  static int bind_parameter(sqlite3_stmt* statement, int index, const SqlParameter& parameter) {
-    if (const auto* integer = std::get_if<std::int64_t>(&parameter)) {
-      return sqlite3_bind_int64(statement, index, *integer);
-    }
-    if (const auto* text = std::get_if<std::string_view>(&parameter)) {
-      return sqlite3_bind_text64(statement, index, get_data(*text), text->size(), SQLITE_STATIC, SQLITE_UTF8);
-    }
-    const std::string_view bytes = std::get<SqlBytes>(parameter).bytes;
-    return sqlite3_bind_blob64(statement, index, get_data(bytes), bytes.size(), SQLITE_STATIC);
-  }
-
-  static SqlRow read_row(sqlite3_stmt* statement) {
-    SqlRow row;
-    for (int column = 0; column < sqlite3_column_count(statement); ++column) {
-      if (sqlite3_column_type(statement, column) == SQLITE_INTEGER) {
-        row.columns.emplace_back(std::int64_t{sqlite3_column_int64(statement, column)});
-      } else {
-        const auto* data = static_cast<const char*>(sqlite3_column_blob(statement, column));
-        row.columns.emplace_back(std::string(data, data + sqlite3_column_bytes(statement, column)));
-      }
-    }
-    return row;
-  }
-
-  void check_status(int status) const {
-    if (status == SQLITE_OK) return;
-    throw Error(translate_status(status), "cannot use job store (path={}): {}", path_, sqlite3_errmsg(handle_.get()));
-  }
-
-  std::string path_;
-  std::unique_ptr<sqlite3, decltype(&sqlite3_close)> handle_{nullptr, sqlite3_close};
-};
 
 class SqliteDatabase final : public Database {
  public:
-  SqliteDatabase(std::filesystem::path path, std::string vfs_name)
-      : path_(std::move(path)), vfs_name_(std::move(vfs_name)) {
+  SqliteDatabase(const std::filesystem::path& path, std::string vfs_name)
+      : path_(std::filesystem::weakly_canonical(path)), vfs_name_(std::move(vfs_name)), reserve_(path_ + ".reserve") {
     // A separate file, because closing any descriptor of the database would drop SQLite's own POSIX locks.
-    const std::string lock_path = std::filesystem::weakly_canonical(path_).string() + ".lock";
+    const std::string lock_path = path_ + ".lock";
     lock_file_ = FileDescriptor(open(lock_path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
     if (!lock_file_.is_open()) {
       throw Error(ErrorCode::kUnavailable, "cannot open job store lock (path={}): {}", lock_path, describe_errno());
@@ -126,13 +46,12 @@ class SqliteDatabase final : public Database {
     // Results can hold exact rows, so a new file is private; SQLite gives its log the same mode. If this fails, the
     // file exists already or SQLite reports the cause.
     mknod(path_.c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0);
+    checkpoint_thread_ = std::jthread([this](const std::stop_token& stop_token) { run_checkpoints(stop_token); });
   }
 
   // BEGIN IMMEDIATE locks the whole database, so no finer lock is needed.
   [[nodiscard]] SqlDialect get_dialect() const override {
-    return {.unix_time_ms = "CAST(unixepoch('subsec') * 1000 AS INTEGER)",
-            .lock_schema = "SELECT 1",
-            .max_value_size_bytes = kMaxValueSizeBytes};
+    return {.unix_time_ms = "CAST(unixepoch('subsec') * 1000 AS INTEGER)"};
   }
 
   ProcessLock try_lock_process() override {
@@ -140,30 +59,128 @@ class SqliteDatabase final : public Database {
   }
 
   void run_transaction(Access access, const std::function<void(Transaction&)>& body) override {
-    const auto connect = [&] { return std::make_unique<SqliteConnection>(path_, vfs_name_); };
-    if (access == Access::kRead) {
-      readers_.use_connection(connect, [&](SqliteConnection& reader) { reader.run_transaction("BEGIN", body); });
+    if (!is_write(access)) {
+      (access == Access::kRead ? readers_ : bulk_readers_)
+          .use_connection([&] { return connect(); },
+                          [&](SqliteConnection& reader) { reader.run_transaction("BEGIN", body); });
       return;
     }
-    const std::scoped_lock lock(writer_mutex_);
-    if (!writer_) writer_ = connect();
-    writer_->run_transaction("BEGIN IMMEDIATE", body);
+    try {
+      run_write(access, body);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kResourceExhausted) throw;
+      run_checkpoint(access < Access::kReservedWrite ? kReserveSizeBytes : 0);
+      run_write(access, body);
+    }
+  }
+
+  void reserve_space() override {
+    const auto lock = lock_writer();
+    reserve_.grow_to(kReserveSizeBytes);
+    reserve_.check_free_space(kMinLogSizeBytes);
+  }
+
+  void truncate_log() override {
+    if (run_checkpoint(kReserveSizeBytes)) return;
+    throw Error(ErrorCode::kUnavailable, "cannot truncate the job store's log (path={}): it has a reader", path_);
   }
 
  private:
-  std::filesystem::path path_;
+  [[nodiscard]] std::unique_ptr<SqliteConnection> connect() const {
+    return std::make_unique<SqliteConnection>(path_, vfs_name_);
+  }
+
+  // The waiting thread holds next_writer_mutex_, so a loop of transactions cannot starve it.
+  [[nodiscard]] std::unique_lock<std::mutex> lock_writer() {
+    const std::scoped_lock lock(next_writer_mutex_);
+    return std::unique_lock(writer_mutex_);
+  }
+
+  // With auto_vacuum, deleted pages are overwritten or cut from the file. Enabling it rewrites the file, once.
+  [[nodiscard]] std::unique_ptr<SqliteConnection> connect_writer() const {
+    std::unique_ptr<SqliteConnection> writer = connect();
+    if (writer->execute("PRAGMA auto_vacuum").at(0).get_integer(0) != 1) {
+      writer->execute("PRAGMA auto_vacuum=FULL");
+      writer->execute("VACUUM");
+    }
+    writer->execute("PRAGMA cache_size=-8192");
+    writer->execute("PRAGMA wal_autocheckpoint=0");
+    return writer;
+  }
+
+  void run_write(Access access, const std::function<void(Transaction&)>& body) {
+    std::unique_lock bulk_lock(bulk_writer_mutex_, std::defer_lock);
+    if (access == Access::kBulkWrite) bulk_lock.lock();
+    const auto lock = lock_writer();
+    if (!writer_) writer_ = connect_writer();
+    writer_->run_transaction("BEGIN IMMEDIATE", [&](Transaction& transaction) {
+      body(transaction);
+      if (access >= Access::kReservedWrite) return;
+      // The reserve also covers the pages that are only in the log, so that a checkpoint always fits.
+      const std::int64_t size_bytes = transaction.execute("PRAGMA page_count").at(0).get_integer(0) *
+                                      transaction.execute("PRAGMA page_size").at(0).get_integer(0);
+      reserve_.grow_to(kReserveSizeBytes + std::max<std::int64_t>(size_bytes - get_file_size(path_), 0));
+    });
+    if (access == Access::kBulkWrite) bulk_write_time_ = Clock::now();
+    if (get_log_size() >= kMinLogSizeBytes) log_grown_.notify_one();
+  }
+
+  [[nodiscard]] std::int64_t get_log_size() const { return get_file_size(path_ + "-wal"); }
+
+  // Frees the reserve above `reserve_size_bytes`, and empties the log. Returns false if a reader prevents that.
+  bool run_checkpoint(std::int64_t reserve_size_bytes) {
+    const std::scoped_lock checkpoint_lock(checkpoint_mutex_);
+    const std::unique_ptr<SqliteConnection> connection = connect();
+    connection->execute("PRAGMA busy_timeout=50");
+    auto lock = lock_writer();
+    reserve_.shrink_to(reserve_size_bytes);
+    lock.unlock();
+    // The row holds a status, the log's page count and the number of pages copied. Writers continue meanwhile.
+    const SqlRow counts = connection->execute("PRAGMA wal_checkpoint(PASSIVE)").at(0);
+    if (counts.get_integer(2) < counts.get_integer(1)) return false;
+    lock = lock_writer();
+    reserve_.shrink_to(reserve_size_bytes);
+    return connection->execute("PRAGMA wal_checkpoint(TRUNCATE)").at(0).get_integer(0) == 0;
+  }
+
+  void run_checkpoints(const std::stop_token& stop_token) {
+    std::unique_lock lock(writer_mutex_);
+    while (log_grown_.wait(lock, stop_token, [&] { return writer_ && get_log_size() >= kMinLogSizeBytes; })) {
+      log_grown_.wait_for(lock, stop_token, kCheckpointDelay, [] { return false; });
+      if (stop_token.stop_requested()) return;
+      if (Clock::now() - bulk_write_time_ < kCheckpointDelay && get_log_size() < kMaxLogSizeBytes) continue;
+      lock.unlock();
+      try {
+        run_checkpoint(kReserveSizeBytes);
+      } catch (const Error& error) {
+        spdlog::debug("cannot empty the job store's log: {}", error.what());
+      }
+      lock.lock();
+    }
+  }
+
+  std::string path_;
   std::string vfs_name_;
   FileDescriptor lock_file_;  // Declared before the connections, so that it is closed after them.
-  std::mutex writer_mutex_;
+  // In the order of locking. The second lets a small transaction wait for at most two bulk ones.
+  std::mutex checkpoint_mutex_;
+  std::mutex bulk_writer_mutex_;
+  std::mutex next_writer_mutex_;
+  std::mutex writer_mutex_;  // Guards the next three members.
   // Stays open after an error. Reopening would replay the log and expose a commit whose sync has failed.
   std::unique_ptr<SqliteConnection> writer_;
+  SpaceReserve reserve_;
+  Clock::time_point bulk_write_time_;
   ConnectionPool<SqliteConnection> readers_;
+  ConnectionPool<SqliteConnection> bulk_readers_;
+  std::condition_variable_any log_grown_;
+  std::jthread checkpoint_thread_;
 };
 
 }  // namespace
 
-std::unique_ptr<Database> open_sqlite_database(std::filesystem::path path, std::string vfs_name) {
-  return std::make_unique<SqliteDatabase>(std::move(path), std::move(vfs_name));
+std::unique_ptr<Database> open_sqlite_database(const std::filesystem::path& path, std::string vfs_name) {
+  return std::make_unique<SqliteDatabase>(path, std::move(vfs_name));
 }
 
 }  // namespace coreset

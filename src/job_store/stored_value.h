@@ -15,7 +15,10 @@ namespace coreset {
 
 [[nodiscard]] std::int64_t compute_sql_checksum(std::string_view value);
 
-// Returns the row's value. Throws kDataLoss, with `description` in the message, if its checksum does not match.
+// Both throw kDataLoss, with `description` in the message, if the checksum does not match. The second returns the
+// value.
+void verify_checksum(std::string_view value, std::int64_t expected_checksum, std::string_view description,
+                     std::string_view key);
 const std::string& verify_value(const SqlRow& row, std::string_view description);
 
 template <typename Message>

@@ -152,12 +152,14 @@ class NodeReader {
 };
 
 JobStoreConfig read_job_store(const TableReader& root) {
-  const TableReader table = root.read_table("job_store", {"sqlite_path", "postgresql_url"});
+  const TableReader table =
+      root.read_table("job_store", {"sqlite_path", "postgresql_url", "allow_asynchronous_replicas"});
   if (table.contains("sqlite_path") == table.contains("postgresql_url")) {
     root.fail("job_store", "must be a table with exactly one of sqlite_path and postgresql_url");
   }
   if (table.contains("sqlite_path")) return {.sqlite_path = table.read_path("sqlite_path")};
-  return {.postgresql_url = table.read_string("postgresql_url")};
+  return {.postgresql_url = table.read_string("postgresql_url"),
+          .allows_asynchronous_replicas = table.read_flag("allow_asynchronous_replicas")};
 }
 
 double convert_to_seconds(Milliseconds duration) { return std::chrono::duration<double>(duration).count(); }
@@ -295,7 +297,8 @@ std::string format_cluster_config(const ClusterConfig& config, const fs::path& p
       {"credentials_directory", format_path(config.credentials_directory, base_directory)},
       {"job_store", config.job_store.postgresql_url.empty()
                         ? toml::table{{"sqlite_path", format_path(config.job_store.sqlite_path, base_directory)}}
-                        : toml::table{{"postgresql_url", config.job_store.postgresql_url}}},
+                        : toml::table{{"postgresql_url", config.job_store.postgresql_url},
+                                      {"allow_asynchronous_replicas", config.job_store.allows_asynchronous_replicas}}},
       {"limits",
        toml::table{
            {"max_concurrent_jobs", static_cast<std::int64_t>(limits.max_concurrent_jobs)},

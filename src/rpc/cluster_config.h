@@ -51,6 +51,7 @@ struct RegionConfig {
 struct JobStoreConfig {
   std::filesystem::path sqlite_path;
   std::string postgresql_url;
+  bool allows_asynchronous_replicas = false;
 
   bool operator==(const JobStoreConfig&) const = default;
 };

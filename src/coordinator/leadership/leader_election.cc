@@ -2,14 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
-#include "job_store/lease.h"
-
 namespace coreset {
 namespace {
 
-// A standby takes over at most kLeaseDuration + kLeaseInterval after the leader's last renewal.
+// A standby takes over at most kLeaseDuration + kUpdateInterval after the leader's last renewal.
 constexpr Milliseconds kLeaseDuration{5000};
-constexpr Milliseconds kLeaseInterval{1000};
+constexpr Milliseconds kUpdateInterval{1000};
 
 }  // namespace
 
@@ -20,94 +18,116 @@ LeaderElection::LeaderElection(const ClusterConfig& config, std::string node_nam
     update_lease();
   } catch (const Error& error) {
     if (error.get_code() == ErrorCode::kConflict || error.get_code() == ErrorCode::kDataLoss) throw;
-    record_error(error.what());
+    spdlog::warn("{}", error.what());
+    state_.lock()->lease_error = error.what();
   }
-  thread_ = std::jthread([this](const std::stop_token& stop_token) { run_elections(stop_token); });
+  lease_thread_ = std::jthread([this](const std::stop_token& stop_token) {
+    while (true) {
+      runtime_.sleep_for(kUpdateInterval, stop_token);
+      if (stop_token.stop_requested()) return;
+      try_update(&LeaderElection::update_lease, &State::lease_error);
+    }
+  });
+  try_update(&LeaderElection::update_term, &State::term_error);
+  term_thread_ = std::jthread([this](const std::stop_token& stop_token) {
+    const std::stop_callback wake_on_stop(stop_token, [this] { term_wakeups_.release(); });
+    while (true) {
+      std::ignore = term_wakeups_.try_acquire_for(kUpdateInterval);
+      if (stop_token.stop_requested()) return;
+      try_update(&LeaderElection::update_term, &State::term_error);
+    }
+  });
 }
 
 LeaderElection::~LeaderElection() { stop(); }
 
 Leadership LeaderElection::get_leadership() const {
-  const std::scoped_lock lock(mutex_);
-  const bool has_expired = !is_sole_writer_ && runtime_.get_monotonic_time() >= lease_expiry_time_;
-  if (leadership_.term && (has_expired || leadership_.term->get_lifecycle().is_stopped())) {
-    return {.store_error = leadership_.store_error};
+  const auto state = state_.lock();
+  Leadership leadership{.store_error = state->lease_error.empty() ? state->term_error : state->lease_error};
+  if (state->lease.epoch) {
+    const bool has_expired = !state->lease.is_sole_writer && runtime_.get_monotonic_time() >= state->lease_expiry_time;
+    if (has_expired || !state->term || state->term->get_lifecycle().is_stopped()) return leadership;
+    leadership.term = state->term;
   }
-  return leadership_;
+  leadership.leader = state->lease.holder;
+  return leadership;
 }
 
-void LeaderElection::run_elections(const std::stop_token& stop_token) {
-  while (true) {
-    runtime_.sleep_for(kLeaseInterval, stop_token);
-    if (stop_token.stop_requested()) return;
-    try {
-      update_lease();
-      record_error("");
-    } catch (const Error& error) {
-      if (error.get_code() == ErrorCode::kFenced) end_term();
-      record_error(error.what());
-    } catch (const std::exception& error) {
-      record_error(error.what());
-    }
+void LeaderElection::try_update(Update update, std::string State::* error) {
+  std::string message;
+  try {
+    (this->*update)();
+  } catch (const std::exception& failure) {
+    message = failure.what();
   }
+  if (std::exchange((*state_.lock()).*error, message) != message && !message.empty()) spdlog::warn("{}", message);
 }
 
 void LeaderElection::update_lease() {
-  std::unique_lock lock(mutex_);
-  std::shared_ptr<LeaderTerm> term = leadership_.term;
-  lock.unlock();
-  if (term && term->get_lifecycle().is_stopped()) {
-    term.reset();
-    end_term();
-  }
-
+  const std::scoped_lock lock(lease_mutex_);
   const Milliseconds start_time = runtime_.get_monotonic_time();
-  std::string leader = node_name_;
-  if (term) {
-    if (!is_sole_writer_) renew_lease(database_, term->get_store().get_epoch(), kLeaseDuration);
-  } else {
-    const LeaseAttempt attempt = acquire_lease(database_, node_name_, kLeaseDuration);
-    leader = attempt.holder;
-    if (attempt.epoch) {
-      is_sole_writer_ = attempt.is_sole_writer;
-      spdlog::info("coordinator={} leads in epoch={}", node_name_, *attempt.epoch);
-      term = std::make_shared<LeaderTerm>(config_, database_, *attempt.epoch, transport_, runtime_);
+  LeaseAttempt lease = state_.lock()->lease;
+  const bool was_held = lease.epoch.has_value();
+  try {
+    if (!was_held) {
+      lease = acquire_lease(database_, node_name_, kLeaseDuration);
+    } else if (!lease.is_sole_writer) {
+      renew_lease(database_, *lease.epoch, kLeaseDuration);
     }
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kFenced) throw;
+    spdlog::warn("{}", error.what());
+    lease = {};
   }
-  lock.lock();
-  leadership_.term = term;
-  leadership_.leader = leader;
-  lease_expiry_time_ = start_time + kLeaseDuration;
-  lock.unlock();
-  if (term) term->get_lifecycle().load_jobs();
+  const auto state = state_.lock();
+  state->lease = lease;
+  state->lease_expiry_time = start_time + kLeaseDuration;
+  if (!lease.epoch && state->term) state->term->stop();
+  if (lease.epoch.has_value() != was_held) term_wakeups_.release();
+}
+
+void LeaderElection::update_term() {
+  std::shared_ptr<LeaderTerm> term = state_.lock()->term;
+  if (term && term->get_lifecycle().is_stopped()) {
+    end_term();
+    term.reset();
+  }
+  const std::optional<std::uint64_t> epoch = state_.lock()->lease.epoch;
+  if (!epoch) return;
+  if (!term) {
+    term = std::make_shared<LeaderTerm>(config_, database_, *epoch, transport_, runtime_);
+    spdlog::info("coordinator={} leads in epoch={}", node_name_, *epoch);
+    const auto state = state_.lock();
+    state->term = term;
+    if (state->lease.epoch != epoch) term->stop();
+  }
+  term->get_lifecycle().load_jobs();
+  database_.reserve_space();
 }
 
 void LeaderElection::end_term() {
-  std::unique_lock lock(mutex_);
-  const std::shared_ptr<LeaderTerm> term = std::exchange(leadership_.term, nullptr);
-  leadership_.leader.clear();
-  lock.unlock();
-  if (!term) return;
-  term->stop();
-  spdlog::info("coordinator={} ends epoch={}", node_name_, term->get_store().get_epoch());
-  if (is_sole_writer_) return;
+  const std::shared_ptr<LeaderTerm> term = std::exchange(state_.lock()->term, nullptr);
+  if (term) {
+    term->stop();
+    spdlog::info("coordinator={} ends epoch={}", node_name_, term->get_store().get_epoch());
+  }
+  const std::scoped_lock lock(lease_mutex_);
+  const LeaseAttempt lease = state_.lock()->lease;
+  // A lease that was acquired after the term had lost its own belongs to the next term.
+  if (!lease.epoch || (term && term->get_store().get_epoch() != lease.epoch)) return;
+  state_.lock()->lease = {};
+  if (lease.is_sole_writer) return;
   try {
-    renew_lease(database_, term->get_store().get_epoch(), Milliseconds(0));
+    renew_lease(database_, *lease.epoch, Milliseconds(0));
   } catch (const Error& error) {
     spdlog::info("cannot release the lease: {}", error.what());
   }
 }
 
-void LeaderElection::record_error(const std::string& message) {
-  const std::scoped_lock lock(mutex_);
-  if (!message.empty() && message != leadership_.store_error) spdlog::warn("{}", message);
-  leadership_.store_error = message;
-}
-
 void LeaderElection::stop() {
   std::call_once(stop_flag_, [this] {
-    thread_.request_stop();
-    thread_.join();
+    term_thread_ = {};
+    lease_thread_ = {};
     end_term();
   });
 }

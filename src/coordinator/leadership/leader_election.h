@@ -1,12 +1,14 @@
 #pragma once
 
-#include <atomic>
 #include <memory>
 #include <mutex>
+#include <semaphore>
 #include <string>
 #include <thread>
 
+#include "base/guarded.h"
 #include "coordinator/leadership/leader_term.h"
+#include "job_store/lease.h"
 
 namespace coreset {
 
@@ -15,14 +17,15 @@ struct Leadership {
   std::shared_ptr<LeaderTerm> term;
   // The leader's name; empty if it is unknown.
   std::string leader;
-  // The last error of the job store; empty if its last operation succeeded.
+  // Why the job store is unusable or full; empty if its last checks succeeded.
   std::string store_error;
 };
 
-// Keeps trying to acquire the job store's lease, renews it, and runs a LeaderTerm while it holds it. Thread-safe.
+// Keeps trying to acquire the job store's lease, renews it, and runs a LeaderTerm while it holds it. The lease has a
+// thread of its own, so no other use of a slow job store delays its renewal. Thread-safe.
 class LeaderElection {
  public:
-  // Makes the first attempt before it returns, and throws if the job store is damaged or has another schema version.
+  // Makes the first attempt before it returns, and throws if the job store is damaged or has a later schema version.
   // The references must outlive the object and every term that it returns.
   LeaderElection(const ClusterConfig& config, std::string node_name, Database& database, Transport& transport,
                  Runtime& runtime);
@@ -35,10 +38,22 @@ class LeaderElection {
   void stop();
 
  private:
-  void run_elections(const std::stop_token& stop_token);
+  struct State {
+    LeaseAttempt lease;
+    // On the monotonic clock; no later than the expiry on the database's clock.
+    Milliseconds lease_expiry_time{0};
+    std::shared_ptr<LeaderTerm> term;
+    std::string lease_error;
+    std::string term_error;
+  };
+  using Update = void (LeaderElection::*)();
+
+  void try_update(Update update, std::string State::* error);
+  // Acquires or renews the lease.
   void update_lease();
+  // Ends a term that has stopped, starts one for a new lease, and checks the job store for the current one.
+  void update_term();
   void end_term();
-  void record_error(const std::string& message);
 
   const ClusterConfig& config_;
   std::string node_name_;
@@ -46,14 +61,13 @@ class LeaderElection {
   Transport& transport_;
   Runtime& runtime_;
 
-  // A sole writer needs no renewal, so an idle coordinator on SQLite does not write.
-  std::atomic<bool> is_sole_writer_ = false;
-  mutable std::mutex mutex_;
-  Leadership leadership_;
-  // On the monotonic clock; no later than the expiry on the database's clock.
-  Milliseconds lease_expiry_time_{0};
+  Guarded<State> state_;
+  // Held across a lease transaction and the matching change of `state_`.
+  std::mutex lease_mutex_;
+  std::counting_semaphore<> term_wakeups_{0};
   std::once_flag stop_flag_;
-  std::jthread thread_;
+  std::jthread lease_thread_;
+  std::jthread term_thread_;
 };
 
 }  // namespace coreset

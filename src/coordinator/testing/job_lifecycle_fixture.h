@@ -24,9 +24,9 @@ class HookedDatabase final : public Database {
   [[nodiscard]] SqlDialect get_dialect() const override { return database_->get_dialect(); }
   ProcessLock try_lock_process() override { return database_->try_lock_process(); }
   void run_transaction(Access access, const std::function<void(Transaction&)>& body) override {
-    if (access == Access::kWrite && before_write) before_write();
+    if (is_write(access) && before_write) before_write();
     database_->run_transaction(access, body);
-    if (access == Access::kWrite && after_write) after_write();
+    if (is_write(access) && after_write) after_write();
     if (access == Access::kRead && after_next_read) std::exchange(after_next_read, nullptr)();
   }
 

@@ -18,6 +18,9 @@ class PostgresqlServer {
   // Returns the connection string of a new, empty schema.
   [[nodiscard]] std::string create_schema();
 
+  // The directory of the files of all schemas' tables.
+  [[nodiscard]] std::filesystem::path get_table_directory() const { return directory_.get_path() / "data/base/5"; }
+
   // Stops without a checkpoint, as in a crash.
   void stop_server();
   // Returns when the server accepts connections.

@@ -1,0 +1,154 @@
+#include "job_store/blob_tables.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <span>
+
+#include "job_store/stored_value.h"
+
+namespace coreset {
+namespace {
+
+constexpr std::int64_t kDeletionSizeBytes = 2 * kBlobChunkSizeBytes;
+
+std::string format_table_definition(std::string_view name, std::string_view value_options) {
+  return fmt::format(
+      "CREATE TABLE {} (job_id TEXT NOT NULL, key TEXT NOT NULL, chunk_index BIGINT NOT NULL,"
+      " checksum BIGINT NOT NULL, value BYTEA {} NOT NULL, PRIMARY KEY (job_id, key, chunk_index))",
+      name, value_options);
+}
+
+}  // namespace
+
+BlobTables::BlobTables(const SqlDialect& dialect, Transaction& transaction, std::string job_id)
+    : transaction_(transaction),
+      job_id_(std::move(job_id)),
+      has_own_table_(dialect.retains_deleted_rows),
+      chunk_table_(has_own_table_
+                       ? fmt::format("coreset_chunks_{:02x}", fmt::join(std::as_bytes(std::span(job_id_)), ""))
+                       : "chunks") {}
+
+void BlobTables::create_chunk_table() {
+  if (!has_own_table_) return;
+  // The values are entropy-coded and written once, so compressing or vacuuming new ones would only cost time.
+  transaction_.execute_deferred(format_table_definition(chunk_table_, "STORAGE EXTERNAL") +
+                                " WITH (toast.autovacuum_vacuum_insert_threshold = -1)");
+}
+
+void BlobTables::drop_chunk_table() {
+  // A backup holds the table for as long as it runs; the caller retries, rather than occupy a connection.
+  // Autovacuum gives way after 1 s.
+  transaction_.execute_deferred("SET LOCAL lock_timeout = '3s'");
+  transaction_.execute_deferred("DROP TABLE IF EXISTS " + chunk_table_);
+  transaction_.execute_deferred("DELETE FROM blobs WHERE job_id = $1", {job_id_});
+}
+
+void BlobTables::write_blob(const std::string& key, std::string_view value, std::int64_t checksum) {
+  // The update locks the row, which serializes the writers of one key.
+  transaction_.insert_rows("blobs", {{job_id_, key, 0}}, "ON CONFLICT (job_id, key) DO UPDATE SET is_deleted = 0");
+  transaction_.execute_deferred(fmt::format("DELETE FROM {} WHERE job_id = $1 AND key = $2", chunk_table_),
+                                {job_id_, key});
+  for (std::int64_t index = 0; index == 0 || index * kBlobChunkSizeBytes < value.size(); ++index) {
+    const SqlBytes chunk{value.substr(index * kBlobChunkSizeBytes, kBlobChunkSizeBytes)};
+    transaction_.insert_rows(chunk_table_, {{job_id_, key, index, checksum, chunk}});
+  }
+}
+
+bool BlobTables::has_blob(const std::string& key) {
+  return !transaction_
+              .execute("SELECT key FROM blobs WHERE is_deleted = 0 AND job_id = $1 AND key = $2", {job_id_, key})
+              .empty();
+}
+
+std::string BlobTables::read_blob(const std::string& key) {
+  const std::vector<SqlRow> chunks = transaction_.execute(
+      fmt::format("SELECT checksum, value FROM {} WHERE job_id = $1 AND key = $2 ORDER BY chunk_index", chunk_table_),
+      {job_id_, key});
+  std::size_t size_bytes = 0;
+  for (const SqlRow& chunk : chunks) size_bytes += chunk.get_string(1).size();
+  std::string value;
+  value.reserve(size_bytes);
+  for (const SqlRow& chunk : chunks) value += chunk.get_string(1);
+  verify_checksum(value, chunks.empty() ? 0 : chunks[0].get_integer(0), "blob of job_id=" + job_id_, key);
+  return value;
+}
+
+std::vector<std::string> BlobTables::list_keys() {
+  std::vector<std::string> keys;
+  for (const SqlRow& row :
+       transaction_.execute("SELECT key FROM blobs WHERE is_deleted = 0 AND job_id = $1", {job_id_})) {
+    keys.push_back(row.get_string(0));
+  }
+  std::ranges::sort(keys);
+  return keys;
+}
+
+bool BlobTables::mark_blobs_deleted(const std::function<bool(const std::string&)>& is_kept) {
+  std::vector<std::string> keys = list_keys();
+  if (std::erase_if(keys, is_kept) == 0 && has_own_table_) {
+    drop_chunk_table();
+    return true;
+  }
+  for (const std::string& key : keys) {
+    transaction_.execute_deferred("UPDATE blobs SET is_deleted = 1 WHERE job_id = $1 AND key = $2", {job_id_, key});
+  }
+  return false;
+}
+
+bool BlobTables::delete_marked_chunks() {
+  const std::string select_chunks = fmt::format(
+      "SELECT key, chunk_index, length(value) FROM blobs JOIN {} USING (job_id, key) WHERE job_id = $1 AND is_deleted "
+      "= 1",
+      chunk_table_);
+  for (std::int64_t size_bytes = 0; const SqlRow& chunk : transaction_.execute(select_chunks, {job_id_})) {
+    if (size_bytes >= kDeletionSizeBytes) return false;
+    size_bytes += chunk.get_integer(2);
+    transaction_.execute_deferred(
+        fmt::format("DELETE FROM {} WHERE job_id = $1 AND key = $2 AND chunk_index = $3", chunk_table_),
+        {job_id_, chunk.get_string(0), chunk.get_integer(1)});
+  }
+  transaction_.execute_deferred("DELETE FROM blobs WHERE job_id = $1 AND is_deleted = 1", {job_id_});
+  return true;
+}
+
+void BlobTables::migrate_to_version_2(const SqlDialect& dialect, Transaction& transaction) {
+  if (!dialect.retains_deleted_rows) transaction.execute(format_table_definition("chunks", ""));
+  transaction.execute("ALTER TABLE blobs RENAME TO blobs_version_1");
+  transaction.execute(
+      "CREATE TABLE blobs (job_id TEXT NOT NULL, key TEXT NOT NULL, is_deleted BIGINT NOT NULL,"
+      " PRIMARY KEY (job_id, key))");
+  transaction.execute("INSERT INTO blobs SELECT job_id, key, 0 FROM blobs_version_1");
+  for (const SqlRow& job :
+       transaction.execute("SELECT job_id FROM blobs UNION SELECT job_id FROM jobs WHERE is_final = 0")) {
+    BlobTables tables(dialect, transaction, job.get_string(0));
+    tables.create_chunk_table();
+    // The values never leave the server. In SQLite, a substring of an empty value is NULL.
+    const std::string copy_chunk = fmt::format(
+        "INSERT INTO {} SELECT job_id, key, $3, checksum, coalesce(substr(value, $4, $5), value) FROM blobs_version_1"
+        " WHERE job_id = $1 AND key = $2",
+        tables.chunk_table_);
+    constexpr std::int64_t kSizeBytes = kBlobChunkSizeBytes;
+    for (const SqlRow& blob :
+         transaction.execute("SELECT key, length(value) FROM blobs_version_1 WHERE job_id = $1", {tables.job_id_})) {
+      const std::string& key = blob.get_string(0);
+      for (std::int64_t index = 0; index == 0 || index * kSizeBytes < blob.get_integer(1); ++index) {
+        transaction.execute_deferred(copy_chunk, {tables.job_id_, key, index, (index * kSizeBytes) + 1, kSizeBytes});
+      }
+      transaction.execute_deferred("DELETE FROM blobs_version_1 WHERE job_id = $1 AND key = $2", {tables.job_id_, key});
+    }
+  }
+  transaction.execute("DROP TABLE blobs_version_1");
+}
+
+void BlobTables::drop_orphaned_tables(const SqlDialect& dialect, Transaction& transaction) {
+  if (!dialect.retains_deleted_rows) return;
+  for (const SqlRow& row : transaction.execute(
+           "SELECT decode(split_part(tablename, '_', 3), 'hex') FROM pg_tables WHERE schemaname = current_schema()"
+           " AND tablename ~ '^coreset_chunks_([0-9a-f]{2})+$'"
+           " EXCEPT SELECT convert_to(job_id, 'UTF8') FROM jobs")) {
+    BlobTables(dialect, transaction, row.get_string(0)).drop_chunk_table();
+  }
+}
+
+}  // namespace coreset

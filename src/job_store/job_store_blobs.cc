@@ -1,0 +1,132 @@
+// JobStore's blobs and their retention.
+#include <algorithm>
+
+#include "job_store/blob_tables.h"
+#include "job_store/job_store.h"
+#include "job_store/stored_value.h"
+
+namespace coreset {
+
+void JobStore::store_blob(const std::string& job_id, const std::string& key, std::string_view value) {
+  const SqlDialect dialect = database_.get_dialect();
+  const std::int64_t checksum = compute_sql_checksum(value);
+  const auto check_job_is_active = [&](Transaction& transaction, std::string_view row_lock) {
+    if (transaction.execute(fmt::format("SELECT 1 FROM jobs WHERE job_id = $1 AND is_final = 0 {}", row_lock), {job_id})
+            .empty()) {
+      throw Error(ErrorCode::kCancelled, "cannot store blob key={}: job_id={} is not active", key, job_id);
+    }
+  };
+  const auto write_blob = [&](Transaction& transaction) {
+    // A job that has ended may have no chunk table.
+    check_job_is_active(transaction, "");
+    BlobTables(dialect, transaction, job_id).write_blob(key, value, checksum);
+    // Only now with a lock, which would delay the job's updates for the whole transfer.
+    check_job_is_active(transaction, dialect.shared_row_lock);
+  };
+  database_.run_write_transaction(write_blob, value.size() > kBlobChunkSizeBytes ? Access::kBulkWrite : Access::kWrite);
+}
+
+std::optional<std::string> JobStore::load_blob(const std::string& job_id, const std::string& key) {
+  std::optional<std::string> value;
+  const auto read_blob = [&](Transaction& transaction) {
+    BlobTables tables(database_.get_dialect(), transaction, job_id);
+    if (tables.has_blob(key)) value = tables.read_blob(key);
+  };
+  try {
+    database_.run_read_transaction(read_blob, Access::kBulkRead);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kDataLoss) throw;
+    // A deletion between the two statements looks like damage, but only once.
+    database_.run_read_transaction(read_blob, Access::kBulkRead);
+  }
+  return value;
+}
+
+std::vector<std::string> JobStore::list_blob_keys(const std::string& job_id) {
+  std::vector<std::string> keys;
+  database_.run_read_transaction(
+      [&](Transaction& transaction) { keys = BlobTables(database_.get_dialect(), transaction, job_id).list_keys(); });
+  return keys;
+}
+
+std::vector<std::string> JobStore::list_jobs_with_blobs(const std::string& dataset, std::string_view key_prefix,
+                                                        std::int64_t limit) {
+  std::vector<std::string> job_ids;
+  for (const SqlRow& row : database_.run_query(
+           "SELECT job_id FROM jobs WHERE dataset = $1 AND is_final = 1 AND EXISTS (SELECT 1 FROM blobs"
+           " WHERE blobs.job_id = jobs.job_id AND substr(key, 1, length($2)) = $2) ORDER BY sequence DESC LIMIT $3",
+           {dataset, key_prefix, limit})) {
+    job_ids.push_back(row.get_string(0));
+  }
+  return job_ids;
+}
+
+std::vector<proto::JobRecord> JobStore::list_cached_jobs(const std::string& dataset) {
+  const std::string statement = fmt::format(
+      "{} WHERE dataset = $1 AND state > $2 AND job_id IN (SELECT job_id FROM blobs) ORDER BY sequence DESC",
+      kSelectJobs);
+  std::vector<proto::JobRecord> records;
+  for (const SqlRow& row : database_.run_query(statement, {dataset, std::int64_t{proto::JOB_STATE_DONE}})) {
+    // Only the record has a checksum, so no column alone may cause a deletion.
+    proto::JobRecord record = parse_job(row);
+    if (record.state() > proto::JOB_STATE_DONE && !is_damaged_job(record)) records.push_back(std::move(record));
+  }
+  return records;
+}
+
+void JobStore::delete_blobs(const std::string& job_id, const std::function<bool(const std::string&)>& is_kept) {
+  bool is_finished = false;
+  const auto run_step = [&](const std::function<bool(BlobTables&)>& step) {
+    database_.run_write_transaction(
+        [&](Transaction& transaction) {
+          BlobTables tables(database_.get_dialect(), transaction, job_id);
+          is_finished = step(tables);
+        },
+        Access::kReservedWrite);
+  };
+  run_step([&](BlobTables& tables) { return tables.mark_blobs_deleted(is_kept) || tables.delete_marked_chunks(); });
+  while (!is_finished) run_step(&BlobTables::delete_marked_chunks);
+}
+
+void JobStore::delete_all_blobs(const std::string& job_id) {
+  delete_blobs(job_id, [](const std::string&) { return false; });
+}
+
+void JobStore::delete_checkpoints(const std::string& job_id) {
+  const proto::JobRecord record = get_job(job_id);
+  if (!is_final_state(record.state())) {
+    throw Error(ErrorCode::kConflict, "cannot delete the checkpoints of job_id={}: it is active", job_id);
+  }
+  if (record.has_purge_unix_ms()) {
+    delete_all_blobs(job_id);
+    erase_deleted_bytes();
+    return;
+  }
+  if (is_damaged_job(record)) return;
+
+  const bool is_done = record.state() == proto::JOB_STATE_DONE;
+  delete_blobs(job_id, [&](const std::string& key) {
+    return is_done ? std::ranges::contains(record.result().blob_keys(), key) : key.starts_with(kCachedBlobPrefix);
+  });
+  const proto::JobParameters& parameters = record.specification().parameters();
+  if (parameters.kind() != proto::JOB_KIND_CLUSTER) return;
+  for (std::size_t job_count = 0; const proto::JobRecord& cached : list_cached_jobs(parameters.dataset())) {
+    if (++job_count > kMaxCachedJobCount || (is_done && cached.sequence() < record.sequence())) {
+      delete_all_blobs(cached.specification().job_id());
+    }
+  }
+}
+
+void JobStore::delete_cached_blobs(const std::string& dataset) {
+  for (const proto::JobRecord& cached : list_cached_jobs(dataset)) delete_all_blobs(cached.specification().job_id());
+  erase_deleted_bytes();
+}
+
+void JobStore::erase_deleted_bytes() {
+  database_.run_write_transaction(
+      [&](Transaction& transaction) { BlobTables::drop_orphaned_tables(database_.get_dialect(), transaction); },
+      Access::kReservedWrite);
+  database_.truncate_log();
+}
+
+}  // namespace coreset

@@ -1,0 +1,60 @@
+#include "job_store/job_table.h"
+
+#include <utf8_validity.h>
+
+#include "job_store/stored_value.h"
+
+namespace coreset {
+namespace {
+
+// Returns an empty string for a damaged column; a message does not parse unless its strings are UTF-8.
+std::string read_valid_text(const SqlRow& row, std::size_t index) {
+  const auto* text = std::get_if<std::string>(&row.columns.at(index));
+  return text != nullptr && utf8_range::IsStructurallyValid(*text) ? *text : "";
+}
+
+proto::JobRecord make_damaged_record(const SqlRow& row, const Error& error) {
+  proto::JobRecord record;
+  record.mutable_specification()->set_job_id(read_valid_text(row, 0));
+  record.mutable_specification()->mutable_parameters()->set_dataset(read_valid_text(row, 4));
+  record.set_sequence(row.get_integer(3));
+  record.set_state(proto::JOB_STATE_FAILED);
+  record.set_error_code(std::to_underlying(ErrorCode::kDataLoss));
+  record.set_error_message(fmt::format("{}, or delete the job", error.what()));
+  record.set_is_released(true);
+  return record;
+}
+
+}  // namespace
+
+proto::JobRecord parse_job(const SqlRow& row) {
+  try {
+    return parse_stored_message<proto::JobRecord>(row);
+  } catch (const Error& error) {
+    return make_damaged_record(row, error);
+  }
+}
+
+// Every submitted job has an algorithm version.
+bool is_damaged_job(const proto::JobRecord& record) {
+  return record.error_code() == std::to_underlying(ErrorCode::kDataLoss) &&
+         record.specification().algorithm_version() == 0;
+}
+
+void migrate_jobs_to_version_2(Transaction& transaction) {
+  transaction.execute_deferred("ALTER TABLE jobs ADD COLUMN dataset TEXT NOT NULL DEFAULT ''");
+  transaction.execute_deferred("ALTER TABLE jobs ADD COLUMN state BIGINT NOT NULL DEFAULT 0");
+  const std::string select_page = fmt::format("{} WHERE sequence > $1 ORDER BY sequence LIMIT $2", kSelectJobs);
+  for (std::vector<SqlRow> rows = transaction.execute(select_page, {0, kPageJobCount}); !rows.empty();
+       rows = transaction.execute(select_page, {rows.back().get_integer(3), kPageJobCount})) {
+    for (const SqlRow& row : rows) {
+      const proto::JobRecord record = parse_job(row);
+      transaction.execute_deferred(
+          "UPDATE jobs SET dataset = $2, state = $3 WHERE sequence = $1",
+          {row.get_integer(3), record.specification().parameters().dataset(), std::int64_t{record.state()}});
+    }
+  }
+  transaction.execute_deferred("CREATE INDEX dataset_jobs ON jobs (dataset, sequence, state)");
+}
+
+}  // namespace coreset

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "job_store/database.h"
+#include "proto/job_record.pb.h"
+
+// The table `jobs`. Its column `value` holds the JobRecord; the others repeat fields of it for queries.
+namespace coreset {
+
+inline constexpr std::string_view kSelectJobs = "SELECT job_id, checksum, value, sequence, dataset FROM jobs";
+// The rows that one statement reads. The record of a job with 800 sites and 5,000 centers has about 250 KB.
+inline constexpr std::int64_t kPageJobCount = 32;
+
+inline bool is_final_state(proto::JobState state) { return state >= proto::JOB_STATE_DONE; }
+
+// Parses a row of kSelectJobs. So that damage affects no other job, a damaged record reads as a job that has failed
+// with kDataLoss. That job counts as released, so its blobs and pins stay until a client deletes it.
+[[nodiscard]] proto::JobRecord parse_job(const SqlRow& row);
+[[nodiscard]] bool is_damaged_job(const proto::JobRecord& record);
+
+// Adds the columns `dataset` and `state`.
+void migrate_jobs_to_version_2(Transaction& transaction);
+
+}  // namespace coreset
