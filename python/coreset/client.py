@@ -14,7 +14,7 @@ from urllib.parse import quote
 import numpy as np
 from numpy.typing import NDArray
 
-from coreset.documents import Job, JobOptions, JobOutput, Report, StrPath, Version
+from coreset.documents import Job, JobOptions, JobOutput, Report, SitePartitions, StrPath, Version
 from coreset.errors import (
     ERROR_CLASSES_BY_CODE,
     CoresetError,
@@ -163,6 +163,24 @@ class Client:
     def list_versions(self, dataset: str = "default") -> list[Version]:
         """Returns each site's recorded version of `dataset`."""
         return cast(list[Version], self._request_json("GET", f"/v1/datasets/{quote(dataset, safe='')}")["versions"])
+
+    def list_datasets(self) -> list[str]:
+        return cast(list[str], self._request_json("GET", "/v1/datasets")["datasets"])
+
+    def list_partitions(self, dataset: str = "default") -> list[SitePartitions]:
+        """Returns the partitions of each recorded or configured site, with their holders."""
+        target = f"/v1/datasets/{quote(dataset, safe='')}/partitions"
+        return cast(list[SitePartitions], self._request_json("GET", target)["sites"])
+
+    def retire_site(self, site: str, *, dataset: str | None = None, purge: bool = False) -> list[str]:
+        """Removes `site` from `dataset`, or from every dataset. Returns the jobs that may hold its purged rows."""
+        target = f"/v1/sites/{quote(site, safe='')}/retire"
+        response = self._request_json("POST", target, {"dataset": dataset, "purge": purge})
+        return cast(list[str], response["affected_job_ids"])
+
+    def confirm_restore(self) -> None:
+        """Confirms that a restored job store's versions are complete, so that jobs may use them."""
+        self._request_json("POST", "/v1/restore/confirm")
 
     def _create_job(self, target: str, idempotency_key: str | None, **members: Any) -> Job:
         members["idempotency_key"] = idempotency_key or uuid.uuid4().hex

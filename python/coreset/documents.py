@@ -3,7 +3,7 @@
 import os
 from collections.abc import Sequence
 from dataclasses import dataclass, field
-from typing import Any, Literal, TypeAlias, TypedDict
+from typing import Any, Literal, NotRequired, TypeAlias, TypedDict
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,6 +17,9 @@ class JobOptions(TypedDict, total=False):
     epsilon: float
     seed: int
     excluded_sites: Sequence[str]
+    allow_empty_sites: bool
+    first_partition: str | None
+    last_partition: str | None
     site_timeout_seconds: int
     standardize: bool
     metric: Metric
@@ -42,6 +45,9 @@ class JobParameters(TypedDict):
     epsilon: float
     seed: int
     excluded_sites: list[str]
+    allow_empty_sites: bool
+    first_partition: str | None
+    last_partition: str | None
     site_timeout_seconds: int
     standardize: bool
     metric: Metric
@@ -58,6 +64,8 @@ class Step(TypedDict):
     step: str
     start_seconds: float
     end_seconds: float | None
+    slowest_sites: list[dict[str, Any]]
+    blocked_intervals: list[dict[str, Any]]
 
 
 class Link(TypedDict):
@@ -80,6 +88,30 @@ class JobError(TypedDict):
     message: str
 
 
+class PartitionFile(TypedDict):
+    name: str
+    row_count: int
+
+
+class Partition(TypedDict):
+    """A report lists `files`, and Client.list_partitions lists `holders`."""
+
+    name: str
+    digest: str
+    row_count: int
+    files: NotRequired[list[PartitionFile]]
+    holders: NotRequired[list[str]]
+
+
+class SitePartitions(TypedDict):
+    site: str
+    region: str | None
+    version: int
+    commit_unix_ms: int | None
+    row_count: int
+    partitions: list[Partition]
+
+
 class Version(TypedDict):
     site: str
     store_id: str
@@ -90,6 +122,10 @@ class Version(TypedDict):
     commit_unix_ms: int
     max_magnitude: float
     projection_seed: int
+
+
+class ReportVersion(Version):
+    partitions: list[Partition]
 
 
 class IngestReport(Version):
@@ -104,10 +140,12 @@ class Drift(TypedDict):
     distances: list[float]
     previous_cluster_sizes: list[float]
     relocated_ids: list[int]
+    changed_row_share: float
 
 
 class JobResult(TypedDict):
     point_count: int
+    total_weight: float
     dimension: int
     center_count: int
     coreset_row_count: int
@@ -118,6 +156,8 @@ class JobResult(TypedDict):
     digest: str
     seeding: dict[str, int]
     accuracy: dict[str, Any]
+    reuse: dict[str, int]
+    solver: dict[str, Any]
 
 
 class JobSummary(TypedDict):
@@ -137,6 +177,8 @@ class JobSummary(TypedDict):
     budget: ByteTotals
     steps: list[Step]
     links: list[Link]
+    congestion_control: str | None
+    serving_holders: list[dict[str, Any]]
     rerun: dict[str, Any] | None
 
 
@@ -153,7 +195,9 @@ class Job(JobSummary):
 
 class Report(JobSummary, JobResult):
     format_version: int
-    versions: list[Version]
+    versions: list[ReportVersion]
+    feature_names: list[str]
+    vector_column: str | None
     cluster_sizes: list[float]
     feature_mean: list[float] | None
     feature_scale: list[float] | None

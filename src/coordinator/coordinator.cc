@@ -45,6 +45,11 @@ HttpResponse Coordinator::handle_request(const HttpRequest& request) {
                             request);
 }
 
+bool Coordinator::is_authenticated(const HttpRequest& request) const {
+  const auto authorization = request.headers.find("authorization");
+  return authorization != request.headers.end() && matches_bearer_token(authorization->second, state_->token);
+}
+
 void Coordinator::stop() { state_->election.stop(); }
 
 }  // namespace coreset

@@ -21,6 +21,8 @@ class Coordinator {
 
   // Answers one API request, including its authentication. Blocks during a long poll. Reports errors as responses.
   HttpResponse handle_request(const HttpRequest& request);
+  // Looks only at the header.
+  [[nodiscard]] bool is_authenticated(const HttpRequest& request) const;
 
   // Interrupts the jobs, which the next leader resumes, ends long polls and releases the lease. Idempotent.
   void stop();

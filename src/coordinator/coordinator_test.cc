@@ -8,6 +8,7 @@
 #include <numeric>
 #include <thread>
 
+#include "base/message.h"
 #include "coordinator/api/api.h"
 #include "coordinator/api/api_json.h"
 #include "coordinator/testing/test_cluster.h"
@@ -68,7 +69,9 @@ class CoordinatorTest : public testing::Test {
       const auto database = postgresql_url.empty() ? open_sqlite_database(config.job_store.sqlite_path)
                                                    : open_postgresql_database(postgresql_url);
       JobStore store(*database, acquire_lease(*database, "setup", Milliseconds(0)).epoch.value());
-      for (const char* site : {"east/0", "west/0", "west/1"}) cluster.ingest_rows(store, site, 100);
+      JobLifecycle lifecycle(config, store, cluster, get_system_runtime());
+      for (const char* site : {"east/0", "west/0", "west/1"}) cluster.ingest_rows(lifecycle, site, 100);
+      cluster.accept_state(lifecycle, "east/1");
     }
     coordinator = start_coordinator("first");
     document = Json::parse(send_request("GET", "/v1/openapi.json").body);
@@ -90,14 +93,19 @@ class CoordinatorTest : public testing::Test {
   }
 
   // Sends a request to `path`, a path of the OpenAPI document, and holds both bodies against their schemas.
+  // A `body` that is a string is sent unchanged.
   HttpResponse call_route(const std::string& method, const std::string& path, const Json& body = {},
                           const std::string& query = "") {
-    const std::string target = fmt::format(fmt::runtime(path), fmt::arg("job_id", job_id),
-                                           fmt::arg("dataset", "default"), fmt::arg("site", "west%2F0"));
-    HttpResponse response = send_request(method, target + query, body.is_null() ? "" : body.dump());
+    const std::string target =
+        fmt::format(fmt::runtime(path), fmt::arg("job_id", job_id), fmt::arg("dataset", "default"),
+                    fmt::arg("site", "west%2F0"), fmt::arg("holder", "west%2F0"));
+    HttpResponse response = send_request(method, target + query,
+                                         body.is_string() ? body.get<std::string>()
+                                         : body.is_null() ? ""
+                                                          : body.dump());
     EXPECT_EQ(response.status, 200) << target << ": " << response.body;
     const Json& operation = document.at("paths").at(path).at(convert_case(method, ::tolower));
-    if (!body.is_null()) {
+    if (body.is_object()) {
       EXPECT_TRUE(
           matches_schema(document, operation.at("/requestBody/content/application~1json/schema"_json_pointer), body));
     }
@@ -164,17 +172,26 @@ class CoordinatorTest : public testing::Test {
 TEST_F(CoordinatorTest, EveryRouteIsDocumentedAndMatchesItsSchema) {
   submit_job();
   ASSERT_EQ(wait_for_job()["state"], "done");
-  for (const char* path : {"/metrics", "/v1/health", "/v1/ready", "/v1/openapi.json", "/v1/jobs",
-                           "/v1/datasets/{dataset}", "/v1/jobs/{job_id}/report.json"}) {
+  for (const char* path :
+       {"/metrics", "/v1/health", "/v1/ready", "/v1/openapi.json", "/v1/jobs", "/v1/datasets", "/v1/datasets/{dataset}",
+        "/v1/datasets/{dataset}/partitions", "/v1/jobs/{job_id}/report.json"}) {
     call_route("GET", path);
   }
   for (const char* name : {"coreset_points.npy", "coreset_weights.npy", "centers.npy"}) download_file(name);
   call_route("POST", "/v1/estimate", {{"k", 5000}, {"row_count", 30'000'000'000}, {"dimension", 256}});
   const std::string site_path = "/v1/datasets/{dataset}/sites/{site}";
   const Json version = Json::parse(call_route("GET", site_path + "/version").body).at("version");
-  call_route("PUT", site_path + "/dimension", {{"dimension", TestCluster::kDimension}, {"projection_seed", 0}});
-  call_route("PUT", site_path + "/version", version);
-  call_route("POST", site_path + "/accept", version);
+  const std::string holder_path = site_path + "/holders/{holder}";
+  proto::SiteRecord record;
+  *record.mutable_version() =
+      parse_message<proto::VersionList>(call_route("GET", holder_path + "/version").body).versions(0);
+  *record.mutable_partitions() =
+      parse_message<proto::SiteRetention>(call_route("GET", holder_path + "/retention").body).current();
+  record.mutable_schema()->set_dimension(TestCluster::kDimension);
+  call_route("PUT", holder_path + "/reservation", record.SerializeAsString());
+  call_route("PUT", holder_path + "/version", record.SerializeAsString());
+  call_route("POST", holder_path + "/accept", record.SerializeAsString());
+  call_route("POST", "/v1/restore/confirm");
   EXPECT_EQ(Json::parse(call_route("GET", site_path + "/version").body).at("version"), version);
   const auto run_derived_job = [&](const std::string& path, const Json& body) {
     job_id = Json::parse(call_route("POST", path, body).body).at("job_id");
@@ -189,6 +206,7 @@ TEST_F(CoordinatorTest, EveryRouteIsDocumentedAndMatchesItsSchema) {
   job_id = Json::parse(call_route("POST", "/v1/jobs/{job_id}/rerun", {{"idempotency_key", "key"}}).body).at("job_id");
   call_route("POST", "/v1/jobs/{job_id}/cancel");
   call_route("DELETE", "/v1/jobs/{job_id}");
+  call_route("POST", "/v1/sites/{site}/retire", {{"purge", true}});
 
   std::vector<std::string> documented_routes;
   for (const auto& [path, operations] : document.at("paths").items()) {

@@ -1,140 +1,344 @@
 #include "job_store/catalog.h"
 
 #include <algorithm>
-#include <bit>
-#include <map>
+#include <limits>
+#include <unordered_map>
 
 #include "base/error.h"
+#include "base/partition_digest.h"
 #include "job_store/stored_value.h"
 
 namespace coreset {
 namespace {
 
-constexpr std::string_view kSelectVersions = "SELECT site, checksum, value FROM site_versions";
+constexpr std::string_view kSelectSites = "SELECT site, checksum, value FROM catalog_sites WHERE dataset = $1";
+constexpr std::string_view kSelectPartitions =
+    "SELECT site, checksum, value, added_version, removed_version FROM catalog_partitions WHERE dataset = $1";
 
-// Dimension 0 leaves the other sites unconstrained.
-void write_dimension(Transaction& transaction, const std::string& dataset, const std::string& site,
-                     std::int64_t dimension, std::uint64_t projection_seed) {
-  transaction.execute(
-      "INSERT INTO site_dimensions VALUES ($1, $2, $3, $4, 0)"
-      " ON CONFLICT (dataset, site) DO UPDATE SET dimension = excluded.dimension,"
-      " projection_seed = excluded.projection_seed",
-      {dataset, site, dimension, std::bit_cast<std::int64_t>(projection_seed)});
+PartitionLifetime parse_lifetime(const SqlRow& row) {
+  return {.partition = parse_stored_message<proto::Partition>(row),
+          .added_version = static_cast<std::uint64_t>(row.get_integer(3)),
+          .removed_version = static_cast<std::uint64_t>(row.get_integer(4))};
 }
 
-// `other` holds another site's name, dimension and projection seed.
-std::string describe_difference(const SqlRow& other, std::uint32_t dimension, std::uint64_t projection_seed) {
-  if (other.get_integer(1) != dimension)
-    return fmt::format("dimension={}, expected {}", dimension, other.get_integer(1));
-  const auto other_seed = std::bit_cast<std::uint64_t>(other.get_integer(2));
-  if (other_seed != projection_seed) return fmt::format("projection_seed={}, expected {}", projection_seed, other_seed);
-  return "the feature columns differ in name or order; use --feature-columns to list the same ones";
+// Runs `operation`, and names the dataset and the site in the message of a conflict.
+void name_conflicts(const std::string& dataset, const proto::SiteRecord& record,
+                    const std::function<void()>& operation) {
+  try {
+    operation();
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kConflict) throw;
+    throw Error(ErrorCode::kConflict, "cannot record dataset={} at site={}: {}", dataset, record.version().site(),
+                error.what());
+  }
 }
 
-void write_site_version(Transaction& transaction, const std::string& dataset, const proto::SiteVersion& version) {
-  const std::string value = version.SerializeAsString();
-  transaction.execute(
-      "INSERT INTO site_versions VALUES ($1, $2, $3, $4)"
-      " ON CONFLICT (dataset, site) DO UPDATE SET checksum = excluded.checksum, value = excluded.value",
-      {dataset, version.site(), compute_sql_checksum(value), SqlBytes{value}});
-  write_dimension(transaction, dataset, version.site(), version.row_count() > 0 ? version.dimension() : 0,
-                  version.projection_seed());
-}
-
-bool is_same_version(const proto::SiteVersion& left, const proto::SiteVersion& right) {
-  return left.store_id() == right.store_id() && left.version() == right.version() && left.digest() == right.digest();
-}
-
-// Version 0 holds no data, so any store may follow it.
-bool is_later_version(const proto::SiteVersion& version, const proto::SiteVersion& recorded) {
-  return version.version() > recorded.version() &&
-         (recorded.version() == 0 || version.store_id() == recorded.store_id());
+// Ends the lifetime of each partition that `site` no longer has, and starts that of each new one of `record`.
+void write_history(Transaction& transaction, const std::string& dataset, const std::string& site_name,
+                   const proto::CatalogSite& previous, const proto::CatalogSite& site,
+                   const proto::SiteRecord& record) {
+  const auto version = static_cast<std::int64_t>(site.version().version());
+  constexpr std::size_t kNamesPerStatement = 1000;
+  const auto is_removed = [&](const auto& partition) { return !contains_partition(site.partitions(), partition); };
+  for (auto removed : previous.partitions() | std::views::filter(is_removed) | std::views::chunk(kNamesPerStatement)) {
+    SqlParameters parameters = {dataset, site_name, version};
+    std::string placeholders;
+    for (const proto::Partition& partition : removed) {
+      parameters.emplace_back(partition.name());
+      placeholders += fmt::format(",${}", parameters.size());
+    }
+    transaction.execute(fmt::format("UPDATE catalog_partitions SET removed_version = $3"
+                                    " WHERE dataset = $1 AND site = $2 AND removed_version = 0 AND name IN ({})",
+                                    placeholders.substr(1)),
+                        parameters);
+  }
+  std::vector<std::string> values;
+  values.reserve(record.partitions_size());  // `rows` points into it.
+  std::vector<SqlParameters> rows;
+  for (const proto::Partition& partition : record.partitions()) {
+    if (is_removed(partition) || contains_partition(previous.partitions(), partition)) continue;
+    const std::string& value = values.emplace_back(partition.SerializeAsString());
+    rows.push_back(
+        {dataset, site_name, partition.name(), version, std::int64_t{0}, compute_sql_checksum(value), SqlBytes{value}});
+  }
+  transaction.insert_rows("catalog_partitions", rows);
 }
 
 }  // namespace
 
-proto::VersionList Catalog::list_site_versions(const std::string& dataset) {
-  std::vector<SqlRow> rows = database_.run_query(fmt::format("{} WHERE dataset = $1", kSelectVersions), {dataset});
-  // ORDER BY would depend on the database's collation.
-  std::ranges::sort(rows, {}, [](const SqlRow& row) -> const std::string& { return row.get_string(0); });
-  proto::VersionList list;
-  for (const SqlRow& row : rows) *list.add_versions() = parse_stored_message<proto::SiteVersion>(row);
-  return list;
-}
-
-std::optional<proto::SiteVersion> Catalog::find_site_version(const std::string& dataset, const std::string& site) {
-  return parse_optional_message<proto::SiteVersion>(
-      database_.run_query(fmt::format("{} WHERE dataset = $1 AND site = $2", kSelectVersions), {dataset, site}));
-}
-
-std::optional<proto::SiteVersion> Catalog::lock_site_version(Transaction& transaction, const std::string& dataset,
-                                                             const std::string& site) {
-  return parse_optional_message<proto::SiteVersion>(
-      transaction.execute(fmt::format("{} WHERE dataset = $1 AND site = $2 {}", kSelectVersions,
-                                      database_.get_dialect().exclusive_row_lock),
-                          {dataset, site}));
-}
-
-void Catalog::reserve_dimension(const std::string& dataset, const std::string& site, std::uint32_t dimension,
-                                std::uint64_t projection_seed, std::uint64_t feature_name_checksum) {
-  const auto name_checksum = std::bit_cast<std::int64_t>(feature_name_checksum);
-  const std::scoped_lock lock(insert_mutex_);
-  database_.run_write_transaction([&](Transaction& transaction) {
-    const std::vector<SqlRow> rows = transaction.execute(
-        "SELECT site, dimension, projection_seed FROM site_dimensions WHERE dataset = $1 AND site <> $2"
-        " AND dimension <> 0 AND (dimension <> $3 OR projection_seed <> $4"
-        " OR (feature_name_checksum NOT IN (0, $5) AND $5 <> 0)) ORDER BY site LIMIT 1",
-        {dataset, site, std::int64_t{dimension}, std::bit_cast<std::int64_t>(projection_seed), name_checksum});
-    if (!rows.empty()) {
-      throw Error(ErrorCode::kConflict, "cannot ingest into dataset={} at site={}: {} as at site={}", dataset, site,
-                  describe_difference(rows[0], dimension, projection_seed), rows[0].get_string(0));
-    }
-    write_dimension(transaction, dataset, site, dimension, projection_seed);
-    transaction.execute("UPDATE site_dimensions SET feature_name_checksum = $3 WHERE dataset = $1 AND site = $2",
-                        {dataset, site, name_checksum});
-  });
-}
-
-void Catalog::record_site_version(const std::string& dataset, const proto::SiteVersion& version) {
-  const std::scoped_lock lock(insert_mutex_);
-  database_.run_write_transaction([&](Transaction& transaction) {
-    const auto recorded = lock_site_version(transaction, dataset, version.site());
-    if (recorded && recorded->version() > 0 && !is_same_version(version, *recorded) &&
-        !is_later_version(version, *recorded)) {
-      throw Error(ErrorCode::kConflict,
-                  "cannot record version={} (store_id={:016x}) of dataset={} at site={}: it does not follow the "
-                  "recorded version={} (store_id={:016x}); restore the site's disk or accept its state",
-                  version.version(), version.store_id(), dataset, version.site(), recorded->version(),
-                  recorded->store_id());
-    }
-    write_site_version(transaction, dataset, version);
-  });
-}
-
-void Catalog::accept_site_version(const std::string& dataset, const proto::SiteVersion& version) {
-  const std::scoped_lock lock(insert_mutex_);
-  database_.run_write_transaction([&](Transaction& transaction) { write_site_version(transaction, dataset, version); });
-}
-
-void Catalog::record_pinned_versions(const std::string& dataset, const proto::VersionList& required,
-                                     const proto::VersionList& pinned) {
-  std::map<std::string_view, proto::SiteVersion> required_by_site;
-  for (const proto::SiteVersion& version : required.versions()) required_by_site[version.site()] = version;
-  std::vector<const proto::SiteVersion*> later_versions;
-  for (const proto::SiteVersion& version : pinned.versions()) {
-    if (is_later_version(version, required_by_site[version.site()])) later_versions.push_back(&version);
+// One dataset's sites and reservations in memory, and the rules that span sites. Thread-safe.
+class Catalog::DatasetState {
+ public:
+  [[nodiscard]] CatalogSnapshot get_snapshot() const {
+    const std::scoped_lock lock(mutex_);
+    return sites_;
   }
-  if (later_versions.empty()) return;
 
-  const std::scoped_lock lock(insert_mutex_);
-  database_.run_write_transaction([&](Transaction& transaction) {
-    for (const proto::SiteVersion* version : later_versions) {
-      const auto recorded = lock_site_version(transaction, dataset, version->site());
-      if (is_same_version(recorded.value_or(proto::SiteVersion()), required_by_site[version->site()])) {
-        write_site_version(transaction, dataset, *version);
+  [[nodiscard]] std::shared_ptr<const proto::CatalogSite> find_site(const std::string& name) const {
+    const std::scoped_lock lock(mutex_);
+    const auto entry = sites_.find(name);
+    return entry == sites_.end() ? nullptr : entry->second;
+  }
+
+  void set_site(const std::string& name, const proto::CatalogSite& site) {
+    const std::scoped_lock lock(mutex_);
+    const bool has_rows = site.partitions().empty()
+                              ? site.version().row_count() > 0
+                              : std::ranges::any_of(site.partitions(), &proto::Partition::row_count);
+    set_claim({name, ""}, has_rows ? site.schema() : proto::DatasetSchema(), site.partitions());
+    sites_[name] = std::make_shared<const proto::CatalogSite>(site);
+  }
+
+  // Throws kConflict if `record` contradicts another site's version or reservation.
+  void reserve_record(const proto::SiteRecord& record) {
+    const std::string& site = record.version().site();
+    const proto::DatasetSchema schema = record.version().row_count() > 0 ? record.schema() : proto::DatasetSchema();
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [owner, claim] : claims_) {
+      if (owner.first == site) continue;
+      const std::string difference = describe_schema_difference(schema, claim.schema);
+      if (!difference.empty()) throw Error(ErrorCode::kConflict, "{} as at site={}", difference, owner.first);
+    }
+    check_store_unclaimed(record);
+    const auto entry = sites_.find(site);
+    for (const proto::Partition& partition : record.partitions()) {
+      if (entry != sites_.end() && contains_partition(entry->second->partitions(), partition)) continue;
+      for (const proto::PartitionFile& file : partition.files()) check_file_unclaimed(site, file);
+    }
+    set_claim({site, record.holder()}, schema, record.partitions());
+  }
+
+  void release_record(const proto::SiteRecord& record) {
+    const std::scoped_lock lock(mutex_);
+    erase_claim({record.version().site(), record.holder()});
+  }
+
+  // Held across a site's write and the matching change in memory.
+  [[nodiscard]] std::mutex& get_write_mutex(const std::string& site) {
+    const std::scoped_lock lock(mutex_);
+    return write_mutexes_[site];
+  }
+
+ private:
+  // A site, and the holder of a reservation or the empty string for the recorded version.
+  using Owner = std::pair<std::string, std::string>;
+  struct Claim {
+    proto::DatasetSchema schema;
+    std::vector<std::uint64_t> file_checksums;
+  };
+
+  void check_store_unclaimed(const proto::SiteRecord& record) const {
+    if (record.version().version() == 0) return;
+    for (const auto& [name, site] : sites_) {
+      for (const proto::CatalogHolder& holder : site->holders()) {
+        if (holder.version().store_id() != record.version().store_id() || name == record.version().site()) continue;
+        throw Error(ErrorCode::kConflict, "the disk has store_id={:016x}, which belongs to site={}; remove the copy",
+                    record.version().store_id(), name);
       }
     }
+  }
+
+  void check_file_unclaimed(const std::string& site, const proto::PartitionFile& file) const {
+    for (auto [entry, end] = file_owners_.equal_range(file.id_file_checksum()); entry != end; ++entry) {
+      if (entry->second->first == site) continue;
+      throw Error(ErrorCode::kConflict,
+                  "site={} has the rows and IDs of file={} already; remove them there first, or use --replica-of",
+                  entry->second->first, file.name());
+    }
+  }
+
+  void erase_claim(const Owner& owner) {
+    const auto claim = claims_.find(owner);
+    if (claim == claims_.end()) return;
+    for (const std::uint64_t checksum : claim->second.file_checksums) {
+      const auto [first, end] = file_owners_.equal_range(checksum);
+      file_owners_.erase(std::find_if(first, end, [&](const auto& entry) { return entry.second == &claim->first; }));
+    }
+    claims_.erase(claim);
+  }
+
+  void set_claim(const Owner& owner, const proto::DatasetSchema& schema,
+                 const google::protobuf::RepeatedPtrField<proto::Partition>& partitions) {
+    erase_claim(owner);
+    auto& [stored_owner, claim] = *claims_.emplace(owner, Claim{.schema = schema}).first;
+    for (const proto::Partition& partition : partitions) {
+      for (const proto::PartitionFile& file : partition.files()) {
+        if (file.id_file_checksum() == 0) continue;
+        claim.file_checksums.push_back(file.id_file_checksum());
+        file_owners_.emplace(file.id_file_checksum(), &stored_owner);
+      }
+    }
+  }
+
+  // Guards all other members, and is never held during I/O.
+  mutable std::mutex mutex_;
+  CatalogSnapshot sites_;
+  std::map<Owner, Claim> claims_;
+  // Indexes the file checksums of claims_.
+  std::unordered_multimap<std::uint64_t, const Owner*> file_owners_;
+  std::map<std::string, std::mutex> write_mutexes_;
+};
+
+Catalog::Catalog(const FencedDatabase& database) : database_(database) {}
+
+Catalog::~Catalog() = default;
+
+Catalog::DatasetState& Catalog::load_dataset(const std::string& dataset) {
+  const std::scoped_lock lock(mutex_);
+  if (const auto entry = datasets_.find(dataset); entry != datasets_.end()) return *entry->second;
+  auto state = std::make_unique<DatasetState>();
+  for (const SqlRow& row : database_.run_query(std::string(kSelectSites), {dataset})) {
+    state->set_site(row.get_string(0), parse_stored_message<proto::CatalogSite>(row));
+  }
+  return *(datasets_[dataset] = std::move(state));
+}
+
+std::vector<std::string> Catalog::list_datasets() const {
+  std::vector<std::string> datasets;
+  for (const SqlRow& row : database_.run_query("SELECT DISTINCT dataset FROM catalog_sites")) {
+    datasets.push_back(row.get_string(0));
+  }
+  // ORDER BY would depend on the database's collation.
+  std::ranges::sort(datasets);
+  return datasets;
+}
+
+CatalogSnapshot Catalog::get_snapshot(const std::string& dataset) { return load_dataset(dataset).get_snapshot(); }
+
+std::shared_ptr<const proto::CatalogSite> Catalog::find_site(const std::string& dataset, const std::string& site) {
+  return load_dataset(dataset).find_site(site);
+}
+
+std::optional<proto::SiteVersion> Catalog::find_holder_version(const std::string& dataset, const std::string& site,
+                                                               const std::string& holder) {
+  const auto entry = find_site(dataset, site);
+  const proto::CatalogHolder* found = entry ? find_holder(*entry, holder) : nullptr;
+  return found == nullptr ? std::nullopt : std::optional(found->version());
+}
+
+bool Catalog::has_purged_rows(const std::string& dataset, const proto::VersionList& versions) {
+  return std::ranges::any_of(versions.versions(), [&](const proto::SiteVersion& version) {
+    const auto site = find_site(dataset, version.site());
+    const proto::Revocation* revocation = site ? find_revocation(*site, version) : nullptr;
+    return revocation != nullptr && revocation->cause() == proto::Revocation::CAUSE_PURGE;
   });
+}
+
+std::map<std::string, std::vector<proto::Partition>> Catalog::load_partitions(
+    const std::string& dataset, const proto::VersionList& versions) const {
+  std::map<std::string_view, const proto::SiteVersion*> selections;
+  std::int64_t min_version = std::numeric_limits<std::int64_t>::max();
+  std::int64_t max_version = 0;
+  for (const proto::SiteVersion& version : versions.versions()) {
+    if (version.version() == 0) continue;
+    selections[version.site()] = &version;
+    min_version = std::min(min_version, static_cast<std::int64_t>(version.version()));
+    max_version = std::max(max_version, static_cast<std::int64_t>(version.version()));
+  }
+  std::map<std::string, std::vector<proto::Partition>> partitions;
+  for (const SqlRow& row :
+       database_.run_query(fmt::format("{} AND added_version <= $2 AND (removed_version = 0 OR removed_version > $3)",
+                                       kSelectPartitions),
+                           {dataset, max_version, min_version})) {
+    const auto selection = selections.find(row.get_string(0));
+    if (selection == selections.end()) continue;
+    const proto::SiteVersion& version = *selection->second;
+    PartitionLifetime lifetime = parse_lifetime(row);
+    if (lifetime.added_version <= version.version() &&
+        (lifetime.removed_version == 0 || version.version() < lifetime.removed_version) &&
+        is_partition_selected(lifetime.partition.name(), version.first_partition(), version.last_partition())) {
+      partitions[version.site()].push_back(std::move(lifetime.partition));
+    }
+  }
+  for (auto& [site, list] : partitions) std::ranges::sort(list, {}, &proto::Partition::name);
+  return partitions;
+}
+
+std::int64_t Catalog::count_commits() const {
+  return database_.run_query("SELECT CAST(COALESCE(SUM(commit_count), 0) AS BIGINT) FROM catalog_sites")
+      .at(0)
+      .get_integer(0);
+}
+
+void Catalog::check_current() const {
+  database_.run_write_transaction([](Transaction& /*transaction*/) {});
+}
+
+void Catalog::write_site(const std::string& dataset, const std::string& site, const SiteUpdate& update,
+                         const proto::SiteRecord& record) {
+  proto::CatalogSite result;
+  database_.run_write_transaction([&](Transaction& transaction) {
+    // The copy in memory lacks a write that reported a failure and committed nevertheless.
+    const std::string statement =
+        fmt::format("{} AND site = $2 {}", kSelectSites, database_.get_dialect().exclusive_row_lock);
+    const auto previous = parse_optional_message<proto::CatalogSite>(transaction.execute(statement, {dataset, site}))
+                              .value_or(proto::CatalogSite());
+    result = update(previous, [&] {
+      return transaction.execute(fmt::format("{} AND site = $2", kSelectPartitions), {dataset, site}) |
+             std::views::transform(parse_lifetime) | std::ranges::to<std::vector>();
+    });
+    result.mutable_version()->set_site(site);
+    const std::string value = result.SerializeAsString();
+    if (value == previous.SerializeAsString()) return;
+    transaction.execute(
+        "INSERT INTO catalog_sites VALUES ($1, $2, 1, $3, $4) ON CONFLICT (dataset, site) DO UPDATE"
+        " SET commit_count = catalog_sites.commit_count + 1, checksum = excluded.checksum, value = excluded.value",
+        {dataset, site, compute_sql_checksum(value), SqlBytes{value}});
+    write_history(transaction, dataset, site, previous, result, record);
+  });
+  load_dataset(dataset).set_site(site, result);
+}
+
+void Catalog::reserve_record(const std::string& dataset, const proto::SiteRecord& record, const SiteUpdate& update) {
+  DatasetState& state = load_dataset(dataset);
+  const auto site = state.find_site(record.version().site());
+  const proto::CatalogSite result =
+      update(site ? *site : proto::CatalogSite::default_instance(), [] { return std::vector<PartitionLifetime>(); });
+  // A holder may still list partitions that the site has dropped, and that another site has since ingested.
+  proto::SiteRecord current = record;
+  current.clear_partitions();
+  for (const proto::Partition& partition : record.partitions()) {
+    if (contains_partition(result.partitions(), partition)) *current.add_partitions() = partition;
+  }
+  if (!result.is_retired()) state.reserve_record(current);
+}
+
+void Catalog::reserve_version(const std::string& dataset, const proto::SiteRecord& record) {
+  name_conflicts(dataset, record, [&] {
+    reserve_record(dataset, record, [&](const proto::CatalogSite& site, const HistoryLoader& load_history) {
+      return apply_record(site, record, load_history);
+    });
+  });
+}
+
+void Catalog::commit_record(const std::string& dataset, const proto::SiteRecord& record, const SiteUpdate& update) {
+  DatasetState& state = load_dataset(dataset);
+  const std::scoped_lock lock(state.get_write_mutex(record.version().site()));
+  name_conflicts(dataset, record, [&] {
+    reserve_record(dataset, record, update);
+    write_site(dataset, record.version().site(), update, record);
+  });
+  state.release_record(record);
+}
+
+void Catalog::record_version(const std::string& dataset, const proto::SiteRecord& record) {
+  commit_record(dataset, record, [&](const proto::CatalogSite& site, const HistoryLoader& load_history) {
+    return apply_record(site, record, load_history);
+  });
+}
+
+void Catalog::accept_version(const std::string& dataset, const proto::SiteRecord& record) {
+  commit_record(dataset, record, [&](const proto::CatalogSite& site, const HistoryLoader& load_history) {
+    return apply_acceptance(site, record, load_history);
+  });
+}
+
+void Catalog::retire_site(const std::string& dataset, const std::string& site, bool should_purge) {
+  const std::scoped_lock lock(load_dataset(dataset).get_write_mutex(site));
+  const auto retire = [&](const proto::CatalogSite& previous, const HistoryLoader& load_history) {
+    return apply_retirement(previous, should_purge, load_history);
+  };
+  write_site(dataset, site, retire, {});
 }
 
 }  // namespace coreset

@@ -1,44 +1,78 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <string>
+#include <vector>
 
+#include "job_store/catalog_site.h"
 #include "job_store/fenced_database.h"
-#include "proto/job.pb.h"
 
 namespace coreset {
 
-// The job store's record of each dataset's sites and versions. Thread-safe. Errors are those of JobStore.
+// A dataset's sites at one instant, by name.
+using CatalogSnapshot = std::map<std::string, std::shared_ptr<const proto::CatalogSite>, std::less<>>;
+
+// The job store's record of each dataset's sites, partitions and holders. Thread-safe. Errors are those of JobStore.
+//
+// Only the leader writes, so it reads each dataset's sites once and keeps them in memory. Writes are idempotent, and
+// those of different sites run concurrently.
 class Catalog {
  public:
-  explicit Catalog(const FencedDatabase& database) : database_(database) {}
+  explicit Catalog(const FencedDatabase& database);
+  ~Catalog();
 
-  // Returns the recorded versions in ascending order of site.
-  [[nodiscard]] proto::VersionList list_site_versions(const std::string& dataset);
-  [[nodiscard]] std::optional<proto::SiteVersion> find_site_version(const std::string& dataset,
+  // In ascending order.
+  [[nodiscard]] std::vector<std::string> list_datasets() const;
+  // Includes every write that has returned.
+  [[nodiscard]] CatalogSnapshot get_snapshot(const std::string& dataset);
+  // Returns null if the site has no version.
+  [[nodiscard]] std::shared_ptr<const proto::CatalogSite> find_site(const std::string& dataset,
                                                                     const std::string& site);
-  // Reserves these values for the site's next version. Throws kConflict if another site of `dataset` has different
-  // ones. A `feature_name_checksum` of 0 stands for unnamed columns and matches any other.
-  void reserve_dimension(const std::string& dataset, const std::string& site, std::uint32_t dimension,
-                         std::uint64_t projection_seed, std::uint64_t feature_name_checksum = 0);
-  // Records an ingest. Idempotent. Throws kConflict unless `version` is the recorded one or follows it in its store.
-  void record_site_version(const std::string& dataset, const proto::SiteVersion& version);
-  // Records `version` unconditionally.
-  void accept_site_version(const std::string& dataset, const proto::SiteVersion& version);
-  // Records each `pinned` version that is later than the recorded one. Skips a site whose record is no longer the one
-  // in `required`, since an ingest or an accept that raced with the pin takes precedence.
-  void record_pinned_versions(const std::string& dataset, const proto::VersionList& required,
-                              const proto::VersionList& pinned);
+  // Returns the version that `holder` last recorded.
+  [[nodiscard]] std::optional<proto::SiteVersion> find_holder_version(const std::string& dataset,
+                                                                      const std::string& site,
+                                                                      const std::string& holder);
+  // Whether a purge has removed any of the rows that `versions` select.
+  [[nodiscard]] bool has_purged_rows(const std::string& dataset, const proto::VersionList& versions);
+  // Maps each site to the partitions that its version selects, with their files, in the order of the rows. Leaves out
+  // the versions that were recorded without partitions.
+  [[nodiscard]] std::map<std::string, std::vector<proto::Partition>> load_partitions(
+      const std::string& dataset, const proto::VersionList& versions) const;
+  // Returns a number that increases with each write that changes a site.
+  [[nodiscard]] std::int64_t count_commits() const;
+  // Throws kFenced if a later leader may have changed the catalog.
+  void check_current() const;
+
+  // Throws as record_version would. Until the holder's next call, this leader refuses what conflicts with `record`.
+  void reserve_version(const std::string& dataset, const proto::SiteRecord& record);
+  // Both throw kConflict if the schema differs from another site's, or if another site has one of the files with IDs.
+  // See also apply_record and apply_acceptance.
+  void record_version(const std::string& dataset, const proto::SiteRecord& record);
+  void accept_version(const std::string& dataset, const proto::SiteRecord& record);
+  void retire_site(const std::string& dataset, const std::string& site, bool should_purge);
+
+  [[nodiscard]] const FencedDatabase& get_database() const { return database_; }
 
  private:
-  std::optional<proto::SiteVersion> lock_site_version(Transaction& transaction, const std::string& dataset,
-                                                      const std::string& site);
+  class DatasetState;
+  using SiteUpdate = std::function<proto::CatalogSite(const proto::CatalogSite&, const HistoryLoader&)>;
+
+  DatasetState& load_dataset(const std::string& dataset);
+  void reserve_record(const std::string& dataset, const proto::SiteRecord& record, const SiteUpdate& update);
+  void commit_record(const std::string& dataset, const proto::SiteRecord& record, const SiteUpdate& update);
+  // `record` has the files of the partitions that `update` adds.
+  void write_site(const std::string& dataset, const std::string& site, const SiteUpdate& update,
+                  const proto::SiteRecord& record);
 
   FencedDatabase database_;
-  // Serializes the transactions that depend on the absence of a row, which no row lock can protect.
-  std::mutex insert_mutex_;
+  // Guards datasets_, whose entries are never removed.
+  std::mutex mutex_;
+  std::map<std::string, std::unique_ptr<DatasetState>> datasets_;
 };
 
 }  // namespace coreset

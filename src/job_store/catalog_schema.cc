@@ -1,7 +1,55 @@
 #include "job_store/catalog_schema.h"
 
-namespace coreset {
+#include <bit>
 
-void migrate_catalog_to_version_2(Transaction& /*transaction*/) {}
+#include "job_store/stored_value.h"
+#include "proto/stored_catalog.pb.h"
+
+namespace coreset {
+namespace {
+
+proto::CatalogSite convert_site(proto::SiteVersion version, std::int64_t feature_name_checksum) {
+  version.set_total_weight(static_cast<double>(version.row_count()));
+  proto::CatalogSite site;
+  *site.mutable_version() = version;
+  site.set_last_unlisted_version(version.version());
+  site.mutable_schema()->set_dimension(version.dimension());
+  site.mutable_schema()->set_feature_name_checksum(std::bit_cast<std::uint64_t>(feature_name_checksum));
+  proto::CatalogHolder& holder = *site.add_holders();
+  holder.set_name(version.site());
+  *holder.mutable_version() = std::move(version);
+  return site;
+}
+
+}  // namespace
+
+void migrate_catalog_to_version_2(Transaction& transaction) {
+  // `value` is a CatalogSite in the first table, and a Partition in the second.
+  transaction.execute(
+      "CREATE TABLE catalog_sites (dataset TEXT NOT NULL, site TEXT NOT NULL, commit_count BIGINT NOT NULL,"
+      " checksum BIGINT NOT NULL, value BYTEA NOT NULL, PRIMARY KEY (dataset, site))");
+  transaction.execute(
+      "CREATE TABLE catalog_partitions (dataset TEXT NOT NULL, site TEXT NOT NULL, name TEXT NOT NULL,"
+      " added_version BIGINT NOT NULL, removed_version BIGINT NOT NULL, checksum BIGINT NOT NULL,"
+      " value BYTEA NOT NULL, PRIMARY KEY (dataset, site, name, added_version))");
+  // See RestoreDetector.
+  transaction.execute("CREATE TABLE catalog_identity (identity BIGINT NOT NULL)");
+
+  const std::vector<SqlRow> versions = transaction.execute(
+      "SELECT site, checksum, value, dataset, COALESCE(feature_name_checksum, 0)"
+      " FROM site_versions LEFT JOIN site_dimensions USING (dataset, site)");
+  std::vector<std::string> values;
+  values.reserve(versions.size());  // `rows` points into it.
+  std::vector<SqlParameters> rows;
+  for (const SqlRow& row : versions) {
+    const std::string& value = values.emplace_back(
+        convert_site(parse_stored_message<proto::SiteVersion>(row), row.get_integer(4)).SerializeAsString());
+    rows.push_back(
+        {row.get_string(3), row.get_string(0), std::int64_t{0}, compute_sql_checksum(value), SqlBytes{value}});
+  }
+  transaction.insert_rows("catalog_sites", rows);
+  transaction.execute("DROP TABLE site_versions");
+  transaction.execute("DROP TABLE site_dimensions");
+}
 
 }  // namespace coreset

@@ -25,12 +25,12 @@ std::vector<Operation> list_commit_path() {
   static const std::string kResult(40'000, 'r');
   return {
       {[](JobStore& store) {
-         proto::SiteVersion version;
-         version.set_site("site");
-         version.set_version(1);
-         store.get_catalog().record_site_version("data", version);
+         proto::SiteRecord record;
+         record.mutable_version()->set_site("site");
+         record.mutable_version()->set_version(1);
+         store.get_catalog().record_version("data", record);
        },
-       [](JobStore& store) { return store.get_catalog().find_site_version("data", "site").has_value(); }},
+       [](JobStore& store) { return store.get_catalog().find_site("data", "site") != nullptr; }},
       {[](JobStore& store) {
          proto::JobRecord record;
          record.mutable_specification()->set_job_id("job");

@@ -58,6 +58,9 @@ using HttpHandler = std::function<HttpResponse(const HttpRequest& request)>;
 
 struct HttpServerOptions {
   std::uint64_t max_body_bytes = std::uint64_t{1} << 20;
+  // Applies in place of max_body_bytes to a request whose header `is_authenticated` accepts.
+  std::uint64_t max_authenticated_body_bytes = std::uint64_t{512} << 20;
+  std::function<bool(const HttpRequest&)> is_authenticated = [](const HttpRequest&) { return false; };
   std::size_t max_connection_count = 512;
   // Limits a handshake, the arrival of a whole request, a pause between requests, and a pause in reading a response.
   Milliseconds timeout{30'000};

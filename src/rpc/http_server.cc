@@ -32,7 +32,8 @@ std::optional<HttpRequest> read_request(Socket& socket, HttpConnection& connecti
         expectation != request->headers.end() && expectation->second == "100-continue") {
       connection.write_response({.status = 100});
     }
-    request->body = connection.read_body(options.max_body_bytes);
+    request->body = connection.read_body(options.is_authenticated(*request) ? options.max_authenticated_body_bytes
+                                                                            : options.max_body_bytes);
   } catch (const Error& error) {
     if (error.get_code() == ErrorCode::kUnavailable) throw;
     const int oversized_status = request ? 413 : 431;

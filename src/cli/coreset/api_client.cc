@@ -13,11 +13,6 @@ namespace {
 constexpr Milliseconds kFirstRetryDelay{10};
 constexpr Milliseconds kMaxRetryDelay{250};
 
-std::string make_site_target(const std::string& dataset, const std::string& site, std::string_view resource) {
-  return fmt::format("/v1/datasets/{}/sites/{}/{}", encode_url_component(dataset), encode_url_component(site),
-                     resource);
-}
-
 // Returns the string at `pointer` in a response body, or `default_value` if the body has none.
 std::string find_string(const Json& body, const char* pointer, const std::string& default_value) {
   const Json::json_pointer path(pointer);
@@ -37,7 +32,7 @@ struct ApiClient::State {
   // Returns the body of a successful response. `wait_time` is how long the server may block by design.
   std::string exchange(HttpRequest request, Milliseconds wait_time, const std::function<void()>& begin_attempt = {},
                        const BodySink& body_sink = {}) {
-    request.headers = {{"authorization", authorization}, {"content-type", "application/json"}};
+    request.headers.insert({{"authorization", authorization}, {"content-type", "application/json"}});
     if (!options.keeps_connections) request.headers.emplace("connection", "close");
     const HttpCallOptions call_options{
         .progress_timeout = progress_timeout + wait_time, .body_sink = body_sink, .stop_token = options.stop_token};
@@ -91,26 +86,12 @@ ApiClient::ApiClient(const ClusterConfig& config, ApiClientOptions options)
 
 ApiClient::~ApiClient() = default;
 
-std::optional<proto::SiteVersion> ApiClient::get_site_version(const std::string& dataset, const std::string& site) {
-  const Json version = send_request("GET", make_site_target(dataset, site, "version")).at("version");
-  if (version.is_null()) return std::nullopt;
-  return decode_site_version(version.dump());
-}
-
-void ApiClient::reserve_dimension(const std::string& dataset, const std::string& site, std::uint32_t dimension,
-                                  std::uint64_t projection_seed, std::uint64_t feature_name_checksum) {
-  send_request("PUT", make_site_target(dataset, site, "dimension"),
-               {{"dimension", dimension},
-                {"projection_seed", projection_seed},
-                {"feature_name_checksum", feature_name_checksum}});
-}
-
-void ApiClient::record_site_version(const std::string& dataset, const proto::SiteVersion& version) {
-  send_request("PUT", make_site_target(dataset, version.site(), "version"), encode_site_version(version));
-}
-
-void ApiClient::accept_site_version(const std::string& dataset, const proto::SiteVersion& version) {
-  send_request("POST", make_site_target(dataset, version.site(), "accept"), encode_site_version(version));
+std::string ApiClient::send_bytes(const std::string& method, const std::string& target, std::string body) {
+  return state_->exchange({.method = method,
+                           .target = target,
+                           .headers = {{"content-type", "application/x-protobuf"}},
+                           .body = std::move(body)},
+                          {});
 }
 
 Json ApiClient::send_request(const std::string& method, const std::string& target, const Json& body) {

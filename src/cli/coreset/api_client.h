@@ -32,21 +32,8 @@ class ApiClient {
   explicit ApiClient(const ClusterConfig& config, ApiClientOptions options = {});
   ~ApiClient();
 
-  // Returns the version that the job store has recorded, or nothing if there is none.
-  [[nodiscard]] std::optional<proto::SiteVersion> get_site_version(const std::string& dataset, const std::string& site);
-
-  // Call after validating the rows and before the site commits them. Throws kConflict if another site has reserved or
-  // recorded different values for `dataset`; of two concurrent calls that disagree, one fails.
-  // A `feature_name_checksum` of 0 stands for unnamed columns and matches any other.
-  void reserve_dimension(const std::string& dataset, const std::string& site, std::uint32_t dimension,
-                         std::uint64_t projection_seed, std::uint64_t feature_name_checksum = 0);
-
-  // Durably records `version` for version.site(). Idempotent. Throws kConflict if the recorded version is later, or has
-  // the same number and another digest, or belongs to another store_id.
-  void record_site_version(const std::string& dataset, const proto::SiteVersion& version);
-
-  // Records `version` whatever was recorded before: an operator accepts the state of a site that has lost data.
-  void accept_site_version(const std::string& dataset, const proto::SiteVersion& version);
+  // Sends `body` unchanged, and returns the response's body.
+  std::string send_bytes(const std::string& method, const std::string& target, std::string body = {});
 
   // Sends a JSON request. `target` is a path with an optional query.
   nlohmann::json send_request(const std::string& method, const std::string& target, const nlohmann::json& body = {});

@@ -30,6 +30,9 @@ Json JobOptions::encode_parameters() const {
   parameters.set_epsilon(epsilon);
   parameters.set_seed(seed);
   parameters.mutable_excluded_sites()->Assign(excluded_sites.begin(), excluded_sites.end());
+  parameters.set_allow_empty_sites(allow_empty_sites);
+  parameters.set_first_partition(first_partition);
+  parameters.set_last_partition(last_partition);
   parameters.set_site_timeout_seconds(site_timeout_seconds);
   parameters.set_should_standardize(should_standardize);
   parameters.set_is_cosine(metric == "cosine");
@@ -73,6 +76,18 @@ void add_timeout_option(CLI::App& command, JobOptions& options) {
 void add_data_options(CLI::App& command, JobOptions& options) {
   command.add_option("--dataset", options.dataset, "Name of the dataset")->capture_default_str();
   command.add_option("--exclude-site", options.excluded_sites, "Leave out this site; may be repeated");
+  command.add_flag("--allow-empty-sites", options.allow_empty_sites,
+                   "Count a site without any partition of the dataset as empty, instead of waiting for it");
+  command.add_option("--first-partition", options.first_partition, "Leave out the partitions before this name")
+      ->check(make_name_validator("first_partition"));
+  command
+      .add_option("--last-partition", options.last_partition,
+                  "Wait until every site has this partition, and leave out those after it")
+      ->check(make_name_validator("last_partition"));
+}
+
+CLI::Validator make_name_validator(const std::string& parameter) {
+  return {[parameter](const std::string& value) { return value.empty() ? parameter + " is empty" : ""; }, ""};
 }
 
 CLI::Validator make_decimal_validator() {

@@ -31,6 +31,9 @@ struct JobOptions {
   double epsilon = kDefaultEpsilon;
   std::uint64_t seed = 0;
   std::vector<std::string> excluded_sites;
+  bool allow_empty_sites = false;
+  std::string first_partition;
+  std::string last_partition;
   std::uint32_t site_timeout_seconds = kDefaultSiteTimeoutSeconds;
   bool should_standardize = false;
   std::string metric = "euclidean";
@@ -47,11 +50,14 @@ void add_size_options(CLI::App& command, JobOptions& options);
 void add_execution_options(CLI::App& command, JobOptions& options);
 void add_seed_option(CLI::App& command, JobOptions& options);
 void add_timeout_option(CLI::App& command, JobOptions& options);
-// Adds --dataset and --exclude-site.
+// Adds the options that select the rows: the dataset, its sites and its partitions.
 void add_data_options(CLI::App& command, JobOptions& options);
 
 // Accepts only decimal digits that fit 64 bits. CLI11 alone reads a leading zero as octal.
 [[nodiscard]] CLI::Validator make_decimal_validator();
+
+// Rejects the empty string, so that an unset shell variable cannot select an option's default.
+[[nodiscard]] CLI::Validator make_name_validator(const std::string& parameter);
 
 // Returns a new key, so that the client's own retries cannot submit a job twice.
 [[nodiscard]] std::string generate_idempotency_key();

@@ -89,8 +89,7 @@ const CommandRegistration kSubmit("submit", [](CLI::App& command) {
   command
       .add_option("--warm-start", options->job.warm_start_job_id,
                   "Start from this done job's centers and keep its segment IDs")
-      // An unset shell variable must not give a job with new segment IDs.
-      ->check([](const std::string& value) { return value.empty() ? "warm_start_job_id is empty" : ""; });
+      ->check(make_name_validator("warm_start_job_id"));
   add_submission_options(command, *options);
   command.callback([options] { create_job("/v1/jobs", options->job.encode_parameters(), *options); });
 });

@@ -29,7 +29,7 @@ constexpr std::uint32_t kLocalSiteTimeoutSeconds = 30;
 struct RunOptions {
   std::vector<std::filesystem::path> input_paths;
   std::filesystem::path work_directory;
-  JobOptions job{.site_timeout_seconds = kLocalSiteTimeoutSeconds};
+  JobOptions job{.allow_empty_sites = true, .site_timeout_seconds = kLocalSiteTimeoutSeconds};
   OutputOptions output;
   ReaderOptions reader;
   LinkShape link;

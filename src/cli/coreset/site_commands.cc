@@ -58,8 +58,9 @@ void accept_state(const SiteCommandOptions& options) {
   SegmentStore store = options.open_store();
   ApiClient client = options.client.create_client();
   SiteRegistry registry(client, options.dataset, options.site);
-  const proto::SiteVersion previous = registry.add_site(registry.get_recorded_version().value_or(proto::SiteVersion()));
-  const proto::SiteVersion accepted = registry.add_site(store.accept_state(options.dataset, registry));
+  proto::SiteVersion previous = registry.get_recorded_version().value_or(proto::SiteVersion());
+  proto::SiteVersion accepted = store.accept_state(options.dataset, registry);
+  for (proto::SiteVersion* version : {&previous, &accepted}) version->set_site(options.site);
   if (options.client.is_json) {
     fmt::print("{}\n",
                Json{{"previous", encode_site_version(previous)}, {"accepted", encode_site_version(accepted)}}.dump(2));
@@ -73,8 +74,8 @@ void accept_state(const SiteCommandOptions& options) {
 void collect_garbage(const SiteCommandOptions& options) {
   SegmentStore store = options.open_store();
   ApiClient client = options.client.create_client();
-  const CollectionReport report =
-      store.collect_garbage([&](const std::string& dataset) { return client.get_site_version(dataset, options.site); });
+  const CollectionReport report = store.collect_garbage(
+      [&](const std::string& dataset) { return SiteRegistry(client, dataset, options.site).get_recorded_version(); });
   if (options.client.is_json) {
     const Json document{{"expired_pin_count", report.expired_pin_count},
                         {"collected_version_count", report.collected_version_count},

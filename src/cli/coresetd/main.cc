@@ -68,7 +68,8 @@ void run_coordinator(const ClusterConfig& config, const NodeConfig& node) {
   const FileDescriptor port_reservation = bind_socket(node.listen_address);
   TlsTransport transport(config, node);
   Coordinator coordinator(config, node.name, transport, get_system_runtime());
-  const HttpServer server(config, node, std::bind_front(&Coordinator::handle_request, &coordinator));
+  const HttpServer server(config, node, std::bind_front(&Coordinator::handle_request, &coordinator),
+                          {.is_authenticated = std::bind_front(&Coordinator::is_authenticated, &coordinator)});
   wait_for_shutdown(node);
   coordinator.stop();
 }

@@ -4,14 +4,15 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 #include <ranges>
 
-#include "coordinator/api/api_json.h"
+#include "coordinator/api/api_call.h"
+#include "coordinator/api/dataset_routes.h"
 #include "coordinator/api/metrics.h"
 #include "coordinator/api/result_download.h"
 #include "coordinator/lifecycle/job_admission.h"
 #include "coordinator/lifecycle/job_estimate.h"
+#include "coordinator/lifecycle/version_selection.h"
 #include "rpc/credentials.h"
 
 namespace coreset {
@@ -25,63 +26,6 @@ constexpr std::int64_t kMaxListLimit = 1000;
 constexpr unsigned char kOpenApiDocument[] = {
 #embed "openapi.json"
 };
-
-// A request that matched a route.
-struct Call {
-  const ApiContext& context;
-  const HttpRequest& request;
-  // The path parameters and the query.
-  std::map<std::string, std::string> parameters;
-
-  [[nodiscard]] LeaderTerm& get_term() const {
-    if (context.leadership.term) return *context.leadership.term;
-    const std::string& store_error = context.leadership.store_error;
-    throw Error(ErrorCode::kUnavailable, "coordinator={} is not the leader{}{}", context.node_name,
-                store_error.empty() ? "" : ": ", store_error);
-  }
-  [[nodiscard]] JobLifecycle& get_lifecycle() const { return get_term().get_lifecycle(); }
-  [[nodiscard]] JobStore& get_store() const { return get_term().get_store(); }
-  [[nodiscard]] const std::string& get_job_id() const { return parameters.at("job_id"); }
-  [[nodiscard]] const std::string& get_dataset() const { return parameters.at("dataset"); }
-  [[nodiscard]] const std::string& get_site() const {
-    return context.config.get_node(NodeRole::kSite, parameters.at("site")).name;
-  }
-
-  template <typename Number>
-  [[nodiscard]] Number get_number(const std::string& name, Number default_value, Number max_value) const {
-    if (!parameters.contains(name)) return default_value;
-    const std::string& text = parameters.at(name);
-    Number value{};
-    const auto [end, status] = std::from_chars(text.data(), text.data() + text.size(), value);
-    check_argument(status == std::errc() && end == text.data() + text.size() && value >= 0 && value <= max_value,
-                   "{}={:.100}, expected a number from 0 to {}", name, text, max_value);
-    return value;
-  }
-
-  [[nodiscard]] proto::JobRecord get_done_job() const {
-    proto::JobRecord record = get_lifecycle().get_job(get_job_id());
-    if (record.state() != proto::JOB_STATE_DONE) {
-      throw Error(ErrorCode::kConflict, "job_id={} has no result: state={}, expected done", get_job_id(),
-                  get_state_name(record.state()));
-    }
-    return record;
-  }
-
-  [[nodiscard]] proto::SiteVersion get_site_version() const {
-    proto::SiteVersion version = decode_site_version(request.body);
-    check_argument(version.site() == get_site(), "the request body has site={}, expected {}", version.site(),
-                   get_site());
-    return version;
-  }
-};
-
-HttpResponse make_response(std::string content_type, std::string body, int status = 200) {
-  return {.status = status, .headers = {{"content-type", std::move(content_type)}}, .body = std::move(body)};
-}
-
-HttpResponse make_json_response(const Json& body, int status = 200) {
-  return make_response("application/json", format_json(body) + "\n", status);
-}
 
 Json encode_leader(const ApiContext& context) {
   const auto& coordinators = context.config.coordinators;
@@ -116,7 +60,8 @@ HttpResponse get_openapi_document(const Call& /*call*/) {
 HttpResponse submit_job(const Call& call) {
   const JsonRequest body(call.request.body,
                          {"dataset", "k", "epsilon", "seed", "excluded_sites", "site_timeout_seconds", "standardize",
-                          "metric", "skip_zero_vectors", "warm_start_job_id", "idempotency_key"});
+                          "metric", "skip_zero_vectors", "warm_start_job_id", "allow_empty_sites", "first_partition",
+                          "last_partition", "idempotency_key"});
   return make_json_response(
       encode_job(call.get_lifecycle().submit_job(decode_parameters(body), body.get_string("idempotency_key", ""))));
 }
@@ -166,7 +111,9 @@ HttpResponse submit_recluster_job(const Call& call) {
       call.get_job_id(), body.get_uint32("k"), body.get_uint64("seed", 0), body.get_string("idempotency_key", ""))));
 }
 
-HttpResponse get_report(const Call& call) { return make_json_response(encode_report(call.get_done_job())); }
+HttpResponse get_report(const Call& call) {
+  return make_json_response(encode_full_report(call.get_store().get_catalog(), call.get_done_job()));
+}
 
 template <ResultArray array>
 HttpResponse download_array(const Call& call) {
@@ -175,50 +122,22 @@ HttpResponse download_array(const Call& call) {
 }
 
 HttpResponse get_estimate(const Call& call) {
-  const JsonRequest body(
-      call.request.body,
-      {"dataset", "k", "epsilon", "seed", "excluded_sites", "site_timeout_seconds", "standardize", "metric",
-       "skip_zero_vectors", "warm_start_job_id", "link_mbit", "link_rtt_ms", "row_count", "dimension"});
+  const JsonRequest body(call.request.body,
+                         {"dataset", "k", "epsilon", "seed", "excluded_sites", "site_timeout_seconds", "standardize",
+                          "metric", "skip_zero_vectors", "warm_start_job_id", "allow_empty_sites", "first_partition",
+                          "last_partition", "link_mbit", "link_rtt_ms", "row_count", "dimension"});
   EstimateOptions options;
   options.link_mbit = body.get_number("link_mbit", options.link_mbit);
   options.link_rtt_ms = body.get_number("link_rtt_ms", options.link_rtt_ms);
   if (body.has_member("row_count")) options.row_count = body.get_uint64("row_count");
   if (body.has_member("dimension")) options.dimension = body.get_uint32("dimension");
-  const proto::JobSpecification specification = make_specification(call.context.config, decode_parameters(body));
-  return make_json_response(estimate_job(
-      specification, call.get_store().get_catalog().list_site_versions(specification.parameters().dataset()),
-      call.context.config.limits, options));
-}
-
-HttpResponse get_dataset(const Call& call) {
+  const ClusterConfig& config = call.context.config;
+  const proto::JobParameters parameters = decode_parameters(body);
+  validate_name("dataset", parameters.dataset());
+  const CatalogSnapshot catalog = call.get_store().get_catalog().get_snapshot(parameters.dataset());
+  const proto::JobSpecification specification = make_specification(config, catalog, parameters);
   return make_json_response(
-      {{"versions", encode_versions(call.get_store().get_catalog().list_site_versions(call.get_dataset()))}});
-}
-
-HttpResponse get_site_version(const Call& call) {
-  const auto version = call.get_store().get_catalog().find_site_version(call.get_dataset(), call.get_site());
-  return make_json_response({{"version", version ? encode_site_version(*version) : Json()}});
-}
-
-HttpResponse record_site_version(const Call& call) {
-  call.get_store().get_catalog().record_site_version(call.get_dataset(), call.get_site_version());
-  return make_json_response(Json::object());
-}
-
-HttpResponse accept_site_version(const Call& call) {
-  const proto::SiteVersion version = call.get_site_version();
-  call.get_lifecycle().accept_site_version(call.get_dataset(), version);
-  spdlog::warn("an operator accepted version={} of dataset={} at site={}", version.version(), call.get_dataset(),
-               version.site());
-  return make_json_response(Json::object());
-}
-
-HttpResponse reserve_dimension(const Call& call) {
-  const JsonRequest body(call.request.body, {"dimension", "projection_seed", "feature_name_checksum"});
-  call.get_store().get_catalog().reserve_dimension(call.get_dataset(), call.get_site(), body.get_uint32("dimension"),
-                                                   body.get_uint64("projection_seed"),
-                                                   body.get_uint64("feature_name_checksum", 0));
-  return make_json_response(Json::object());
+      estimate_job(specification, select_versions(config, catalog, specification).versions, config.limits, options));
 }
 
 struct Route {
@@ -246,11 +165,17 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/jobs/{job_id}/coreset_points.npy", download_array<ResultArray::kPoints>},
     {"GET", "/v1/jobs/{job_id}/coreset_weights.npy", download_array<ResultArray::kWeights>},
     {"GET", "/v1/jobs/{job_id}/centers.npy", download_array<ResultArray::kCenters>},
+    {"GET", "/v1/datasets", list_datasets},
     {"GET", "/v1/datasets/{dataset}", get_dataset},
+    {"GET", "/v1/datasets/{dataset}/partitions", list_partitions},
     {"GET", "/v1/datasets/{dataset}/sites/{site}/version", get_site_version},
-    {"PUT", "/v1/datasets/{dataset}/sites/{site}/version", record_site_version},
-    {"POST", "/v1/datasets/{dataset}/sites/{site}/accept", accept_site_version},
-    {"PUT", "/v1/datasets/{dataset}/sites/{site}/dimension", reserve_dimension},
+    {"GET", "/v1/datasets/{dataset}/sites/{site}/holders/{holder}/version", get_holder_version},
+    {"PUT", "/v1/datasets/{dataset}/sites/{site}/holders/{holder}/version", record_holder_version},
+    {"PUT", "/v1/datasets/{dataset}/sites/{site}/holders/{holder}/reservation", reserve_holder_version},
+    {"POST", "/v1/datasets/{dataset}/sites/{site}/holders/{holder}/accept", accept_holder_version},
+    {"GET", "/v1/datasets/{dataset}/sites/{site}/holders/{holder}/retention", get_holder_retention},
+    {"POST", "/v1/sites/{site}/retire", retire_site},
+    {"POST", "/v1/restore/confirm", confirm_restore},
 });
 
 // Returns the path parameters if `segments` match `path`.

@@ -44,15 +44,6 @@ void check_member(bool is_valid, const std::string& name, const Json& value, std
   check_argument(is_valid, "{}={:.100}, expected {}", name, format_json(value), expected);
 }
 
-std::string decode_hex(const JsonRequest& request, const std::string& name) {
-  const std::string text = request.get_string(name);
-  try {
-    return boost::algorithm::unhex(text);
-  } catch (const boost::algorithm::hex_decode_error&) {
-    throw Error(ErrorCode::kInvalidArgument, "{}={:.100}, expected pairs of hexadecimal digits", name, text);
-  }
-}
-
 template <typename Range, typename Encode>
 Json encode_array(const Range& values, const Encode& encode_value) {
   Json array = Json::array();
@@ -66,10 +57,29 @@ Json encode_byte_totals(const proto::ByteTotals& totals) {
   return {{"total", totals.total()}, {"cross_region", totals.cross_region()}};
 }
 
+Json encode_name(const std::string& name) { return name.empty() ? Json() : Json(name); }
+
+Json encode_site_time(const proto::SiteTime& time) {
+  return {{"site", time.site()}, {"holder", time.holder()}, {"seconds", time.seconds()}};
+}
+
+Json encode_blocked_interval(const proto::BlockedInterval& interval) {
+  return {{"node", interval.node()},
+          {"reason", interval.reason()},
+          {"start_seconds", interval.start_seconds()},
+          {"end_seconds", interval.end_seconds()}};
+}
+
+Json encode_site_holders(const proto::SiteHolders& site) {
+  return {{"site", site.site()}, {"holders", encode_array(site.holders(), std::identity())}};
+}
+
 Json encode_step(const proto::StepTime& step) {
   return {{"step", step.step()},
           {"start_seconds", step.start_seconds()},
-          {"end_seconds", step.has_end_seconds() ? Json(step.end_seconds()) : Json()}};
+          {"end_seconds", step.has_end_seconds() ? Json(step.end_seconds()) : Json()},
+          {"slowest_sites", encode_array(step.slowest_sites(), encode_site_time)},
+          {"blocked_intervals", encode_array(step.blocked_intervals(), encode_blocked_interval)}};
 }
 
 Json encode_link(const proto::LinkBytes& link) {
@@ -97,7 +107,8 @@ Json encode_source_job_id(const proto::JobParameters& parameters, bool is_applic
 Json encode_drift(const proto::Drift& drift) {
   return {{"distances", encode_array(drift.distances(), std::identity())},
           {"previous_cluster_sizes", encode_array(drift.previous_cluster_sizes(), std::identity())},
-          {"relocated_ids", encode_array(drift.relocated_ids(), std::identity())}};
+          {"relocated_ids", encode_array(drift.relocated_ids(), std::identity())},
+          {"changed_row_share", drift.changed_row_share()}};
 }
 
 // The members that a job and its report share.
@@ -118,6 +129,8 @@ Json encode_common_members(const proto::JobRecord& record) {
               {"budget", encode_byte_totals(progress.budget())},
               {"steps", encode_array(progress.steps(), encode_step)},
               {"links", encode_array(progress.links(), encode_link)},
+              {"congestion_control", encode_name(progress.congestion_control())},
+              {"serving_holders", encode_array(progress.serving_holders(), encode_site_holders)},
               {"rerun", nullptr}};
   if (record.has_original()) {
     const proto::OriginalJob& original = record.original();
@@ -133,23 +146,41 @@ Json encode_common_members(const proto::JobRecord& record) {
 }
 
 Json encode_result(const proto::JobResult& result) {
-  return {{"point_count", result.point_count()},
-          {"dimension", result.dimension()},
-          {"center_count", result.center_count()},
-          {"coreset_row_count", result.coreset_row_count()},
-          {"reservoir_row_count", result.reservoir_row_count()},
-          {"estimated_cost", result.estimated_cost()},
-          {"exact_cost", result.has_exact_cost() ? Json(result.exact_cost()) : Json()},
-          {"zero_vector_count", result.zero_vector_count()},
-          {"digest", result.digest()},
-          {"seeding",
-           {{"seed_count", result.seeding().seed_count()},
-            {"round_count", result.seeding().round_count()},
-            {"site_request_count", result.seeding().site_request_count()}}},
-          {"accuracy",
-           {{"max_probe_error", result.accuracy().max_probe_error()},
-            {"probe_count", result.accuracy().probe_count()},
-            {"is_calibrated", result.accuracy().is_calibrated()}}}};
+  return {
+      {"point_count", result.point_count()},
+      {"total_weight", result.total_weight() > 0 ? result.total_weight() : static_cast<double>(result.point_count())},
+      {"dimension", result.dimension()},
+      {"center_count", result.center_count()},
+      {"coreset_row_count", result.coreset_row_count()},
+      {"reservoir_row_count", result.reservoir_row_count()},
+      {"estimated_cost", result.estimated_cost()},
+      {"exact_cost", result.has_exact_cost() ? Json(result.exact_cost()) : Json()},
+      {"zero_vector_count", result.zero_vector_count()},
+      {"digest", result.digest()},
+      {"seeding",
+       {{"seed_count", result.seeding().seed_count()},
+        {"round_count", result.seeding().round_count()},
+        {"site_request_count", result.seeding().site_request_count()},
+        {"index_row_count", result.seeding().index_row_count()},
+        {"read_size_bytes", result.seeding().read_size_bytes()}}},
+      {"reuse", {{"row_count", result.reuse().row_count()}, {"size_bytes", result.reuse().size_bytes()}}},
+      {"solver",
+       {{"iteration_count", result.solver().iteration_count()},
+        {"relocation_count", result.solver().relocation_count()},
+        {"refinement_round_count", result.solver().refinement_round_count()},
+        {"is_warm_start_kept", result.solver().is_warm_start_kept()}}},
+      {"accuracy",
+       {{"estimated_error", result.accuracy().estimated_error()},
+        {"sampling_error", result.accuracy().sampling_error()},
+        {"noise_error", result.accuracy().noise_error()},
+        {"tie_error", result.accuracy().tie_error()},
+        {"explained_share", result.accuracy().explained_share()},
+        {"rows_per_center", result.accuracy().rows_per_center()},
+        {"distortion", result.accuracy().distortion()},
+        {"attempt_count", result.accuracy().attempt_count()},
+        {"max_probe_error", result.accuracy().max_probe_error()},
+        {"probe_count", result.accuracy().probe_count()},
+        {"is_calibrated", result.accuracy().is_calibrated()}}}};
 }
 
 }  // namespace
@@ -210,6 +241,13 @@ std::string JsonRequest::get_string(const std::string& name, std::optional<std::
   return value.get<std::string>();
 }
 
+std::string JsonRequest::get_name(const std::string& name) const {
+  if (!has_member(name)) return {};
+  std::string value = get_string(name);
+  validate_name(name, value);
+  return value;
+}
+
 bool JsonRequest::get_boolean(const std::string& name) const {
   if (!has_member(name)) return false;
   const Json& value = get_member(name);
@@ -255,6 +293,9 @@ Json encode_parameters(const proto::JobParameters& parameters) {
           {"epsilon", parameters.epsilon()},
           {"seed", parameters.seed()},
           {"excluded_sites", encode_array(parameters.excluded_sites(), std::identity())},
+          {"allow_empty_sites", parameters.allow_empty_sites()},
+          {"first_partition", encode_name(parameters.first_partition())},
+          {"last_partition", encode_name(parameters.last_partition())},
           {"site_timeout_seconds", parameters.site_timeout_seconds()},
           {"standardize", parameters.should_standardize()},
           {"metric", get_metric_name(parameters)},
@@ -275,10 +316,10 @@ proto::JobParameters decode_parameters(const JsonRequest& request) {
   check_member(metric == "euclidean" || metric == "cosine", "metric", metric, "euclidean or cosine");
   parameters.set_is_cosine(metric == "cosine");
   parameters.set_should_skip_zero_vectors(request.get_boolean("skip_zero_vectors"));
-  if (request.has_member("warm_start_job_id")) {
-    parameters.set_source_job_id(request.get_string("warm_start_job_id"));
-    validate_name("warm_start_job_id", parameters.source_job_id());
-  }
+  parameters.set_source_job_id(request.get_name("warm_start_job_id"));
+  parameters.set_allow_empty_sites(request.get_boolean("allow_empty_sites"));
+  parameters.set_first_partition(request.get_name("first_partition"));
+  parameters.set_last_partition(request.get_name("last_partition"));
   return parameters;
 }
 
@@ -292,30 +333,6 @@ Json encode_site_version(const proto::SiteVersion& version) {
           {"commit_unix_ms", version.commit_unix_ms()},
           {"max_magnitude", version.max_magnitude()},
           {"projection_seed", version.projection_seed()}};
-}
-
-proto::SiteVersion decode_site_version(std::string_view body) {
-  const JsonRequest request(body, {"site", "store_id", "version", "digest", "row_count", "dimension", "commit_unix_ms",
-                                   "max_magnitude", "projection_seed"});
-  const std::string store_id = decode_hex(request, "store_id");
-  check_argument(store_id.size() == sizeof(std::uint64_t), "store_id has {} digits, expected 16", 2 * store_id.size());
-  proto::SiteVersion version;
-  version.set_site(request.get_string("site"));
-  version.set_store_id(std::stoull(request.get_string("store_id"), nullptr, 16));
-  version.set_version(request.get_uint64("version"));
-  version.set_digest(decode_hex(request, "digest"));
-  version.set_row_count(request.get_uint64("row_count"));
-  version.set_dimension(request.get_uint32("dimension"));
-  version.set_commit_unix_ms(static_cast<std::int64_t>(request.get_uint64("commit_unix_ms")));
-  version.set_max_magnitude(static_cast<float>(request.get_number("max_magnitude")));
-  check_argument(std::isfinite(version.max_magnitude()), "max_magnitude={}, expected a finite float32 value",
-                 request.get_number("max_magnitude"));
-  version.set_projection_seed(request.get_uint64("projection_seed"));
-  return version;
-}
-
-Json encode_versions(const proto::VersionList& versions) {
-  return encode_array(versions.versions(), encode_site_version);
 }
 
 Json encode_job(const proto::JobRecord& record) {
@@ -337,7 +354,9 @@ Json encode_report(const proto::JobRecord& record) {
   Json report = encode_common_members(record);
   report.update(encode_result(record.result()));
   report["format_version"] = 1;
-  report["versions"] = encode_versions(record.versions());
+  report["versions"] = encode_array(record.versions().versions(), encode_site_version);
+  report["feature_names"] = encode_array(record.schema().feature_names(), std::identity());
+  report["vector_column"] = encode_name(record.schema().vector_column());
   report["cluster_sizes"] = encode_array(record.result().cluster_sizes(), std::identity());
   const proto::RowTransform& transform = record.result().transform();
   report["feature_mean"] = transform.means().empty() ? Json() : encode_array(transform.means(), std::identity());

@@ -33,6 +33,8 @@ class JsonRequest {
                                          std::optional<std::uint32_t> default_value = {}) const;
   [[nodiscard]] double get_number(const std::string& name, std::optional<double> default_value = {}) const;
   [[nodiscard]] std::string get_string(const std::string& name, std::optional<std::string> default_value = {}) const;
+  // Returns a valid name, or the empty string if the member is absent.
+  [[nodiscard]] std::string get_name(const std::string& name) const;
   // False by default.
   [[nodiscard]] bool get_boolean(const std::string& name) const;
   [[nodiscard]] std::vector<std::string> get_strings(const std::string& name) const;
@@ -58,8 +60,6 @@ class JsonRequest {
 [[nodiscard]] Json encode_parameters(const proto::JobParameters& parameters);
 [[nodiscard]] proto::JobParameters decode_parameters(const JsonRequest& request);
 [[nodiscard]] Json encode_site_version(const proto::SiteVersion& version);
-[[nodiscard]] proto::SiteVersion decode_site_version(std::string_view body);
-[[nodiscard]] Json encode_versions(const proto::VersionList& versions);
 [[nodiscard]] Json encode_job(const proto::JobRecord& record);
 // `record` must be done.
 [[nodiscard]] Json encode_report(const proto::JobRecord& record);

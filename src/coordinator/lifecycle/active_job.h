@@ -26,9 +26,16 @@ struct JobLifecycle::ActiveJob {
     runner_.swap(runner);
   }
 
+  void set_late_nodes(std::vector<proto::BlockingNode> nodes) {
+    const std::scoped_lock lock(runner_mutex_);
+    late_nodes_ = std::move(nodes);
+  }
+
   [[nodiscard]] proto::JobProgress get_progress() const {
     const std::shared_ptr<JobRunner> runner = get_runner();
     proto::JobProgress progress = runner ? runner->get_progress() : proto::JobProgress();
+    const std::scoped_lock lock(runner_mutex_);
+    progress.mutable_blocking_nodes()->Add(late_nodes_.begin(), late_nodes_.end());
     if (const auto outage = context.get_outage()) *progress.add_blocking_nodes() = *outage;
     return progress;
   }
@@ -53,6 +60,8 @@ struct JobLifecycle::ActiveJob {
   mutable std::mutex runner_mutex_;
   // One runner serves all stages, so that the job's byte counts and step times are continuous.
   std::shared_ptr<JobRunner> runner_;
+  // What keeps the job from selecting its versions.
+  std::vector<proto::BlockingNode> late_nodes_;
 };
 
 }  // namespace coreset

@@ -2,6 +2,7 @@
 
 #include "coordinator/api/api_json.h"
 #include "coordinator/lifecycle/job_admission.h"
+#include "coordinator/lifecycle/version_selection.h"
 #include "coordinator/steps/job_runner.h"
 
 namespace coreset {
@@ -13,12 +14,40 @@ void check_done(const proto::JobRecord& source, std::string_view operation) {
               source.specification().job_id(), get_state_name(source.state()));
 }
 
-proto::JobRecord derive_record(const proto::JobRecord& source, proto::JobKind kind) {
+proto::JobRecord copy_inputs(const proto::JobRecord& source) {
   proto::JobRecord record;
+  *record.mutable_specification() = source.specification();
+  record.mutable_specification()->set_algorithm_version(kAlgorithmVersion);
   *record.mutable_versions() = source.versions();
-  proto::JobSpecification& specification = *record.mutable_specification() = source.specification();
+  record.set_has_fixed_versions(true);
+  *record.mutable_schema() = source.schema();
+  return record;
+}
+
+// Gives the job's sites their current regions and relays. A result depends on the regions, so a rerun cannot follow a
+// site that has moved.
+void update_regions(const ClusterConfig& config, Catalog& catalog, bool is_rerun,
+                    proto::JobSpecification& specification) {
+  const SiteRegions current = locate_sites(config, catalog.get_snapshot(specification.parameters().dataset()));
+  SiteRegions sites;
+  for (const proto::Region& region : specification.regions()) {
+    for (const std::string& site : region.sites()) {
+      check_argument(current.contains(site), "cannot read the rows of job_id={}: site={} is no longer in the cluster",
+                     specification.job_id(), site);
+      check_argument(!is_rerun || current.at(site)->name == region.name(),
+                     "cannot rerun job_id={}: site={} is no longer in region={}", specification.job_id(), site,
+                     region.name());
+      sites.emplace(site, current.at(site));
+    }
+  }
+  specification.clear_regions();
+  for (proto::Region& region : group_sites(sites)) *specification.add_regions() = std::move(region);
+}
+
+proto::JobRecord derive_record(const proto::JobRecord& source, proto::JobKind kind) {
+  proto::JobRecord record = copy_inputs(source);
+  proto::JobSpecification& specification = *record.mutable_specification();
   if (specification.coreset_k() == 0) specification.set_coreset_k(specification.parameters().k());
-  specification.set_algorithm_version(kAlgorithmVersion);
   specification.mutable_parameters()->set_kind(kind);
   specification.mutable_parameters()->set_source_job_id(specification.job_id());
   return record;
@@ -26,23 +55,24 @@ proto::JobRecord derive_record(const proto::JobRecord& source, proto::JobKind ki
 
 }  // namespace
 
-proto::JobRecord make_rerun_record(const ClusterConfig& config, const proto::JobRecord& source) {
+proto::JobRecord make_rerun_record(const ClusterConfig& config, Catalog& catalog, const proto::JobRecord& source) {
   check_done(source, "rerun");
-  proto::JobRecord record;
-  *record.mutable_specification() = make_rerun_specification(config, source.specification());
-  *record.mutable_versions() = source.versions();
+  proto::JobRecord record = copy_inputs(source);
+  if (source.specification().parameters().kind() != proto::JOB_KIND_RECLUSTER) {
+    update_regions(config, catalog, true, *record.mutable_specification());
+  }
   record.mutable_original()->set_job_id(source.specification().job_id());
   record.mutable_original()->set_digest(source.result().digest());
   record.mutable_original()->set_algorithm_version(source.specification().algorithm_version());
   return record;
 }
 
-proto::JobRecord make_assign_record(const ClusterConfig& config, const proto::JobRecord& source,
+proto::JobRecord make_assign_record(const ClusterConfig& config, Catalog& catalog, const proto::JobRecord& source,
                                     std::uint32_t site_timeout_seconds) {
   check_done(source, "assign");
   check_argument(site_timeout_seconds > 0, "site_timeout_seconds=0, expected at least 1");
   proto::JobRecord record = derive_record(source, proto::JOB_KIND_ASSIGN);
-  *record.mutable_specification() = make_rerun_specification(config, record.specification());
+  update_regions(config, catalog, false, *record.mutable_specification());
   record.mutable_specification()->mutable_parameters()->set_site_timeout_seconds(site_timeout_seconds);
   record.mutable_specification()->mutable_parameters()->set_has_float64_centers(source.result().has_float64_centers());
   return record;

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "job_store/catalog.h"
 #include "proto/job_record.pb.h"
 #include "rpc/cluster_config.h"
 
@@ -10,9 +11,10 @@
 namespace coreset {
 
 // These return a new job on the sites and versions of `source`, without its job_id and state.
-[[nodiscard]] proto::JobRecord make_rerun_record(const ClusterConfig& config, const proto::JobRecord& source);
-[[nodiscard]] proto::JobRecord make_assign_record(const ClusterConfig& config, const proto::JobRecord& source,
-                                                  std::uint32_t site_timeout_seconds);
+[[nodiscard]] proto::JobRecord make_rerun_record(const ClusterConfig& config, Catalog& catalog,
+                                                 const proto::JobRecord& source);
+[[nodiscard]] proto::JobRecord make_assign_record(const ClusterConfig& config, Catalog& catalog,
+                                                  const proto::JobRecord& source, std::uint32_t site_timeout_seconds);
 [[nodiscard]] proto::JobRecord make_recluster_record(const proto::JobRecord& source, std::uint32_t k,
                                                      std::uint64_t seed);
 

@@ -5,17 +5,12 @@
 
 #include "algorithm/plan/scan_budget.h"
 #include "base/error.h"
+#include "coordinator/lifecycle/version_selection.h"
 #include "coordinator/steps/job_runner.h"
 #include "rpc/node_name.h"
 
 namespace coreset {
 namespace {
-
-void set_relays(const RegionConfig& source, proto::Region& region) {
-  region.clear_relays();
-  for (const NodeConfig& relay : source.relays) region.add_relays(relay.name);
-  region.set_is_local(source.is_local);
-}
 
 MemoryEstimate estimate_job_memory(const proto::JobSpecification& specification, const JobSize& size) {
   JobShape shape = size.shape;
@@ -49,67 +44,40 @@ void validate_transform(const proto::JobParameters& parameters) {
                  "skip_zero_vectors=true with metric=euclidean, expected metric=cosine");
 }
 
-proto::JobSpecification make_specification(const ClusterConfig& config, proto::JobParameters parameters) {
+proto::JobSpecification make_specification(const ClusterConfig& config, const CatalogSnapshot& catalog,
+                                           proto::JobParameters parameters) {
   validate_parameters(parameters.k(), parameters.epsilon());
-  validate_name("dataset", parameters.dataset());
   check_argument(parameters.site_timeout_seconds() > 0, "site_timeout_seconds=0, expected at least 1");
   validate_transform(parameters);
-  std::set<std::string> excluded_sites(parameters.excluded_sites().begin(), parameters.excluded_sites().end());
+  if (!parameters.first_partition().empty()) validate_name("first_partition", parameters.first_partition());
+  if (!parameters.last_partition().empty()) {
+    validate_name("last_partition", parameters.last_partition());
+    check_argument(parameters.first_partition() <= parameters.last_partition(),
+                   "first_partition={} follows last_partition={}; names are compared as bytes",
+                   parameters.first_partition(), parameters.last_partition());
+  }
+  const std::set<std::string> excluded_sites(parameters.excluded_sites().begin(), parameters.excluded_sites().end());
   parameters.mutable_excluded_sites()->Assign(excluded_sites.begin(), excluded_sites.end());
+  SiteRegions sites = locate_sites(config, catalog);
+  for (const std::string& site : excluded_sites) {
+    check_argument(sites.erase(site) > 0 || catalog.contains(site),
+                   "excluded_sites names site={}, which is not in the cluster", escape_name(site));
+  }
+  check_argument(!sites.empty(), "site_count=0 without the {} excluded_sites, expected at least 1",
+                 excluded_sites.size());
 
   proto::JobSpecification specification;
   specification.set_algorithm_version(kAlgorithmVersion);
-  int site_count = 0;
-  for (const RegionConfig& source : config.regions) {
-    proto::Region region;
-    region.set_name(source.name);
-    set_relays(source, region);
-    for (const NodeConfig& site : source.sites) {
-      if (excluded_sites.erase(site.name) == 0) region.add_sites(site.name);
-    }
-    site_count += region.sites_size();
-    // A region without sites is left out, so that its relays need not be reachable.
-    if (!region.sites().empty()) *specification.add_regions() = std::move(region);
-  }
-  if (!excluded_sites.empty()) {
-    throw Error(ErrorCode::kInvalidArgument, "excluded_sites names site={}, which is not in the cluster",
-                escape_name(*excluded_sites.begin()));
-  }
-  check_argument(site_count > 0, "site_count=0 without the {} excluded_sites, expected at least 1",
-                 parameters.excluded_sites_size());
+  // A region without sites is left out, so that its relays need not be reachable.
+  for (proto::Region& region : group_sites(sites)) *specification.add_regions() = std::move(region);
   *specification.mutable_parameters() = std::move(parameters);
   return specification;
-}
-
-proto::JobSpecification make_rerun_specification(const ClusterConfig& config, proto::JobSpecification original) {
-  for (proto::Region& region : *original.mutable_regions()) {
-    const auto current = std::ranges::find(config.regions, region.name(), &RegionConfig::name);
-    for (const std::string& site : region.sites()) {
-      check_argument(current != config.regions.end() && std::ranges::contains(current->sites, site, &NodeConfig::name),
-                     "cannot read the rows of job_id={}: site={} is no longer in region={}", original.job_id(), site,
-                     region.name());
-    }
-    set_relays(*current, region);
-  }
-  original.set_algorithm_version(kAlgorithmVersion);
-  return original;
 }
 
 std::map<std::string_view, const proto::SiteVersion*> index_versions(const proto::VersionList& versions) {
   std::map<std::string_view, const proto::SiteVersion*> index;
   for (const proto::SiteVersion& version : versions.versions()) index[version.site()] = &version;
   return index;
-}
-
-proto::VersionList select_versions(const proto::JobSpecification& specification, const proto::VersionList& versions) {
-  const auto index = index_versions(versions);
-  proto::VersionList selected;
-  for (const proto::Region& region : specification.regions()) {
-    for (const std::string& site : region.sites()) {
-      if (const auto entry = index.find(site); entry != index.end()) *selected.add_versions() = *entry->second;
-    }
-  }
-  return selected;
 }
 
 JobSize compute_job_size(const proto::JobSpecification& specification, const proto::VersionList& versions) {

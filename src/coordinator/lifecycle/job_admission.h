@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "algorithm/plan/budget.h"
+#include "job_store/catalog.h"
 #include "proto/job.pb.h"
 #include "rpc/cluster_config.h"
 
@@ -21,19 +22,11 @@ void validate_transform(const proto::JobParameters& parameters);
 
 // Returns the specification, without a job_id, of a job on the cluster's current membership. Sorts the excluded sites.
 // Throws kInvalidArgument, naming the parameter.
-[[nodiscard]] proto::JobSpecification make_specification(const ClusterConfig& config, proto::JobParameters parameters);
-
-// Returns `original` with its sites, and with the cluster's current relays and algorithm version. Throws
-// kInvalidArgument if one of its sites is no longer in its region.
-[[nodiscard]] proto::JobSpecification make_rerun_specification(const ClusterConfig& config,
-                                                               proto::JobSpecification original);
+[[nodiscard]] proto::JobSpecification make_specification(const ClusterConfig& config, const CatalogSnapshot& catalog,
+                                                         proto::JobParameters parameters);
 
 // Maps each site's name to its version. Keys and values point into `versions`, which must outlive the map.
 [[nodiscard]] std::map<std::string_view, const proto::SiteVersion*> index_versions(const proto::VersionList& versions);
-
-// Returns the versions that belong to the job's sites.
-[[nodiscard]] proto::VersionList select_versions(const proto::JobSpecification& specification,
-                                                 const proto::VersionList& versions);
 
 struct JobSize {
   JobShape shape;

@@ -46,8 +46,7 @@ Json estimate_job(const proto::JobSpecification& specification, const proto::Ver
                   const ClusterLimits& limits, const EstimateOptions& options) {
   check_argument(options.link_mbit > 0, "link_mbit={}, expected a positive value", options.link_mbit);
   check_argument(options.link_rtt_ms >= 0, "link_rtt_ms={}, expected at least 0", options.link_rtt_ms);
-  const proto::VersionList versions =
-      apply_overrides(specification, select_versions(specification, recorded_versions), options);
+  const proto::VersionList versions = apply_overrides(specification, recorded_versions, options);
   const JobSize size = compute_job_size(specification, versions);
   const JobShape& shape = size.shape;
   check_row_count(specification, shape);

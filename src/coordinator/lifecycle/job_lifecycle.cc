@@ -10,6 +10,7 @@
 #include "coordinator/lifecycle/derived_jobs.h"
 #include "coordinator/lifecycle/job_admission.h"
 #include "coordinator/lifecycle/job_dependents.h"
+#include "coordinator/lifecycle/version_selection.h"
 #include "rpc/node_name.h"
 
 namespace coreset {
@@ -26,6 +27,12 @@ bool is_same_request(const proto::JobRecord& left, const proto::JobRecord& right
 
 void check_not_deleted(const proto::JobRecord& record) {
   if (record.is_deleted()) throw Error(ErrorCode::kNotFound, "job_id={} was deleted", record.specification().job_id());
+}
+
+std::unique_ptr<RestoreDetector> create_restore_detector(const JobStoreConfig& config, const Catalog& catalog) {
+  if (!config.postgresql_url.empty()) return create_postgresql_restore_detector(catalog);
+  if (!config.sqlite_path.empty()) return create_sqlite_restore_detector(catalog, config.sqlite_path);
+  return std::make_unique<RestoreDetector>();
 }
 
 // The jobs that count against the limits.
@@ -51,7 +58,12 @@ struct ResourceUsage {
 
 JobLifecycle::JobLifecycle(const ClusterConfig& config, JobStore& store, Transport& transport, Runtime& runtime,
                            std::function<void()> on_change)
-    : config_(config), store_(store), transport_(transport), runtime_(runtime), on_change_(std::move(on_change)) {}
+    : config_(config),
+      store_(store),
+      transport_(transport),
+      runtime_(runtime),
+      on_change_(std::move(on_change)),
+      restore_detector_(create_restore_detector(config.job_store, store.get_catalog())) {}
 
 JobLifecycle::~JobLifecycle() = default;
 
@@ -63,6 +75,7 @@ void JobLifecycle::load_jobs() {
 
 void JobLifecycle::load_jobs_locked() {
   if (!needs_reload_) return;
+  std::ignore = restore_detector_->is_restored();
   for (const proto::JobRecord& record : store_.list_unreleased_jobs()) cache_record(record);
   needs_reload_ = false;
 }
@@ -82,6 +95,7 @@ proto::JobRecord JobLifecycle::write_record(const std::function<proto::JobRecord
 void JobLifecycle::cache_record(const proto::JobRecord& record) {
   const std::string& job_id = record.specification().job_id();
   const MemoryEstimate memory = compute_job_size(record.specification(), record.versions()).memory;
+  if (pin_index_) pin_index_->update_job(record);
   std::shared_ptr<ActiveJob> job;
   {
     const std::scoped_lock lock(mutex_);
@@ -110,16 +124,14 @@ void JobLifecycle::cache_record(const proto::JobRecord& record) {
 
 proto::JobRecord JobLifecycle::submit_job(const proto::JobParameters& parameters, const std::string& idempotency_key) {
   proto::JobRecord record;
-  *record.mutable_specification() = make_specification(config_, parameters);
+  validate_name("dataset", parameters.dataset());
+  const CatalogSnapshot catalog = get_catalog().get_snapshot(parameters.dataset());
+  *record.mutable_specification() = make_specification(config_, catalog, parameters);
   record.set_idempotency_key(idempotency_key);
   return insert_job(record, [&] {
-    const proto::VersionList versions =
-        select_versions(record.specification(), store_.get_catalog().list_site_versions(parameters.dataset()));
-    const JobSize size = compute_job_size(record.specification(), versions);
-    // A site without a record may have rows that a restored job store does not list; they are counted after pinning.
-    if (std::cmp_equal(versions.versions_size(), size.shape.site_count)) {
-      check_row_count(record.specification(), size.shape);
-    }
+    const VersionSelection selection = select_versions(config_, catalog, record.specification());
+    const JobSize size = compute_job_size(record.specification(), selection.versions);
+    if (selection.late_sites.empty()) check_row_count(record.specification(), size.shape);
     check_memory(size, config_.limits);
     if (!parameters.source_job_id().empty()) {
       check_warm_start(parameters, size.shape.dimension, get_job(parameters.source_job_id()));
@@ -128,14 +140,15 @@ proto::JobRecord JobLifecycle::submit_job(const proto::JobParameters& parameters
 }
 
 proto::JobRecord JobLifecycle::rerun_job(const std::string& original_job_id, const std::string& idempotency_key) {
-  return insert_derived_job(original_job_id, idempotency_key,
-                            [&](const proto::JobRecord& original) { return make_rerun_record(config_, original); });
+  return insert_derived_job(original_job_id, idempotency_key, [&](const proto::JobRecord& original) {
+    return make_rerun_record(config_, get_catalog(), original);
+  });
 }
 
 proto::JobRecord JobLifecycle::submit_assign_job(const std::string& source_job_id, std::uint32_t site_timeout_seconds,
                                                  const std::string& idempotency_key) {
   return insert_derived_job(source_job_id, idempotency_key, [&](const proto::JobRecord& source) {
-    return make_assign_record(config_, source, site_timeout_seconds);
+    return make_assign_record(config_, get_catalog(), source, site_timeout_seconds);
   });
 }
 

@@ -5,12 +5,15 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/error.h"
 #include "base/runtime.h"
+#include "coordinator/lifecycle/pin_index.h"
 #include "job_store/job_store.h"
+#include "job_store/restore_detector.h"
 #include "proto/job_record.pb.h"
 #include "rpc/cluster_config.h"
 #include "rpc/transport.h"
@@ -20,6 +23,8 @@ namespace coreset {
 // A done job keeps its memory on the nodes for this long, unless another job needs it. Clients thus see the job done,
 // and can read their own byte counters, before any traffic that its report does not include.
 inline constexpr Milliseconds kDoneReleaseDelay{2000};
+
+struct VersionSelection;
 
 struct LifecycleStatistics {
   // Jobs in memory, by state.
@@ -67,9 +72,18 @@ class JobLifecycle {
   // release removes its blobs, pins and labels. Returns the jobs that still depend on this one, newest first.
   // Idempotent. Throws kConflict unless the job's state is final.
   std::vector<std::string> delete_job(const std::string& job_id);
-  // Records `version` as the site's newest, whatever was recorded before, and refuses each unfinished job that needs a
-  // version which this discards.
-  void accept_site_version(const std::string& dataset, const proto::SiteVersion& version);
+
+  // For reads and reservations. Every write goes through the methods below.
+  [[nodiscard]] Catalog& get_catalog() { return store_.get_catalog(); }
+  // These call the catalog's method of the same name, and refuse each unfinished job whose version that revokes. The
+  // result lists the stored jobs that may hold samples of the site's purged rows.
+  std::vector<std::string> record_version(const std::string& dataset, const proto::SiteRecord& record);
+  void accept_version(const std::string& dataset, const proto::SiteRecord& record);
+  std::vector<std::string> retire_site(const std::string& dataset, const std::string& site, bool should_purge);
+  // Returns what the site's holders must keep of what they had recorded before this call.
+  [[nodiscard]] proto::SiteRetention get_retention(const std::string& dataset, const std::string& site_name);
+  // Lets jobs use the catalog of a restored job store.
+  void confirm_restore();
 
   // Returns the record with the job's current progress. Does not use the store for an unreleased job. Throws kNotFound
   // for an unknown or deleted job.
@@ -98,6 +112,7 @@ class JobLifecycle {
   void load_jobs_locked();
   proto::JobRecord write_record(const std::function<proto::JobRecord()>& write);
   void cache_record(const proto::JobRecord& record);
+  const PinIndex& load_pin_index();
 
   proto::JobRecord insert_job(proto::JobRecord record, const std::function<void()>& check_new_job);
   // Inserts the job that `derive_record` makes from the record of `parent_job_id`.
@@ -109,9 +124,16 @@ class JobLifecycle {
   // Retries until the store commits, and does nothing to a job whose state is already final.
   proto::JobRecord update_active_job(ActiveJob& job, const RecordUpdate& modify);
   void set_final_state(proto::JobRecord& record, proto::JobState state, const proto::JobProgress& progress);
+  void set_error(proto::JobRecord& record, const Error& error, const proto::JobProgress& progress);
+  std::vector<std::string> enforce_revocations(const std::string& dataset, const std::string& site_name);
 
   void run_stage(ActiveJob& job, const proto::JobRecord& record);
   void pin_job(ActiveJob& job, const proto::JobRecord& record);
+  // Both return the nodes that make another attempt necessary.
+  std::vector<proto::BlockingNode> try_pin_job(ActiveJob& job, const proto::JobRecord& record);
+  VersionSelection store_versions(const proto::JobRecord& record);
+  // Sleeps briefly. Throws kDeadlineExceeded once the job's site_timeout_seconds have passed since its submission.
+  void wait_for_nodes(ActiveJob& job, const proto::JobRecord& record, std::vector<proto::BlockingNode> nodes);
   void compute_job(ActiveJob& job, const proto::JobRecord& record);
   [[nodiscard]] proto::JobResult compute_result(ActiveJob& job, const proto::JobRecord& record);
   void fail_job(ActiveJob& job, const Error& error);
@@ -125,6 +147,7 @@ class JobLifecycle {
   Transport& transport_;
   Runtime& runtime_;
   std::function<void()> on_change_;
+  std::unique_ptr<RestoreDetector> restore_detector_;
   std::atomic<bool> is_stopped_ = false;
   std::atomic<bool> needs_reload_ = true;
 
@@ -132,6 +155,8 @@ class JobLifecycle {
   std::mutex deletion_mutex_;
   // Held across a write to the store and the matching change of jobs_. Taken before mutex_.
   std::mutex write_mutex_;
+  // Guarded by write_mutex_, and loaded on first use.
+  std::optional<PinIndex> pin_index_;
   // Never held during I/O.
   mutable std::mutex mutex_;
   std::map<std::string, std::shared_ptr<ActiveJob>> jobs_;

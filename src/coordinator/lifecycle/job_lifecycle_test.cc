@@ -13,7 +13,7 @@ TEST_F(JobLifecycleTest, JobPassesThroughEachStageAndKeepsItsPins) {
   EXPECT_EQ(get_state(job_id), "pinning");
   ASSERT_TRUE(lifecycle->advance_job(job_id));
   EXPECT_EQ(get_state(job_id), "queued");
-  cluster.ingest_rows(*store, "west/0", 7);
+  cluster.ingest_rows(*lifecycle, "west/0", 7);
   ASSERT_TRUE(lifecycle->advance_job(job_id));
   const proto::JobRecord done = store->get_job(job_id);
   ASSERT_EQ(get_state_name(done.state()), "done") << done.error_message();
@@ -123,7 +123,7 @@ TEST_F(JobLifecycleTest, ExcludedSitesAreNotContactedAndAreRecorded) {
 TEST_F(JobLifecycleTest, RerunRecomputesOnTheOldVersionsAndComparesDigests) {
   const proto::JobRecord original = run_job();
   const std::string& original_id = original.specification().job_id();
-  cluster.ingest_rows(*store, "east/1", 50);
+  cluster.ingest_rows(*lifecycle, "east/1", 50);
   const auto rerun_job = [&] {
     const std::string job_id = lifecycle->rerun_job(original_id, "").specification().job_id();
     run_jobs();
@@ -148,7 +148,7 @@ TEST_F(JobLifecycleTest, RerunRecomputesOnTheOldVersionsAndComparesDigests) {
 
 TEST_F(JobLifecycleTest, RerunWaitsForAnOlderDiskUntilItIsAcceptedAndIsThenRefusedAtOnce) {
   const MemoryFileSystem older_disk = cluster.get_disk("west/1");
-  cluster.ingest_rows(*store, "west/1", 50);
+  cluster.ingest_rows(*lifecycle, "west/1", 50);
   const std::string original_id = run_job().specification().job_id();
   const MemoryFileSystem current_disk = cluster.get_disk("west/1");
   const auto rerun_job = [&] {
@@ -159,16 +159,17 @@ TEST_F(JobLifecycleTest, RerunWaitsForAnOlderDiskUntilItIsAcceptedAndIsThenRefus
   cluster.get_disk("west/1") = older_disk;
   EXPECT_EQ(rerun_job()["error"]["code"], "deadline_exceeded");
 
-  cluster.accept_state(*store, "west/1");
+  cluster.accept_state(*lifecycle, "west/1");
   // The recorded version is first below the discarded one, then equal to it, and then above it.
   for (int ingest_count = 0; ingest_count < 3; ++ingest_count) {
     Json error = rerun_job()["error"];
     EXPECT_EQ(error["code"], "not_found");
     EXPECT_THAT(error["message"].dump(), testing::AllOf(HasSubstr("west/1"), HasSubstr("version=2")));
-    cluster.ingest_rows(*store, "west/1", 10);
+    cluster.ingest_rows(*lifecycle, "west/1", 10);
   }
 
   cluster.get_disk("west/1") = current_disk;
+  cluster.accept_state(*lifecycle, "west/1");
   EXPECT_EQ(rerun_job()["rerun"]["is_identical"], true);
 }
 
@@ -179,30 +180,23 @@ TEST_F(JobLifecycleTest, AcceptingAnOlderDiskRefusesOnlyTheJobsThatNeedALostVers
     return job_id;
   };
   const std::string older_id = queue_job();
-  const proto::SiteVersion older_version = store->get_catalog().find_site_version("default", "west/1").value();
   const MemoryFileSystem older_disk = cluster.get_disk("west/1");
-  cluster.ingest_rows(*store, "west/1", 50);
+  cluster.ingest_rows(*lifecycle, "west/1", 50);
   const std::vector<std::string> refused_ids = {queue_job(), submit_job()};
   proto::JobParameters parameters = make_parameters();
   parameters.add_excluded_sites("west/1");
   const std::string excluding_id = submit_job(parameters);
 
   cluster.get_disk("west/1") = older_disk;
-  lifecycle->accept_site_version("default", older_version);
+  cluster.accept_state(*lifecycle, "west/1");
   for (const std::string& job_id : refused_ids) {
     EXPECT_EQ(get_state(job_id), "refused");
     EXPECT_THAT(lifecycle->get_job(job_id).error_message(), HasSubstr("version=2 of site=west/1"));
   }
   const std::string later_id = submit_job();
-  lifecycle->accept_site_version("default", older_version);
+  cluster.accept_state(*lifecycle, "west/1");
   run_jobs();
   for (const std::string& job_id : {older_id, excluding_id, later_id}) EXPECT_EQ(get_state(job_id), "done");
-}
-
-TEST_F(JobLifecycleTest, PinningRecordsVersionsThatTheStoreLacks) {
-  database.run_transaction(Access::kWrite, [](Transaction& sql) { sql.execute("DELETE FROM site_versions"); });
-  EXPECT_EQ(run_job().result().point_count(), 4 * kSiteRowCount);
-  EXPECT_EQ(store->get_catalog().list_site_versions("default").versions_size(), 4);
 }
 
 TEST_F(JobLifecycleTest, FencedLeaderStopsWithoutChangingTheJob) {

@@ -7,6 +7,7 @@
 #include "coordinator/lifecycle/derived_jobs.h"
 #include "coordinator/lifecycle/job_admission.h"
 #include "coordinator/lifecycle/job_lifecycle.h"
+#include "coordinator/lifecycle/version_selection.h"
 #include "coordinator/results/stored_centers.h"
 
 namespace coreset {
@@ -120,31 +121,6 @@ proto::JobRecord JobLifecycle::update_active_job(ActiveJob& job, const RecordUpd
   return record;
 }
 
-void JobLifecycle::pin_job(ActiveJob& job, const proto::JobRecord& record) {
-  const proto::JobSpecification& specification = record.specification();
-  const std::string& dataset = specification.parameters().dataset();
-  const proto::JobKind kind = specification.parameters().kind();
-  proto::VersionList pinned = record.versions();
-  if (kind != proto::JOB_KIND_RECLUSTER) {
-    const bool has_fixed_versions = record.has_original() || kind == proto::JOB_KIND_ASSIGN;
-    proto::VersionList recorded;
-    job.context.retry_operation(
-        [&] { recorded = select_versions(specification, store_.get_catalog().list_site_versions(dataset)); });
-    pinned = job.get_runner()->pin_versions(recorded, has_fixed_versions ? &record.versions() : nullptr);
-    if (!has_fixed_versions) {
-      job.context.retry_operation([&] { store_.get_catalog().record_pinned_versions(dataset, recorded, pinned); });
-    }
-  }
-  const JobSize size = compute_job_size(specification, pinned);
-  check_row_count(specification, size.shape);
-  check_memory(size, config_.limits);
-  update_active_job(job, [&](proto::JobRecord& stored) {
-    if (stored.state() != proto::JOB_STATE_PINNING) return;
-    stored.set_state(proto::JOB_STATE_QUEUED);
-    *stored.mutable_versions() = pinned;
-  });
-}
-
 proto::JobResult JobLifecycle::compute_result(ActiveJob& job, const proto::JobRecord& record) {
   const proto::JobParameters& parameters = record.specification().parameters();
   if (parameters.source_job_id().empty()) return job.get_runner()->compute_result(record.versions());
@@ -187,16 +163,18 @@ void JobLifecycle::compute_job(ActiveJob& job, const proto::JobRecord& record) {
   });
 }
 
+void JobLifecycle::set_error(proto::JobRecord& record, const Error& error, const proto::JobProgress& progress) {
+  set_final_state(record, select_final_state(error.get_code()), progress);
+  record.set_error_code(std::to_underlying(error.get_code()));
+  record.set_error_message(error.what());
+}
+
 void JobLifecycle::fail_job(ActiveJob& job, const Error& error) {
   // A cancelled job already has its final state, and a stopped life cycle leaves the job to the next leader.
   if (job.stop_source.stop_requested()) return;
   const proto::JobProgress progress = job.get_progress();
   try {
-    update_active_job(job, [&](proto::JobRecord& stored) {
-      set_final_state(stored, select_final_state(error.get_code()), progress);
-      stored.set_error_code(std::to_underlying(error.get_code()));
-      stored.set_error_message(error.what());
-    });
+    update_active_job(job, [&](proto::JobRecord& stored) { set_error(stored, error, progress); });
   } catch (const std::exception&) {
     // The record itself is damaged or missing, so this leader's view of the store cannot be trusted.
     if (!job.stop_source.stop_requested()) stop();
@@ -207,8 +185,11 @@ void JobLifecycle::fail_job(ActiveJob& job, const Error& error) {
 void JobLifecycle::release_job(ActiveJob& job, const proto::JobRecord& record) {
   // A done job keeps its pins for the retention period, so that it can be rerun.
   const bool is_purged = record.has_purge_unix_ms();
-  const bool is_confirmed = record.specification().parameters().kind() == proto::JOB_KIND_RECLUSTER ||
-                            job.get_runner()->release_nodes(record.state() != proto::JOB_STATE_DONE || is_purged);
+  const std::vector<proto::Region> nodes = locate_job_nodes(
+      config_, get_catalog().get_snapshot(record.specification().parameters().dataset()), record.specification());
+  const bool is_confirmed =
+      record.specification().parameters().kind() == proto::JOB_KIND_RECLUSTER ||
+      job.get_runner()->release_nodes(nodes, record.state() != proto::JOB_STATE_DONE || is_purged);
   const Milliseconds start_unix_time(is_purged ? record.purge_unix_ms() : record.finish_unix_ms());
   if (!is_confirmed && runtime_.get_unix_time() - start_unix_time <= kReleaseTimeout) return;
   update_job(job.job_id, [&](proto::JobRecord& stored) {

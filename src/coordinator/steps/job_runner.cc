@@ -42,14 +42,6 @@ proto::JobSetup describe_job(const proto::JobParameters& parameters, const proto
   return job;
 }
 
-proto::SiteVersion extract_identity(const proto::SiteVersion& version) {
-  proto::SiteVersion identity;
-  identity.set_store_id(version.store_id());
-  identity.set_version(version.version());
-  identity.set_digest(version.digest());
-  return identity;
-}
-
 ByteBudget derive_budget(const proto::JobSpecification& specification, const proto::VersionList& versions) {
   JobShape shape{.dimension = 1,
                  .k = specification.parameters().k(),
@@ -101,39 +93,34 @@ JobRunner::JobRunner(proto::JobSpecification specification, JobDependencies depe
 
 JobRunner::~JobRunner() = default;
 
-proto::VersionList JobRunner::pin_versions(const proto::VersionList& recorded, const proto::VersionList* fixed) {
+proto::VersionList JobRunner::pin_versions(const proto::VersionList& versions) {
   const proto::JobSpecification& specification = state_->specification;
-  const proto::VersionList& required = fixed != nullptr ? *fixed : recorded;
-  state_->ledger.set_budget(derive_budget(specification, required));
+  state_->ledger.set_budget(derive_budget(specification, versions));
   JobOperation operation(specification, state_->dependencies, state_->ledger, state_->progress);
+  const auto required_versions = index_versions(versions);
   RegionClients regions;
-  for (const proto::Region& region : specification.regions())
+  std::vector<proto::RelayRequest> requests;
+  for (const proto::Region& region : specification.regions()) {
+    proto::RelayRequest request;
+    request.mutable_pin()->set_dataset(specification.parameters().dataset());
+    for (const std::string& site : region.sites()) {
+      const proto::SiteVersion& version = *required_versions.at(site);
+      if (version.row_count() > 0) *request.mutable_pin()->add_required() = version;
+    }
+    if (request.pin().required().empty()) continue;
+    requests.push_back(std::move(request));
     regions.push_back(std::make_unique<RegionClient>(operation, region));
+  }
 
   operation.progress.start_step("pin");
-  const auto required_versions = index_versions(required);
-  const auto recorded_versions = index_versions(recorded);
-  const std::vector<std::string> payloads = call_regions(operation, regions, "pin", "", [&](std::size_t region) {
-    proto::RelayRequest call;
-    proto::PinRequest& pin = *call.mutable_pin();
-    pin.set_dataset(specification.parameters().dataset());
-    pin.set_is_rerun(fixed != nullptr);
-    for (const std::string& site : regions[region]->get_region().sites()) {
-      proto::SiteVersion& version = *pin.add_required();
-      if (required_versions.contains(site)) version = *required_versions.at(site);
-      version.set_site(site);
-      if (fixed != nullptr) {
-        *pin.add_recorded() =
-            recorded_versions.contains(site) ? extract_identity(*recorded_versions.at(site)) : proto::SiteVersion();
-      }
-    }
-    return call;
-  });
-  proto::VersionList versions;
-  for (const std::string& payload : payloads) versions.MergeFrom(parse_message<proto::VersionList>(payload));
+  proto::VersionList pinned;
+  for (const std::string& payload :
+       call_regions(operation, regions, "pin", "", [&](std::size_t region) { return requests[region]; })) {
+    pinned.MergeFrom(parse_message<proto::VersionList>(payload));
+  }
   state_->ledger.flush();
   operation.progress.finish_step("pin");
-  return versions;
+  return pinned;
 }
 
 proto::JobResult JobRunner::compute_result(const proto::VersionList& versions, const SourceJob* source) {
@@ -172,10 +159,10 @@ proto::JobResult JobRunner::compute_result(const proto::VersionList& versions, c
   return result;
 }
 
-bool JobRunner::release_nodes(bool release_pins) {
+bool JobRunner::release_nodes(const std::vector<proto::Region>& regions, bool release_pins) {
   const proto::JobSpecification& specification = state_->specification;
   std::vector<std::pair<std::string, std::string>> requests;
-  for (const proto::Region& region : specification.regions()) {
+  for (const proto::Region& region : regions) {
     proto::RelayRequest request;
     request.set_job_id(specification.job_id());
     request.set_epoch(state_->dependencies.epoch);

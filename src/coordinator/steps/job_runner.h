@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <stop_token>
+#include <vector>
 
 #include "base/runtime.h"
 #include "coordinator/relay_client/job_context.h"
@@ -42,18 +43,17 @@ class JobRunner {
   JobRunner(proto::JobSpecification specification, JobDependencies dependencies);
   ~JobRunner();
 
-  // Durably pins one version at every site and returns them in the specification's order. `recorded` holds the
-  // versions that the job store has recorded; a site may be absent from it. Each site pins its version in `fixed`, or
-  // if that is null its newest, which must descend from the recorded one.
-  [[nodiscard]] proto::VersionList pin_versions(const proto::VersionList& recorded, const proto::VersionList* fixed);
+  // Has a holder of each site with rows prove that it has the version in `versions`, and pin it. Returns, for each such
+  // site, that holder and the number of its newest acknowledged version.
+  [[nodiscard]] proto::VersionList pin_versions(const proto::VersionList& versions);
 
   // Computes the job on the pinned `versions` and stores its coreset and centers as blobs. The caller commits the
   // result. `source` is the job that the parameters name, or null if they name none.
   [[nodiscard]] proto::JobResult compute_result(const proto::VersionList& versions, const SourceJob* source = nullptr);
 
-  // Frees the job's memory on relays and sites, and with `release_pins` its pins. Makes one attempt, ignores
-  // stop_token, and returns whether every node confirmed. Idempotent.
-  bool release_nodes(bool release_pins);
+  // Frees the job's memory on the relays and nodes of `regions`, and with `release_pins` its pins. Makes one attempt,
+  // ignores stop_token, and returns whether every node confirmed. Idempotent.
+  bool release_nodes(const std::vector<proto::Region>& regions, bool release_pins);
 
   [[nodiscard]] proto::JobProgress get_progress() const;
 

@@ -48,7 +48,8 @@ class JobLifecycleTest : public testing::Test {
   JobLifecycleTest() {
     spdlog::set_level(spdlog::level::err);
     restart_coordinator();
-    for (const char* site : {"east/0", "east/1", "west/0", "west/1"}) cluster.ingest_rows(*store, site, kSiteRowCount);
+    for (const char* site : {"east/0", "east/1", "west/0", "west/1"})
+      cluster.ingest_rows(*lifecycle, site, kSiteRowCount);
   }
 
   void restart_coordinator() {

@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "base/random.h"
 #include "coordinator/lifecycle/job_admission.h"
+#include "coordinator/lifecycle/lifecycle_registry.h"
 
 namespace coreset {
 namespace {
@@ -28,34 +29,9 @@ class RandomRows final : public RowSource {
   std::uint64_t row_count_;
 };
 
-class StoreRegistry final : public VersionRegistry {
- public:
-  StoreRegistry(JobStore& store, std::string site) : store_(store), site_(std::move(site)) {}
-
-  std::optional<proto::SiteVersion> get_recorded_version() override {
-    return store_.get_catalog().find_site_version(dataset_, site_);
-  }
-  void reserve_dimension(std::uint32_t dimension, std::uint64_t projection_seed,
-                         std::uint64_t feature_name_checksum) override {
-    store_.get_catalog().reserve_dimension(dataset_, site_, dimension, projection_seed, feature_name_checksum);
-  }
-  void record_version(const proto::SiteVersion& version) override {
-    store_.get_catalog().record_site_version(dataset_, add_site(version));
-  }
-  void accept_version(const proto::SiteVersion& version) override {
-    store_.get_catalog().accept_site_version(dataset_, add_site(version));
-  }
-
- private:
-  [[nodiscard]] proto::SiteVersion add_site(proto::SiteVersion version) const {
-    version.set_site(site_);
-    return version;
-  }
-
-  JobStore& store_;
-  std::string dataset_{kDefaultDataset};
-  std::string site_;
-};
+LifecycleRegistry make_registry(JobLifecycle& lifecycle, const std::string& site) {
+  return {[&](const auto& operation) { operation(lifecycle); }, std::string(kDefaultDataset), site, site};
+}
 
 }  // namespace
 
@@ -82,14 +58,14 @@ TestCluster::TestCluster(Runtime& runtime) {
   }
 }
 
-void TestCluster::ingest_rows(JobStore& store, const std::string& site, std::uint64_t row_count) {
-  StoreRegistry registry(store, site);
+void TestCluster::ingest_rows(JobLifecycle& lifecycle, const std::string& site, std::uint64_t row_count) {
+  LifecycleRegistry registry = make_registry(lifecycle, site);
   sites_.at(site)->store.ingest_rows(
       {.inputs = {{.name = "rows", .generator = fmt::format("{} {}", ++ingest_count_, row_count)}}}, registry);
 }
 
-void TestCluster::accept_state(JobStore& store, const std::string& site) {
-  StoreRegistry registry(store, site);
+void TestCluster::accept_state(JobLifecycle& lifecycle, const std::string& site) {
+  LifecycleRegistry registry = make_registry(lifecycle, site);
   sites_.at(site)->store.accept_state(std::string(kDefaultDataset), registry);
 }
 

@@ -9,7 +9,7 @@
 #include <string>
 
 #include "base/runtime.h"
-#include "job_store/job_store.h"
+#include "coordinator/lifecycle/job_lifecycle.h"
 #include "relay/relay_service.h"
 #include "rpc/cluster_config.h"
 #include "site/site_service.h"
@@ -44,10 +44,10 @@ class TestCluster final : public Transport {
 
   [[nodiscard]] const ClusterConfig& get_config() const { return config_; }
 
-  // Appends random rows to the default dataset, and records the version in `store`.
-  void ingest_rows(JobStore& store, const std::string& site, std::uint64_t row_count);
+  // Appends random rows to the default dataset, and records the version.
+  void ingest_rows(JobLifecycle& lifecycle, const std::string& site, std::uint64_t row_count);
   // Like `coreset site-accept` on the default dataset.
-  void accept_state(JobStore& store, const std::string& site);
+  void accept_state(JobLifecycle& lifecycle, const std::string& site);
   [[nodiscard]] MemoryFileSystem& get_disk(const std::string& site);
   // Returns the pins of all sites.
   [[nodiscard]] std::size_t count_pins();

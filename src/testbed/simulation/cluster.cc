@@ -2,52 +2,12 @@
 
 #include <algorithm>
 
+#include "coordinator/lifecycle/lifecycle_registry.h"
+
 namespace coreset {
 namespace {
 
 constexpr Milliseconds kClientRetryDelay{500};
-
-// Reaches the job store through the leader, as `coreset ingest` does.
-class LeaderRegistry final : public VersionRegistry {
- public:
-  LeaderRegistry(SimulatedCluster& cluster, Process& site)
-      : cluster_(cluster), process_(site), dataset_(cluster.get_workload().parameters.dataset()) {}
-
-  std::optional<proto::SiteVersion> get_recorded_version() override {
-    std::optional<proto::SiteVersion> version;
-    call_store(
-        [&](JobStore& store) { version = store.get_catalog().find_site_version(dataset_, process_.get_node().name); });
-    return version;
-  }
-  void reserve_dimension(std::uint32_t dimension, std::uint64_t projection_seed, std::uint64_t name_checksum) override {
-    call_store([&](JobStore& store) {
-      store.get_catalog().reserve_dimension(dataset_, process_.get_node().name, dimension, projection_seed,
-                                            name_checksum);
-    });
-  }
-  void record_version(const proto::SiteVersion& version) override {
-    call_store([&](JobStore& store) { store.get_catalog().record_site_version(dataset_, add_site(version)); });
-  }
-  void accept_version(const proto::SiteVersion& version) override {
-    call_store([&](JobStore& store) { store.get_catalog().accept_site_version(dataset_, add_site(version)); });
-  }
-
- private:
-  void call_store(const std::function<void(JobStore&)>& operation) {
-    process_.pass_fault_point("call");
-    cluster_.call_leader([&](CoordinatorProcess& leader) { operation(leader.get_store()); });
-    process_.pass_fault_point("return");
-  }
-
-  [[nodiscard]] proto::SiteVersion add_site(proto::SiteVersion version) const {
-    version.set_site(process_.get_node().name);
-    return version;
-  }
-
-  SimulatedCluster& cluster_;
-  Process& process_;
-  std::string dataset_;
-};
 
 // Runs `operation` in `process`. Returns false if the process is killed or the error's code is in `retried_codes`.
 bool try_operation(Process& process, std::initializer_list<ErrorCode> retried_codes,
@@ -126,7 +86,12 @@ void SimulatedCluster::ingest_version(const std::string& site, std::uint64_t ver
   const IngestRequest request{.inputs = {{.name = "rows", .generator = workload_.describe_rows(site, version)}}};
   while (true) {
     SiteProcess& process = get_site(site);
-    LeaderRegistry registry(*this, process);
+    const auto call_lifecycle = [&](const LifecycleRegistry::Operation& operation) {
+      process.pass_fault_point("call");
+      call_leader([&](CoordinatorProcess& leader) { operation(leader.get_lifecycle()); });
+      process.pass_fault_point("return");
+    };
+    LifecycleRegistry registry(call_lifecycle, workload_.parameters.dataset(), site, site);
     if (try_operation(process, {ErrorCode::kUnavailable, ErrorCode::kResourceExhausted, ErrorCode::kDataLoss},
                       [&] { process.get_store().ingest_rows(request, registry); })) {
       return;

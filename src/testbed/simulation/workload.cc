@@ -74,6 +74,7 @@ Workload make_workload(std::uint32_t index, MomentFault moment_fault) {
   workload.parameters.set_k(2 + random.draw_index(7));
   workload.parameters.set_epsilon(0.2);
   workload.parameters.set_seed(index);
+  workload.parameters.set_allow_empty_sites(true);
   workload.parameters.set_should_standardize(index % 8 == 3 || index % 8 == 7);
   workload.parameters.set_is_cosine(index % 8 >= 6);
   workload.parameters.set_site_timeout_seconds(kDefaultSiteTimeoutSeconds);

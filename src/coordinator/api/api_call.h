@@ -1,0 +1,60 @@
+// What the handlers of the API's routes share.
+#pragma once
+
+#include <charconv>
+#include <map>
+#include <string>
+
+#include "coordinator/api/api.h"
+#include "coordinator/api/api_json.h"
+
+namespace coreset {
+
+// A request that matched a route.
+struct Call {
+  const ApiContext& context;
+  const HttpRequest& request;
+  // The path parameters and the query.
+  std::map<std::string, std::string> parameters;
+
+  [[nodiscard]] LeaderTerm& get_term() const {
+    if (context.leadership.term) return *context.leadership.term;
+    const std::string& store_error = context.leadership.store_error;
+    throw Error(ErrorCode::kUnavailable, "coordinator={} is not the leader{}{}", context.node_name,
+                store_error.empty() ? "" : ": ", store_error);
+  }
+  [[nodiscard]] JobLifecycle& get_lifecycle() const { return get_term().get_lifecycle(); }
+  [[nodiscard]] JobStore& get_store() const { return get_term().get_store(); }
+  [[nodiscard]] const std::string& get_job_id() const { return parameters.at("job_id"); }
+  [[nodiscard]] const std::string& get_dataset() const { return parameters.at("dataset"); }
+
+  template <typename Number>
+  [[nodiscard]] Number get_number(const std::string& name, Number default_value, Number max_value) const {
+    if (!parameters.contains(name)) return default_value;
+    const std::string& text = parameters.at(name);
+    Number value{};
+    const auto [end, status] = std::from_chars(text.data(), text.data() + text.size(), value);
+    check_argument(status == std::errc() && end == text.data() + text.size() && value >= 0 && value <= max_value,
+                   "{}={:.100}, expected a number from 0 to {}", name, text, max_value);
+    return value;
+  }
+
+  [[nodiscard]] proto::JobRecord get_done_job() const {
+    proto::JobRecord record = get_lifecycle().get_job(get_job_id());
+    if (record.state() != proto::JOB_STATE_DONE) {
+      throw Error(ErrorCode::kConflict, "job_id={} has no result: state={}, expected done", get_job_id(),
+                  get_state_name(record.state()));
+    }
+    return record;
+  }
+};
+
+inline HttpResponse make_response(std::string content_type, std::string body, int status = 200) {
+  return {.status = status, .headers = {{"content-type", std::move(content_type)}}, .body = std::move(body)};
+}
+
+inline HttpResponse make_json_response(const Json& body, int status = 200) {
+  return make_response("application/json", format_json(body) + "\n", status);
+}
+
+}  // namespace coreset

@@ -1,0 +1,182 @@
+#include "coordinator/api/dataset_routes.h"
+
+#include <algorithm>
+#include <boost/algorithm/hex.hpp>
+#include <cmath>
+
+#include "base/message.h"
+#include "coordinator/lifecycle/job_admission.h"
+#include "coordinator/lifecycle/version_selection.h"
+
+namespace coreset {
+namespace {
+
+const std::string& get_site(const Call& call) { return call.parameters.at("site"); }
+Catalog& get_catalog(const Call& call) { return call.get_store().get_catalog(); }
+
+const NodeConfig& get_holder(const Call& call) {
+  return call.context.config.get_node(NodeRole::kSite, call.parameters.at("holder"));
+}
+
+// A site whose own node has left the configuration continues at its other holders.
+void check_holder_region(const Call& call) {
+  const NodeConfig& holder = get_holder(call);
+  if (holder.name == get_site(call)) return;
+  CatalogSnapshot catalog;
+  if (auto site = get_catalog(call).find_site(call.get_dataset(), get_site(call))) {
+    if (site->is_retired()) return;
+    catalog.emplace(get_site(call), std::move(site));
+  }
+  const SiteRegions sites = locate_sites(call.context.config, catalog);
+  if (!sites.contains(get_site(call))) {
+    throw Error(ErrorCode::kNotFound, "site={} is not in the coordinator's configuration", get_site(call));
+  }
+  const std::string& region = sites.at(get_site(call))->name;
+  check_argument(holder.region == region, "holder={} is in region={}, expected {}, the region of site={}", holder.name,
+                 holder.region, region, get_site(call));
+}
+
+proto::SiteRecord parse_record(const Call& call) {
+  check_holder_region(call);
+  auto record = parse_message<proto::SiteRecord>(call.request.body);
+  check_argument(record.has_version(), "the request body has no version, expected a SiteRecord message");
+  record.mutable_version()->set_site(get_site(call));
+  record.set_holder(get_holder(call).name);
+  std::string_view previous_name;
+  for (const proto::Partition& partition : record.partitions()) {
+    validate_name("partition", partition.name());
+    check_argument(partition.name() > previous_name, "partition={} follows partition={}, expected ascending names",
+                   partition.name(), previous_name);
+    check_argument(std::isfinite(partition.max_magnitude()) && std::isfinite(partition.total_weight()),
+                   "partition={} has max_magnitude={} and total_weight={}, expected finite values", partition.name(),
+                   partition.max_magnitude(), partition.total_weight());
+    previous_name = partition.name();
+  }
+  return record;
+}
+
+Json encode_partition(const proto::Partition& partition) {
+  return {{"name", partition.name()},
+          {"digest", boost::algorithm::hex_lower(partition.digest())},
+          {"row_count", partition.row_count()}};
+}
+
+Json encode_site(const std::string& name, const proto::CatalogSite& site, const SiteRegions& regions) {
+  Json partitions = Json::array();
+  for (const proto::Partition& partition : site.partitions()) {
+    Json& holders = partitions.emplace_back(encode_partition(partition))["holders"] = Json::array();
+    for (const proto::CatalogHolder& holder : site.holders()) {
+      if (contains_partition(holder.partitions(), partition)) holders.push_back(holder.name());
+    }
+  }
+  return {{"site", name},
+          {"region", regions.contains(name) ? Json(regions.at(name)->name) : Json()},
+          {"version", site.version().version()},
+          {"commit_unix_ms", site.has_version() ? Json(site.version().commit_unix_ms()) : Json()},
+          {"row_count", select_partitions(site, "", "").row_count()},
+          {"partitions", std::move(partitions)}};
+}
+
+}  // namespace
+
+HttpResponse list_datasets(const Call& call) {
+  return make_json_response({{"datasets", get_catalog(call).list_datasets()}});
+}
+
+HttpResponse get_dataset(const Call& call) {
+  Json versions = Json::array();
+  for (const auto& [name, site] : get_catalog(call).get_snapshot(call.get_dataset())) {
+    if (!site->is_retired()) versions.push_back(encode_site_version(select_partitions(*site, "", "")));
+  }
+  return make_json_response({{"versions", versions}});
+}
+
+HttpResponse list_partitions(const Call& call) {
+  CatalogSnapshot catalog = get_catalog(call).get_snapshot(call.get_dataset());
+  const SiteRegions regions = locate_sites(call.context.config, catalog);
+  for (const auto& [name, region] : regions) catalog.try_emplace(name, std::make_shared<proto::CatalogSite>());
+  Json sites = Json::array();
+  for (const auto& [name, site] : catalog) {
+    if (!site->is_retired()) sites.push_back(encode_site(name, *site, regions));
+  }
+  return make_json_response({{"sites", sites}});
+}
+
+HttpResponse get_site_version(const Call& call) {
+  const auto site = get_catalog(call).find_site(call.get_dataset(), get_site(call));
+  if (!site) std::ignore = call.context.config.get_node(NodeRole::kSite, get_site(call));
+  return make_json_response(
+      {{"version", site && !site->is_retired() ? encode_site_version(select_partitions(*site, "", "")) : Json()}});
+}
+
+HttpResponse retire_site(const Call& call) {
+  const JsonRequest body(call.request.body, {"dataset", "purge"});
+  const bool should_purge = body.get_boolean("purge");
+  std::vector<std::string> datasets = get_catalog(call).list_datasets();
+  // A configured site without a version would block the dataset's jobs, so it is retired too.
+  const bool is_configured = locate_sites(call.context.config, {}).contains(get_site(call));
+  std::erase_if(datasets, [&](const std::string& dataset) {
+    return dataset != body.get_string("dataset", dataset) ||
+           (!is_configured && !get_catalog(call).find_site(dataset, get_site(call)));
+  });
+  if (datasets.empty()) {
+    throw Error(ErrorCode::kNotFound, "cannot retire site={}: it is not part of {}", get_site(call),
+                body.has_member("dataset") ? "dataset=" + body.get_string("dataset") : "any dataset");
+  }
+  std::vector<std::string> job_ids;
+  for (const std::string& dataset : datasets) {
+    job_ids.append_range(call.get_lifecycle().retire_site(dataset, get_site(call), should_purge));
+  }
+  return make_json_response({{"datasets", datasets}, {"affected_job_ids", job_ids}});
+}
+
+HttpResponse confirm_restore(const Call& call) {
+  call.get_lifecycle().confirm_restore();
+  return make_json_response(Json::object());
+}
+
+HttpResponse get_holder_version(const Call& call) {
+  check_holder_region(call);
+  proto::VersionList list;
+  if (auto version = get_catalog(call).find_holder_version(call.get_dataset(), get_site(call), get_holder(call).name)) {
+    *list.add_versions() = *std::move(version);
+  }
+  return make_response("application/x-protobuf", list.SerializeAsString());
+}
+
+HttpResponse reserve_holder_version(const Call& call) {
+  get_catalog(call).reserve_version(call.get_dataset(), parse_record(call));
+  return make_json_response(Json::object());
+}
+
+HttpResponse record_holder_version(const Call& call) {
+  return make_json_response(
+      {{"affected_job_ids", call.get_lifecycle().record_version(call.get_dataset(), parse_record(call))}});
+}
+
+HttpResponse accept_holder_version(const Call& call) {
+  call.get_lifecycle().accept_version(call.get_dataset(), parse_record(call));
+  return make_json_response(Json::object());
+}
+
+HttpResponse get_holder_retention(const Call& call) {
+  return make_response("application/x-protobuf",
+                       call.get_lifecycle().get_retention(call.get_dataset(), get_site(call)).SerializeAsString());
+}
+
+Json encode_full_report(Catalog& catalog, const proto::JobRecord& record) {
+  Json report = encode_report(record);
+  auto partitions = catalog.load_partitions(record.specification().parameters().dataset(), record.versions());
+  for (Json& version : report.at("versions")) {
+    Json& entries = version["partitions"] = Json::array();
+    for (const proto::Partition& partition : partitions[version.at("site")]) {
+      Json& files = entries.emplace_back(encode_partition(partition))["files"] = Json::array();
+      for (const proto::PartitionFile& file : partition.files()) {
+        files.push_back({{"name", file.name()}, {"row_count", file.row_count()}});
+      }
+    }
+  }
+  return report;
+}
+
+}  // namespace coreset

@@ -1,0 +1,101 @@
+// The first stage of a job: it takes its versions from one snapshot of the catalog, and has the holders pin them.
+#include <fmt/ranges.h>
+
+#include <ranges>
+
+#include "coordinator/lifecycle/active_job.h"
+#include "coordinator/lifecycle/job_admission.h"
+#include "coordinator/lifecycle/job_lifecycle.h"
+#include "coordinator/lifecycle/version_selection.h"
+
+namespace coreset {
+namespace {
+
+constexpr Milliseconds kCatalogPollInterval{200};
+constexpr std::size_t kMaxNamedNodeCount = 20;
+
+proto::BlockingNode describe_restore() {
+  proto::BlockingNode node;
+  node.set_node("job store");
+  node.set_reason(
+      "was restored from a backup and may lack acknowledged ingests; repeat the ingests since the backup, check "
+      "`coreset partitions`, and run `coreset confirm-restore`");
+  return node;
+}
+
+Error make_timeout_error(const proto::JobParameters& parameters, const std::vector<proto::BlockingNode>& nodes) {
+  const auto describe_node = [](const auto& node) { return fmt::format("{} {}", node.node(), node.reason()); };
+  return {ErrorCode::kDeadlineExceeded, "node_count={} blocked the job for site_timeout_seconds={}: {}", nodes.size(),
+          parameters.site_timeout_seconds(),
+          fmt::join(nodes | std::views::take(kMaxNamedNodeCount) | std::views::transform(describe_node), ". ")};
+}
+
+}  // namespace
+
+VersionSelection JobLifecycle::store_versions(const proto::JobRecord& record) {
+  const proto::JobSpecification& specification = record.specification();
+  if (!record.has_fixed_versions() && restore_detector_->is_restored()) return {.late_sites = {describe_restore()}};
+  // See get_retention and enforce_revocations, which rely on this lock.
+  const std::scoped_lock lock(write_mutex_);
+  const CatalogSnapshot catalog = store_.get_catalog().get_snapshot(specification.parameters().dataset());
+  VersionSelection selection = record.has_fixed_versions() ? select_holders(config_, catalog, record.versions())
+                                                           : select_versions(config_, catalog, specification);
+  // A misspelled dataset is refused at once, unless the job names a partition to wait for.
+  const bool is_dataset_expected = !catalog.empty() || !specification.parameters().last_partition().empty();
+  if (!selection.late_sites.empty() && is_dataset_expected) return selection;
+  const JobSize size = compute_job_size(specification, selection.versions);
+  check_row_count(specification, size.shape);
+  write_record([&] {
+    return store_.update_job(specification.job_id(), [&](proto::JobRecord& stored) {
+      if (stored.state() != proto::JOB_STATE_PINNING) return;
+      *stored.mutable_versions() = selection.versions;
+      if (!stored.has_fixed_versions()) *stored.mutable_schema() = select_schema(catalog, selection.versions);
+    });
+  });
+  return selection;
+}
+
+std::vector<proto::BlockingNode> JobLifecycle::try_pin_job(ActiveJob& job, const proto::JobRecord& record) {
+  const proto::JobSpecification& specification = record.specification();
+  VersionSelection selection;
+  job.context.retry_operation([&] { selection = store_versions(record); });
+  if (!selection.late_sites.empty()) return selection.late_sites;
+  job.set_late_nodes({});
+  check_memory(compute_job_size(specification, selection.versions), config_.limits);
+  const proto::VersionList pinned = job.get_runner()->pin_versions(selection.versions);
+  if (record.has_fixed_versions()) return {};
+  // A holder acknowledges a version only after the catalog has it, so this later snapshot lacks none in the normal
+  // case.
+  const auto list_holders = [&] {
+    return list_unrecorded_holders(store_.get_catalog().get_snapshot(specification.parameters().dataset()), pinned);
+  };
+  const std::vector<proto::BlockingNode> holders = list_holders();
+  for (auto remaining = holders; !remaining.empty(); remaining = list_holders()) wait_for_nodes(job, record, remaining);
+  return holders;
+}
+
+void JobLifecycle::wait_for_nodes(ActiveJob& job, const proto::JobRecord& record,
+                                  std::vector<proto::BlockingNode> nodes) {
+  const proto::JobParameters& parameters = record.specification().parameters();
+  const std::chrono::duration<double> blocked_time = runtime_.get_unix_time() - Milliseconds(record.submit_unix_ms());
+  for (proto::BlockingNode& node : nodes) node.set_blocked_seconds(blocked_time.count());
+  job.set_late_nodes(nodes);
+  if (blocked_time.count() >= parameters.site_timeout_seconds()) throw make_timeout_error(parameters, nodes);
+  runtime_.sleep_for(kCatalogPollInterval, job.stop_source.get_token());
+  if (job.stop_source.stop_requested()) {
+    throw Error(ErrorCode::kCancelled, "job_id={} stopped while it waited for late sites", job.job_id);
+  }
+}
+
+void JobLifecycle::pin_job(ActiveJob& job, const proto::JobRecord& record) {
+  while (record.specification().parameters().kind() != proto::JOB_KIND_RECLUSTER) {
+    const std::vector<proto::BlockingNode> late_nodes = try_pin_job(job, record);
+    if (late_nodes.empty()) break;
+    wait_for_nodes(job, record, late_nodes);
+  }
+  update_active_job(job, [&](proto::JobRecord& stored) {
+    if (stored.state() == proto::JOB_STATE_PINNING) stored.set_state(proto::JOB_STATE_QUEUED);
+  });
+}
+
+}  // namespace coreset

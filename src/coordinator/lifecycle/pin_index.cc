@@ -1,0 +1,50 @@
+#include "coordinator/lifecycle/pin_index.h"
+
+#include <set>
+
+namespace coreset {
+
+void PinIndex::update_job(const proto::JobRecord& record) {
+  std::map<std::string, Entry>& jobs = jobs_[record.specification().parameters().dataset()];
+  const std::string& job_id = record.specification().job_id();
+  jobs.erase(job_id);
+  if (record.state() > proto::JOB_STATE_DONE || record.has_purge_unix_ms()) return;
+  Entry& entry = jobs[job_id] = {.finish_unix_time = Milliseconds(record.finish_unix_ms())};
+  for (const proto::SiteVersion& version : record.versions().versions()) {
+    if (version.row_count() > 0) entry.versions[version.site()] = version;
+  }
+  // A recluster job reads no rows, so it retains none.
+  if (record.specification().parameters().kind() == proto::JOB_KIND_RECLUSTER) entry.finish_unix_time = Milliseconds(1);
+}
+
+proto::SiteRetention PinIndex::get_retention(const std::string& dataset, const std::string& site,
+                                             Milliseconds expiry_unix_time) const {
+  proto::SiteRetention retention;
+  if (!jobs_.contains(dataset)) return retention;
+  std::set<std::string> selections;
+  for (const auto& [job_id, entry] : jobs_.at(dataset)) {
+    retention.add_job_ids(job_id);
+    const auto version = entry.versions.find(site);
+    const bool is_expired = entry.finish_unix_time.count() > 0 && entry.finish_unix_time <= expiry_unix_time;
+    if (version != entry.versions.end() && !is_expired &&
+        selections.insert(version->second.SerializeAsString()).second) {
+      *retention.add_versions() = version->second;
+    }
+  }
+  return retention;
+}
+
+std::vector<std::string> PinIndex::list_jobs_with_purged_rows(const std::string& dataset,
+                                                              const proto::CatalogSite& site) const {
+  std::vector<std::string> job_ids;
+  if (!jobs_.contains(dataset)) return job_ids;
+  for (const auto& [job_id, entry] : jobs_.at(dataset)) {
+    const auto version = entry.versions.find(site.version().site());
+    if (version == entry.versions.end()) continue;
+    const proto::Revocation* revocation = find_revocation(site, version->second);
+    if (revocation != nullptr && revocation->cause() == proto::Revocation::CAUSE_PURGE) job_ids.push_back(job_id);
+  }
+  return job_ids;
+}
+
+}  // namespace coreset

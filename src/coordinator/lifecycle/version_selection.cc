@@ -1,0 +1,263 @@
+#include "coordinator/lifecycle/version_selection.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/error.h"
+#include "base/partition_digest.h"
+
+namespace coreset {
+namespace {
+
+SiteRegions locate_nodes(const ClusterConfig& config) {
+  SiteRegions nodes;
+  for (const RegionConfig& region : config.regions) {
+    for (const NodeConfig& node : region.sites) nodes[node.name] = &region;
+  }
+  return nodes;
+}
+
+proto::BlockingNode make_blocking_node(const std::string& name, const std::string& reason) {
+  proto::BlockingNode node;
+  node.set_node(name);
+  node.set_reason(reason);
+  return node;
+}
+
+const proto::CatalogSite* find_site(const CatalogSnapshot& catalog, std::string_view name) {
+  const auto entry = catalog.find(name);
+  return entry == catalog.end() ? nullptr : entry->second.get();
+}
+
+// Returns the partitions that every site must have. Unnamed ingests are numbered at each site, and are exempt.
+std::set<std::string_view> list_required_partitions(const CatalogSnapshot& catalog,
+                                                    const proto::JobSpecification& specification) {
+  const std::string& first = specification.parameters().first_partition();
+  const std::string& last = specification.parameters().last_partition();
+  std::set<std::string_view> names;
+  if (first.empty() && last.empty()) return names;
+  if (!last.empty()) names.insert(last);
+  for (const proto::Region& region : specification.regions()) {
+    for (const std::string& name : region.sites()) {
+      const proto::CatalogSite* site = find_site(catalog, name);
+      if (site == nullptr) continue;
+      for (const proto::Partition& partition : site->partitions()) {
+        if (is_partition_selected(partition.name(), first, last) && !partition.name().starts_with('+')) {
+          names.insert(partition.name());
+        }
+      }
+    }
+  }
+  return names;
+}
+
+// Returns why the job must wait for the site, or the empty string.
+std::string describe_lateness(const proto::CatalogSite* site, const proto::JobParameters& parameters,
+                              const std::set<std::string_view>& required_partitions) {
+  const bool is_empty = site == nullptr || (site->partitions().empty() && site->version().row_count() == 0);
+  if (is_empty && parameters.allow_empty_sites()) return {};
+  if (site == nullptr) {
+    return fmt::format("has no version of dataset={}; ingest there, or use --allow-empty-sites", parameters.dataset());
+  }
+  if (site->is_retired()) return {};
+  std::vector<std::string_view> missing;
+  std::ranges::set_difference(required_partitions, site->partitions() | std::views::transform(&proto::Partition::name),
+                              std::back_inserter(missing));
+  if (missing.empty()) return {};
+  return fmt::format("lacks partition={}{}", missing.front(),
+                     missing.size() > 1 ? fmt::format(" and {} more", missing.size() - 1) : "");
+}
+
+void check_sites_covered(const CatalogSnapshot& catalog, const proto::JobSpecification& specification) {
+  const auto& excluded_sites = specification.parameters().excluded_sites();
+  std::set<std::string_view> covered(excluded_sites.begin(), excluded_sites.end());
+  for (const proto::Region& region : specification.regions()) covered.insert_range(region.sites());
+  for (const auto& [name, site] : catalog) {
+    if (covered.contains(name)) continue;
+    const std::uint64_t row_count = select_partitions(*site, "", "").row_count();
+    check_argument(row_count == 0,
+                   "site={} has row_count={} of dataset={}, but was not in the coordinator's configuration at submit; "
+                   "update the configuration, use --exclude-site, or run `coreset site-retire`",
+                   name, row_count, specification.parameters().dataset());
+  }
+}
+
+// A relay calls only the nodes of its region.
+void keep_reachable_holders(const ClusterConfig& config, const CatalogSnapshot& catalog, VersionSelection& selection) {
+  const SiteRegions nodes = locate_nodes(config);
+  const SiteRegions sites = locate_sites(config, catalog);
+  for (proto::SiteVersion& version : *selection.versions.mutable_versions()) {
+    const auto is_unreachable = [&](const std::string& holder) {
+      return !nodes.contains(holder) || !sites.contains(version.site()) || nodes.at(holder) != sites.at(version.site());
+    };
+    auto& holders = *version.mutable_holders();
+    holders.erase(std::remove_if(holders.begin(), holders.end(), is_unreachable), holders.end());
+    if (holders.empty() && version.row_count() > 0) {
+      selection.late_sites.push_back(
+          make_blocking_node(version.site(), "has no holder in its region with all of the selected partitions"));
+    }
+  }
+}
+
+}  // namespace
+
+SiteRegions locate_sites(const ClusterConfig& config, const CatalogSnapshot& catalog) {
+  const SiteRegions nodes = locate_nodes(config);
+  SiteRegions sites = nodes;
+  for (const auto& [name, site] : catalog) {
+    for (const proto::CatalogHolder& holder : site->holders()) {
+      if (const auto node = nodes.find(holder.name()); node != nodes.end()) sites.try_emplace(name, node->second);
+    }
+    if (site->is_retired()) sites.erase(name);
+  }
+  return sites;
+}
+
+std::vector<proto::Region> group_sites(const SiteRegions& sites) {
+  std::map<std::string_view, proto::Region> regions;
+  for (const auto& [site, source] : sites) {
+    const auto [entry, is_new] = regions.try_emplace(source->name);
+    proto::Region& region = entry->second;
+    region.add_sites(site);
+    if (!is_new) continue;
+    region.set_name(source->name);
+    region.set_is_local(source->is_local);
+    for (const NodeConfig& relay : source->relays) region.add_relays(relay.name);
+  }
+  return regions | std::views::values | std::ranges::to<std::vector>();
+}
+
+std::vector<proto::Region> locate_job_nodes(const ClusterConfig& config, const CatalogSnapshot& catalog,
+                                            const proto::JobSpecification& specification) {
+  std::set<std::string_view> names;
+  for (const proto::Region& region : specification.regions()) {
+    for (const std::string& name : region.sites()) {
+      names.insert(name);
+      if (const proto::CatalogSite* site = find_site(catalog, name)) {
+        for (const proto::CatalogHolder& holder : site->holders()) names.insert(holder.name());
+      }
+    }
+  }
+  SiteRegions nodes = locate_nodes(config);
+  std::erase_if(nodes, [&](const auto& entry) { return !names.contains(entry.first); });
+  return group_sites(nodes);
+}
+
+proto::SiteVersion select_partitions(const proto::CatalogSite& site, const std::string& first_partition,
+                                     const std::string& last_partition) {
+  proto::SiteVersion version = site.version();
+  version.clear_holders();
+  version.set_first_partition(first_partition);
+  version.set_last_partition(last_partition);
+  auto selected = site.partitions() | std::views::filter([&](const proto::Partition& partition) {
+                    return is_partition_selected(partition.name(), first_partition, last_partition);
+                  });
+  for (const proto::CatalogHolder& holder : site.holders()) {
+    if (std::ranges::all_of(selected, std::bind_front(contains_partition, std::cref(holder.partitions())))) {
+      version.add_holders(holder.name());
+    }
+  }
+  std::ranges::stable_partition(*version.mutable_holders(), [&](const auto& name) { return name == version.site(); });
+  // The rows of a version without a list are in unnamed partitions, which precede all named ones.
+  if (site.partitions().empty() && version.row_count() > 0 && first_partition.empty()) return version;
+
+  version.set_digest(compute_partition_list_digest(selected));
+  version.set_dimension(site.schema().dimension());
+  proto::Partition total;
+  double max_rounding_error = 0;
+  for (const proto::Partition& partition : selected) {
+    total.set_row_count(total.row_count() + partition.row_count());
+    total.set_total_weight(total.total_weight() + partition.total_weight());
+    total.set_max_magnitude(std::max(total.max_magnitude(), partition.max_magnitude()));
+    total.set_rounding_error(total.rounding_error() + partition.rounding_error());
+    if (partition.rounding_error() <= max_rounding_error) continue;
+    max_rounding_error = partition.rounding_error();
+    total.set_rounding_column(partition.rounding_column());
+  }
+  version.set_partition_count(static_cast<std::uint32_t>(std::ranges::distance(selected)));
+  version.set_row_count(total.row_count());
+  version.set_total_weight(total.total_weight());
+  version.set_max_magnitude(total.max_magnitude());
+  version.set_rounding_error(total.rounding_error());
+  version.set_rounding_column(total.rounding_column());
+  return version;
+}
+
+VersionSelection select_versions(const ClusterConfig& config, const CatalogSnapshot& catalog,
+                                 const proto::JobSpecification& specification) {
+  check_sites_covered(catalog, specification);
+  const proto::JobParameters& parameters = specification.parameters();
+  const std::set<std::string_view> required_partitions = list_required_partitions(catalog, specification);
+  VersionSelection selection;
+  for (const proto::Region& region : specification.regions()) {
+    for (const std::string& name : region.sites()) {
+      const proto::CatalogSite* site = find_site(catalog, name);
+      proto::SiteVersion& version = *selection.versions.add_versions();
+      if (site != nullptr)
+        version = select_partitions(*site, parameters.first_partition(), parameters.last_partition());
+      version.set_site(name);
+      const std::string reason = describe_lateness(site, parameters, required_partitions);
+      if (!reason.empty()) selection.late_sites.push_back(make_blocking_node(name, reason));
+    }
+  }
+  keep_reachable_holders(config, catalog, selection);
+  return selection;
+}
+
+VersionSelection select_holders(const ClusterConfig& config, const CatalogSnapshot& catalog,
+                                proto::VersionList versions) {
+  VersionSelection selection{.versions = std::move(versions)};
+  for (proto::SiteVersion& version : *selection.versions.mutable_versions()) {
+    // A record of job store version 1 has neither field.
+    if (version.holders().empty()) version.add_holders(version.site());
+    if (version.partition_count() == 0) version.set_total_weight(static_cast<double>(version.row_count()));
+    const proto::CatalogSite* site = find_site(catalog, version.site());
+    if (site == nullptr) continue;
+    check_not_revoked(*site, version);
+    const proto::SiteVersion newest = select_partitions(*site, version.first_partition(), version.last_partition());
+    if (newest.digest() == version.digest()) *version.mutable_holders() = newest.holders();
+  }
+  keep_reachable_holders(config, catalog, selection);
+  return selection;
+}
+
+proto::DatasetSchema select_schema(const CatalogSnapshot& catalog, const proto::VersionList& versions) {
+  proto::DatasetSchema schema;
+  for (const proto::SiteVersion& version : versions.versions()) {
+    const proto::CatalogSite* site = find_site(catalog, version.site());
+    if (site != nullptr && version.row_count() > 0 && schema.feature_names().empty()) schema = site->schema();
+  }
+  return schema;
+}
+
+void check_not_revoked(const proto::CatalogSite& site, const proto::SiteVersion& version) {
+  const proto::Revocation* revocation = find_revocation(site, version);
+  if (revocation == nullptr) return;
+  const proto::Revocation::Cause cause = revocation->cause();
+  throw Error(ErrorCode::kNotFound, "{}version={} of site={} was {}; submit a new job",
+              revocation->partition().empty() ? "" : fmt::format("partition={} in ", revocation->partition()),
+              version.version(), version.site(),
+              cause == proto::Revocation::CAUSE_PURGE        ? "purged"
+              : cause == proto::Revocation::CAUSE_ACCEPTANCE ? "discarded by `coreset site-accept`"
+                                                             : "retired by `coreset site-retire`");
+}
+
+std::vector<proto::BlockingNode> list_unrecorded_holders(const CatalogSnapshot& catalog,
+                                                         const proto::VersionList& pinned) {
+  std::vector<proto::BlockingNode> nodes;
+  for (const proto::SiteVersion& reply : pinned.versions()) {
+    const std::string& name = reply.holders().empty() ? reply.site() : reply.holders(0);
+    const proto::CatalogHolder* holder = find_holder(*catalog.at(reply.site()), name);
+    const std::uint64_t recorded_version = holder == nullptr ? 0 : holder->version().version();
+    if (reply.version() <= recorded_version) continue;
+    nodes.push_back(make_blocking_node(
+        name, fmt::format("has version={} of site={}, but the job store has recorded version={}; confirm the disk's "
+                          "contents with `coreset site-accept`",
+                          reply.version(), reply.site(), recorded_version)));
+  }
+  return nodes;
+}
+
+}  // namespace coreset

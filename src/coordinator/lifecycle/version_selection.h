@@ -1,0 +1,56 @@
+// How a job's sites, versions and holders follow from one snapshot of the catalog. Performs no I/O.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "job_store/catalog.h"
+#include "rpc/cluster_config.h"
+
+namespace coreset {
+
+using SiteRegions = std::map<std::string, const RegionConfig*>;
+
+// Maps each site that a job can read to its region: the configured sites, and the recorded ones that have a configured
+// holder. Leaves out retired sites. The values point into `config`.
+[[nodiscard]] SiteRegions locate_sites(const ClusterConfig& config, const CatalogSnapshot& catalog);
+
+// Returns the regions that have any of `sites`, in ascending order of name.
+[[nodiscard]] std::vector<proto::Region> group_sites(const SiteRegions& sites);
+
+// Returns the configured nodes that may hold pins, labels or memory of the job, in their current regions.
+[[nodiscard]] std::vector<proto::Region> locate_job_nodes(const ClusterConfig& config, const CatalogSnapshot& catalog,
+                                                          const proto::JobSpecification& specification);
+
+// Returns the site's partitions in the range, with every holder that has them all.
+[[nodiscard]] proto::SiteVersion select_partitions(const proto::CatalogSite& site, const std::string& first_partition,
+                                                   const std::string& last_partition);
+
+struct VersionSelection {
+  // One per site of the job, in the specification's order.
+  proto::VersionList versions;
+  // The job must wait until this is empty.
+  std::vector<proto::BlockingNode> late_sites;
+};
+
+// Throws kInvalidArgument if the catalog has rows of a site that the job neither includes nor excludes.
+[[nodiscard]] VersionSelection select_versions(const ClusterConfig& config, const CatalogSnapshot& catalog,
+                                               const proto::JobSpecification& specification);
+
+// Returns an earlier job's `versions` with their current holders. Throws as check_not_revoked does.
+[[nodiscard]] VersionSelection select_holders(const ClusterConfig& config, const CatalogSnapshot& catalog,
+                                              proto::VersionList versions);
+
+// Returns the schema of the rows that `versions` select, with feature names if any site has them.
+[[nodiscard]] proto::DatasetSchema select_schema(const CatalogSnapshot& catalog, const proto::VersionList& versions);
+
+// Throws kNotFound, with the cause, if `site` has revoked `version`.
+void check_not_revoked(const proto::CatalogSite& site, const proto::SiteVersion& version);
+
+// Returns the holders whose disk has an acknowledged version that the catalog lacks. `pinned` has their pin replies.
+[[nodiscard]] std::vector<proto::BlockingNode> list_unrecorded_holders(const CatalogSnapshot& catalog,
+                                                                       const proto::VersionList& pinned);
+
+}  // namespace coreset

@@ -1,0 +1,298 @@
+#include "job_store/catalog_site.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "base/error.h"
+#include "base/partition_digest.h"
+
+namespace coreset {
+namespace {
+
+using PartitionMap = std::map<std::string, proto::Partition>;
+
+template <typename Element, typename Predicate>
+void erase_elements(google::protobuf::RepeatedPtrField<Element>& elements, const Predicate& should_erase) {
+  elements.erase(std::remove_if(elements.begin(), elements.end(), should_erase), elements.end());
+}
+
+proto::Partition extract_identity(const proto::Partition& partition) {
+  proto::Partition identity;
+  identity.set_name(partition.name());
+  identity.set_digest(partition.digest());
+  return identity;
+}
+
+proto::Partition summarize_files(proto::Partition partition) {
+  erase_elements(*partition.mutable_files(), [](const auto& file) { return file.id_file_checksum() == 0; });
+  for (proto::PartitionFile& file : *partition.mutable_files()) {
+    file.clear_name();
+    file.clear_row_count();
+  }
+  return partition;
+}
+
+bool is_same_commit(const proto::SiteVersion& left, const proto::SiteVersion& right) {
+  return left.store_id() == right.store_id() && left.version() == right.version() && left.digest() == right.digest() &&
+         left.commit_unix_ms() == right.commit_unix_ms();
+}
+
+// Whether `version` is the holder's last one, or a later one of the same store. The holder checks its ancestry.
+bool is_successor(const proto::SiteVersion& version, const proto::CatalogHolder& holder) {
+  const proto::SiteVersion& recorded = holder.version();
+  if (is_same_commit(version, recorded)) return true;
+  // A disk whose loss was accepted descends from the accepted version too, but its rows may have been ingested again.
+  if (holder.has_discarded_version() &&
+      (version.version() > recorded.version() + 1 || is_same_commit(version, holder.discarded_version()))) {
+    return false;
+  }
+  return version.version() > recorded.version() &&
+         (recorded.version() == 0 || version.store_id() == recorded.store_id());
+}
+
+proto::CatalogHolder& update_holder(proto::CatalogSite& site, const proto::SiteRecord& record) {
+  auto& holders = *site.mutable_holders();
+  if (find_holder(site, record.holder()) == nullptr) {
+    holders.Add()->set_name(record.holder());
+    std::ranges::sort(holders, {}, &proto::CatalogHolder::name);
+  }
+  proto::CatalogHolder& holder = *std::ranges::find(holders, record.holder(), &proto::CatalogHolder::name);
+  if (!is_same_commit(holder.version(), record.version())) holder.clear_discarded_version();
+  *holder.mutable_version() = record.version();
+  holder.clear_partitions();
+  for (const proto::Partition& partition : record.partitions()) *holder.add_partitions() = extract_identity(partition);
+  return holder;
+}
+
+// Makes `partitions` the site's newest version. A site with one holder keeps that holder's version numbers.
+void set_partitions(proto::CatalogSite& site, const PartitionMap& partitions, const proto::SiteRecord& record) {
+  const proto::SiteVersion previous = site.version();
+  const bool is_first_listing = previous.version() == site.last_unlisted_version() && previous.version() > 0 &&
+                                is_same_commit(previous, record.version());
+  const bool is_changed = compute_partition_list_digest(site.partitions()) !=
+                          compute_partition_list_digest(partitions | std::views::values);
+  const bool has_rows_of_others = std::ranges::any_of(partitions | std::views::values, [&](const auto& partition) {
+    return partition.row_count() > 0 && !contains_partition(record.partitions(), partition);
+  });
+  if (!has_rows_of_others) {
+    *site.mutable_schema() = record.schema();
+  } else if (const auto difference = describe_schema_difference(record.schema(), site.schema()); !difference.empty()) {
+    throw Error(ErrorCode::kConflict, "{} as at the site's other holders", difference);
+  }
+  site.clear_partitions();
+  for (const auto& [name, partition] : partitions) *site.add_partitions() = summarize_files(partition);
+  if (is_first_listing || (!is_changed && site.has_version() && site.holders_size() > 1)) return;
+
+  const proto::CatalogHolder* holder = find_holder(site, record.holder());
+  const bool is_new_commit =
+      holder == nullptr ? site.holders().empty() : !is_same_commit(holder->version(), record.version());
+  if (!is_changed && !is_new_commit) return;
+  *site.mutable_version() = record.version();
+  site.mutable_version()->set_version(std::max(previous.version() + 1, record.version().version()));
+}
+
+void add_revocation(proto::CatalogSite& site, proto::Revocation::Cause cause, const PartitionLifetime& lifetime) {
+  proto::Revocation revocation;
+  revocation.set_cause(cause);
+  revocation.set_partition(lifetime.partition.name());
+  revocation.set_digest(lifetime.partition.digest());
+  revocation.set_first_version(lifetime.added_version);
+  revocation.set_end_version(lifetime.removed_version > 0 ? lifetime.removed_version : site.version().version());
+  const std::string bytes = revocation.SerializeAsString();
+  if (revocation.first_version() < revocation.end_version() &&
+      !std::ranges::contains(site.revocations(), bytes, &proto::Revocation::SerializeAsString)) {
+    *site.add_revocations() = std::move(revocation);
+  }
+}
+
+void add_purged_partition(proto::CatalogSite& site, const proto::Partition& partition) {
+  if (contains_partition(site.purged(), partition)) return;
+  *site.add_purged() = extract_identity(partition);
+  std::ranges::stable_sort(*site.mutable_purged(), {}, &proto::Partition::name);
+}
+
+// A purge of a name also covers the earlier contents that only other holders have, or that were collected.
+void apply_purges(proto::CatalogSite& site, const proto::SiteRecord& record, const HistoryLoader& load_history) {
+  const auto is_current = [&](const auto& partition) { return contains_partition(site.partitions(), partition); };
+  erase_elements(*site.mutable_purged(), is_current);
+  std::set<std::string> names;
+  for (const proto::Partition& partition : record.purged()) {
+    if (is_current(partition) || contains_partition(site.purged(), partition)) continue;
+    names.insert(partition.name());
+    add_purged_partition(site, partition);
+  }
+  if (names.empty()) return;
+  add_revocation(
+      site, proto::Revocation::CAUSE_PURGE,
+      {.added_version = 1, .removed_version = std::min(site.last_unlisted_version() + 1, site.version().version())});
+  for (const PartitionLifetime& lifetime : load_history()) {
+    if (!names.contains(lifetime.partition.name()) || is_current(lifetime.partition)) continue;
+    add_purged_partition(site, lifetime.partition);
+    add_revocation(site, proto::Revocation::CAUSE_PURGE, lifetime);
+  }
+}
+
+std::string_view get_id_type_name(std::uint32_t id_type) {
+  return id_type == 0 ? "none" : id_type == 1 ? "integer" : "string";
+}
+
+}  // namespace
+
+const proto::CatalogHolder* find_holder(const proto::CatalogSite& site, std::string_view name) {
+  const auto holder = std::ranges::find(site.holders(), name, &proto::CatalogHolder::name);
+  return holder == site.holders().end() ? nullptr : &*holder;
+}
+
+bool contains_partition(const google::protobuf::RepeatedPtrField<proto::Partition>& partitions,
+                        const proto::Partition& partition) {
+  return std::ranges::contains(std::ranges::equal_range(partitions, partition.name(), {}, &proto::Partition::name),
+                               partition.digest(), &proto::Partition::digest);
+}
+
+std::string describe_schema_difference(const proto::DatasetSchema& schema, const proto::DatasetSchema& expected) {
+  if (schema.dimension() == 0 || expected.dimension() == 0) return {};
+  if (schema.dimension() != expected.dimension()) {
+    return fmt::format("dimension={}, expected {}", schema.dimension(), expected.dimension());
+  }
+  if (!schema.vector_column().empty() && !expected.vector_column().empty() &&
+      schema.vector_column() != expected.vector_column()) {
+    return fmt::format("vector_column={}, expected {}", schema.vector_column(), expected.vector_column());
+  }
+  if (schema.feature_name_checksum() != 0 && expected.feature_name_checksum() != 0 &&
+      schema.feature_name_checksum() != expected.feature_name_checksum()) {
+    return "the feature columns differ in name or order; use --feature-columns to list the same ones";
+  }
+  if (schema.has_id_type() && expected.has_id_type() && schema.id_type() != expected.id_type()) {
+    return fmt::format("--id-column gives id_type={}, expected {}", get_id_type_name(schema.id_type()),
+                       get_id_type_name(expected.id_type()));
+  }
+  if (schema.has_weights() != expected.has_weights()) {
+    return fmt::format("--weight-column gives has_weights={}, expected {}", schema.has_weights(),
+                       expected.has_weights());
+  }
+  return {};
+}
+
+proto::CatalogSite apply_record(const proto::CatalogSite& site, const proto::SiteRecord& record,
+                                const HistoryLoader& load_history) {
+  const proto::CatalogHolder* found = find_holder(site, record.holder());
+  const proto::CatalogHolder& holder = found != nullptr ? *found : proto::CatalogHolder::default_instance();
+  if (!is_successor(record.version(), holder)) {
+    throw Error(ErrorCode::kConflict,
+                "version={} (store_id={:016x}) does not follow the recorded version={} (store_id={:016x}); restore the "
+                "site's disk, or confirm its contents with `coreset site-accept`",
+                record.version().version(), record.version().store_id(), holder.version().version(),
+                holder.version().store_id());
+  }
+  PartitionMap partitions;
+  for (const proto::Partition& partition : site.partitions()) {
+    const bool is_dropped = record.is_replacement() || contains_partition(holder.partitions(), partition) ||
+                            std::ranges::contains(record.dropped_partitions(), partition.name());
+    if (!is_dropped || contains_partition(record.partitions(), partition)) partitions[partition.name()] = partition;
+  }
+  for (const proto::Partition& partition : record.partitions()) {
+    // What the holder had before is either current, or has since been replaced or dropped at another holder.
+    if (contains_partition(holder.partitions(), partition) && !record.is_replacement()) continue;
+    if (site.is_retired()) {
+      throw Error(ErrorCode::kConflict, "the site is retired; `coreset site-accept` returns it to the dataset");
+    }
+    if (record.holder() != record.version().site() && contains_partition(site.purged(), partition)) {
+      throw Error(ErrorCode::kConflict, "these contents of partition={} were purged; ingest the site's current files",
+                  partition.name());
+    }
+    partitions[partition.name()] = partition;
+  }
+  if (found == nullptr && site.partitions().empty() && site.version().version() == site.last_unlisted_version() &&
+      site.version().row_count() > 0) {
+    throw Error(ErrorCode::kConflict, "its partitions are not recorded yet; run `coreset site-collect` on its host");
+  }
+  proto::CatalogSite result = site;
+  if (!site.is_retired()) set_partitions(result, partitions, record);
+  update_holder(result, record);
+  apply_purges(result, record, load_history);
+  return result;
+}
+
+proto::CatalogSite apply_acceptance(const proto::CatalogSite& site, const proto::SiteRecord& record,
+                                    const HistoryLoader& load_history) {
+  const auto is_held_by_other = [&](const proto::Partition& partition) {
+    return std::ranges::any_of(site.holders(), [&](const proto::CatalogHolder& holder) {
+      return holder.name() != record.holder() && contains_partition(holder.partitions(), partition);
+    });
+  };
+  // Where another holder has part of the newest version, an older disk must not bring back what was since removed.
+  const bool has_replica = std::ranges::any_of(site.partitions(), is_held_by_other);
+  PartitionMap partitions;
+  for (const proto::Partition& partition : has_replica ? site.partitions() : record.partitions()) {
+    if (is_held_by_other(partition) || contains_partition(record.partitions(), partition)) {
+      partitions[partition.name()] = partition;
+    }
+  }
+  proto::CatalogSite result = site;
+  result.set_is_retired(false);
+  set_partitions(result, partitions, record);
+  proto::CatalogHolder& holder = update_holder(result, record);
+  apply_purges(result, record, load_history);
+  erase_elements(*result.mutable_revocations(), [&](const proto::Revocation& revocation) {
+    const auto entry = partitions.find(revocation.partition());
+    return revocation.cause() == proto::Revocation::CAUSE_RETIREMENT ||
+           (revocation.cause() == proto::Revocation::CAUSE_ACCEPTANCE && entry != partitions.end() &&
+            entry->second.digest() == revocation.digest());
+  });
+
+  const proto::CatalogHolder* previous = find_holder(site, record.holder());
+  if (previous == nullptr || is_same_commit(record.version(), previous->version())) return result;
+  const bool is_same_store = record.version().store_id() == previous->version().store_id();
+  if (previous->version().version() == 0 ||
+      (is_same_store && record.version().version() > previous->version().version())) {
+    return result;
+  }
+  *holder.mutable_discarded_version() = previous->version();
+  const std::uint64_t last_kept_version = is_same_store ? record.version().version() : 0;
+  add_revocation(result, proto::Revocation::CAUSE_ACCEPTANCE,
+                 {.added_version = last_kept_version + 1, .removed_version = site.last_unlisted_version() + 1});
+  for (const PartitionLifetime& lifetime : load_history()) {
+    const bool is_lost = lifetime.removed_version == 0 || (!has_replica && lifetime.added_version > last_kept_version);
+    if (is_lost && !contains_partition(result.partitions(), lifetime.partition)) {
+      add_revocation(result, proto::Revocation::CAUSE_ACCEPTANCE, lifetime);
+    }
+  }
+  return result;
+}
+
+proto::CatalogSite apply_retirement(const proto::CatalogSite& site, bool should_purge,
+                                    const HistoryLoader& load_history) {
+  proto::CatalogSite result = site;
+  if (!site.is_retired()) {
+    result.set_is_retired(true);
+    result.clear_partitions();
+    result.clear_schema();
+    result.mutable_version()->set_row_count(0);
+    result.mutable_version()->set_version(site.version().version() + 1);
+  }
+  add_revocation(result, should_purge ? proto::Revocation::CAUSE_PURGE : proto::Revocation::CAUSE_RETIREMENT,
+                 {.added_version = 1});
+  if (should_purge) {
+    for (const PartitionLifetime& lifetime : load_history()) add_purged_partition(result, lifetime.partition);
+  }
+  return result;
+}
+
+const proto::Revocation* find_revocation(const proto::CatalogSite& site, const proto::SiteVersion& version) {
+  const proto::Revocation* found = nullptr;
+  for (const proto::Revocation& revocation : site.revocations()) {
+    const bool is_selected =
+        revocation.partition().empty() ||
+        is_partition_selected(revocation.partition(), version.first_partition(), version.last_partition());
+    if (!is_selected || version.row_count() == 0 || version.version() < revocation.first_version() ||
+        version.version() >= revocation.end_version()) {
+      continue;
+    }
+    if (revocation.cause() == proto::Revocation::CAUSE_PURGE) return &revocation;
+    found = &revocation;
+  }
+  return found;
+}
+
+}  // namespace coreset

@@ -1,0 +1,53 @@
+// The rules by which one site's entry in the catalog changes. Performs no I/O.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "proto/stored_catalog.pb.h"
+
+namespace coreset {
+
+// A partition and the site's versions that have it: from added_version until before removed_version, or 0 for no end.
+struct PartitionLifetime {
+  proto::Partition partition;
+  std::uint64_t added_version = 0;
+  std::uint64_t removed_version = 0;
+};
+
+// Returns every partition that the site has or had before the change.
+using HistoryLoader = std::function<std::vector<PartitionLifetime>()>;
+
+// Returns null if the site has no such holder.
+[[nodiscard]] const proto::CatalogHolder* find_holder(const proto::CatalogSite& site, std::string_view name);
+
+// Whether `partitions`, in ascending order of name, has one with the name and digest of `partition`.
+[[nodiscard]] bool contains_partition(const google::protobuf::RepeatedPtrField<proto::Partition>& partitions,
+                                      const proto::Partition& partition);
+
+// Returns how `schema` differs from `expected`, or the empty string if their rows may share a dataset.
+[[nodiscard]] std::string describe_schema_difference(const proto::DatasetSchema& schema,
+                                                     const proto::DatasetSchema& expected);
+
+// Returns `site` with what the holder has added, replaced, dropped and purged since its last record. Throws kConflict
+// if the site is retired, or if `record` is neither the holder's last one nor follows it.
+[[nodiscard]] proto::CatalogSite apply_record(const proto::CatalogSite& site, const proto::SiteRecord& record,
+                                              const HistoryLoader& load_history);
+
+// Returns `site` after an operator has confirmed that `record` is all that the holder has. Partitions that no holder
+// has any more are dropped and revoked.
+[[nodiscard]] proto::CatalogSite apply_acceptance(const proto::CatalogSite& site, const proto::SiteRecord& record,
+                                                  const HistoryLoader& load_history);
+
+// Returns `site` without partitions, and with all of its versions revoked.
+[[nodiscard]] proto::CatalogSite apply_retirement(const proto::CatalogSite& site, bool should_purge,
+                                                  const HistoryLoader& load_history);
+
+// Returns a revocation of a partition that `version` selects, preferably a purge, or null if there is none.
+[[nodiscard]] const proto::Revocation* find_revocation(const proto::CatalogSite& site,
+                                                       const proto::SiteVersion& version);
+
+}  // namespace coreset
