@@ -50,11 +50,14 @@ CoresetSelector::CoresetSelector(const Reservoir& reservoir, std::vector<double>
       mean_costs_(anchors.points.get_row_count()) {
   std::vector<double> anchor_weights(mean_costs_.size());
   for (std::size_t row = 0; row < reservoir.weights.size(); ++row) {
-    anchor_weights[assignment_.labels[row]] += reservoir.weights[row];
-    mean_costs_[assignment_.labels[row]] += reservoir.weights[row] * assignment_.costs[row];
+    cost_ += reservoir.weights[row] * assignment_.costs[row];
+    // A row that is sampled with certainty adds no variance to its neighbors, so it counts as one sample.
+    const double weight =
+        reservoir.weights[row] / (reservoir.relative_variances[row] > 0 ? 1 : reservoir.sample_counts[row]);
+    anchor_weights[assignment_.labels[row]] += weight;
+    mean_costs_[assignment_.labels[row]] += weight * assignment_.costs[row];
   }
   for (std::size_t anchor = 0; anchor < mean_costs_.size(); ++anchor) {
-    cost_ += mean_costs_[anchor];
     if (anchor_weights[anchor] > 0) mean_costs_[anchor] /= anchor_weights[anchor];
   }
 }

@@ -21,8 +21,10 @@ constexpr std::uint64_t kRegionRetryBytes = 4 << 20;
 // TLS records add under 0.4%.
 std::uint64_t add_framing(std::uint64_t size_bytes) { return size_bytes + size_bytes / 256; }
 
-// A coreset row's anchor and weight, and its hash if a relay has lost that.
-constexpr std::uint64_t kRowAttributeBytes = 10;
+// A coreset row's anchor and weight.
+constexpr std::uint64_t kRowAttributeBytes = 2;
+// The rows of a larger explained share, at most 18% more, fit the margin of get_max_coded_row_size.
+constexpr double kBudgetExplainedShare = 0.8;
 // The explained share of embeddings.
 constexpr double kTypicalExplainedShare = 0.3;
 
@@ -50,7 +52,8 @@ std::uint64_t bound_cross_region_bytes(const JobShape& shape, const JobPlan& pla
                                      get_max_row_model_size(plan.dimension) + refinement_bytes + kRegionOverheadBytes;
   return add_framing(shape.site_count * kSiteCrossRegionBytes + bound_candidate_bytes(plan.seeding.candidate_count) +
                      shape.region_count * region_bytes +
-                     count_coreset_rows(plan, 1) * (get_coded_row_size(plan, 1) + kRowAttributeBytes));
+                     count_coreset_rows(plan, kBudgetExplainedShare) *
+                         (get_coded_row_size(plan, kBudgetExplainedShare) + kRowAttributeBytes));
 }
 
 std::uint64_t bound_site_link_bytes(const JobShape& shape, const JobPlan& plan) {
@@ -68,8 +71,8 @@ std::uint64_t bound_site_link_bytes(const JobShape& shape, const JobPlan& plan) 
   const std::uint64_t allowance =
       std::min(reservoir_bytes / 3, shape.site_count * correction_bytes + resend_count * (float_row_size_bytes + 4));
   return add_framing(shape.site_count * site_bytes + bound_candidate_bytes(plan.seeding.candidate_count) +
-                     reservoir_bytes + count_coreset_rows(plan, 1) * get_fetched_row_size(plan) + allowance +
-                     shape.region_count * kRegionRetryBytes);
+                     reservoir_bytes + count_coreset_rows(plan, kBudgetExplainedShare) * get_fetched_row_size(plan) +
+                     allowance + shape.region_count * kRegionRetryBytes);
 }
 
 }  // namespace

@@ -69,8 +69,16 @@ double ErrorBudget::get_planned_error() const { return (kSamplingShare + kNoiseS
 
 ErrorEstimate ErrorBudget::estimate_error(double explained_share, const DeliveredError& delivered, double cost) const {
   const double distortion = delivered.noise_cost > 0 ? delivered.noise_cost / cost : 0;
-  // The variance is that of the anchors' cost. Centers that lower a row's cost lower its term at least in proportion.
-  const double relative_variance = delivered.variance > 0 ? delivered.variance / delivered.anchor_cost / cost : 0;
+  double relative_variance = 0;
+  if (delivered.variance > 0) {
+    // Centers that lower a row's cost lower its share of the variance in proportion. Cost beyond the anchors' is
+    // constant within an anchor, so only the reservoir's sampling affects it.
+    const double anchor_variance = delivered.variance / delivered.anchor_cost / delivered.anchor_cost;
+    const double cost_ratio = delivered.anchor_cost / cost;
+    relative_variance =
+        cost_ratio * anchor_variance +
+        std::max(0.0, 1 - cost_ratio) * std::min(anchor_variance, 1 / static_cast<double>(get_reservoir_row_count()));
+  }
   return {.sampling_error =
               get_sampling_factor(explained_share) * std::sqrt(static_cast<double>(center_count_) * relative_variance),
           .noise_error = get_noise_factor(explained_share) * distortion,

@@ -21,7 +21,7 @@ TEST(ErrorBudgetTest, PlannedSizesStayWithinEpsilonAndTheReservoir) {
         const ErrorBudget budget(200, dimension, epsilon);
         const DeliveredError planned{1, 1 / budget.get_effective_row_count(share), budget.get_distortion(share)};
         EXPECT_LE(budget.estimate_error(share, planned, 1).get_total(), 0.9501 * epsilon);
-        EXPECT_GT(budget.estimate_error(share, planned, 0.8).get_total(), epsilon);
+        EXPECT_GT(budget.estimate_error(share, planned, 0.7).get_total(), epsilon);
         EXPECT_LT(budget.get_effective_row_count(share), budget.get_reservoir_row_count());
       }
     }

@@ -1,0 +1,95 @@
+#include "algorithm/coreset/coreset_part.h"
+
+#include <gtest/gtest.h>
+
+#include "algorithm/coreset/coreset_plan.h"
+#include "base/error.h"
+#include "base/random.h"
+
+namespace coreset {
+namespace {
+
+constexpr std::size_t kDimension = 96;
+
+proto::RegionHeader make_header(std::size_t anchor_count) {
+  proto::RegionHeader header;
+  header.set_format_version(kRegionFormatVersion);
+  header.set_dimension(kDimension);
+  *header.mutable_anchors() =
+      encode_anchors(Matrix(anchor_count, kDimension, 1.0F / anchor_count), std::vector<float>(anchor_count));
+  header.mutable_anchor_factors()->resize(static_cast<int>(anchor_count), 1);
+  return header;
+}
+
+// A row's values and precision depend only on its number.
+PartRows make_part(std::uint64_t first_number, std::size_t row_count, std::size_t anchor_count) {
+  const RowQuantizer quantizer(kDimension, 0);
+  Matrix rows(row_count, kDimension);
+  std::vector<RowPrecision> precisions;
+  PartRows part;
+  for (std::size_t row = 0; row < row_count; ++row) {
+    RandomStream random{first_number + row};
+    for (float& value : rows.get_row(row)) value = static_cast<float>(random.draw_normal());
+    precisions.push_back(quantizer.choose_precision(static_cast<std::uint16_t>(random.draw_bits()), 1));
+    part.attributes.labels.push_back(random.draw_index(anchor_count));
+    part.attributes.weights.push_back(1 << random.draw_index(4));
+  }
+  part.rows = quantizer.quantize_rows(rows, precisions);
+  part.sort_rows();
+  return part;
+}
+
+TEST(CoresetPartTest, CachedRowsSaveTheirBytesAndLeaveNoTrace) {
+  const PartRows cached = make_part(0, 2000, 3);
+  const PartRows part = make_part(100, 2000, 7);
+  const PartCodec codec(make_header(7));
+
+  const proto::PartReply full_reply = codec.encode_part(part, {});
+  const proto::PartReply reply = codec.encode_part(part, cached.hashes);
+
+  EXPECT_EQ(reply.part().reused_row_count(), 1900);
+  EXPECT_LT(reply.ByteSizeLong(), full_reply.ByteSizeLong() / 20 + 2000);
+  for (const proto::EncodedPart& stored : {full_reply.part(), codec.complete_part(reply, cached.rows)}) {
+    const PartRows decoded = codec.decode_part(stored);
+    EXPECT_TRUE(decoded.rows == part.rows);
+    EXPECT_TRUE(decoded.attributes == part.attributes);
+  }
+}
+
+TEST(CoresetPartTest, EqualRowsMatchOneCachedRowEach) {
+  const PartRows cached = make_part(0, 1, 1);
+  PartRows part = cached;
+  part.rows.append_rows(cached.rows);
+  part.attributes = {{0, 0}, {5, 3}};
+  part.sort_rows();
+  const PartCodec codec(make_header(1));
+
+  const proto::PartReply reply = codec.encode_part(part, cached.hashes);
+
+  EXPECT_EQ(reply.part().reused_row_count(), 1);
+  EXPECT_EQ(codec.decode_part(codec.complete_part(reply, cached.rows)).attributes.weights, std::vector<double>({3, 5}));
+}
+
+TEST(CoresetPartTest, OtherCachedRowsFailTheDigest) {
+  const PartRows part = make_part(0, 50, 2);
+  const PartCodec codec(make_header(2));
+
+  const proto::EncodedPart stored = codec.complete_part(codec.encode_part(part, part.hashes), make_part(1, 50, 2).rows);
+
+  EXPECT_THROW(std::ignore = codec.decode_part(stored), Error);
+}
+
+TEST(CoresetPartTest, EveryDitherSeedBelongsToTheRangeOfItsPart) {
+  proto::PartLayout layout;
+  layout.set_priority_part_count(2);
+  layout.set_ordinary_part_count(16);
+  for (const bool is_priority : {false, true}) {
+    for (std::uint32_t seed = 0; seed <= UINT16_MAX; ++seed) {
+      const PartRange range = get_part_range(layout, get_part_index(layout, is_priority, seed));
+      ASSERT_TRUE(range.contains(seed) && range.is_priority == is_priority) << seed;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace coreset

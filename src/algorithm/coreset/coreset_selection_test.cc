@@ -1,0 +1,149 @@
+#include "algorithm/coreset/coreset_selection.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <numeric>
+#include <optional>
+
+#include "algorithm/coreset/coreset_plan.h"
+#include "base/random.h"
+
+namespace coreset {
+namespace {
+
+constexpr std::size_t kDimension = 64;
+constexpr std::uint32_t kClusterCount = 32;
+constexpr double kRowWeight = 1024;
+
+class CoresetSelectionTest : public testing::Test {
+ protected:
+  CoresetSelectionTest() {
+    for (std::size_t row = 0; row < plan.error_budget.get_reservoir_row_count(); ++row) {
+      const std::span<float> values = append_row(row % kClusterCount, kRowWeight, 1, 1);
+      for (float& value : values) value = static_cast<float>(random.draw_normal());
+      values[row % kClusterCount] += 30;
+    }
+  }
+
+  std::span<float> append_row(std::uint32_t cell, double weight, float sample_count, float relative_variance) {
+    reservoir.weights.push_back(weight);
+    reservoir.sample_counts.push_back(sample_count);
+    reservoir.relative_variances.push_back(relative_variance);
+    reservoir.noise_costs.push_back(0);
+    reservoir.cells.push_back(cell);
+    reservoir.relative_keys.push_back(static_cast<float>(random.draw_uniform()));
+    reservoir.dither_seeds.push_back(static_cast<std::uint16_t>(random.draw_bits()));
+    reservoir.points.resize_rows(reservoir.weights.size());
+    return reservoir.points.get_row(reservoir.weights.size() - 1);
+  }
+
+  void compute_anchors(MatrixView initial_centers = {}) {
+    NearestCenterTracker tracker(reservoir.points);
+    anchors = initial_centers.row_count == 0
+                  ? compute_cold_anchors(reservoir, tracker)
+                  : compute_warm_anchors(reservoir, tracker, initial_centers, plan.error_budget);
+    summary = selector.emplace(reservoir, reservoir.weights, anchors).summarize_rates();
+    summary.set_explained_share(estimate_explained_share(reservoir, anchors, plan.error_budget, 0));
+  }
+
+  CoresetSelection select_rows(double cost_factor = 1) {
+    return selector->select_rows(plan_coreset(plan, {&summary, 1}, cost_factor * summary.cost()).front(),
+                                 RowQuantizer(kDimension, 0));
+  }
+
+  double estimate_error(const CoresetSelection& selection) {
+    return plan.error_budget.estimate_error(summary.explained_share(), selection.error, summary.cost()).get_total();
+  }
+
+  // Returns each reservoir row's weight in the coreset.
+  std::vector<double> list_weights(const CoresetSelection& selection) {
+    std::vector<double> weights(reservoir.weights.size());
+    for (const SelectedRow& row : selection.rows) {
+      const float factor = selection.anchor_factors[anchors.assignment.labels[row.reservoir_index]];
+      weights[row.reservoir_index] += row.weight * (row.is_priority ? 1 : factor);
+    }
+    return weights;
+  }
+
+  JobPlan plan{JobShape{.row_count = 1 << 30, .dimension = kDimension, .k = kClusterCount}};
+  RandomStream random{1};
+  Reservoir reservoir{.points = Matrix(0, kDimension)};
+  Anchors anchors;
+  std::optional<CoresetSelector> selector;
+  proto::AnchorSummary summary;
+};
+
+TEST_F(CoresetSelectionTest, SelectionDeliversThePlannedRowsNoiseAndWeight) {
+  compute_anchors();
+  const CoresetSelection selection = select_rows();
+
+  const double share = summary.explained_share();
+  EXPECT_NEAR(selection.rows.size() / plan.error_budget.get_effective_row_count(share), 1, 0.04);
+  EXPECT_NEAR(selection.error.noise_cost / summary.cost() / plan.error_budget.get_distortion(share), 1, 0.04);
+  EXPECT_NEAR(estimate_error(selection), plan.error_budget.get_planned_error(), 0.001);
+  const std::vector<double> weights = list_weights(selection);
+  EXPECT_NEAR(std::reduce(weights.begin(), weights.end()) / weights.size() / kRowWeight, 1, 1e-6);
+}
+
+TEST_F(CoresetSelectionTest, LargerCoresetContainsTheSmallerOne) {
+  compute_anchors();
+  const std::vector<double> weights = list_weights(select_rows(0.7));
+
+  EXPECT_GT(select_rows(0.7).rows.size(), 1.3 * select_rows().rows.size());
+  for (const SelectedRow& row : select_rows().rows) ASSERT_GT(weights[row.reservoir_index], 0);
+}
+
+TEST_F(CoresetSelectionTest, OutlierAndDistantDuplicatesWithoutCostKeepTheirWeights) {
+  std::ranges::fill(append_row(kClusterCount, 1, 280, 0), 1e5F);
+  std::ranges::fill(append_row(kClusterCount + 1, 200, 200, 0), -1e4F);
+  compute_anchors();
+
+  const std::vector<double> weights = list_weights(select_rows());
+
+  EXPECT_EQ(anchors.assignment.costs.back(), 0);
+  EXPECT_EQ(weights[weights.size() - 2], 1);
+  EXPECT_EQ(weights.back(), 200);
+}
+
+TEST_F(CoresetSelectionTest, OutlierWithoutItsOwnCellDoesNotRaiseTheEstimate) {
+  std::ranges::fill(append_row(0, 1, 10'000, 0), 4000);
+  compute_anchors();
+
+  EXPECT_LE(estimate_error(select_rows()), plan.epsilon);
+}
+
+TEST_F(CoresetSelectionTest, CostlyRowThatWasSampledByChanceRaisesTheEstimate) {
+  std::ranges::fill(append_row(0, kRowWeight, 1, 1), 100);
+  compute_anchors();
+
+  EXPECT_GT(estimate_error(select_rows()), plan.epsilon);
+}
+
+TEST_F(CoresetSelectionTest, WarmAnchorsAddOnlyTheCellOfANewOutlier) {
+  Matrix initial_centers(kClusterCount, kDimension, 0);
+  for (std::size_t center = 0; center < kClusterCount; ++center) initial_centers.get_row(center)[center] = 30;
+  compute_anchors(initial_centers);
+  const double cost = summary.cost();
+  std::ranges::fill(append_row(kClusterCount, 1, 280, 0), 1e5F);
+
+  compute_anchors(initial_centers);
+
+  EXPECT_EQ(anchors.points.get_row_count(), kClusterCount + 1);
+  EXPECT_NEAR(summary.cost() / cost, 1, 1e-4);
+}
+
+TEST_F(CoresetSelectionTest, ExplainedShareBoundsThatOfAFieldThatCrossesTheClusters) {
+  compute_anchors();
+  const double isotropic_share = summary.explained_share();
+  for (std::size_t row = 0; row < reservoir.weights.size(); ++row)
+    reservoir.points.get_row(row)[kClusterCount + random.draw_index(kClusterCount)] += 8;
+
+  compute_anchors();
+
+  EXPECT_NEAR(isotropic_share, 0.34, 0.03);
+  EXPECT_NEAR(summary.explained_share(), 0.62, 0.12);
+}
+
+}  // namespace
+}  // namespace coreset
