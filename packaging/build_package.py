@@ -9,7 +9,8 @@ import tempfile
 from pathlib import Path
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent.parent
-PROGRAM_NAMES = ("coreset", "coresetd")
+# coresetd loads the module from its own directory.
+PROGRAM_NAMES = ("coreset", "coresetd", "libcoreset_readers.so")
 PYTHON_BUILD_OUTPUT = shutil.ignore_patterns("__pycache__", "*.egg-info")
 
 

@@ -88,7 +88,7 @@ def scenario(tmp_path):
 
 @pytest.mark.parametrize(
     ("action", "should_accept"),
-    [("damage_sketches", False), ("damage_rows", False), ("old_disk", False), ("old_disk", True), ("empty_disk", True)],
+    [("damage_indexes", False), ("damage_rows", False), ("old_disk", False), ("old_disk", True), ("empty_disk", True)],
 )
 def test_job_after_disk_fault_matches_fault_free_run(scenario, action, should_accept):
     DiskFaultDriver(scenario.cluster, scenario.ingest_clients[0], probability=0).inject_fault(action, should_accept)

@@ -211,11 +211,11 @@ def test_ingest_holds_no_connection_while_it_reads_rows(service, tmp_path):
         build_command("generate", on_read=True, sites=1, rows=10**9, output_directory=tmp_path / "input"), check=True
     )
     (rows_path,) = (tmp_path / "input").rglob("rows.synthetic")
-    sketch_paths = set(tmp_path.rglob("*.sketch"))
+    index_paths = set(tmp_path.rglob("*.index"))
     command = build_command("ingest", rows_path, config=service.cluster.config_path, site=SITES[0], dataset="other")
     with subprocess.Popen(command) as ingest:
         try:
-            wait_until(lambda: set(tmp_path.rglob("*.sketch")) - sketch_paths, "the first segment")
+            wait_until(lambda: set(tmp_path.rglob("*.index")) - index_paths, "the first segment")
             ingest.send_signal(signal.SIGSTOP)
             os.waitpid(ingest.pid, os.WUNTRACED)
             targets = [os.readlink(path) for path in Path(f"/proc/{ingest.pid}/fd").iterdir() if int(path.name) > 2]

@@ -19,7 +19,7 @@ from coreset.errors import (
     WaitTimeoutError,
 )
 from coreset.local_cluster import LocalCluster
-from coreset.site_commands import export_labels, ingest_rows
+from coreset.site_commands import drop_partitions, export_labels, ingest_rows
 
 # scikit-learn takes about a second to import, which users of the client alone should not pay.
 if TYPE_CHECKING:
@@ -57,6 +57,7 @@ __all__ = [
     "ResourceExhaustedError",
     "UnavailableError",
     "WaitTimeoutError",
+    "drop_partitions",
     "export_labels",
     "ingest_rows",
 ]

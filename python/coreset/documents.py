@@ -128,8 +128,14 @@ class ReportVersion(Version):
     partitions: list[Partition]
 
 
-class IngestReport(Version):
+class CommitReport(Version):
     dataset: str
+    dropped_partitions: list[str]
+    affected_job_ids: list[str]
+
+
+class IngestReport(CommitReport):
+    added_partitions: list[str]
     added_row_count: int
     registered_row_count: int
     skipped_row_count: int

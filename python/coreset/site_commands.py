@@ -2,10 +2,11 @@
 
 import json
 import tempfile
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Unpack, cast
 
-from coreset.documents import IngestReport, ReaderOptions, StrPath
+from coreset.documents import CommitReport, IngestReport, ReaderOptions, StrPath
 from coreset.errors import InvalidArgumentError
 from coreset.input_files import RowSource, list_paths, write_rows
 from coreset.program import check_boolean, format_flags, format_reader_flags, run_program
@@ -17,15 +18,19 @@ def ingest_rows(
     site: str,
     config_path: StrPath | None = None,
     dataset: str = "default",
+    partition: str | None = None,
+    replica_of: str | None = None,
     replace: bool = False,
+    allow_empty: bool = False,
+    purge: bool = False,
     register: bool = False,
     key: str | None = None,
-    projection_seed: int | None = None,
     show_progress: bool | None = None,
     **reader_options: Unpack[ReaderOptions],
 ) -> IngestReport:
     """Adds files, an array or a data frame to a site's dataset as one version, as `coreset ingest` does.
 
+    The rows add or replace `partition`. Without it, KEY=VALUE directories are partitions; other rows are appended.
     Returns once the version is durable. Repeating a call adds nothing, unless it has a new `key`.
     """
     paths = list_paths(source)
@@ -37,15 +42,45 @@ def ingest_rows(
             "site": site,
             "dataset": dataset,
             "replace": check_boolean("replace", replace),
+            "partition": partition,
+            "replica_of": replica_of,
+            "allow_empty": check_boolean("allow_empty", allow_empty),
+            "purge": check_boolean("purge", purge),
             "register": check_boolean("register", register),
             "key": key,
-            "projection_seed": projection_seed,
             "json": True,
         }
     )
     with tempfile.TemporaryDirectory(prefix="coreset-") as directory:
         output = run_program("ingest", flags, paths or [write_rows(source, Path(directory))], show_progress)
     return cast(IngestReport, json.loads(output))
+
+
+def drop_partitions(
+    names: str | Iterable[str],
+    *,
+    site: str,
+    config_path: StrPath | None = None,
+    dataset: str = "default",
+    replica_of: str | None = None,
+    purge: bool = False,
+) -> CommitReport:
+    """Commits a version without the named partitions, as `coreset drop-partition` does.
+
+    With `purge`, erases their rows, IDs and labels even if pinned; `affected_job_ids` may still hold samples of them.
+    """
+    flags = format_flags(
+        {
+            "config": config_path,
+            "site": site,
+            "dataset": dataset,
+            "replica_of": replica_of,
+            "purge": check_boolean("purge", purge),
+            "json": True,
+        }
+    )
+    operands = [names] if isinstance(names, str) else list(names)
+    return cast(CommitReport, json.loads(run_program("drop-partition", flags, operands, show_progress=None)))
 
 
 def export_labels(job_id: str, output_path: StrPath, *, site: str, config_path: StrPath | None = None) -> None:

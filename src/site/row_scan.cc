@@ -17,6 +17,8 @@ bool read_combined_batch(RowReader& reader, std::size_t min_row_count, RowBatch&
     batch.rows.resize_rows(row_count + spare.rows.get_row_count());
     std::ranges::copy(spare.rows.get_view().get_values(), batch.rows.get_row(row_count).begin());
     std::ranges::move(spare.ids, std::back_inserter(batch.ids));
+    batch.weights.append_range(spare.weights);
+    batch.file_row_indexes.append_range(spare.file_row_indexes);
   }
   return true;
 }

@@ -1,5 +1,6 @@
 #include "site/site_service.h"
 
+#include <map>
 #include <mutex>
 
 #include "base/message.h"
@@ -21,22 +22,55 @@ auto wait_on_error(ErrorCode code, const Operation& operation) {
   }
 }
 
+// One job's sessions at this node, one for each site that the node has served. Thread-safe.
+class JobSessions {
+ public:
+  // The session is valid while this object lives.
+  SiteSession& open_session(const SegmentStore& node_store, const proto::SiteRequest& request) {
+    const std::scoped_lock lock(mutex_);
+    SiteSession& session = entries_.try_emplace(request.version().site(), node_store, request).first->second.session;
+    if (is_cancelled_) session.cancel_scans();
+    return session;
+  }
+
+  void cancel_scans() {
+    const std::scoped_lock lock(mutex_);
+    is_cancelled_ = true;
+    for (auto& [site, entry] : entries_) entry.session.cancel_scans();
+  }
+
+ private:
+  struct Entry {
+    Entry(const SegmentStore& node_store, const proto::SiteRequest& request)
+        : store(node_store.locate_site(request.version().site())),
+          session(store, wait_on_error(ErrorCode::kDataLoss, [&] {
+                    return store.open_snapshot(request.setup().dataset(), request.version());
+                  })) {}
+
+    SegmentStore store;
+    SiteSession session;
+  };
+
+  std::mutex mutex_;
+  std::map<std::string, Entry> entries_;
+  bool is_cancelled_ = false;
+};
+
 }  // namespace
 
 struct SiteService::State {
   proto::SiteReply pin_version(const proto::SiteRequest& request) {
     const proto::PinRequest& pin = request.pin();
-    check_argument(pin.required_size() == 1 && pin.required(0).site() == site_name,
-                   "cannot pin job_id={}: the request is not addressed to site={}", request.job_id(), site_name);
+    check_argument(pin.required_size() == 1, "cannot pin job_id={}: version_count={}, expected 1", request.job_id(),
+                   pin.required_size());
     const std::lock_guard lock(pin_mutex);
     sessions.check_not_released(request.job_id(), request.epoch());
+    const proto::SiteVersion& selection = pin.required(0);
     proto::SiteVersion version = wait_on_error(ErrorCode::kDataLoss, [&] {
-      for (const proto::SiteVersion& recorded : pin.recorded()) {
-        store.check_not_discarded(pin.dataset(), pin.required(0), recorded);
-      }
-      return store.pin_version(request.job_id(), pin.dataset(), &pin.required(0), pin.is_rerun());
+      return store.locate_site(selection.site()).pin_version(request.job_id(), pin.dataset(), selection);
     });
-    version.set_site(site_name);
+    version.set_site(selection.site());
+    version.add_holders(store.get_site());
     proto::SiteReply reply;
     reply.set_payload(version.SerializeAsString());
     return reply;
@@ -46,8 +80,13 @@ struct SiteService::State {
     if (const auto session = sessions.release_session(request.job_id(), request.epoch())) session->cancel_scans();
     const std::lock_guard lock(pin_mutex);
     if (request.release().release_pins()) {
-      store.locate_labels().remove_labels(request.job_id());
-      store.release_pin(request.job_id(), request.release().dataset());
+      std::vector<std::string> sites = store.list_replica_sites();
+      sites.push_back(store.get_site());
+      for (const std::string& site : sites) {
+        SegmentStore site_store = store.locate_site(site);
+        site_store.locate_labels().remove_labels(request.job_id());
+        site_store.release_pin(request.job_id(), request.release().dataset());
+      }
     }
     proto::SiteReply reply;
     reply.set_payload("");
@@ -58,21 +97,18 @@ struct SiteService::State {
     store.check_epoch(request.epoch());
     if (request.has_pin()) return pin_version(request);
     if (request.has_release()) return release_job(request);
-    const auto open_snapshot = [&] { return store.open_snapshot(request.setup().dataset(), request.version()); };
-    const auto session = sessions.open_session(request.job_id(), request.epoch(), [&] {
-      return std::make_shared<SiteSession>(store, wait_on_error(ErrorCode::kDataLoss, open_snapshot));
-    });
-    return session->handle_request(request);
+    const auto job =
+        sessions.open_session(request.job_id(), request.epoch(), [] { return std::make_shared<JobSessions>(); });
+    return job->open_session(store, request).handle_request(request);
   }
 
-  std::string site_name;
   SegmentStore& store;
-  SessionTable<SiteSession> sessions;
+  SessionTable<JobSessions> sessions;
   std::mutex pin_mutex;  // Keeps a pin in progress from following its release.
 };
 
-SiteService::SiteService(std::string site_name, SegmentStore& store, Runtime& runtime)
-    : state_(new State{std::move(site_name), store, SessionTable<SiteSession>(runtime)}) {}
+SiteService::SiteService(SegmentStore& store, Runtime& runtime)
+    : state_(new State{store, SessionTable<JobSessions>(runtime)}) {}
 
 SiteService::~SiteService() = default;
 

@@ -11,12 +11,12 @@ namespace coreset {
 
 class SegmentStore;
 
-// Answers a relay's requests from one site's rows. All of its memory is a cache that a request can rebuild.
-// Thread-safe.
+// Answers a relay's requests from the rows of one site and of the replicas that its node holds. All of its memory is a
+// cache that a request can rebuild. Thread-safe.
 class SiteService {
  public:
   // `store` and `runtime` must outlive the service.
-  SiteService(std::string site_name, SegmentStore& store, Runtime& runtime);
+  SiteService(SegmentStore& store, Runtime& runtime);
   ~SiteService();
 
   // A RequestHandler.

@@ -51,34 +51,8 @@ proto::AssignReply SiteSession::assign_rows(const proto::SiteRequest& request) {
   return assignment_;
 }
 
-void SiteSession::check_sketches(const proto::SiteRequest& request, SketchCheck check) {
-  if (snapshot_->are_sketches_intact(check)) return;
-  job_.reset();
-  rows_.reset();
-  snapshot_ = store_.open_snapshot(request.setup().dataset(), request.version());
-  throw Error(ErrorCode::kUnavailable, "a sketch file of dataset={:?} changed during job_id={}; a retry rebuilds it",
-              request.setup().dataset(), request.job_id());
-}
-
 proto::SiteReply SiteSession::handle_request(const proto::SiteRequest& request) {
   const std::scoped_lock lock(mutex_);
-  check_sketches(request, SketchCheck::kStatus);
-  proto::SiteReply reply;
-  try {
-    reply = compute_reply(request);
-  } catch (const Error&) {
-    // Damaged sketches may be the cause, and then the error must not fail the job.
-    check_sketches(request, SketchCheck::kChecksum);
-    throw;
-  }
-  // The counts and the choice of the sample decide the weights.
-  const bool starts_sample = request.has_sample() && request.sample().first_sample_index() == 0 &&
-                             request.sample().exact_sample_indexes().empty();
-  check_sketches(request, request.has_count() || starts_sample ? SketchCheck::kChecksum : SketchCheck::kStatus);
-  return reply;
-}
-
-proto::SiteReply SiteSession::compute_reply(const proto::SiteRequest& request) {
   const std::uint32_t dimension = snapshot_->get_version().dimension();
   check_argument(dimension > 0 && dimension == request.setup().dimension(),
                  "cannot start job_id={}: dimension={}, expected {}", request.job_id(), dimension,

@@ -21,8 +21,7 @@ class SiteSession {
   SiteSession(SegmentStore& store, std::shared_ptr<const Snapshot> snapshot)
       : store_(store), snapshot_(std::move(snapshot)) {}
 
-  // Serves every operation but pin and release. If a sketch file has changed, discards what was derived from it and
-  // throws kUnavailable; the retry rebuilds the file.
+  // Serves every operation but pin and release.
   [[nodiscard]] proto::SiteReply handle_request(const proto::SiteRequest& request);
 
   // Fails current and later scans of the rows with kCancelled.
@@ -30,8 +29,6 @@ class SiteSession {
 
  private:
   // These require mutex_.
-  [[nodiscard]] proto::SiteReply compute_reply(const proto::SiteRequest& request);
-  void check_sketches(const proto::SiteRequest& request, SketchCheck check);
   [[nodiscard]] proto::RowTransform parse_transform() const;
   [[nodiscard]] const JobRows& get_rows(const proto::JobSetup& setup);
   [[nodiscard]] const proto::FeatureMoments& get_moments();

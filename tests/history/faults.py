@@ -137,14 +137,14 @@ class DiskFaultDriver:
 
     def inject_random_fault(self) -> None:
         if self._random.random() < self._probability:
-            actions = ["damage_sketches", "damage_rows", "old_disk", "empty_disk"]
+            actions = ["damage_indexes", "damage_rows", "old_disk", "empty_disk"]
             action = str(self._random.choice(actions, p=[0.4, 0.15, 0.25, 0.2]))
             self.inject_fault(action, should_accept=self._random.random() < 0.15)
 
     def inject_fault(self, action: str, should_accept: bool = False) -> None:
         """With `should_accept`, an old or empty disk stays and is accepted; otherwise the original is restored."""
-        if action == "damage_sketches":
-            self._damage_sketches()
+        if action == "damage_indexes":
+            self._damage_indexes()
         elif action == "damage_rows":
             self._damage_rows()
         else:
@@ -158,9 +158,9 @@ class DiskFaultDriver:
         ) as result:
             yield result
 
-    def _damage_sketches(self) -> None:
-        with self._record_fault("damage_sketches"):
-            for path in sorted(self._store.glob("dataset-*/*.sketch")):
+    def _damage_indexes(self) -> None:
+        with self._record_fault("damage_indexes"):
+            for path in sorted(self._store.glob("dataset-*/*.index")):
                 content = bytearray(path.read_bytes())
                 offset = int(self._random.random() * len(content))
                 mode = self._random.choice(["delete", "truncate", "flip"])
@@ -169,7 +169,7 @@ class DiskFaultDriver:
                     continue
                 content[offset] ^= 0x40
                 is_in_place = self._random.random() < 0.5
-                damaged_path = path if is_in_place else self._store.with_name("damaged.sketch")
+                damaged_path = path if is_in_place else self._store.with_name("damaged.index")
                 damaged_path.write_bytes(content[:offset] if mode == "truncate" else content)
                 if not is_in_place:
                     damaged_path.replace(path)

@@ -133,7 +133,7 @@ def test_job_store_and_site_are_restored_from_backups(deployment, rows):
         closing(sqlite3.connect(directory / "b")) as copy,
     ):
         store.backup(copy)
-    shutil.copytree(directory / "data/a", directory / "site-backup", ignore=shutil.ignore_patterns("*.sketch"))
+    shutil.copytree(directory / "data/a", directory / "site-backup", ignore=shutil.ignore_patterns("*.index"))
     deployment.ingest_rows("a", rows[300:350])
 
     deployment.stop_node("main")

@@ -11,16 +11,34 @@ namespace {
 constexpr std::uintmax_t kMaxDescriptionSizeBytes = 1 << 20;
 
 IngestInput make_input(const std::filesystem::path& path, const ReaderOptions& options) {
+  const auto open_reader = [&path, &options] { return open_row_reader(path, options); };
+  if (path == kStandardInputPath) return {.name = path.string(), .open_reader = open_reader};
   // Checked for every file before the first is read, so that a mistyped name does not cost a long ingest.
   std::error_code error;
   const std::uintmax_t size_bytes = std::filesystem::file_size(path, error);
   check_argument(!error, "cannot ingest {}: {}; expected a regular file", path.string(), error.message());
   if (path.extension() != kRowSourceExtension) {
-    return {.name = path.string(), .open_reader = [&path, &options] { return open_row_reader(path, options); }};
+    return {.name = path.string(), .path = path, .open_reader = open_reader};
   }
   check_argument(size_bytes <= kMaxDescriptionSizeBytes, "cannot ingest {}: size_bytes={}, expected at most {}",
                  path.string(), size_bytes, kMaxDescriptionSizeBytes);
   return {.name = path.string(), .generator = read_whole_file(get_system_file_system(), path)};
+}
+
+std::vector<IngestInput> make_inputs(const std::vector<std::filesystem::path>& files, const ReaderOptions& options) {
+  std::vector<IngestInput> inputs;
+  inputs.reserve(files.size());
+  for (const std::filesystem::path& path : files) inputs.push_back(make_input(path, options));
+  return inputs;
+}
+
+IngestReport run_request(const ClusterConfig& config, ApiClient& client, const std::string& site, IngestRequest request,
+                         const SiteIngestOptions& options) {
+  SegmentStore store = open_holder_store(config, site, options.replica_of,
+                                         options.is_temporary ? get_unsynced_file_system() : get_system_file_system());
+  request.options = static_cast<const IngestOptions&>(options);
+  SiteRegistry registry(client, options.dataset, store.get_site(), site);
+  return store.ingest_rows(request, registry);
 }
 
 }  // namespace
@@ -28,20 +46,32 @@ IngestInput make_input(const std::filesystem::path& path, const ReaderOptions& o
 SegmentStore open_site_store(const ClusterConfig& config, const std::string& site, FileSystem& file_system) {
   return {file_system,
           config.get_node(NodeRole::kSite, site).directory,
+          site,
           get_system_runtime(),
-          {.open_row_source = open_synthetic_source, .retention = config.limits.get_retention()}};
+          {.open_row_source = open_synthetic_source,
+           .open_row_reader = open_row_reader,
+           .retention = config.limits.get_retention()}};
+}
+
+SegmentStore open_holder_store(const ClusterConfig& config, const std::string& site, const std::string& replica_of,
+                               FileSystem& file_system) {
+  const NodeConfig& holder = config.get_node(NodeRole::kSite, site);
+  const NodeConfig& original = replica_of.empty() ? holder : config.get_node(NodeRole::kSite, replica_of);
+  check_argument(holder.region == original.region, "site={} cannot hold a replica of site={}: region={}, expected {}",
+                 site, replica_of, holder.region, original.region);
+  return open_site_store(config, site, file_system).locate_site(original.name);
 }
 
 IngestReport ingest_site(const ClusterConfig& config, ApiClient& client, const std::string& site,
                          const std::vector<std::filesystem::path>& files, const SiteIngestOptions& options) {
-  SegmentStore store =
-      open_site_store(config, site, options.is_temporary ? get_unsynced_file_system() : get_system_file_system());
-  IngestRequest request{.options = static_cast<const IngestOptions&>(options)};
-  for (const std::filesystem::path& path : files) request.inputs.push_back(make_input(path, options.reader));
-  SiteRegistry registry(client, options.dataset, site);
-  IngestReport report = store.ingest_rows(request, registry);
-  report.version.set_site(site);
-  return report;
+  return run_request(config, client, site, {.inputs = make_inputs(files, options.reader)}, options);
+}
+
+IngestReport ingest_partitions(const ClusterConfig& config, ApiClient& client, const std::string& site,
+                               const std::vector<PartitionFiles>& partitions, const SiteIngestOptions& options) {
+  IngestRequest request;
+  for (const auto& [name, files] : partitions) request.partitions.push_back({name, make_inputs(files, options.reader)});
+  return run_request(config, client, site, std::move(request), options);
 }
 
 }  // namespace coreset

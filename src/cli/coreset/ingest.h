@@ -5,14 +5,15 @@
 #include <vector>
 
 #include "cli/coreset/api_client.h"
-#include "formats/row_reader.h"
+#include "cli/coreset/partition_listing.h"
 #include "rpc/cluster_config.h"
 #include "storage/partitions/segment_store.h"
 
 namespace coreset {
 
 struct SiteIngestOptions : IngestOptions {
-  ReaderOptions reader;
+  // The site whose rows the node stores. Empty for its own.
+  std::string replica_of;
   // Skips every fsync. Only for a cluster that is deleted when this process ends.
   bool is_temporary = false;
 };
@@ -21,9 +22,18 @@ struct SiteIngestOptions : IngestOptions {
 SegmentStore open_site_store(const ClusterConfig& config, const std::string& site,
                              FileSystem& file_system = get_system_file_system());
 
-// Ingests `files`, in order, as one version of the site's dataset, and records it through `client`. The site's
-// directory must be on this host. Thread-safe, and parallel internally. Throws as SegmentStore::ingest_rows does.
+// Opens the copy of `replica_of` at `site`, or the site's own store if that is empty. Throws kInvalidArgument unless
+// the two are in one region.
+SegmentStore open_holder_store(const ClusterConfig& config, const std::string& site, const std::string& replica_of,
+                               FileSystem& file_system = get_system_file_system());
+
+// Ingests `files`, in order, as one unnamed partition of the site's dataset, and records the version through `client`.
+// The site's directory must be on this host. Thread-safe, and parallel internally. Throws as SegmentStore::ingest_rows
+// does.
 IngestReport ingest_site(const ClusterConfig& config, ApiClient& client, const std::string& site,
                          const std::vector<std::filesystem::path>& files, const SiteIngestOptions& options);
+// The same for named partitions, which are committed together.
+IngestReport ingest_partitions(const ClusterConfig& config, ApiClient& client, const std::string& site,
+                               const std::vector<PartitionFiles>& partitions, const SiteIngestOptions& options);
 
 }  // namespace coreset

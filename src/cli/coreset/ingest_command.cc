@@ -1,6 +1,9 @@
+// The commands that change a site's partitions: ingest and drop-partition.
+#include <fmt/ranges.h>
+
 #include <atomic>
 #include <memory>
-#include <set>
+#include <optional>
 
 #include "cli/coreset/client_options.h"
 #include "cli/coreset/commands.h"
@@ -8,6 +11,8 @@
 #include "cli/coreset/interrupt.h"
 #include "cli/coreset/progress.h"
 #include "cli/coreset/reader_options.h"
+#include "cli/coreset/site_registry.h"
+#include "formats/input_listing.h"
 
 namespace coreset {
 namespace {
@@ -18,11 +23,31 @@ struct IngestCommandOptions {
   ClientOptions client;
   SiteIngestOptions ingest;
   std::string site;
-  std::vector<std::filesystem::path> files;
+  std::optional<std::string> partition;
+  std::vector<std::filesystem::path> paths;
+};
+
+struct DropCommandOptions {
+  ClientOptions client;
+  std::string site;
+  std::string replica_of;
+  std::string dataset{kDefaultDataset};
+  std::vector<std::string> names;
+  bool should_purge = false;
 };
 
 IngestReport ingest_with_progress(const IngestCommandOptions& options) {
   SiteIngestOptions ingest = options.ingest;
+  std::vector<PartitionFiles> partitions;
+  if (options.partition) {
+    partitions.push_back({*options.partition, list_input_files(options.paths)});
+  } else {
+    partitions = list_partition_directories(options.paths);
+  }
+  for (const PartitionFiles& partition : partitions) validate_name("partition", partition.name);
+  const auto unnamed_files =
+      partitions.empty() ? list_input_files(options.paths) : std::vector<std::filesystem::path>();
+  ingest.skips_unchanged_files = !options.partition && !partitions.empty();
   ingest.stop_token = watch_interrupts();
   ProgressLine progress;
   std::atomic<Milliseconds> next_draw_time{};
@@ -31,10 +56,10 @@ IngestReport ingest_with_progress(const IngestCommandOptions& options) {
     if (now < next_draw_time.load()) return;
     next_draw_time = now + kProgressInterval;
     if (total_row_count == 0) {
-      progress.show_progress(0, fmt::format("converting, {} rows", row_count));
+      progress.show_progress(0, fmt::format("indexing, {} rows", row_count));
     } else {
       progress.show_progress(static_cast<double>(row_count) / static_cast<double>(total_row_count),
-                             fmt::format("sketching, {} of {} rows", row_count, total_row_count));
+                             fmt::format("indexing, {} of {} rows", row_count, total_row_count));
     }
   };
   const ClusterConfig config = load_cluster_config(options.client.config_path);
@@ -42,16 +67,43 @@ IngestReport ingest_with_progress(const IngestCommandOptions& options) {
   ApiClient client(
       config,
       {.retry_seconds = options.client.retry_seconds, .stop_token = ingest.stop_token, .keeps_connections = false});
-  return ingest_site(config, client, options.site, options.files, ingest);
+  return partitions.empty() ? ingest_site(config, client, options.site, unnamed_files, ingest)
+                            : ingest_partitions(config, client, options.site, partitions, ingest);
+}
+
+Json encode_commit(const CommitReport& report, const std::string& dataset) {
+  Json document = encode_site_version(report.version);
+  document.update({{"dataset", dataset},
+                   {"dropped_partitions", report.dropped_partitions},
+                   {"affected_job_ids", report.affected_job_ids}});
+  return document;
+}
+
+void print_commit(const CommitReport& report, const std::string& dataset, bool is_purge) {
+  if (is_purge) fmt::print("purged the earlier rows from this store; input files are never deleted\n");
+  if (!report.affected_job_ids.empty()) {
+    fmt::print("these jobs may hold samples of purged rows; erasure is complete once they are deleted:\n  {}\n",
+               fmt::join(report.affected_job_ids, "\n  "));
+  }
+  fmt::print("site {}, dataset {}: version {}, {} rows of dimension {}\n", report.version.site(), dataset,
+             report.version.version(), report.version.row_count(), report.version.dimension());
+}
+
+// Omits unnamed partitions.
+void print_partitions(std::string_view action, std::vector<std::string> names) {
+  std::erase_if(names, [](const std::string& name) { return name.starts_with(kUnnamedPrefix); });
+  if (!names.empty()) fmt::print("{} partitions: {}\n", action, fmt::join(names, " "));
 }
 
 void print_summary(const IngestReport& report, const IngestOptions& options) {
   if (!report.duplicate_version) {
-    fmt::print("ingested {} rows\n", report.input_row_count);
+    fmt::print("ingested {} rows\n", report.added_row_count);
+    print_partitions("new or changed", report.added_partitions);
+    print_partitions("dropped", report.dropped_partitions);
     if (report.registered_row_count > 0) {
       fmt::print("{} of them were registered, not copied: keep their files unchanged\n", report.registered_row_count);
     }
-  } else if (options.key.empty() && !options.should_replace) {
+  } else if (report.is_repeated_append) {
     fmt::print("nothing added: version {} already holds these {} rows; to append them again, pass a new --key\n",
                *report.duplicate_version, report.input_row_count);
   } else {
@@ -60,37 +112,58 @@ void print_summary(const IngestReport& report, const IngestOptions& options) {
   if (report.skipped_row_count > 0) {
     fmt::print("skipped {} invalid rows, such as {}\n", report.skipped_row_count, report.skipped_row_description);
   }
-  fmt::print("site {}, dataset {}: version {}, {} rows of dimension {}\n", report.version.site(), options.dataset,
-             report.version.version(), report.version.row_count(), report.version.dimension());
-}
-
-// Overlapping shell patterns must not count a file's rows twice.
-void check_files_are_distinct(const std::vector<std::filesystem::path>& files) {
-  std::set<std::filesystem::path> resolved_paths;
-  for (const std::filesystem::path& path : files) {
-    std::error_code error;
-    const std::filesystem::path resolved_path = std::filesystem::canonical(path, error);
-    check_argument(error || resolved_paths.insert(resolved_path).second,
-                   "cannot ingest {}: the file is named twice; to add its rows twice, run a second ingest with --key",
-                   path.string());
-  }
+  print_commit(report, options.dataset, options.should_purge);
 }
 
 void run_ingest(const IngestCommandOptions& options) {
   validate_name("dataset", options.ingest.dataset);
-  check_files_are_distinct(options.files);
   const IngestReport report = ingest_with_progress(options);
   if (!options.client.is_json) {
     print_summary(report, options.ingest);
     return;
   }
-  Json document = encode_site_version(report.version);
-  document["dataset"] = options.ingest.dataset;
-  document["added_row_count"] = report.duplicate_version ? 0 : report.input_row_count;
-  document["registered_row_count"] = report.duplicate_version ? 0 : report.registered_row_count;
+  Json document = encode_commit(report, options.ingest.dataset);
+  document["added_partitions"] = report.added_partitions;
+  document["added_row_count"] = report.added_row_count;
+  document["registered_row_count"] = report.registered_row_count;
   document["skipped_row_count"] = report.skipped_row_count;
   document["duplicate_version"] = report.duplicate_version ? Json(*report.duplicate_version) : Json();
   fmt::print("{}\n", document.dump(2));
+}
+
+void drop_partitions(const DropCommandOptions& options) {
+  validate_name("dataset", options.dataset);
+  const std::stop_token interrupt = watch_interrupts();
+  SegmentStore store =
+      open_holder_store(load_cluster_config(options.client.config_path), options.site, options.replica_of);
+  ApiClient client = options.client.create_client(interrupt);
+  SiteRegistry registry(client, options.dataset, store.get_site(), options.site);
+  const CommitReport report =
+      store.drop_partitions(options.dataset, options.names, options.should_purge, registry, interrupt);
+  if (options.client.is_json) {
+    fmt::print("{}\n", encode_commit(report, options.dataset).dump(2));
+    return;
+  }
+  fmt::print("dropped {} partitions\n", report.dropped_partitions.size());
+  print_commit(report, options.dataset, options.should_purge);
+}
+
+void add_store_options(CLI::App& command, std::string& site, std::string& replica_of, std::string& dataset) {
+  command.add_option("--site", site, "Name of the site")->required();
+  command.add_option("--replica-of", replica_of, "Change this node's copy of that site, which is in the same region")
+      ->check([](const std::string& name) { return name.empty() ? "expected a site's name" : ""; });
+  command.add_option("--dataset", dataset, "Name of the dataset")->capture_default_str();
+}
+
+void define_drop(CLI::App& command) {
+  command.description("Remove partitions from a site's dataset as one new version; run it on the site's host");
+  auto options = std::make_shared<DropCommandOptions>();
+  add_client_options(command, options->client);
+  add_store_options(command, options->site, options->replica_of, options->dataset);
+  command.add_option("NAMES", options->names, "The partitions")->required();
+  command.add_flag("--purge", options->should_purge,
+                   "Erase their rows, IDs and labels now, even if jobs have pinned them");
+  command.callback([options] { drop_partitions(*options); });
 }
 
 void define_ingest(CLI::App& command) {
@@ -98,23 +171,31 @@ void define_ingest(CLI::App& command) {
   auto options = std::make_shared<IngestCommandOptions>();
   SiteIngestOptions& ingest = options->ingest;
   add_client_options(command, options->client);
-  command.add_option("--site", options->site, "Name of the site")->required();
-  command.add_option("FILES", options->files, "The input files, in row order")->required();
-  command.add_option("--dataset", ingest.dataset, "Name of the dataset")->capture_default_str();
-  command.add_flag("--replace", ingest.should_replace, "Replace the site's rows instead of appending");
+  add_store_options(command, options->site, ingest.replica_of, ingest.dataset);
+  command
+      .add_option(
+          "PATHS", options->paths,
+          "Files and directories, in row order. KEY=VALUE directories become partitions named VALUE, and only new "
+          "and changed ones are read")
+      ->required();
+  command.add_option_function<std::string>(
+      "--partition", [options](const std::string& name) { options->partition = name; },
+      "Add the rows as the partition of this name, or replace that partition");
+  command.add_flag("--replace", ingest.should_replace, "Drop all of the site's other rows");
+  command.add_flag("--allow-empty", ingest.allows_empty_replacement,
+                   "Allow an input without rows to replace the rows of the site or of a partition");
+  command.add_flag("--purge", ingest.should_purge,
+                   "Erase the replaced rows, IDs and labels now, even if jobs have pinned them");
   command.add_flag("--register", ingest.should_register,
-                   "Use flat float32 files in place instead of copying them; they must then never change");
+                   "Use Parquet, .npy and .fvecs files in place instead of copying them; they must then not change");
   command.add_option("--key", ingest.key, "Identifies this ingest for retries; by default its content does")
       ->check([](const std::string& key) { return key.empty() ? "expected a non-empty key" : ""; });
-  command
-      .add_option("--projection-seed", ingest.projection_seed,
-                  "Seed of a new dataset's sketches, the same at every site; default 0")
-      ->transform(make_decimal_validator());
   add_reader_options(command, ingest.reader);
   command.callback([options] { run_ingest(*options); });
 }
 
 const CommandRegistration kRegistration("ingest", define_ingest);
+const CommandRegistration kDropRegistration("drop-partition", define_drop);
 
 }  // namespace
 }  // namespace coreset

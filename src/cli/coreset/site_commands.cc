@@ -14,10 +14,11 @@ namespace {
 struct SiteCommandOptions {
   ClientOptions client;
   std::string site;
+  std::string replica_of;
   std::string dataset{kDefaultDataset};
 
   [[nodiscard]] SegmentStore open_store() const {
-    return open_site_store(load_cluster_config(client.config_path), site);
+    return open_holder_store(load_cluster_config(client.config_path), site, replica_of);
   }
 };
 
@@ -31,6 +32,10 @@ std::shared_ptr<SiteCommandOptions> define_site_command(CLI::App& command, const
   return options;
 }
 
+void add_replica_option(CLI::App& command, SiteCommandOptions& options) {
+  command.add_option("--replica-of", options.replica_of, "Use this node's copy of that site");
+}
+
 void list_versions(const SiteCommandOptions& options) {
   constexpr std::string_view kRow = "{:>7}  {:<19}  {:<7}  {:>13}  {:>4}  {:<9}  {}\n";
   SegmentStore store = options.open_store();
@@ -41,7 +46,6 @@ void list_versions(const SiteCommandOptions& options) {
     for (VersionStatus& status : store.list_versions(dataset)) {
       const std::string_view mode = status.is_replacement ? "replace" : "append";
       const std::string_view state = status.is_collected ? "collected" : "stored";
-      status.version.set_site(options.site);
       Json& entry = entries.emplace_back(encode_site_version(status.version));
       entry.update({{"dataset", dataset}, {"mode", mode}, {"state", state}, {"pin_count", status.pin_count}});
       if (options.client.is_json) continue;
@@ -57,25 +61,26 @@ void accept_state(const SiteCommandOptions& options) {
   validate_name("dataset", options.dataset);
   SegmentStore store = options.open_store();
   ApiClient client = options.client.create_client();
-  SiteRegistry registry(client, options.dataset, options.site);
+  SiteRegistry registry(client, options.dataset, store.get_site(), options.site);
   proto::SiteVersion previous = registry.get_recorded_version().value_or(proto::SiteVersion());
-  proto::SiteVersion accepted = store.accept_state(options.dataset, registry);
-  for (proto::SiteVersion* version : {&previous, &accepted}) version->set_site(options.site);
+  const proto::SiteVersion accepted = store.accept_state(options.dataset, registry);
+  previous.set_site(store.get_site());
   if (options.client.is_json) {
     fmt::print("{}\n",
                Json{{"previous", encode_site_version(previous)}, {"accepted", encode_site_version(accepted)}}.dump(2));
     return;
   }
   fmt::print("site {}, dataset {}: accepted version {} with {} rows; the record was version {} with {} rows\n",
-             options.site, options.dataset, accepted.version(), accepted.row_count(), previous.version(),
+             store.get_site(), options.dataset, accepted.version(), accepted.row_count(), previous.version(),
              previous.row_count());
 }
 
 void collect_garbage(const SiteCommandOptions& options) {
   SegmentStore store = options.open_store();
   ApiClient client = options.client.create_client();
-  const CollectionReport report = store.collect_garbage(
-      [&](const std::string& dataset) { return SiteRegistry(client, dataset, options.site).get_recorded_version(); });
+  const CollectionReport report = store.collect_garbage([&](const std::string& site, const std::string& dataset) {
+    return std::make_unique<SiteRegistry>(client, dataset, site, options.site);
+  });
   if (options.client.is_json) {
     const Json document{{"expired_pin_count", report.expired_pin_count},
                         {"collected_version_count", report.collected_version_count},
@@ -88,13 +93,16 @@ void collect_garbage(const SiteCommandOptions& options) {
 }
 
 const CommandRegistration kVersionsRegistration("site-versions", [](CLI::App& command) {
-  define_site_command(command, "List the versions on a site's disk; run it on the site's host", list_versions);
+  const auto options =
+      define_site_command(command, "List the versions on a site's disk; run it on the site's host", list_versions);
+  add_replica_option(command, *options);
 });
 
 const CommandRegistration kAcceptRegistration("site-accept", [](CLI::App& command) {
   const auto options = define_site_command(
       command, "Accept the loss of data on a site's empty or older disk; run it on the site's host", accept_state);
   command.add_option("--dataset", options->dataset, "Name of the dataset")->capture_default_str();
+  add_replica_option(command, *options);
 });
 
 const CommandRegistration kCollectRegistration("site-collect", [](CLI::App& command) {

@@ -7,7 +7,7 @@
 #include "cli/coreset/api_client.h"
 #include "proto/catalog.pb.h"
 #include "rpc/http.h"
-#include "storage/partitions/ingest_request.h"
+#include "storage/partitions/version_registry.h"
 
 namespace coreset {
 
@@ -24,38 +24,19 @@ class SiteRegistry final : public VersionRegistry {
     const auto list = parse_message<proto::VersionList>(client_.send_bytes("GET", target_ + "/version"));
     return list.versions().empty() ? std::nullopt : std::optional(list.versions(0));
   }
-  void reserve_version(const proto::SiteRecord& record) {
+  void reserve_version(const proto::SiteRecord& record) override {
     client_.send_bytes("PUT", target_ + "/reservation", record.SerializeAsString());
   }
-  std::vector<std::string> record_version(const proto::SiteRecord& record) {
+  std::vector<std::string> record_version(const proto::SiteRecord& record) override {
     return nlohmann::json::parse(client_.send_bytes("PUT", target_ + "/version", record.SerializeAsString()))
         .at("affected_job_ids");
   }
-  void accept_version(const proto::SiteRecord& record) {
+  void accept_version(const proto::SiteRecord& record) override {
     client_.send_bytes("POST", target_ + "/accept", record.SerializeAsString());
   }
-  proto::SiteRetention get_retention() {
+  proto::SiteRetention get_retention() override {
     return parse_message<proto::SiteRetention>(client_.send_bytes("GET", target_ + "/retention"));
   }
-
-  // The interface of a store without partitions.
-  void reserve_dimension(std::uint32_t dimension, std::uint64_t /*seed*/, std::uint64_t checksum) override {
-    record_.mutable_schema()->set_dimension(dimension);
-    record_.mutable_schema()->set_feature_name_checksum(checksum);
-    *record_.mutable_version() = get_recorded_version().value_or(proto::SiteVersion());
-    record_.mutable_version()->set_version(record_.version().version() + 1);
-    record_.mutable_version()->set_row_count(1);
-    reserve_version(record_);
-  }
-  void record_version(const proto::SiteVersion& version) override {
-    *record_.mutable_version() = version;
-    record_version(record_);
-  }
-  void accept_version(const proto::SiteVersion& version) override {
-    *record_.mutable_version() = version;
-    accept_version(record_);
-  }
-  proto::SiteRecord record_;
 
  private:
   ApiClient& client_;

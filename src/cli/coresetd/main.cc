@@ -9,6 +9,7 @@
 #include "cli/coreset/interrupt.h"
 #include "cli/coreset/wait_for_stop.h"
 #include "cli/coresetd/json_log.h"
+#include "cli/coresetd/reader_module.h"
 #include "cli/exit_process.h"
 #include "coordinator/coordinator.h"
 #include "relay/relay_service.h"
@@ -44,9 +45,11 @@ void wait_for_shutdown(const NodeConfig& node) {
 }
 
 void run_site(ClusterConfig config, const NodeConfig& node) {
-  SegmentStore store(get_system_file_system(), node.directory, get_system_runtime(),
-                     {.open_row_source = &open_synthetic_source, .retention = config.limits.get_retention()});
-  SiteService service(node.name, store, get_system_runtime());
+  SegmentStore store(get_system_file_system(), node.directory, node.name, get_system_runtime(),
+                     {.open_row_source = &open_synthetic_source,
+                      .open_row_reader = &open_row_reader_in_module,
+                      .retention = config.limits.get_retention()});
+  SiteService service(store, get_system_runtime());
   const RpcServer server(config, node, std::bind_front(&SiteService::handle_request, &service));
   // Parsing a large cluster's configuration takes more memory than the rest of an idle site.
   config = {};

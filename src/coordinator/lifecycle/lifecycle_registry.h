@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "coordinator/lifecycle/job_lifecycle.h"
-#include "storage/partitions/ingest_request.h"
+#include "storage/partitions/version_registry.h"
 
 namespace coreset {
 
@@ -29,36 +29,22 @@ class LifecycleRegistry final : public VersionRegistry {
         [&](JobLifecycle& jobs) { version = jobs.get_catalog().find_holder_version(dataset_, site_, holder_); });
     return version;
   }
-  void reserve_version(const proto::SiteRecord& record) {
+  void reserve_version(const proto::SiteRecord& record) override {
     call_leader_([&](JobLifecycle& jobs) { jobs.get_catalog().reserve_version(dataset_, add_names(record)); });
   }
-  std::vector<std::string> record_version(const proto::SiteRecord& record) {
+  std::vector<std::string> record_version(const proto::SiteRecord& record) override {
     std::vector<std::string> job_ids;
     call_leader_([&](JobLifecycle& jobs) { job_ids = jobs.record_version(dataset_, add_names(record)); });
     return job_ids;
   }
-  void accept_version(const proto::SiteRecord& record) {
+  void accept_version(const proto::SiteRecord& record) override {
     call_leader_([&](JobLifecycle& jobs) { jobs.accept_version(dataset_, add_names(record)); });
   }
-  proto::SiteRetention get_retention() {
+  proto::SiteRetention get_retention() override {
     proto::SiteRetention retention;
     call_leader_([&](JobLifecycle& jobs) { retention = jobs.get_retention(dataset_, site_); });
     return retention;
   }
-
-  // The interface of a store without partitions.
-  void reserve_dimension(std::uint32_t dimension, std::uint64_t /*seed*/, std::uint64_t /*checksum*/) override {
-    record_.mutable_schema()->set_dimension(dimension);
-  }
-  void record_version(const proto::SiteVersion& version) override {
-    *record_.mutable_version() = version;
-    record_version(record_);
-  }
-  void accept_version(const proto::SiteVersion& version) override {
-    *record_.mutable_version() = version;
-    accept_version(record_);
-  }
-  proto::SiteRecord record_;
 
  private:
   [[nodiscard]] proto::SiteRecord add_names(proto::SiteRecord record) const {

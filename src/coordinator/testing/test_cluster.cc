@@ -37,9 +37,9 @@ LifecycleRegistry make_registry(JobLifecycle& lifecycle, const std::string& site
 
 struct TestCluster::Site {
   Site(const std::string& name, Runtime& runtime)
-      : store(file_system, "/site", runtime,
+      : store(file_system, "/site", name, runtime,
               {.open_row_source = [](std::string_view text) { return std::make_unique<RandomRows>(text); }}),
-        service(name, store, runtime) {}
+        service(store, runtime) {}
 
   MemoryFileSystem file_system;
   SegmentStore store;

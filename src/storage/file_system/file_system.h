@@ -25,8 +25,11 @@ class MappedRegion {
  public:
   virtual ~MappedRegion() = default;
   [[nodiscard]] virtual std::span<char> get_bytes() const = 0;
-  // Whether a read met a truncation or an I/O error of the mapped file. All bytes are zeros from then on.
-  [[nodiscard]] virtual bool has_faulted() const { return false; }
+};
+
+struct FileRange {
+  std::uint64_t offset = 0;
+  std::span<char> output;
 };
 
 // An open file. Thread-safe.
@@ -37,14 +40,14 @@ class File {
   [[nodiscard]] virtual FileStatus get_status() = 0;
   // Fills `output`. Throws kDataLoss if the file ends first.
   virtual void read_at(std::uint64_t offset, std::span<char> output) = 0;
-  // Divides `output` into offsets.size() equal records and reads record i from offsets[i], with the disk reads
-  // issued concurrently. Throws kDataLoss if the file ends first.
-  virtual void read_scattered(std::span<const std::uint64_t> offsets, std::span<char> output) = 0;
+  // Fills each range's output, with the disk reads issued concurrently and no readahead. Ranges in ascending order that
+  // are close together share one read. Throws kDataLoss if the file ends first.
+  virtual void read_ranges(std::span<const FileRange> ranges) = 0;
   virtual void write_at(std::uint64_t offset, std::string_view bytes) = 0;
+  // Starts to write the contents to the disk, so that the syncs of several files share their waits.
+  virtual void start_writeback() {}
   // Makes the contents durable, but not the directory entry.
   virtual void sync_contents() = 0;
-  // Maps the whole file read-only. The region may outlive this object.
-  [[nodiscard]] virtual std::unique_ptr<MappedRegion> map_contents() = 0;
 };
 
 // An exclusive lock between threads and processes, released on destruction or when the process dies.

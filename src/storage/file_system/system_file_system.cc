@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -11,15 +12,53 @@
 #include <system_error>
 #include <utility>
 
+#include "base/buffer.h"
 #include "base/error.h"
 #include "base/file_descriptor.h"
-#include "storage/file_system/file_mapping.h"
 #include "storage/file_system/file_system.h"
 
 namespace coreset {
 namespace {
 
 using Path = std::filesystem::path;
+
+// Reading this many unneeded bytes costs less than another disk operation, and little more than another system call.
+constexpr std::uint64_t kMaxGapBytes = 16 << 10;
+// Fits in the L2 cache.
+constexpr std::uint64_t kMaxCombinedReadBytes = 256 << 10;
+
+std::uint64_t get_end_offset(const FileRange& range) { return range.offset + range.output.size(); }
+
+// Returns the longest prefix of `ranges` that is to share one read.
+std::span<const FileRange> find_combined_ranges(std::span<const FileRange> ranges) {
+  std::size_t count = 1;
+  while (count < ranges.size() && ranges[count].offset >= get_end_offset(ranges[count - 1]) &&
+         ranges[count].offset - get_end_offset(ranges[count - 1]) <= kMaxGapBytes &&
+         get_end_offset(ranges[count]) - ranges.front().offset <= kMaxCombinedReadBytes) {
+    ++count;
+  }
+  return ranges.first(count);
+}
+
+class FileMapping final : public MappedRegion {
+ public:
+  FileMapping(const FileDescriptor& file, std::size_t size_bytes, const Path& path) {
+    if (size_bytes == 0) return;
+    void* address = mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+    if (address == MAP_FAILED) check_error_number(errno, "map", path);
+    bytes_ = {static_cast<char*>(address), size_bytes};
+  }
+  FileMapping(const FileMapping&) = delete;
+  FileMapping& operator=(const FileMapping&) = delete;
+  ~FileMapping() override {
+    if (!bytes_.empty()) munmap(bytes_.data(), bytes_.size());
+  }
+
+  [[nodiscard]] std::span<char> get_bytes() const override { return bytes_; }
+
+ private:
+  std::span<char> bytes_;
+};
 
 // Closing the descriptor also releases its flock.
 class SystemFile final : public File, public FileLock {
@@ -44,22 +83,17 @@ class SystemFile final : public File, public FileLock {
                 path_.string(), get_status().size_bytes, offset + output.size());
   }
 
-  void read_scattered(std::span<const std::uint64_t> offsets, std::span<char> output) override {
-    if (offsets.empty()) return;
-    const std::size_t record_size = output.size() / offsets.size();
+  void read_ranges(std::span<const FileRange> ranges) override {
     posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_RANDOM);
-    // A cached run of records costs one system call. The others are all queued before the first is waited for.
-    std::vector<std::pair<std::uint64_t, std::span<char>>> uncached_runs;
-    for (std::size_t begin = 0, end = 1; begin < offsets.size(); begin = end++) {
-      while (end < offsets.size() && offsets[end] == offsets[end - 1] + record_size) ++end;
-      const std::span<char> run = output.subspan(begin * record_size, (end - begin) * record_size);
-      const iovec vector{.iov_base = run.data(), .iov_len = run.size()};
-      const auto offset = static_cast<off_t>(offsets[begin]);
-      if (std::cmp_equal(preadv2(descriptor_.get(), &vector, 1, offset, RWF_NOWAIT), run.size())) continue;
-      posix_fadvise(descriptor_.get(), offset, static_cast<off_t>(run.size()), POSIX_FADV_WILLNEED);
-      uncached_runs.emplace_back(offsets[begin], run);
+    Buffer<char> buffer;
+    // A cached read costs one system call. The others are all queued before the first is waited for.
+    std::vector<std::span<const FileRange>> queued_groups;
+    while (!ranges.empty()) {
+      const std::span<const FileRange> group = find_combined_ranges(ranges);
+      if (!read_combined_ranges(group, false, buffer)) queued_groups.push_back(group);
+      ranges = ranges.subspan(group.size());
     }
-    for (const auto& [offset, run] : uncached_runs) read_at(offset, run);
+    for (const std::span<const FileRange> group : queued_groups) read_combined_ranges(group, true, buffer);
   }
 
   void write_at(std::uint64_t offset, std::string_view bytes) override {
@@ -68,16 +102,39 @@ class SystemFile final : public File, public FileLock {
     write_file_range(descriptor_, offset, bytes, path_);
   }
 
+  // sync_contents reports any error.
+  void start_writeback() override {
+    if (should_sync_) sync_file_range(descriptor_.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+  }
+
   void sync_contents() override {
     // A read-only file system, which may hold a registered file, has nothing to sync and may say so with an error.
     if (should_sync_ && fsync(descriptor_.get()) != 0 && errno != EINVAL) check_error_number(errno, "sync", path_);
   }
 
-  std::unique_ptr<MappedRegion> map_contents() override {
-    return map_file_for_reading(descriptor_, get_status().size_bytes, path_);
+ private:
+  // Unless `should_wait`, only queues the disk read and returns false if the bytes are not cached.
+  bool read_combined_ranges(std::span<const FileRange> ranges, bool should_wait, Buffer<char>& buffer) {
+    const std::uint64_t offset = ranges.front().offset;
+    std::span<char> bytes = ranges.front().output;
+    if (ranges.size() > 1) {
+      buffer.resize(kMaxCombinedReadBytes);
+      bytes = std::span(buffer).first(get_end_offset(ranges.back()) - offset);
+    }
+    const iovec vector{.iov_base = bytes.data(), .iov_len = bytes.size()};
+    if (should_wait) {
+      read_at(offset, bytes);
+    } else if (preadv2(descriptor_.get(), &vector, 1, static_cast<off_t>(offset), RWF_NOWAIT) != std::ssize(bytes)) {
+      posix_fadvise(descriptor_.get(), static_cast<off_t>(offset), std::ssize(bytes), POSIX_FADV_WILLNEED);
+      return false;
+    }
+    if (ranges.size() == 1) return true;
+    for (const FileRange& range : ranges) {
+      std::ranges::copy(bytes.subspan(range.offset - offset, range.output.size()), range.output.begin());
+    }
+    return true;
   }
 
- private:
   FileDescriptor descriptor_;
   Path path_;
   std::mutex write_mutex_;
@@ -147,7 +204,7 @@ class SystemFileSystem final : public FileSystem {
     remove_file(name);
     check_error_number(posix_fallocate(file.get(), 0, static_cast<off_t>(size_bytes)),
                        fmt::format("reserve size_bytes={} of scratch space in", size_bytes), directory);
-    return map_file_for_writing(file, size_bytes, name);
+    return std::make_unique<FileMapping>(file, size_bytes, name);
   }
 
  private:

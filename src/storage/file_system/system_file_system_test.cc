@@ -1,9 +1,8 @@
-#include <fcntl.h>
 #include <unistd.h>
 
 #include "formats/npy.h"
 #include "formats/npy_reader.h"
-#include "storage/file_system/file_mapping.h"
+#include "storage/file_system/paged_section.h"
 #include "storage/partitions/test_fixture.h"
 
 namespace coreset {
@@ -23,42 +22,37 @@ TEST_F(SystemFileSystemTest, ScatteredReadsReturnAdjacentRepeatedAndDistantRecor
   file->write_at(0, "0123456789");
   file->write_at(std::uint64_t{5} << 30, "yz");
   std::string output(10, ' ');
-  file->read_scattered(std::vector<std::uint64_t>{0, 2, 2, 7, std::uint64_t{5} << 30}, output);
-  EXPECT_EQ(output, "01232378yz");
-  EXPECT_ERROR(file->read_scattered(std::vector<std::uint64_t>{std::uint64_t{5} << 30}, output), ErrorCode::kDataLoss,
-               "truncated");
-}
-
-TEST_F(SystemFileSystemTest, MappingOfATruncatedFileReadsZerosAndReportsTheFault) {
-  const std::string contents(std::size_t{1} << 20, 'x');
-  const auto map_new_file = [&](const char* name) {
-    const std::unique_ptr<File> file = file_system_.create_file(directory_ / name);
-    file->write_at(0, contents);
-    return file->map_contents();
-  };
-  const std::array regions{map_new_file("before"), map_new_file("truncated"), map_new_file("after")};
-  std::filesystem::resize_file(directory_ / "truncated", 0);
-  run_concurrently(get_system_runtime(), 8, 8, [&](std::size_t /*index*/) {
-    EXPECT_EQ(std::ranges::count(regions[1]->get_bytes(), 0), contents.size());
-  });
-  EXPECT_TRUE(regions[1]->has_faulted());
-  for (const std::size_t index : {0, 2}) {
-    EXPECT_EQ(std::ranges::count(regions[index]->get_bytes(), 'x'), contents.size());
-    EXPECT_FALSE(regions[index]->has_faulted());
+  std::vector<FileRange> ranges;
+  for (const std::uint64_t offset : std::vector<std::uint64_t>{0, 2, 2, 7, std::uint64_t{5} << 30}) {
+    ranges.push_back({offset, std::span(output).subspan(2 * ranges.size(), 2)});
   }
+  file->read_ranges(ranges);
+  EXPECT_EQ(output, "01232378yz");
+  ++ranges.back().offset;
+  EXPECT_ERROR(file->read_ranges(ranges), ErrorCode::kDataLoss, "truncated");
 }
 
-TEST_F(SystemFileSystemTest, BusErrorInAnotherMappingStillEndsTheProcess) {
-#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
-  GTEST_SKIP() << "the sanitizer's own SIGBUS handler would write a report";
-#endif
-  const std::unique_ptr<File> file = file_system_.create_file(directory_ / "file");
-  file->write_at(0, "x");
-  const std::unique_ptr<MappedRegion> guarded_region = file->map_contents();
-  const FileDescriptor descriptor(open((directory_ / "file").c_str(), O_RDWR | O_CLOEXEC));
-  const std::unique_ptr<MappedRegion> region = map_file_for_writing(descriptor, 1, "file");
-  std::filesystem::resize_file(directory_ / "file", 0);
-  EXPECT_DEATH(*static_cast<volatile char*>(region->get_bytes().data()) = 'y', "");
+TEST_F(SystemFileSystemTest, SectionReturnsEveryRangeWhateverItsSizeAndAppends) {
+  RandomStream random{1};
+  for (const std::size_t size_bytes : {0, 1, 4095, 4096, 4097, 8192, 300'000}) {
+    std::string expected(size_bytes, '\0');
+    std::ranges::generate(expected, [&] { return static_cast<char>(random.draw_index(256)); });
+    const std::unique_ptr<File> file = file_system_.create_file(directory_ / std::to_string(size_bytes));
+    SectionWriter writer(*file, 5, 9);
+    for (const auto part : expected | std::views::chunk(3000)) writer.append_bytes(std::string_view(part));
+    const Section section = writer.finish_section();
+    std::vector<SectionRange> ranges{{section, 0, size_bytes}};
+    while (ranges.size() < 100) {
+      const std::uint64_t offset = random.draw_index(size_bytes + 1);
+      ranges.push_back({section, offset, random.draw_index(size_bytes - offset + 1)});
+    }
+    for (std::size_t index = 0; const std::string& bytes : read_section_ranges(*file, "file", ranges)) {
+      const SectionRange& range = ranges[index++];
+      ASSERT_EQ(bytes, expected.substr(range.offset, range.size_bytes));
+    }
+    ++ranges.front().offset;
+    EXPECT_ERROR(read_section_ranges(*file, "file", ranges), ErrorCode::kInvalidArgument, "exceed");
+  }
 }
 
 TEST_F(SystemFileSystemTest, LockExcludesOtherHoldersUntilDestroyed) {
@@ -69,7 +63,7 @@ TEST_F(SystemFileSystemTest, LockExcludesOtherHoldersUntilDestroyed) {
 }
 
 TEST_F(SystemFileSystemTest, LargeScratchIsWritableAndHasNoName) {
-  SegmentStore store(file_system_, directory_, get_system_runtime());
+  SegmentStore store(file_system_, directory_, "a", get_system_runtime());
   const std::unique_ptr<ScratchBuffer> scratch = store.allocate_scratch(std::size_t{100} << 20);
   ASSERT_EQ(scratch->get_bytes().size(), std::size_t{100} << 20);
   scratch->get_bytes().back() = 1;
@@ -80,11 +74,14 @@ TEST_F(SystemFileSystemTest, RegisteredFileTruncatedDuringAJobIsAnError) {
   const Matrix rows = make_rows(5000, 1);
   const std::filesystem::path path = directory_ / "rows.npy";
   write_npy(path, rows.get_view());
-  SegmentStore store(file_system_, directory_ / "new/site/", get_system_runtime());
-  MockRegistry registry;
-  store.ingest_rows(
-      {{.should_register = true}, {{.name = "rows", .open_reader = [&] { return open_npy_reader(path); }}}}, registry);
-  const auto snapshot = store.open_snapshot("default", store.pin_version("job", "default", nullptr, false));
+  SegmentStore store(file_system_, directory_ / "new/site/", "a", get_system_runtime());
+  MockCatalog catalog;
+  MockRegistry registry(catalog);
+  const IngestReport report =
+      store.ingest_rows({{.should_register = true},
+                         {{.name = "rows", .path = path, .open_reader = [&] { return open_npy_reader(path); }}}},
+                        registry);
+  const auto snapshot = store.open_snapshot("default", report.version);
   EXPECT_EQ(read_all_rows(*snapshot), rows);
   std::filesystem::resize_file(path, 1000);
   EXPECT_ERROR(read_all_rows(*snapshot), ErrorCode::kDataLoss, "rows.npy");

@@ -5,6 +5,7 @@
 #include "base/bytes.h"
 #include "base/error.h"
 #include "base/hash.h"
+#include "base/message.h"
 #include "storage/partitions/dataset_directory.h"
 #include "storage/partitions/id_file.h"
 #include "storage/partitions/manifest.h"
@@ -12,14 +13,17 @@
 namespace coreset {
 namespace {
 
-// The first block is the IdType. Each further one is a 64-bit row count, then the rows' labels, distances and IDs. The
-// last block has a row count of 0.
+// The first block is a LabelHeader. Each further one is a 64-bit row count, the rows' labels, distances and IDs, the
+// file's name encoded like an ID, and a 64-bit count of row indexes followed by those; the remaining rows are
+// consecutive. The last block has a row count of 0.
 constexpr BlockFileFormat kFormat{
-    .header = "coreset labels 1\n", .name = "label file", .remedy = "run `coreset assign` again"};
+    .header = "coreset labels 2\n", .name = "label file", .remedy = "run `coreset assign` again"};
+// The first block is the IdType, and the others end after the IDs.
+constexpr BlockFileFormat kFormat1{.header = "coreset labels 1\n", .name = kFormat.name, .remedy = kFormat.remedy};
 
 // A file's name is <job digest>-<unix_ms>-<random value> and one of these.
 constexpr std::string_view kCompleteExtension = ".labels";
-constexpr std::string_view kTemporaryExtension = ".tmp";
+constexpr std::string_view kIncompleteExtension = ".tmp";
 
 std::string encode_batch(const LabelBatch& batch) {
   std::string block;
@@ -27,13 +31,34 @@ std::string encode_batch(const LabelBatch& batch) {
   block += view_bytes(batch.labels);
   block += view_bytes(batch.distances);
   append_encoded_ids(block, batch.ids);
+  append_encoded_ids(block, {&batch.file, 1});
+  std::span<const std::uint64_t> indexes = batch.file_row_indexes;
+  while (indexes.size() > 1 && indexes.back() == indexes[indexes.size() - 2] + 1) {
+    indexes = indexes.first(indexes.size() - 1);
+  }
+  append_value(block, std::uint64_t{indexes.size()});
+  block += view_bytes(indexes);
   return block;
+}
+
+std::string get_job_digest(const std::string& file_name) { return file_name.substr(0, file_name.find('-')); }
+
+bool has_format_1(FileSystem& file_system, const std::filesystem::path& path) {
+  std::string header(kFormat1.header.size(), '\0');
+  file_system.open_file(path)->read_at(0, header);
+  return header == kFormat1.header;
 }
 
 }  // namespace
 
-LabelReader::LabelReader(BlockFileReader file)
-    : file_(std::move(file)), id_type_(ByteReader(file_.read_block(), "label file header").read_value<IdType>()) {}
+LabelReader::LabelReader(FileSystem& file_system, const std::filesystem::path& path, const std::string& job_id)
+    : is_format_1_(has_format_1(file_system, path)),
+      file_(file_system, path, is_format_1_ ? kFormat1 : kFormat,
+            compute_checksum(is_format_1_ ? job_id : get_job_digest(path.filename()))) {
+  const std::string block = file_.read_block();
+  id_type_ = is_format_1_ ? ByteReader(block, "label file header").read_value<IdType>()
+                          : static_cast<IdType>(header_.emplace(parse_message<proto::LabelHeader>(block)).id_type());
+}
 
 bool LabelReader::read_batch(LabelBatch& batch) {
   const std::string block = file_.read_block();
@@ -43,6 +68,14 @@ bool LabelReader::read_batch(LabelBatch& batch) {
   batch.distances = reader.read_vector<float>(row_count);
   batch.ids.resize(id_type_ == IdType::kNone ? 0 : row_count);
   for (std::string& id : batch.ids) id = read_encoded_id(reader);
+  batch.file.clear();
+  std::vector<std::uint64_t>& indexes = batch.file_row_indexes;
+  indexes.clear();
+  if (!is_format_1_) {
+    batch.file = read_encoded_id(reader);
+    indexes = reader.read_vector<std::uint64_t>(reader.read_value<std::uint64_t>());
+    while (!indexes.empty() && indexes.size() < row_count) indexes.push_back(indexes.back() + 1);
+  }
   reader.check_end();
   return row_count > 0;
 }
@@ -54,7 +87,7 @@ std::vector<std::string> LabelDirectory::list_files(const std::string& prefix) c
   return names;
 }
 
-void LabelDirectory::write_labels(const std::string& job_id, IdType id_type,
+void LabelDirectory::write_labels(const std::string& job_id, const proto::LabelHeader& header,
                                   const std::function<void(const BatchSink&)>& produce_batches) const {
   create_durable_directory(file_system_, path_);
   std::ignore = remove_expired_labels();
@@ -62,14 +95,14 @@ void LabelDirectory::write_labels(const std::string& job_id, IdType id_type,
   // A complete file may already have been acknowledged, so it stays until its replacement is durable.
   const std::vector<std::string> earlier_names = list_files(prefix);
   for (const std::string& name : earlier_names) {
-    if (name.ends_with(kTemporaryExtension)) file_system_.remove_file(path_ / name);
+    if (name.ends_with(kIncompleteExtension)) file_system_.remove_file(path_ / name);
   }
   const std::filesystem::path temporary_path =
       path_ / fmt::format("{}-{}-{:016x}{}", prefix, runtime_.get_unix_time().count(), runtime_.generate_identifier(),
-                          kTemporaryExtension);
+                          kIncompleteExtension);
   try {
-    BlockFileWriter file(file_system_, temporary_path, kFormat, compute_checksum(job_id));
-    file.append_block(view_bytes(std::span(&id_type, 1)));
+    BlockFileWriter file(file_system_, temporary_path, kFormat, compute_checksum(prefix));
+    file.append_block(header.SerializeAsString());
     produce_batches([&](const LabelBatch& batch) { file.append_block(encode_batch(batch)); });
     file.append_block(encode_batch({}));
     file.sync_contents();
@@ -86,11 +119,37 @@ void LabelDirectory::write_labels(const std::string& job_id, IdType id_type,
 LabelReader LabelDirectory::open_labels(const std::string& job_id) const {
   for (const std::string& name : list_files(format_digest(compute_digest(job_id)))) {
     if (!name.ends_with(kCompleteExtension)) continue;
-    return LabelReader(BlockFileReader(file_system_, path_ / name, kFormat, compute_checksum(job_id)));
+    LabelReader reader(file_system_, path_ / name, job_id);
+    if (const auto& header = reader.get_header(); header && header->site() != site_) {
+      throw Error(ErrorCode::kDataLoss,
+                  "label file {} belongs to site={}, expected {}; restore this site's own directory",
+                  (path_ / name).string(), header->site(), site_);
+    }
+    return reader;
   }
   throw Error(ErrorCode::kNotFound,
               "directory {} has no labels of job_id={}: they have expired, or this is not the site's host or disk; {}",
               path_.string(), job_id, kFormat.remedy);
+}
+
+std::vector<LabelFile> LabelDirectory::list_label_files() const {
+  std::vector<LabelFile> files;
+  for (const std::string& name : list_files("")) {
+    if (!name.ends_with(kCompleteExtension) && !name.ends_with(kIncompleteExtension)) continue;
+    LabelFile& file = files.emplace_back(name, get_job_digest(name));
+    try {
+      if (!has_format_1(file_system_, path_ / name))
+        file.header = LabelReader(file_system_, path_ / name, "").get_header();
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kDataLoss && error.get_code() != ErrorCode::kNotFound) throw;
+    }
+  }
+  return files;
+}
+
+void LabelDirectory::remove_files_durably(std::span<const LabelFile> files) const {
+  for (const LabelFile& file : files) file_system_.remove_file(path_ / file.name);
+  if (file_system_.has_directory(path_)) file_system_.sync_directory(path_);
 }
 
 void LabelDirectory::remove_labels(const std::string& job_id) const {

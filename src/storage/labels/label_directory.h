@@ -4,11 +4,14 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "base/runtime.h"
 #include "formats/row_reader.h"
+#include "proto/manifest.pb.h"
 #include "storage/file_system/block_file.h"
 
 namespace coreset {
@@ -16,24 +19,39 @@ namespace coreset {
 // The label of a row that belongs to no cluster.
 inline constexpr std::int32_t kNoLabel = -1;
 
-// Consecutive rows of a site.
+// Consecutive rows of one input file.
 struct LabelBatch {
   std::vector<std::string> ids;  // Empty for IdType::kNone.
   std::vector<std::int32_t> labels;
   std::vector<float> distances;
+  // The input's name at ingest, and each row's index in it. Both are empty in a label file of format 1.
+  std::string file;
+  std::vector<std::uint64_t> file_row_indexes;
+};
+
+struct LabelFile {
+  std::string name;
+  std::string job_digest;  // Hexadecimal.
+  // Unset in format 1, and if it is damaged or not written yet.
+  std::optional<proto::LabelHeader> header;
 };
 
 // Reads one job's labels in row order. Throws kDataLoss if the file is damaged. Not thread-safe.
 class LabelReader {
  public:
-  explicit LabelReader(BlockFileReader file);
+  // A file of format 1 needs `job_id`, which seeds its checksums.
+  LabelReader(FileSystem& file_system, const std::filesystem::path& path, const std::string& job_id);
 
+  // Unset in format 1.
+  [[nodiscard]] const std::optional<proto::LabelHeader>& get_header() const { return header_; }
   [[nodiscard]] IdType get_id_type() const { return id_type_; }
   // Returns false after the last row.
   bool read_batch(LabelBatch& batch);
 
  private:
+  bool is_format_1_;
   BlockFileReader file_;
+  std::optional<proto::LabelHeader> header_;
   IdType id_type_ = IdType::kNone;
 };
 
@@ -42,19 +60,29 @@ class LabelDirectory {
  public:
   using BatchSink = std::function<void(const LabelBatch&)>;
 
-  // The references must outlive the object. `path` is created on the first write.
-  LabelDirectory(FileSystem& file_system, std::filesystem::path path, Runtime& runtime, Milliseconds retention)
-      : file_system_(file_system), path_(std::move(path)), runtime_(runtime), retention_(retention) {}
+  // The references must outlive the object. The directory is created on the first write.
+  LabelDirectory(FileSystem& file_system, const std::filesystem::path& store_directory, std::string site,
+                 Runtime& runtime, Milliseconds retention)
+      : file_system_(file_system),
+        path_(store_directory / "labels"),
+        site_(std::move(site)),
+        runtime_(runtime),
+        retention_(retention) {}
 
   // Stores the non-empty batches that `produce_batches` passes to its sink. The file appears atomically, replaces the
   // job's earlier one and is durable on return. Also removes expired files.
-  void write_labels(const std::string& job_id, IdType id_type,
+  void write_labels(const std::string& job_id, const proto::LabelHeader& header,
                     const std::function<void(const BatchSink&)>& produce_batches) const;
 
-  // Throws kNotFound if the job has no complete file.
+  // Throws kNotFound if the job has no complete file, and kDataLoss if its file is another site's.
   [[nodiscard]] LabelReader open_labels(const std::string& job_id) const;
 
+  // Includes the files that are being written.
+  [[nodiscard]] std::vector<LabelFile> list_label_files() const;
+
   void remove_labels(const std::string& job_id) const;
+  // Also makes earlier removals durable.
+  void remove_files_durably(std::span<const LabelFile> files) const;
   // Returns the number of files that it removed.
   [[nodiscard]] std::size_t remove_expired_labels() const;
 
@@ -63,6 +91,7 @@ class LabelDirectory {
 
   FileSystem& file_system_;
   std::filesystem::path path_;
+  std::string site_;
   Runtime& runtime_;
   Milliseconds retention_;
 };

@@ -13,9 +13,16 @@ const std::filesystem::path kLabelPath = kStoreDirectory / "labels";
 class LabelDirectoryTest : public testing::Test {
  protected:
   void write_labels(const std::string& job_id) {
-    directory.write_labels(job_id, IdType::kString, [](const LabelDirectory::BatchSink& append_batch) {
-      append_batch({.ids = {"a", ""}, .labels = {2, kNoLabel}, .distances = {0.5, 0}});
-      append_batch({.ids = {"c"}, .labels = {0}, .distances = {3}});
+    proto::LabelHeader header;
+    header.set_id_type(static_cast<std::uint32_t>(IdType::kString));
+    header.set_site("a");
+    directory.write_labels(job_id, header, [](const LabelDirectory::BatchSink& append_batch) {
+      append_batch({.ids = {"a", "", "b"},
+                    .labels = {2, kNoLabel, 1},
+                    .distances = {0.5, 0, 1},
+                    .file = "x.csv",
+                    .file_row_indexes = {0, 4, 5}});
+      append_batch({.ids = {"c"}, .labels = {0}, .distances = {3}, .file = "y.csv", .file_row_indexes = {1}});
     });
   }
 
@@ -26,7 +33,8 @@ class LabelDirectoryTest : public testing::Test {
       LabelReader reader = directory.open_labels(job_id);
       for (LabelBatch batch; reader.read_batch(batch);) {
         for (std::size_t row = 0; row < batch.labels.size(); ++row) {
-          rows.push_back(fmt::format("{} {} {}", batch.ids[row], batch.labels[row], batch.distances[row]));
+          rows.push_back(fmt::format("{}:{} {} {} {}", batch.file, batch.file_row_indexes[row], batch.ids[row],
+                                     batch.labels[row], batch.distances[row]));
         }
       }
     } catch (const Error& error) {
@@ -35,9 +43,9 @@ class LabelDirectoryTest : public testing::Test {
     return rows;
   }
 
-  const std::vector<std::string> expected_rows{"a 2 0.5", " -1 0", "c 0 3"};
+  const std::vector<std::string> expected_rows{"x.csv:0 a 2 0.5", "x.csv:4  -1 0", "x.csv:5 b 1 1", "y.csv:1 c 0 3"};
   MemoryFileSystem file_system;
-  LabelDirectory directory{file_system, kLabelPath, get_system_runtime(), std::chrono::days(1)};
+  LabelDirectory directory{file_system, kStoreDirectory, "a", get_system_runtime(), std::chrono::days(1)};
 };
 
 TEST_F(LabelDirectoryTest, PowerLossAtAnyOperationLeavesAllRowsOrNoneAndKeepsAcknowledgedRows) {
@@ -79,6 +87,12 @@ TEST_F(LabelDirectoryTest, TruncatedFileIsDataLoss) {
   }
 }
 
+TEST_F(LabelDirectoryTest, LabelsOfAnotherSiteAreRefused) {
+  write_labels("job");
+  const LabelDirectory other_site(file_system, kStoreDirectory, "b", get_system_runtime(), std::chrono::days(1));
+  EXPECT_ERROR(other_site.open_labels("job"), ErrorCode::kDataLoss, "belongs to site=a, expected b");
+}
+
 TEST_F(LabelDirectoryTest, RemovalAffectsOnlyTheNamedJobOrExpiredFiles) {
   write_labels("first");
   write_labels("second");
@@ -87,7 +101,9 @@ TEST_F(LabelDirectoryTest, RemovalAffectsOnlyTheNamedJobOrExpiredFiles) {
   EXPECT_THAT(read_rows("first"), IsEmpty());
   EXPECT_EQ(read_rows("second"), expected_rows);
   file_system.create_file(kLabelPath / "notes.txt");
-  EXPECT_EQ(LabelDirectory(file_system, kLabelPath, get_system_runtime(), Milliseconds(0)).remove_expired_labels(), 1);
+  EXPECT_EQ(
+      LabelDirectory(file_system, kStoreDirectory, "a", get_system_runtime(), Milliseconds(0)).remove_expired_labels(),
+      1);
   EXPECT_THAT(file_system.list_directory(kLabelPath), ElementsAre("notes.txt"));
 }
 

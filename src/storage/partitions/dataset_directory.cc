@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/error.h"
+#include "storage/partitions/manifest_file.h"
 
 namespace coreset {
 namespace {
@@ -13,9 +14,9 @@ constexpr std::string_view kDirectoryPrefix = "dataset-";
 constexpr std::string_view kManifestPrefix = "manifest-";
 constexpr std::string_view kCollectedPrefix = "collected-";
 constexpr std::string_view kDataPrefix = "data-";
-constexpr std::string_view kTemporarySuffix = ".temporary";
 // The 1 is the format version of the name.
 constexpr std::string_view kPinPrefix = "pin1-";
+constexpr std::string_view kAcknowledgmentPrefix = "acknowledged1-";
 
 std::string get_directory_name(std::string_view dataset) {
   return fmt::format("{}{}", kDirectoryPrefix, format_digest(compute_digest(dataset)));
@@ -40,7 +41,6 @@ std::optional<Pin> parse_pin(std::string_view name) {
 std::optional<DataFile> parse_data_file(std::string_view name) {
   DataFile file{.name = std::string(name)};
   if (!consume_number(name, kDataPrefix, file.file_id, 16)) return std::nullopt;
-  file.is_temporary = name == kTemporarySuffix;
   return file;
 }
 
@@ -53,11 +53,6 @@ bool consume_number(std::string_view& text, std::string_view prefix, std::uint64
   if (result.ec != std::errc{}) return false;
   text = {result.ptr, end};
   return true;
-}
-
-bool DatasetListing::is_collected(const proto::Manifest& manifest) const {
-  const auto first = collected_versions.lower_bound(manifest.base_version());
-  return first != collected_versions.end() && *first <= manifest.version();
 }
 
 DatasetDirectory DatasetDirectory::locate_dataset(FileSystem& file_system, const std::filesystem::path& store_directory,
@@ -83,24 +78,16 @@ std::filesystem::path DatasetDirectory::get_collected_marker_path(std::uint64_t 
   return path_ / fmt::format("{}{:08}", kCollectedPrefix, version);
 }
 
+std::filesystem::path DatasetDirectory::get_acknowledgment_path(std::uint64_t version) const {
+  return path_ / fmt::format("{}{:08}", kAcknowledgmentPrefix, version);
+}
+
 std::filesystem::path DatasetDirectory::get_pin_path(const Pin& pin) const {
   return path_ / fmt::format("{}{:08}-{}-{}", kPinPrefix, pin.version, pin.unix_ms, pin.job_digest);
 }
 
-std::filesystem::path DatasetDirectory::get_row_path(std::uint64_t file_id) const {
-  return path_ / fmt::format("{}{:016x}.rows", kDataPrefix, file_id);
-}
-
-std::filesystem::path DatasetDirectory::get_id_path(std::uint64_t file_id) const {
-  return path_ / fmt::format("{}{:016x}.ids", kDataPrefix, file_id);
-}
-
-std::filesystem::path DatasetDirectory::get_sketch_path(std::uint64_t file_id, std::size_t segment_index) const {
-  return path_ / fmt::format("{}{:016x}-{}.sketch", kDataPrefix, file_id, segment_index);
-}
-
-std::filesystem::path DatasetDirectory::get_temporary_path(std::uint64_t file_id) const {
-  return path_ / fmt::format("{}{:016x}{}", kDataPrefix, file_id, kTemporarySuffix);
+std::filesystem::path DatasetDirectory::get_data_path(std::uint64_t file_id, std::string_view extension) const {
+  return path_ / fmt::format("{}{:016x}{}", kDataPrefix, file_id, extension);
 }
 
 DatasetListing DatasetDirectory::list_files() const {
@@ -108,13 +95,19 @@ DatasetListing DatasetDirectory::list_files() const {
   if (!file_system_->has_directory(path_)) return listing;
   for (const std::string& name : file_system_->list_directory(path_)) {
     if (const auto version = parse_version(name, kManifestPrefix)) {
-      listing.newest_version = std::max(listing.newest_version, *version);
+      listing.manifest_versions.insert(*version);
     } else if (const auto collected_version = parse_version(name, kCollectedPrefix)) {
       listing.collected_versions.insert(*collected_version);
+    } else if (const auto acknowledged_version = parse_version(name, kAcknowledgmentPrefix)) {
+      listing.acknowledged_versions.insert(*acknowledged_version);
     } else if (auto pin = parse_pin(name)) {
       listing.pins.push_back(std::move(*pin));
     } else if (auto file = parse_data_file(name)) {
-      listing.data_files.push_back(std::move(*file));
+      if (name.ends_with(kCollectedExtension)) {
+        listing.collected_file_ids.insert(file->file_id);
+      } else {
+        listing.data_files.push_back(std::move(*file));
+      }
     }
   }
   return listing;
@@ -132,47 +125,72 @@ std::unique_ptr<FileLock> DatasetDirectory::lock_pins() const {
   return file_system_->lock_path(path_.parent_path(), true);
 }
 
-StoredManifest DatasetDirectory::load_manifest(std::uint64_t version) const {
-  const std::filesystem::path path = get_manifest_path(version);
-  std::string bytes;
-  try {
-    bytes = read_whole_file(*file_system_, path);
-  } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kNotFound) throw;
-    throw Error(ErrorCode::kDataLoss, "manifest {} is missing; restore it from a backup", path.string());
+proto::Manifest DatasetDirectory::read_manifest(const DatasetListing& listing) const {
+  const std::uint64_t newest_version = listing.get_newest_version();
+  if (newest_version == 0) return {};
+  const std::string path = get_manifest_path(newest_version);
+  const std::string bytes = read_whole_file(*file_system_, path);
+  proto::Manifest manifest;
+  if (bytes.starts_with(kFormat1ManifestHeader)) {
+    ManifestMigration migration;
+    for (std::uint64_t version = 1; version <= newest_version; ++version) {
+      const std::string version_path = get_manifest_path(version);
+      migration.add_version(read_whole_file(*file_system_, version_path), version_path,
+                            listing.collected_versions.contains(version));
+    }
+    manifest = migration.finish_manifest(path);
+  } else {
+    manifest = decode_manifest(bytes, path);
   }
-  StoredManifest manifest = decode_manifest(bytes, path.string());
-  if (manifest.contents.version() != version || get_directory_name(manifest.contents.dataset()) != path_.filename()) {
-    throw Error(ErrorCode::kDataLoss, "manifest {} belongs to dataset={:?}, version={}; restore it from a backup",
-                path.string(), manifest.contents.dataset(), manifest.contents.version());
+  if (get_newest_version(manifest) != newest_version || get_directory_name(manifest.dataset()) != path_.filename()) {
+    throw Error(ErrorCode::kDataLoss, "manifest {} belongs to dataset={:?}, version={}; restore it from a backup", path,
+                manifest.dataset(), get_newest_version(manifest));
+  }
+  for (proto::PartitionEntry& entry : *manifest.mutable_partitions()) {
+    if (listing.collected_file_ids.contains(entry.file_id())) entry.clear_layout();
   }
   return manifest;
 }
 
-std::vector<StoredManifest> DatasetDirectory::load_chain(std::uint64_t first_version,
-                                                         std::uint64_t last_version) const {
-  std::vector<StoredManifest> chain;
-  for (std::uint64_t version = first_version; version <= last_version; ++version) {
-    StoredManifest manifest = load_manifest(version);
-    if (!chain.empty() && manifest.contents.parent_digest() != chain.back().digest) {
-      throw Error(ErrorCode::kDataLoss, "manifest {} has parent_digest={}, expected {}; restore {} from a backup",
-                  get_manifest_path(version).string(), format_digest(manifest.contents.parent_digest()),
-                  format_digest(chain.back().digest), path_.string());
+proto::Manifest DatasetDirectory::load_manifest() const {
+  while (true) {
+    const DatasetListing listing = list_files();
+    try {
+      return read_manifest(listing);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kNotFound) throw;
+      // Later commits remove a manifest.
+      if (list_files().get_newest_version() > listing.get_newest_version()) continue;
+      throw Error(ErrorCode::kDataLoss, "a manifest is missing; restore it from a backup: {}", error.what());
     }
-    chain.push_back(std::move(manifest));
   }
-  return chain;
 }
 
-void DatasetDirectory::check_chain_includes(std::string_view dataset, const proto::SiteVersion& required,
-                                            std::uint64_t newest_version) const {
-  if (required.version() == 0) return;
-  std::string actual = fmt::format("its newest version is {}", newest_version);
-  if (required.version() <= newest_version) {
-    const proto::SiteVersion stored = make_site_version(load_chain(required.version(), newest_version).front());
-    if (stored.store_id() == required.store_id() && stored.digest() == required.digest()) return;
-    actual =
-        fmt::format("that version has store_id={:016x}, digest={}", stored.store_id(), format_digest(stored.digest()));
+proto::Manifest DatasetDirectory::load_manifest(std::string_view site) const {
+  proto::Manifest manifest = load_manifest();
+  if (manifest.site().empty() || manifest.site() == site) return manifest;
+  throw Error(
+      ErrorCode::kDataLoss,
+      "store {} belongs to site={}, expected {}; restore this site's own directory or empty it, and use `coreset "
+      "ingest --replica-of` for a second copy of a site",
+      path_.parent_path().string(), manifest.site(), site);
+}
+
+void DatasetDirectory::check_history_includes(const proto::Manifest& manifest, std::string_view dataset,
+                                              const proto::SiteVersion& recorded) const {
+  if (recorded.version() == 0) return;
+  if (recorded.version() > get_newest_version(manifest) || recorded.store_id() != manifest.store_id() ||
+      recorded.digest() != manifest.versions(static_cast<int>(recorded.version() - 1)).digest()) {
+    report_missing_version(manifest, dataset, recorded);
+  }
+}
+
+void DatasetDirectory::report_missing_version(const proto::Manifest& manifest, std::string_view dataset,
+                                              const proto::SiteVersion& required) const {
+  std::string actual = fmt::format("its newest version is {}", get_newest_version(manifest));
+  if (required.version() > 0 && required.version() <= get_newest_version(manifest)) {
+    actual = fmt::format("that version has store_id={:016x}, digest={}", manifest.store_id(),
+                         format_digest(manifest.versions(static_cast<int>(required.version() - 1)).digest()));
   }
   throw Error(ErrorCode::kDataLoss,
               "store {} lacks recorded version={} of dataset={:?} (store_id={:016x}, digest={}): {}. The disk is "

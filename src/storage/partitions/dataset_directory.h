@@ -21,27 +21,38 @@ struct Pin {
   std::uint64_t unix_ms = 0;
 };
 
-// A row, ID, sketch or temporary file.
+// The files of a partition are named by its file ID and one of these.
+inline constexpr std::string_view kRowExtension = ".rows";
+inline constexpr std::string_view kIdExtension = ".ids";
+inline constexpr std::string_view kWeightExtension = ".weights";
+inline constexpr std::string_view kPositionExtension = ".positions";
+inline constexpr std::string_view kIndexExtension = ".index";
+// An empty file: the others may have been removed.
+inline constexpr std::string_view kCollectedExtension = ".collected";
+// Has a file ID of its own.
+inline constexpr std::string_view kTemporaryExtension = ".temporary";
+
 struct DataFile {
   std::string name;
   std::uint64_t file_id = 0;
-  bool is_temporary = false;
 };
 
 struct DatasetListing {
-  std::uint64_t newest_version = 0;
-  // The versions whose own rows may have been removed.
+  std::set<std::uint64_t> manifest_versions;
+  // The versions that the job store is known to have recorded. Only a crash leaves more than the last one.
+  std::set<std::uint64_t> acknowledged_versions;
+  std::set<std::uint64_t> collected_file_ids;
+  // Format 1 marks a collected partition by the version that added it.
   std::set<std::uint64_t> collected_versions;
   std::vector<Pin> pins;
   std::vector<DataFile> data_files;
 
-  // Whether any of the rows of `manifest`'s version may have been removed.
-  [[nodiscard]] bool is_collected(const proto::Manifest& manifest) const;
+  [[nodiscard]] std::uint64_t get_newest_version() const {
+    return manifest_versions.empty() ? 0 : *manifest_versions.rbegin();
+  }
 };
 
-// The file names, locks and manifest chain of one dataset. Holds no state but its path. Thread-safe.
-//
-// Manifests are immutable and never removed, so reading them needs no lock.
+// The file names, locks and manifest of one dataset. Holds no state but its path. Thread-safe.
 class DatasetDirectory {
  public:
   // The directory's name is a digest of `dataset`.
@@ -54,11 +65,9 @@ class DatasetDirectory {
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
   [[nodiscard]] std::filesystem::path get_manifest_path(std::uint64_t version) const;
   [[nodiscard]] std::filesystem::path get_collected_marker_path(std::uint64_t version) const;
+  [[nodiscard]] std::filesystem::path get_acknowledgment_path(std::uint64_t version) const;
   [[nodiscard]] std::filesystem::path get_pin_path(const Pin& pin) const;
-  [[nodiscard]] std::filesystem::path get_row_path(std::uint64_t file_id) const;
-  [[nodiscard]] std::filesystem::path get_id_path(std::uint64_t file_id) const;
-  [[nodiscard]] std::filesystem::path get_sketch_path(std::uint64_t file_id, std::size_t segment_index) const;
-  [[nodiscard]] std::filesystem::path get_temporary_path(std::uint64_t file_id) const;
+  [[nodiscard]] std::filesystem::path get_data_path(std::uint64_t file_id, std::string_view extension) const;
 
   // Empty if the directory is missing. Ignores names that it does not know.
   [[nodiscard]] DatasetListing list_files() const;
@@ -68,20 +77,27 @@ class DatasetDirectory {
 
   // Held for the whole of an ingest or collection, and first if both locks are needed. Null if another holds it.
   [[nodiscard]] std::unique_ptr<FileLock> try_lock_writer() const;
-  // Held briefly, to add a pin or to mark unpinned versions as collected.
+  // Held briefly, to add a pin or to mark unpinned partitions as collected.
   [[nodiscard]] std::unique_ptr<FileLock> lock_pins() const;
 
-  // Both throw kDataLoss if a manifest is missing, damaged, or not the child of the one before it.
-  [[nodiscard]] StoredManifest load_manifest(std::uint64_t version) const;
-  [[nodiscard]] std::vector<StoredManifest> load_chain(std::uint64_t first_version, std::uint64_t last_version) const;
+  // Returns the newest manifest, without the layouts of collected partitions. It has no versions if there is none.
+  // Needs no lock. Throws kDataLoss if it is damaged or of another dataset.
+  [[nodiscard]] proto::Manifest load_manifest() const;
+  // Also throws kDataLoss if it belongs to a site other than `site`.
+  [[nodiscard]] proto::Manifest load_manifest(std::string_view site) const;
 
-  // Throws kDataLoss unless `required` is version 0, `newest_version` or one of its ancestors.
-  void check_chain_includes(std::string_view dataset, const proto::SiteVersion& required,
-                            std::uint64_t newest_version) const;
+  // Throws kDataLoss unless `recorded`, which this store once reported, is version 0 or in `manifest`.
+  void check_history_includes(const proto::Manifest& manifest, std::string_view dataset,
+                              const proto::SiteVersion& recorded) const;
+  // Throws kDataLoss.
+  [[noreturn]] void report_missing_version(const proto::Manifest& manifest, std::string_view dataset,
+                                           const proto::SiteVersion& required) const;
 
  private:
   DatasetDirectory(FileSystem& file_system, std::filesystem::path path)
       : file_system_(&file_system), path_(std::move(path)) {}
+
+  [[nodiscard]] proto::Manifest read_manifest(const DatasetListing& listing) const;
 
   FileSystem* file_system_;
   std::filesystem::path path_;

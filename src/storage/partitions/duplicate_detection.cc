@@ -1,57 +1,50 @@
 #include "storage/partitions/duplicate_detection.h"
 
-#include <google/protobuf/util/message_differencer.h>
-
 #include <algorithm>
 #include <map>
-#include <set>
 #include <vector>
 
 #include "base/error.h"
+#include "storage/partitions/decoded_file.h"
+#include "storage/partitions/staged_partition.h"
 
 namespace coreset {
 namespace {
 
-// A stored extent, with the version that added it.
 struct StoredExtent {
-  std::uint64_t version = 0;
+  const proto::PartitionEntry* partition = nullptr;
   const proto::Extent* extent = nullptr;
 };
 
-template <typename Messages>
-bool are_equal_messages(const Messages& left, const Messages& right) {
-  return std::ranges::equal(left, right, google::protobuf::util::MessageDifferencer::Equals);
-}
-
-bool has_same_content(const proto::Manifest& left, const proto::Manifest& right) {
-  return left.id_checksum() == right.id_checksum() && are_equal_messages(left.segments(), right.segments());
-}
-
-std::vector<StoredExtent> list_extents(const proto::Manifest& manifest) {
+std::vector<StoredExtent> list_extents(const PartitionList& partitions) {
   std::vector<StoredExtent> extents;
-  for (const proto::Extent& extent : manifest.extents()) extents.push_back({manifest.version(), &extent});
+  for (const proto::PartitionEntry* partition : partitions) {
+    for (const proto::Extent& extent : partition->layout().extents()) {
+      if (extent.row_count() > 0) extents.push_back({partition, &extent});
+    }
+  }
   return extents;
 }
 
 // Returns the extents of `current` that hold the rows of `staged`, or none.
-std::vector<StoredExtent> match_appended_content(std::span<const StoredManifest> current,
-                                                 const proto::Manifest& staged) {
+std::vector<StoredExtent> match_appended_content(const PartitionList& current, const proto::PartitionEntry& staged,
+                                                 std::string_view dataset) {
+  const auto equal_partition = std::ranges::find(current, staged.digest(), &proto::PartitionEntry::digest);
+  if (equal_partition != current.end()) return list_extents({*equal_partition});
   std::map<std::uint64_t, StoredExtent> extents_by_checksum;
-  for (const StoredManifest& manifest : current) {
-    if (has_same_content(manifest.contents, staged)) return list_extents(manifest.contents);
-    for (const StoredExtent& stored : list_extents(manifest.contents)) {
-      extents_by_checksum.emplace(stored.extent->content_checksum(), stored);
-    }
+  for (const StoredExtent& stored : list_extents(current)) {
+    extents_by_checksum.emplace(stored.extent->content_checksum(), stored);
   }
+  const std::vector<StoredExtent> inputs = list_extents({&staged});
   std::vector<StoredExtent> matches;
   const proto::Extent* old_input = nullptr;
   const proto::Extent* new_input = nullptr;
-  for (const proto::Extent& extent : staged.extents()) {
-    const auto match = extents_by_checksum.find(extent.content_checksum());
+  for (const StoredExtent& input : inputs) {
+    const auto match = extents_by_checksum.find(input.extent->content_checksum());
     if (match == extents_by_checksum.end()) {
-      new_input = &extent;
+      new_input = input.extent;
     } else {
-      old_input = &extent;
+      old_input = input.extent;
       matches.push_back(match->second);
     }
   }
@@ -60,69 +53,98 @@ std::vector<StoredExtent> match_appended_content(std::span<const StoredManifest>
         ErrorCode::kConflict,
         "cannot ingest into dataset={:?}: {} is new, but {} has the same rows as {} in version {} ({} of {} "
         "files were ingested before); omit those files, pass --replace, or pass a new --key to append them again",
-        staged.dataset(), new_input->name(), old_input->name(), matches.back().extent->name(), matches.back().version,
-        matches.size(), staged.extents().size());
+        dataset, new_input->name(), old_input->name(), matches.back().extent->name(),
+        matches.back().partition->added_version(), matches.size(), inputs.size());
   }
   return matches;
 }
 
-// Whether a replacement would leave everything as it is. One that moves or repairs the rows is not a duplicate.
-bool is_repeated_replacement(const proto::Manifest& newest, const proto::Manifest& staged,
-                             const std::function<void(const proto::Manifest&)>& verify_rows) {
-  if (newest.base_version() != newest.version() || !has_same_content(newest, staged) ||
-      !are_equal_messages(newest.extents(), staged.extents())) {
-    return false;
+std::optional<std::uint64_t> find_keyed_version(const proto::Manifest& manifest, const PartitionList& partitions,
+                                                const IngestOptions& options) {
+  const auto original = std::ranges::find(manifest.versions(), options.key, &proto::VersionEntry::key);
+  if (original == manifest.versions().end()) return std::nullopt;
+  const auto version = static_cast<std::uint64_t>(original - manifest.versions().begin()) + 1;
+  if (original->input_digest() != compute_input_digest(partitions) ||
+      (version > 1 && original->is_replacement() != options.should_replace)) {
+    throw Error(ErrorCode::kConflict,
+                "cannot ingest into dataset={:?}: key={:?} was used by version {} with other rows or another "
+                "--replace setting; use a new key",
+                options.dataset, options.key, version);
   }
-  try {
-    verify_rows(newest);
-    return true;
-  } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kDataLoss) throw;
-    return false;
-  }
+  return version;
 }
 
 }  // namespace
 
-std::optional<std::uint64_t> find_duplicate_version(std::span<const StoredManifest> chain,
-                                                    const proto::Manifest& staged, const IngestOptions& options,
-                                                    const std::function<void(const proto::Manifest&)>& verify_rows) {
-  if (chain.empty()) return std::nullopt;
-  const proto::Manifest& newest = chain.back().contents;
+bool has_unchanged_inputs(FileSystem& file_system, const proto::PartitionEntry& stored, const PartitionInput& partition,
+                          const IngestOptions& options) {
+  const auto is_unchanged = [&](const proto::Extent& extent, const IngestInput& input) {
+    if (extent.name() != input.name) return false;
+    if (!input.open_reader) return extent.has_generator() && extent.generator() == input.generator;
+    if (input.path.empty()) return false;
+    const proto::SourceFile file = describe_source_file(file_system, input.path);
+    return file.path() == get_source_file(extent).path() &&
+           get_recorded_status(file) == get_recorded_status(get_source_file(extent));
+  };
+  return stored.layout().reader_options().SerializeAsString() ==
+             encode_reader_options(options.reader, options.should_register).SerializeAsString() &&
+         std::ranges::equal(stored.layout().extents(), partition.inputs, is_unchanged);
+}
+
+std::optional<DuplicateIngest> find_duplicate_ingest(const proto::Manifest& manifest, const PartitionList& partitions,
+                                                     const IngestOptions& options) {
+  PartitionList current = list_current_partitions(manifest);
+  DuplicateIngest duplicate;
   std::vector<StoredExtent> matches;
   if (!options.key.empty()) {
-    const auto original = std::ranges::find(
-        chain, options.key, [](const StoredManifest& manifest) -> std::string_view { return manifest.contents.key(); });
-    if (original == chain.end()) return std::nullopt;
-    const std::uint64_t version = original->contents.version();
-    const bool was_replacement = original->contents.base_version() == version;
-    if (!has_same_content(original->contents, staged) || (version > 1 && was_replacement != options.should_replace)) {
-      throw Error(ErrorCode::kConflict,
-                  "cannot ingest into dataset={:?}: key={:?} was used by version {} with other rows or another "
-                  "--replace setting; use a new key",
-                  options.dataset, options.key, version);
-    }
-    if (version < newest.base_version() || staged.extents().empty()) return version;
-    matches = list_extents(original->contents);
-  } else if (options.should_replace) {
-    return is_repeated_replacement(newest, staged, verify_rows) ? std::optional(newest.version()) : std::nullopt;
-  } else {
-    matches = match_appended_content(chain.subspan(newest.base_version() - 1), staged);
+    duplicate.version = find_keyed_version(manifest, partitions, options).value_or(0);
+    std::erase_if(current, [&](const proto::PartitionEntry* entry) {
+      return entry->added_version() > duplicate.version ||
+             (entry->name().starts_with(kUnnamedPrefix) && !options.should_replace &&
+              entry->added_version() < duplicate.version) ||
+             !std::ranges::contains(partitions, entry->digest(), &proto::PartitionEntry::digest);
+    });
+    matches = list_extents(current);
+  } else if (!options.should_replace && !partitions.empty() && partitions.front()->name().starts_with(kUnnamedPrefix)) {
+    matches = match_appended_content(current, *partitions.front(), options.dataset);
   }
-  if (matches.empty()) return std::nullopt;
-
-  std::set<std::uint64_t> versions;
   for (const StoredExtent& match : matches) {
     if (match.extent->has_registered() && !options.should_register) {
       throw Error(ErrorCode::kConflict,
                   "cannot ingest into dataset={:?}: version {} has these rows, but as registered file {}, not as a "
                   "copy; keep that file, or ingest the whole dataset with --replace",
-                  options.dataset, match.version, match.extent->registered().path());
+                  options.dataset, match.partition->added_version(), match.extent->registered().path());
     }
-    versions.insert(match.version);
+    duplicate.version = std::max(duplicate.version, match.partition->added_version());
+    if (!std::ranges::contains(duplicate.partitions, match.partition)) duplicate.partitions.push_back(match.partition);
   }
-  for (const std::uint64_t version : versions) verify_rows(chain[version - 1].contents);
-  return *versions.rbegin();
+  if (duplicate.version == 0) return std::nullopt;
+  return duplicate;
+}
+
+void check_files_are_new(const proto::Manifest& manifest, const PartitionList& added, std::string_view dataset) {
+  // An unnamed partition's files are listed without their paths.
+  std::multimap<std::pair<std::uint64_t, std::string_view>, StoredExtent> extents;
+  for (const StoredExtent& stored : list_extents(list_current_partitions(manifest))) {
+    const bool is_unnamed = stored.partition->name().starts_with(kUnnamedPrefix);
+    const std::string_view path = get_source_file(*stored.extent).path();
+    if (is_unnamed || !path.empty()) {
+      extents.insert({{stored.extent->content_checksum(), is_unnamed ? "" : path}, stored});
+    }
+  }
+  for (const StoredExtent& input : list_extents(added)) {
+    for (const std::string_view path : {std::string_view(), std::string_view(get_source_file(*input.extent).path())}) {
+      const auto [begin, end] = extents.equal_range({input.extent->content_checksum(), path});
+      for (const auto& [key, stored] : std::ranges::subrange(begin, end)) {
+        if (stored.partition->name() == input.partition->name()) continue;
+        throw Error(
+            ErrorCode::kConflict,
+            "cannot ingest partition={} into dataset={:?}: the rows of {} are already in partition={}, from {}; "
+            "drop that partition, pass --replace, or pass a new --key to count them twice",
+            input.partition->name(), dataset, input.extent->name(), stored.partition->name(), stored.extent->name());
+      }
+    }
+  }
 }
 
 }  // namespace coreset

@@ -16,10 +16,10 @@ enum class FaultKind : std::uint8_t {
   kTornPowerLoss,
 };
 
-// Ingests in every storage mode, pins, fences and collects, and remembers what was acknowledged.
+// Ingests in every storage mode, pins, fences, collects, drops and purges, and remembers what was acknowledged.
 class Workload : public SiteFixture {
  public:
-  static constexpr std::size_t kStepCount = 13;
+  static constexpr std::size_t kStepCount = 19;
 
   Workload() {
     flat_input_ = write_flat_input(disk, "/copied.npy", make_rows(70, 2));
@@ -42,7 +42,18 @@ class Workload : public SiteFixture {
         [&] { collect_garbage(); },
         [&] { expire_pins(); },
         [&] { ingest_step({flat_input_}, {}, 5); },
-        [&] { raise_epoch(2); }};
+        [&] { raise_epoch(2); },
+        [&] {
+          acknowledge_version(
+              ingest_partitions({{"1", {make_day_input(5)}}, {"2", {make_day_input(6)}}}, {.should_replace = true}), 6);
+        },
+        [&] { pin_job("third"); },
+        [&] { write_labels("third", pins_.at("third")); },
+        [&] {
+          purge_step(5, 7, [&] { return ingest_partitions({{"1", {make_day_input(7)}}}, {.should_purge = true}); });
+        },
+        [&] { pin_job("fourth"); },
+        [&] { purge_step(6, 8, [&] { return drop_partitions({"2"}, true); }); }};
     steps.at(step)();
   }
 
@@ -56,11 +67,17 @@ class Workload : public SiteFixture {
   void check_acknowledged_state() {
     SiteFixture site;
     site.disk = disk;
-    site.registry.recorded = registry.recorded;
+    site.catalog = {.recorded = catalog.recorded, .retention = catalog.retention};
     site.runtime.unix_time = runtime.unix_time;
     EXPECT_GE(site.pin_newest("checker").version(), acknowledged_version_);
     for (const auto& [job_id, version] : pins_) {
-      EXPECT_EQ(site.open_store().pin_version(job_id, "default", nullptr, false).digest(), version.digest()) << job_id;
+      if (version.version() == 0) continue;
+      EXPECT_EQ(site.read_version(version), get_expected_rows(version.version())) << job_id;
+      EXPECT_THAT(site.find_files(format_digest(compute_digest(job_id))), testing::Not(testing::IsEmpty())) << job_id;
+    }
+    for (const std::uint64_t seed : purged_seeds_) {
+      EXPECT_FALSE(site.has_stored_bytes(make_day_id(seed)));
+      EXPECT_FALSE(site.has_stored_bytes(view_bytes(make_rows(1, seed).get_row(0))));
     }
     if (epoch_ > 0) {
       EXPECT_ERROR(site.open_store().check_epoch(epoch_ - 1), ErrorCode::kFenced);
@@ -70,9 +87,11 @@ class Workload : public SiteFixture {
       if (status.is_collected) continue;
       const auto snapshot = site.open_snapshot(status.version);
       EXPECT_EQ(read_all_rows(*snapshot), get_expected_rows(status.version.version()));
-      RowBatch batch;
-      ASSERT_TRUE(snapshot->open_reader()->read_batch(batch));
-      EXPECT_EQ(batch.ids, status.version.version() == 3 ? file_with_ids_.ids : std::vector<std::string>());
+      std::map<std::uint64_t, std::vector<std::string>> expected_ids{{3, file_with_ids_.ids},
+                                                                     {6, {make_day_id(5), make_day_id(6)}},
+                                                                     {7, {make_day_id(7), make_day_id(6)}},
+                                                                     {8, {make_day_id(7)}}};
+      EXPECT_EQ(read_all_batches(*snapshot).ids, expected_ids[status.version.version()]);
     }
   }
 
@@ -82,14 +101,35 @@ class Workload : public SiteFixture {
                                                     {make_rows(70, 2), make_rows(70, 2), make_rows(5, 1)},
                                                     {make_rows(3, 3)},
                                                     {make_rows(9, 4)},
-                                                    {make_rows(9, 4), make_rows(70, 2)}};
+                                                    {make_rows(9, 4), make_rows(70, 2)},
+                                                    {make_rows(1, 5), make_rows(1, 6)},
+                                                    {make_rows(1, 7), make_rows(1, 6)},
+                                                    {make_rows(1, 7)}};
     return concatenate_rows(contents.at(version - 1));
   }
 
+  static std::string make_day_id(std::uint64_t seed) { return fmt::format("shopper-{}", seed); }
+  // Its one valid row needs a row, an ID, a weight and a position file.
+  static IngestInput make_day_input(std::uint64_t seed) {
+    return make_input({.rows = concatenate_rows({make_rows(1, 0), make_rows(1, seed)}),
+                       .ids = {"", make_day_id(seed)},
+                       .weights = {1, 2},
+                       .invalid_rows = {0}});
+  }
+
   void ingest_step(std::vector<IngestInput> inputs, IngestOptions options, std::uint64_t expected_version) {
-    acknowledged_version_ = ingest_inputs(std::move(inputs), std::move(options)).version.version();
+    acknowledge_version(ingest_inputs(std::move(inputs), std::move(options)), expected_version);
+  }
+  template <typename Purge>
+  void purge_step(std::uint64_t purged_seed, std::uint64_t expected_version, const Purge& purge_rows) {
+    pins_.clear();
+    acknowledge_version(purge_rows(), expected_version);
+    purged_seeds_.push_back(purged_seed);
+  }
+  void acknowledge_version(const CommitReport& report, std::uint64_t expected_version) {
+    acknowledged_version_ = report.version.version();
     EXPECT_EQ(acknowledged_version_, expected_version);
-    EXPECT_EQ(registry.get_required()->version(), expected_version);
+    EXPECT_EQ(catalog.recorded->version(), expected_version);
   }
   void pin_job(const std::string& job_id) { pins_.emplace(job_id, pin_newest(job_id)); }
   void release_job(const std::string& job_id) {
@@ -111,6 +151,7 @@ class Workload : public SiteFixture {
   MockFile file_with_ids_{.rows = make_rows(3, 3), .batch_row_count = 2, .ids = {"a", "b", "c"}};
   std::uint64_t acknowledged_version_ = 0;
   std::map<std::string, proto::SiteVersion> pins_;
+  std::vector<std::uint64_t> purged_seeds_;
   std::uint64_t epoch_ = 0;
 };
 
@@ -134,7 +175,7 @@ bool run_with_fault(FaultKind kind, std::size_t fault_index, std::uint64_t seed)
     is_dead = is_dead || (is_fault && kind != FaultKind::kError);
     if (is_fault || is_dead) throw Error(ErrorCode::kUnavailable, "injected fault");
   };
-  workload.registry.on_record = inject_fault;
+  workload.catalog.on_record = inject_fault;
   for (std::size_t step = 0; step < Workload::kStepCount;) {
     workload.prepare_step(step);
     workload.disk.set_fault_hook([&](FileOperation, const std::filesystem::path&) { inject_fault(); });
@@ -159,7 +200,7 @@ bool run_with_fault(FaultKind kind, std::size_t fault_index, std::uint64_t seed)
   }
   workload.collect_garbage();
   EXPECT_THAT(workload.find_files(".rows"), testing::SizeIs(1));
-  EXPECT_THAT(workload.find_files(".ids"), testing::IsEmpty());
+  EXPECT_THAT(workload.find_files(".ids"), testing::SizeIs(1));
   EXPECT_THAT(workload.find_files(".temporary"), testing::IsEmpty());
   return mutation_count > fault_index;
 }
@@ -198,15 +239,21 @@ void kill_replacement_after_rename(SiteFixture& site) {
   site.disk.set_fault_hook(nullptr);
 }
 
-TEST(DoubleFaultTest, PowerLossDuringCollectionAfterKilledReplacementKeepsOneVersion) {
+TEST(DoubleFaultTest, PowerLossDuringRetryOfKilledReplacementKeepsOneVersion) {
+  spdlog::set_level(spdlog::level::off);
   for (std::uint64_t seed = 0; seed < 200; ++seed) {
     SiteFixture site;
     kill_replacement_after_rename(site);
+    // The recorded version stays until its replacement is recorded.
+    EXPECT_EQ(site.collect_garbage().removed_file_count, 0);
     std::uint64_t mutation_count = 0;
     site.disk.set_fault_hook([&](FileOperation, const std::filesystem::path&) {
-      if (mutation_count++ == seed % 4) site.disk.simulate_crash(0.5, seed);
+      if (mutation_count++ >= seed % 8) throw Error(ErrorCode::kUnavailable, "injected fault");
     });
-    EXPECT_ERROR(site.collect_garbage(), ErrorCode::kUnavailable);
+    EXPECT_ERROR(site.ingest_rows(make_rows(10, 2), {.should_replace = true, .should_purge = true}),
+                 ErrorCode::kUnavailable);
+    site.disk.set_fault_hook(nullptr);
+    site.disk.simulate_crash(0.5, seed);
     const proto::SiteVersion version = site.pin_newest("job");
     ASSERT_EQ(site.read_version(version), make_rows(10, version.version())) << seed;
   }

@@ -1,62 +1,168 @@
 #include "storage/partitions/garbage_collection.h"
 
+#include <algorithm>
 #include <set>
 #include <utility>
+#include <vector>
 
 namespace coreset {
 namespace {
 
-// Marks the versions whose rows nothing needs, and returns the file IDs of the others.
-std::set<std::uint64_t> mark_unneeded_versions(const DatasetDirectory& directory,
-                                               const std::vector<StoredManifest>& chain, Milliseconds expiry_unix_time,
-                                               CollectionReport& report) {
-  FileSystem& file_system = directory.get_file_system();
+// A cache of format 1.
+constexpr std::string_view kSketchExtension = ".sketch";
+
+void insert_keys(const PartitionList& partitions, std::set<PartitionKey>& keys) {
+  for (const proto::PartitionEntry* entry : partitions) keys.insert(make_partition_key(*entry));
+}
+
+std::set<PartitionKey> list_selected_partitions(const proto::Manifest& manifest,
+                                                const proto::SiteRetention& retention) {
+  std::set<PartitionKey> keys;
+  std::set<std::string_view> digests;
+  for (const proto::SiteVersion& selection : retention.versions()) {
+    if (!digests.insert(selection.digest()).second) continue;
+    if (const std::optional<std::uint64_t> version = find_selected_version(manifest, selection)) {
+      insert_keys(list_partitions(manifest, *version, selection.first_partition(), selection.last_partition()), keys);
+    }
+  }
+  return keys;
+}
+
+std::size_t count_complete_versions(const proto::Manifest& manifest) {
+  std::vector<bool> is_complete(get_newest_version(manifest), true);
+  for (const proto::PartitionEntry& entry : manifest.partitions()) {
+    if (entry.has_layout()) continue;
+    for (std::uint64_t version = entry.added_version(); version < entry.removed_version(); ++version) {
+      is_complete[version - 1] = false;
+    }
+  }
+  return static_cast<std::size_t>(std::ranges::count(is_complete, true));
+}
+
+// Marks the partitions that are in none of `needed`, the pinned versions and the versions from `recorded_version` on.
+void mark_unneeded_partitions(const StoreContext& context, std::set<PartitionKey> needed,
+                              std::uint64_t recorded_version, proto::Manifest& manifest, CollectionReport& report) {
+  const DatasetDirectory& directory = context.directory;
+  const Milliseconds expiry_unix_time = context.runtime.get_unix_time() - context.options.retention;
   const std::unique_ptr<FileLock> lock = directory.lock_pins();
-  const DatasetListing listing = directory.list_files();
-  std::set<std::uint64_t> retained_versions{chain.size()};
-  for (const Pin& pin : listing.pins) {
+  std::set<std::uint64_t> pinned_versions;
+  for (const Pin& pin : directory.list_files().pins) {
     if (std::cmp_greater(pin.unix_ms, expiry_unix_time.count())) {
-      retained_versions.insert(pin.version);
+      pinned_versions.insert(pin.version);
     } else {
-      file_system.remove_file(directory.get_pin_path(pin));
+      context.get_file_system().remove_file(directory.get_pin_path(pin));
       ++report.expired_pin_count;
     }
   }
-
-  std::set<std::uint64_t> needed_file_ids;
-  bool is_newest_durable = false;
-  for (const StoredManifest& manifest : chain) {
-    const std::uint64_t version = manifest.contents.version();
-    if (listing.collected_versions.contains(version)) continue;
-    // Base versions never descend, so the next retained version needs these rows if any does.
-    if (chain[*retained_versions.lower_bound(version) - 1].contents.base_version() <= version) {
-      needed_file_ids.insert(manifest.contents.file_id());
+  for (const std::uint64_t version : pinned_versions) insert_keys(list_partitions(manifest, version), needed);
+  for (proto::PartitionEntry& entry : *manifest.mutable_partitions()) {
+    // A recorded version is durable, so the manifest that removed a marked partition survives a crash.
+    const bool is_removed = entry.removed_version() > 0 && entry.removed_version() <= recorded_version;
+    if (!entry.has_layout() || !is_removed || (!entry.is_purged() && needed.contains(make_partition_key(entry)))) {
       continue;
     }
-    // An ingest may have crashed before it synced the manifest that replaces these rows.
-    if (!std::exchange(is_newest_durable, true)) directory.sync_entries();
-    file_system.create_file(directory.get_collected_marker_path(version));
-    ++report.collected_version_count;
+    context.get_file_system().create_file(directory.get_data_path(entry.file_id(), kCollectedExtension));
+    entry.clear_layout();
   }
-  return needed_file_ids;
+}
+
+// Returns the number of files removed.
+std::size_t remove_data_files(const DatasetDirectory& directory, const proto::Manifest& manifest) {
+  std::set<std::uint64_t> needed_file_ids;
+  for (const proto::PartitionEntry& entry : manifest.partitions()) {
+    if (entry.has_layout()) needed_file_ids.insert(entry.file_id());
+  }
+  std::vector<DataFile> files = directory.list_files().data_files;
+  std::erase_if(files, [&](const DataFile& file) {
+    return needed_file_ids.contains(file.file_id) && !file.name.ends_with(kSketchExtension);
+  });
+  if (files.empty()) return 0;
+  // The markers must be durable first, or a crash would leave a partition that can be pinned but has no rows.
+  directory.sync_entries();
+  for (const DataFile& file : files) directory.get_file_system().remove_file(directory.get_path() / file.name);
+  return files.size();
+}
+
+// Keeps the manifest before the newest, which an operator can accept if the newest is lost.
+void remove_old_manifests(const DatasetDirectory& directory, const DatasetListing& listing,
+                          const proto::Manifest& manifest, std::uint64_t recorded_version) {
+  // A manifest of format 1 needs all earlier ones.
+  if (recorded_version <= manifest.migrated_version_count() + 1) return;
+  for (const std::uint64_t version : listing.manifest_versions) {
+    if (version < recorded_version - 1) directory.get_file_system().remove_file(directory.get_manifest_path(version));
+  }
+  for (const std::uint64_t version : listing.collected_versions) {
+    directory.get_file_system().remove_file(directory.get_collected_marker_path(version));
+  }
+}
+
+// Returns the labelled partitions, or nothing if the file belongs to another dataset.
+std::optional<std::set<PartitionKey>> list_labelled_partitions(const LabelFile& file, const proto::Manifest& manifest,
+                                                               const std::vector<Pin>& pins) {
+  if (file.header) {
+    if (file.header->dataset() != manifest.dataset()) return std::nullopt;
+    return collect_partition_keys(file.header->partitions());
+  }
+  const auto pin = std::ranges::find(pins, file.job_digest, &Pin::job_digest);
+  if (pin == pins.end()) return std::nullopt;
+  std::set<PartitionKey> keys;
+  insert_keys(list_partitions(manifest, pin->version), keys);
+  return keys;
+}
+
+void remove_job_files(const StoreContext& context, const proto::Manifest& manifest,
+                      const proto::SiteRetention& retention, const std::vector<Pin>& pins,
+                      std::vector<LabelFile> label_files, CollectionReport& report) {
+  std::set<std::string> job_digests;
+  for (const std::string& job_id : retention.job_ids()) job_digests.insert(format_digest(compute_digest(job_id)));
+  const std::set<PartitionKey> purged = list_purged_partitions(manifest);
+  std::erase_if(label_files, [&](const LabelFile& file) {
+    const std::optional<std::set<PartitionKey>> keys = list_labelled_partitions(file, manifest, pins);
+    return !keys || (job_digests.contains(file.job_digest) &&
+                     std::ranges::none_of(*keys, [&](const PartitionKey& key) { return purged.contains(key); }));
+  });
+  const LabelDirectory labels = locate_label_directory(context);
+  report.removed_file_count += label_files.size() + labels.remove_expired_labels();
+  // A purge that is repeated may find removals that are not durable yet.
+  if (!label_files.empty() || !purged.empty()) labels.remove_files_durably(label_files);
+  for (const Pin& pin : pins) {
+    if (job_digests.contains(pin.job_digest)) continue;
+    context.get_file_system().remove_file(context.directory.get_pin_path(pin));
+    ++report.expired_pin_count;
+  }
 }
 
 }  // namespace
 
-void collect_dataset_garbage(const DatasetDirectory& directory, std::uint64_t newest_version,
-                             Milliseconds expiry_unix_time, CollectionReport& report) {
-  DatasetListing listing = directory.list_files();
-  const std::set<std::uint64_t> needed_file_ids =
-      mark_unneeded_versions(directory, directory.load_chain(1, newest_version), expiry_unix_time, report);
-  std::erase_if(listing.data_files,
-                [&](const DataFile& file) { return !file.is_temporary && needed_file_ids.contains(file.file_id); });
-  if (listing.data_files.empty()) return;
-  // The markers must be durable first, or a crash would leave a version that can be pinned but has no rows.
-  directory.sync_entries();
-  for (const DataFile& file : listing.data_files) {
-    directory.get_file_system().remove_file(directory.get_path() / file.name);
-    ++report.removed_file_count;
+LabelDirectory locate_label_directory(const StoreContext& context) {
+  return {context.get_file_system(), context.directory.get_path().parent_path(), context.site, context.runtime,
+          context.options.retention};
+}
+
+void collect_dataset_garbage(const StoreContext& context, VersionRegistry& registry, std::uint64_t recorded_version,
+                             proto::Manifest& manifest, CollectionReport& report) {
+  const DatasetDirectory& directory = context.directory;
+  const DatasetListing listing = directory.list_files();
+  std::vector<LabelFile> label_files = locate_label_directory(context).list_label_files();
+  const bool has_candidates = std::ranges::any_of(manifest.partitions(), [](const proto::PartitionEntry& entry) {
+    return entry.removed_version() > 0 && entry.has_layout();
+  });
+  const bool has_purges = std::ranges::any_of(manifest.partitions(), &proto::PartitionEntry::is_purged);
+  if (has_candidates || has_purges || !listing.pins.empty() || !label_files.empty()) {
+    // A job is stored before its pins and labels exist, so this list covers those that were listed before it.
+    const proto::SiteRetention retention = registry.get_retention();
+    remove_job_files(context, manifest, retention, listing.pins, std::move(label_files), report);
+    const std::size_t complete_version_count = count_complete_versions(manifest);
+    mark_unneeded_partitions(context, list_selected_partitions(manifest, retention), recorded_version, manifest,
+                             report);
+    report.collected_version_count += complete_version_count - count_complete_versions(manifest);
   }
+  report.removed_file_count += remove_data_files(directory, manifest);
+  remove_old_manifests(directory, listing, manifest, recorded_version);
+  if (!has_purges) return;
+  // A job may have renamed a rebuilt index since it was listed as a temporary file.
+  report.removed_file_count += remove_data_files(directory, manifest);
+  directory.sync_entries();
 }
 
 }  // namespace coreset

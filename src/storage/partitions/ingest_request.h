@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -9,68 +10,91 @@
 #include <vector>
 
 #include "formats/row_reader.h"
-#include "proto/job.pb.h"
+#include "storage/partitions/version_registry.h"
 
 namespace coreset {
 
-// One input file.
+// One input file or stream.
 struct IngestInput {
   std::string name;
-  // Called once, when the ingest reaches this input. A reader with a flat layout is read through the store's
+  // In the store's FileSystem. Empty for a stream.
+  std::filesystem::path path;
+  // Called at most once, when the ingest reaches this input. A reader with a flat layout is read through the store's
   // FileSystem instead. Null for generated rows.
   std::function<std::unique_ptr<RowReader>()> open_reader;
   // The description of a RowSource, if `open_reader` is null.
   std::string generator;
 };
 
+struct PartitionInput {
+  std::string name;
+  std::vector<IngestInput> inputs;
+};
+
 struct IngestOptions {
   std::string dataset = "default";
-  // Replaces the dataset's rows at this site instead of appending to them.
+  // Drops every partition that the request does not name.
   bool should_replace = false;
-  // Leaves flat float32 files in place. Other inputs are copied regardless.
+  // Leaves in place the files whose rows can be read by index. Other inputs are copied regardless.
   bool should_register = false;
+  // Erases all earlier contents of the named partitions, or of all partitions with `should_replace`, even if pinned.
+  bool should_purge = false;
+  // Allows replacing the rows of the site or of a partition by none.
+  bool allows_empty_replacement = false;
+  // Keeps a partition unread if its files' names and status and the options are those of its last ingest.
+  bool skips_unchanged_files = false;
   // Identifies the ingest for retries. If empty, its content does.
   std::string key;
-  // The default is the dataset's seed at this site, or 0 for a new dataset.
-  std::optional<std::uint64_t> projection_seed;
+  // The options with which the inputs open their readers.
+  ReaderOptions reader;
   std::stop_token stop_token;
   // Called concurrently with the rows processed so far and their total, which is 0 while it is unknown.
   std::function<void(std::uint64_t row_count, std::uint64_t total_row_count)> report_progress;
 };
 
+// At most one of `inputs` and `partitions` has elements.
 struct IngestRequest {
   IngestOptions options;
+  // Become one unnamed partition.
   std::vector<IngestInput> inputs;
+  // Each adds the partition of its name, or replaces it.
+  std::vector<PartitionInput> partitions;
 };
 
-struct IngestReport {
-  // The site's newest version, which the job store has recorded.
+struct IngestedFile {
+  std::string name;
+  std::uint64_t row_count = 0;
+
+  bool operator==(const IngestedFile&) const = default;
+};
+
+struct CommitReport {
+  // The store's newest version, which the job store has recorded.
   proto::SiteVersion version;
-  // The valid rows of the inputs, and how many of them were left in registered files.
+  std::vector<std::string> dropped_partitions;
+  // After a purge, the stored jobs that may hold samples of purged rows.
+  std::vector<std::string> affected_job_ids;
+};
+
+struct IngestReport : CommitReport {
+  // In row order, with their valid rows.
+  std::vector<IngestedFile> files;
   std::uint64_t input_row_count = 0;
+  // The partitions that were added or replaced.
+  std::vector<std::string> added_partitions;
+  // Their rows and those of partitions whose files moved, and how many of all these were left in registered files.
+  std::uint64_t added_row_count = 0;
   std::uint64_t registered_row_count = 0;
   std::uint64_t skipped_row_count = 0;
   // Names one skipped row and why it is invalid.
   std::string skipped_row_description;
-  // The name of each coordinate, if any input of the version had names.
+  // The name of each coordinate, or of the column that holds all of them, if any input of the version had one.
   std::vector<std::string> feature_names;
-  // Set if nothing was added because this earlier version has the same key or content.
+  std::string vector_column;
+  // Set if nothing was committed because this earlier version has the same key or content.
   std::optional<std::uint64_t> duplicate_version;
-};
-
-// The job store's record of one dataset at one site. Every method is idempotent.
-class VersionRegistry {
- public:
-  virtual ~VersionRegistry() = default;
-
-  [[nodiscard]] virtual std::optional<proto::SiteVersion> get_recorded_version() = 0;
-  // Throws if another site uses different values for the dataset. Called just before a version is committed.
-  // `feature_name_checksum` is 0 for unnamed columns, which match any.
-  virtual void reserve_dimension(std::uint32_t dimension, std::uint64_t projection_seed,
-                                 std::uint64_t feature_name_checksum) = 0;
-  virtual void record_version(const proto::SiteVersion& version) = 0;
-  // Like record_version, but also replaces a later or unrelated record.
-  virtual void accept_version(const proto::SiteVersion& version) = 0;
+  // Whether a key would have added the rows again.
+  bool is_repeated_append = false;
 };
 
 }  // namespace coreset

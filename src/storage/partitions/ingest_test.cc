@@ -1,6 +1,5 @@
 #include <cmath>
 #include <limits>
-#include <map>
 
 #include "base/parallel.h"
 #include "storage/partitions/test_fixture.h"
@@ -8,20 +7,7 @@
 namespace coreset {
 namespace {
 
-class IngestTest : public testing::Test, public SiteFixture {
- protected:
-  std::map<std::filesystem::path, std::string> read_stored_files() {
-    std::map<std::filesystem::path, std::string> files;
-    for (const auto& path : find_files("")) files[path] = read_whole_file(disk, path);
-    return files;
-  }
-};
-
-std::vector<std::string> read_sketch_files(SiteFixture& site) {
-  std::vector<std::string> files;
-  for (const auto& path : site.find_files(".sketch")) files.push_back(read_whole_file(site.disk, path));
-  return files;
-}
+class IngestTest : public testing::Test, public SiteFixture {};
 
 TEST_F(IngestTest, AppendKeepsEarlierRowsAndReplaceDropsThem) {
   Matrix first = make_rows(150, 1);
@@ -36,44 +22,41 @@ TEST_F(IngestTest, AppendKeepsEarlierRowsAndReplaceDropsThem) {
   EXPECT_EQ(read_version(version_3), make_rows(5, 3));
   EXPECT_LE(version_3.max_magnitude(), 0.5);
   EXPECT_EQ(version_3.store_id(), version_1.store_id());
-  EXPECT_EQ(registry.get_required()->digest(), version_3.digest());
+  EXPECT_EQ(catalog.recorded->digest(), version_3.digest());
 }
 
-TEST_F(IngestTest, SketchFilesDoNotDependOnFormatBatchingThreadsOrStorage) {
+TEST_F(IngestTest, DigestAndIndexDoNotDependOnFormatBatchingThreadsOrStorage) {
   const Matrix rows = make_rows(200, 1);
-  ingest_rows(rows);
-  const std::vector<std::string> expected = read_sketch_files(*this);
+  const proto::SiteVersion version = ingest_rows(rows).version;
+  const std::vector<std::string> expected = read_whole_index(*open_snapshot(version));
   ASSERT_EQ(expected.size(), 4);
 
   const Matrix head(rows.get_view().slice_rows(0, 70));
   const Matrix tail(rows.get_view().slice_rows(70, 130));
   for (const bool should_register : {false, true}) {
     set_thread_count(should_register ? 1 : 0);
-    for (int layout = 0; layout < 5; ++layout) {
+    for (int layout = 0; layout < 6; ++layout) {
       SiteFixture site;
       const std::vector<std::vector<IngestInput>> inputs{
           {make_input({.rows = rows, .batch_row_count = 1})},
           {write_flat_input(site.disk, "/a.npy", rows)},
+          {site.write_table("/a.parquet", {.rows = head}), site.write_table("/b.parquet", {.rows = tail})},
           {write_flat_input(site.disk, "/a.fvecs", rows, 4)},
           {write_flat_input(site.disk, "/b.npy", head), make_input({.rows = tail})},
           {{.name = "a.synthetic", .generator = "70"}, write_flat_input(site.disk, "/c.npy", tail)}};
       const IngestReport report = site.ingest_inputs(inputs[layout], {.should_register = should_register});
-      EXPECT_EQ(read_sketch_files(site), expected) << layout;
+      EXPECT_EQ(report.version.digest(), version.digest()) << layout;
+      EXPECT_EQ(read_whole_index(*site.open_snapshot(version)), expected) << layout;
       EXPECT_EQ(site.read_version(report.version), rows) << layout;
     }
   }
   set_thread_count(0);
 }
 
-TEST_F(IngestTest, GeneratedRowsStoreOnlyTheirSketches) {
-  SiteFixture copied_site;
-  copied_site.ingest_rows(make_rows(kSegmentRowCount, 1));
+TEST_F(IngestTest, GeneratedRowsStoreOnlyTheirIndex) {
   const IngestReport report = ingest_inputs({{.name = "a.synthetic", .generator = std::to_string(kSegmentRowCount)}});
   EXPECT_EQ(read_version(report.version), make_rows(kSegmentRowCount, 1));
-  EXPECT_THAT(find_files(".rows"), testing::IsEmpty());
-  const std::string expected = read_sketch_files(copied_site).at(0);
-  EXPECT_EQ(read_sketch_files(*this).at(0).substr(64),
-            expected.substr(64, expected.size() - 64 - 4 * kSegmentRowCount));
+  EXPECT_EQ(find_files("data-"), find_files(".index"));
 }
 
 TEST_F(IngestTest, CopiedRowsOutliveTheInputFile) {
@@ -95,7 +78,9 @@ TEST_F(IngestTest, RefusedInputChangesNothingStored) {
                "/bad.npy: row 130, column 4 is inf");
   EXPECT_ERROR(ingest_rows(make_rows(10, 4, 3)), ErrorCode::kInvalidArgument, "dimension=3, expected 20");
   EXPECT_ERROR(ingest_rows(make_rows(10, 4, 3), {.should_replace = true}), ErrorCode::kInvalidArgument, "dimension=3");
-  EXPECT_ERROR(ingest_inputs({valid}, {.projection_seed = 5}), ErrorCode::kInvalidArgument, "projection_seed=5");
+  EXPECT_ERROR(ingest_inputs({make_input({.rows = make_rows(1, 5), .weights = {2}})}), ErrorCode::kInvalidArgument,
+               "weight column");
+  EXPECT_ERROR(ingest_inputs({valid}, {.should_purge = true}), ErrorCode::kInvalidArgument, "--purge needs");
   EXPECT_ERROR(ingest_inputs({make_input({.rows = make_rows(1, 5), .ids = {"a"}})}), ErrorCode::kInvalidArgument,
                "ID column");
   EXPECT_ERROR(ingest_inputs({make_input({.rows = make_rows(1, 5), .feature_names = {"y", "x"}})}),
@@ -108,18 +93,18 @@ TEST_F(IngestTest, RefusedInputChangesNothingStored) {
   EXPECT_ERROR(
       ingest_inputs({write_flat_input(disk, "/changing.npy", make_rows(9, 6))}, {.report_progress = modify_input}),
       ErrorCode::kInvalidArgument, "changed while it was read");
-  registry.on_reserve = [] { throw Error(ErrorCode::kConflict, "another site has another dimension"); };
+  catalog.on_reserve = [] { throw Error(ErrorCode::kConflict, "another site has another dimension"); };
   EXPECT_ERROR(ingest_inputs({valid}), ErrorCode::kConflict);
 
   EXPECT_EQ(read_stored_files(), expected_files);
-  EXPECT_EQ(registry.get_required()->version(), 1);
+  EXPECT_EQ(catalog.recorded->version(), 1);
 }
 
 TEST_F(IngestTest, OrderOfColumnNamesIsReservedWithTheCoordinator) {
   const auto reserve_names = [](std::vector<std::string> names) {
     SiteFixture site;
     site.ingest_inputs({make_input({.rows = make_rows(1, 1, 2), .feature_names = std::move(names)})});
-    return site.registry.reserved_feature_name_checksum;
+    return site.catalog.reserved.schema().feature_name_checksum();
   };
   EXPECT_EQ(reserve_names({}), 0);
   EXPECT_EQ(reserve_names({"x", "y"}), reserve_names({"x", "y"}));
@@ -129,7 +114,7 @@ TEST_F(IngestTest, OrderOfColumnNamesIsReservedWithTheCoordinator) {
 TEST_F(IngestTest, FullDiskIsRefusedAndLeavesNoFiles) {
   ingest_rows(make_rows(100, 1));
   const auto expected_files = read_stored_files();
-  disk.set_capacity(100'000);
+  disk.set_capacity(80'000);
   EXPECT_ERROR(ingest_rows(make_rows(1000, 2)), ErrorCode::kResourceExhausted);
   EXPECT_EQ(read_stored_files(), expected_files);
   disk.set_capacity(0);
@@ -192,28 +177,30 @@ TEST_F(IngestTest, DuplicateIsNotAcknowledgedUnlessAnIntactCopyIsStored) {
 }
 
 TEST_F(IngestTest, RetryAfterLostRecordRecordsTheSameVersion) {
-  registry.on_record = [] { throw Error(ErrorCode::kUnavailable, "coordinator is down"); };
+  catalog.on_record = [] { throw Error(ErrorCode::kUnavailable, "coordinator is down"); };
   EXPECT_ERROR(ingest_rows(make_rows(100, 1)), ErrorCode::kUnavailable);
-  registry.on_record = nullptr;
+  catalog.on_record = nullptr;
   EXPECT_EQ(ingest_rows(make_rows(100, 1)).duplicate_version, 1);
-  EXPECT_EQ(registry.get_required()->row_count(), 100);
+  EXPECT_EQ(catalog.recorded->row_count(), 100);
 }
 
-TEST_F(IngestTest, EmptyInputAddsNoVersionUnlessItReplacesRows) {
-  EXPECT_EQ(ingest_rows(Matrix()).version.version(), 0);
-  EXPECT_FALSE(registry.recorded);
-  ingest_rows(make_rows(3, 1));
+TEST_F(IngestTest, EmptyInputIsAVersionButReplacesRowsOnlyOnRequest) {
   EXPECT_EQ(ingest_rows(Matrix()).version.version(), 1);
-  const proto::SiteVersion emptied = ingest_rows(Matrix(), {.should_replace = true}).version;
+  EXPECT_EQ(read_version(pin_newest("job")).get_row_count(), 0);
+  ingest_rows(make_rows(3, 1));
+  EXPECT_EQ(ingest_rows(Matrix()).version.version(), 2);
+  EXPECT_ERROR(ingest_rows(Matrix(), {.should_replace = true}), ErrorCode::kInvalidArgument, "--allow-empty");
+  const proto::SiteVersion emptied =
+      ingest_rows(Matrix(), {.should_replace = true, .allows_empty_replacement = true}).version;
   EXPECT_EQ(emptied.row_count(), 0);
-  EXPECT_THAT(open_snapshot(emptied)->get_sketches(), testing::IsEmpty());
+  EXPECT_THAT(open_snapshot(emptied)->list_segments(), testing::IsEmpty());
   EXPECT_EQ(read_version(ingest_rows(make_rows(3, 1)).version), make_rows(3, 1));
 }
 
 TEST_F(IngestTest, DatasetNamesAreNeverPaths) {
   const std::vector<std::string> datasets{"..", "../../escape", "/etc/passwd", "A", "a", std::string(1000, 'z')};
   for (std::size_t index = 0; index < datasets.size(); ++index) {
-    registry.recorded.reset();
+    catalog.recorded.reset();
     EXPECT_EQ(ingest_rows(make_rows(index + 1, 1), {.dataset = datasets[index]}).version.row_count(), index + 1);
   }
   EXPECT_EQ(open_store().list_datasets(), datasets);
@@ -221,19 +208,23 @@ TEST_F(IngestTest, DatasetNamesAreNeverPaths) {
   EXPECT_THAT(disk.list_directory("/data"), testing::ElementsAre("site"));
 }
 
-TEST_F(IngestTest, ProjectionSeedIsInheritedAndUsed) {
-  ingest_rows(make_rows(10, 1), {.projection_seed = 7});
-  const Matrix row = make_rows(1, 2);
-  const auto snapshot = open_snapshot(ingest_rows(row).version);
-  Sketch expected;
-  Projection(kDimension, 7).project_rows(row, {&expected, 1});
-  EXPECT_EQ(snapshot->get_version().projection_seed(), 7);
-  EXPECT_EQ(snapshot->get_sketches().at(1).get_sketch(0), expected);
+TEST_F(IngestTest, IdTypeAndVectorColumnMustMatchTheOtherRows) {
+  MockFile file{.rows = make_rows(1, 1), .ids = {"7"}, .id_type = IdType::kInteger, .vector_column = "embedding"};
+  ingest_inputs({make_input(file)});
+  EXPECT_EQ(catalog.reserved.schema().id_type(), 1);
+  EXPECT_EQ(catalog.reserved.schema().vector_column(), "embedding");
+  file.vector_column = "other";
+  EXPECT_ERROR(ingest_inputs({make_input(file)}), ErrorCode::kInvalidArgument, R"("other", expected "embedding")");
+  file.id_type = IdType::kString;
+  EXPECT_ERROR(ingest_inputs({make_input(file)}), ErrorCode::kInvalidArgument, "expected an integer ID column");
+  EXPECT_ERROR(ingest_partitions({{"1", {make_input(file)}}, {"2", {make_input({.rows = make_rows(1, 2)})}}},
+                                 {.should_replace = true}),
+               ErrorCode::kInvalidArgument, "partition=2: it has no ID column");
 }
 
 TEST_F(IngestTest, PinProceedsWhileAnIngestRuns) {
   ingest_rows(make_rows(100, 1));
-  registry.on_reserve = [&] {
+  catalog.on_reserve = [&] {
     EXPECT_EQ(read_version(pin_newest("job")), make_rows(100, 1));
     EXPECT_EQ(collect_garbage().removed_file_count, 0);
   };

@@ -2,54 +2,36 @@
 
 #include <fmt/ranges.h>
 
-#include <cmath>
+#include <algorithm>
+#include <limits>
 #include <span>
 
 #include "base/bytes.h"
-#include "base/error.h"
 #include "base/hash.h"
-#include "kernels/sketch/sketch_segment.h"
 
 namespace coreset {
 namespace {
 
-// A manifest file is this line, the protobuf message, and the digest of both.
-constexpr std::string_view kHeader = "coreset manifest 1\n";
-constexpr std::size_t kDigestSizeBytes = sizeof(XXH128_canonical_t);
-// Together these keep offset + row_count * stride below 2^63.
-constexpr std::uint64_t kMaxRowCount = std::uint64_t{1} << 38;
-constexpr std::uint64_t kMaxStrideBytes = std::uint64_t{1} << 23;
-constexpr std::uint64_t kMaxOffsetBytes = std::uint64_t{1} << 61;
-
-bool is_valid_extent(const proto::Extent& extent, std::uint64_t row_size_bytes) {
-  if (extent.row_count() == 0 || extent.row_count() > kMaxRowCount) return false;
-  if (extent.has_registered()) {
-    const proto::RegisteredFile& file = extent.registered();
-    return file.offset_bytes() <= kMaxOffsetBytes && file.row_stride_bytes() >= row_size_bytes &&
-           file.row_stride_bytes() <= kMaxStrideBytes;
+proto::Partition describe_partition(const proto::PartitionEntry& entry) {
+  proto::Partition partition;
+  partition.set_name(entry.name());
+  partition.set_digest(entry.digest());
+  partition.set_row_count(entry.row_count());
+  partition.set_max_magnitude(entry.max_magnitude());
+  partition.set_total_weight(entry.total_weight());
+  const auto& rounding = entry.layout().column_rounding();
+  for (const proto::StoredRounding& column : rounding) {
+    partition.set_rounding_error(partition.rounding_error() + column.squared_error_sum());
   }
-  return extent.has_generator() || (extent.has_copy_offset_bytes() && extent.copy_offset_bytes() <= kMaxOffsetBytes);
-}
-
-// Returns the name of an invalid field, or an empty string.
-std::string_view find_invalid_field(const proto::Manifest& manifest) {
-  if (manifest.base_version() == 0 || manifest.base_version() > manifest.version()) return "base_version";
-  if (manifest.dimension() == 0 || manifest.dimension() > kMaxStoredDimension) return "dimension";
-  if (!std::isfinite(manifest.max_magnitude()) || manifest.max_magnitude() < 0) return "max_magnitude";
-  if (!proto::Manifest::IdType_IsValid(manifest.id_type())) return "id_type";
-  std::uint64_t row_count = 0;
-  for (const proto::Segment& segment : manifest.segments()) {
-    if (segment.row_count() == 0 || segment.row_count() > kMaxSegmentRowCount) return "segments";
-    row_count += segment.row_count();
+  partition.set_rounding_column(static_cast<std::uint32_t>(
+      std::ranges::max_element(rounding, {}, &proto::StoredRounding::squared_error_sum) - rounding.begin()));
+  for (const proto::Extent& extent : entry.layout().extents()) {
+    proto::PartitionFile& file = *partition.add_files();
+    file.set_name(extent.name());
+    file.set_row_count(extent.row_count());
+    if (entry.layout().id_type() != 0 && extent.row_count() > 0) file.set_id_file_checksum(extent.content_checksum());
   }
-  if (row_count > manifest.total_row_count() || manifest.total_row_count() > kMaxRowCount) return "total_row_count";
-  for (const proto::Extent& extent : manifest.extents()) {
-    if (!is_valid_extent(extent, manifest.dimension() * sizeof(float)) || extent.row_count() > row_count) {
-      return "extents";
-    }
-    row_count -= extent.row_count();
-  }
-  return row_count == 0 ? "" : "extents";
+  return partition;
 }
 
 }  // namespace
@@ -58,60 +40,127 @@ std::string format_digest(std::string_view digest) {
   return fmt::format("{:02x}", fmt::join(std::as_bytes(std::span(digest)), ""));
 }
 
-std::string encode_manifest(const proto::Manifest& manifest) {
-  const std::string bytes = std::string(kHeader) + manifest.SerializeAsString();
-  return bytes + compute_digest(bytes);
+std::string make_unnamed_partition_name(std::uint64_t number) { return fmt::format("{}{:08}", kUnnamedPrefix, number); }
+
+PartitionList list_partitions(const proto::Manifest& manifest, std::uint64_t version, std::string_view first_name,
+                              std::string_view last_name) {
+  PartitionList partitions;
+  for (const proto::PartitionEntry& entry : manifest.partitions()) {
+    if (entry.added_version() <= version && (entry.removed_version() == 0 || version < entry.removed_version()) &&
+        is_partition_selected(entry.name(), first_name, last_name)) {
+      partitions.push_back(&entry);
+    }
+  }
+  return partitions;
 }
 
-StoredManifest decode_manifest(std::string_view bytes, std::string_view file_name) {
-  const auto make_error = [&](std::string_view reason) {
-    return Error(ErrorCode::kDataLoss, "cannot read manifest {}: {}", file_name, reason);
-  };
-  if (bytes.size() < kHeader.size() + kDigestSizeBytes) {
-    throw make_error(fmt::format("size_bytes={}, expected at least {}; restore it from a backup", bytes.size(),
-                                 kHeader.size() + kDigestSizeBytes));
-  }
-  const std::string_view body = bytes.substr(0, bytes.size() - kDigestSizeBytes);
-  StoredManifest manifest{.digest = compute_digest(body)};
-  if (!bytes.ends_with(manifest.digest)) {
-    throw make_error(fmt::format("digest={}, expected {}; restore it from a backup", format_digest(manifest.digest),
-                                 format_digest(bytes.substr(body.size()))));
-  }
-  if (!body.starts_with(kHeader)) {
-    throw make_error(fmt::format("format={:?}, expected {:?}; use the release that wrote it",
-                                 body.substr(0, kHeader.size()), kHeader));
-  }
-  if (!manifest.contents.ParseFromString(body.substr(kHeader.size()))) throw make_error("the message is malformed");
-  if (const std::string_view field = find_invalid_field(manifest.contents); !field.empty()) {
-    throw make_error(fmt::format("field {} is out of range", field));
-  }
-  return manifest;
+PartitionList list_current_partitions(const proto::Manifest& manifest) {
+  return list_partitions(manifest, std::numeric_limits<std::uint64_t>::max());
 }
 
-std::uint64_t count_added_rows(const proto::Manifest& manifest) {
-  std::uint64_t row_count = 0;
-  for (const proto::Extent& extent : manifest.extents()) row_count += extent.row_count();
-  return row_count;
+std::set<PartitionKey> list_purged_partitions(const proto::Manifest& manifest) {
+  std::set<PartitionKey> keys;
+  for (const proto::PartitionEntry& entry : manifest.partitions()) {
+    if (entry.is_purged()) {
+      keys.insert(make_partition_key(entry));
+    } else {
+      keys.erase(make_partition_key(entry));
+    }
+  }
+  return keys;
 }
 
-std::uint64_t compute_feature_name_checksum(const proto::Manifest& manifest) {
+const proto::PartitionEntry* find_unavailable_partition(const PartitionList& partitions) {
+  const auto match =
+      std::ranges::find_if(partitions, [](const proto::PartitionEntry* entry) { return !entry->has_layout(); });
+  return match == partitions.end() ? nullptr : *match;
+}
+
+std::optional<std::uint64_t> find_selected_version(const proto::Manifest& manifest,
+                                                   const proto::SiteVersion& selection) {
+  const bool has_range = !selection.first_partition().empty() || !selection.last_partition().empty();
+  std::optional<std::uint64_t> match;
+  for (std::uint64_t version = get_newest_version(manifest); version > 0; --version) {
+    const PartitionList partitions =
+        list_partitions(manifest, version, selection.first_partition(), selection.last_partition());
+    // A version of format 1 has two digests: that of its manifest, and that of its partition list.
+    if ((has_range || manifest.versions(static_cast<int>(version - 1)).digest() != selection.digest()) &&
+        compute_list_digest(partitions) != selection.digest()) {
+      continue;
+    }
+    if (find_unavailable_partition(partitions) == nullptr) return version;
+    if (!match) match = version;
+  }
+  return match;
+}
+
+std::string compute_partition_digest(const proto::PartitionLayout& layout) {
+  std::string bytes;
+  append_value(bytes, layout.dimension());
+  append_value(bytes, layout.attribute_checksum());
+  for (const proto::RowRun& run : layout.runs()) bytes += run.digest();
+  return compute_digest(bytes);
+}
+
+std::string compute_list_digest(const PartitionList& partitions) {
+  return compute_partition_list_digest(
+      partitions | std::views::transform([](const auto* entry) -> const proto::PartitionEntry& { return *entry; }));
+}
+
+std::string compute_input_digest(const PartitionList& partitions) {
+  std::string bytes;
+  for (const proto::PartitionEntry* entry : partitions) {
+    bytes += entry->digest();
+    if (!entry->name().starts_with(kUnnamedPrefix)) bytes += compute_digest(entry->name());
+  }
+  return compute_digest(bytes);
+}
+
+std::uint64_t compute_feature_name_checksum(const proto::DatasetSchema& schema) {
   std::uint64_t checksum = 0;
-  for (const std::string& name : manifest.feature_names()) checksum = compute_checksum(name, checksum);
+  for (const std::string& name : schema.feature_names()) checksum = compute_checksum(name, checksum);
   return checksum;
 }
 
-proto::SiteVersion make_site_version(const StoredManifest& manifest) {
-  const proto::Manifest& contents = manifest.contents;
-  proto::SiteVersion version;
-  version.set_store_id(contents.store_id());
-  version.set_version(contents.version());
-  version.set_digest(manifest.digest);
-  version.set_row_count(contents.total_row_count());
-  version.set_dimension(contents.dimension());
-  version.set_commit_unix_ms(contents.commit_unix_ms());
-  version.set_max_magnitude(contents.max_magnitude());
-  version.set_projection_seed(contents.projection_seed());
-  return version;
+void summarize_partitions(const PartitionList& partitions, proto::SiteVersion& version) {
+  version.set_partition_count(static_cast<std::uint32_t>(partitions.size()));
+  version.clear_row_count();
+  version.clear_total_weight();
+  version.clear_max_magnitude();
+  for (const proto::PartitionEntry* partition : partitions) {
+    version.set_row_count(version.row_count() + partition->row_count());
+    version.set_total_weight(version.total_weight() + partition->total_weight());
+    version.set_max_magnitude(std::max(version.max_magnitude(), partition->max_magnitude()));
+  }
+}
+
+proto::SiteVersion make_site_version(const proto::Manifest& manifest, const std::string& site, std::uint64_t version) {
+  proto::SiteVersion result;
+  result.set_site(site);
+  if (version == 0) return result;
+  const proto::VersionEntry& entry = manifest.versions(static_cast<int>(version - 1));
+  result.set_store_id(manifest.store_id());
+  result.set_version(version);
+  result.set_digest(entry.digest());
+  result.set_dimension(manifest.schema().dimension());
+  result.set_commit_unix_ms(entry.commit_unix_ms());
+  summarize_partitions(list_partitions(manifest, version), result);
+  return result;
+}
+
+proto::SiteRecord make_site_record(const proto::Manifest& manifest, const std::string& site) {
+  proto::SiteRecord record;
+  *record.mutable_version() = make_site_version(manifest, site, get_newest_version(manifest));
+  *record.mutable_schema() = manifest.schema();
+  for (const proto::PartitionEntry* entry : list_current_partitions(manifest)) {
+    *record.add_partitions() = describe_partition(*entry);
+  }
+  for (const auto& [name, digest] : list_purged_partitions(manifest)) {
+    proto::Partition& purged = *record.add_purged();
+    purged.set_name(name);
+    purged.set_digest(digest);
+  }
+  return record;
 }
 
 }  // namespace coreset

@@ -1,38 +1,75 @@
+// Queries on a manifest. None performs I/O.
 #pragma once
 
-#include <cstddef>
 #include <cstdint>
+#include <optional>
+#include <ranges>
+#include <set>
 #include <string>
 #include <string_view>
+#include <utility>
+#include <vector>
 
 #include "base/partition_digest.h"
-#include "proto/job.pb.h"
 #include "proto/manifest.pb.h"
 
 namespace coreset {
 
-inline constexpr std::size_t kMaxStoredDimension = std::size_t{1} << 20;
+// Starts the name of each partition that was ingested without one.
+inline constexpr char kUnnamedPrefix = '+';
 
-// A manifest with the digest of its encoding.
-struct StoredManifest {
-  proto::Manifest contents;
-  std::string digest;
-};
+// Entries of a manifest, in ascending order of name.
+using PartitionList = std::vector<const proto::PartitionEntry*>;
+
+// A name and a digest, which identify a partition at every holder.
+using PartitionKey = std::pair<std::string, std::string>;
+
+template <typename Partition>
+PartitionKey make_partition_key(const Partition& partition) {
+  return {std::string(partition.name()), std::string(partition.digest())};
+}
+
+template <typename Partitions>
+std::set<PartitionKey> collect_partition_keys(const Partitions& partitions) {
+  std::set<PartitionKey> keys;
+  for (const auto& partition : partitions) keys.insert(make_partition_key(partition));
+  return keys;
+}
 
 std::string format_digest(std::string_view digest);
+// `number` counts from 1.
+std::string make_unnamed_partition_name(std::uint64_t number);
 
-std::string encode_manifest(const proto::Manifest& manifest);
+inline std::uint64_t get_newest_version(const proto::Manifest& manifest) { return manifest.versions().size(); }
 
-// Throws kDataLoss, naming `file_name`, unless the digest matches and the fields are consistent: extents and segments
-// cover the same rows, and no offset overflows.
-StoredManifest decode_manifest(std::string_view bytes, std::string_view file_name);
+// Returns the partitions of `version` within the range of names.
+PartitionList list_partitions(const proto::Manifest& manifest, std::uint64_t version, std::string_view first_name = {},
+                              std::string_view last_name = {});
+PartitionList list_current_partitions(const proto::Manifest& manifest);
+// Omits contents that were ingested again after their purge.
+std::set<PartitionKey> list_purged_partitions(const proto::Manifest& manifest);
 
-// Returns the number of rows that the manifest adds.
-std::uint64_t count_added_rows(const proto::Manifest& manifest);
+// Returns the first partition that is garbage collected, or null. A purged one is collected once the purge is recorded.
+const proto::PartitionEntry* find_unavailable_partition(const PartitionList& partitions);
+
+// Returns a version whose partitions within the range of `selection` have its digest: the newest one in which they
+// are all available, if there is one.
+std::optional<std::uint64_t> find_selected_version(const proto::Manifest& manifest,
+                                                   const proto::SiteVersion& selection);
+
+std::string compute_partition_digest(const proto::PartitionLayout& layout);
+std::string compute_list_digest(const PartitionList& partitions);
+// Identifies what one ingest read. Ignores the names of unnamed partitions.
+std::string compute_input_digest(const PartitionList& partitions);
 
 // Depends on the names' order. Returns 0 if there are none.
-std::uint64_t compute_feature_name_checksum(const proto::Manifest& manifest);
+std::uint64_t compute_feature_name_checksum(const proto::DatasetSchema& schema);
 
-proto::SiteVersion make_site_version(const StoredManifest& manifest);
+// Sets the partition count, row count, total weight and magnitude of `version`.
+void summarize_partitions(const PartitionList& partitions, proto::SiteVersion& version);
+// Version 0 has only its site.
+proto::SiteVersion make_site_version(const proto::Manifest& manifest, const std::string& site, std::uint64_t version);
+// Describes the newest version.
+proto::SiteRecord make_site_record(const proto::Manifest& manifest, const std::string& site);
 
 }  // namespace coreset

@@ -2,7 +2,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <filesystem>
 #include <memory>
 #include <mutex>
 #include <span>
@@ -11,9 +10,8 @@
 #include <vector>
 
 #include "base/matrix.h"
-#include "formats/row_source.h"
-#include "proto/manifest.pb.h"
-#include "storage/file_system/file_system.h"
+#include "storage/partitions/decoded_file.h"
+#include "storage/partitions/store_context.h"
 
 namespace coreset {
 
@@ -21,22 +19,22 @@ namespace coreset {
 inline constexpr std::string_view kRowFileHeader = "coreset rows 1\n";
 inline constexpr std::uint64_t kRowFileDataOffset = 4096;
 
-// Reads one extent, without verification. Row indexes count from the extent's first row. Not thread-safe.
+// Reads flat or generated rows, without verification. Thread-safe.
 class ExtentReader {
  public:
   ExtentReader(std::unique_ptr<File> file, std::uint64_t offset_bytes, std::uint64_t row_stride_bytes)
       : file_(std::move(file)), offset_bytes_(offset_bytes), row_stride_bytes_(row_stride_bytes) {}
   explicit ExtentReader(const RowSource& source) : source_(&source) {}
 
-  void read_range(std::uint64_t first_row, MutableMatrixView output);
-  void read_rows(std::span<const std::uint64_t> row_indexes, MutableMatrixView output);
+  void read_range(std::uint64_t first_row, MutableMatrixView output) const;
+  // `row_indexes` ascend, and are not empty.
+  void read_rows(std::span<const std::uint64_t> row_indexes, MutableMatrixView output) const;
 
  private:
   const RowSource* source_ = nullptr;
   std::unique_ptr<File> file_;
   std::uint64_t offset_bytes_ = 0;
   std::uint64_t row_stride_bytes_ = 0;
-  Buffer<char> strided_rows_;
 };
 
 // Consecutive rows within one extent.
@@ -46,34 +44,45 @@ struct ExtentRange {
   std::size_t row_count = 0;
 };
 
-// Presents the extents of one manifest as one sequence of rows. Keeps no file open. Thread-safe.
+// Presents the extents of one partition as one sequence of rows, without verification. Thread-safe.
+//
+// A method that reads throws kDataLoss if a file is missing.
 class RowTable {
  public:
-  // `manifest` supplies the extents and the dimension, and must outlive the table.
-  RowTable(FileSystem& file_system, std::filesystem::path row_path, const proto::Manifest& manifest,
-           RowSourceFactory open_row_source);
+  // The references must outlive the table.
+  RowTable(const StoreContext& context, const proto::PartitionEntry& entry, DecodedFilePool& decoded_files);
 
-  [[nodiscard]] std::size_t get_dimension() const { return manifest_.dimension(); }
+  [[nodiscard]] std::size_t get_dimension() const { return entry_.layout().dimension(); }
   [[nodiscard]] const proto::Extent& get_extent(std::size_t extent_index) const;
 
   // Returns the rows from `first_row` to the end of its extent, at most `max_row_count` of them.
   [[nodiscard]] ExtentRange locate_rows(std::uint64_t first_row, std::size_t max_row_count) const;
 
-  // Both throw kDataLoss if the file is missing. open_file requires an extent that is not generated.
+  // Writes row `row_indexes[i]` to row i of `output`, in parallel. The indexes ascend.
+  void read_rows(std::span<const std::uint64_t> row_indexes, MutableMatrixView output) const;
+
+  // Returns the index of each row in its input file, which also counts skipped rows.
+  [[nodiscard]] std::vector<std::uint64_t> read_file_row_indexes(const ExtentRange& range) const;
+
+  // Requires an extent that is not decoded.
   [[nodiscard]] ExtentReader open_extent(std::size_t extent_index) const;
-  [[nodiscard]] std::unique_ptr<File> open_file(std::size_t extent_index) const;
+  // Requires a copied extent.
+  [[nodiscard]] std::unique_ptr<File> open_row_file(std::size_t extent_index) const;
 
   // Names the file that holds the extent, for messages.
   [[nodiscard]] std::string describe_extent(std::size_t extent_index) const;
 
  private:
   const RowSource& get_source(std::size_t extent_index) const;
+  void read_extent_rows(std::size_t extent_index, std::vector<std::uint64_t> row_indexes,
+                        MutableMatrixView output) const;
 
-  FileSystem& file_system_;
-  std::filesystem::path row_path_;
-  const proto::Manifest& manifest_;
-  RowSourceFactory open_row_source_;
-  std::vector<std::uint64_t> first_rows_;  // Of each extent.
+  const StoreContext& context_;
+  const proto::PartitionEntry& entry_;
+  DecodedFilePool& decoded_files_;
+  // Of each extent, and then the total: the rows before it, and the values before its own in the position file.
+  std::vector<std::uint64_t> first_rows_{0};
+  std::vector<std::uint64_t> first_positions_{0};
   mutable std::mutex mutex_;
   mutable std::vector<std::unique_ptr<RowSource>> sources_;  // By extent; opened on first use.
 };
@@ -81,6 +90,17 @@ class RowTable {
 // Throws kInvalidArgument, naming the input, if there is no factory or the description is malformed.
 std::unique_ptr<RowSource> open_generator(const RowSourceFactory& open_row_source, const proto::Extent& extent);
 
-FileStatus get_registered_status(const proto::RegisteredFile& file);
+// Divides `row_indexes`, which do not descend, where they cross a boundary. `find_end(index)` returns the first
+// boundary above `index`.
+template <typename FindEnd>
+std::vector<std::span<const std::uint64_t>> split_row_indexes(std::span<const std::uint64_t> row_indexes,
+                                                              const FindEnd& find_end) {
+  std::vector<std::span<const std::uint64_t>> groups;
+  while (!row_indexes.empty()) {
+    groups.emplace_back(row_indexes.begin(), std::ranges::lower_bound(row_indexes, find_end(row_indexes.front())));
+    row_indexes = row_indexes.subspan(groups.back().size());
+  }
+  return groups;
+}
 
 }  // namespace coreset

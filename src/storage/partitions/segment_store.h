@@ -1,6 +1,5 @@
 #pragma once
 
-#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
@@ -12,8 +11,6 @@
 #include <vector>
 
 #include "base/runtime.h"
-#include "formats/row_source.h"
-#include "proto/job.pb.h"
 #include "storage/file_system/file_system.h"
 #include "storage/labels/label_directory.h"
 #include "storage/partitions/garbage_collection.h"
@@ -23,21 +20,14 @@
 namespace coreset {
 
 using ScratchBuffer = MappedRegion;
-// Returns the job store's record of a dataset at this site.
-using RecordLookup = std::function<std::optional<proto::SiteVersion>(const std::string& dataset)>;
-
-struct SegmentStoreOptions {
-  // Required only for datasets with generated rows.
-  RowSourceFactory open_row_source;
-  // A pin protects its version from garbage collection for this long.
-  Milliseconds retention = std::chrono::days(30);
-  // Affects job results, so only tests lower it. Stored segments keep their size.
-  std::size_t max_segment_row_count = kMaxSegmentRowCount;
-};
+// Opens the catalog for this node's copy of `site`.
+using RegistryFactory =
+    std::function<std::unique_ptr<VersionRegistry>(const std::string& site, const std::string& dataset)>;
 
 struct VersionStatus {
   proto::SiteVersion version;
   bool is_replacement = false;
+  // Whether any of its partitions is garbage collected or purged.
   bool is_collected = false;
   std::size_t pin_count = 0;
 };
@@ -45,34 +35,34 @@ struct VersionStatus {
 // The versioned rows of one site (docs/data-versions.md). Thread-safe. Several processes may open one directory; an
 // ingest never delays a pin or a read. Holds no thread, descriptor or cache between calls.
 //
-// A dataset that was never ingested has version 0, whose fields are all zero. SiteVersion.site is left empty.
+// A job names a selection: a SiteVersion of which only the range of names and the digest matter. Any version of any
+// store with those partitions serves it.
 class SegmentStore {
  public:
   // Performs no I/O; `directory` is created on the first write. `file_system` and `runtime` must outlive the store and
   // its snapshots.
-  SegmentStore(FileSystem& file_system, const std::filesystem::path& directory, Runtime& runtime,
+  SegmentStore(FileSystem& file_system, const std::filesystem::path& directory, std::string site, Runtime& runtime,
                SegmentStoreOptions options = {});
 
-  // Durably pins the newest version, or `*required` if `is_exact`. A retry returns the version pinned before, unless
-  // `required` has since become later than it.
-  //
-  // `required` is the job store's record, or null. Throws kDataLoss if the manifest chain lacks it (an empty or older
-  // disk), and kNotFound if `is_exact` and its rows were garbage collected.
-  proto::SiteVersion pin_version(const std::string& job_id, const std::string& dataset,
-                                 const proto::SiteVersion* required, bool is_exact);
+  [[nodiscard]] const std::string& get_site() const { return site_; }
 
-  // Throws kNotFound if the manifest chain lacks `version` but includes `recorded`, the job store's record: an operator
-  // has then accepted its loss. Throws kDataLoss if the chain lacks both.
-  void check_not_discarded(const std::string& dataset, const proto::SiteVersion& version,
-                           const proto::SiteVersion& recorded) const;
+  // Returns the store for this node's copy of `site`: this one's directory, or a subdirectory for another site.
+  [[nodiscard]] SegmentStore locate_site(const std::string& site) const;
+  // Returns the other sites of which this node holds a readable dataset, in ascending order.
+  [[nodiscard]] std::vector<std::string> list_replica_sites() const;
+
+  // Durably protects the selected partitions from garbage collection. Throws like open_snapshot. Returns the store_id
+  // and the version, or 0, that the job store has last acknowledged.
+  proto::SiteVersion pin_version(const std::string& job_id, const std::string& dataset,
+                                 const proto::SiteVersion& selection);
 
   // Does nothing without such a pin. A crash may restore the pin, which then expires.
   void release_pin(const std::string& job_id, const std::string& dataset);
 
-  // Throws kDataLoss unless the store has a version with this store_id and digest, and kNotFound if its rows were
-  // garbage collected. Reads only manifests.
+  // Throws kDataLoss unless a version has the selected partitions (an empty, older or foreign disk), and kNotFound if
+  // one of them was garbage collected or purged. Reads only the manifest.
   [[nodiscard]] std::shared_ptr<const Snapshot> open_snapshot(const std::string& dataset,
-                                                              const proto::SiteVersion& version);
+                                                              const proto::SiteVersion& selection);
 
   // Throws kFenced if `epoch` is below the highest seen. Remembers a higher one durably.
   void check_epoch(std::uint64_t epoch);
@@ -85,37 +75,46 @@ class SegmentStore {
 
   [[nodiscard]] LabelDirectory locate_labels() const;
 
-  // Validates and stores `request.inputs` as one new version, records the newest version in `registry`, then collects
-  // the dataset's garbage. Waits for any other ingest of the dataset. Whatever the outcome, a retry adds nothing twice.
+  // Validates and stores the request's partitions as one new version, records the newest version in `registry`, then
+  // collects the dataset's garbage. Waits for any other writer of the dataset. Whatever the outcome, a retry adds
+  // nothing twice.
   //
   // These errors change nothing stored:
-  //   kInvalidArgument  a bad row, or a dimension, projection seed, column name or ID column that differs from the
-  //   dataset's. kConflict         the key was used for other rows, or some but not all inputs were ingested before.
-  //   kDataLoss         the manifest chain lacks the recorded version.
-  //   kCancelled        request.stop_token was signaled.
+  // - kInvalidArgument: a bad row, columns that differ from the dataset's, or a replacement by no rows.
+  // - kConflict: the key was used for other rows, or some inputs are already in other partitions.
+  // - kDataLoss: the manifest lacks the recorded version, or is another site's.
+  // - kCancelled: the stop token was signaled.
   IngestReport ingest_rows(const IngestRequest& request, VersionRegistry& registry);
 
-  // Replaces the record in `registry` with this store's newest version, and returns that version.
+  // Commits and records a version without the named partitions. Throws kNotFound if neither this store's history nor
+  // the catalog has one of the names. With `should_purge`, erases all their contents, even if pinned.
+  CommitReport drop_partitions(const std::string& dataset, const std::vector<std::string>& names, bool should_purge,
+                               VersionRegistry& registry, const std::stop_token& stop_token = {});
+
+  // Replaces the record in `registry` with this store's newest version, and returns that version. First commits a
+  // version without any partition whose files are missing or incomplete.
   proto::SiteVersion accept_state(const std::string& dataset, VersionRegistry& registry);
 
-  // Removes expired pins and labels, the rows that neither the newest version nor a pin needs, and the files of crashed
-  // ingests. Skips a dataset that is being ingested or has no manifest; the ingest collects it. Throws kDataLoss,
-  // and removes nothing of that dataset, if a manifest chain lacks the recorded version.
-  CollectionReport collect_garbage(const RecordLookup& get_recorded_version);
+  // For every dataset of this site and of the replicas here, applies the catalog's drops and purges, and then removes
+  // what collect_dataset_garbage does. Skips a dataset that is being written or has no manifest; its next writer
+  // collects it. If a dataset is damaged or lacks its recorded version, removes nothing of it, and throws after the
+  // others.
+  CollectionReport collect_garbage(const RegistryFactory& open_registry);
 
   // Returns the datasets that have a version, in ascending order.
   [[nodiscard]] std::vector<std::string> list_datasets();
   // Returns the versions from 1 to the newest.
   [[nodiscard]] std::vector<VersionStatus> list_versions(const std::string& dataset);
+  // Returns the partitions of the newest version.
+  [[nodiscard]] proto::SiteRecord describe_dataset(const std::string& dataset);
 
  private:
-  [[nodiscard]] DatasetDirectory locate_dataset(const std::string& dataset) const;
-  [[nodiscard]] std::unique_ptr<FileLock> wait_for_writer_lock(const DatasetDirectory& directory,
-                                                               const std::stop_token& stop_token) const;
-  [[nodiscard]] Milliseconds get_expiry_unix_time() const;
+  [[nodiscard]] StoreContext locate_dataset(const std::string& dataset) const;
+  [[nodiscard]] std::vector<DatasetDirectory> list_replica_datasets() const;
 
   FileSystem& file_system_;
   std::filesystem::path directory_;
+  std::string site_;
   Runtime& runtime_;
   SegmentStoreOptions options_;
   std::mutex epoch_mutex_;

@@ -1,3 +1,5 @@
+#include <spdlog/spdlog.h>
+
 #include "storage/partitions/row_table.h"
 #include "storage/partitions/test_fixture.h"
 
@@ -8,31 +10,27 @@ using std::chrono::days;
 
 class SegmentStoreTest : public testing::Test, public SiteFixture {};
 
-std::vector<std::string> read_all_ids(const Snapshot& snapshot, const Matrix& expected_rows) {
-  std::vector<Matrix> batches;
-  std::vector<std::string> ids;
-  const std::unique_ptr<RowReader> reader = snapshot.open_reader();
-  for (RowBatch batch; reader->read_batch(batch);) {
-    batches.push_back(batch.rows);
-    ids.append_range(batch.ids);
-  }
-  EXPECT_EQ(concatenate_rows(batches), expected_rows);
-  return ids;
+TEST_F(SegmentStoreTest, PinIsDurableAndIdempotentUntilItIsReleased) {
+  ingest_rows(make_rows(10, 1));
+  const proto::SiteVersion version = pin_newest("job");
+  disk.simulate_crash();
+  ingest_rows(make_rows(10, 2), {.should_replace = true});
+  runtime.unix_time += days(1);
+  EXPECT_EQ(read_version(pin_exact("job", version)), make_rows(10, 1));
+  EXPECT_THAT(find_files("pin1-"), testing::SizeIs(1));
+  open_store().release_pin("job", "default");
+  EXPECT_EQ(collect_garbage().collected_version_count, 1);
 }
 
-TEST_F(SegmentStoreTest, PinIsIdempotentAndExcludesLaterRows) {
-  const auto pin = [&](const std::string& job_id) {
-    return open_store().pin_version(job_id, "default", nullptr, false);
-  };
-  EXPECT_EQ(pin("before").version(), 0);
-  ingest_rows(make_rows(10, 1));
-  EXPECT_EQ(pin("between").version(), 1);
+TEST_F(SegmentStoreTest, PinReportsOnlyAcknowledgedVersions) {
+  const proto::SiteVersion version = ingest_rows(make_rows(10, 1)).version;
+  catalog.on_record = [] { throw Error(ErrorCode::kUnavailable, "coordinator is down"); };
+  EXPECT_ERROR(ingest_rows(make_rows(10, 2)), ErrorCode::kUnavailable);
+  EXPECT_EQ(open_store().pin_version("job", "default", version).version(), 1);
+  catalog.on_record = nullptr;
   ingest_rows(make_rows(10, 2));
   disk.simulate_crash();
-  EXPECT_EQ(read_version(pin("before")).get_row_count(), 0);
-  EXPECT_EQ(read_version(pin("between")), make_rows(10, 1));
-  open_store().release_pin("between", "default");
-  EXPECT_EQ(pin("between").version(), 2);
+  EXPECT_EQ(open_store().pin_version("job", "default", version).version(), 2);
 }
 
 TEST_F(SegmentStoreTest, PinCostsOneSync) {
@@ -64,7 +62,9 @@ TEST_F(SegmentStoreTest, PinnedVersionIsKeptUntilRetentionEnds) {
   runtime.unix_time += days(1000);
   collect_garbage();
   EXPECT_EQ(read_version(version_4), make_rows(10, 4));
-  EXPECT_THAT(find_files("data-"), testing::SizeIs(2));
+  EXPECT_THAT(find_files(".rows"), testing::SizeIs(1));
+  ingest_rows(make_rows(10, 5));
+  EXPECT_THAT(find_files("data-"), testing::SizeIs(4));
 }
 
 TEST_F(SegmentStoreTest, OlderOrEmptyDiskIsRefusedUntilAccepted) {
@@ -80,7 +80,7 @@ TEST_F(SegmentStoreTest, OlderOrEmptyDiskIsRefusedUntilAccepted) {
 
     const proto::SiteVersion accepted = open_store().accept_state("default", registry);
     EXPECT_EQ(accepted.row_count(), restored_disk == &older_disk ? 10 : 0);
-    for (std::uint64_t seed = 3; registry.get_required()->version() < lost.version(); ++seed) {
+    for (std::uint64_t seed = 3; catalog.recorded->version() < lost.version(); ++seed) {
       ingest_rows(make_rows(10, seed));
     }
     EXPECT_EQ(pin_newest("job").version(), lost.version());
@@ -91,14 +91,13 @@ TEST_F(SegmentStoreTest, OlderOrEmptyDiskIsRefusedUntilAccepted) {
 TEST_F(SegmentStoreTest, EveryDamagedManifestByteIsDetectedAndNothingIsCollected) {
   ingest_rows(make_rows(10, 1));
   const proto::SiteVersion version = ingest_rows(make_rows(10, 2)).version;
-  const std::filesystem::path path = find_files("manifest-").at(0);
+  const std::filesystem::path path = find_files("manifest-").back();
   for (std::size_t offset = 0; offset < read_whole_file(disk, path).size(); ++offset) {
     flip_bit(path, offset);
     EXPECT_ERROR(open_snapshot(version), ErrorCode::kDataLoss, path.string());
+    EXPECT_ERROR(collect_garbage(), ErrorCode::kDataLoss, path.string());
     flip_bit(path, offset);
   }
-  disk.remove_file(path);
-  EXPECT_ERROR(collect_garbage(), ErrorCode::kDataLoss, "is missing");
   EXPECT_THAT(find_files(".rows"), testing::SizeIs(2));
 }
 
@@ -124,7 +123,7 @@ TEST_F(SegmentStoreTest, CollectionWithoutTheRecordRemovesNothing) {
   ingest_rows(make_rows(10, 1));
   ingest_rows(make_rows(10, 2));
   disk.remove_file(find_files("manifest-").back());
-  const auto fail_lookup = [](const std::string& /*dataset*/) -> std::optional<proto::SiteVersion> {
+  const auto fail_lookup = [](const std::string&, const std::string&) -> std::unique_ptr<VersionRegistry> {
     throw Error(ErrorCode::kUnavailable, "injected fault");
   };
   EXPECT_ERROR(open_store().collect_garbage(fail_lookup), ErrorCode::kUnavailable);
@@ -134,27 +133,37 @@ TEST_F(SegmentStoreTest, CollectionWithoutTheRecordRemovesNothing) {
   EXPECT_THAT(find_files(".rows"), testing::SizeIs(1));
 }
 
-TEST_F(SegmentStoreTest, MissingDamagedOrMisplacedSketchFileIsRebuilt) {
-  const proto::SiteVersion version = ingest_rows(make_rows(6 * kSegmentRowCount, 1)).version;
-  const std::vector<std::filesystem::path> paths = find_files(".sketch");
-  std::vector<std::string> expected;
-  expected.reserve(paths.size());
-  for (const auto& path : paths) expected.push_back(read_whole_file(disk, path));
-  disk.remove_file(paths[0]);
-  disk.resize_file(paths[1], 0);
-  flip_bit(paths[2], 500);
-  flip_bit(paths[3], expected[3].size() - 1);
-  disk.create_file(paths[4])->write_at(0, expected[5]);
-
-  EXPECT_THAT(open_snapshot(version)->get_sketches(), testing::SizeIs(6));
-  for (std::size_t index = 0; index < paths.size(); ++index) {
-    EXPECT_EQ(read_whole_file(disk, paths[index]), expected[index]) << index;
+TEST_F(SegmentStoreTest, MissingDamagedOrMisplacedIndexIsRebuiltAlsoDuringAJob) {
+  ingest_rows(make_rows(3 * kSegmentRowCount, 1));
+  const proto::SiteVersion version = ingest_rows(make_rows(3 * kSegmentRowCount, 2)).version;
+  const std::vector<std::string> expected_index = read_whole_index(*open_snapshot(version));
+  const Matrix expected_rows = read_version(version);
+  const std::vector<std::filesystem::path> paths = find_files(".index");
+  const std::string expected_file = read_whole_file(disk, paths[0]);
+  std::vector<std::function<void()>> faults{
+      [&] { disk.remove_file(paths[0]); }, [&] { disk.resize_file(paths[0], 0); },
+      [&] { disk.resize_file(paths[0], 100); },
+      [&] { disk.create_file(paths[0])->write_at(0, std::string(expected_file.size(), '\0')); },
+      [&] { disk.create_file(paths[0])->write_at(0, read_whole_file(disk, paths[1])); }};
+  for (std::size_t offset = expected_file.find('\n') + 1; offset < expected_file.size(); offset += 7) {
+    faults.emplace_back([&, offset] { flip_bit(paths[0], offset); });
+  }
+  spdlog::set_level(spdlog::level::err);
+  for (const std::function<void()>& inject_fault : faults) {
+    const auto running_job = open_snapshot(version);
+    ASSERT_THAT(running_job->list_segments(), testing::SizeIs(6));
+    inject_fault();
+    for (const auto& snapshot : {running_job, open_snapshot(version)}) {
+      ASSERT_EQ(read_whole_index(*snapshot), expected_index);
+      ASSERT_EQ(read_all_rows(*snapshot), expected_rows);
+    }
+    ASSERT_EQ(read_whole_file(disk, paths[0]), expected_file);
   }
 }
 
 TEST_F(SegmentStoreTest, RebuildSurvivesConcurrentCollection) {
   const proto::SiteVersion version = ingest_rows(make_rows(10, 1)).version;
-  disk.remove_file(find_files(".sketch").at(0));
+  disk.remove_file(find_files(".index").at(0));
   disk.set_fault_hook([&](FileOperation operation, const auto&) {
     if (operation == FileOperation::kRename) {
       EXPECT_EQ(collect_garbage().removed_file_count, 1);
@@ -163,37 +172,35 @@ TEST_F(SegmentStoreTest, RebuildSurvivesConcurrentCollection) {
   EXPECT_EQ(read_version(version), make_rows(10, 1));
 }
 
-TEST_F(SegmentStoreTest, DamagedRowIsNeverReturnedOrSketched) {
+TEST_F(SegmentStoreTest, DamagedRowIsNeverReturnedOrIndexed) {
   const proto::SiteVersion version = ingest_rows(make_rows(100, 1)).version;
   const std::filesystem::path path = find_files(".rows").at(0);
   flip_bit(path, kRowFileDataOffset + 70 * kDimension * sizeof(float));
-  EXPECT_ERROR(read_version(version), ErrorCode::kDataLoss, "row 70 of row file " + path.string());
-  EXPECT_ERROR(read_all_ids(*open_snapshot(version), {}), ErrorCode::kDataLoss, "row 70");
-  disk.remove_file(find_files(".sketch").at(1));
-  EXPECT_ERROR(open_snapshot(version)->get_sketches(), ErrorCode::kDataLoss, "rows 64 to 99");
+  EXPECT_ERROR(read_version(version), ErrorCode::kDataLoss, "rows 68 to 71 of row file " + path.string());
+  EXPECT_ERROR(read_all_batches(*open_snapshot(version)), ErrorCode::kDataLoss, "rows 68 to 71");
+  disk.remove_file(find_files(".index").at(0));
+  EXPECT_ERROR(open_snapshot(version)->list_segments(), ErrorCode::kDataLoss, "rows 0 to 99");
   disk.remove_file(path);
-  EXPECT_ERROR(open_snapshot(version)->get_sketches(), ErrorCode::kDataLoss, "is missing");
+  EXPECT_ERROR(open_snapshot(version)->list_segments(), ErrorCode::kDataLoss, "is missing");
 }
 
-TEST_F(SegmentStoreTest, ChangeToUnsampledRegisteredRowIsDetected) {
+TEST_F(SegmentStoreTest, ChangeToRegisteredRowIsDetected) {
   const Matrix rows = make_rows(200, 1);
   const proto::SiteVersion version =
       ingest_inputs({write_flat_input(disk, "/a.npy", rows)}, {.should_register = true}).version;
   EXPECT_THAT(find_files(".rows"), testing::IsEmpty());
   const auto running_job = open_snapshot(version);
-  EXPECT_THAT(running_job->get_sketches(), testing::SizeIs(4));
+  EXPECT_THAT(running_job->list_segments(), testing::SizeIs(4));
 
   const std::size_t last_byte = rows.get_view().get_values().size_bytes() - 1;
   flip_bit("/a.npy", last_byte);
-  Matrix first_row(1, kDimension);
-  EXPECT_ERROR(running_job->read_rows(std::vector<std::uint64_t>{0}, first_row.get_mutable_view()),
-               ErrorCode::kDataLoss, "registered file /a.npy");
-  EXPECT_ERROR(open_snapshot(version)->get_sketches(), ErrorCode::kDataLoss, "registered file /a.npy");
+  EXPECT_ERROR(read_all_rows(*running_job), ErrorCode::kDataLoss, "registered file /a.npy");
+  EXPECT_ERROR(open_snapshot(version)->list_segments(), ErrorCode::kDataLoss, "registered file /a.npy");
 
   flip_bit("/a.npy", last_byte);
   EXPECT_EQ(read_version(version), rows);
   disk.resize_file("/a.npy", last_byte + 100);
-  EXPECT_ERROR(open_snapshot(version)->get_sketches(), ErrorCode::kDataLoss, "has changed");
+  EXPECT_ERROR(open_snapshot(version)->list_segments(), ErrorCode::kDataLoss, "has changed");
 }
 
 TEST_F(SegmentStoreTest, ScatteredRowsSpanVersionsExtentsAndSegments) {
@@ -222,13 +229,13 @@ TEST_F(SegmentStoreTest, IdsAreReadBackInOrderAndVerified) {
   const IngestInput other_ids = make_input({.rows = rows, .ids = {"d", "e", "f"}});
   const auto snapshot = open_snapshot(ingest_inputs({other_ids}).version);
   EXPECT_EQ(ingest_inputs({other_ids}).duplicate_version, 2);
-  EXPECT_THAT(read_all_ids(*snapshot, concatenate_rows({rows, rows})),
-              testing::ElementsAre("a", "", "c\n", "d", "e", "f"));
+  EXPECT_EQ(read_all_batches(*snapshot).rows, concatenate_rows({rows, rows}));
+  EXPECT_THAT(read_all_batches(*snapshot).ids, testing::ElementsAre("a", "", "c\n", "d", "e", "f"));
 
   const std::filesystem::path path = find_files(".ids").at(0);
   for (std::size_t offset = 0; offset < read_whole_file(disk, path).size(); ++offset) {
     flip_bit(path, offset);
-    EXPECT_ERROR(read_all_ids(*snapshot, {}), ErrorCode::kDataLoss, path.string());
+    EXPECT_ERROR(read_all_batches(*snapshot), ErrorCode::kDataLoss, path.string());
     flip_bit(path, offset);
   }
 }

@@ -1,72 +1,219 @@
 #include "storage/partitions/snapshot.h"
 
 #include <algorithm>
-#include <optional>
+#include <map>
+#include <numeric>
 
 #include "base/error.h"
 #include "base/parallel.h"
-#include "storage/partitions/version_part.h"
+#include "kernels/sketch/projection.h"
+#include "storage/partitions/extent_scan.h"
+#include "storage/partitions/id_file.h"
+#include "storage/partitions/stored_partition.h"
 
 namespace coreset {
 namespace {
 
-// The number of scattered reads that one thread queues at a time.
-constexpr std::size_t kReadBlockRowCount = 1024;
 constexpr std::size_t kBatchSizeBytes = std::size_t{4} << 20;
+// Bounds memory: an index that is being rebuilt holds one segment's rows.
+constexpr std::size_t kMaxConcurrentLoadCount = 2;
+
+using Partitions = std::span<const std::unique_ptr<StoredPartition>>;
+
+// Format 1 allowed strings after integers. Integers are stored in decimal, so all are then strings.
+IdType find_id_type(Partitions partitions) {
+  std::uint32_t id_type = 0;
+  for (const auto& partition : partitions) id_type = std::max(id_type, partition->get_entry().layout().id_type());
+  return static_cast<IdType>(id_type);
+}
 
 class SnapshotReader final : public RowReader {
  public:
-  SnapshotReader(std::span<const std::unique_ptr<VersionPart>> parts, std::size_t dimension)
-      : remaining_parts_(parts), dimension_(dimension) {
-    if (!parts.empty()) id_type_ = static_cast<IdType>(parts.back()->get_manifest().id_type());
-  }
+  SnapshotReader(Partitions partitions, std::size_t dimension)
+      : remaining_(partitions),
+        dimension_(dimension),
+        id_type_(find_id_type(partitions)),
+        has_weights_(!partitions.empty() && partitions.front()->get_entry().layout().has_weights()) {}
 
   [[nodiscard]] std::size_t get_dimension() const override { return dimension_; }
   [[nodiscard]] IdType get_id_type() const override { return id_type_; }
+  [[nodiscard]] bool has_weights() const override { return has_weights_; }
   [[nodiscard]] std::uint64_t get_skipped_row_count() const override { return 0; }
 
   bool read_batch(RowBatch& batch) override {
-    while (!remaining_parts_.empty() && next_row_ == remaining_parts_.front()->get_row_count()) {
-      remaining_parts_ = remaining_parts_.subspan(1);
-      next_row_ = 0;
+    if (remaining_.empty()) return false;
+    const StoredPartition& partition = *remaining_.front();
+    const RowTable& table = partition.get_table();
+    const ExtentRange range = table.locate_rows(next_row_, kBatchSizeBytes / (dimension_ * sizeof(float)));
+    if (is_decoded(table.get_extent(range.extent_index))) {
+      if (range.first_row == 0) {
+        scan_ = std::make_unique<ExtentScan>(partition.get_context(), partition.get_entry().layout(), table,
+                                             range.extent_index);
+      }
+      scan_->read_batch(batch);
+    } else {
+      read_stored_batch(partition, range, batch);
     }
-    if (remaining_parts_.empty()) return false;
-    const VersionPart& part = *remaining_parts_.front();
-    if (next_row_ == 0) id_reader_ = part.open_ids();
-    if (batch.rows.get_dimension() != dimension_) batch.rows = Matrix(0, dimension_);
-    part.read_range(next_row_, kBatchSizeBytes / (dimension_ * sizeof(float)), batch.rows);
-    batch.ids.resize(id_reader_ ? batch.rows.get_row_count() : 0);
-    if (id_reader_) id_reader_->read_ids(batch.ids);
     next_row_ += batch.rows.get_row_count();
+    if (next_row_ == partition.get_entry().row_count()) {
+      remaining_ = remaining_.subspan(1);
+      next_row_ = 0;
+      id_reader_.reset();
+    }
     return true;
   }
 
  private:
-  std::span<const std::unique_ptr<VersionPart>> remaining_parts_;
+  void read_stored_batch(const StoredPartition& partition, const ExtentRange& range, RowBatch& batch) {
+    std::vector<std::uint64_t> row_indexes(range.row_count);
+    std::ranges::iota(row_indexes, next_row_);
+    if (batch.rows.get_dimension() != dimension_) batch.rows = Matrix(0, dimension_);
+    batch.rows.resize_rows(range.row_count);
+    partition.read_rows(row_indexes, batch.rows.get_mutable_view());
+    batch.weights = partition.read_weights(next_row_, range.row_count);
+    batch.file_row_indexes = partition.get_table().read_file_row_indexes(range);
+    const proto::PartitionEntry& entry = partition.get_entry();
+    batch.ids.resize(entry.layout().id_type() == 0 ? 0 : range.row_count);
+    if (batch.ids.empty()) return;
+    if (!id_reader_) {
+      const DatasetDirectory& directory = partition.get_context().directory;
+      id_reader_.emplace(directory.get_file_system(), directory.get_data_path(entry.file_id(), kIdExtension),
+                         entry.file_id());
+    }
+    id_reader_->read_ids(batch.ids);
+  }
+
+  Partitions remaining_;
   std::size_t dimension_;
-  IdType id_type_ = IdType::kNone;
-  std::uint64_t next_row_ = 0;  // In the first remaining part.
+  IdType id_type_;
+  bool has_weights_;
+  // These belong to the first remaining partition.
+  std::uint64_t next_row_ = 0;
   std::optional<IdFileReader> id_reader_;
+  std::unique_ptr<ExtentScan> scan_;
 };
 
 }  // namespace
 
-Snapshot::Snapshot(proto::SiteVersion version, std::vector<std::unique_ptr<VersionPart>> parts)
-    : version_(std::move(version)), parts_(std::move(parts)) {}
+Snapshot::Snapshot(StoreContext context, proto::SiteVersion version, proto::DatasetSchema schema,
+                   const PartitionList& partitions)
+    : context_(std::move(context)), version_(std::move(version)), schema_(std::move(schema)) {
+  version_.set_site(context_.site);
+  version_.set_dimension(schema_.dimension());
+  summarize_partitions(partitions, version_);
+  for (const proto::PartitionEntry* entry : partitions) {
+    if (entry->row_count() == 0) continue;
+    partitions_.push_back(std::make_unique<StoredPartition>(context_, *entry, decoded_files_));
+    first_rows_.push_back(first_rows_.back() + entry->row_count());
+  }
+}
 
 Snapshot::~Snapshot() = default;
 
-std::vector<SketchSegment> Snapshot::get_sketches() const {
-  std::vector<SketchSegment> sketches;
-  for (const auto& part : parts_) {
-    part->check_files();
-    for (const auto& file : part->load_sketch_files()) sketches.push_back(file->get_sketches());
-  }
-  return sketches;
+std::vector<std::string> Snapshot::get_feature_names() const {
+  return {schema_.feature_names().begin(), schema_.feature_names().end()};
 }
 
-bool Snapshot::are_sketches_intact(SketchCheck check) const {
-  return std::ranges::all_of(parts_, [&](const auto& part) { return part->are_sketches_intact(check); });
+std::vector<ColumnRounding> Snapshot::get_column_rounding() const {
+  std::vector<ColumnRounding> columns;
+  for (const auto& partition : partitions_) {
+    for (std::size_t index = 0; const auto& column : partition->get_entry().layout().column_rounding()) {
+      columns.resize(version_.dimension());
+      columns[index++] += {column.error_sum(), column.squared_error_sum(), column.has_merged_values()};
+    }
+  }
+  return columns;
+}
+
+std::vector<IngestedFile> Snapshot::list_files() const {
+  std::vector<IngestedFile> files;
+  for (const auto& partition : partitions_) {
+    for (const proto::Extent& extent : partition->get_entry().layout().extents()) {
+      if (extent.row_count() > 0) files.push_back({std::string(extent.name()), extent.row_count()});
+    }
+  }
+  return files;
+}
+
+proto::LabelHeader Snapshot::make_label_header() const {
+  proto::LabelHeader header;
+  header.set_id_type(static_cast<std::uint32_t>(find_id_type(partitions_)));
+  header.set_site(context_.site);
+  header.set_dataset(context_.dataset);
+  for (const auto& partition : partitions_) {
+    proto::Partition& labelled = *header.add_partitions();
+    labelled.set_name(partition->get_entry().name());
+    labelled.set_digest(partition->get_entry().digest());
+  }
+  return header;
+}
+
+void Snapshot::check_files() const {
+  for (const auto& partition : partitions_) partition->check_files();
+}
+
+void Snapshot::check_not_purged() const {
+  const std::set<PartitionKey> purged = list_purged_partitions(context_.directory.load_manifest());
+  for (const auto& partition : partitions_) {
+    if (!purged.contains(make_partition_key(partition->get_entry()))) continue;
+    throw Error(ErrorCode::kNotFound, "partition={} of dataset={:?} was purged; submit a new job",
+                partition->get_entry().name(), context_.dataset);
+  }
+}
+
+const std::vector<SnapshotSegment>& Snapshot::list_segments() const {
+  const std::scoped_lock lock(mutex_);
+  if (segments_) return *segments_;
+  check_files();
+  run_parallel_in_order(partitions_.size(), kMaxConcurrentLoadCount,
+                        [&](std::size_t index, std::size_t /*worker_index*/) {
+                          std::ignore = partitions_[index]->load_index_directory();
+                        });
+  std::vector<SnapshotSegment> segments;
+  for (std::size_t index = 0; index < partitions_.size(); ++index) {
+    const proto::PartitionEntry& entry = partitions_[index]->get_entry();
+    for (std::uint64_t first_row = 0; const auto& segment : partitions_[index]->load_index_directory().segments()) {
+      segments.push_back(
+          {.partition = std::string(entry.name()),
+           .first_partition_row = first_row,
+           .first_row = first_rows_[index] + first_row,
+           .row_count = std::min(context_.get_segment_size(version_.dimension()), entry.row_count() - first_row),
+           .summary = std::string(segment.summary()),
+           .index_size_bytes = segment.body_size_bytes()});
+      first_row += segments.back().row_count;
+    }
+  }
+  return segments_.emplace(std::move(segments));
+}
+
+std::size_t Snapshot::find_partition(std::uint64_t row_index) const {
+  return static_cast<std::size_t>(std::ranges::upper_bound(first_rows_, row_index) - first_rows_.begin()) - 1;
+}
+
+std::vector<std::string> Snapshot::read_index(std::span<const IndexRange> ranges) const {
+  struct PartitionRead {
+    std::vector<IndexRange> ranges;
+    std::vector<std::size_t> result_indexes;
+  };
+  const std::vector<SnapshotSegment>& segments = list_segments();
+  std::map<std::size_t, PartitionRead> reads_by_partition;
+  for (std::size_t index = 0; index < ranges.size(); ++index) {
+    IndexRange range = ranges[index];
+    const SnapshotSegment& segment = segments.at(range.segment_index);
+    range.segment_index = segment.first_partition_row / context_.get_segment_size(version_.dimension());
+    PartitionRead& read = reads_by_partition[find_partition(segment.first_row)];
+    read.ranges.push_back(range);
+    read.result_indexes.push_back(index);
+  }
+  const std::vector reads(std::from_range, reads_by_partition | std::views::as_rvalue);
+  std::vector<std::string> results(ranges.size());
+  run_parallel(reads.size(), [&](std::size_t read_index) {
+    const auto& [partition_index, read] = reads[read_index];
+    for (std::size_t index = 0; std::string& bytes : partitions_[partition_index]->read_index(read.ranges)) {
+      results[read.result_indexes[index++]] = std::move(bytes);
+    }
+  });
+  return results;
 }
 
 void Snapshot::read_rows(std::span<const std::uint64_t> row_indexes, MutableMatrixView output) const {
@@ -77,25 +224,45 @@ void Snapshot::read_rows(std::span<const std::uint64_t> row_indexes, MutableMatr
   check_argument(std::ranges::is_sorted(row_indexes) && row_indexes.back() < version_.row_count(),
                  "cannot read rows: row_indexes end at {}, expected ascending values below row_count={}",
                  row_indexes.back(), version_.row_count());
-  std::uint64_t first_index = 0;
-  std::size_t first = 0;
-  for (const auto& part : parts_) {
-    const std::uint64_t end_index = first_index + part->get_row_count();
-    const auto last = static_cast<std::size_t>(std::ranges::lower_bound(row_indexes, end_index) - row_indexes.begin());
-    if (last > first) part->load_sketch_files();
-    run_parallel_blocks(last - first, kReadBlockRowCount, [&](std::size_t begin, std::size_t end) {
-      part->read_rows(row_indexes.subspan(first + begin, end - begin), first_index,
-                      output.slice_rows(first + begin, end - begin));
-    });
-    // Detects a change during the job to rows that were not sampled.
-    part->check_files();
-    first_index = end_index;
-    first = last;
+  const auto groups =
+      split_row_indexes(row_indexes, [&](std::uint64_t row) { return first_rows_[find_partition(row) + 1]; });
+  run_parallel(groups.size(), [&](std::size_t group_index) {
+    const std::span<const std::uint64_t> group = groups[group_index];
+    const std::size_t partition_index = find_partition(group.front());
+    std::vector<std::uint64_t> rows_in_partition(group.begin(), group.end());
+    for (std::uint64_t& row : rows_in_partition) row -= first_rows_[partition_index];
+    partitions_[partition_index]->read_rows(rows_in_partition,
+                                            output.slice_rows(group.data() - row_indexes.data(), group.size()));
+  });
+}
+
+std::vector<double> Snapshot::read_weights(std::size_t segment_index) const {
+  const SnapshotSegment& segment = list_segments().at(segment_index);
+  return partitions_[find_partition(segment.first_row)]->read_weights(segment.first_partition_row, segment.row_count);
+}
+
+std::vector<SketchSegment> Snapshot::get_sketches() const {
+  std::ignore = list_segments();
+  const std::scoped_lock lock(mutex_);
+  if (sketch_buffers_.empty() && !partitions_.empty()) {
+    const Projection projection(version_.dimension(), 0);
+    Buffer<Sketch> sketches(version_.row_count());
+    SnapshotReader reader(partitions_, version_.dimension());
+    std::size_t first_row = 0;
+    for (RowBatch batch; reader.read_batch(batch); first_row += batch.rows.get_row_count()) {
+      projection.project_rows(batch.rows, std::span(sketches).subspan(first_row, batch.rows.get_row_count()));
+    }
+    for (const auto segment : sketches | std::views::chunk(kMaxSegmentRowCount)) {
+      sketch_buffers_.push_back(build_sketch_segment(segment, version_.dimension()));
+    }
   }
+  std::vector<SketchSegment> segments;
+  for (const Buffer<char>& buffer : sketch_buffers_) segments.emplace_back(view_bytes(buffer));
+  return segments;
 }
 
 std::unique_ptr<RowReader> Snapshot::open_reader() const {
-  return std::make_unique<SnapshotReader>(parts_, version_.dimension());
+  return std::make_unique<SnapshotReader>(partitions_, version_.dimension());
 }
 
 }  // namespace coreset

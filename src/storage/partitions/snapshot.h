@@ -2,51 +2,74 @@
 
 #include <cstdint>
 #include <memory>
+#include <mutex>
+#include <optional>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "base/matrix.h"
 #include "formats/row_reader.h"
 #include "kernels/sketch/sketch_segment.h"
-#include "proto/job.pb.h"
+#include "sample_index/segment_source.h"
+#include "storage/partitions/decoded_file.h"
+#include "storage/partitions/ingest_request.h"
+#include "storage/partitions/store_context.h"
 
 namespace coreset {
 
-class VersionPart;
+class StoredPartition;
 
-enum class SketchCheck : std::uint8_t {
-  kStatus,    // Compares each file's size, inode and change time.
-  kChecksum,  // Also reads all bytes, which detects damage that leaves the status unchanged.
-};
-
-// One immutable version of a dataset. Its files exist while a pin holds the version. Thread-safe.
+// The partitions that a job selects from one version, in ascending order of name. Thread-safe.
 //
-// Every method throws kDataLoss, naming the file, if rows are missing, damaged or changed since ingest.
-class Snapshot {
+// Every method that reads throws kDataLoss, naming the file, if rows are missing, damaged or changed since ingest.
+class Snapshot final : public SegmentSource {
  public:
-  // Called by SegmentStore::open_snapshot.
-  Snapshot(proto::SiteVersion version, std::vector<std::unique_ptr<VersionPart>> parts);
-  ~Snapshot();
+  // Copies the entries. Performs no I/O.
+  Snapshot(StoreContext context, proto::SiteVersion version, proto::DatasetSchema schema,
+           const PartitionList& partitions);
+  ~Snapshot() override;
 
+  // Its row count, weight and magnitude are those of the selected partitions.
   [[nodiscard]] const proto::SiteVersion& get_version() const { return version_; }
+  // Empty if the columns have no names.
+  [[nodiscard]] std::vector<std::string> get_feature_names() const;
+  // One entry per column, or none if float32 holds every source value exactly.
+  [[nodiscard]] std::vector<ColumnRounding> get_column_rounding() const;
+  // Returns the input files that have rows, in row order.
+  [[nodiscard]] std::vector<IngestedFile> list_files() const;
+  [[nodiscard]] proto::LabelHeader make_label_header() const;
 
-  // Returns the segments in row order, valid while the snapshot lives. The first call verifies their checksums and
-  // rebuilds those that are missing or damaged.
+  // Checks the status of every file, and reads each registered file whose status has changed since ingest.
+  void check_files() const;
+  // Throws kNotFound if a partition has been purged since the snapshot was opened.
+  void check_not_purged() const;
+
+  // The first call includes check_files.
+  [[nodiscard]] const std::vector<SnapshotSegment>& list_segments() const override;
+  [[nodiscard]] std::vector<std::string> read_index(std::span<const IndexRange> ranges) const override;
+  void read_rows(std::span<const std::uint64_t> row_indexes, MutableMatrixView output) const override;
+  [[nodiscard]] std::vector<double> read_weights(std::size_t segment_index) const override;
+
+  // Sketches all rows, in memory. The segments are valid while the snapshot lives.
   [[nodiscard]] std::vector<SketchSegment> get_sketches() const;
 
-  // Sketch files are mapped, so a change to one shows in its segment. Returns whether those loaded so far are still as
-  // they were verified. If not, results derived from them are invalid, and a new snapshot is needed.
-  [[nodiscard]] bool are_sketches_intact(SketchCheck check) const;
-
-  // Writes row `row_indexes[i]` to row i of `output`, and verifies each row. The indexes must not descend.
-  void read_rows(std::span<const std::uint64_t> row_indexes, MutableMatrixView output) const;
-
-  // Returns a reader of all rows, verified, and their IDs, in row order. The snapshot must outlive it.
+  // Returns a reader of all rows in order, with their IDs, weights and indexes in their files. No batch spans two
+  // files. The batches are verified once read_batch has returned false. The snapshot must outlive the reader.
   [[nodiscard]] std::unique_ptr<RowReader> open_reader() const;
 
  private:
+  [[nodiscard]] std::size_t find_partition(std::uint64_t row_index) const;
+
+  StoreContext context_;
   proto::SiteVersion version_;
-  std::vector<std::unique_ptr<VersionPart>> parts_;
+  proto::DatasetSchema schema_;
+  DecodedFilePool decoded_files_{context_};
+  std::vector<std::unique_ptr<StoredPartition>> partitions_;  // Those with rows.
+  std::vector<std::uint64_t> first_rows_{0};                  // Of each partition, and then the row count.
+  mutable std::mutex mutex_;
+  mutable std::optional<std::vector<SnapshotSegment>> segments_;  // Constant once set.
+  mutable std::vector<Buffer<char>> sketch_buffers_;
 };
 
 }  // namespace coreset

@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include <atomic>
+#include <map>
 #include <numeric>
 #include <thread>
 
@@ -54,40 +55,91 @@ inline Matrix read_all_rows(const Snapshot& snapshot) {
   return rows;
 }
 
+inline void append_batches(RowReader& reader, RowBatch& all) {
+  for (RowBatch batch; reader.read_batch(batch);) {
+    all.rows = concatenate_rows({all.rows, batch.rows});
+    all.ids.append_range(batch.ids);
+    all.weights.append_range(batch.weights);
+    all.file_row_indexes.append_range(batch.file_row_indexes);
+  }
+}
+
+// Returns everything that the snapshot's reader does, as one batch.
+inline RowBatch read_all_batches(const Snapshot& snapshot) {
+  RowBatch all{.rows = Matrix(0, snapshot.get_version().dimension())};
+  append_batches(*snapshot.open_reader(), all);
+  return all;
+}
+
+// Returns each segment's summary and index.
+inline std::vector<std::string> read_whole_index(const Snapshot& snapshot) {
+  std::vector<IndexRange> ranges;
+  for (const SnapshotSegment& segment : snapshot.list_segments()) {
+    ranges.push_back({ranges.size(), 0, segment.index_size_bytes});
+  }
+  std::vector<std::string> contents = snapshot.read_index(ranges);
+  for (std::size_t index = 0; index < contents.size(); ++index)
+    contents[index] += snapshot.list_segments()[index].summary;
+  return contents;
+}
+
 struct MockFile {
   Matrix rows;
   std::size_t batch_row_count = 50;
   std::vector<std::string> ids;
+  IdType id_type = IdType::kString;
+  std::vector<double> weights;
   std::vector<std::string> feature_names;
+  std::string vector_column;
+  std::set<std::uint64_t> invalid_rows;
+  std::optional<std::vector<std::uint64_t>> row_group_sizes;
   std::optional<FlatLayout> layout;
 };
 
 class MockReader final : public RowReader {
  public:
-  explicit MockReader(MockFile file) : file_(std::move(file)) {}
+  explicit MockReader(MockFile file) : file_(std::move(file)), end_row_(file_.rows.get_row_count()) {}
 
   [[nodiscard]] std::size_t get_dimension() const override { return file_.rows.get_dimension(); }
-  [[nodiscard]] IdType get_id_type() const override { return file_.ids.empty() ? IdType::kNone : IdType::kString; }
+  [[nodiscard]] IdType get_id_type() const override { return file_.ids.empty() ? IdType::kNone : file_.id_type; }
+  [[nodiscard]] bool has_weights() const override { return !file_.weights.empty(); }
   [[nodiscard]] std::vector<std::string> get_feature_names() const override { return file_.feature_names; }
-  [[nodiscard]] std::uint64_t get_skipped_row_count() const override { return 0; }
+  [[nodiscard]] std::string get_vector_column_name() const override { return file_.vector_column; }
+  [[nodiscard]] std::uint64_t get_skipped_row_count() const override { return file_.invalid_rows.size(); }
   [[nodiscard]] std::optional<FlatLayout> get_flat_layout() const override { return file_.layout; }
+  [[nodiscard]] std::optional<std::vector<std::uint64_t>> get_row_group_sizes() const override {
+    return file_.row_group_sizes;
+  }
+
+  void select_rows(std::uint64_t first_row_index, std::uint64_t row_count) override {
+    next_row_ = first_row_index;
+    end_row_ = first_row_index + row_count;
+    check_argument(end_row_ <= file_.rows.get_row_count(), "the file has too few rows");
+  }
 
   bool read_batch(RowBatch& batch) override {
-    const std::size_t row_count = std::min(file_.batch_row_count, file_.rows.get_row_count() - next_row_);
-    batch.rows = Matrix(file_.rows.get_view().slice_rows(next_row_, row_count));
-    if (!file_.ids.empty()) batch.ids.assign_range(std::span(file_.ids).subspan(next_row_, row_count));
-    next_row_ += row_count;
-    return row_count > 0;
+    batch = {.rows = Matrix(0, get_dimension())};
+    for (; next_row_ < end_row_ && batch.rows.get_row_count() < file_.batch_row_count; ++next_row_) {
+      if (file_.invalid_rows.contains(next_row_)) continue;
+      batch.rows.resize_rows(batch.rows.get_row_count() + 1);
+      std::ranges::copy(file_.rows.get_row(next_row_), batch.rows.get_row(batch.file_row_indexes.size()).begin());
+      batch.file_row_indexes.push_back(next_row_);
+      if (!file_.ids.empty()) batch.ids.push_back(file_.ids[next_row_]);
+      if (has_weights()) batch.weights.push_back(file_.weights[next_row_]);
+    }
+    return batch.rows.get_row_count() > 0;
   }
 
  private:
   MockFile file_;
   std::size_t next_row_ = 0;
+  std::size_t end_row_;
 };
 
-inline IngestInput make_input(MockFile file, std::string name = "rows.csv") {
-  return {.name = std::move(name),
-          .open_reader = [file = std::move(file)] { return std::make_unique<MockReader>(file); }};
+inline IngestInput make_input(MockFile file, std::string name = "rows.csv", std::filesystem::path path = {}) {
+  return {.name = std::move(name), .path = std::move(path), .open_reader = [file = std::move(file)] {
+            return std::make_unique<MockReader>(file);
+          }};
 }
 
 // Writes a flat file, without syncing its contents. `gap_bytes` precede each row.
@@ -99,7 +151,7 @@ inline IngestInput write_flat_input(FileSystem& file_system, const std::filesyst
   }
   file_system.create_file(path)->write_at(0, bytes);
   const FlatLayout layout{path, gap_bytes, gap_bytes + rows.get_dimension() * sizeof(float), rows.get_row_count()};
-  return make_input({.rows = rows, .layout = layout}, path.string());
+  return make_input({.rows = rows, .layout = layout}, path.string(), path);
 }
 
 // The description is a row count, and the rows are make_rows(row_count, 1).
@@ -119,27 +171,39 @@ class MockSource final : public RowSource {
   Matrix rows_;
 };
 
-class MockRegistry final : public VersionRegistry {
- public:
-  std::optional<proto::SiteVersion> get_recorded_version() override { return recorded; }
-  void reserve_dimension(std::uint32_t /*dimension*/, std::uint64_t /*projection_seed*/,
-                         std::uint64_t feature_name_checksum) override {
-    reserved_feature_name_checksum = feature_name_checksum;
-    if (on_reserve) on_reserve();
-  }
-  void record_version(const proto::SiteVersion& version) override {
-    if (on_record) on_record();
-    EXPECT_GE(version.version(), recorded ? recorded->version() : 0);
-    recorded = version;
-  }
-  void accept_version(const proto::SiteVersion& version) override { recorded = version; }
-
-  [[nodiscard]] const proto::SiteVersion* get_required() const { return recorded ? &*recorded : nullptr; }
-
+// The catalog of a site with one holder. A test stands in for other holders by changing `retention`.
+struct MockCatalog {
   std::optional<proto::SiteVersion> recorded;
-  std::uint64_t reserved_feature_name_checksum = 0;
+  proto::SiteRecord reserved;
+  proto::SiteRetention retention;
   std::function<void()> on_reserve;
   std::function<void()> on_record;
+};
+
+class MockRegistry final : public VersionRegistry {
+ public:
+  explicit MockRegistry(MockCatalog& catalog) : catalog_(catalog) {}
+
+  std::optional<proto::SiteVersion> get_recorded_version() override { return catalog_.recorded; }
+  void reserve_version(const proto::SiteRecord& record) override {
+    catalog_.reserved = record;
+    if (catalog_.on_reserve) catalog_.on_reserve();
+  }
+  std::vector<std::string> record_version(const proto::SiteRecord& record) override {
+    if (catalog_.on_record) catalog_.on_record();
+    EXPECT_GE(record.version().version(), catalog_.recorded ? catalog_.recorded->version() : 0);
+    accept_version(record);
+    return {catalog_.retention.job_ids().begin(), catalog_.retention.job_ids().end()};
+  }
+  void accept_version(const proto::SiteRecord& record) override {
+    catalog_.recorded = record.version();
+    *catalog_.retention.mutable_current() = record.partitions();
+    *catalog_.retention.mutable_purged() = record.purged();
+  }
+  proto::SiteRetention get_retention() override { return catalog_.retention; }
+
+ private:
+  MockCatalog& catalog_;
 };
 
 class MockRuntime final : public Runtime {
@@ -162,14 +226,23 @@ class MockRuntime final : public Runtime {
 struct SiteFixture {
   MemoryFileSystem disk;
   MockRuntime runtime;
-  MockRegistry registry;
+  MockCatalog catalog;
+  MockRegistry registry{catalog};
+  std::string site_name = "a";
+  // By path, the registered files that are not flat.
+  std::map<std::filesystem::path, MockFile> tables;
 
   // Each call stands for a new process.
   SegmentStore open_store() {
     return {disk,
             kStoreDirectory,
+            site_name,
             runtime,
             {.open_row_source = [](std::string_view description) { return std::make_unique<MockSource>(description); },
+             .open_row_reader =
+                 [this](const std::filesystem::path& path, const ReaderOptions& /*options*/) {
+                   return std::make_unique<MockReader>(tables.at(path));
+                 },
              .max_segment_row_count = kSegmentRowCount}};
   }
 
@@ -179,14 +252,52 @@ struct SiteFixture {
   IngestReport ingest_rows(const Matrix& rows, IngestOptions options = {}) {
     return ingest_inputs({make_input({.rows = rows})}, std::move(options));
   }
+  IngestReport ingest_partitions(std::vector<PartitionInput> partitions, IngestOptions options = {}) {
+    return open_store().ingest_rows({.options = std::move(options), .partitions = std::move(partitions)}, registry);
+  }
+  IngestReport ingest_partition(const std::string& name, const Matrix& rows, IngestOptions options = {}) {
+    return ingest_partitions({{name, {make_input({.rows = rows})}}}, std::move(options));
+  }
+  CommitReport drop_partitions(const std::vector<std::string>& names, bool should_purge = false) {
+    return open_store().drop_partitions("default", names, should_purge, registry);
+  }
+  // Stands for writing a Parquet file.
+  IngestInput write_table(const std::filesystem::path& path, MockFile file) {
+    if (!file.row_group_sizes) file.row_group_sizes = {file.rows.get_row_count()};
+    disk.create_file(path)->write_at(0, "table");
+    return make_input(tables[path] = file, path.string(), path);
+  }
   CollectionReport collect_garbage() {
-    return open_store().collect_garbage([&](const std::string& /*dataset*/) { return registry.recorded; });
+    return open_store().collect_garbage([&](const std::string& /*site*/, const std::string& /*dataset*/) {
+      return std::make_unique<MockRegistry>(catalog);
+    });
+  }
+  // Returns what the catalog would give a job with this range.
+  [[nodiscard]] proto::SiteVersion select_partitions(const std::string& first, const std::string& last) const {
+    proto::SiteVersion selection;
+    selection.set_first_partition(first);
+    selection.set_last_partition(last);
+    selection.set_digest(
+        compute_partition_list_digest(std::views::filter(catalog.retention.current(), [&](const auto& entry) {
+          return is_partition_selected(entry.name(), first, last);
+        })));
+    return selection;
   }
   proto::SiteVersion pin_newest(const std::string& job_id) {
-    return open_store().pin_version(job_id, "default", registry.get_required(), false);
+    return pin_exact(job_id, catalog.recorded.value_or(proto::SiteVersion()));
   }
   proto::SiteVersion pin_exact(const std::string& job_id, const proto::SiteVersion& version) {
-    return open_store().pin_version(job_id, "default", &version, true);
+    catalog.retention.add_job_ids(job_id);
+    open_store().pin_version(job_id, "default", version);
+    return version;
+  }
+  // Stores one label with each ID of `version`.
+  void write_labels(const std::string& job_id, const proto::SiteVersion& version) {
+    const auto snapshot = open_snapshot(version);
+    const std::vector<std::string> ids = read_all_batches(*snapshot).ids;
+    open_store().locate_labels().write_labels(job_id, snapshot->make_label_header(), [&](const auto& append_batch) {
+      append_batch(LabelBatch{ids, std::vector<std::int32_t>(ids.size()), std::vector<float>(ids.size())});
+    });
   }
   std::shared_ptr<const Snapshot> open_snapshot(const proto::SiteVersion& version) {
     return open_store().open_snapshot("default", version);
@@ -201,6 +312,23 @@ struct SiteFixture {
       if (name.contains(name_part)) paths.push_back(directory / name);
     }
     return paths;
+  }
+
+  // Returns the contents of every file under `directory`, by path.
+  std::map<std::filesystem::path, std::string> read_stored_files(
+      const std::filesystem::path& directory = kStoreDirectory) {
+    std::map<std::filesystem::path, std::string> files;
+    for (const std::string& name : disk.list_directory(directory)) {
+      if (disk.has_directory(directory / name)) {
+        files.merge(read_stored_files(directory / name));
+      } else {
+        files[directory / name] = read_whole_file(disk, directory / name);
+      }
+    }
+    return files;
+  }
+  bool has_stored_bytes(std::string_view bytes) {
+    return std::ranges::any_of(read_stored_files(), [&](const auto& file) { return file.second.contains(bytes); });
   }
 
   void flip_bit(const std::filesystem::path& path, std::size_t offset) {

@@ -15,8 +15,8 @@ SiteProcess::SiteProcess(Scheduler& scheduler, const NodeConfig& node, FaultHook
                          const MemoryFileSystem& disk)
     : ServerProcess(scheduler, node, std::move(fault_hook)),
       disk_(disk),
-      store_(disk_, kSiteDirectory, *this, {.open_row_source = open_workload_rows}),
-      service_(node.name, store_, *this) {
+      store_(disk_, kSiteDirectory, node.name, *this, {.open_row_source = open_workload_rows}),
+      service_(store_, *this) {
   disk_.set_fault_hook([this](FileOperation operation, const std::filesystem::path& path) {
     // Destructors remove files and handle only Error. The disk of a killed process is discarded in any case.
     try {

@@ -73,6 +73,7 @@ struct MemoryFileSystem::Disk {
   std::mutex mutex;
   std::condition_variable lock_released;
   Contents contents;
+  std::uint64_t read_size_bytes = 0;
   // Changes at each crash. A handle or lock from an earlier generation is invalid.
   std::uint64_t generation = 0;
   std::set<InodeNumber> locked_inodes;
@@ -172,14 +173,11 @@ class MemoryFileSystem::MemoryFile final : public File {
       throw Error(ErrorCode::kDataLoss, "cannot read {}: the file is truncated, size_bytes={}, expected at least {}",
                   path_.string(), bytes.size(), offset + output.size());
     }
-    bytes.copy(output.data(), output.size(), offset);
+    disk_->read_size_bytes += bytes.copy(output.data(), output.size(), offset);
   }
 
-  void read_scattered(std::span<const std::uint64_t> offsets, std::span<char> output) override {
-    for (std::size_t index = 0; index < offsets.size(); ++index) {
-      const std::size_t record_size = output.size() / offsets.size();
-      read_at(offsets[index], output.subspan(index * record_size, record_size));
-    }
+  void read_ranges(std::span<const FileRange> ranges) override {
+    for (const FileRange& range : ranges) read_at(range.offset, range.output);
   }
 
   void write_at(std::uint64_t offset, std::string_view bytes) override {
@@ -197,14 +195,6 @@ class MemoryFileSystem::MemoryFile final : public File {
     const auto lock = disk_->begin_mutation(FileOperation::kSyncFile, path_);
     Inode& inode = get_inode();
     inode.durable_bytes = inode.bytes;
-  }
-
-  std::unique_ptr<MappedRegion> map_contents() override {
-    const std::scoped_lock lock(disk_->mutex);
-    const std::string& bytes = get_inode().bytes;
-    std::unique_ptr<MappedRegion> region = allocate_anonymous_region(bytes.size());
-    std::ranges::copy(bytes, region->get_bytes().begin());
-    return region;
   }
 
  private:
@@ -262,6 +252,11 @@ void MemoryFileSystem::set_fault_hook(FaultHook hook) {
 void MemoryFileSystem::set_capacity(std::uint64_t capacity_bytes) {
   const std::scoped_lock lock(disk_->mutex);
   disk_->capacity_bytes = capacity_bytes;
+}
+
+std::uint64_t MemoryFileSystem::get_read_size_bytes() const {
+  const std::scoped_lock lock(disk_->mutex);
+  return disk_->read_size_bytes;
 }
 
 void MemoryFileSystem::simulate_crash(double survival_probability, std::uint64_t seed) {

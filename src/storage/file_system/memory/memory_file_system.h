@@ -33,6 +33,9 @@ class MemoryFileSystem final : public FileSystem {
   // `survival_probability`. Open files become invalid (kUnavailable), and locks are released.
   void simulate_crash(double survival_probability = 0, std::uint64_t seed = 0);
 
+  // Returns the bytes read from all files so far.
+  [[nodiscard]] std::uint64_t get_read_size_bytes() const;
+
   // Changes a file's size, durably, as another program might.
   void resize_file(const std::filesystem::path& path, std::uint64_t size_bytes);
 

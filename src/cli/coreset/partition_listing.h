@@ -1,0 +1,20 @@
+#pragma once
+
+#include <filesystem>
+#include <span>
+#include <string>
+#include <vector>
+
+namespace coreset {
+
+struct PartitionFiles {
+  std::string name;
+  std::vector<std::filesystem::path> files;
+};
+
+// Returns one partition, named VALUE, for each KEY=VALUE directory that is in `paths` or directly inside one of them,
+// or nothing if there is no such directory. Throws kInvalidArgument if their keys differ or other files lie beside
+// them.
+[[nodiscard]] std::vector<PartitionFiles> list_partition_directories(std::span<const std::filesystem::path> paths);
+
+}  // namespace coreset

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "formats/row_reader.h"
+
+namespace coreset {
+
+// Like open_row_reader. The first call loads libcoreset_readers.so from this program's directory, and with it Arrow.
+// Throws kUnavailable if that fails. Thread-safe.
+std::unique_ptr<RowReader> open_row_reader_in_module(const std::filesystem::path& path, const ReaderOptions& options);
+
+}  // namespace coreset

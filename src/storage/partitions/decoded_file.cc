@@ -1,0 +1,155 @@
+#include "storage/partitions/decoded_file.h"
+
+#include <algorithm>
+#include <array>
+#include <ranges>
+#include <vector>
+
+#include "base/error.h"
+#include "base/parallel.h"
+
+namespace coreset {
+namespace {
+
+// Each holds buffers for every column.
+constexpr std::size_t kMaxIdleReaderCount = 4;
+constexpr std::string_view kRemedy = "restore the file, or ingest its rows again with --partition or --replace";
+
+std::ptrdiff_t find_row_group(const proto::SourceFile& file, std::uint64_t file_row) {
+  return std::ranges::upper_bound(file.row_group_ends(), file_row) - file.row_group_ends().begin();
+}
+
+ReaderOptions decode_reader_options(const proto::StoredReaderOptions& stored) {
+  ReaderOptions options;
+  options.feature_columns.assign(stored.feature_columns().begin(), stored.feature_columns().end());
+  options.ignored_columns.assign(stored.ignored_columns().begin(), stored.ignored_columns().end());
+  options.id_column = stored.id_column();
+  options.weight_column = stored.weight_column();
+  options.skip_invalid_rows = stored.skip_invalid_rows();
+  // Ingest has recorded the rounding error.
+  options.allow_precision_loss = true;
+  options.suggests_options = false;
+  return options;
+}
+
+}  // namespace
+
+FileStatus get_recorded_status(const proto::SourceFile& file) {
+  return {.size_bytes = file.size_bytes(), .inode = file.inode(), .change_time_ns = file.change_time_ns()};
+}
+
+std::unique_ptr<File> open_registered_file(FileSystem& file_system, const proto::SourceFile& file) {
+  try {
+    return file_system.open_file(file.path());
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kNotFound) throw;
+    throw Error(ErrorCode::kDataLoss, "registered file {} is missing; {}", file.path(), kRemedy);
+  }
+}
+
+void report_changed_file(const proto::SourceFile& file, std::string_view difference) {
+  throw Error(ErrorCode::kDataLoss, "registered file {} has changed since ingest: {}; {}", file.path(), difference,
+              kRemedy);
+}
+
+proto::StoredReaderOptions encode_reader_options(const ReaderOptions& options, bool should_register) {
+  proto::StoredReaderOptions stored;
+  stored.mutable_feature_columns()->Assign(options.feature_columns.begin(), options.feature_columns.end());
+  stored.mutable_ignored_columns()->Assign(options.ignored_columns.begin(), options.ignored_columns.end());
+  stored.set_id_column(options.id_column);
+  stored.set_weight_column(options.weight_column);
+  stored.set_skip_invalid_rows(options.skip_invalid_rows);
+  stored.set_option_checksum(
+      compute_checksum(std::array<int, 5>{should_register, options.allow_precision_loss, options.delimiter.value_or(0),
+                                          options.has_header.has_value(), options.has_header.value_or(false)}));
+  return stored;
+}
+
+DecodedFileReader::DecodedFileReader(const StoreContext& context, const proto::PartitionLayout& layout,
+                                     const proto::SourceFile& file)
+    : file_system_(context.get_file_system()), file_(file) {
+  check_argument(context.options.open_row_reader != nullptr, "cannot read {}: the store has no RowReaderFactory",
+                 file.path());
+  try {
+    reader_ = context.options.open_row_reader(file.path(), decode_reader_options(layout.reader_options()));
+  } catch (const Error& error) {
+    report_failure(error);
+  }
+  if (reader_->get_dimension() != layout.dimension()) {
+    report_changed_file(file, fmt::format("dimension={}, expected {}", reader_->get_dimension(), layout.dimension()));
+  }
+}
+
+void DecodedFileReader::report_failure(const Error& error) const {
+  const FileStatus status = open_registered_file(file_system_, file_)->get_status();
+  if (error.get_code() != ErrorCode::kInvalidArgument) throw Error(error.get_code(), "{}", error.what());
+  if (status != get_recorded_status(file_)) report_changed_file(file_, error.what());
+  throw Error(ErrorCode::kUnavailable, "registered file {} is unreadable: {}", file_.path(), error.what());
+}
+
+void DecodedFileReader::select_rows(std::uint64_t first_file_row, std::uint64_t row_count) {
+  position_ = first_file_row + row_count;
+  try {
+    reader_->select_rows(first_file_row, row_count);
+  } catch (const Error& error) {
+    report_failure(error);
+  }
+}
+
+bool DecodedFileReader::read_batch(RowBatch& batch) {
+  try {
+    return reader_->read_batch(batch);
+  } catch (const Error& error) {
+    report_failure(error);
+  }
+}
+
+std::unique_ptr<DecodedFileReader> DecodedFilePool::acquire_reader(const proto::PartitionLayout& layout,
+                                                                   const proto::SourceFile& file,
+                                                                   std::uint64_t file_row) {
+  std::unique_lock lock(mutex_);
+  // The difference wraps around for a reader that is past the row, so that one is the last choice.
+  const auto nearest = std::ranges::min_element(idle_readers_, {}, [&](const auto& reader) {
+    return std::pair(&reader->get_file() != &file, file_row - reader->get_position());
+  });
+  if (nearest == idle_readers_.end() || &(*nearest)->get_file() != &file) {
+    lock.unlock();
+    return std::make_unique<DecodedFileReader>(context_, layout, file);
+  }
+  std::unique_ptr<DecodedFileReader> reader = std::move(*nearest);
+  idle_readers_.erase(nearest);
+  return reader;
+}
+
+void DecodedFilePool::release_reader(std::unique_ptr<DecodedFileReader> reader) {
+  const std::scoped_lock lock(mutex_);
+  idle_readers_.push_front(std::move(reader));
+  if (idle_readers_.size() > kMaxIdleReaderCount) idle_readers_.pop_back();
+}
+
+void DecodedFilePool::read_rows(const proto::PartitionLayout& layout, const proto::SourceFile& file,
+                                std::span<const std::uint64_t> file_rows, MutableMatrixView output) {
+  std::vector<std::span<const std::uint64_t>> groups;
+  for (const auto group : file_rows | std::views::chunk_by([&](std::uint64_t left, std::uint64_t right) {
+                            return find_row_group(file, left) == find_row_group(file, right);
+                          })) {
+    groups.emplace_back(group);
+  }
+  run_parallel(groups.size(), [&](std::size_t group_index) {
+    std::span<const std::uint64_t> remaining = groups[group_index];
+    auto output_row = static_cast<std::size_t>(remaining.data() - file_rows.data());
+    std::unique_ptr<DecodedFileReader> reader = acquire_reader(layout, file, remaining.front());
+    reader->select_rows(remaining.front(), remaining.back() - remaining.front() + 1);
+    for (RowBatch batch; reader->read_batch(batch);) {
+      for (std::size_t row = 0; row < batch.rows.get_row_count() && !remaining.empty(); ++row) {
+        if (batch.file_row_indexes[row] != remaining.front()) continue;
+        std::ranges::copy(batch.rows.get_row(row), output.get_row(output_row++).begin());
+        remaining = remaining.subspan(1);
+      }
+    }
+    if (!remaining.empty()) report_changed_file(file, fmt::format("row {} is invalid", remaining.front()));
+    release_reader(std::move(reader));
+  });
+}
+
+}  // namespace coreset

@@ -1,0 +1,72 @@
+// Reads registered files that a RowReader must decode, such as Parquet. Nothing here verifies checksums.
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <memory>
+#include <mutex>
+#include <span>
+
+#include "storage/partitions/store_context.h"
+
+namespace coreset {
+
+inline bool is_decoded(const proto::Extent& extent) {
+  return extent.has_registered() && extent.registered().row_stride_bytes() == 0;
+}
+
+FileStatus get_recorded_status(const proto::SourceFile& file);
+
+// Opens a registered file. Throws kDataLoss if it is missing.
+std::unique_ptr<File> open_registered_file(FileSystem& file_system, const proto::SourceFile& file);
+
+// Throws kDataLoss.
+[[noreturn]] void report_changed_file(const proto::SourceFile& file, std::string_view difference);
+
+proto::StoredReaderOptions encode_reader_options(const ReaderOptions& options, bool should_register);
+
+// A failure to decode throws kDataLoss if the file's status has changed since ingest, and kUnavailable, as an I/O
+// error, if it has not. Not thread-safe.
+class DecodedFileReader {
+ public:
+  // The references must outlive the reader.
+  DecodedFileReader(const StoreContext& context, const proto::PartitionLayout& layout, const proto::SourceFile& file);
+
+  // Both are like RowReader's.
+  void select_rows(std::uint64_t first_file_row, std::uint64_t row_count);
+  bool read_batch(RowBatch& batch);
+
+  [[nodiscard]] const proto::SourceFile& get_file() const { return file_; }
+  // Returns the end of the last selection.
+  [[nodiscard]] std::uint64_t get_position() const { return position_; }
+
+ private:
+  [[noreturn]] void report_failure(const Error& error) const;
+
+  FileSystem& file_system_;
+  const proto::SourceFile& file_;
+  std::unique_ptr<RowReader> reader_;
+  std::uint64_t position_ = 0;
+};
+
+// Keeps a few readers open between calls, so that ascending reads decode each row group once. Thread-safe.
+class DecodedFilePool {
+ public:
+  // `context` must outlive the pool, and so must the layouts and files that it is given.
+  explicit DecodedFilePool(const StoreContext& context) : context_(context) {}
+
+  // Writes the file's row `file_rows[i]` to row i of `output`, with the row groups in parallel. The indexes ascend.
+  void read_rows(const proto::PartitionLayout& layout, const proto::SourceFile& file,
+                 std::span<const std::uint64_t> file_rows, MutableMatrixView output);
+
+ private:
+  std::unique_ptr<DecodedFileReader> acquire_reader(const proto::PartitionLayout& layout, const proto::SourceFile& file,
+                                                    std::uint64_t file_row);
+  void release_reader(std::unique_ptr<DecodedFileReader> reader);
+
+  const StoreContext& context_;
+  std::mutex mutex_;
+  std::list<std::unique_ptr<DecodedFileReader>> idle_readers_;  // Most recently used first.
+};
+
+}  // namespace coreset

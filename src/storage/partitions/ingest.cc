@@ -1,0 +1,315 @@
+#include "storage/partitions/ingest.h"
+
+#include <google/protobuf/util/message_differencer.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <atomic>
+#include <set>
+
+#include "base/error.h"
+#include "base/parallel.h"
+#include "storage/partitions/duplicate_detection.h"
+#include "storage/partitions/snapshot.h"
+#include "storage/partitions/staged_partition.h"
+
+namespace coreset {
+namespace {
+
+constexpr std::size_t kMaxKeySizeBytes = 1024;
+// Bounds memory: each holds a segment of 64 MiB. Each partition's pass is parallel too.
+constexpr std::size_t kMaxConcurrentPartitionCount = 8;
+
+// One partition of the request.
+struct PartitionTask {
+  const PartitionInput* input = nullptr;
+  // The current partition of that name, or null.
+  const proto::PartitionEntry* stored = nullptr;
+  // Whether `stored` is kept without reading the input.
+  bool is_skipped = false;
+  std::uint64_t file_id = 0;
+  StagedPartition staged;
+};
+
+bool completes_without_data_loss(const std::function<void()>& operation) {
+  try {
+    operation();
+    return true;
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kDataLoss) throw;
+    return false;
+  }
+}
+
+// Whether the store's files of `left` would also serve `right`, which has the same digest.
+bool has_same_stored_files(const proto::PartitionLayout& left, const proto::PartitionLayout& right) {
+  std::set<proto::Extent::StorageCase> storage_cases;
+  for (const proto::PartitionLayout* layout : {&left, &right}) {
+    for (const proto::Extent& extent : layout->extents()) {
+      if (extent.row_count() > 0 || extent.has_generator()) storage_cases.insert(extent.storage_case());
+    }
+  }
+  const auto has_no_positions = [](const proto::Extent& extent) { return extent.displaced_row_count() == 0; };
+  const auto is_stored_alike = [](const proto::Extent& first, const proto::Extent& second) {
+    return first.storage_case() == second.storage_case() && first.row_count() == second.row_count() &&
+           first.position_checksum() == second.position_checksum();
+  };
+  return std::ranges::equal(left.extents(), right.extents(), is_stored_alike) ||
+         (storage_cases.size() == 1 && !storage_cases.contains(proto::Extent::kGenerator) &&
+          std::ranges::all_of(left.extents(), has_no_positions) &&
+          std::ranges::all_of(right.extents(), has_no_positions));
+}
+
+std::string find_next_unnamed_name(const PartitionList& current) {
+  std::uint64_t last_number = 0;
+  for (const proto::PartitionEntry* entry : current) {
+    std::string_view name = entry->name();
+    consume_number(name, {&kUnnamedPrefix, 1}, last_number);
+  }
+  return make_unnamed_partition_name(last_number + 1);
+}
+
+// The destructor removes the files of the partitions that were not committed.
+class Ingest {
+ public:
+  Ingest(const IngestRequest& request, DatasetWriter& writer)
+      : options_(request.options),
+        writer_(writer),
+        context_(writer.get_context()),
+        is_unnamed_(request.partitions.empty()),
+        draft_(writer.get_manifest()) {
+    const PartitionList current = list_current_partitions(writer.get_manifest());
+    unnamed_input_ = {find_next_unnamed_name(options_.should_replace ? PartitionList() : current), request.inputs};
+    for (const PartitionInput& input :
+         is_unnamed_ ? std::span<const PartitionInput>(&unnamed_input_, 1) : std::span(request.partitions)) {
+      const auto stored = std::ranges::equal_range(current, input.name, {}, &proto::PartitionEntry::name);
+      tasks_.push_back({.input = &input,
+                        .stored = stored.empty() ? nullptr : stored.front(),
+                        .file_id = context_.runtime.generate_identifier()});
+      names_.insert(input.name);
+    }
+    std::ranges::sort(tasks_, {}, [](const PartitionTask& task) { return std::string_view(task.input->name); });
+  }
+  Ingest(const Ingest&) = delete;
+  Ingest& operator=(const Ingest&) = delete;
+
+  ~Ingest() {
+    try {
+      std::set<std::uint64_t> file_ids;
+      for (const PartitionTask& task : tasks_) file_ids.insert(task.file_id);
+      for (const proto::PartitionEntry& entry : writer_.get_manifest().partitions()) file_ids.erase(entry.file_id());
+      for (const DataFile& file : context_.directory.list_files().data_files) {
+        if (file_ids.contains(file.file_id)) {
+          context_.get_file_system().remove_file(context_.directory.get_path() / file.name);
+        }
+      }
+    } catch (const std::exception& error) {
+      spdlog::warn("uncommitted files remain until the next garbage collection: {}", error.what());
+    }
+  }
+
+  IngestReport run_steps() {
+    stage_partitions();
+    describe_inputs();
+    CommandIntent intent{.is_replacement = options_.should_replace, .is_purge = options_.should_purge};
+    const PartitionList partitions = list_staged_partitions();
+    const std::optional<DuplicateIngest> duplicate =
+        find_duplicate_ingest(writer_.get_manifest(), partitions, options_);
+    if (duplicate) {
+      // A user may delete the inputs after any acknowledged ingest.
+      verify_partitions(duplicate->partitions);
+      report_.duplicate_version = duplicate->version;
+      report_.is_repeated_append = options_.key.empty();
+      intent.is_replacement &= duplicate->version == get_newest_version(writer_.get_manifest());
+    } else {
+      add_partitions();
+      draft_.get_version().set_key(options_.key);
+      if (!options_.key.empty()) draft_.get_version().set_input_digest(compute_input_digest(partitions));
+    }
+    if (options_.should_purge) {
+      draft_.purge_partitions(
+          [&](const proto::PartitionEntry& entry) { return options_.should_replace || names_.contains(entry.name()); });
+    }
+    const std::uint64_t newest_version = get_newest_version(writer_.get_manifest());
+    if (draft_.has_changes() || newest_version == 0 || !draft_.get_version().key().empty()) {
+      writer_.commit_version(std::move(draft_), intent, changed_partitions_);
+    } else if (!duplicate && (!partitions.empty() || options_.should_replace)) {
+      report_.duplicate_version = newest_version;
+    }
+    CommitReport commit = writer_.publish_version(intent);
+    report_.version = std::move(commit.version);
+    report_.affected_job_ids = std::move(commit.affected_job_ids);
+    return std::move(report_);
+  }
+
+ private:
+  void verify_partitions(const PartitionList& partitions) const {
+    const Snapshot snapshot(context_, {}, schema_, partitions);
+    snapshot.check_files();
+    const std::unique_ptr<RowReader> reader = snapshot.open_reader();
+    for (RowBatch batch; reader->read_batch(batch);) continue;
+  }
+
+  [[nodiscard]] bool can_skip(const PartitionTask& task) const {
+    return options_.skips_unchanged_files && task.stored != nullptr &&
+           has_unchanged_inputs(context_.get_file_system(), *task.stored, *task.input, options_) &&
+           completes_without_data_loss([&] { Snapshot(context_, {}, schema_, {task.stored}).check_files(); });
+  }
+
+  void stage_partitions() {
+    schema_.set_dimension(writer_.get_manifest().schema().dimension());
+    bool keeps_rows = false;
+    for (const proto::PartitionEntry* entry : list_current_partitions(writer_.get_manifest())) {
+      keeps_rows |= entry->row_count() > 0 && !options_.should_replace && !names_.contains(entry->name());
+    }
+    for (PartitionTask& task : tasks_) {
+      task.is_skipped = can_skip(task);
+      keeps_rows |= task.is_skipped && task.stored->row_count() > 0;
+    }
+    if (keeps_rows) schema_ = writer_.get_manifest().schema();
+
+    const bool has_one_input = tasks_.size() == 1 && tasks_.front().input->inputs.size() == 1;
+    std::atomic<std::uint64_t> total_row_count = 0;
+    const RowCounter count_rows = [&](std::uint64_t row_count, std::uint64_t input_row_count) {
+      if (options_.report_progress)
+        options_.report_progress(total_row_count += row_count, has_one_input ? input_row_count : 0);
+    };
+    run_parallel_in_order(
+        tasks_.size(), kMaxConcurrentPartitionCount, [&](std::size_t index, std::size_t /*worker_index*/) {
+          PartitionTask& task = tasks_[index];
+          task.staged = task.is_skipped
+                            ? StagedPartition{.entry = *task.stored}
+                            : stage_partition(context_, options_, *task.input, task.file_id, schema_, count_rows);
+        });
+    for (const PartitionTask& task : tasks_) {
+      merge_schema(task.staged.schema, "partition=" + task.input->name, options_.dataset, schema_);
+    }
+  }
+
+  void describe_inputs() {
+    for (const PartitionTask& task : tasks_) {
+      const StagedPartition& staged = task.staged;
+      check_argument(staged.entry.row_count() > 0 || staged.skipped_row_count == 0,
+                     "cannot ingest into dataset={:?}: all {} rows are invalid, such as {}", options_.dataset,
+                     staged.skipped_row_count, staged.skipped_row_description);
+      report_.input_row_count += staged.entry.row_count();
+      if (report_.skipped_row_count == 0) report_.skipped_row_description = staged.skipped_row_description;
+      report_.skipped_row_count += staged.skipped_row_count;
+      for (const proto::Extent& extent : staged.entry.layout().extents()) {
+        report_.files.push_back({std::string(extent.name()), extent.row_count()});
+      }
+    }
+    report_.feature_names.assign(schema_.feature_names().begin(), schema_.feature_names().end());
+    report_.vector_column = schema_.vector_column();
+    if (is_unnamed_ && report_.input_row_count == 0) {
+      tasks_.clear();
+      names_.clear();
+    }
+  }
+
+  [[nodiscard]] PartitionList list_staged_partitions() const {
+    PartitionList partitions;
+    for (const PartitionTask& task : tasks_) partitions.push_back(&task.staged.entry);
+    return partitions;
+  }
+
+  // Keeps the stored files of a partition whose contents have not changed, unless they are damaged.
+  bool try_keep_partition(PartitionTask& task) {
+    proto::PartitionEntry& entry = task.staged.entry;
+    if (task.stored == nullptr || task.stored->digest() != entry.digest() || !task.stored->has_layout() ||
+        !has_same_stored_files(task.stored->layout(), entry.layout())) {
+      return false;
+    }
+    proto::PartitionEntry updated = entry;
+    updated.set_file_id(task.stored->file_id());
+    if (!completes_without_data_loss([&] { verify_partitions({&updated}); })) return false;
+    entry = std::move(updated);
+    google::protobuf::util::MessageDifferencer differencer;
+    // The status of a copied file only serves to skip it later.
+    if (!options_.skips_unchanged_files)
+      differencer.IgnoreField(proto::Extent::descriptor()->FindFieldByName("source"));
+    if (differencer.Compare(task.stored->layout(), entry.layout())) return true;
+    draft_.update_layout(entry);
+    changed_partitions_.push_back(&entry);
+    return true;
+  }
+
+  void add_partition(const PartitionTask& task) {
+    const proto::PartitionEntry& entry = task.staged.entry;
+    if (task.stored != nullptr)
+      check_keeps_rows("partition=" + entry.name(), task.stored->row_count(), entry.row_count());
+    draft_.add_partition(entry);
+    changed_partitions_.push_back(&entry);
+    report_.added_partitions.emplace_back(entry.name());
+  }
+
+  void check_keeps_rows(std::string_view subject, std::uint64_t old_row_count, std::uint64_t new_row_count) const {
+    check_argument(old_row_count == 0 || new_row_count > 0 || options_.allows_empty_replacement,
+                   "cannot ingest into dataset={:?}: the input has no rows, and would replace the row_count={} of {}; "
+                   "check the input, or pass --allow-empty",
+                   options_.dataset, old_row_count, subject);
+  }
+
+  void add_partitions() {
+    const proto::Manifest& parent = writer_.get_manifest();
+    if (options_.should_replace) {
+      const proto::SiteVersion replaced = make_site_version(parent, context_.site, get_newest_version(parent));
+      check_keeps_rows("site=" + context_.site, replaced.row_count(), report_.input_row_count);
+      draft_.get_version().set_is_replacement(replaced.version() > 0);
+      report_.dropped_partitions =
+          draft_.drop_partitions([&](const proto::PartitionEntry& entry) { return !names_.contains(entry.name()); });
+    }
+    for (PartitionTask& task : tasks_) {
+      if (!task.is_skipped && !try_keep_partition(task)) add_partition(task);
+    }
+    for (const proto::PartitionEntry* entry : changed_partitions_) {
+      report_.added_row_count += entry->row_count();
+      for (const proto::Extent& extent : entry->layout().extents()) {
+        if (extent.has_registered()) report_.registered_row_count += extent.row_count();
+      }
+    }
+    *draft_.get_manifest().mutable_schema() = schema_;
+    if (options_.key.empty()) check_files_are_new(draft_.get_manifest(), changed_partitions_, options_.dataset);
+  }
+
+  const IngestOptions& options_;
+  DatasetWriter& writer_;
+  const StoreContext& context_;
+  bool is_unnamed_;
+  PartitionInput unnamed_input_;
+  std::vector<PartitionTask> tasks_;  // In ascending order of name.
+  std::set<std::string_view> names_;
+  proto::DatasetSchema schema_;
+  VersionDraft draft_;
+  PartitionList changed_partitions_;
+  IngestReport report_;
+};
+
+}  // namespace
+
+void validate_ingest_request(const IngestRequest& request) {
+  const IngestOptions& options = request.options;
+  check_argument(options.key.size() <= kMaxKeySizeBytes, "ingest key has size_bytes={}, expected at most {}",
+                 options.key.size(), kMaxKeySizeBytes);
+  check_argument(request.inputs.empty() || request.partitions.empty(),
+                 "cannot ingest into dataset={:?}: only some inputs have a partition", options.dataset);
+  check_argument(
+      !options.should_purge || options.should_replace || !request.partitions.empty(),
+      "cannot ingest into dataset={:?}: an append replaces no rows, so --purge needs --partition or --replace",
+      options.dataset);
+  std::set<std::string_view> names;
+  for (const PartitionInput& partition : request.partitions) {
+    check_argument(!partition.name.empty() && !partition.name.starts_with(kUnnamedPrefix),
+                   "partition={:?}, expected a name that does not start with {:?}, which marks unnamed ingests",
+                   partition.name, kUnnamedPrefix);
+    check_argument(names.insert(partition.name).second, "partition={} is named twice", partition.name);
+  }
+}
+
+IngestReport run_ingest(const IngestRequest& request, DatasetWriter& writer) {
+  // Frees the space of a crashed attempt before this one needs it.
+  writer.try_collect_garbage();
+  return Ingest(request, writer).run_steps();
+}
+
+}  // namespace coreset

@@ -1,0 +1,209 @@
+// Named partitions, purges, replicas, and collection by the catalog.
+#include "storage/partitions/test_fixture.h"
+
+namespace coreset {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class PartitionTest : public testing::Test, public SiteFixture {};
+
+PartitionInput make_day(std::uint64_t day) {
+  return {fmt::format("{:02}", day),
+          {make_input({.rows = make_rows(1, day), .ids = {fmt::format("shopper-{}", day)}})}};
+}
+
+TEST_F(PartitionTest, DigestAndIndexDependOnTheSelectedPartitionsAndNotOnTheirHistory) {
+  ingest_partition("c", make_rows(70, 3));
+  ingest_partition("b", make_rows(5, 9));
+  ingest_partition("a", make_rows(10, 1));
+  ingest_partition("d", make_rows(10, 4));
+  ingest_partition("b", make_rows(100, 2));
+  SiteFixture other;
+  const proto::SiteVersion version = other
+                                         .ingest_partitions({{"c", {make_input({.rows = make_rows(70, 3)})}},
+                                                             {"b", {make_input({.rows = make_rows(100, 2)})}}})
+                                         .version;
+  const proto::SiteVersion selection = select_partitions("b", "c");
+  EXPECT_EQ(selection.digest(), version.digest());
+  EXPECT_EQ(read_version(selection), concatenate_rows({make_rows(100, 2), make_rows(70, 3)}));
+  EXPECT_EQ(read_whole_index(*open_snapshot(selection)), read_whole_index(*other.open_snapshot(version)));
+}
+
+TEST_F(PartitionTest, SlidingWindowWithEveryNightPinnedStoresEachDayOnce) {
+  constexpr std::uint64_t kDayCount = 28;
+  ingest_partitions({std::from_range, std::views::iota(0UL, kDayCount) | std::views::transform(make_day)});
+  const proto::SiteVersion first_night = pin_newest("0");
+  for (std::uint64_t night = 1; night < kDayCount; ++night) {
+    ingest_partitions({make_day(kDayCount + night - 1)});
+    drop_partitions({make_day(night - 1).name});
+    EXPECT_EQ(pin_newest(std::to_string(night)).row_count(), kDayCount);
+  }
+  EXPECT_THAT(find_files(".rows"), SizeIs(2 * kDayCount - 1));
+  EXPECT_EQ(read_all_batches(*open_snapshot(first_night)).ids.front(), "shopper-0");
+  runtime.unix_time += std::chrono::days(31);
+  collect_garbage();
+  EXPECT_THAT(find_files(".rows"), SizeIs(kDayCount));
+}
+
+TEST_F(PartitionTest, SyncCountDoesNotGrowWithTheGeneratedPartitions) {
+  ingest_inputs({});
+  std::vector<PartitionInput> partitions;
+  while (partitions.size() < 28) partitions.push_back({std::to_string(partitions.size()), {{.generator = "100"}}});
+  std::atomic<int> sync_count = 0;
+  disk.set_fault_hook([&](FileOperation operation, const auto&) {
+    if (operation == FileOperation::kSyncFile || operation == FileOperation::kSyncDirectory) ++sync_count;
+  });
+  EXPECT_EQ(ingest_partitions(partitions).version.row_count(), 2800);
+  EXPECT_EQ(sync_count, 3);
+}
+
+TEST_F(PartitionTest, OnlyNewAndChangedFilesAreRead) {
+  std::vector<PartitionInput> partitions{{"1", {write_flat_input(disk, "/1.npy", make_rows(10, 1))}},
+                                         {"2", {write_flat_input(disk, "/2.npy", make_rows(20, 2))}},
+                                         {"3", {{.name = "3.synthetic", .generator = "40"}}}};
+  std::atomic<std::uint64_t> read_row_count = 0;
+  std::mutex mutex;
+  IngestOptions options{.skips_unchanged_files = true, .report_progress = [&](std::uint64_t row_count, std::uint64_t) {
+                          const std::scoped_lock lock(mutex);
+                          read_row_count = std::max(read_row_count.load(), row_count);
+                        }};
+  const auto ingest_again = [&] {
+    read_row_count = 0;
+    return ingest_partitions(partitions, options).added_partitions;
+  };
+  EXPECT_THAT(ingest_again(), ElementsAre("1", "2", "3"));
+  pin_newest("job");
+  write_flat_input(disk, "/1.npy", make_rows(10, 1));
+  EXPECT_THAT(ingest_again(), IsEmpty());
+  EXPECT_EQ(read_row_count, 10);
+  EXPECT_THAT(find_files(".rows"), SizeIs(2));
+  EXPECT_THAT(ingest_again(), IsEmpty());
+  EXPECT_EQ(read_row_count, 0);
+
+  partitions[1].inputs = {write_flat_input(disk, "/2.npy", make_rows(20, 5))};
+  partitions[2].inputs[0].generator = "41";
+  EXPECT_THAT(ingest_again(), ElementsAre("2", "3"));
+  EXPECT_EQ(read_row_count, 61);
+  options.should_register = true;
+  EXPECT_THAT(ingest_again(), ElementsAre("1", "2"));
+  EXPECT_EQ(read_version(pin_newest("job")), concatenate_rows({make_rows(10, 1), make_rows(20, 5), make_rows(41, 1)}));
+}
+
+TEST_F(PartitionTest, RefusedRequestsChangeNothing) {
+  const IngestInput file = write_flat_input(disk, "/a.npy", make_rows(10, 1));
+  ingest_partitions({{"a", {file}}});
+  ingest_rows(make_rows(10, 2));
+  const auto expected_files = read_stored_files();
+  EXPECT_ERROR(ingest_partitions({{"b", {file}}}), ErrorCode::kConflict, "already in partition=a");
+  EXPECT_ERROR(ingest_partition("b", make_rows(10, 2)), ErrorCode::kConflict, "already in partition=+00000001");
+  EXPECT_ERROR(ingest_partitions({{"a", {}}}), ErrorCode::kInvalidArgument, "--allow-empty");
+  EXPECT_ERROR(ingest_partitions({{"b", {}}, {"b", {}}}), ErrorCode::kInvalidArgument, "named twice");
+  EXPECT_ERROR(ingest_partitions({{"+1", {}}}), ErrorCode::kInvalidArgument, "unnamed");
+  EXPECT_ERROR(drop_partitions({"a", "typo"}), ErrorCode::kNotFound, "typo");
+  EXPECT_EQ(read_stored_files(), expected_files);
+  EXPECT_EQ(ingest_partition("equal rows", make_rows(10, 1)).version.row_count(), 30);
+  EXPECT_EQ(ingest_partitions({{"empty", {}}}).version.partition_count(), 4);
+}
+
+TEST_F(PartitionTest, IngestingADamagedPartitionAgainRepairsPinnedVersions) {
+  ingest_partition("a", make_rows(100, 1));
+  const proto::SiteVersion version = pin_newest("job");
+  flip_bit(find_files(".rows").at(0), 5000);
+  EXPECT_THAT(ingest_partition("a", make_rows(100, 1)).added_partitions, ElementsAre("a"));
+  EXPECT_EQ(read_version(version), make_rows(100, 1));
+}
+
+TEST_F(PartitionTest, PurgeErasesPinnedRowsIdsAndLabelsAndKeepsTheOthers) {
+  ingest_partitions({make_day(1), make_day(2)});
+  const proto::SiteVersion both_days = pin_newest("both");
+  const proto::SiteVersion second_day = pin_exact("second", select_partitions("02", ""));
+  write_labels("both", both_days);
+  write_labels("second", second_day);
+  const auto running_job = open_snapshot(both_days);
+  EXPECT_THAT(drop_partitions({"01"}).dropped_partitions, ElementsAre("01"));
+  EXPECT_TRUE(has_stored_bytes("shopper-1"));
+
+  EXPECT_EQ(drop_partitions({"01"}, true).version.version(), 3);
+  disk.simulate_crash();
+  EXPECT_FALSE(has_stored_bytes("shopper-1"));
+  EXPECT_FALSE(has_stored_bytes(view_bytes(make_rows(1, 1).get_row(0))));
+  EXPECT_ERROR(pin_exact("both", both_days), ErrorCode::kNotFound, "was purged");
+  EXPECT_ERROR(running_job->check_not_purged(), ErrorCode::kNotFound, "partition=01");
+  EXPECT_EQ(read_version(second_day), make_rows(1, 2));
+  EXPECT_THAT(open_store().locate_labels().list_label_files(), SizeIs(1));
+  EXPECT_EQ(drop_partitions({"01"}, true).version.version(), 3);
+
+  ingest_partitions({make_day(1)});
+  EXPECT_THAT(catalog.retention.purged(), IsEmpty());
+  EXPECT_THAT(read_all_batches(*open_snapshot(both_days)).ids, ElementsAre("shopper-1", "shopper-2"));
+}
+
+TEST_F(PartitionTest, CatalogKeepsRowsWhosePinIsLostAndFreesThoseOfDeletedJobs) {
+  ingest_partitions({make_day(1), make_day(2), make_day(3)});
+  *catalog.retention.add_versions() = select_partitions("02", "02");
+  write_labels("deleted", pin_newest("deleted"));
+  drop_partitions({"01", "02", "03"});
+  EXPECT_THAT(find_files(".rows"), SizeIs(3));
+  catalog.retention.clear_job_ids();
+  EXPECT_EQ(collect_garbage().expired_pin_count, 1);
+  EXPECT_FALSE(has_stored_bytes("shopper-1"));
+  EXPECT_EQ(read_version(catalog.retention.versions(0)), make_rows(1, 2));
+}
+
+TEST_F(PartitionTest, StoreOfAnotherSiteIsRejected) {
+  const proto::SiteVersion version = ingest_rows(make_rows(10, 1)).version;
+  site_name = "c";
+  catalog = {};
+  EXPECT_ERROR(open_snapshot(version), ErrorCode::kDataLoss, "belongs to site=a, expected c");
+  EXPECT_ERROR(pin_newest("job"), ErrorCode::kDataLoss, "belongs to site=a");
+  EXPECT_ERROR(ingest_rows(make_rows(10, 2)), ErrorCode::kDataLoss, "belongs to site=a");
+  EXPECT_ERROR(open_store().accept_state("default", registry), ErrorCode::kDataLoss, "belongs to site=a");
+}
+
+TEST_F(PartitionTest, AcceptingAnOlderManifestOmitsItsCollectedPartitions) {
+  ingest_partitions({make_day(1), make_day(2)});
+  drop_partitions({"01"});
+  disk.remove_file(find_files("manifest-").back());
+  EXPECT_EQ(open_store().accept_state("default", registry).row_count(), 1);
+  EXPECT_EQ(read_version(ingest_partitions({make_day(3)}).version),
+            concatenate_rows({make_rows(1, 2), make_rows(1, 3)}));
+}
+
+TEST_F(PartitionTest, DamagedDatasetDoesNotStopTheCollectionOfOthers) {
+  ingest_partitions({make_day(1)});
+  pin_newest("job");
+  drop_partitions({"01"});
+  create_durable_directory(disk, kStoreDirectory / "dataset-0");
+  disk.create_file(kStoreDirectory / "dataset-0/manifest-00000001");
+  catalog.retention.clear_job_ids();
+  EXPECT_ERROR(collect_garbage(), ErrorCode::kDataLoss, "dataset-0");
+  EXPECT_THAT(find_files(".rows"), IsEmpty());
+}
+
+TEST_F(PartitionTest, ReplicaServesTheSameIndexAndFollowsDropsAndPurgesThatItMissed) {
+  const IngestRequest request{.partitions = {make_day(1), make_day(2), make_day(3)}};
+  SiteFixture holder;
+  holder.site_name = "b";
+  SegmentStore replica = holder.open_store().locate_site("a");
+  const proto::SiteVersion version = ingest_partitions(request.partitions).version;
+  EXPECT_ERROR(replica.open_snapshot("default", version), ErrorCode::kDataLoss, "lacks");
+  replica.ingest_rows(request, holder.registry);
+  EXPECT_THAT(holder.open_store().list_replica_sites(), ElementsAre("a"));
+  EXPECT_EQ(read_whole_index(*replica.open_snapshot("default", version)), read_whole_index(*open_snapshot(version)));
+  replica.pin_version("job", "default", pin_newest("job"));
+
+  drop_partitions({"01"});
+  const IngestReport purge = ingest_partitions({{"02", make_day(4).inputs}}, {.should_purge = true});
+  EXPECT_ERROR(replica.open_snapshot("default", purge.version), ErrorCode::kDataLoss, "lacks");
+  holder.catalog.retention = catalog.retention;
+  holder.collect_garbage();
+  EXPECT_EQ(replica.describe_dataset("default").partitions_size(), 1);
+  EXPECT_TRUE(holder.has_stored_bytes("shopper-1"));
+  EXPECT_FALSE(holder.has_stored_bytes("shopper-2"));
+}
+
+}  // namespace
+}  // namespace coreset

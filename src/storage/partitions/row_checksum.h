@@ -1,0 +1,66 @@
+// The checksums that ingest stores and that reads verify. None depends on how the rows are divided into batches.
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "base/hash.h"
+#include "base/random.h"
+#include "formats/row_reader.h"
+
+namespace coreset {
+
+// Returns the largest absolute value, which is infinity or NaN if any value is.
+inline float find_max_magnitude(std::span<const float> values) {
+  // Without the sign, bit patterns are ordered like magnitudes, with infinity and NaN last.
+  std::uint32_t max_bits = 0;
+  for (const float value : values) max_bits = std::max(max_bits, std::bit_cast<std::uint32_t>(value) & 0x7fffffffU);
+  return std::bit_cast<float>(max_bits);
+}
+
+// A sum of these terms depends on the order of the items, but not on the order of summation.
+inline std::uint64_t compute_checksum_term(std::uint64_t item_checksum, std::uint64_t item_index) {
+  return mix_bits(item_checksum + item_index * 0x9e3779b97f4a7c15);
+}
+
+// `row_checksums[i]` is compute_checksum of row `first_index + i`.
+inline std::uint64_t sum_row_terms(std::span<const std::uint64_t> row_checksums, std::uint64_t first_index) {
+  std::uint64_t sum = 0;
+  for (const std::uint64_t checksum : row_checksums) sum += compute_checksum_term(checksum, first_index++);
+  return sum;
+}
+
+inline std::uint64_t sum_row_terms(MatrixView rows, std::uint64_t first_index) {
+  std::uint64_t sum = 0;
+  for (std::size_t row = 0; row < rows.row_count; ++row) {
+    sum += compute_checksum_term(compute_checksum(rows.get_row(row)), first_index + row);
+  }
+  return sum;
+}
+
+// Covers the IDs and the weights.
+inline std::uint64_t sum_attribute_terms(const RowBatch& batch, std::uint64_t first_index) {
+  std::uint64_t sum = 0;
+  for (std::uint64_t index = first_index; const std::string& id : batch.ids) {
+    sum += compute_checksum_term(compute_checksum(id), index++);
+  }
+  for (std::uint64_t index = first_index; const double weight : batch.weights) {
+    sum += compute_checksum_term(mix_bits(std::bit_cast<std::uint64_t>(weight)), index++);
+  }
+  return sum;
+}
+
+// Returns Extent::content_checksum. Both sums count rows from the extent's first.
+inline std::uint64_t compute_content_checksum(std::uint64_t row_term_sum, std::uint64_t attribute_term_sum) {
+  return row_term_sum + mix_bits(attribute_term_sum);
+}
+
+// A segment is divided into blocks of at least 256 bytes. Each has the low bits of sum_row_terms(block, 0).
+using BlockChecksum = std::uint32_t;
+
+inline std::size_t get_block_row_count(std::size_t dimension) { return (64 + dimension - 1) / dimension; }
+
+}  // namespace coreset

@@ -1,0 +1,352 @@
+#include "storage/partitions/staged_partition.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <numeric>
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "base/parallel.h"
+#include "storage/partitions/extent_scan.h"
+#include "storage/partitions/id_file.h"
+#include "storage/partitions/index_file.h"
+#include "storage/partitions/manifest_file.h"
+#include "storage/partitions/row_checksum.h"
+#include "storage/partitions/row_table.h"
+#include "storage/partitions/value_file.h"
+
+namespace coreset {
+namespace {
+
+// Returns the largest absolute value. Throws kInvalidArgument if a value is not finite.
+float validate_rows(MatrixView rows, std::string_view name, std::uint64_t first_row) {
+  const std::span<const float> values = rows.get_values();
+  const float max_magnitude = find_max_magnitude(values);
+  if (std::isfinite(max_magnitude)) return max_magnitude;
+  const auto invalid = std::ranges::find_if_not(values, [](float value) { return std::isfinite(value); });
+  const auto index = static_cast<std::size_t>(invalid - values.begin());
+  throw Error(ErrorCode::kInvalidArgument,
+              "cannot ingest {}: row {}, column {} is {}, expected a finite value; correct the file, or pass "
+              "--skip-invalid-rows",
+              name, first_row + index / rows.dimension, index % rows.dimension, *invalid);
+}
+
+proto::DatasetSchema make_schema(std::string_view name, std::size_t dimension, const RowReader* reader) {
+  check_argument(dimension >= 1 && dimension <= kMaxStoredDimension, "cannot ingest {}: dimension={}, expected 1 to {}",
+                 name, dimension, kMaxStoredDimension);
+  proto::DatasetSchema schema;
+  schema.set_dimension(static_cast<std::uint32_t>(dimension));
+  schema.set_id_type(0);
+  if (reader == nullptr) return schema;
+  schema.set_id_type(static_cast<std::uint32_t>(reader->get_id_type()));
+  schema.set_has_weights(reader->has_weights());
+  schema.set_vector_column(reader->get_vector_column_name());
+  for (std::string& feature_name : reader->get_feature_names()) schema.add_feature_names(std::move(feature_name));
+  return schema;
+}
+
+auto list_directory_columns(const std::filesystem::path& path) {
+  return std::views::filter(path, [](const std::filesystem::path& name) { return name.native().contains('='); });
+}
+
+class PartitionWriter {
+ public:
+  PartitionWriter(const StoreContext& context, const IngestOptions& options, const RowCounter& count_rows,
+                  bool is_generated, StagedPartition& result)
+      : context_(context),
+        options_(options),
+        count_rows_(count_rows),
+        is_generated_(is_generated),
+        result_(result),
+        entry_(result.entry),
+        layout_(*result.entry.mutable_layout()) {}
+
+  void add_input(const IngestInput& input) {
+    check_not_cancelled();
+    proto::Extent& extent = *layout_.add_extents();
+    extent.set_name(input.name);
+    row_term_sum_ = 0;
+    if (input.open_reader) {
+      add_file(input, extent);
+      return;
+    }
+    extent.set_generator(input.generator);
+    const std::unique_ptr<RowSource> source = open_generator(context_.options.open_row_source, extent);
+    if (source->get_row_count() == 0) return;
+    begin_extent(extent, make_schema(input.name, source->get_dimension(), nullptr));
+    const ExtentReader reader(*source);
+    append_rows(extent, source->get_row_count(), true, std::bind_front(&ExtentReader::read_range, &reader));
+  }
+
+  void finish_partition() {
+    if (buffered_row_count_ > 0) flush_segment();
+    if (index_writer_) {
+      for (proto::RowRun& run : index_writer_->finish_file()) *layout_.add_runs() = std::move(run);
+    }
+    if (weight_writer_) weight_writer_->finish_file();
+    if (position_writer_) position_writer_->finish_file();
+    for (const ColumnRounding& column : column_rounding_) {
+      proto::StoredRounding& stored = *layout_.add_column_rounding();
+      stored.set_error_sum(column.error_sum);
+      stored.set_squared_error_sum(column.squared_error_sum);
+      stored.set_has_merged_values(column.has_merged_values);
+    }
+    if (!layout_.has_weights()) entry_.set_total_weight(static_cast<double>(entry_.row_count()));
+    *layout_.mutable_reader_options() = encode_reader_options(options_.reader, options_.should_register);
+    entry_.set_digest(compute_partition_digest(layout_));
+  }
+
+ private:
+  using RangeReader = std::function<void(std::uint64_t first_row, MutableMatrixView output)>;
+
+  void check_not_cancelled() const {
+    if (options_.stop_token.stop_requested()) {
+      throw Error(ErrorCode::kCancelled, "ingest into dataset={:?} was cancelled", options_.dataset);
+    }
+  }
+
+  [[nodiscard]] std::filesystem::path get_path(std::string_view extension) const {
+    return context_.directory.get_data_path(entry_.file_id(), extension);
+  }
+
+  void add_file(const IngestInput& input, proto::Extent& extent) {
+    FileSystem& file_system = context_.get_file_system();
+    const bool is_stream = input.path.empty();
+    proto::SourceFile file = is_stream ? proto::SourceFile() : describe_source_file(file_system, input.path);
+    const std::unique_ptr<RowReader> reader = input.open_reader();
+    const std::optional<FlatLayout> flat_layout = is_stream ? std::nullopt : reader->get_flat_layout();
+    const auto group_sizes = reader->get_row_group_sizes();
+    if (!is_stream) *extent.mutable_source() = file;
+    if (flat_layout) {
+      file.set_offset_bytes(flat_layout->offset_bytes);
+      file.set_row_stride_bytes(flat_layout->row_stride_bytes);
+    } else if (group_sizes) {
+      for (std::uint64_t end = 0; const std::uint64_t size : *group_sizes) file.add_row_group_ends(end += size);
+    }
+    if (options_.should_register && !is_stream && (flat_layout || group_sizes)) *extent.mutable_registered() = file;
+
+    if (!flat_layout) {
+      add_batches(*reader, extent);
+    } else if (flat_layout->row_count > 0) {
+      begin_extent(extent, make_schema(input.name, reader->get_dimension(), reader.get()));
+      // Only the reader can validate the bytes between the rows.
+      const bool has_gaps = file.row_stride_bytes() != reader->get_dimension() * sizeof(float);
+      for (RowBatch batch; has_gaps && reader->read_batch(batch);) check_not_cancelled();
+      const ExtentReader rows(file_system.open_file(file.path()), file.offset_bytes(), file.row_stride_bytes());
+      append_rows(extent, flat_layout->row_count, true, std::bind_front(&ExtentReader::read_range, &rows));
+    }
+    check_argument(is_stream || file_system.open_file(input.path)->get_status() == get_recorded_status(file),
+                   "cannot ingest {}: the file changed while it was read; retry once it is complete", input.name);
+    if (extent.row_count() == 0) extent.clear_storage();
+    if (extent.has_registered()) extent.clear_source();
+    add_reader_totals(input.name, *reader);
+  }
+
+  void add_reader_totals(std::string_view name, const RowReader& reader) {
+    if (result_.skipped_row_count == 0 && reader.get_skipped_row_count() > 0) {
+      result_.skipped_row_description = fmt::format("{}: {}", name, reader.describe_skipped_row());
+    }
+    result_.skipped_row_count += reader.get_skipped_row_count();
+    const std::vector<ColumnRounding> columns = reader.get_column_rounding();
+    if (std::ranges::all_of(columns, [](const ColumnRounding& column) { return column.squared_error_sum == 0; }))
+      return;
+    column_rounding_.resize(columns.size());
+    for (std::size_t index = 0; index < columns.size(); ++index) column_rounding_[index] += columns[index];
+  }
+
+  // Call before the extent's first row. An extent without storage becomes a copied one.
+  void begin_extent(proto::Extent& extent, const proto::DatasetSchema& schema) {
+    merge_schema(schema, extent.name(), options_.dataset, result_.schema);
+    if (!index_writer_) {
+      layout_.set_dimension(schema.dimension());
+      layout_.set_id_type(schema.id_type());
+      layout_.set_has_weights(schema.has_weights());
+      segment_rows_ = Matrix(context_.get_segment_size(schema.dimension()), schema.dimension());
+      row_checksums_.resize(segment_rows_.get_row_count());
+      index_file_ = context_.get_file_system().create_file(get_path(kIndexExtension));
+      index_writer_ = std::make_unique<IndexFileWriter>(context_, entry_, !is_generated_, *index_file_);
+    }
+    if (extent.storage_case() != proto::Extent::STORAGE_NOT_SET) return;
+    if (!row_file_) {
+      row_file_ = context_.get_file_system().create_file(get_path(kRowExtension));
+      row_file_->write_at(0, kRowFileHeader);
+    }
+    extent.set_copy_offset_bytes(row_file_size_bytes_);
+  }
+
+  void add_batches(RowReader& reader, proto::Extent& extent) {
+    std::uint64_t attribute_term_sum = 0;
+    for (RowBatch batch; reader.read_batch(batch);) {
+      if (extent.row_count() == 0)
+        begin_extent(extent, make_schema(extent.name(), batch.rows.get_dimension(), &reader));
+      attribute_term_sum += sum_attribute_terms(batch, extent.row_count());
+      layout_.set_attribute_checksum(layout_.attribute_checksum() + sum_attribute_terms(batch, entry_.row_count()));
+      store_attributes(batch, extent);
+      append_rows(extent, batch.rows.get_row_count(), false, [&](std::uint64_t first_row, MutableMatrixView output) {
+        std::ranges::copy(batch.rows.get_view().slice_rows(first_row, output.row_count).get_values(), output.data);
+      });
+    }
+    extent.set_content_checksum(compute_content_checksum(row_term_sum_, attribute_term_sum));
+  }
+
+  void store_attributes(const RowBatch& batch, proto::Extent& extent) {
+    if (!batch.ids.empty() && !extent.has_registered()) {
+      if (!id_writer_) id_writer_.emplace(context_.get_file_system(), get_path(kIdExtension), entry_.file_id());
+      id_writer_->append_ids(batch.ids);
+    }
+    if (!batch.weights.empty()) {
+      if (!weight_writer_) weight_writer_.emplace(context_.directory, entry_.file_id(), kWeightExtension);
+      weight_writer_->append_values(view_bytes(batch.weights));
+      pending_weights_.append_range(batch.weights);
+    }
+    std::span<const std::uint64_t> positions = batch.file_row_indexes;
+    for (std::uint64_t row = extent.row_count(); !positions.empty() && positions.front() == row; ++row) {
+      positions = positions.subspan(1);
+    }
+    if (positions.empty()) return;
+    if (!position_writer_) position_writer_.emplace(context_.directory, entry_.file_id(), kPositionExtension);
+    position_writer_->append_values(view_bytes(positions));
+    extent.set_position_checksum(extent.position_checksum() + sum_row_terms(positions, extent.displaced_row_count()));
+    extent.set_displaced_row_count(extent.displaced_row_count() + positions.size());
+  }
+
+  // Appends the rows 0 to `row_count` of `read_range`, which is called concurrently.
+  void append_rows(proto::Extent& extent, std::uint64_t row_count, bool is_whole_input, const RangeReader& read_range) {
+    const std::size_t chunk_row_count = get_chunk_row_count(layout_.dimension());
+    const std::size_t row_size_bytes = layout_.dimension() * sizeof(float);
+    for (std::uint64_t first_row = 0; first_row < row_count;) {
+      const std::size_t count = std::min(row_count - first_row, segment_rows_.get_row_count() - buffered_row_count_);
+      const MutableMatrixView rows = segment_rows_.get_mutable_view().slice_rows(buffered_row_count_, count);
+      const std::span<std::uint64_t> checksums = std::span(row_checksums_).subspan(buffered_row_count_, count);
+      std::vector<float> magnitudes((count + chunk_row_count - 1) / chunk_row_count);
+      run_parallel_in_order(magnitudes.size(), magnitudes.size(), [&](std::size_t index, std::size_t /*worker_index*/) {
+        check_not_cancelled();
+        const std::size_t begin = index * chunk_row_count;
+        const MutableMatrixView chunk = rows.slice_rows(begin, std::min(chunk_row_count, count - begin));
+        read_range(first_row + begin, chunk);
+        magnitudes[index] = validate_rows(chunk, extent.name(), extent.row_count() + begin);
+        for (std::size_t row = 0; row < chunk.row_count; ++row)
+          checksums[begin + row] = compute_checksum(chunk.get_row(row));
+        if (extent.has_copy_offset_bytes()) {
+          row_file_->write_at(row_file_size_bytes_ + begin * row_size_bytes, view_bytes(chunk.get_values()));
+        }
+        count_rows_(chunk.row_count, is_whole_input ? row_count : 0);
+      });
+      if (extent.has_copy_offset_bytes()) row_file_size_bytes_ += count * row_size_bytes;
+      row_term_sum_ += sum_row_terms(checksums, extent.row_count());
+      entry_.set_max_magnitude(std::max(entry_.max_magnitude(), std::ranges::max(magnitudes)));
+      entry_.set_row_count(entry_.row_count() + count);
+      extent.set_row_count(extent.row_count() + count);
+      first_row += count;
+      buffered_row_count_ += count;
+      if (buffered_row_count_ == segment_rows_.get_row_count()) flush_segment();
+    }
+    extent.set_content_checksum(compute_content_checksum(row_term_sum_, 0));
+  }
+
+  void flush_segment() {
+    const std::size_t row_count = std::exchange(buffered_row_count_, 0);
+    const std::span<const double> weights = std::span(pending_weights_).first(layout_.has_weights() ? row_count : 0);
+    index_writer_->add_segment(segment_rows_.get_view().slice_rows(0, row_count),
+                               std::span(row_checksums_).first(row_count), weights);
+    entry_.set_total_weight(entry_.total_weight() +
+                            static_cast<double>(std::accumulate(weights.begin(), weights.end(), 0.0L)));
+    pending_weights_.erase(pending_weights_.begin(), pending_weights_.begin() + std::ssize(weights));
+  }
+
+  const StoreContext& context_;
+  const IngestOptions& options_;
+  const RowCounter& count_rows_;
+  bool is_generated_;
+  StagedPartition& result_;
+  proto::PartitionEntry& entry_;
+  proto::PartitionLayout& layout_;
+
+  // The segment in progress. The weights may extend into the next one.
+  Matrix segment_rows_;
+  Buffer<std::uint64_t> row_checksums_;
+  std::vector<double> pending_weights_;
+  std::size_t buffered_row_count_ = 0;
+
+  std::uint64_t row_term_sum_ = 0;  // Of the extent in progress.
+  std::vector<ColumnRounding> column_rounding_;
+  std::unique_ptr<File> index_file_;
+  std::unique_ptr<IndexFileWriter> index_writer_;
+  std::unique_ptr<File> row_file_;
+  std::uint64_t row_file_size_bytes_ = kRowFileDataOffset;
+  std::optional<IdFileWriter> id_writer_;
+  std::optional<ValueFileWriter> weight_writer_;
+  std::optional<ValueFileWriter> position_writer_;
+};
+
+}  // namespace
+
+StagedPartition stage_partition(const StoreContext& context, const IngestOptions& options,
+                                const PartitionInput& partition, std::uint64_t file_id,
+                                const proto::DatasetSchema& expected_schema, const RowCounter& count_rows) {
+  StagedPartition result{.schema = expected_schema};
+  result.entry.set_name(partition.name);
+  result.entry.set_file_id(file_id);
+  const bool is_generated =
+      std::ranges::all_of(partition.inputs, [](const IngestInput& input) { return input.open_reader == nullptr; });
+  PartitionWriter writer(context, options, count_rows, is_generated, result);
+  for (const IngestInput& input : partition.inputs) writer.add_input(input);
+  writer.finish_partition();
+  return result;
+}
+
+void merge_schema(const proto::DatasetSchema& added, std::string_view input_name, std::string_view dataset,
+                  proto::DatasetSchema& schema) {
+  constexpr std::array<std::string_view, 3> kIdColumns{"no ID column", "an integer ID column", "a string ID column"};
+  const auto check_match = [&](bool is_equal, const std::string& difference, std::string_view remedy) {
+    check_argument(is_equal, "cannot ingest {}: {} as in the other rows of dataset={:?}; {}", input_name, difference,
+                   dataset, remedy);
+  };
+  if (!added.has_id_type()) return;
+  if (schema.dimension() == 0) schema.set_dimension(added.dimension());
+  check_match(added.dimension() == schema.dimension(),
+              fmt::format("dimension={}, expected {}", added.dimension(), schema.dimension()),
+              "another dimension needs another dataset");
+  if (!schema.has_id_type()) {
+    schema.set_id_type(added.id_type());
+    schema.set_has_weights(added.has_weights());
+  }
+  check_match(added.id_type() == schema.id_type(),
+              fmt::format("it has {}, expected {}", kIdColumns.at(added.id_type()), kIdColumns.at(schema.id_type())),
+              "check --id-column");
+  check_match(added.has_weights() == schema.has_weights(),
+              added.has_weights() ? "it has a weight column, expected none" : "it has no weight column, expected one",
+              "check --weight-column");
+  if (schema.vector_column().empty()) schema.set_vector_column(added.vector_column());
+  check_match(added.vector_column().empty() || added.vector_column() == schema.vector_column(),
+              fmt::format("the vector column is {:?}, expected {:?}", added.vector_column(), schema.vector_column()),
+              "check --feature-columns");
+  if (schema.feature_names().empty()) {
+    *schema.mutable_feature_names() = added.feature_names();
+    schema.set_feature_name_checksum(compute_feature_name_checksum(schema));
+  }
+  const auto [actual, expected] = std::ranges::mismatch(added.feature_names(), schema.feature_names());
+  if (actual == added.feature_names().end() || expected == schema.feature_names().end()) return;
+  check_match(false,
+              fmt::format("feature column {} is {:?}, expected {:?}", actual - added.feature_names().begin(), *actual,
+                          *expected),
+              "list the columns in the dataset's order with --feature-columns");
+}
+
+proto::SourceFile describe_source_file(FileSystem& file_system, const std::filesystem::path& path) {
+  // A symbolic link may be redirected later. But readers take columns from key=value directories, so those must stay.
+  const std::filesystem::path resolved = file_system.resolve_path(path);
+  const std::filesystem::path given = std::filesystem::absolute(path);
+  const bool has_same_columns = std::ranges::equal(list_directory_columns(resolved), list_directory_columns(given));
+  const FileStatus status = file_system.open_file(resolved)->get_status();
+  proto::SourceFile file;
+  file.set_path(has_same_columns && resolved.extension() == given.extension() ? resolved.native() : given.native());
+  file.set_size_bytes(status.size_bytes);
+  file.set_inode(status.inode);
+  file.set_change_time_ns(status.change_time_ns);
+  return file;
+}
+
+}  // namespace coreset

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <string>
+
+#include "storage/partitions/ingest_request.h"
+#include "storage/partitions/store_context.h"
+
+namespace coreset {
+
+// A partition whose files are written, but neither synced nor in a manifest.
+struct StagedPartition {
+  proto::PartitionEntry entry;
+  // That of its inputs, merged with the expected one.
+  proto::DatasetSchema schema;
+  std::uint64_t skipped_row_count = 0;
+  // Names the file, one skipped row and why it is invalid.
+  std::string skipped_row_description;
+};
+
+// Receives the number of rows just processed, and the row count of their input, or 0 if that is unknown. Called
+// concurrently.
+using RowCounter = std::function<void(std::uint64_t row_count, std::uint64_t input_row_count)>;
+
+// Validates, checksums, indexes and, where needed, copies all rows in one pass, with one segment in memory. Throws like
+// SegmentStore::ingest_rows, and then leaves the files of `file_id` for the caller to remove.
+StagedPartition stage_partition(const StoreContext& context, const IngestOptions& options,
+                                const PartitionInput& partition, std::uint64_t file_id,
+                                const proto::DatasetSchema& expected_schema, const RowCounter& count_rows);
+
+// Adds to `schema` what `added` defines and it does not. Throws kInvalidArgument, naming `input_name`, if they
+// contradict each other. A schema without an ID type constrains only the dimension.
+void merge_schema(const proto::DatasetSchema& added, std::string_view input_name, std::string_view dataset,
+                  proto::DatasetSchema& schema);
+
+// Returns the file's absolute path and its status.
+proto::SourceFile describe_source_file(FileSystem& file_system, const std::filesystem::path& path);
+
+// Returns the input file, whose path is empty for a stream and for generated rows.
+inline const proto::SourceFile& get_source_file(const proto::Extent& extent) {
+  return extent.has_registered() ? extent.registered() : extent.source();
+}
+
+}  // namespace coreset

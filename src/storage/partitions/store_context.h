@@ -1,0 +1,47 @@
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+#include <cstddef>
+#include <filesystem>
+#include <functional>
+#include <limits>
+#include <memory>
+#include <string>
+
+#include "base/runtime.h"
+#include "formats/row_reader.h"
+#include "formats/row_source.h"
+#include "sample_index/segment_index.h"
+#include "storage/partitions/dataset_directory.h"
+
+namespace coreset {
+
+using RowReaderFactory = std::function<std::unique_ptr<RowReader>(const std::filesystem::path&, const ReaderOptions&)>;
+
+struct SegmentStoreOptions {
+  // Required only for generated rows.
+  RowSourceFactory open_row_source;
+  // Required only for registered files that are not flat.
+  RowReaderFactory open_row_reader;
+  // A pin protects its version from garbage collection for this long.
+  Milliseconds retention = std::chrono::days(30);
+  // Affects job results, so only tests lower it.
+  std::size_t max_segment_row_count = std::numeric_limits<std::size_t>::max();
+};
+
+// What every operation on one site's dataset needs.
+struct StoreContext {
+  std::string site;
+  std::string dataset;
+  DatasetDirectory directory;
+  Runtime& runtime;
+  SegmentStoreOptions options;
+
+  [[nodiscard]] FileSystem& get_file_system() const { return directory.get_file_system(); }
+  [[nodiscard]] std::size_t get_segment_size(std::size_t dimension) const {
+    return std::min(options.max_segment_row_count, get_segment_row_count(dimension));
+  }
+};
+
+}  // namespace coreset

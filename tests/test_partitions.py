@@ -1,0 +1,174 @@
+"""A site's store against real processes: partitions, files in place, purges and replicas."""
+
+import json
+import os
+import shutil
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import coreset
+from harness.product import BINARY_DIRECTORY, run_command
+
+
+def make_rows(seed, row_count=40, dimension=8):
+    return np.random.default_rng(seed).normal(size=(row_count, dimension)).astype(np.float32)
+
+
+def write_table(path, rows, id_prefix, row_group_size=None, **columns):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    ids = [f"{id_prefix}-{index}" for index in range(len(rows))]
+    vectors = pa.FixedSizeListArray.from_arrays(rows.ravel(), rows.shape[1])
+    pq.write_table(pa.table({"id": ids, "vector": vectors, **columns}), path, row_group_size=row_group_size)
+    return path
+
+
+class Service:
+    """Two nodes in one region. Jobs read only the first one's site."""
+
+    def __init__(self, cluster, directory):
+        self.client = cluster.client
+        self.directory = directory
+        self.site, self.other_site = cluster.site_names
+        self.site_options = {"site": self.site, "config_path": cluster.config_path}
+
+    def ingest_rows(self, source, **options):
+        return coreset.ingest_rows(source, **(self.site_options | {"id_column": "id"} | options))
+
+    def drop_partitions(self, names, **options):
+        return coreset.drop_partitions(names, **(self.site_options | options))
+
+    def wait_for_job(self, job):
+        return self.client.wait_for_job(job["job_id"])["job_id"]
+
+    def run_job(self, k=3, **options):
+        return self.wait_for_job(self.client.submit_job(k, allow_empty_sites=True, **options))
+
+    def read_labels(self, job_id):
+        path = self.directory / "labels.parquet"
+        coreset.export_labels(self.wait_for_job(self.client.assign_labels(job_id)), path, **self.site_options)
+        return pq.read_table(path).to_pydict()
+
+    def get_store(self, site=None):
+        (store,) = self.directory.glob(f"nodes/{(site or self.site).replace('/', '_')}.*/store")
+        return store
+
+    def list_stored_files(self, site=None):
+        return [path for path in self.get_store(site).rglob("*") if path.is_file()]
+
+    def has_stored_bytes(self, pattern, site=None):
+        return any(pattern in path.read_bytes() for path in self.list_stored_files(site))
+
+    def has_loaded_arrow(self):
+        nodes = json.loads(run_command("cluster", "status", directory=self.directory, json=True))["nodes"]
+        process_id = next(node["process_id"] for node in nodes if node["name"] == self.site)
+        return "libarrow" in Path(f"/proc/{process_id}/maps").read_text()
+
+    def set_node_state(self, node, state):
+        run_command("cluster", "link", directory=self.directory, node=node, state=state)
+
+
+@pytest.fixture
+def service(tmp_path, monkeypatch):
+    monkeypatch.setenv("CORESET_PROGRAM", str(BINARY_DIRECTORY / "coreset"))
+    with coreset.LocalCluster(tmp_path / "cluster", site_count=2, region_count=1, thread_count=2) as cluster:
+        yield Service(cluster, tmp_path / "cluster")
+
+
+def find_nearest_centers(rows, centers):
+    return ((rows[:, None] - centers) ** 2).sum(axis=2).argmin(axis=1).tolist()
+
+
+def test_directory_of_days_ingests_only_new_and_changed_partitions(service, tmp_path):
+    table = tmp_path / "table"
+    for day in (1, 2, 3):
+        write_table(table / f"dt=0{day}" / "part-0.parquet", make_rows(day), f"day{day}")
+    (table / "_SUCCESS").touch()
+    assert service.ingest_rows(table)["added_partitions"] == ["01", "02", "03"]
+    assert service.ingest_rows(table)["duplicate_version"] == 1
+    assert service.ingest_rows(table / "dt=02")["duplicate_version"] == 1
+    assert service.ingest_rows(table / "dt=02", partition="02")["duplicate_version"] == 1
+
+    shutil.rmtree(table / "dt=01")
+    write_table(table / "dt=03" / "part-1.parquet", make_rows(9, 5), "late")
+    (table / "dt=04").mkdir()
+    report = service.ingest_rows(table)
+    assert (report["added_partitions"], report["added_row_count"], report["row_count"]) == (["03", "04"], 45, 125)
+    assert service.ingest_rows(table, replace=True)["dropped_partitions"] == ["01"]
+    labels = service.read_labels(service.run_job(first_partition="03", last_partition="04"))
+    assert labels["id"] == [f"day3-{index}" for index in range(40)] + [f"late-{index}" for index in range(5)]
+
+    write_table(table / "stray.parquet", make_rows(8), "stray")
+    with pytest.raises(coreset.InvalidArgumentError, match=r"stray\.parquet, which is in no partition"):
+        service.ingest_rows(table)
+    with pytest.raises(coreset.InvalidArgumentError, match=r"allow.empty"):
+        service.ingest_rows(table / "dt=04", replace=True)
+    assert service.ingest_rows(table / "dt=04", replace=True, allow_empty=True)["row_count"] == 0
+
+
+def test_parquet_in_place_gives_the_result_of_a_copy_with_a_twentieth_of_the_disk(service, tmp_path):
+    rows = make_rows(1, 30_000, 128)
+    path = write_table(tmp_path / "rows.parquet", rows, "shopper", row_group_size=7000)
+    service.ingest_rows(path, dataset="copied")
+    expected_digest = service.client.fetch_report(service.run_job(dataset="copied"))["digest"]
+    assert not service.has_loaded_arrow()
+
+    copied_files = set(service.list_stored_files())
+    assert service.ingest_rows(path, register=True)["registered_row_count"] == len(rows)
+    assert sum(file.stat().st_size for file in set(service.list_stored_files()) - copied_files) <= 0.05 * rows.nbytes
+    job_id = service.run_job()
+    assert service.client.fetch_report(job_id)["digest"] == expected_digest
+    os.chmod(path, 0o400)
+    labels = service.read_labels(job_id)
+    assert labels["id"] == [f"shopper-{index}" for index in range(len(rows))]
+    assert labels["label"] == find_nearest_centers(rows, service.client.fetch_centers(job_id))
+    assert service.has_loaded_arrow()
+
+
+@pytest.mark.parametrize("change", ["values", "ids", "truncation", "removal"])
+def test_changed_parquet_file_refuses_jobs_and_labels(service, tmp_path, change):
+    rows = make_rows(1)
+    path = write_table(tmp_path / "rows.parquet", rows, "a")
+    service.ingest_rows(path, register=True)
+    job_id = service.run_job()
+    {
+        "values": lambda: write_table(path, rows[::-1], "a"),
+        "ids": lambda: write_table(path, rows, "b"),
+        "truncation": lambda: os.truncate(path, 100),
+        "removal": path.unlink,
+    }[change]()
+    with pytest.raises(coreset.DataLossError, match=r"rows\.parquet"):
+        service.run_job(seed=1)
+    with pytest.raises(coreset.DataLossError, match=r"rows\.parquet"):
+        service.read_labels(job_id)
+
+
+@pytest.mark.parametrize("register", [False, True])
+def test_purge_erases_rows_ids_and_labels_and_lists_the_jobs(service, tmp_path, register):
+    rows = make_rows(1, 400)
+    rows[7] += 1000  # An outlier, which the index holds.
+    path = write_table(tmp_path / "1.parquet", rows, "erased")
+    service.ingest_rows(path, partition="1", register=register)
+    service.ingest_rows(write_table(tmp_path / "2.parquet", make_rows(2), "kept"), partition="2")
+    job_id, unaffected_job_id = service.run_job(), service.run_job(first_partition="2")
+    service.read_labels(job_id)
+    assert service.has_stored_bytes(b"erased-7")
+    assert service.has_stored_bytes(rows[7].tobytes())
+
+    write_table(path, np.delete(rows, 7, axis=0), "renamed")
+    affected_job_ids = service.ingest_rows(path, partition="1", register=register, purge=True)["affected_job_ids"]
+    assert job_id in affected_job_ids
+    assert unaffected_job_id not in affected_job_ids
+    assert not service.has_stored_bytes(b"erased-")
+    assert not service.has_stored_bytes(rows[7].tobytes())
+    with pytest.raises(coreset.NotFoundError, match="purged"):
+        service.wait_for_job(service.client.rerun_job(job_id))
+    service.wait_for_job(service.client.rerun_job(unaffected_job_id))
+
+    assert service.drop_partitions("2", purge=True)["row_count"] == 399
+    assert not service.has_stored_bytes(b"kept-")
+    with pytest.raises(coreset.NotFoundError, match="never had"):
+        service.drop_partitions(["1", "3"])
