@@ -3,10 +3,18 @@
 #include <ranges>
 
 #include "base/message.h"
-#include "base/task_context.h"
 #include "relay/step_handlers.h"
 
 namespace coreset {
+namespace {
+
+CallKey get_call_key(const proto::RelayCall& call) { return {call.epoch(), call.call_number()}; }
+
+Error make_revocation_error(const proto::RelayCall& call) {
+  return {ErrorCode::kUnavailable, "call_number={} was revoked or received twice", call.call_number()};
+}
+
+}  // namespace
 
 RelayJob::RelayJob(const std::string& job_id, Transport& transport, Runtime& runtime, SharedStates& shared_states)
     : runtime_(runtime),
@@ -14,69 +22,109 @@ RelayJob::RelayJob(const std::string& job_id, Transport& transport, Runtime& run
       session_id_(runtime.generate_identifier()),
       client_(job_id, transport, runtime) {}
 
-bool RelayJob::merge_log(const proto::LogSuffix& suffix, StepContext& context) {
-  if (!log_.merge_suffix(suffix)) return false;
-  while (entries_.size() < log_.get_size()) {
-    ParsedEntry entry{parse_message<proto::RelayLogEntry>(log_.get_entry(entries_.size()))};
-    if (const auto* setup = find_region_setup(entry.message))
+void RelayJob::admit_call(const proto::RelayCall& call) {
+  const auto calls = calls_.lock();
+  const CallKey first_open_key(call.epoch(), call.call_number() - std::min(call.call_number(), call.open_call_span()));
+  calls->first_open_key = std::max(calls->first_open_key, first_open_key);
+  calls->served_keys.erase(calls->served_keys.begin(), calls->served_keys.lower_bound(calls->first_open_key));
+  client_.revoke_access_before(calls->first_open_key);
+  if (get_call_key(call) < calls->first_open_key || !calls->served_keys.insert(get_call_key(call)).second) {
+    throw make_revocation_error(call);
+  }
+}
+
+bool RelayJob::merge_log(const proto::LogSuffix& suffix, proto::RelayReply& reply) {
+  const auto log = log_.lock();
+  if (!log->bytes.merge_suffix(suffix)) {
+    reply.set_log_size(static_cast<std::uint32_t>(log->bytes.get_size()));
+    return false;
+  }
+  while (log->entries.size() < log->bytes.get_size()) {
+    ParsedEntry entry{parse_message<proto::RelayLogEntry>(log->bytes.get_entry(log->entries.size()))};
+    if (const auto* setup = find_region_setup(entry.message)) {
       entry.sites = std::make_unique<RegionSites>(client_, *setup);
+    }
     if (auto site_entry = make_site_log_entry(entry.message)) {
       client_.append_log_entry(std::move(*site_entry));
       entry.is_in_site_log = true;
     }
-    entries_.push_back(std::move(entry));
-  }
-  for (const ParsedEntry& entry : entries_ | std::views::take(get_prefix_size(suffix))) {
-    context.log.push_back(&entry.message);
-    if (entry.sites) context.sites = entry.sites.get();
-    context.access.seed_log_size += entry.is_in_site_log ? 1 : 0;
+    log->entries.push_back(std::move(entry));
   }
   return true;
 }
 
-void RelayJob::limit_payload(const proto::RelayRequest& request, proto::RelayReply& reply) {
-  const std::lock_guard lock(payload_mutex_);
-  const std::uint64_t size_bytes = reply.payload().size();
-  const std::uint64_t counted_bytes = request.payload_byte_limit() > 0 ? size_bytes : 0;
-  if (request.session_id() == session_id_) {
-    payload_byte_limit_ = std::max(payload_byte_limit_, request.payload_byte_limit());
-  }
-  if (size_bytes > request.max_payload_bytes() || sent_payload_bytes_ + counted_bytes > payload_byte_limit_) {
-    reply.set_payload_size_bytes(size_bytes);
-  } else {
-    sent_payload_bytes_ += counted_bytes;
-  }
-  reply.set_sent_payload_bytes(sent_payload_bytes_);
-}
-
-proto::RelayReply RelayJob::handle_request(const proto::RelayRequest& request) {
-  const TaskScope scope({.stop_token = client_.get_stop_token()});
-  proto::RelayReply reply;
-  reply.set_session_id(session_id_);
+std::string RelayJob::compute_payload(const proto::RelayCall& call, const proto::RelayRequest& request) {
   StepContext context{.request = request,
-                      .access = {request.epoch(), Milliseconds(request.site_wait_ms()), 0, request.site_byte_limit()},
+                      .access = {.epoch = call.epoch(),
+                                 .call_number = call.call_number(),
+                                 .wait_time = Milliseconds(call.prepare().site_wait_ms()),
+                                 .byte_limit = call.prepare().site_byte_limit()},
                       .client = client_,
                       .runtime = runtime_,
                       .states = states_,
                       .shared_states = shared_states_};
-  bool has_log = false;
-  {
-    const std::lock_guard lock(log_mutex_);
-    if (!call_ids_.insert(request.call_id()).second) {
-      throw Error(ErrorCode::kUnavailable, "call_id={:016x} was received twice", request.call_id());
-    }
-    if (request.session_id() == 0 || request.session_id() == session_id_) has_log = merge_log(request.log(), context);
-    reply.set_log_size(static_cast<std::uint32_t>(log_.get_size()));
+  const std::size_t log_size = get_prefix_size(call.prepare().request().log());
+  for (const auto log = log_.lock(); const ParsedEntry& entry : log->entries | std::views::take(log_size)) {
+    context.log.push_back(&entry.message);
+    if (entry.sites) context.sites = entry.sites.get();
+    context.access.seed_log_size += entry.is_in_site_log ? 1 : 0;
   }
-  if (has_log) {
-    try {
-      reply.set_payload(handle_step(context));
-    } catch (const BlockedRequest& blocked) {
-      *reply.mutable_blockage() = blocked.blockage;
-    }
+  return handle_step(context);
+}
+
+void RelayJob::send_range(const proto::RelayCall& call, const std::string& payload, std::uint64_t offset,
+                          std::uint64_t max_size_bytes, proto::RelayReply& reply) {
+  check_argument(offset <= payload.size(), "cannot read at offset={}, expected at most {}", offset, payload.size());
+  reply.set_payload(payload.substr(offset, max_size_bytes));
+  if (offset + reply.payload().size() == payload.size()) transfers_.finish_transfer(call.transfer_id());
+  const auto calls = calls_.lock();
+  if (get_call_key(call) < calls->first_open_key) throw make_revocation_error(call);
+  calls->sent_payload_bytes += reply.payload().size();
+}
+
+void RelayJob::prepare_payload(const proto::RelayCall& call, proto::RelayReply& reply) {
+  const proto::PrepareCall& prepare = call.prepare();
+  if (!merge_log(prepare.request().log(), reply)) return;
+  const auto upload = prepare.upload_id() != 0 ? transfers_.find_contents(prepare.upload_id()) : nullptr;
+  if (prepare.upload_id() != 0 && !upload) {
+    reply.mutable_missing_transfer();
+    return;
   }
-  limit_payload(request, reply);
-  *reply.mutable_site_traffic() = client_.get_traffic();
+  try {
+    const auto payload = transfers_.prepare_payload(call.transfer_id(), [&] {
+      return compute_payload(call, upload ? parse_message<proto::RelayRequest>(upload->bytes) : prepare.request());
+    });
+    reply.set_payload_size_bytes(payload->bytes.size());
+    reply.set_payload_checksum(payload->checksum);
+    send_range(call, payload->bytes, 0, prepare.max_range_bytes(), reply);
+  } catch (const BlockedRequest& blocked) {
+    *reply.mutable_blockage() = blocked.blockage;
+  }
+}
+
+proto::RelayReply RelayJob::handle_call(const proto::RelayCall& call) {
+  const TaskScope scope({.stop_token = client_.get_stop_token(), .progress = progress_});
+  const Milliseconds start_time = runtime_.get_monotonic_time();
+  admit_call(call);
+  proto::RelayReply reply;
+  reply.set_session_id(session_id_);
+  if (call.session_id() != 0 && call.session_id() != session_id_) {
+    reply.set_log_size(static_cast<std::uint32_t>(log_.lock()->bytes.get_size()));
+  } else if (call.has_prepare()) {
+    prepare_payload(call, reply);
+    client_.report_traffic(call.prepare().known_site_bytes(), reply);
+    reply.set_handler_ms(static_cast<std::uint32_t>((runtime_.get_monotonic_time() - start_time).count()));
+  } else if (call.has_write()) {
+    reply.set_payload("");
+    if (const auto upload = transfers_.write_range(call.transfer_id(), call.write())) {
+      merge_log(parse_message<proto::RelayRequest>(upload->bytes).log(), reply);
+    }
+  } else if (const auto payload = transfers_.find_contents(call.transfer_id())) {
+    send_range(call, payload->bytes, call.read().offset(), call.read().size_bytes(), reply);
+  } else {
+    reply.mutable_missing_transfer();
+  }
+  reply.set_sent_payload_bytes(calls_.lock()->sent_payload_bytes);
   return reply;
 }
 

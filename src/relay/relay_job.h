@@ -3,14 +3,14 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
-#include <mutex>
-#include <optional>
 #include <set>
 #include <string>
-#include <utility>
-#include <vector>
 
+#include "base/guarded.h"
+#include "base/task_context.h"
+#include "proto/relay_call.pb.h"
 #include "relay/step_context.h"
+#include "relay/transfer_table.h"
 #include "rpc/job_log.h"
 
 namespace coreset {
@@ -18,11 +18,13 @@ namespace coreset {
 // One job's session at a relay. Everything in it can be recomputed from the job's log and the sites. Thread-safe.
 class RelayJob {
  public:
+  // The references must outlive the session.
   RelayJob(const std::string& job_id, Transport& transport, Runtime& runtime, SharedStates& shared_states);
 
-  // Serves every operation but release.
-  [[nodiscard]] proto::RelayReply handle_request(const proto::RelayRequest& request);
+  // Serves prepare, read and write.
+  [[nodiscard]] proto::RelayReply handle_call(const proto::RelayCall& call);
 
+  // Fails the session's site calls and parallel loops with kCancelled.
   void cancel_calls() { client_.cancel_calls(); }
 
  private:
@@ -32,25 +34,35 @@ class RelayJob {
     bool is_in_site_log = false;
   };
 
-  // Returns false if the log lacks entries before the request's. Requires log_mutex_.
-  [[nodiscard]] bool merge_log(const proto::LogSuffix& suffix, StepContext& context);
-  // Replaces a payload that the request's limits do not permit with its size.
-  void limit_payload(const proto::RelayRequest& request, proto::RelayReply& reply);
+  struct Log {
+    JobLog bytes;
+    std::deque<ParsedEntry> entries;
+  };
+
+  struct Calls {
+    CallKey first_open_key;
+    std::set<CallKey> served_keys;  // From first_open_key on.
+    std::uint64_t sent_payload_bytes = 0;
+  };
+
+  // Revokes the calls that the coordinator no longer awaits. Throws kUnavailable if `call` is revoked or a duplicate.
+  void admit_call(const proto::RelayCall& call);
+  // Returns false, with the log's size in `reply`, if the log lacks entries before those of `suffix`.
+  bool merge_log(const proto::LogSuffix& suffix, proto::RelayReply& reply);
+  [[nodiscard]] std::string compute_payload(const proto::RelayCall& call, const proto::RelayRequest& request);
+  void prepare_payload(const proto::RelayCall& call, proto::RelayReply& reply);
+  void send_range(const proto::RelayCall& call, const std::string& payload, std::uint64_t offset,
+                  std::uint64_t max_size_bytes, proto::RelayReply& reply);
 
   Runtime& runtime_;
   SharedStates& shared_states_;
-  std::uint64_t session_id_;
+  const std::uint64_t session_id_;
+  // Shared by all requests, since one may wait for the work of another.
+  const std::shared_ptr<ProgressCounter> progress_ = std::make_shared<ProgressCounter>();
   SiteClient client_;
-
-  std::mutex payload_mutex_;
-  std::uint64_t payload_byte_limit_ = 0;
-  std::uint64_t sent_payload_bytes_ = 0;
-
-  std::mutex log_mutex_;
-  std::set<std::uint64_t> call_ids_;
-  JobLog log_;
-  std::deque<ParsedEntry> entries_;
-
+  Guarded<Calls> calls_;
+  TransferTable transfers_;
+  Guarded<Log> log_;
   JobStates states_;
 };
 

@@ -17,7 +17,7 @@ struct RelayService::State {
     max_epoch = epoch;
   }
 
-  proto::RelayReply release_job(const proto::RelayRequest& request) {
+  proto::RelayReply release_job(const proto::RelayCall& request) {
     if (const auto job = sessions.release_session(request.job_id(), request.epoch())) job->cancel_calls();
     const proto::ReleaseRequest& release = request.release();
     const auto get_site_name = [&](std::size_t index) { return release.sites(static_cast<int>(index)); };
@@ -54,14 +54,19 @@ RelayService::~RelayService() = default;
 
 std::vector<std::string> RelayService::list_session_job_ids() const { return state_->sessions.list_job_ids(); }
 
+void RelayService::expire_sessions() { state_->sessions.expire_sessions(); }
+
 std::string RelayService::handle_request(std::string_view request) {
-  const auto parsed = parse_message<proto::RelayRequest>(request);
+  const auto parsed = parse_message<proto::RelayCall>(request);
+  check_argument(parsed.kind_case() != proto::RelayCall::KIND_NOT_SET, "cannot serve job_id={}: the call has no kind",
+                 parsed.job_id());
+  if (parsed.has_ping()) return {};
   state_->check_epoch(parsed.epoch());
   if (parsed.has_release()) return state_->release_job(parsed).SerializeAsString();
   const auto job = state_->sessions.open_session(parsed.job_id(), parsed.epoch(), [&] {
     return std::make_shared<RelayJob>(parsed.job_id(), state_->transport, state_->runtime, state_->shared_states);
   });
-  return job->handle_request(parsed).SerializeAsString();
+  return job->handle_call(parsed).SerializeAsString();
 }
 
 }  // namespace coreset

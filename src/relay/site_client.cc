@@ -3,12 +3,16 @@
 #include <algorithm>
 #include <atomic>
 #include <boost/scope/scope_exit.hpp>
+#include <ranges>
 #include <utility>
 
 #include "algorithm/plan/message_bounds.h"
 #include "base/message.h"
+#include "base/task_context.h"
+#include "relay/holder_race.h"
 #include "rpc/node_name.h"
 #include "rpc/retry.h"
+#include "rpc/wire_format.h"
 
 namespace coreset {
 namespace {
@@ -36,76 +40,87 @@ std::string make_reason(const std::string& message) {
   return reason.substr(0, size);
 }
 
+// Orders the failures of a site's holders; the lowest decides. An error that any holder would give ends the job.
+// Missing or damaged rows do so only if no other holder can recover.
+int rank_failure(const HolderOutcome& outcome) {
+  try {
+    std::rethrow_exception(outcome.failure);
+  } catch (const DeniedCall&) {
+    return 1;
+  } catch (const Error& error) {
+    if (is_retryable(error)) return 2;
+    return error.get_code() == ErrorCode::kDataLoss || error.get_code() == ErrorCode::kNotFound ? 3 : 0;
+  }
+}
+
 }  // namespace
 
 SiteClient::SiteClient(std::string job_id, Transport& transport, Runtime& runtime)
     : job_id_(std::move(job_id)), transport_(transport), runtime_(runtime) {}
 
-void SiteClient::append_log_entry(std::string entry) {
-  const std::lock_guard lock(mutex_);
-  seed_log_.append_entry(std::move(entry));
-}
+void SiteClient::append_log_entry(std::string entry) { state_.lock()->seed_log.append_entry(std::move(entry)); }
 
-std::string SiteClient::exchange_bytes(SiteAccess& access, const std::string& step, const std::string& site,
-                                       const std::string& request, std::uint64_t max_reply_bytes) {
-  const std::uint64_t reserved_bytes = compute_call_byte_bound(request.size() + max_reply_bytes);
+std::string SiteClient::exchange_bytes(const HolderCall& call, const std::string& request) {
+  const std::uint64_t reserved_bytes = compute_call_byte_bound(request.size() + call.options.max_reply_bytes);
   const Milliseconds start_time = runtime_.get_monotonic_time();
-  std::unique_lock lock(mutex_);
-  SiteState& state = sites_[site];
-  if (start_time < state.next_attempt_time) throw Error(ErrorCode::kUnavailable, "{}", state.failure);
-  if (committed_bytes_ + reserved_bytes > access.byte_limit) {
+  auto state = state_.lock();
+  SiteState& site = state->sites[call.site];
+  HolderState& holder = site.holders[call.holder];
+  if (start_time < holder.next_attempt_time) throw Error(ErrorCode::kUnavailable, "{}", holder.failure);
+  if (state->committed_bytes + reserved_bytes > call.access.byte_limit ||
+      CallKey(call.access.epoch, call.access.call_number) < state->first_open_key) {
     // A failing site that a report omitted would count as having answered.
-    throw DeniedCall({state.first_failure_time ? std::optional(state.failure) : std::nullopt, reserved_bytes});
+    throw DeniedCall({holder.first_failure_time ? std::optional(holder.failure) : std::nullopt, reserved_bytes});
   }
-  committed_bytes_ += reserved_bytes;
-  lock.unlock();
+  state->committed_bytes += reserved_bytes;
+  const auto open_call = state->called_holders.insert(call.holder);
+  state.unlock();
 
   ByteCount bytes;
   const auto settle_call = [&](std::uint64_t lost_bytes) {
-    step_bytes_[step].sent += bytes.sent;
-    step_bytes_[step].received += bytes.received + lost_bytes;
-    committed_bytes_ = committed_bytes_ - reserved_bytes + bytes.sent + bytes.received + lost_bytes;
-    is_upper_bound_ |= is_count_upper_bound(bytes, lost_bytes);
+    state->called_holders.erase(open_call);
+    state->step_bytes[call.step].sent += bytes.sent;
+    state->step_bytes[call.step].received += bytes.received + lost_bytes;
+    state->committed_bytes = state->committed_bytes - reserved_bytes + bytes.sent + bytes.received + lost_bytes;
+    state->is_upper_bound |= is_count_upper_bound(bytes, lost_bytes);
   };
   try {
-    std::string reply = transport_.call(site, request, {max_reply_bytes, stop_source_.get_token()}, bytes);
-    lock.lock();
+    std::string reply = transport_.call(call.holder, request, call.options, bytes);
+    state.lock();
     settle_call(0);
-    state.first_failure_time.reset();
-    state.has_answered = true;
+    ++state->reply_count;
+    holder.first_failure_time.reset();
+    site.has_answered = true;
     return reply;
   } catch (const Error& error) {
     const Milliseconds now = runtime_.get_monotonic_time();
-    lock.lock();
-    settle_call(bound_lost_bytes(bytes, reserved_bytes, !state.first_failure_time));
+    state.lock();
+    settle_call(bound_lost_bytes(bytes, reserved_bytes, !holder.first_failure_time));
     if (!is_retryable(error)) throw;
-    if (!state.first_failure_time) state.first_failure_time = now;
-    state.failure = error.what();
-    state.next_attempt_time = start_time + compute_attempt_interval(bytes, now - *state.first_failure_time);
+    if (!holder.first_failure_time) holder.first_failure_time = now;
+    holder.failure = error.what();
+    holder.next_attempt_time = start_time + compute_attempt_interval(bytes, now - *holder.first_failure_time);
     // The seeds may have arrived, and asking costs less than sending them again.
-    state.log_size = std::max(state.log_size, access.seed_log_size);
+    holder.log_size = std::max(holder.log_size.value_or(0), call.access.seed_log_size);
     throw;
   }
 }
 
-std::string SiteClient::call_site(SiteAccess& access, const std::string& step, const std::string& site,
-                                  proto::SiteRequest request, std::uint64_t max_payload_bytes) {
-  request.set_job_id(job_id_);
-  request.set_epoch(access.epoch);
+std::string SiteClient::call_holder(const HolderCall& call, proto::SiteRequest request) {
   // A site that restarts between two calls can lack the log twice in a row.
   for (int attempt = 0; attempt < 2; ++attempt) {
+    auto state = state_.lock();
+    std::optional<std::size_t>& log_size = state->sites[call.site].holders[call.holder].log_size;
     if (request.has_setup()) {
-      const std::lock_guard lock(mutex_);
       // A relay that has just started assumes that the sites are current; a site that is not says so.
-      const SiteState& state = sites_.try_emplace(site, SiteState{.log_size = access.seed_log_size}).first->second;
-      *request.mutable_log() = seed_log_.make_suffix(access.seed_log_size, state.log_size);
+      *request.mutable_log() =
+          state->seed_log.make_suffix(call.access.seed_log_size, log_size.value_or(call.access.seed_log_size));
     }
-    auto reply = parse_message<proto::SiteReply>(
-        exchange_bytes(access, step, site, request.SerializeAsString(), max_payload_bytes + kEnvelopeSizeBytes));
-    const std::lock_guard lock(mutex_);
-    std::size_t& log_size = sites_[site].log_size;
+    state.unlock();
+    auto reply = parse_message<proto::SiteReply>(exchange_bytes(call, request.SerializeAsString()));
+    state.lock();
     if (reply.has_payload()) {
-      log_size = std::max(log_size, access.seed_log_size);
+      log_size = std::max(log_size.value_or(0), call.access.seed_log_size);
       return std::move(*reply.mutable_payload());
     }
     log_size = reply.log_size();
@@ -113,11 +128,55 @@ std::string SiteClient::call_site(SiteAccess& access, const std::string& step, c
   throw Error(ErrorCode::kUnavailable, "the site lost the seeds of job_id={} twice", job_id_);
 }
 
+std::vector<std::string> SiteClient::list_holders(const std::string& site, const proto::SiteRequest& request) {
+  const proto::SiteVersion& version = request.pin().required().empty() ? request.version() : request.pin().required(0);
+  if (version.holders().empty()) return {site};
+  std::vector<std::string> holders(version.holders().begin(), version.holders().end());
+  const auto state = state_.lock();
+  const std::vector<std::string>& serving = state->sites[site].serving_holders;
+  if (!serving.empty()) std::ranges::rotate(holders, std::ranges::find(holders, serving.back()));
+  return holders;
+}
+
+std::string SiteClient::call_site(SiteAccess& access, const std::string& step, const std::string& site,
+                                  proto::SiteRequest request, std::uint64_t max_payload_bytes) {
+  request.set_job_id(job_id_);
+  request.set_epoch(access.epoch);
+  const std::vector<std::string> holders = list_holders(site, request);
+  const Milliseconds start_time = runtime_.get_monotonic_time();
+  const auto call_indexed_holder = [&](std::size_t index, std::stop_token stop_token) {
+    return call_holder(
+        {access, step, site, holders[index], {max_payload_bytes + kEnvelopeSizeBytes, std::move(stop_token)}}, request);
+  };
+  const auto have_peers_answered = [&, initial_reply_count = state_.lock()->reply_count] {
+    const auto state = state_.lock();
+    const std::size_t peer_count = state->called_holders.size() - state->called_holders.count(holders.front());
+    return state->reply_count - initial_reply_count >= peer_count;
+  };
+  std::vector<HolderOutcome> outcomes =
+      run_holder_race(runtime_, stop_source_.get_token(),
+                      {holders.size(), call_indexed_holder, have_peers_answered, request.has_pin()});
+  const auto winner = std::ranges::find_if(outcomes, [](const auto& outcome) { return outcome.reply.has_value(); });
+  if (winner == outcomes.end()) std::rethrow_exception(std::ranges::min_element(outcomes, {}, rank_failure)->failure);
+
+  const std::string& holder = holders[winner - outcomes.begin()];
+  const auto state = state_.lock();
+  std::vector<std::string>& serving = state->sites[site].serving_holders;
+  std::erase(serving, holder);
+  serving.push_back(holder);
+  proto::SiteTime& time = state->site_times[step][site];
+  time.set_site(site);
+  time.set_holder(holder);
+  time.set_seconds(time.seconds() + std::chrono::duration<double>(runtime_.get_monotonic_time() - start_time).count());
+  return std::move(winner->reply).value();
+}
+
 void SiteClient::complete_tasks(const SiteAccess& access, std::vector<std::size_t> pending,
                                 const std::function<std::string(std::size_t)>& get_site_name,
                                 const std::function<void(std::size_t)>& run_task) {
   const Milliseconds deadline = runtime_.get_monotonic_time() + access.wait_time;
   const auto attempt_task = [&](std::size_t task) -> TaskOutcome {
+    report_progress();
     try {
       run_task(task);
       return {};
@@ -163,11 +222,9 @@ void SiteClient::complete_tasks(const SiteAccess& access, std::vector<std::size_
     // Completed calls return the unused part of their reservation, which may now suffice for the denied ones.
     if (pending.empty() || (blockage.denied_bytes() > 0 && has_progressed)) continue;
     if (blockage.denied_bytes() > 0 || runtime_.get_monotonic_time() >= deadline) {
-      const std::lock_guard lock(mutex_);
+      const auto state = state_.lock();
       for (const proto::BlockingNode& site : blockage.sites()) {
-        const auto entry = sites_.find(site.node());
-        if (entry != sites_.end() && std::exchange(entry->second.has_answered, false))
-          blockage.set_has_reached_site(true);
+        if (std::exchange(state->sites[site.node()].has_answered, false)) blockage.set_has_reached_site(true);
       }
       throw BlockedRequest(std::move(blockage));
     }
@@ -176,17 +233,36 @@ void SiteClient::complete_tasks(const SiteAccess& access, std::vector<std::size_
   }
 }
 
-proto::SiteTraffic SiteClient::get_traffic() const {
-  const std::lock_guard lock(mutex_);
-  proto::SiteTraffic traffic;
-  traffic.set_is_upper_bound(is_upper_bound_);
-  for (const auto& [step, bytes] : step_bytes_) {
+void SiteClient::report_traffic(std::uint64_t known_site_bytes, proto::RelayReply& reply) const {
+  const auto state = state_.lock();
+  reply.set_committed_site_bytes(state->committed_bytes);
+  std::uint64_t site_bytes = 0;
+  for (const auto& [step, bytes] : state->step_bytes) site_bytes += bytes.sent + bytes.received;
+  if (site_bytes == known_site_bytes) return;
+
+  proto::SiteTraffic& traffic = *reply.mutable_site_traffic();
+  traffic.set_is_upper_bound(state->is_upper_bound);
+  traffic.set_congestion_control(transport_.get_congestion_control());
+  for (const auto& [step, bytes] : state->step_bytes) {
     proto::LinkBytes& link = *traffic.add_steps();
     link.set_step(step);
     link.set_downstream_bytes(bytes.sent);
     link.set_upstream_bytes(bytes.received);
   }
-  return traffic;
+  for (const auto& [step, times] : state->site_times) {
+    std::vector<proto::SiteTime> slowest(std::min<std::size_t>(times.size(), kSlowestSiteCount));
+    std::ranges::partial_sort_copy(times | std::views::values, slowest, std::greater(), &proto::SiteTime::seconds,
+                                   &proto::SiteTime::seconds);
+    proto::StepTime& time = *traffic.add_step_times();
+    time.set_step(step);
+    time.mutable_slowest_sites()->Assign(slowest.begin(), slowest.end());
+  }
+  for (const auto& [name, site] : state->sites) {
+    if (std::ranges::all_of(site.serving_holders, [&](const std::string& holder) { return holder == name; })) continue;
+    proto::SiteHolders& holders = *traffic.add_serving_holders();
+    holders.set_site(name);
+    holders.mutable_holders()->Assign(site.serving_holders.begin(), site.serving_holders.end());
+  }
 }
 
 }  // namespace coreset

@@ -3,22 +3,28 @@
 #include <cstdint>
 #include <functional>
 #include <map>
-#include <mutex>
 #include <optional>
+#include <set>
 #include <stop_token>
 #include <string>
+#include <utility>
 #include <vector>
 
+#include "base/guarded.h"
 #include "base/runtime.h"
-#include "proto/protocol.pb.h"
+#include "proto/relay_call.pb.h"
 #include "rpc/job_log.h"
 #include "rpc/transport.h"
 
 namespace coreset {
 
+// The epoch and call_number of a coordinator's call.
+using CallKey = std::pair<std::uint64_t, std::uint64_t>;
+
 // The terms on which one coordinator request may use the sites.
 struct SiteAccess {
   std::uint64_t epoch = 0;
+  std::uint64_t call_number = 0;
   Milliseconds wait_time{};
   // The number of entries of the sites' log on which the request is evaluated.
   std::size_t seed_log_size = 0;
@@ -32,7 +38,7 @@ struct BlockedRequest : std::exception {
   proto::SiteBlockage blockage;
 };
 
-// One job's calls from a relay to its sites: seed log, retries and byte counts. Thread-safe.
+// One job's calls from a relay to its sites: seed log, holders, retries and byte counts. Thread-safe.
 class SiteClient {
  public:
   SiteClient(std::string job_id, Transport& transport, Runtime& runtime);
@@ -40,7 +46,7 @@ class SiteClient {
   void append_log_entry(std::string entry);
 
   // Makes one attempt, adding the seeds that the site lacks if `request` has a setup, and returns the payload.
-  // Call it only from the body given to fill_slots.
+  // Any of the holders in the request's version may answer. Call it only from the body given to fill_slots.
   [[nodiscard]] std::string call_site(SiteAccess& access, const std::string& step, const std::string& site,
                                       proto::SiteRequest request, std::uint64_t max_payload_bytes);
 
@@ -57,39 +63,64 @@ class SiteClient {
                    [&](std::size_t index) { slots[index] = fetch_slot(index); });
   }
 
-  [[nodiscard]] proto::SiteTraffic get_traffic() const;
+  // Denies further site calls to the requests before `key`.
+  void revoke_access_before(CallKey key) { state_.lock()->first_open_key = key; }
+
+  // Sets committed_site_bytes, and site_traffic unless its bytes sum to `known_site_bytes`.
+  void report_traffic(std::uint64_t known_site_bytes, proto::RelayReply& reply) const;
 
   // Fails current and later calls with kCancelled.
   void cancel_calls() { stop_source_.request_stop(); }
   [[nodiscard]] std::stop_token get_stop_token() const { return stop_source_.get_token(); }
 
  private:
-  struct SiteState {
-    std::size_t log_size = 0;   // As far as known.
-    bool has_answered = false;  // Since the last blockage that listed the site.
+  // One site at one of its holders.
+  struct HolderState {
+    std::optional<std::size_t> log_size;  // As far as known.
     // Set from a failed call to the next that succeeds.
     std::optional<Milliseconds> first_failure_time;
     std::string failure;
     Milliseconds next_attempt_time = Milliseconds::min();
   };
 
+  struct SiteState {
+    std::map<std::string, HolderState> holders;
+    std::vector<std::string> serving_holders;  // The latest is last, and is asked first.
+    bool has_answered = false;                 // Since the last blockage that listed the site.
+  };
+
+  struct State {
+    JobLog seed_log;
+    CallKey first_open_key;
+    std::map<std::string, SiteState> sites;
+    std::map<std::string, ByteCount> step_bytes;
+    std::map<std::string, std::map<std::string, proto::SiteTime>> site_times;  // By step and site.
+    std::uint64_t committed_bytes = 0;  // The sum of step_bytes and the open calls' reservations.
+    bool is_upper_bound = false;
+    std::multiset<std::string> called_holders;  // One entry per open call.
+    std::uint64_t reply_count = 0;
+  };
+
+  struct HolderCall {
+    const SiteAccess& access;
+    const std::string& step;
+    const std::string& site;
+    const std::string& holder;
+    CallOptions options;
+  };
+
   void complete_tasks(const SiteAccess& access, std::vector<std::size_t> pending,
                       const std::function<std::string(std::size_t)>& get_site_name,
                       const std::function<void(std::size_t)>& run_task);
-  std::string exchange_bytes(SiteAccess& access, const std::string& step, const std::string& site,
-                             const std::string& request, std::uint64_t max_reply_bytes);
+  [[nodiscard]] std::vector<std::string> list_holders(const std::string& site, const proto::SiteRequest& request);
+  std::string call_holder(const HolderCall& call, proto::SiteRequest request);
+  std::string exchange_bytes(const HolderCall& call, const std::string& request);
 
   std::string job_id_;
   Transport& transport_;
   Runtime& runtime_;
   std::stop_source stop_source_;
-
-  mutable std::mutex mutex_;
-  JobLog seed_log_;
-  std::map<std::string, SiteState> sites_;
-  std::map<std::string, ByteCount> step_bytes_;
-  std::uint64_t committed_bytes_ = 0;  // The sum of step_bytes_ and the open calls' reservations.
-  bool is_upper_bound_ = false;
+  Guarded<State> state_;
 };
 
 }  // namespace coreset

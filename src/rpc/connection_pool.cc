@@ -5,8 +5,12 @@
 namespace coreset {
 namespace {
 
-constexpr std::size_t kMaxIdleConnectionsPerServer = 32;
+constexpr std::size_t kMaxIdleConnectionsPerServer = 128;
 constexpr std::uint64_t kMaxRepeatedBytes = 2048;
+
+std::string describe_server(const NodeConfig& server) {
+  return fmt::format("{} {} at {}", get_role_name(server.role), server.name, format_address(server.address));
+}
 
 }  // namespace
 
@@ -25,9 +29,9 @@ ConnectionPool::~ConnectionPool() = default;
 
 void ConnectionPool::run_exchange(const NodeConfig& server, const ExchangeOptions& options, ByteCount& byte_count,
                                   const std::function<void(HttpConnection&)>& exchange) {
-  const std::string description =
-      fmt::format("{} {} at {}", get_role_name(server.role), server.name, format_address(server.address));
-  for (auto connection = take_idle_connection(description); !options.stop_token.stop_requested(); connection.reset()) {
+  const std::string description = describe_server(server);
+  for (auto connection = options.opens_connection ? nullptr : take_idle_connection(description);
+       !options.stop_token.stop_requested(); connection.reset()) {
     const bool is_reused = connection != nullptr;
     const ByteCount initial_count = is_reused ? connection->socket.get_byte_count() : ByteCount{};
     const auto record_bytes = [&] {
@@ -39,6 +43,7 @@ void ConnectionPool::run_exchange(const NodeConfig& server, const ExchangeOption
       return added;
     };
     try {
+      const Milliseconds start_time = get_system_runtime().get_monotonic_time();
       if (!is_reused) {
         connection = std::make_unique<Connection>(
             context_, Socket::connect(server.address, options.progress_timeout, options.stop_token));
@@ -46,7 +51,10 @@ void ConnectionPool::run_exchange(const NodeConfig& server, const ExchangeOption
       }
       connection->socket.set_progress_timeout(options.progress_timeout);
       const std::stop_callback interruption(options.stop_token, [&] { connection->socket.interrupt(); });
-      if (!is_reused) connection->stream.connect(get_identity(server));
+      if (!is_reused) {
+        connection->stream.connect(get_identity(server));
+        byte_count.connect_time = get_system_runtime().get_monotonic_time() - start_time;
+      }
       exchange(connection->http);
     } catch (const Error& error) {
       const ByteCount added = record_bytes();
@@ -80,6 +88,13 @@ std::unique_ptr<ConnectionPool::Connection> ConnectionPool::take_idle_connection
     if (!connection->socket.is_readable()) return connection;
   }
   return nullptr;
+}
+
+std::size_t ConnectionPool::count_idle_connections(const NodeConfig& server) {
+  const std::scoped_lock lock(mutex_);
+  auto& connections = idle_connections_[describe_server(server)];
+  std::erase_if(connections, [](const auto& connection) { return connection->socket.is_readable(); });
+  return connections.size();
 }
 
 void ConnectionPool::store_idle_connection(const std::string& key, std::unique_ptr<Connection> connection) {

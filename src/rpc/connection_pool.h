@@ -19,6 +19,8 @@ struct ExchangeOptions {
   std::stop_token stop_token;
   // The first attempt may have been served, so a caller that accounts for every reply must not set this.
   bool may_repeat = false;
+  // See CallOptions.
+  bool opens_connection = false;
 };
 
 // Persistent client connections to the nodes of a cluster. Thread-safe.
@@ -38,6 +40,9 @@ class ConnectionPool {
   // propagate unchanged.
   void run_exchange(const NodeConfig& server, const ExchangeOptions& options, ByteCount& byte_count,
                     const std::function<void(HttpConnection&)>& exchange);
+
+  // Excludes those that the server has closed.
+  [[nodiscard]] std::size_t count_idle_connections(const NodeConfig& server);
 
  private:
   struct Connection;

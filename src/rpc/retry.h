@@ -19,11 +19,13 @@ inline Milliseconds compute_backoff(std::uint32_t failure_count) {
   return std::min(Milliseconds(200), Milliseconds(std::int64_t{5} << std::min(failure_count, 16U)));
 }
 
+inline constexpr Milliseconds kMaxAttemptInterval{30'000};
+
 // Returns the least time between the starts of a failed call and the next, `outage_duration` after the first failure.
 // A refused connection is free. Attempts that cost bytes grow only logarithmically in number, and lengthen an outage by
 // at most an eighth.
 inline Milliseconds compute_attempt_interval(const ByteCount& byte_count, Milliseconds outage_duration) {
-  return byte_count.sent == 0 ? Milliseconds(0) : std::min(outage_duration / 8, Milliseconds(30'000));
+  return byte_count.sent == 0 ? Milliseconds(0) : std::min(outage_duration / 8, kMaxAttemptInterval);
 }
 
 // Returns a bound on the bytes of a failed call that its peer sent and `byte_count` lacks. `reserved_bytes` bounds the

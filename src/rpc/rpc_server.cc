@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/task_context.h"
 #include "rpc/wire_format.h"
 
 namespace coreset {
@@ -16,7 +17,6 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr std::size_t kMaxConnectionCount = 1024;
-constexpr int kHeartbeatsPerTimeout = 4;
 // A client sends no heartbeats, and it is the side that retries, so the server waits longer than the client does.
 constexpr int kServerTimeoutFactor = 6;
 
@@ -25,10 +25,12 @@ class HeartbeatSender {
  public:
   HeartbeatSender(HttpConnection& connection, Milliseconds interval) : connection_(connection), interval_(interval) {}
 
-  // Starts the first interval of a request.
-  void reset_timer() {
+  // Starts the first interval of a request, and returns the counter that its heartbeats carry.
+  std::shared_ptr<ProgressCounter> start_request() {
     const std::scoped_lock lock(mutex_);
     due_time_ = Clock::now() + interval_;
+    progress_ = std::make_shared<ProgressCounter>();
+    return progress_;
   }
 
   // For the thread that uses the connection.
@@ -49,7 +51,8 @@ class HeartbeatSender {
  private:
   void send_if_due_locked() {
     if (Clock::now() < due_time_) return;
-    connection_.write_response({.status = kHeartbeatStatus});
+    connection_.write_response(
+        {.status = kHeartbeatStatus, .headers = {{kProgressHeader, std::to_string(progress_->get_value())}}});
     due_time_ = Clock::now() + interval_;
   }
 
@@ -72,6 +75,7 @@ class HeartbeatSender {
   std::condition_variable_any background_enabled_;
   bool is_background_enabled_ = false;
   Clock::time_point due_time_;
+  std::shared_ptr<ProgressCounter> progress_;
   std::jthread thread_{[this](const std::stop_token& stop_token) { run_background(stop_token); }};
 };
 
@@ -109,13 +113,16 @@ void RpcServer::serve_connection(Socket& socket, HttpConnection& connection) con
     socket.set_progress_timeout(std::nullopt);
     if (!connection.wait_for_message()) return;
     socket.set_progress_timeout(kServerTimeoutFactor * progress_timeout_);
-    heartbeats.reset_timer();
+    const TaskScope scope({.progress = heartbeats.start_request()});
 
     HttpRequest request;
     try {
       request = connection.read_request_header();
       // A request can spend longer than the timeout in a thin link's queues after the client has written all of it.
-      request.body = connection.read_body(get_max_request_bytes(node_.role), [&] { heartbeats.send_if_due(); });
+      request.body = connection.read_body(get_max_request_bytes(node_.role), [&] {
+        report_progress();
+        heartbeats.send_if_due();
+      });
     } catch (const Error& error) {
       if (error.get_code() == ErrorCode::kUnavailable) throw;
       HttpResponse refusal =

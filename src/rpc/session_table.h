@@ -16,7 +16,7 @@
 namespace coreset {
 
 // A node's cached state per job. A released job is remembered, so that a request which its release overtook cannot
-// create the session again. Entries that have been idle for an hour are dropped at a later call. Thread-safe.
+// create the session again. Entries that have been idle for an hour are dropped at any later call. Thread-safe.
 template <typename Session>
 class SessionTable {
  public:
@@ -46,6 +46,11 @@ class SessionTable {
     return std::move(entry.session);
   }
 
+  void expire_sessions() {
+    const std::lock_guard lock(mutex_);
+    erase_idle_entries(runtime_.get_monotonic_time());
+  }
+
   // Returns the jobs that have a session.
   [[nodiscard]] std::vector<std::string> list_job_ids() const {
     const std::lock_guard lock(mutex_);
@@ -63,12 +68,19 @@ class SessionTable {
     Milliseconds last_use{};
   };
 
-  // Both require mutex_.
+  // These require mutex_.
+  void erase_idle_entries(Milliseconds now) {
+    std::erase_if(entries_, [&](const auto& entry) {
+      const bool is_serving = entry.second.session.use_count() > 1;
+      return !is_serving && now - entry.second.last_use > std::chrono::hours(1);
+    });
+  }
+
   Entry& use_entry(const std::string& job_id) {
     const Milliseconds now = runtime_.get_monotonic_time();
     Entry& entry = entries_[job_id];
     entry.last_use = now;
-    std::erase_if(entries_, [&](const auto& other) { return now - other.second.last_use > std::chrono::hours(1); });
+    erase_idle_entries(now);
     return entry;
   }
 

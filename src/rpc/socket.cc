@@ -85,6 +85,15 @@ void prefer_long_link_congestion_control(const FileDescriptor& socket) {
   ::setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
 }
 
+std::string find_long_link_congestion_control() {
+  const FileDescriptor socket = open_socket({.ai_family = AF_INET});
+  prefer_long_link_congestion_control(socket);
+  std::array<char, 32> name{};
+  socklen_t size = name.size() - 1;
+  ::getsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), &size);
+  return name.data();
+}
+
 Socket::Socket(FileDescriptor descriptor, Milliseconds progress_timeout)
     : descriptor_(std::move(descriptor)), progress_timeout_(progress_timeout) {
   set_option(descriptor_, IPPROTO_TCP, TCP_NODELAY, 1);

@@ -24,6 +24,8 @@ namespace coreset {
 // Selects BBR where the host permits it. Unlike the loss-based algorithms, it does not restart slow start after a pause
 // between calls, which costs several round trips per call on a long link. Accepted sockets inherit the choice.
 void prefer_long_link_congestion_control(const FileDescriptor& socket);
+// Returns the algorithm that a socket has after that call.
+[[nodiscard]] std::string find_long_link_congestion_control();
 
 // A connected TCP socket with blocking operations that time out only when no byte moves in either direction. Every
 // failure throws kUnavailable. Not thread-safe, except for interrupt.

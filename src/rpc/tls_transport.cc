@@ -3,14 +3,33 @@
 #include <charconv>
 
 #include "base/error.h"
+#include "base/task_context.h"
 
 namespace coreset {
 namespace {
 
-HttpResponse read_final_response(HttpConnection& connection, const std::string& node, std::uint64_t max_reply_bytes) {
-  try {
+// Returns the header of the first response that is no heartbeat. Counts heartbeats rather than elapsed time, so that a
+// pause of either process is not taken for a stall.
+HttpResponse skip_heartbeats(HttpConnection& connection, Milliseconds progress_timeout, ByteCount& byte_count) {
+  std::string counter;
+  for (int unchanged_count = 0; unchanged_count < kStallTimeoutFactor * kHeartbeatsPerTimeout;) {
     HttpResponse response = connection.read_response_header();
-    while (response.status == kHeartbeatStatus) response = connection.read_response_header();
+    if (response.status != kHeartbeatStatus) return response;
+    // This node detects a stall of its peer, so it has not stalled itself while it waits.
+    if (const auto& progress = get_task_context().progress) progress->record_progress();
+    unchanged_count = response.headers[kProgressHeader] == counter ? unchanged_count + 1 : 0;
+    counter = response.headers[kProgressHeader];
+  }
+  byte_count.is_handler_stalled = true;
+  throw Error(ErrorCode::kUnavailable,
+              "it is alive, but its request made no progress for stall_timeout_ms={}; check its disks",
+              (kStallTimeoutFactor * progress_timeout).count());
+}
+
+HttpResponse read_final_response(HttpConnection& connection, const std::string& node, std::uint64_t max_reply_bytes,
+                                 Milliseconds progress_timeout, ByteCount& byte_count) {
+  try {
+    HttpResponse response = skip_heartbeats(connection, progress_timeout, byte_count);
     response.body = connection.read_body(response.status == kReplyStatus ? max_reply_bytes : kMaxErrorMessageBytes);
     return response;
   } catch (const Error& error) {
@@ -32,6 +51,7 @@ TlsTransport::TlsTransport(const ClusterConfig& config, const NodeConfig& client
     : client_name_(client.name),
       request_target_(fmt::format("/{}", protocol_version)),
       progress_timeout_(config.limits.progress_timeout),
+      congestion_control_(find_long_link_congestion_control()),
       pool_(config, &client) {
   for (const RegionConfig& region : config.regions) {
     if (client.role != NodeRole::kCoordinator && region.name != client.region) continue;
@@ -41,9 +61,14 @@ TlsTransport::TlsTransport(const ClusterConfig& config, const NodeConfig& client
   }
 }
 
+std::size_t TlsTransport::count_idle_connections(const std::string& node) {
+  const auto server = servers_.find(node);
+  return server == servers_.end() ? 0 : pool_.count_idle_connections(server->second);
+}
+
 std::string TlsTransport::call(const std::string& node, std::string_view request, const CallOptions& options,
                                ByteCount& byte_count) {
-  byte_count.request_state = RequestState::kUnsent;
+  byte_count = {.sent = byte_count.sent, .received = byte_count.received};
   const auto server = servers_.find(node);
   if (server == servers_.end()) {
     throw Error(ErrorCode::kUnavailable,
@@ -55,11 +80,15 @@ std::string TlsTransport::call(const std::string& node, std::string_view request
                 request.size(), limit);
   }
   HttpResponse response;
-  pool_.run_exchange(server->second, {.progress_timeout = progress_timeout_, .stop_token = options.stop_token},
+  pool_.run_exchange(server->second,
+                     {.progress_timeout = progress_timeout_,
+                      .stop_token = options.stop_token,
+                      .opens_connection = options.opens_connection},
                      byte_count, [&](HttpConnection& connection) {
                        byte_count.request_state = RequestState::kSent;
                        connection.write_request({.method = "POST", .target = request_target_}, request);
-                       response = read_final_response(connection, node, options.max_reply_bytes);
+                       response = read_final_response(connection, node, options.max_reply_bytes, progress_timeout_,
+                                                      byte_count);
                      });
   byte_count.request_state = RequestState::kAnswered;
   if (response.status != kReplyStatus) throw Error(get_error_code(response), "{}", response.body);

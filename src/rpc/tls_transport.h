@@ -20,11 +20,14 @@ class TlsTransport final : public Transport {
 
   std::string call(const std::string& node, std::string_view request, const CallOptions& options,
                    ByteCount& byte_count) override;
+  [[nodiscard]] std::size_t count_idle_connections(const std::string& node) override;
+  [[nodiscard]] std::string get_congestion_control() const override { return congestion_control_; }
 
  private:
   const std::string client_name_;
   const std::string request_target_;
   const Milliseconds progress_timeout_;
+  const std::string congestion_control_;
   std::map<std::string, NodeConfig> servers_;
   ConnectionPool pool_;
 };

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <functional>
+#include <limits>
 #include <stop_token>
 #include <string>
 #include <string_view>
@@ -19,8 +21,12 @@ enum class RequestState : std::uint8_t {
 struct ByteCount {
   std::uint64_t sent = 0;
   std::uint64_t received = 0;
-  // Of the last call that added to the counts.
+  // The rest describe the last call that added to the counts.
   RequestState request_state = RequestState::kUnsent;
+  // The peer sent heartbeats, but its progress counter did not change.
+  bool is_handler_stalled = false;
+  // Including the handshake. Zero if the connection was open.
+  std::chrono::milliseconds connect_time{};
 };
 
 struct CallOptions {
@@ -28,6 +34,8 @@ struct CallOptions {
   std::uint64_t max_reply_bytes = 0;
   // Aborts the call with kCancelled.
   std::stop_token stop_token;
+  // Uses a new connection even if one is idle, and keeps it for later calls.
+  bool opens_connection = false;
 };
 
 // Returns an upper bound on the bytes of a call in both directions, given the sum of its request and reply sizes.
@@ -45,10 +53,18 @@ class Transport {
   // `byte_count`, also when it throws. Does not retry, so a request may or may not have been handled after a failure.
   //
   // Throws kUnavailable if the node cannot be reached or stops making progress. A node whose handler is still running
-  // sends heartbeats, so a slow node is never mistaken for a dead one. If the handler threw an Error, throws one with
-  // the same code and message.
+  // sends heartbeats with a progress counter, so a slow node is never mistaken for a dead or stalled one. If the
+  // handler threw an Error, throws one with the same code and message.
   virtual std::string call(const std::string& node, std::string_view request, const CallOptions& options,
                            ByteCount& byte_count) = 0;
+
+  // Returns how many concurrent calls to `node` would need no handshake.
+  [[nodiscard]] virtual std::size_t count_idle_connections(const std::string& /*node*/) {
+    return std::numeric_limits<std::size_t>::max();
+  }
+
+  // Returns the TCP congestion control algorithm of this node's links between regions, or an empty string.
+  [[nodiscard]] virtual std::string get_congestion_control() const { return {}; }
 };
 
 // Serves one request of an authenticated peer and returns the reply. May block, and is called concurrently.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/message.h"
+#include "coordinator/relay_client/site_reports.h"
 #include "rpc/retry.h"
 
 namespace coreset {
@@ -12,10 +13,17 @@ namespace {
 constexpr const char* kLedgerKey = "ledger";
 // The step to which bytes of unknown fate are charged.
 constexpr const char* kUnconfirmedStep = "unconfirmed";
-// Reserved ahead in the stored ledger, so that a small call needs no write.
-constexpr std::uint64_t kHeadroomBytes = 64 << 10;
-// A call that uses the PayloadAccount always needs a write, which a smaller payload does not justify.
-constexpr std::uint64_t kMinAccountedPayloadBytes = kHeadroomBytes / 2;
+// The least distance of a stored mark from the reserved bytes, so that a small call needs no write.
+constexpr std::uint64_t kMinHeadroomBytes = 32 << 10;
+constexpr std::uint64_t kMaxLinkHeadroomBytes = 128 << 10;
+// A shorter range is not worth its call.
+constexpr std::uint64_t kMinPayloadBytes = 4 << 10;
+// What a step exchanges with a site apart from rows.
+constexpr std::uint64_t kSiteOverheadBytes = 64 << 10;
+// A relay that is lost during a call is charged at most this fraction of the budget beyond what it has reported.
+constexpr std::uint64_t kSiteAllowanceDivisor = 10;
+
+std::uint64_t subtract_saturating(std::uint64_t left, std::uint64_t right) { return left - std::min(left, right); }
 
 std::uint64_t sum_traffic(const proto::SiteTraffic& traffic) {
   std::uint64_t size_bytes = 0;
@@ -23,33 +31,78 @@ std::uint64_t sum_traffic(const proto::SiteTraffic& traffic) {
   return size_bytes;
 }
 
-std::uint64_t subtract_saturating(std::uint64_t left, std::uint64_t right) { return left - std::min(left, right); }
-
-// Returns how many of reservation.payload_bytes the call received, and how many more the relay may have sent.
-std::pair<std::uint64_t, std::uint64_t> split_payload(const ByteReservation& reservation, const CallOutcome& outcome) {
-  if (outcome.reply != nullptr) return {std::min(reservation.payload_bytes, outcome.reply->payload().size()), 0};
-  if (outcome.bytes.request_state != RequestState::kSent) return {0, 0};
-  const std::uint64_t unanswered_bytes = std::min(reservation.payload_bytes, outcome.lost_bytes);
-  return {reservation.payload_bytes - unanswered_bytes, unanswered_bytes};
+// Returns a bound on the bytes that the relay sent in a failed call, apart from `payload_bytes`.
+std::uint64_t bound_envelope_bytes(const ByteReservation& reservation, const CallOutcome& outcome,
+                                   std::uint64_t payload_bytes) {
+  const std::uint64_t reserved_bytes = subtract_saturating(reservation.link_bytes, outcome.bytes.sent);
+  return std::max(std::min(outcome.bytes.received + outcome.lost_bytes, reserved_bytes),
+                  subtract_saturating(outcome.bytes.received, payload_bytes));
 }
 
 }  // namespace
 
-std::uint64_t ByteLedger::Account::get_reported_site_bytes() const { return sum_traffic(stored.session_traffic()); }
-
-std::uint64_t ByteLedger::Account::get_charged_site_bytes() const {
-  return std::max(get_reported_site_bytes(), unanswered_limit);
+ByteLedger::ByteMark ByteLedger::Account::get_reserved() const {
+  ByteMark reserved = charged;
+  for (const auto& [number, call] : open_calls) {
+    // The site limit of a call to a replaced session has been charged already.
+    const bool is_current = call.session_id == stored.session_id();
+    reserved.link += call.link_bytes;
+    (is_current ? reserved.payload : reserved.link) += call.payload_bytes;
+    if (is_current) reserved.site = std::max(reserved.site, call.site_byte_limit);
+  }
+  return reserved;
 }
 
-std::uint64_t ByteLedger::Account::get_reserved_site_bytes() const {
-  return std::max(get_charged_site_bytes(), open_limits.empty() ? 0 : *open_limits.rbegin());
+ByteLedger::ByteMark ByteLedger::Account::get_headroom() const {
+  // Only the link's headroom is lost for good in a crash of the coordinator.
+  const ByteMark reserved = get_reserved();
+  return {.link = std::clamp((reserved.link - charged.link) / 2, kMinHeadroomBytes, kMaxLinkHeadroomBytes),
+          .payload = awaits_report ? 0 : kMinHeadroomBytes + 4 * (reserved.payload - charged.payload),
+          .site = kMinHeadroomBytes};
 }
 
-ByteLedger::ByteLedger(const proto::JobSpecification& specification, JobContext& context)
-    : job_id_(specification.job_id()), context_(context) {
+ByteBudget ByteLedger::State::sum_bytes(bool includes_reservations) const {
+  ByteBudget sums;
+  const auto add_bytes = [&](std::uint64_t size_bytes, bool is_cross_region) {
+    sums.total += size_bytes;
+    sums.cross_region += is_cross_region ? size_bytes : 0;
+  };
+  for (const auto& [key, link] : links)
+    add_bytes(link.downstream_bytes() + link.upstream_bytes(), link.is_cross_region());
+  for (const auto& [relay, account] : accounts) {
+    const ByteMark bytes = includes_reservations ? account.get_reserved() : account.charged;
+    add_bytes(bytes.site, false);
+    add_bytes(bytes.link - account.confirmed.link + bytes.payload - account.confirmed.payload,
+              account.stored.is_cross_region());
+  }
+  return sums;
+}
+
+ByteBudget ByteLedger::State::get_free_bytes() const {
+  const ByteBudget sums = sum_bytes(true);
+  const std::uint64_t total = subtract_saturating(budget.total, sums.total);
+  return {.total = total, .cross_region = std::min(total, subtract_saturating(budget.cross_region, sums.cross_region))};
+}
+
+void ByteLedger::State::replace_session(Account& account, std::uint64_t session_id) {
+  account.charged.site = account.get_reserved().site;
+  is_upper_bound |= !is_covered(account.charged, account.confirmed);
+  if (account.charged.site > account.confirmed.site) site_allowances[account.stored.region()] /= 2;
+  account.awaits_report = false;
+  add_session_bytes(links, account);
+  merge_site_reports(former_sessions, account.stored.session_traffic());
+  account.stored.set_session_id(session_id);
+  account.stored.clear_session_traffic();
+  account.confirmed = account.charged = {.link = account.confirmed.link};
+  account.durable = {};
+}
+
+ByteLedger::ByteLedger(const proto::JobSpecification& specification, JobContext& context, Runtime& runtime)
+    : specification_(specification), context_(context), runtime_(runtime) {
+  const auto state = state_.lock();
   for (const proto::Region& region : specification.regions()) {
     for (const std::string& relay : region.relays()) {
-      proto::RelayAccount& account = accounts_[relay].stored;
+      proto::RelayAccount& account = state->accounts[relay].stored;
       account.set_relay(relay);
       account.set_region(region.name());
       account.set_is_cross_region(!region.is_local());
@@ -57,14 +110,20 @@ ByteLedger::ByteLedger(const proto::JobSpecification& specification, JobContext&
   }
 }
 
+ByteLedger::~ByteLedger() {
+  const std::shared_future<void> task = state_.lock()->renewal_task;
+  if (task.valid()) task.wait();
+}
+
 void ByteLedger::add_link_bytes(LinkTable& links, const Account& account, bool is_site_link, const std::string& step,
                                 const ByteCount& bytes) {
   if (bytes.sent + bytes.received == 0) return;
-  proto::LinkBytes& link = links[{account.stored.region(), is_site_link, step}];
+  const bool is_cross_region = !is_site_link && account.stored.is_cross_region();
+  proto::LinkBytes& link = links[{account.stored.region(), is_site_link, step, is_cross_region}];
   link.set_step(step);
   link.set_region(account.stored.region());
   link.set_is_site_link(is_site_link);
-  link.set_is_cross_region(!is_site_link && account.stored.is_cross_region());
+  link.set_is_cross_region(is_cross_region);
   link.set_downstream_bytes(link.downstream_bytes() + bytes.sent);
   link.set_upstream_bytes(link.upstream_bytes() + bytes.received);
 }
@@ -73,213 +132,247 @@ void ByteLedger::add_session_bytes(LinkTable& links, const Account& account) {
   for (const proto::LinkBytes& link : account.stored.session_traffic().steps()) {
     add_link_bytes(links, account, true, link.step(), {link.downstream_bytes(), link.upstream_bytes()});
   }
-  add_link_bytes(links, account, true, kUnconfirmedStep,
-                 {.received = account.get_charged_site_bytes() - account.get_reported_site_bytes()});
-  add_link_bytes(links, account, false, kUnconfirmedStep, {.received = account.payloads.bound_unreceived_bytes(false)});
+  add_link_bytes(links, account, true, kUnconfirmedStep, {.received = account.charged.site - account.confirmed.site});
+  add_link_bytes(links, account, false, kUnconfirmedStep,
+                 {.received = account.charged.payload - account.confirmed.payload});
 }
 
-void ByteLedger::load_stored() {
-  const auto stored = parse_message<proto::StoredLedger>(context_.load_blob(kLedgerKey).value_or(""));
-  const std::lock_guard lock(mutex_);
-  is_loaded_ = true;
-  is_upper_bound_ = stored.is_upper_bound();
-  for (const proto::LinkBytes& link : stored.links()) links_[{link.region(), link.is_site_link(), link.step()}] = link;
-  for (const proto::RelayAccount& stored_account : stored.accounts()) {
-    Account& account = accounts_[stored_account.relay()];
-    account.stored = stored_account;
-    account.payloads = PayloadAccount(stored_account.payloads());
-    account.unanswered_limit = account.get_reported_site_bytes() + stored_account.unconfirmed_site_bytes();
-    account.durable_limit = account.unanswered_limit;
-    add_link_bytes(links_, account, false, kUnconfirmedStep, {.received = stored_account.unconfirmed_link_bytes()});
-    is_upper_bound_ |= stored_account.unconfirmed_link_bytes() > 0;
+bool ByteLedger::is_covered(const ByteMark& bytes, const ByteMark& mark) {
+  return std::ranges::all_of(kMeters, [&](auto meter) { return bytes.*meter <= mark.*meter; });
+}
+
+void ByteLedger::set_budget(const ByteBudget& budget, const proto::VersionList& versions) {
+  const bool is_loaded = state_.lock()->load_count > 0;
+  const auto stored = parse_message<proto::StoredLedger>(is_loaded ? "" : context_.load_blob(kLedgerKey).value_or(""));
+  std::map<std::string, std::uint64_t> row_bytes;
+  for (const proto::SiteVersion& version : versions.versions()) {
+    row_bytes[version.site()] = version.row_count() * (version.dimension() * sizeof(float) + 64);
+  }
+  const auto state = state_.lock();
+  state->budget = budget;
+  for (const proto::Region& region : specification_.regions()) {
+    std::uint64_t size_bytes = 0;
+    for (const std::string& site : region.sites()) size_bytes += row_bytes[site] + kSiteOverheadBytes;
+    state->site_allowances[region.name()] = std::min(size_bytes, budget.total / kSiteAllowanceDivisor);
+  }
+  if (is_loaded) return;
+
+  state->load_count = stored.load_count() + 1;
+  state->last_call_number = stored.load_count() << 32;
+  state->is_upper_bound = stored.is_upper_bound();
+  state->former_sessions = stored.former_sessions();
+  for (const proto::LinkBytes& link : stored.links())
+    state->links[{link.region(), link.is_site_link(), link.step(), link.is_cross_region()}] = link;
+  for (const proto::RelayAccount& copy : stored.accounts()) {
+    Account& account = state->accounts[copy.relay()];
+    const bool is_cross_region = account.stored.is_cross_region();
+    account.stored = copy;
+    account.awaits_report = copy.unconfirmed_payload_bytes() > 0;
+    account.confirmed = {.payload = copy.received_payload_bytes(), .site = sum_traffic(copy.session_traffic())};
+    account.charged = {.payload = account.confirmed.payload + copy.unconfirmed_payload_bytes(),
+                       .site = account.confirmed.site + copy.unconfirmed_site_bytes()};
+    add_link_bytes(state->links, account, false, kUnconfirmedStep, {.received = copy.unconfirmed_link_bytes()});
+    state->is_upper_bound |= copy.unconfirmed_link_bytes() > 0;
+    // The previous leader was in another region, and its bytes keep their class.
+    if (is_cross_region != copy.is_cross_region()) {
+      add_link_bytes(state->links, account, false, kUnconfirmedStep, {.received = copy.unconfirmed_payload_bytes()});
+      account.charged.payload = account.confirmed.payload;
+      account.stored.set_is_cross_region(is_cross_region);
+    }
   }
 }
 
-void ByteLedger::set_budget(const ByteBudget& budget) {
-  if (!is_loaded_) load_stored();
-  const std::lock_guard lock(mutex_);
-  budget_ = budget;
-  // A crash turns the headroom into charged bytes, which must still fit.
-  const std::uint64_t link_headroom_bytes = accounts_.size() * kHeadroomBytes;
-  reservable_bytes_ = {.total = subtract_saturating(budget.total, 2 * link_headroom_bytes),
-                       .cross_region = subtract_saturating(budget.cross_region, link_headroom_bytes)};
-}
-
-ByteLedger::LinkTable ByteLedger::list_links() const {
-  LinkTable links = links_;
-  for (const auto& [relay, account] : accounts_) add_session_bytes(links, account);
-  return links;
-}
-
-ByteBudget ByteLedger::sum_bytes(bool includes_reservations) const {
-  ByteBudget sums;
-  const auto add_bytes = [&](std::uint64_t size_bytes, bool is_cross_region) {
-    sums.total += size_bytes;
-    sums.cross_region += is_cross_region ? size_bytes : 0;
-  };
-  for (const auto& [key, link] : links_)
-    add_bytes(link.downstream_bytes() + link.upstream_bytes(), link.is_cross_region());
-  for (const auto& [relay, account] : accounts_) {
-    add_bytes(includes_reservations ? account.get_reserved_site_bytes() : account.get_charged_site_bytes(), false);
-    add_bytes(account.payloads.bound_unreceived_bytes(includes_reservations) +
-                  (includes_reservations ? account.reserved_link_bytes : 0),
-              account.stored.is_cross_region());
-  }
-  return sums;
+std::uint64_t ByteLedger::get_site_allowance(const std::string& region) const {
+  return state_.lock()->site_allowances.at(region);
 }
 
 std::optional<ByteReservation> ByteLedger::reserve_bytes(const std::string& relay, const ByteDemand& demand) {
-  std::unique_lock lock(mutex_);
-  Account& account = accounts_.at(relay);
-  const ByteBudget sums = sum_bytes(true);
-  const std::uint64_t reported_bytes = account.get_reported_site_bytes();
-  const std::uint64_t granted_bytes = account.get_reserved_site_bytes() - reported_bytes;
+  auto state = state_.lock();
+  Account& account = state->accounts.at(relay);
+  const ByteBudget free_bytes = state->get_free_bytes();
+  const std::uint64_t free_link_bytes = account.stored.is_cross_region() ? free_bytes.cross_region : free_bytes.total;
+  const std::uint64_t granted_bytes = account.get_reserved().site - account.confirmed.site;
   // Each call to an unknown session may reach another process, so only one of them can be given a limit.
   const bool may_call_sites = account.stored.session_id() != 0 || (demand.may_start_session && granted_bytes == 0);
   const std::uint64_t min_site_bytes = may_call_sites ? demand.min_site_bytes : 0;
-  const std::uint64_t payload_bytes =
-      account.stored.session_id() != 0 && demand.payload_bytes >= kMinAccountedPayloadBytes ? demand.payload_bytes : 0;
-  PayloadAccount payloads = account.payloads;
-  const std::uint64_t payload_byte_limit = payload_bytes > 0 ? payloads.open_call(payload_bytes) : 0;
-  const std::uint64_t link_bytes = demand.link_bytes - payload_bytes + payloads.bound_unreceived_bytes(true) -
-                                   account.payloads.bound_unreceived_bytes(true);
-  const std::uint64_t required_bytes =
-      link_bytes + subtract_saturating(std::min(min_site_bytes, budget_.total), granted_bytes);
-  const std::uint64_t free_bytes = subtract_saturating(reservable_bytes_.total, sums.total);
-  if (required_bytes > free_bytes ||
-      (account.stored.is_cross_region() &&
-       link_bytes > subtract_saturating(reservable_bytes_.cross_region, sums.cross_region))) {
-    if (sums.total > sum_bytes(false).total) return std::nullopt;
+  const std::uint64_t payload_bytes = demand.is_payload_optional && account.awaits_report ? 0 : demand.payload_bytes;
+  const std::uint64_t min_payload_bytes = std::min(demand.payload_bytes, kMinPayloadBytes);
+  const std::uint64_t required_link_bytes = demand.link_bytes + min_payload_bytes;
+  const std::uint64_t required_bytes = required_link_bytes + subtract_saturating(min_site_bytes, granted_bytes);
+  if (required_bytes > free_bytes.total || required_link_bytes > free_link_bytes) {
+    const ByteBudget sums = state->sum_bytes(false);
+    if (state->sum_bytes(true).total > sums.total) return std::nullopt;
     throw Error(ErrorCode::kResourceExhausted,
                 "job_id={} stopped at its byte budget: required_bytes={} with total={} of {} and cross_region={} of {} "
                 "sent or unconfirmed; repair the failing nodes or links and submit the job again",
-                job_id_, required_bytes, sums.total, budget_.total, sums.cross_region, budget_.cross_region);
+                specification_.job_id(), required_bytes, sums.total, state->budget.total, sums.cross_region,
+                state->budget.cross_region);
   }
-  // Concurrent calls need their share of what remains. A relay that gets too little asks again.
+  // Concurrent calls need their share of what remains. A call that gets too little is followed by another.
+  const std::uint64_t spare_bytes = free_bytes.total - required_bytes;
+  const std::uint64_t spare_link_bytes = std::min(spare_bytes, free_link_bytes - required_link_bytes);
   const std::uint64_t site_bytes =
-      std::max(min_site_bytes, std::min(demand.site_bytes, granted_bytes + (free_bytes - link_bytes) / 2));
-  ByteReservation reservation{.relay = relay,
-                              .session_id = account.stored.session_id(),
-                              .link_bytes = demand.link_bytes,
-                              .site_byte_limit = may_call_sites ? reported_bytes + site_bytes : 0,
-                              .payload_bytes = payload_bytes,
-                              .payload_byte_limit = payload_byte_limit};
-  account.payloads = payloads;
-  account.reserved_link_bytes += reservation.link_bytes - payload_bytes;
-  account.open_limits.insert(reservation.site_byte_limit);
-  const std::uint64_t link_exposure = account.link_bytes + account.reserved_link_bytes;
-  if (payload_bytes > 0 || link_exposure > account.durable_link_bytes ||
-      reservation.site_byte_limit > account.durable_limit) {
-    account.durable_link_bytes = link_exposure + kHeadroomBytes;
-    account.durable_limit = std::max(account.get_charged_site_bytes(), *account.open_limits.rbegin() + kHeadroomBytes);
-    ++required_version_;
+      std::max(min_site_bytes, std::min(demand.site_bytes, granted_bytes + spare_bytes / 2));
+  const std::uint64_t call_number = ++state->last_call_number;
+  const ByteReservation reservation{
+      .relay = relay,
+      .session_id = account.stored.session_id(),
+      .call_number = call_number,
+      .first_open_call_number = account.open_calls.empty() ? call_number : account.open_calls.begin()->first,
+      .link_bytes = demand.link_bytes,
+      .payload_bytes = std::clamp(payload_bytes, min_payload_bytes, min_payload_bytes + spare_link_bytes / 8),
+      .site_byte_limit = may_call_sites ? account.confirmed.site + site_bytes : 0,
+      .reported_site_bytes = account.confirmed.site,
+      .received_payload_bytes = account.confirmed.payload};
+  account.open_calls.emplace(call_number, reservation);
+
+  const auto is_durable = [&] { return is_covered(account.get_reserved(), account.durable); };
+  if (is_durable()) {
+    if (!is_covered(account.get_reserved(), account.renewal)) start_renewal(*state);
+    return reservation;
   }
-  lock.unlock();
-  store_if_outdated();
+  state.unlock();
+  const std::lock_guard store_lock(store_mutex_);
+  state.lock();
+  if (is_durable()) return reservation;
+  state.unlock();
+  store_marks(true);
   return reservation;
 }
 
-void ByteLedger::replace_session(Account& account, std::uint64_t session_id) {
-  account.unanswered_limit = account.get_reserved_site_bytes();
-  is_upper_bound_ |= account.unanswered_limit > account.get_reported_site_bytes();
-  account.payloads = PayloadAccount(account.payloads.make_stored());
-  is_upper_bound_ |= account.payloads.bound_unreceived_bytes(false) > 0;
-  add_session_bytes(links_, account);
-  account.payloads = {};
-  account.stored.set_session_id(session_id);
-  account.stored.clear_session_traffic();
-  account.open_limits.clear();
-  account.unanswered_limit = 0;
-  account.durable_limit = 0;
-}
-
-std::uint64_t ByteLedger::settle_call(const ByteReservation& reservation, const std::string& step,
-                                      const CallOutcome& outcome) {
-  const std::lock_guard lock(mutex_);
-  Account& account = accounts_.at(reservation.relay);
-  const proto::RelayReply* reply = outcome.reply;
-  // The limits of a call to a replaced session have been charged already, and its reply must not revive that session.
-  const bool is_current = reservation.session_id == account.stored.session_id();
-  const auto [received_payload_bytes, unanswered_payload_bytes] = split_payload(reservation, outcome);
-  const ByteCount bytes{.sent = outcome.bytes.sent,
-                        .received = subtract_saturating(outcome.bytes.received + outcome.lost_bytes,
-                                                        unanswered_payload_bytes + received_payload_bytes)};
-  account.reserved_link_bytes -= reservation.link_bytes - reservation.payload_bytes;
-  account.link_bytes += bytes.sent + bytes.received;
-  add_link_bytes(links_, account, false, step, bytes);
-  is_upper_bound_ |= reply == nullptr && is_count_upper_bound(outcome.bytes, outcome.lost_bytes);
-
-  if (is_current) {
-    account.payloads.close_call(reservation.payload_bytes, received_payload_bytes, unanswered_payload_bytes);
-    add_link_bytes(links_, account, false, step, {.received = received_payload_bytes});
-    account.open_limits.extract(reservation.site_byte_limit);
-    if (reply == nullptr && outcome.bytes.request_state != RequestState::kUnsent) {
-      account.unanswered_limit = std::max(account.unanswered_limit, reservation.site_byte_limit);
+void ByteLedger::start_renewal(State& state) {
+  if (std::exchange(state.is_renewing, true)) return;
+  // After a failure no renewal follows, and the write of the call that reaches the mark reports the error.
+  state.renewal_task = runtime_.start_task([this] {
+    {
+      const std::lock_guard store_lock(store_mutex_);
+      store_marks(true);
     }
-    if (reply != nullptr && reply->session_id() != reservation.session_id)
-      replace_session(account, reply->session_id());
-  }
-  if (reply == nullptr || reply->session_id() != account.stored.session_id()) return 0;
-
-  account.payloads.record_report(reply->sent_payload_bytes());
-  if (outcome.has_finished_sites) account.unanswered_limit = 0;
-  is_upper_bound_ |= reply->site_traffic().is_upper_bound();
-  // Replies may arrive out of order.
-  const std::uint64_t added_bytes =
-      subtract_saturating(sum_traffic(reply->site_traffic()), account.get_reported_site_bytes());
-  if (added_bytes > 0) *account.stored.mutable_session_traffic() = reply->site_traffic();
-  return added_bytes;
+    state_.lock()->is_renewing = false;
+  });
 }
 
-void ByteLedger::store_if_outdated() {
-  const std::lock_guard store_lock(store_mutex_);
-  proto::StoredLedger stored;
-  std::unique_lock lock(mutex_);
-  const std::uint64_t version = required_version_;
-  if (version == stored_version_) return;
-  stored.set_is_upper_bound(is_upper_bound_);
-  for (const auto& [key, link] : links_) *stored.add_links() = link;
-  for (auto& [relay, account] : accounts_) {
-    // Calls that have been settled no longer need their reservations.
-    account.durable_link_bytes =
-        std::min(account.durable_link_bytes, account.link_bytes + account.reserved_link_bytes + kHeadroomBytes);
-    account.durable_limit = std::min(account.durable_limit, account.get_reserved_site_bytes() + kHeadroomBytes);
-    proto::RelayAccount& copy = *stored.add_accounts() = account.stored;
-    *copy.mutable_payloads() = account.payloads.make_stored();
-    copy.set_unconfirmed_link_bytes(subtract_saturating(account.durable_link_bytes, account.link_bytes));
-    copy.set_unconfirmed_site_bytes(std::max(account.durable_limit, account.get_reserved_site_bytes()) -
-                                    account.get_reported_site_bytes());
+void ByteLedger::settle_call(const ByteReservation& reservation, const std::string& step, const CallOutcome& outcome) {
+  const auto state = state_.lock();
+  Account& account = state->accounts.at(reservation.relay);
+  account.open_calls.erase(reservation.call_number);
+  const auto confirm_bytes = [&](const std::string& name, const ByteCount& bytes, std::uint64_t payload_bytes) {
+    add_link_bytes(state->links, account, false, name, bytes);
+    account.charged.link = account.confirmed.link += subtract_saturating(bytes.sent + bytes.received, payload_bytes);
+    account.confirmed.payload += payload_bytes;
+    account.charged.payload += payload_bytes;
+  };
+  // The reply to a call that a replacement has overtaken must not revive the earlier session.
+  const bool is_current = reservation.session_id == account.stored.session_id();
+  if (outcome.reply == nullptr) {
+    const RequestState request_state = outcome.bytes.request_state;
+    const std::uint64_t payload_bytes = request_state == RequestState::kSent ? reservation.payload_bytes : 0;
+    confirm_bytes(step, {outcome.bytes.sent, bound_envelope_bytes(reservation, outcome, payload_bytes)}, 0);
+    state->is_upper_bound |= is_count_upper_bound(outcome.bytes, outcome.lost_bytes + payload_bytes);
+    if (!is_current) return confirm_bytes(kUnconfirmedStep, {.received = payload_bytes}, 0);
+    if (request_state == RequestState::kUnsent) return;
+    account.last_unanswered_call_number = std::max(account.last_unanswered_call_number, reservation.call_number);
+    account.awaits_report |= payload_bytes > 0;
+    account.charged.payload += payload_bytes;
+    account.charged.site = std::max(account.charged.site, reservation.site_byte_limit);
+    return;
   }
-  lock.unlock();
+
+  const proto::RelayReply& reply = *outcome.reply;
+  if (reply.session_id() == 0) return confirm_bytes(step, outcome.bytes, 0);  // A ping.
+  if (is_current && reply.session_id() != reservation.session_id) state->replace_session(account, reply.session_id());
+  if (reply.session_id() != account.stored.session_id()) return confirm_bytes(step, outcome.bytes, 0);
+  confirm_bytes(step, outcome.bytes, reply.payload().size());
+  state->is_upper_bound |= reply.site_traffic().is_upper_bound();
+  // Replies may arrive out of order.
+  if (const std::uint64_t site_bytes = sum_traffic(reply.site_traffic()); site_bytes > account.confirmed.site) {
+    *account.stored.mutable_session_traffic() = reply.site_traffic();
+    account.confirmed.site = site_bytes;
+  }
+  if (reply.session_id() == reservation.session_id &&
+      reservation.first_open_call_number > account.last_unanswered_call_number) {
+    // The relay has revoked every unanswered call, so its counts include all that those will ever spend.
+    account.awaits_report = false;
+    const std::uint64_t unreceived_bytes =
+        subtract_saturating(reply.sent_payload_bytes(), reservation.received_payload_bytes + reply.payload().size());
+    account.charged.payload -=
+        subtract_saturating(account.charged.payload - account.confirmed.payload, unreceived_bytes);
+    if (reply.has_committed_site_bytes())
+      account.charged.site = std::min(account.charged.site, reply.committed_site_bytes());
+  }
+  account.charged.site = std::max(account.charged.site, account.confirmed.site);
+}
+
+void ByteLedger::store_marks(bool has_headroom) {
+  proto::StoredLedger stored;
+  std::map<std::string, ByteMark> marks;
+  auto state = state_.lock();
+  stored.set_is_upper_bound(state->is_upper_bound);
+  stored.set_load_count(state->load_count);
+  *stored.mutable_former_sessions() = state->former_sessions;
+  for (const auto& [key, link] : state->links) *stored.add_links() = link;
+  // A crash turns the headroom into charged bytes, so all of it takes at most half of what remains.
+  const ByteBudget free_bytes = has_headroom ? state->get_free_bytes() : ByteBudget{};
+  const std::uint64_t share_count = 2 * kMeters.size() * state->accounts.size();
+  for (auto& [relay, account] : state->accounts) {
+    const ByteMark reserved = account.get_reserved();
+    const ByteMark headroom = account.get_headroom();
+    ByteMark& mark = marks[relay];
+    for (const auto meter : kMeters) {
+      const bool is_cross_region = meter != &ByteMark::site && account.stored.is_cross_region();
+      const std::uint64_t share = (is_cross_region ? free_bytes.cross_region : free_bytes.total) / share_count;
+      const std::uint64_t distance =
+          std::min(share, account.open_calls.empty() ? subtract_saturating(account.durable.*meter, reserved.*meter)
+                                                     : headroom.*meter);
+      mark.*meter = reserved.*meter + distance;
+      account.renewal.*meter = reserved.*meter + distance / 2;
+      // A lower mark applies before the write, and a higher one after it.
+      account.durable.*meter = std::min(account.durable.*meter, mark.*meter);
+    }
+    proto::RelayAccount& copy = *stored.add_accounts() = account.stored;
+    copy.set_received_payload_bytes(account.confirmed.payload);
+    copy.set_unconfirmed_link_bytes(mark.link - account.confirmed.link);
+    copy.set_unconfirmed_payload_bytes(mark.payload - account.confirmed.payload);
+    copy.set_unconfirmed_site_bytes(mark.site - account.confirmed.site);
+  }
+  state.unlock();
   context_.store_blob(kLedgerKey, stored.SerializeAsString());
-  stored_version_ = version;
+  state.lock();
+  for (const proto::RelayAccount& copy : stored.accounts()) {
+    Account& account = state->accounts.at(copy.relay());
+    if (account.stored.session_id() == copy.session_id()) account.durable = marks.at(copy.relay());
+  }
 }
 
 void ByteLedger::flush() {
-  {
-    const std::lock_guard lock(mutex_);
-    for (auto& [relay, account] : accounts_) account.durable_link_bytes = account.durable_limit = 0;
-    ++required_version_;
-  }
-  store_if_outdated();
+  const std::shared_future<void> task = state_.lock()->renewal_task;
+  if (task.valid()) task.wait();
+  const std::lock_guard store_lock(store_mutex_);
+  store_marks(false);
 }
 
 std::uint64_t ByteLedger::get_session_id(const std::string& relay) const {
-  const std::lock_guard lock(mutex_);
-  return accounts_.at(relay).stored.session_id();
+  return state_.lock()->accounts.at(relay).stored.session_id();
 }
 
 void ByteLedger::fill_progress(proto::JobProgress& progress) const {
-  const std::lock_guard lock(mutex_);
-  for (const auto& [key, link] : list_links()) *progress.add_links() = link;
-  const ByteBudget sums = sum_bytes(false);
+  const auto state = state_.lock();
+  LinkTable links = state->links;
+  proto::SiteTraffic reports = state->former_sessions;
+  bool is_upper_bound = state->is_upper_bound;
+  for (const auto& [relay, account] : state->accounts) {
+    add_session_bytes(links, account);
+    merge_site_reports(reports, account.stored.session_traffic());
+    is_upper_bound |= !is_covered(account.charged, account.confirmed);
+  }
+  for (const auto& [key, link] : links) *progress.add_links() = link;
+  const ByteBudget sums = state->sum_bytes(false);
   progress.mutable_bytes()->set_total(sums.total);
   progress.mutable_bytes()->set_cross_region(sums.cross_region);
-  progress.mutable_budget()->set_total(budget_.total);
-  progress.mutable_budget()->set_cross_region(budget_.cross_region);
-  progress.set_bytes_are_upper_bound(is_upper_bound_ || std::ranges::any_of(accounts_, [](const auto& entry) {
-                                       return entry.second.unanswered_limit > entry.second.get_reported_site_bytes();
-                                     }));
+  progress.mutable_budget()->set_total(state->budget.total);
+  progress.mutable_budget()->set_cross_region(state->budget.cross_region);
+  progress.set_bytes_are_upper_bound(is_upper_bound);
+  fill_site_reports(reports, progress);
 }
 
 }  // namespace coreset

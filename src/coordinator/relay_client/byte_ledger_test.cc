@@ -26,8 +26,8 @@ class ByteLedgerTest : public testing::Test {
   }
 
   void restart_ledger() {
-    ledger_.emplace(specification_, context_);
-    ledger_->set_budget({.total = 100 * kMegabyte, .cross_region = 10 * kMegabyte});
+    ledger_.emplace(specification_, context_, get_system_runtime());
+    ledger_->set_budget({.total = 100 * kMegabyte, .cross_region = 10 * kMegabyte}, {});
   }
 
   ByteReservation reserve_site_bytes(std::uint64_t site_bytes) {
@@ -43,16 +43,14 @@ class ByteLedgerTest : public testing::Test {
     proto::LinkBytes& link = *reply.mutable_site_traffic()->add_steps();
     link.set_step("sample");
     link.set_upstream_bytes(site_bytes);
-    ledger_->settle_call(
-        reservation, "sample",
-        {.bytes = {100, 200, RequestState::kAnswered}, .reply = &reply, .has_finished_sites = has_payload});
+    reply.set_committed_site_bytes(site_bytes);
+    ledger_->settle_call(reservation, "sample", {.bytes = {100, 200, RequestState::kAnswered}, .reply = &reply});
   }
 
   void open_session(std::uint64_t session_id) { answer_call(reserve_site_bytes(0), session_id, 0, false); }
 
   ByteReservation reserve_payload(std::uint64_t payload_bytes) {
-    return ledger_->reserve_bytes("remote", {.link_bytes = payload_bytes + 1000, .payload_bytes = payload_bytes})
-        .value();
+    return ledger_->reserve_bytes("remote", {.link_bytes = 1000, .payload_bytes = payload_bytes}).value();
   }
 
   // `sent_payload_bytes` is the session's cumulative count.
@@ -67,8 +65,7 @@ class ByteLedgerTest : public testing::Test {
 
   void lose_reply(const ByteReservation& reservation, std::uint64_t received_bytes = 0) {
     ledger_->settle_call(reservation, "coreset",
-                         {.bytes = {100, received_bytes, RequestState::kSent},
-                          .lost_bytes = reservation.link_bytes - 100 - received_bytes});
+                         {.bytes = {100, received_bytes, RequestState::kSent}, .lost_bytes = 200});
   }
 
   proto::JobProgress get_progress() {
@@ -143,49 +140,62 @@ TEST_F(ByteLedgerTest, LostSessionIsChargedItsLimit) {
 
 TEST_F(ByteLedgerTest, PayloadsWithoutFaultsAreCountedExactly) {
   open_session(1);
-  const ByteReservation first = reserve_payload(4 * kMegabyte);
-  const ByteReservation second = reserve_payload(4 * kMegabyte);
+  const ByteReservation first = reserve_payload(kMegabyte);
+  const ByteReservation second = reserve_payload(kMegabyte);
   receive_payload(second, kMegabyte, 2 * kMegabyte);
   receive_payload(first, kMegabyte, kMegabyte);
   ledger_->flush();
   restart_ledger();
 
-  EXPECT_EQ(second.payload_byte_limit, 8 * kMegabyte);
   EXPECT_EQ(get_progress().bytes().cross_region(), 2 * kMegabyte + 900);
   EXPECT_FALSE(get_progress().bytes_are_upper_bound());
 }
 
-TEST_F(ByteLedgerTest, RepeatedCrashesAndLostCallsChargeOnePayloadLimit) {
+TEST_F(ByteLedgerTest, PayloadsThatTheRelayNeverSentAreRefundedAfterCrashesAndLostCalls) {
   open_session(1);
   for (int crash = 0; crash < 10; ++crash) {
-    lose_reply(reserve_payload(4 * kMegabyte));
-    EXPECT_EQ(reserve_payload(4 * kMegabyte).payload_byte_limit, 4 * kMegabyte);
+    lose_reply(reserve_payload(kMegabyte));
+    EXPECT_EQ(reserve_payload(kMegabyte).payload_bytes, kMegabyte);
     restart_ledger();
+    EXPECT_GE(get_progress().bytes().total(), 2 * kMegabyte);
+    receive_payload(reserve_payload(0), 0, 0);
   }
 
-  expect_total_near(4 * kMegabyte, 10 * kSlackBytes);
+  expect_total_near(0, 4 * kSlackBytes);
   EXPECT_TRUE(get_progress().bytes_are_upper_bound());
+}
+
+TEST_F(ByteLedgerTest, ReplyToCallThatOverlappedTheLostOneRefundsNothing) {
+  open_session(1);
+  const ByteReservation lost_call = reserve_payload(kMegabyte);
+  const ByteReservation concurrent_call = reserve_payload(0);
+  lose_reply(lost_call);
+  receive_payload(concurrent_call, 0, 0);
+
+  expect_total_near(kMegabyte);
 }
 
 TEST_F(ByteLedgerTest, LostPayloadsThatTheRelayReportsStayCharged) {
   open_session(1);
   for (std::uint64_t round = 1; round <= 4; ++round) {
-    lose_reply(reserve_payload(kMegabyte), kMegabyte / 4);
-    receive_payload(reserve_payload(2 * kMegabyte), kMegabyte, 2 * round * kMegabyte);
+    lose_reply(reserve_payload(kMegabyte / 2), kMegabyte / 8);
+    receive_payload(reserve_payload(kMegabyte / 2), kMegabyte / 2, round * kMegabyte);
   }
 
-  expect_total_near(8 * kMegabyte);
+  expect_total_near(4 * kMegabyte, kSlackBytes / 2);
 }
 
 TEST_F(ByteLedgerTest, PayloadOfReplacedSessionIsChargedOnce) {
   open_session(1);
-  const ByteReservation late_call = reserve_payload(4 * kMegabyte);
+  const ByteReservation late_call = reserve_payload(kMegabyte);
+  const ByteReservation lost_call = reserve_payload(kMegabyte);
   open_session(2);
-  receive_payload(late_call, 3 * kMegabyte, 3 * kMegabyte);
+  receive_payload(late_call, kMegabyte / 2, kMegabyte / 2);
+  lose_reply(lost_call);
+  receive_payload(reserve_payload(0), 0, 0);
 
-  expect_total_near(4 * kMegabyte);
+  expect_total_near(kMegabyte + kMegabyte / 2);
   EXPECT_TRUE(get_progress().bytes_are_upper_bound());
-  EXPECT_EQ(reserve_payload(kMegabyte).payload_byte_limit, kMegabyte);
 }
 
 TEST_F(ByteLedgerTest, CallThatWasNeverSentChargesNoSiteBytes) {

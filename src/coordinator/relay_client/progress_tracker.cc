@@ -1,8 +1,16 @@
 #include "coordinator/relay_client/progress_tracker.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace coreset {
+namespace {
+
+// Bounds the size of a job's record.
+constexpr std::size_t kMaxIntervalCount = 256;
+
+}  // namespace
 
 double ProgressTracker::get_seconds_since(Milliseconds time) const {
   return std::chrono::duration<double>(runtime_.get_monotonic_time() - time).count();
@@ -32,14 +40,51 @@ void ProgressTracker::advance_fraction(double fraction) {
   completed_fraction_ = std::min(1.0, completed_fraction_ + fraction);
 }
 
-void ProgressTracker::set_blocking_nodes(const std::string& region, const std::vector<proto::BlockingNode>& nodes) {
+void ProgressTracker::record_intervals(const std::string& region, const std::string& step,
+                                       const std::vector<proto::BlockingNode>& nodes) {
+  const double now = get_seconds_since(start_time_);
+  std::vector<std::string> open_nodes;
+  for (Interval& interval : intervals_) {
+    if (!interval.is_open || interval.region != region) continue;
+    interval.times.set_end_seconds(now);
+    interval.is_open = std::ranges::contains(nodes, interval.times.node(), &proto::BlockingNode::node);
+    if (interval.is_open) {
+      open_nodes.push_back(interval.times.node());
+    } else {
+      spdlog::info("job_id={} step={} continues after node={} blocked it for {:.1f} s", job_id_, interval.step,
+                   interval.times.node(), now - interval.times.start_seconds());
+    }
+  }
+  // Some calls are charged to a part of a step that has no time of its own.
+  const bool is_timed = steps_.empty() || std::ranges::contains(steps_, step, &proto::StepTime::step);
+  for (const proto::BlockingNode& node : nodes) {
+    if (intervals_.size() >= kMaxIntervalCount || std::ranges::contains(open_nodes, node.node())) continue;
+    Interval& interval = intervals_.emplace_back(region, is_timed ? step : steps_.back().step());
+    interval.times.set_node(node.node());
+    interval.times.set_reason(node.reason().empty() ? "unavailable" : node.reason());
+    interval.times.set_start_seconds(now);
+    spdlog::warn("job_id={} step={} is blocked by node={}: {}", job_id_, interval.step, node.node(),
+                 interval.times.reason());
+  }
+}
+
+void ProgressTracker::set_blocking_nodes(const std::string& region, const std::string& step,
+                                         const std::vector<proto::BlockingNode>& nodes) {
   const std::lock_guard lock(mutex_);
+  record_intervals(region, step, nodes);
   blockages_[region] = {nodes, runtime_.get_monotonic_time()};
 }
 
 void ProgressTracker::fill_progress(proto::JobProgress& progress) const {
   const std::lock_guard lock(mutex_);
   progress.mutable_steps()->Assign(steps_.begin(), steps_.end());
+  for (proto::StepTime& step : *progress.mutable_steps()) {
+    for (const Interval& interval : intervals_) {
+      if (interval.step != step.step()) continue;
+      proto::BlockedInterval& times = *step.add_blocked_intervals() = interval.times;
+      if (interval.is_open) times.set_end_seconds(get_seconds_since(start_time_));
+    }
+  }
   progress.set_completed_fraction(completed_fraction_);
   for (const auto& [region, blockage] : blockages_) {
     for (const proto::BlockingNode& reported : blockage.nodes) {

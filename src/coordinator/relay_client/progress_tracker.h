@@ -13,15 +13,17 @@ namespace coreset {
 // Records a job's step times and the nodes that block it. Thread-safe.
 class ProgressTracker {
  public:
-  explicit ProgressTracker(Runtime& runtime) : runtime_(runtime), start_time_(runtime.get_monotonic_time()) {}
+  ProgressTracker(std::string job_id, Runtime& runtime)
+      : job_id_(std::move(job_id)), runtime_(runtime), start_time_(runtime.get_monotonic_time()) {}
 
   // Starting a step again extends it.
   void start_step(const std::string& step);
   void finish_step(const std::string& step);
   void advance_fraction(double fraction);
 
-  // Replaces the nodes that block `region`. Their blocked_seconds keep growing from the given values.
-  void set_blocking_nodes(const std::string& region, const std::vector<proto::BlockingNode>& nodes);
+  // Replaces the nodes that block `region` in `step`. Their blocked_seconds keep growing from the given values.
+  void set_blocking_nodes(const std::string& region, const std::string& step,
+                          const std::vector<proto::BlockingNode>& nodes);
 
   void fill_progress(proto::JobProgress& progress) const;
 
@@ -31,14 +33,25 @@ class ProgressTracker {
     Milliseconds report_time;
   };
 
+  struct Interval {
+    std::string region;
+    std::string step;
+    proto::BlockedInterval times;
+    bool is_open = true;
+  };
+
   [[nodiscard]] double get_seconds_since(Milliseconds time) const;
-  // Requires mutex_.
+  // Both require mutex_.
+  void record_intervals(const std::string& region, const std::string& step,
+                        const std::vector<proto::BlockingNode>& nodes);
   proto::StepTime& find_step(const std::string& step);
 
+  std::string job_id_;
   Runtime& runtime_;
   Milliseconds start_time_;
   mutable std::mutex mutex_;
   std::vector<proto::StepTime> steps_;
+  std::vector<Interval> intervals_;
   double completed_fraction_ = 0;
   std::map<std::string, Blockage> blockages_;  // By region.
 };

@@ -1,91 +1,122 @@
 #include "coordinator/relay_client/region_client.h"
 
 #include <algorithm>
+#include <atomic>
+#include <boost/scope/scope_exit.hpp>
 
+#include "base/hash.h"
 #include "base/message.h"
 #include "rpc/retry.h"
+#include "rpc/wire_format.h"
 
 namespace coreset {
 namespace {
 
-constexpr std::uint64_t kReplyOverheadBytes = 4096;
-// No message is larger, so a relay that asks for more is faulty.
-constexpr std::uint64_t kMaxRequestedBytes = std::uint64_t{1} << 48;
+// The fields of a reply to a read or write around its range.
+constexpr std::uint64_t kRangeEnvelopeBytes = 64;
 // How long a relay retries its sites between two reports. It passes kUsualSiteWait only in a long outage.
 constexpr Milliseconds kMinSiteWait{250};
 constexpr Milliseconds kUsualSiteWait{8000};
 constexpr Milliseconds kMaxSiteWait{45'000};
 constexpr Milliseconds kMaxProbeInterval{20'000};
-// Another relay must fetch the reservoir again, so one failure is no reason to change.
-constexpr std::uint32_t kFailoverFailureCount = 2;
+// Each failed handshake costs bytes. A transfer therefore pauses before it reopens its connections, and after
+// kMaxWideAttemptCount failures in a row it tries a single range.
+constexpr Milliseconds kMinTransferBackoff{100};
+constexpr std::uint32_t kMaxWideAttemptCount = 4;
 
-// Every operation but deliver needs what all earlier ones needed from the sites.
-bool has_finished_sites(const proto::RelayRequest& request, const proto::RelayReply& reply) {
-  return reply.has_payload() && !request.has_deliver();
-}
-
-proto::RelayReply parse_reply(const std::string& relay, std::string_view bytes) {
-  auto reply = parse_message<proto::RelayReply>(bytes);
-  const std::uint64_t requested_bytes =
-      std::max({reply.payload_size_bytes(), reply.blockage().denied_bytes(), reply.blockage().max_denied_bytes()});
-  check_argument(reply.session_id() != 0 && reply.outcome_case() != proto::RelayReply::OUTCOME_NOT_SET &&
-                     requested_bytes <= kMaxRequestedBytes,
-                 "cannot use the reply of relay={}: session_id={}, outcome={}, requested_bytes={}", relay,
-                 reply.session_id(), std::to_underlying(reply.outcome_case()), requested_bytes);
-  return reply;
+// Bounds the reply to a PrepareCall apart from its range: blockage, traffic, slowest sites and holders.
+std::uint64_t bound_report_bytes(const proto::Region& region) {
+  constexpr std::uint64_t kMaxStepCount = 12;
+  std::uint64_t name_bytes = 0;
+  for (const std::string& site : region.sites()) name_bytes = std::max(name_bytes, site.size() + 8);
+  const std::uint64_t site_count = region.sites_size();
+  return 4096 +
+         name_bytes * (5 * site_count + 2 * kMaxStepCount * std::min<std::uint64_t>(site_count, kSlowestSiteCount));
 }
 
 }  // namespace
 
-struct RegionClient::RegionCall {
-  proto::RelayRequest request;
-  // The relay asks for more if it needs more.
-  std::uint64_t payload_bytes = 64 << 10;
-  std::uint64_t site_bytes = 64 << 10;
-};
+struct RegionClient::Request {
+  [[nodiscard]] bool is_complete() const { return payload_checksum && payload.missing.empty(); }
 
-struct RegionClient::RetryState {
-  int relay_index = 0;
+  // Keeps the ranges received so far if `reply` describes the same payload, from whichever relay.
+  void start_download(proto::RelayReply& reply) {
+    const std::uint64_t size_bytes = reply.payload_size_bytes();
+    const std::uint64_t range_bytes = reply.payload().size();
+    check_argument(range_bytes <= size_bytes && size_bytes <= kMaxTransferBytes,
+                   "cannot use a relay's reply: payload_size_bytes={}, expected {} to {}", size_bytes, range_bytes,
+                   kMaxTransferBytes);
+    payload.relay_index = relay.index;
+    if (payload_checksum == reply.payload_checksum() && payload.bytes.size() == size_bytes) return;
+    payload_checksum = reply.payload_checksum();
+    payload.bytes = std::move(*reply.mutable_payload());
+    payload.bytes.resize(size_bytes);
+    payload.missing.assign(range_bytes < size_bytes ? 1 : 0, {range_bytes, size_bytes - range_bytes});
+  }
+
+  // Runs a transfer. While the relay keeps failing, it tries one range before it uses more connections.
+  void transfer_ranges(LinkWindow& window, Transfer& transfer,
+                       const std::function<RangeOutcome(ByteRange)>& move_range) {
+    min_backoff = kMinTransferBackoff;
+    if (failure_count >= kMaxWideAttemptCount) {
+      window.transfer_ranges(rank, 1, transfer.missing,
+                             [&](ByteRange range) { return failure_count > 0 ? move_range(range) : RangeOutcome{}; });
+    }
+    window.transfer_ranges(rank, LinkWindow::kMaxConnectionCount, transfer.missing, move_range);
+    min_backoff = {};
+  }
+
+  const std::string& step;
+  const proto::RelayRequest operation;
+  const std::size_t log_size;
+  const std::uint64_t rank;
+  Transfer upload;  // Of `operation`, if it is large.
+  Transfer payload;
+  std::optional<std::uint64_t> payload_checksum;
+
+  RelayChoice relay;
   Milliseconds attempt_time{};
+  Milliseconds min_backoff{};
   // Since the last reply of any relay.
-  std::uint32_t failure_count = 0;
+  std::atomic<std::uint32_t> failure_count = 0;
   Milliseconds first_failure_time{};
 
   bool has_reported_blockage = false;
   Milliseconds site_wait = kMinSiteWait;
-  std::uint64_t min_site_bytes = 0;
+  proto::SiteBlockage blockage;  // Of the last reply.
+  // Accumulated while sites fail, because the calls to them may hold all of the previous limit again.
+  std::uint64_t denied_bytes = 0;
 };
 
 RegionClient::RegionClient(JobOperation& operation, const proto::Region& region)
     : operation_(operation),
+      runtime_(operation.dependencies.runtime),
       region_(region),
       site_timeout_(std::chrono::seconds(operation.specification.parameters().site_timeout_seconds())),
-      max_blockage_bytes_(kReplyOverheadBytes),
-      blocked_sites_(region.name(), operation.dependencies.context, operation.dependencies.runtime),
-      relay_log_sizes_(region.relays_size()) {
-  for (const std::string& site : region.sites()) max_blockage_bytes_ += site.size() + 8;
-  for (int index = 0; index < region.relays_size(); ++index) {
-    if (operation.ledger.get_session_id(region.relays(index)) != 0) relay_index_ = index;
-  }
+      max_report_bytes_(bound_report_bytes(region)),
+      blocked_sites_(region.name(), operation.dependencies.context, runtime_),
+      upload_window_(runtime_),
+      download_window_(runtime_),
+      channel_(operation, region) {
+  state_.lock()->relay_log_sizes.resize(region.relays_size());
 }
 
-std::size_t RegionClient::get_log_size() const {
-  const std::lock_guard lock(mutex_);
-  return log_.get_size();
-}
+std::size_t RegionClient::get_log_size() const { return state_.lock()->log.get_size(); }
 
 void RegionClient::append_entry(const proto::RelayLogEntry& entry) {
-  const std::lock_guard lock(mutex_);
-  log_.append_entry(entry.SerializeAsString());
+  std::string bytes = entry.SerializeAsString();
+  state_.lock()->log.append_entry(std::move(bytes));
 }
 
 void RegionClient::assume_log_delivered() {
-  const std::lock_guard lock(mutex_);
-  relay_log_sizes_[relay_index_] = log_.get_size();
+  const auto state = state_.lock();
+  state->relay_log_sizes[channel_.get_relay().index] = state->log.get_size();
 }
 
-void RegionClient::report_blockage(const std::vector<proto::BlockingNode>& nodes, Milliseconds duration) {
-  operation_.progress.set_blocking_nodes(region_.name(), nodes);
+void RegionClient::report_blockage(Request& request, const std::vector<proto::BlockingNode>& nodes,
+                                   Milliseconds duration) {
+  request.has_reported_blockage = true;
+  operation_.progress.set_blocking_nodes(region_.name(), request.step, nodes);
   if (duration < site_timeout_) return;
   proto::JobProgress progress;
   operation_.progress.fill_progress(progress);
@@ -99,134 +130,223 @@ void RegionClient::report_blockage(const std::vector<proto::BlockingNode>& nodes
               operation_.specification.job_id(), site_timeout_ / std::chrono::seconds(1), list);
 }
 
-void RegionClient::handle_relay_failure(const Error& error, const ByteCount& bytes, std::size_t log_size,
-                                        RetryState& retry) {
-  Runtime& runtime = operation_.dependencies.runtime;
-  const Milliseconds now = runtime.get_monotonic_time();
-  if (retry.failure_count++ == 0) retry.first_failure_time = now;
+void RegionClient::handle_relay_failure(Request& request, const RelayFailure& failure) {
+  const Milliseconds now = runtime_.get_monotonic_time();
+  if (request.failure_count++ == 0) request.first_failure_time = now;
+  const Milliseconds outage_duration = now - request.first_failure_time;
   proto::BlockingNode relay;
-  relay.set_node(region_.relays(retry.relay_index));
-  relay.set_reason(error.what());
-  relay.set_blocked_seconds(std::chrono::duration<double>(now - retry.first_failure_time).count());
-  retry.has_reported_blockage = true;
-  report_blockage({relay}, now - retry.first_failure_time);
-  {
-    const std::lock_guard lock(mutex_);
-    // The entries may have arrived, and asking costs less than sending them again.
-    relay_log_sizes_[retry.relay_index] = std::max(relay_log_sizes_[retry.relay_index], log_size);
-    const bool is_probe = probe_origin_index_.value_or(retry.relay_index) != retry.relay_index;
-    if ((is_probe || retry.failure_count >= kFailoverFailureCount) && relay_index_ == retry.relay_index) {
-      relay_index_ = (relay_index_ + 1) % region_.relays_size();
-    }
+  relay.set_node(region_.relays(request.relay.index));
+  relay.set_reason(failure.reason);
+  relay.set_blocked_seconds(std::chrono::duration<double>(outage_duration).count());
+  report_blockage(request, {relay}, outage_duration);
+  if (failure.bytes.request_state == RequestState::kSent) {
+    upload_window_.record_interruption();
+    download_window_.record_interruption();
   }
-  // The attempts go to each relay in turn.
-  const Milliseconds interval = compute_attempt_interval(bytes, now - retry.first_failure_time) / region_.relays_size();
-  runtime.sleep_for(std::max(compute_backoff(retry.failure_count), retry.attempt_time + interval - now),
-                    operation_.get_stop_token());
+  // Such a relay still answers pings.
+  if (failure.bytes.is_handler_stalled) channel_.select_next_relay(request.relay);
+  const Milliseconds next_attempt_time =
+      request.attempt_time + compute_attempt_interval(failure.bytes, outage_duration);
+  runtime_.sleep_for(std::max({std::exchange(request.min_backoff, {}), compute_backoff(request.failure_count),
+                               next_attempt_time - now}),
+                     request.relay.stop_token);
 }
 
-void RegionClient::handle_site_blockage(const proto::SiteBlockage& blockage, RetryState& retry) {
-  const Milliseconds now = operation_.dependencies.runtime.get_monotonic_time();
-  retry.has_reported_blockage = true;
-  const Milliseconds duration = blocked_sites_.record_blockage(retry.relay_index, blockage);
-  report_blockage(blocked_sites_.list_sites(), duration);
-  retry.site_wait = std::min({2 * retry.site_wait, std::clamp(duration / 16, kUsualSiteWait, kMaxSiteWait),
-                              std::min(site_timeout_ / 8, site_timeout_ - duration) + kMinSiteWait});
+void RegionClient::handle_site_blockage(Request& request, const proto::SiteBlockage& blockage) {
+  const Milliseconds now = runtime_.get_monotonic_time();
+  const Milliseconds duration = blocked_sites_.record_blockage(request.relay.index, blockage);
+  report_blockage(request, blocked_sites_.list_sites(), duration);
+  request.site_wait = std::min({2 * request.site_wait, std::clamp(duration / 16, kUsualSiteWait, kMaxSiteWait),
+                                std::min(site_timeout_ / 8, site_timeout_ - duration) + kMinSiteWait});
 
   // The fault may be in the relay's own links. If every relay is blocked, the job returns to the one that has its data.
-  const std::lock_guard lock(mutex_);
-  if (relay_index_ != retry.relay_index || region_.relays_size() == 1) return;
+  const auto state = state_.lock();
+  if (channel_.get_relay().index != request.relay.index || region_.relays_size() == 1) return;
   // A probed relay that reached the site before it failed is the better one to wait at.
-  if (probe_origin_index_ == relay_index_ || blockage.has_reached_site()) probe_origin_index_.reset();
+  if (state->probe_origin_index == request.relay.index || blockage.has_reached_site())
+    state->probe_origin_index.reset();
   // A probed relay whose calls were denied has not tried yet.
-  if (probe_origin_index_ && blockage.denied_bytes() > 0) return;
-  if (!probe_origin_index_) {
+  if (state->probe_origin_index && blockage.denied_bytes() > 0) return;
+  if (!state->probe_origin_index) {
     const Milliseconds interval = std::min(site_timeout_ / 4, kMaxProbeInterval);
-    if (duration < interval || now < next_probe_time_) return;
-    probe_origin_index_ = relay_index_;
-    next_probe_time_ = now + std::max(interval, duration / 4);
+    if (duration < interval || now < state->next_probe_time) return;
+    state->probe_origin_index = request.relay.index;
+    state->next_probe_time = now + std::max(interval, duration / 4);
   }
-  relay_index_ = (relay_index_ + 1) % region_.relays_size();
-  retry.site_wait = kMinSiteWait;
+  channel_.select_next_relay(request.relay);
+  request.site_wait = kMinSiteWait;
 }
 
-ByteReservation RegionClient::wait_for_reservation(const std::string& relay, const ByteDemand& demand) {
-  for (std::uint32_t failure_count = 1;; ++failure_count) {
-    operation_.check_running();
-    if (auto reservation = operation_.ledger.reserve_bytes(relay, demand)) return std::move(*reservation);
-    operation_.dependencies.runtime.sleep_for(compute_backoff(failure_count), operation_.get_stop_token());
-  }
+RelayExchange RegionClient::exchange_call(Request& request, proto::RelayCall call, const ByteDemand& demand) {
+  RelayExchange exchange = channel_.exchange_call(request.relay, request.step, std::move(call), demand);
+  if (request.failure_count.exchange(0) > 0) operation_.progress.set_blocking_nodes(region_.name(), request.step, {});
+  if (exchange.reply.has_log_size()) state_.lock()->relay_log_sizes[request.relay.index] = exchange.reply.log_size();
+  return exchange;
 }
 
-std::optional<proto::RelayReply> RegionClient::attempt_call(const std::string& step, RegionCall& call,
-                                                            std::size_t log_size, RetryState& retry) {
-  proto::RelayRequest& request = call.request;
-  {
-    const std::lock_guard lock(mutex_);
-    retry.relay_index = relay_index_;
-    *request.mutable_log() = log_.make_suffix(log_size, relay_log_sizes_[relay_index_]);
-  }
-  const std::string& relay = region_.relays(retry.relay_index);
-  const std::uint64_t max_reply_bytes = call.payload_bytes + max_blockage_bytes_;
-  request.set_site_wait_ms(static_cast<std::uint32_t>(retry.site_wait.count()));
-  request.set_call_id(operation_.dependencies.runtime.generate_identifier());
-  request.set_max_payload_bytes(call.payload_bytes);
-  const ByteReservation reservation =
-      wait_for_reservation(relay, {.link_bytes = compute_call_byte_bound(request.ByteSizeLong() + max_reply_bytes),
-                                   .payload_bytes = call.payload_bytes,
-                                   .site_bytes = call.site_bytes,
-                                   .min_site_bytes = retry.min_site_bytes,
-                                   .may_start_session = request.has_pin()});
-  request.set_session_id(reservation.session_id);
-  request.set_site_byte_limit(reservation.site_byte_limit);
-  request.set_payload_byte_limit(reservation.payload_byte_limit);
-
-  retry.attempt_time = operation_.dependencies.runtime.get_monotonic_time();
-  ByteCount bytes;
-  proto::RelayReply reply;
-  try {
-    reply = parse_reply(relay,
-                        operation_.dependencies.transport.call(relay, request.SerializeAsString(),
-                                                               {max_reply_bytes, operation_.get_stop_token()}, bytes));
-  } catch (const Error& error) {
-    operation_.ledger.settle_call(
-        reservation, step,
-        {.bytes = bytes, .lost_bytes = bound_lost_bytes(bytes, reservation.link_bytes, retry.failure_count == 0)});
-    if (!is_retryable(error)) throw;
-    handle_relay_failure(error, bytes, log_size, retry);
-    return std::nullopt;
-  }
-  const std::uint64_t spent_bytes = operation_.ledger.settle_call(
-      reservation, step, {.bytes = bytes, .reply = &reply, .has_finished_sites = has_finished_sites(request, reply)});
-  call.site_bytes -= std::min(call.site_bytes, spent_bytes);
-
-  const std::lock_guard lock(mutex_);
-  std::size_t& relay_log_size = relay_log_sizes_[retry.relay_index];
-  relay_log_size = reply.has_log_size() ? reply.log_size() : std::max(relay_log_size, log_size);
-  if (has_finished_sites(request, reply)) probe_origin_index_.reset();
-  return reply;
+bool RegionClient::upload_ranges(Request& request, Transfer& upload) {
+  std::atomic<bool> is_lost = false;
+  request.transfer_ranges(upload_window_, upload, [&](ByteRange range) {
+    proto::RelayCall call;
+    call.set_transfer_id(upload.id);
+    call.mutable_write()->set_offset(range.offset);
+    call.mutable_write()->set_range(upload.bytes.substr(range.offset, range.size_bytes));
+    call.mutable_write()->set_total_size_bytes(upload.bytes.size());
+    const RelayExchange exchange = exchange_call(request, std::move(call), {.link_bytes = kRangeEnvelopeBytes});
+    if (exchange.reply.has_payload()) return RangeOutcome{range.size_bytes, exchange.duration};
+    is_lost = true;
+    return RangeOutcome{};
+  });
+  if (is_lost) upload = {};
+  return !is_lost;
 }
 
-std::string RegionClient::call_relay(const std::string& step, proto::RelayRequest request, std::size_t log_size) {
-  RegionCall call{std::move(request)};
-  call.request.set_job_id(operation_.specification.job_id());
-  call.request.set_epoch(operation_.dependencies.epoch);
-  for (RetryState retry;;) {
-    std::optional<proto::RelayReply> reply = attempt_call(step, call, log_size, retry);
-    if (!reply) continue;
-    const proto::SiteBlockage& blockage = reply->blockage();
-    const bool was_relay_blocking = std::exchange(retry.failure_count, 0) > 0;
-    if (was_relay_blocking || (retry.has_reported_blockage && reply->has_payload())) {
-      operation_.progress.set_blocking_nodes(region_.name(), {});
+RegionClient::Transfer RegionClient::make_upload(const proto::RelayRequest& message, const RelayChoice& relay) {
+  Transfer upload{
+      .id = runtime_.generate_identifier(), .bytes = message.SerializeAsString(), .relay_index = relay.index};
+  upload.missing = {{0, upload.bytes.size()}};
+  return upload;
+}
+
+proto::LogSuffix RegionClient::make_log_suffix(const Request& request) const {
+  const auto state = state_.lock();
+  return state->log.make_suffix(request.log_size, state->relay_log_sizes[request.relay.index]);
+}
+
+std::optional<proto::LogSuffix> RegionClient::upload_log(Request& request) {
+  proto::RelayRequest message;
+  const auto fits_call = [&] {
+    *message.mutable_log() = make_log_suffix(request);
+    return message.ByteSizeLong() <= upload_window_.get_inline_limit();
+  };
+  while (!fits_call()) {
+    const auto upload = log_upload_.lock();
+    if (fits_call()) break;
+    if (upload->transfer.relay_index != request.relay.index)
+      *upload = {make_upload(message, request.relay), request.log_size};
+    if (!upload_ranges(request, upload->transfer)) return std::nullopt;
+    const auto state = state_.lock();
+    std::size_t& relay_log_size = state->relay_log_sizes[request.relay.index];
+    relay_log_size = std::max(relay_log_size, std::exchange(*upload, {}).log_size);
+  }
+  return std::move(*message.mutable_log());
+}
+
+std::uint64_t RegionClient::estimate_site_bytes(const Request& request) const {
+  const std::uint64_t allowance = operation_.ledger.get_site_allowance(region_.name());
+  if (request.blockage.denied_bytes() > 0) return allowance + request.denied_bytes;
+  const std::uint64_t session_id = operation_.ledger.get_session_id(region_.relays(request.relay.index));
+  const auto state = state_.lock();
+  const auto used = state->used_site_bytes.find({session_id, request.operation.operation_case()});
+  if (used == state->used_site_bytes.end()) return allowance;
+  // Most repeated operations call no site, and a relay that is lost during one should not be charged as if it had.
+  const std::uint64_t min_bytes = allowance / 16 + region_.sites_size() * compute_call_byte_bound(0) * 2;
+  return std::min(allowance, min_bytes + 2 * used->second);
+}
+
+void RegionClient::prepare_payload(Request& request) {
+  proto::RelayCall call;
+  call.set_transfer_id(request.payload.id);
+  proto::PrepareCall& prepare = *call.mutable_prepare();
+  prepare.set_site_wait_ms(static_cast<std::uint32_t>(request.site_wait.count()));
+  if (request.upload.id == 0 && request.operation.ByteSizeLong() <= upload_window_.get_inline_limit()) {
+    *prepare.mutable_request() = request.operation;
+  } else {
+    if (request.upload.relay_index != request.relay.index)
+      request.upload = make_upload(request.operation, request.relay);
+    if (!upload_ranges(request, request.upload)) return;
+    prepare.set_upload_id(request.upload.id);
+  }
+  std::optional<proto::LogSuffix> suffix = upload_log(request);
+  if (!suffix) return;
+  *prepare.mutable_request()->mutable_log() = std::move(*suffix);
+
+  const auto record_log_delivery = [&] {
+    const auto state = state_.lock();
+    std::size_t& relay_log_size = state->relay_log_sizes[request.relay.index];
+    relay_log_size = std::max(relay_log_size, request.log_size);
+  };
+  const std::uint64_t call_bytes = call.ByteSizeLong();
+  // Also after a failure: the entries may have arrived, and asking costs less than sending them again.
+  boost::scope::scope_exit assume_delivery(record_log_delivery);
+  RelayExchange exchange =
+      exchange_call(request, std::move(call),
+                    {.link_bytes = max_report_bytes_,
+                     .payload_bytes = request.payload_checksum ? 0 : download_window_.get_inline_limit(),
+                     .site_bytes = estimate_site_bytes(request),
+                     .min_site_bytes = request.blockage.max_denied_bytes(),
+                     .may_start_session = request.operation.has_pin(),
+                     .is_payload_optional = true});
+  proto::RelayReply& reply = exchange.reply;
+  assume_delivery.set_active(!reply.has_log_size());
+  const std::uint64_t inline_bytes = call_bytes + reply.payload().size();
+  upload_window_.record_inline_call(inline_bytes, exchange.duration);
+  download_window_.record_inline_call(inline_bytes, exchange.duration);
+
+  request.blockage = reply.blockage();
+  request.denied_bytes =
+      reply.blockage().denied_bytes() + (reply.blockage().sites().empty() ? 0 : request.denied_bytes);
+  if (reply.has_missing_transfer()) request.upload = {};
+  if (reply.blockage().sites_size() > 0) handle_site_blockage(request, reply.blockage());
+  if (!reply.has_payload()) return;
+  if (request.has_reported_blockage) operation_.progress.set_blocking_nodes(region_.name(), request.step, {});
+  if (!request.operation.has_deliver()) {
+    blocked_sites_.clear_sites();
+    const auto state = state_.lock();
+    state->probe_origin_index.reset();
+    state->used_site_bytes[{reply.session_id(), request.operation.operation_case()}] =
+        reply.committed_site_bytes() - std::min(reply.committed_site_bytes(), exchange.reservation.reported_site_bytes);
+  }
+  request.start_download(reply);
+}
+
+void RegionClient::download_ranges(Request& request) {
+  Transfer& payload = request.payload;
+  std::atomic<bool> is_lost = false;
+  request.transfer_ranges(download_window_, payload, [&](ByteRange range) {
+    proto::RelayCall call;
+    call.set_transfer_id(payload.id);
+    call.mutable_read()->set_offset(range.offset);
+    const RelayExchange exchange =
+        exchange_call(request, std::move(call), {.link_bytes = kRangeEnvelopeBytes, .payload_bytes = range.size_bytes});
+    const std::string& bytes = exchange.reply.payload();
+    if (bytes.empty()) is_lost = true;
+    bytes.copy(payload.bytes.data() + range.offset, bytes.size());
+    return RangeOutcome{bytes.size(), exchange.duration};
+  });
+  if (is_lost) payload.relay_index = -1;
+  if (!payload.missing.empty()) return;
+  const std::uint64_t checksum = compute_checksum(payload.bytes);
+  check_argument(checksum == request.payload_checksum,
+                 "cannot use the payload of relay={}: checksum={:016x}, expected {:016x}",
+                 region_.relays(request.relay.index), checksum, request.payload_checksum.value_or(0));
+}
+
+std::string RegionClient::call_relay(const std::string& step, proto::RelayRequest operation, std::size_t log_size,
+                                     CallPriority priority) {
+  Request request{.step = step,
+                  .operation = std::move(operation),
+                  .log_size = log_size,
+                  .rank = (std::uint64_t{std::to_underlying(priority)} << 32) + state_.lock()->request_count++,
+                  .payload = {.id = runtime_.generate_identifier()}};
+  channel_.open_request(step);
+  const boost::scope::scope_exit close_request([&] { channel_.close_request(); });
+  while (!request.is_complete()) {
+    request.relay = channel_.get_relay();
+    request.attempt_time = runtime_.get_monotonic_time();
+    std::optional<RelayFailure> failure;
+    try {
+      if (request.payload.relay_index == request.relay.index) {
+        download_ranges(request);
+      } else {
+        prepare_payload(request);
+      }
+    } catch (const RelayFailure& caught) {
+      failure = caught;
     }
-    if (has_finished_sites(call.request, *reply)) blocked_sites_.clear_sites();
-    if (reply->has_payload()) return std::move(*reply->mutable_payload());
-    call.payload_bytes = std::max(call.payload_bytes, reply->payload_size_bytes());
-    // Added, because calls to dead sites may hold all of the previous limit again.
-    call.site_bytes += 2 * blockage.denied_bytes();
-    retry.min_site_bytes = blockage.max_denied_bytes();
-    if (blockage.sites_size() > 0) handle_site_blockage(blockage, retry);
+    if (failure) handle_relay_failure(request, *failure);
   }
+  return std::move(request.payload.bytes);
 }
 
 std::vector<std::string> call_regions(JobOperation& operation, const RegionClients& regions, const std::string& step,
@@ -241,8 +361,10 @@ std::vector<std::string> call_regions(JobOperation& operation, const RegionClien
   }
   std::vector<std::string> payloads(regions.size());
   run_concurrently(operation.dependencies.runtime, regions.size(), regions.size(), [&](std::size_t index) {
-    operation.run_task(
-        [&] { payloads[index] = regions[index]->call_relay(step, make_call(index), regions[index]->get_log_size()); });
+    operation.run_task([&] {
+      payloads[index] = regions[index]->call_relay(step, make_call(index), regions[index]->get_log_size(),
+                                                   CallPriority::kInteractive);
+    });
   });
   if (!checkpoint_key.empty()) {
     proto::StepCheckpoint checkpoint;

@@ -2,20 +2,25 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "coordinator/relay_client/blocked_sites.h"
 #include "coordinator/relay_client/job_operation.h"
+#include "coordinator/relay_client/link_window.h"
+#include "coordinator/relay_client/relay_channel.h"
 #include "proto/protocol.pb.h"
 #include "rpc/job_log.h"
 
 namespace coreset {
 
-// One job's calls to one region: the job's log, retries, failover between relays and byte reservations. Thread-safe.
+// Which of the concurrent requests to a region gets the link first. Among equals, the earliest does.
+enum class CallPriority : std::uint8_t { kInteractive, kBulk };
+
+// One job's requests to one region: the job's log, transfers in ranges, and retries. Thread-safe.
 class RegionClient {
  public:
   // Both arguments must outlive the client.
@@ -28,36 +33,65 @@ class RegionClient {
   // Records that a previous coordinator process delivered the current log.
   void assume_log_delivered();
 
-  // Evaluates the operation of `request` on the first `log_size` entries and returns the payload. Requests, entries and
+  // Evaluates `operation` on the first `log_size` entries and returns the payload. Requests, entries and
   // payloads may have any size. Throws as JobRunner's methods do.
-  [[nodiscard]] std::string call_relay(const std::string& step, proto::RelayRequest request, std::size_t log_size);
+  [[nodiscard]] std::string call_relay(const std::string& step, proto::RelayRequest operation, std::size_t log_size,
+                                       CallPriority priority = CallPriority::kBulk);
 
  private:
-  struct RegionCall;
-  struct RetryState;
+  struct Request;
 
-  [[nodiscard]] ByteReservation wait_for_reservation(const std::string& relay, const ByteDemand& demand);
-  // Returns nothing after a retryable failure, for which it has waited.
-  std::optional<proto::RelayReply> attempt_call(const std::string& step, RegionCall& call, std::size_t log_size,
-                                                RetryState& retry);
-  void handle_relay_failure(const Error& error, const ByteCount& bytes, std::size_t log_size, RetryState& retry);
-  void handle_site_blockage(const proto::SiteBlockage& blockage, RetryState& retry);
+  // Bytes that cross the link in ranges.
+  struct Transfer {
+    std::uint64_t id = 0;
+    std::string bytes;
+    std::vector<ByteRange> missing;
+    int relay_index = -1;  // Of the relay that holds the other end.
+  };
+
+  struct LogUpload {
+    Transfer transfer;
+    std::size_t log_size = 0;
+  };
+
+  struct State {
+    JobLog log;
+    std::vector<std::size_t> relay_log_sizes;  // As far as known.
+    std::uint64_t request_count = 0;
+    // The site bytes of the latest request, by session and operation.
+    std::map<std::pair<std::uint64_t, proto::RelayRequest::OperationCase>, std::uint64_t> used_site_bytes;
+    // Set while the other relays are asked whether they reach the sites that block this one.
+    std::optional<int> probe_origin_index;
+    Milliseconds next_probe_time = Milliseconds::min();
+  };
+
+  // The next five throw RelayFailure. They return early, false or nothing if the relay has lost its end of a transfer.
+  RelayExchange exchange_call(Request& request, proto::RelayCall call, const ByteDemand& demand);
+  bool upload_ranges(Request& request, Transfer& upload);
+  // Uploads the entries that the relay lacks if they are large, and returns the suffix that remains.
+  std::optional<proto::LogSuffix> upload_log(Request& request);
+  void prepare_payload(Request& request);
+  void download_ranges(Request& request);
+
+  [[nodiscard]] Transfer make_upload(const proto::RelayRequest& message, const RelayChoice& relay);
+  [[nodiscard]] proto::LogSuffix make_log_suffix(const Request& request) const;
+  [[nodiscard]] std::uint64_t estimate_site_bytes(const Request& request) const;
+  void handle_relay_failure(Request& request, const RelayFailure& failure);
+  void handle_site_blockage(Request& request, const proto::SiteBlockage& blockage);
   // Throws kDeadlineExceeded if `duration` has reached the site timeout.
-  void report_blockage(const std::vector<proto::BlockingNode>& nodes, Milliseconds duration);
+  void report_blockage(Request& request, const std::vector<proto::BlockingNode>& nodes, Milliseconds duration);
 
   JobOperation& operation_;
+  Runtime& runtime_;
   const proto::Region& region_;
-  Milliseconds site_timeout_;
-  std::uint64_t max_blockage_bytes_;
+  const Milliseconds site_timeout_;
+  const std::uint64_t max_report_bytes_;
   BlockedSites blocked_sites_;
-
-  mutable std::mutex mutex_;
-  JobLog log_;
-  int relay_index_ = 0;
-  std::vector<std::size_t> relay_log_sizes_;  // As far as known.
-  // Set while the other relays are asked whether they reach the sites that block this one.
-  std::optional<int> probe_origin_index_;
-  Milliseconds next_probe_time_ = Milliseconds::min();
+  LinkWindow upload_window_;
+  LinkWindow download_window_;
+  Guarded<LogUpload> log_upload_;  // Locked during the upload, so that concurrent requests share it.
+  Guarded<State> state_;
+  RelayChannel channel_;
 };
 
 using RegionClients = std::vector<std::unique_ptr<RegionClient>>;

@@ -7,6 +7,7 @@
 #include "algorithm/plan/scan_budget.h"
 #include "base/message.h"
 #include "coordinator/lifecycle/job_admission.h"
+#include "coordinator/relay_client/site_reports.h"
 #include "coordinator/steps/center_steps.h"
 #include "coordinator/steps/reservoir_steps.h"
 #include "coordinator/steps/scan_steps.h"
@@ -79,8 +80,8 @@ struct JobRunner::State {
   State(proto::JobSpecification job, JobDependencies job_dependencies)
       : specification(std::move(job)),
         dependencies(std::move(job_dependencies)),
-        ledger(specification, dependencies.context),
-        progress(dependencies.runtime) {}
+        ledger(specification, dependencies.context, dependencies.runtime),
+        progress(specification.job_id(), dependencies.runtime) {}
 
   proto::JobSpecification specification;
   JobDependencies dependencies;
@@ -95,7 +96,7 @@ JobRunner::~JobRunner() = default;
 
 proto::VersionList JobRunner::pin_versions(const proto::VersionList& versions) {
   const proto::JobSpecification& specification = state_->specification;
-  state_->ledger.set_budget(derive_budget(specification, versions));
+  state_->ledger.set_budget(derive_budget(specification, versions), versions);
   JobOperation operation(specification, state_->dependencies, state_->ledger, state_->progress);
   const auto required_versions = index_versions(versions);
   RegionClients regions;
@@ -118,6 +119,7 @@ proto::VersionList JobRunner::pin_versions(const proto::VersionList& versions) {
        call_regions(operation, regions, "pin", "", [&](std::size_t region) { return requests[region]; })) {
     pinned.MergeFrom(parse_message<proto::VersionList>(payload));
   }
+  regions.clear();
   state_->ledger.flush();
   operation.progress.finish_step("pin");
   return pinned;
@@ -127,7 +129,7 @@ proto::JobResult JobRunner::compute_result(const proto::VersionList& versions, c
   const proto::JobSpecification& specification = state_->specification;
   proto::JobSetup job = describe_job(specification.parameters(), versions);
   job.set_max_message_row_count(state_->dependencies.max_message_row_count);
-  state_->ledger.set_budget(derive_budget(specification, versions));
+  state_->ledger.set_budget(derive_budget(specification, versions), versions);
   JobOperation operation(specification, state_->dependencies, state_->ledger, state_->progress);
   const proto::JobKind kind = specification.parameters().kind();
   if (kind == proto::JOB_KIND_RECLUSTER) return recluster_coreset(operation, job, *source);
@@ -155,7 +157,9 @@ proto::JobResult JobRunner::compute_result(const proto::VersionList& versions, c
           ? store_assignment(operation, *source,
                              assign_rows(operation, regions, setups, source->result.transform(), source->centers))
           : cluster_rows(operation, regions, setups, source);
+  regions.clear();
   state_->ledger.flush();
+  log_slowest_sites(specification.job_id(), get_progress());
   return result;
 }
 
@@ -163,7 +167,7 @@ bool JobRunner::release_nodes(const std::vector<proto::Region>& regions, bool re
   const proto::JobSpecification& specification = state_->specification;
   std::vector<std::pair<std::string, std::string>> requests;
   for (const proto::Region& region : regions) {
-    proto::RelayRequest request;
+    proto::RelayCall request;
     request.set_job_id(specification.job_id());
     request.set_epoch(state_->dependencies.epoch);
     request.mutable_release()->set_dataset(specification.parameters().dataset());

@@ -8,9 +8,12 @@ find_package(CLI11 CONFIG REQUIRED)
 add_coreset_library(simulation
   LIBRARIES coreset_coordinator coreset_relay coreset_site coreset_memory_file_system Boost::context)
 # scheduler.cc replaces these blocking calls: std::mutex::lock, std::condition_variable::wait and std::future::wait.
+# It also observes notifications.
 target_link_options(coreset_simulation INTERFACE
   LINKER:--wrap=pthread_mutex_lock
   LINKER:--wrap=_ZNSt18condition_variable4waitERSt11unique_lockISt5mutexE
+  LINKER:--wrap=_ZNSt18condition_variable10notify_allEv
+  LINKER:--wrap=_ZNSt18condition_variable10notify_oneEv
   LINKER:--wrap=_ZNSt28__atomic_futex_unsigned_base19_M_futex_wait_untilEPjjbNSt6chrono8durationIlSt5ratioILl1ELl1EEEENS2_IlS3_ILl1ELl1000000000EEEE)
 
 foreach(program simulate count-survived-faults)

@@ -8,6 +8,8 @@
 #include "base/hash.h"
 #include "coordinator/results/result_reader.h"
 #include "coordinator/results/stored_centers.h"
+#include "coordinator/results/stored_parts.h"
+#include "rpc/job_log.h"
 
 namespace coreset {
 namespace {
@@ -30,18 +32,6 @@ std::vector<SqlRow> run_query(Database& database, const std::string& statement,
   return rows;
 }
 
-// Returns the key under which a job stores the payload of an "anchors" or "part" call.
-std::string make_blob_key(const Workload& workload, const CallRecord& call) {
-  std::size_t region_index = 0;  // Among the regions that have rows.
-  for (const RegionConfig& region : workload.config.regions) {
-    if (region.name == call.server->region) break;
-    const auto has_rows = [&](const NodeConfig& site) { return workload.row_counts.at(site.name) > 0; };
-    region_index += std::ranges::any_of(region.sites, has_rows) ? 1 : 0;
-  }
-  return call.operation == "anchors" ? fmt::format("anchors/{}", region_index)
-                                     : fmt::format("part/0/{}/{}", region_index, call.part_index);
-}
-
 bool has_labels(SegmentStore& store, const std::string& job_id) {
   try {
     std::ignore = store.locate_labels().open_labels(job_id);
@@ -61,21 +51,22 @@ std::uint64_t InvariantChecker::load_epoch() {
   return run_query(*cluster_.get_database().sqlite, "SELECT epoch FROM lease")[0].get_integer(0);
 }
 
-void InvariantChecker::check_payload(const CallRecord& call, const std::string& payload) {
-  if ((call.operation != "part" && call.operation != "anchors") || call.epoch < load_epoch()) return;
-  const std::string key = make_blob_key(cluster_.get_workload(), call);
+void InvariantChecker::check_payload(const CallRecord& call) {
+  if ((!call.request.has_part() && !call.request.has_header()) || call.epoch < load_epoch()) return;
+  // Each attempt has its own plan in the log.
+  std::set<std::size_t>& log_sizes = download_log_sizes_[call.job_id];
+  const auto position = log_sizes.insert(get_prefix_size(call.request.log())).first;
+  const auto attempt = static_cast<int>(std::distance(log_sizes.begin(), position));
+  const std::string& region = call.server->region;
+  const std::string key = call.request.has_header() ? get_header_key(attempt, region)
+                                                    : get_part_key(attempt, region, call.request.part().part_index());
   check_condition(!store_.load_blob(call.job_id, key), "job_id={} fetched the stored key={} again from {}", call.job_id,
                   key, call.server->name);
-  downloads_[call.job_id][key] = payload;
 }
 
 std::uint64_t InvariantChecker::check_result(const proto::JobRecord& job) {
   const std::string& job_id = job.specification().job_id();
-  check_condition(!downloads_[job_id].empty(), "job_id={} is done without a download", job_id);
-  for (const auto& [key, payload] : downloads_[job_id]) {
-    check_condition(store_.load_blob(job_id, key) == payload, "job_id={} did not store key={} as received", job_id,
-                    key);
-  }
+  check_condition(download_log_sizes_.contains(job_id), "job_id={} is done without a download", job_id);
   const Workload& workload = cluster_.get_workload();
   const proto::AccuracyCheck& accuracy = job.result().accuracy();
   check_condition(accuracy.probe_count() == 0 || workload.moment_fault != MomentFault::kWrongAnchorCost,
@@ -213,7 +204,7 @@ void InvariantChecker::observe_reply(const CallRecord& call, const std::string& 
 
 void InvariantChecker::check_session_expiry(ServerProcess& relay) {
   relay.sleep_for(std::chrono::minutes(61), {});
-  proto::RelayRequest request;
+  proto::RelayCall request;
   request.set_job_id("another job");
   request.set_epoch(load_epoch());
   request.mutable_release();

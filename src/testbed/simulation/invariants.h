@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 
@@ -26,8 +27,8 @@ class InvariantChecker {
 
   [[nodiscard]] proto::JobRecord load_job(const std::string& job_id) { return store_.get_job(job_id); }
 
-  // Checks that the leader does not receive anchors or a part that the job store holds already.
-  void check_payload(const CallRecord& call, const std::string& payload);
+  // Checks that the leader does not receive a header or a part that the job store holds already.
+  void check_payload(const CallRecord& call);
 
   // Follows the releases that relays serve, for check_sessions_freed.
   void observe_reply(const CallRecord& call, const std::string& reply);
@@ -62,8 +63,8 @@ class InvariantChecker {
   const FaultInjector& faults_;
   SimulationReport& report_;
   JobStore store_;
-  std::map<std::pair<std::string, std::string>, Release> releases_;      // The last, by relay and job.
-  std::map<std::string, std::map<std::string, std::string>> downloads_;  // By job and blob key.
+  std::map<std::pair<std::string, std::string>, Release> releases_;  // The last, by relay and job.
+  std::map<std::string, std::set<std::size_t>> download_log_sizes_;  // By job.
 };
 
 }  // namespace coreset

@@ -78,7 +78,7 @@ TEST(MalformedMessageTest, JobWithOneDamagedMessageEndsAndLeavesTheClusterUsable
               return;
             is_damaged = true;
             if (call.server->role == NodeRole::kRelay) {
-              (is_request ? mutate_message<proto::RelayRequest> : mutate_message<proto::RelayReply>)(bytes, random);
+              (is_request ? mutate_message<proto::RelayCall> : mutate_message<proto::RelayReply>)(bytes, random);
             } else {
               (is_request ? mutate_message<proto::SiteRequest> : mutate_message<proto::SiteReply>)(bytes, random);
             }
@@ -96,7 +96,7 @@ TEST(MalformedMessageTest, JobWithOneDamagedMessageEndsAndLeavesTheClusterUsable
 
 TEST(MalformedMessageTest, UnparsableOrEmptyRequestIsRefused) {
   run_cluster(make_workload(0), [](Scheduler&, SimulatedCluster& cluster) {
-    proto::RelayRequest empty_request;  // The epoch has the same field number in a SiteRequest.
+    proto::RelayCall empty_request;  // The epoch has the same field number in a SiteRequest.
     empty_request.set_epoch(1);
     for (const char* node : {"region0/relay0", "region0/site0"}) {
       for (const std::string& request : {std::string(1 << 20, '\xff'), empty_request.SerializeAsString()}) {
@@ -121,20 +121,22 @@ TEST(MalformedMessageTest, RelayRefusesOperationsThatItsLogDoesNotSupport) {
       JobLog log;
       for (const proto::RelayLogEntry& entry : entries) log.append_entry(entry.SerializeAsString());
       *request.mutable_log() = log.make_suffix(entries.size(), 0);
-      request.set_job_id(std::to_string(scheduler.get_random().draw_bits()));
+      proto::RelayCall call;
+      *call.mutable_prepare()->mutable_request() = request;
+      call.set_job_id(std::to_string(scheduler.get_random().draw_bits()));
       ServerProcess& relay = cluster.get_network().get_server("region0/relay0");
-      EXPECT_THAT([&] { std::ignore = relay.handle_request(request.SerializeAsString()); },
+      EXPECT_THAT([&] { std::ignore = relay.handle_request(call.SerializeAsString()); },
                   throws_error(ErrorCode::kInvalidArgument, text));
     };
 
     proto::RelayRequest request;
-    request.mutable_sample();
+    request.mutable_count();
     expect_refusal({}, request, "no setup");
-    expect_refusal({setup, setup}, request, "already has that setup");
     expect_refusal({setup, seeds}, request, "seed");
-    expect_refusal({setup}, request, "no sampling rates");
+    request.mutable_sample();
+    expect_refusal({setup}, request, "no entry of kind=rates");
     request.mutable_part();
-    expect_refusal({setup}, request, "no coreset plan");
+    expect_refusal({setup}, request, "the log has no entry");
     request.mutable_draw()->add_draws()->set_site_index(7);
     expect_refusal({setup}, request, "site_index=7");
     job.set_k(UINT32_MAX);

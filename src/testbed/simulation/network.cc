@@ -5,24 +5,27 @@
 
 #include "base/hash.h"
 #include "base/message.h"
+#include "rpc/job_log.h"
 
 namespace coreset {
 namespace {
 
 constexpr std::uint64_t kFramingBytes = 80;
 constexpr std::uint64_t kClientHelloBytes = 1500;
+constexpr Milliseconds kRoundTrip{150};
 constexpr Milliseconds kMaxMessageDelay{9000};
 constexpr Milliseconds kMaxLateDelay{30'000};
-// 2 Mbit/s, so that a part of a small job takes about as long as a round trip, as one of a large job does.
-constexpr std::size_t kThinLinkBytesPerMs = 250;
 
-template <typename Request>
-void describe_request(std::string_view bytes, CallRecord& call) {
-  const auto request = parse_message<Request>(bytes);
+template <typename Message>
+std::string get_field_name(int number) {
+  return std::string(Message::descriptor()->FindFieldByNumber(number)->name());
+}
+
+void describe_site_call(std::string_view bytes, CallRecord& call) {
+  const auto request = parse_message<proto::SiteRequest>(bytes);
   call.job_id = request.job_id();
   call.epoch = request.epoch();
-  call.operation = Request::descriptor()->FindFieldByNumber(request.operation_case())->name();
-  if constexpr (std::is_same_v<Request, proto::RelayRequest>) call.part_index = request.part().part_index();
+  call.operation = get_field_name<proto::SiteRequest>(request.operation_case());
 }
 
 }  // namespace
@@ -46,20 +49,44 @@ bool Network::is_blocked(const NodeConfig& source, const NodeConfig& target) con
   return !blocked_links_.empty() && blocked_links_.contains({source.name, target.name});
 }
 
-Milliseconds Network::draw_latency(const CallRecord& call, std::size_t size_bytes) {
-  if (call.server->role == NodeRole::kSite || config_.get_region(call.server->region).is_local) {
-    return scheduler_.draw_delay(Milliseconds(3));
+void Network::cut_link(const std::string& relay, Milliseconds duration) {
+  cut_end_times_[relay] = scheduler_.get_time() + duration;
+  std::erase_if(connections_, [&](const auto& connection) { return connection.second == relay; });
+}
+
+bool Network::is_cross_region(const CallRecord& call) const {
+  return call.server->role == NodeRole::kRelay && !config_.get_region(call.server->region).is_local;
+}
+
+Milliseconds Network::draw_latency(const CallRecord& call, std::size_t size_bytes, bool is_request) {
+  if (!is_cross_region(call)) return scheduler_.draw_delay(Milliseconds(3));
+  const Milliseconds now = scheduler_.get_time();
+  Milliseconds& idle_time = link_idle_times_[{call.server->region, is_request}];
+  idle_time = std::max(idle_time, now) + Milliseconds(size_bytes / link_bytes_per_ms_);
+  return idle_time - now + kRoundTrip / 2 - Milliseconds(5) + scheduler_.draw_delay(Milliseconds(10));
+}
+
+void Network::describe_relay_call(std::string_view bytes, CallRecord& call) {
+  const auto envelope = parse_message<proto::RelayCall>(bytes);
+  call.job_id = envelope.job_id();
+  call.epoch = envelope.epoch();
+  call.kind = envelope.kind_case();
+  if (envelope.has_prepare()) {
+    proto::LogSuffix& log = *(requests_[envelope.transfer_id()] = envelope.prepare().request()).mutable_log();
+    log.set_first_index(get_prefix_size(log));
+    log.clear_entries();
   }
-  return Milliseconds(70 + size_bytes / kThinLinkBytesPerMs) + scheduler_.draw_delay(Milliseconds(10));
+  call.request = requests_[envelope.transfer_id()];
+  call.operation = call.request.operation_case() == proto::RelayRequest::OPERATION_NOT_SET
+                       ? get_field_name<proto::RelayCall>(call.kind)
+                       : get_field_name<proto::RelayRequest>(call.request.operation_case());
 }
 
 void Network::count_bytes(const CallRecord& call, std::uint64_t size_bytes) {
   if (call.operation == "release") return;
   ByteBudget& bytes = carried_bytes_[call.job_id];
   bytes.total += size_bytes;
-  if (call.server->role == NodeRole::kRelay && !config_.get_region(call.server->region).is_local) {
-    bytes.cross_region += size_bytes;
-  }
+  if (is_cross_region(call)) bytes.cross_region += size_bytes;
 }
 
 void Network::serve_request(ServerProcess& server, Exchange& exchange) {
@@ -118,7 +145,20 @@ std::string Network::run_exchange(Process& caller, const std::shared_ptr<Exchang
     return is_blocked(caller.get_node(), *call.server) || is_blocked(*call.server, caller.get_node());
   };
 
+  const auto is_reset = [&end_time = cut_end_times_[node], start_time = scheduler_.get_time()] {
+    return end_time > start_time;
+  };
+  const auto check_not_reset = [&] {
+    if (is_reset()) throw Error(ErrorCode::kUnavailable, "cannot reach {}: connection reset", node);
+  };
+
+  if (is_cross_region(call) && server->is_alive() && !connections_.contains({caller.get_node().name, node})) {
+    // The handshakes of TCP and TLS.
+    caller.wait_until([&] { return is_reset() || options.stop_token.stop_requested(); },
+                      scheduler_.get_time() + 2 * kRoundTrip);
+  }
   check_not_cancelled();
+  check_not_reset();
   if (!server->is_alive()) {
     // A proxy in front of a dead node accepts the connection and then closes it.
     if (compute_checksum(node) % 2 == 0) {
@@ -139,7 +179,7 @@ std::string Network::run_exchange(Process& caller, const std::shared_ptr<Exchang
   if (exchange->fault == MessageFault::kDropRequest || is_blocked(caller.get_node(), *call.server)) {
     throw fail_call(is_partitioned() || random.draw_index(2) == 0);
   }
-  const Milliseconds latency = draw_latency(call, exchange->request.size());
+  const Milliseconds latency = draw_latency(call, exchange->request.size(), true);
   if (exchange->fault == MessageFault::kDeliverLate) {
     deliver_request(server, exchange, latency + scheduler_.draw_delay(scheduler_.draw_delay(kMaxLateDelay)));
     throw fail_call(false);
@@ -154,7 +194,7 @@ std::string Network::run_exchange(Process& caller, const std::shared_ptr<Exchang
 
   // Heartbeats keep the call open for as long as the server runs and the link works.
   const auto has_ended = [&] {
-    return exchange->has_arrived || exchange->is_lost || options.stop_token.stop_requested();
+    return exchange->has_arrived || exchange->is_lost || is_reset() || options.stop_token.stop_requested();
   };
   const auto is_silent = [&] { return server->is_paused() || is_partitioned(); };
   while (!has_ended()) {
@@ -164,6 +204,7 @@ std::string Network::run_exchange(Process& caller, const std::shared_ptr<Exchang
     if (!has_ended() && scheduler_.get_time() >= deadline) throw fail_call(false);
   }
   check_not_cancelled();
+  check_not_reset();
   if (!exchange->has_arrived) throw fail_call(is_partitioned() || random.draw_index(2) == 0);
 
   if (!exchange->error_code && exchange->reply.size() > options.max_reply_bytes) {
@@ -184,7 +225,7 @@ std::string Network::call_server(Process& caller, const std::string& node, std::
       std::make_shared<Exchange>(CallRecord{&caller, &get_server(node).get_node()}, std::string(request));
   CallRecord& call = exchange->call;
   const bool is_relay_call = call.server->role == NodeRole::kRelay;
-  (is_relay_call ? describe_request<proto::RelayRequest> : describe_request<proto::SiteRequest>)(request, call);
+  is_relay_call ? describe_relay_call(request, call) : describe_site_call(request, call);
   if (hooks_.choose_fault) exchange->fault = hooks_.choose_fault(call);
   if (hooks_.alter_message) hooks_.alter_message(call, true, exchange->request);
   const std::string description = fmt::format("{} -> {} {}", caller.get_node().name, node, call.operation);
@@ -205,7 +246,7 @@ std::string Network::call_server(Process& caller, const std::string& node, std::
   if (hooks_.alter_message) hooks_.alter_message(call, false, reply);
   if (is_relay_call && hooks_.observe_payload) {
     const auto parsed = parse_message<proto::RelayReply>(reply);
-    if (parsed.has_payload()) hooks_.observe_payload(call, parsed.payload());
+    if (parsed.has_payload()) hooks_.observe_payload(call);
   }
   caller.pass_fault_point("return");
   return reply;

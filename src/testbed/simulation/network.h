@@ -9,7 +9,7 @@
 #include <utility>
 
 #include "algorithm/plan/budget.h"
-#include "proto/protocol.pb.h"
+#include "proto/relay_call.pb.h"
 #include "testbed/simulation/process.h"
 
 namespace coreset {
@@ -29,9 +29,12 @@ struct CallRecord {
   const Process* caller = nullptr;
   const NodeConfig* server = nullptr;
   std::string job_id;
-  std::string operation;  // The name of the request's `operation` field.
+  // The name of the request's `operation` field, also in a read of its payload. Otherwise the kind of RelayCall.
+  std::string operation;
   std::uint64_t epoch = 0;
-  std::uint32_t part_index = 0;  // Of the operation "part".
+  // Of a call to a relay. The request's log has no entries.
+  proto::RelayCall::KindCase kind = proto::RelayCall::KIND_NOT_SET;
+  proto::RelayRequest request;
 };
 
 // Carries calls between processes with the failure behavior of the TLS transport, and counts each job's bytes
@@ -44,8 +47,8 @@ class Network {
     std::function<MessageFault(const CallRecord&)> choose_fault;
     // Called with each reply that a live server is about to send. An error reply is empty.
     std::function<void(const CallRecord&, const std::string& reply)> observe_reply;
-    // Called with each payload that the coordinator is about to receive.
-    std::function<void(const CallRecord&, const std::string& payload)> observe_payload;
+    // Called when the coordinator is about to receive a range of a payload.
+    std::function<void(const CallRecord&)> observe_payload;
     // Called with each request and each reply that is not an error.
     std::function<void(const CallRecord&, bool is_request, std::string& bytes)> alter_message;
   };
@@ -62,6 +65,11 @@ class Network {
   void block_link(const std::string& source, const std::string& target) { blocked_links_.emplace(source, target); }
   void unblock_link(const std::string& source, const std::string& target);
 
+  // Resets the connections between `relay` and the coordinators, and refuses new ones for `duration`.
+  void cut_link(const std::string& relay, Milliseconds duration);
+  // Of every link between regions, in each direction. Its calls share that in order of arrival.
+  void set_link_rate(std::size_t bytes_per_ms) { link_bytes_per_ms_ = bytes_per_ms; }
+
   // Transport::call, for a task of `caller`.
   std::string call_server(Process& caller, const std::string& node, std::string_view request,
                           const CallOptions& options, ByteCount& byte_count);
@@ -74,7 +82,9 @@ class Network {
   struct Exchange;
 
   [[nodiscard]] bool is_blocked(const NodeConfig& source, const NodeConfig& target) const;
-  [[nodiscard]] Milliseconds draw_latency(const CallRecord& call, std::size_t size_bytes);
+  [[nodiscard]] bool is_cross_region(const CallRecord& call) const;
+  [[nodiscard]] Milliseconds draw_latency(const CallRecord& call, std::size_t size_bytes, bool is_request = false);
+  void describe_relay_call(std::string_view bytes, CallRecord& call);
   void count_bytes(const CallRecord& call, std::uint64_t size_bytes);
   void deliver_request(const std::shared_ptr<ServerProcess>& server, const std::shared_ptr<Exchange>& exchange,
                        Milliseconds delay);
@@ -88,6 +98,11 @@ class Network {
   std::map<std::string, std::shared_ptr<ServerProcess>> servers_;
   std::multiset<std::pair<std::string, std::string>> blocked_links_;
   std::set<std::pair<std::string, std::string>> connections_;  // A failed call closes its caller's pool for the node.
+  // 2 Mbit/s, so that a part of a small job takes about as long as a round trip, as one of a large job does.
+  std::size_t link_bytes_per_ms_ = 250;
+  std::map<std::pair<std::string, bool>, Milliseconds> link_idle_times_;  // By region and is_request.
+  std::map<std::string, Milliseconds> cut_end_times_;                     // By relay.
+  std::map<std::uint64_t, proto::RelayRequest> requests_;                 // By transfer_id.
   std::map<std::string, ByteBudget> carried_bytes_;
   std::map<std::string, std::size_t> open_call_counts_;
 };

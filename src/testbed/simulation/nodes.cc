@@ -47,7 +47,9 @@ SqlDialect CoordinatorProcess::get_dialect() const {
 void CoordinatorProcess::run_transaction(Access access, const std::function<void(Transaction&)>& body) {
   pass_fault_point(is_write(access) ? "write" : "read");
   const bool is_available = database_.outage_count == 0;
-  if (is_available || scheduler_.get_random().draw_index(4) == 0) database_.sqlite->run_transaction(access, body);
+  if (is_available || scheduler_.get_random().draw_index(4) == 0) {
+    Scheduler::run_atomically([&] { database_.sqlite->run_transaction(access, body); });
+  }
   if (!is_available) throw Error(ErrorCode::kUnavailable, "cannot use the job store: the connection was lost");
   if (is_write(access)) {
     sleep_for(scheduler_.draw_delay(kMaxWriteLatency), {});

@@ -7,7 +7,9 @@
 #include <algorithm>
 #include <boost/context/fiber.hpp>
 #include <boost/context/pooled_fixedsize_stack.hpp>
+#include <boost/scope/scope_exit.hpp>
 #include <condition_variable>
+#include <map>
 #include <mutex>
 
 #include "base/hash.h"
@@ -20,6 +22,9 @@ constexpr std::size_t kStackSizeBytes = 1 << 20;
 
 // Set while a task runs.
 thread_local Scheduler* running_scheduler = nullptr;
+
+// The tasks that wait on each condition variable, as flags that wake them.
+thread_local std::map<const std::condition_variable*, std::vector<bool*>> condition_waiters;
 
 struct StackBounds {
   const void* bottom = nullptr;
@@ -100,6 +105,12 @@ void Scheduler::wait_until(std::function<bool()> condition, Milliseconds deadlin
 
 void Scheduler::sleep_for(Milliseconds duration) { wait_until(nullptr, time_ + duration); }
 
+void Scheduler::run_atomically(const std::function<void()>& operation) {
+  const boost::scope::scope_exit resume(
+      [scheduler = std::exchange(running_scheduler, nullptr)] { running_scheduler = scheduler; });
+  operation();
+}
+
 bool Scheduler::run_tasks(std::uint64_t max_switch_count) {
   std::vector<std::size_t> ready_indexes;
   for (std::uint64_t switch_count = 0; !tasks_.empty(); ++switch_count) {
@@ -136,6 +147,7 @@ void Scheduler::record_event(std::string_view event) {
 
 // The linker's --wrap option binds each call of SYMBOL to __wrap_SYMBOL, and __real_SYMBOL to the original.
 #define CONDITION_WAIT_SYMBOL "_ZNSt18condition_variable4waitERSt11unique_lockISt5mutexE"
+#define NOTIFY_ALL_SYMBOL "_ZNSt18condition_variable10notify_allEv"
 #define FUTEX_WAIT_SYMBOL                                                                                           \
   "_ZNSt28__atomic_futex_unsigned_base19_M_futex_wait_untilEPjjbNSt6chrono8durationIlSt5ratioILl1ELl1EEEENS2_IlS3_" \
   "ILl1ELl1000000000EEEE"
@@ -146,6 +158,9 @@ void wait_on_system_condition(std::condition_variable* condition,
                               std::unique_lock<std::mutex>& lock) asm("__real_" CONDITION_WAIT_SYMBOL);
 void wait_on_condition(std::condition_variable* condition,
                        std::unique_lock<std::mutex>& lock) asm("__wrap_" CONDITION_WAIT_SYMBOL);
+void notify_system_condition(std::condition_variable* condition) asm("__real_" NOTIFY_ALL_SYMBOL);
+void notify_all_waiters(std::condition_variable* condition) asm("__wrap_" NOTIFY_ALL_SYMBOL);
+void notify_one_waiter(std::condition_variable* condition) asm("__wrap__ZNSt18condition_variable10notify_oneEv");
 bool wait_on_system_futex(void* futex, unsigned* address, unsigned value, bool has_timeout,
                           std::chrono::seconds seconds,
                           std::chrono::nanoseconds nanoseconds) asm("__real_" FUTEX_WAIT_SYMBOL);
@@ -161,11 +176,22 @@ int lock_mutex(pthread_mutex_t* mutex) {
   return 0;
 }
 
-// A condition variable may wake spuriously, so polling is a valid implementation.
+void notify_all_waiters(std::condition_variable* condition) {
+  if (running_scheduler == nullptr) return notify_system_condition(condition);
+  if (const auto waiters = condition_waiters.extract(condition)) {
+    for (bool* is_notified : waiters.mapped()) *is_notified = true;
+  }
+}
+
+// A condition variable may wake spuriously.
+void notify_one_waiter(std::condition_variable* condition) { notify_all_waiters(condition); }
+
 void wait_on_condition(std::condition_variable* condition, std::unique_lock<std::mutex>& lock) {
   if (running_scheduler == nullptr) return wait_on_system_condition(condition, lock);
+  bool is_notified = false;
+  condition_waiters[condition].push_back(&is_notified);
   lock.unlock();
-  running_scheduler->sleep_for(Milliseconds(1));
+  running_scheduler->wait_until([&] { return is_notified; });
   lock.lock();
 }
 

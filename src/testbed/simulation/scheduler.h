@@ -35,6 +35,9 @@ class Scheduler {
   void wait_until(std::function<bool()> condition, Milliseconds deadline = kNoDeadline);
   void sleep_for(Milliseconds duration);
 
+  // Runs `operation`, whose waits block the thread. For code that shares locks with a real thread.
+  static void run_atomically(const std::function<void()>& operation);
+
   // Runs until no task remains, and returns true. Returns false on a deadlock or after `max_switch_count` switches.
   [[nodiscard]] bool run_tasks(std::uint64_t max_switch_count);
 

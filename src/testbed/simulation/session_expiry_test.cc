@@ -16,7 +16,7 @@ constexpr const char* kSite = "region1/site0";
 
 // Makes the relay and its site serve a request of another job.
 void release_another_job(SimulatedCluster& cluster) {
-  proto::RelayRequest request;
+  proto::RelayCall request;
   request.set_job_id("another job");
   request.set_epoch(1);
   request.mutable_release()->add_sites(kSite);

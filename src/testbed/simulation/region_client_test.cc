@@ -2,10 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include "base/hash.h"
 #include "base/message.h"
 #include "coordinator/testing/memory_job_context.h"
-#include "coordinator/testing/test_cluster.h"
 #include "job_store/testing/error_matchers.h"
+#include "testbed/simulation/process.h"
 
 namespace coreset {
 namespace {
@@ -15,7 +16,7 @@ using std::chrono::seconds;
 // A region with the relays "first" and "second", whose behavior each test scripts. The clock is virtual.
 class RegionClientTest : public testing::Test, private Transport {
  protected:
-  using Handler = std::function<proto::RelayReply(const std::string& relay, const proto::RelayRequest&)>;
+  using Handler = std::function<proto::RelayReply(const std::string& relay, const proto::RelayCall&)>;
 
   std::string call_region(Handler handler) {
     handler_ = std::move(handler);
@@ -25,11 +26,17 @@ class RegionClientTest : public testing::Test, private Transport {
     region.add_relays("first");
     region.add_relays("second");
     const JobDependencies dependencies{.transport = *this, .runtime = runtime_, .context = context_};
-    ByteLedger ledger(specification, context_);
-    ledger.set_budget({.total = 10'000'000, .cross_region = 1'000'000});
-    ProgressTracker progress(runtime_);
-    JobOperation operation(specification, dependencies, ledger, progress);
-    return RegionClient(operation, region).call_relay("count", {}, 0);
+    std::string payload;
+    const std::shared_future<void> task = runtime_.start_task([&] {
+      ByteLedger ledger(specification, context_, runtime_);
+      ledger.set_budget({.total = 10'000'000, .cross_region = cross_region_budget_}, {});
+      ProgressTracker progress("job", runtime_);
+      JobOperation operation(specification, dependencies, ledger, progress);
+      payload = RegionClient(operation, region).call_relay("count", {}, 0);
+    });
+    EXPECT_TRUE(scheduler_.run_tasks(1'000'000));
+    task.get();
+    return payload;
   }
 
   static proto::RelayReply make_reply() {
@@ -41,25 +48,36 @@ class RegionClientTest : public testing::Test, private Transport {
   static proto::RelayReply make_payload(const std::string& payload) {
     proto::RelayReply reply = make_reply();
     reply.set_payload(payload);
+    reply.set_payload_size_bytes(payload.size());
+    reply.set_payload_checksum(compute_checksum(payload));
     return reply;
   }
 
-  proto::RelayReply wait_for_site(const proto::RelayRequest& request, const std::string& site) {
-    runtime_.sleep_for(Milliseconds(request.site_wait_ms()), {});
+  proto::RelayReply wait_for_site(const proto::RelayCall& request, const std::string& site) {
+    runtime_.sleep_for(Milliseconds(request.prepare().site_wait_ms()), {});
     proto::RelayReply reply = make_reply();
     reply.mutable_blockage()->add_sites()->set_node(site);
     return reply;
   }
 
-  VirtualTimeRuntime runtime_;
-  int call_count_ = 0;
+  Scheduler scheduler_{0, false};
+  NodeConfig node_;
+  std::shared_ptr<Process> process_ = std::make_shared<Process>(scheduler_, node_, nullptr);
+  Runtime& runtime_ = *process_;
+  std::uint64_t cross_region_budget_ = 1'000'000;
+  std::map<std::string, Milliseconds> latencies_;  // By relay.
+  int call_count_ = 0;                             // Without pings.
 
  private:
-  std::string call(const std::string& node, std::string_view request, const CallOptions& /*options*/,
+  std::string call(const std::string& node, std::string_view request, const CallOptions& options,
                    ByteCount& byte_count) override {
+    runtime_.sleep_for(latencies_[node], options.stop_token);
+    if (options.stop_token.stop_requested()) throw Error(ErrorCode::kCancelled, "the call was cancelled");
+    const auto parsed = parse_message<proto::RelayCall>(request);
+    if (parsed.has_ping()) return {};
     ++call_count_;
     byte_count.sent += 1000;
-    return handler_(node, parse_message<proto::RelayRequest>(request)).SerializeAsString();
+    return handler_(node, parsed).SerializeAsString();
   }
 
   MemoryJobContext context_;
@@ -148,8 +166,8 @@ TEST_F(RegionClientTest, RestartsDoNotExtendTheSiteTimeout) {
 
 TEST_F(RegionClientTest, DeniedSiteCallGetsItsBytesOrStopsTheJob) {
   const auto require_bytes = [&](std::uint64_t size_bytes) {
-    return call_region([=](const auto&, const proto::RelayRequest& request) {
-      if (request.site_byte_limit() >= size_bytes) return make_payload("done");
+    return call_region([=](const auto&, const proto::RelayCall& request) {
+      if (request.prepare().site_byte_limit() >= size_bytes) return make_payload("done");
       proto::RelayReply reply = make_reply();
       reply.mutable_blockage()->set_denied_bytes(size_bytes);
       reply.mutable_blockage()->set_max_denied_bytes(size_bytes);
@@ -167,25 +185,63 @@ TEST_F(RegionClientTest, ReplyWithoutOutcomeOrWithImpossibleSizeIsRefused) {
   const auto call_once = [&] { call_region([&](const auto&, const auto&) { return reply; }); };
 
   EXPECT_THAT(call_once, throws_error(ErrorCode::kInvalidArgument, "outcome=0"));
-  reply.set_payload_size_bytes(UINT64_MAX);
+  reply.mutable_blockage()->set_denied_bytes(UINT64_MAX);
   EXPECT_THAT(call_once, throws_error(ErrorCode::kInvalidArgument, "requested_bytes=18446744073709551615"));
-  reply.set_payload_size_bytes(2'000'000);
-  EXPECT_THAT(call_once, throws_error(ErrorCode::kResourceExhausted, "byte budget"));
+  reply.set_payload("");
+  reply.set_payload_size_bytes(UINT64_MAX);
+  EXPECT_THAT(call_once, throws_error(ErrorCode::kInvalidArgument, "payload_size_bytes=18446744073709551615"));
 }
 
-TEST(JobOperationTest, FailureOfBackgroundTaskIsReportedInsteadOfCancellation) {
-  const proto::JobSpecification specification;
-  VirtualTimeRuntime runtime;
-  TestCluster cluster(runtime);
-  MemoryJobContext context;
-  const JobDependencies dependencies{.transport = cluster, .runtime = runtime, .context = context};
-  ByteLedger ledger(specification, context);
-  ProgressTracker progress(runtime);
-  JobOperation operation(specification, dependencies, ledger, progress);
+TEST_F(RegionClientTest, PayloadAboveTheBudgetStopsTheJob) {
+  const auto send_range = [](const auto&, const proto::RelayCall& call) {
+    proto::RelayReply reply = make_payload(std::string(call.read().size_bytes(), 'a'));
+    reply.set_payload_size_bytes(2'000'000);
+    return reply;
+  };
 
-  EXPECT_THROW(operation.run_task([] { throw Error(ErrorCode::kDeadlineExceeded, "blocked"); }), Error);
+  EXPECT_THAT([&] { call_region(send_range); }, throws_error(ErrorCode::kResourceExhausted, "byte budget"));
+}
 
-  EXPECT_THAT([&] { operation.check_running(); }, throws_error(ErrorCode::kDeadlineExceeded, "blocked"));
+TEST_F(RegionClientTest, StalledRelayIsReplacedWithinFiveSeconds) {
+  latencies_ = {{"first", seconds(1000)}, {"second", Milliseconds(450)}};
+
+  EXPECT_EQ(call_region([](const std::string& relay, const auto&) { return make_payload(relay); }), "second");
+  EXPECT_LT(runtime_.get_monotonic_time(), seconds(5));
+}
+
+TEST_F(RegionClientTest, SlowLinkAndSlowHandlerCauseNoFailover) {
+  latencies_ = {{"first", seconds(8)}, {"second", seconds(3)}};
+  const auto answer_slowly = [&](const std::string& relay, const auto&) {
+    runtime_.sleep_for(seconds(100), {});
+    return make_payload(relay);
+  };
+
+  EXPECT_EQ(call_region(answer_slowly), "first");
+}
+
+TEST_F(RegionClientTest, DownloadResumesAtAnotherRelayOnlyIfThePayloadIsEqual) {
+  constexpr std::size_t kPayloadBytes = 900'000;
+  cross_region_budget_ = 10'000'000;
+  for (const char second_value : {'a', 'b'}) {
+    const std::string first_payload(kPayloadBytes, 'a');
+    const std::string second_payload(kPayloadBytes, second_value);
+    std::string initial_relay;
+    std::size_t sent_bytes = 0;
+    latencies_ = {{"first", Milliseconds(150)}, {"second", Milliseconds(150)}};
+    const auto send_range = [&](const std::string& relay, const proto::RelayCall& call) {
+      if (initial_relay.empty()) initial_relay = relay;
+      const std::string& payload = relay == initial_relay ? first_payload : second_payload;
+      proto::RelayReply reply = make_payload(payload);
+      reply.set_payload(
+          payload.substr(call.read().offset(), call.read().size_bytes() + call.prepare().max_range_bytes()));
+      sent_bytes += reply.payload().size();
+      if (call.has_read()) latencies_[initial_relay] = seconds(1000);
+      return reply;
+    };
+
+    EXPECT_EQ(call_region(send_range), second_payload);
+    EXPECT_EQ(sent_bytes == kPayloadBytes, second_payload == first_payload) << "sent_bytes=" << sent_bytes;
+  }
 }
 
 }  // namespace

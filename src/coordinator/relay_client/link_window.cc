@@ -1,0 +1,133 @@
+#include "coordinator/relay_client/link_window.h"
+
+#include <algorithm>
+#include <boost/scope/scope_exit.hpp>
+#include <utility>
+
+namespace coreset {
+namespace {
+
+// Within the congestion window that a loss-based algorithm keeps at 1% packet loss.
+constexpr std::uint64_t kMinRangeBytes = 16 << 10;
+constexpr std::uint64_t kMaxRangeBytes = 1 << 20;
+constexpr std::uint64_t kMinInlineBytes = 2 * kMinRangeBytes;
+constexpr std::size_t kRateSampleCount = 4 * LinkWindow::kMaxConnectionCount;
+constexpr Milliseconds kInitialRoundTrip{150};
+// Covers the scheduling delays of both hosts.
+constexpr double kLatencySlackMs = 40;
+
+double compute_rate(std::uint64_t size_bytes, Milliseconds duration) {
+  return static_cast<double>(size_bytes) / static_cast<double>(duration.count() + 1);
+}
+
+}  // namespace
+
+double LinkWindow::State::get_target_latency_ms() const {
+  return 1.75 * static_cast<double>(min_round_trip.value_or(kInitialRoundTrip).count()) + kLatencySlackMs;
+}
+
+std::uint64_t LinkWindow::State::get_window_bytes() const {
+  return std::max(2 * kMinRangeBytes,
+                  static_cast<std::uint64_t>(std::ranges::max(link_rates) * get_target_latency_ms()));
+}
+
+std::uint64_t LinkWindow::State::get_range_bytes() const {
+  return std::clamp(get_window_bytes() / kMaxConnectionCount, kMinRangeBytes, kMaxRangeBytes);
+}
+
+void LinkWindow::State::record_round_trip(Milliseconds duration) {
+  min_round_trip = std::min(min_round_trip.value_or(duration), duration);
+}
+
+void LinkWindow::State::record_rate(double bytes_per_ms) {
+  link_rates.push_back(bytes_per_ms);
+  if (link_rates.size() > kRateSampleCount) link_rates.pop_front();
+}
+
+std::uint64_t LinkWindow::get_inline_limit() const {
+  const auto state = state_.lock();
+  return std::clamp(static_cast<std::uint64_t>(state->connection_rate * state->get_target_latency_ms()),
+                    kMinInlineBytes, kMaxRangeBytes);
+}
+
+void LinkWindow::record_inline_call(std::uint64_t size_bytes, Milliseconds duration) {
+  const auto state = state_.lock();
+  if (size_bytes >= kMinInlineBytes && state->min_round_trip && duration >= *state->min_round_trip) {
+    const double rate = compute_rate(size_bytes, duration - *state->min_round_trip);
+    // A message that fits the congestion window says little about a much larger one.
+    const double max_rate = 4 * static_cast<double>(size_bytes) / state->get_target_latency_ms();
+    state->connection_rate = std::min(rate, std::max(state->connection_rate, max_rate));
+    state->record_rate(std::min(rate, max_rate * kMaxConnectionCount / 4));
+  }
+  state->record_round_trip(duration);
+}
+
+void LinkWindow::record_interruption() {
+  const Milliseconds now = runtime_.get_monotonic_time();
+  const auto state = state_.lock();
+  // One fault breaks all open calls.
+  if (state->interruption_time && now - *state->interruption_time <= state->min_round_trip.value_or(kInitialRoundTrip))
+    return;
+  state->interruption_time = now;
+  state->connection_rate /= 2;
+  if (std::exchange(state->has_delivered_since_interruption, false)) return;
+  for (double& rate : state->link_rates) rate /= 2;
+}
+
+void LinkWindow::transfer_ranges(std::uint64_t rank, std::size_t max_connection_count, std::vector<ByteRange>& missing,
+                                 const std::function<RangeOutcome(ByteRange)>& move_range) {
+  bool has_ended = false;  // Guarded by state_, like `missing`.
+  const auto move_next_range = [&] {
+    auto state = state_.lock();
+    const auto position = state->waiting_ranks.insert(rank);
+    state_changed_.wait(state, [&] {
+      return has_ended || missing.empty() ||
+             (rank == *state->waiting_ranks.begin() && state->open_call_count < kMaxConnectionCount &&
+              state->open_bytes < state->get_window_bytes());
+    });
+    state->waiting_ranks.erase(position);
+    if (!state->waiting_ranks.contains(rank)) state_changed_.notify_all();
+    if (has_ended || missing.empty()) return false;
+
+    ByteRange& remainder = missing.back();
+    const ByteRange range{remainder.offset, std::min(remainder.size_bytes, state->get_range_bytes())};
+    remainder = {range.offset + range.size_bytes, remainder.size_bytes - range.size_bytes};
+    if (remainder.size_bytes == 0) missing.pop_back();
+    if (missing.empty()) state_changed_.notify_all();
+    state->open_bytes += range.size_bytes;
+    ++state->open_call_count;
+    const std::uint64_t initial_delivered_bytes = state->delivered_bytes;
+    state.unlock();
+
+    RangeOutcome outcome;
+    const boost::scope::scope_exit close_call([&] {
+      state.lock();
+      state->open_bytes -= range.size_bytes;
+      --state->open_call_count;
+      if (outcome.size_bytes < range.size_bytes) {
+        missing.push_back({range.offset + outcome.size_bytes, range.size_bytes - outcome.size_bytes});
+      }
+      has_ended |= outcome.size_bytes == 0;
+      if (outcome.size_bytes > 0) {
+        state->delivered_bytes += outcome.size_bytes;
+        state->has_delivered_since_interruption = true;
+        state->record_round_trip(outcome.duration);
+        state->record_rate(compute_rate(state->delivered_bytes - initial_delivered_bytes, outcome.duration));
+      }
+      state_changed_.notify_all();
+    });
+    outcome = move_range(range);
+    return true;
+  };
+
+  std::uint64_t missing_bytes = 0;
+  for (const ByteRange& range : missing) missing_bytes += range.size_bytes;
+  const std::size_t task_count =
+      std::min(max_connection_count, missing.size() + missing_bytes / state_.lock()->get_range_bytes());
+  run_concurrently(runtime_, task_count, task_count, [&](std::size_t /*index*/) {
+    while (move_next_range()) {
+    }
+  });
+}
+
+}  // namespace coreset

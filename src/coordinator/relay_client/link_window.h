@@ -1,0 +1,74 @@
+#pragma once
+
+#include <condition_variable>
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "base/guarded.h"
+#include "base/runtime.h"
+
+namespace coreset {
+
+struct ByteRange {
+  std::uint64_t offset = 0;
+  std::uint64_t size_bytes = 0;
+};
+
+// What one call moved of its range.
+struct RangeOutcome {
+  std::uint64_t size_bytes = 0;  // A prefix. 0 ends the transfer.
+  Milliseconds duration{};       // Without the time to connect.
+};
+
+// Divides the transfers in one direction of a region's link into ranges, and keeps about twice the measured
+// bandwidth-delay product in flight. That fills the link and bounds its queue. The window is spread over as many
+// connections as it can fill, so packet loss that limits each of them does not limit the link. Thread-safe.
+class LinkWindow {
+ public:
+  static constexpr std::size_t kMaxConnectionCount = 24;
+
+  explicit LinkWindow(Runtime& runtime) : runtime_(runtime) {}
+
+  // Returns the size up to which a message is faster within one call than in ranges, which cost a round trip.
+  [[nodiscard]] std::uint64_t get_inline_limit() const;
+  // Records a call that carried `size_bytes` outside the window. `duration` excludes the handler.
+  void record_inline_call(std::uint64_t size_bytes, Milliseconds duration);
+  // Records that a connection broke during a call. Calls shrink until they fit between such failures.
+  void record_interruption();
+
+  // Calls `move_range` concurrently, on at most `max_connection_count` tasks, and removes what it moves from `missing`.
+  // The window serves the lowest `rank` first. After an exception, waits for the open calls and rethrows it.
+  void transfer_ranges(std::uint64_t rank, std::size_t max_connection_count, std::vector<ByteRange>& missing,
+                       const std::function<RangeOutcome(ByteRange)>& move_range);
+
+ private:
+  struct State {
+    [[nodiscard]] double get_target_latency_ms() const;
+    [[nodiscard]] std::uint64_t get_window_bytes() const;
+    [[nodiscard]] std::uint64_t get_range_bytes() const;
+    void record_round_trip(Milliseconds duration);
+    void record_rate(double bytes_per_ms);
+
+    // In bytes per millisecond. The initial values are those of a thin link, and matter only for the first calls.
+    double connection_rate = 2500;
+    std::deque<double> link_rates{2500};  // The latest samples.
+    std::optional<Milliseconds> min_round_trip;
+    std::uint64_t delivered_bytes = 0;
+    std::uint64_t open_bytes = 0;
+    std::size_t open_call_count = 0;
+    std::multiset<std::uint64_t> waiting_ranks;
+    std::optional<Milliseconds> interruption_time;
+    bool has_delivered_since_interruption = true;
+  };
+
+  Runtime& runtime_;
+  Guarded<State> state_;
+  std::condition_variable state_changed_;
+};
+
+}  // namespace coreset

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstddef>
+#include <exception>
+#include <functional>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "base/runtime.h"
+
+namespace coreset {
+
+// The time that a holder may take beyond its peers before another one is asked.
+inline constexpr Milliseconds kHedgeDelay{500};
+
+// One request to the holders of a site, in order of preference.
+struct HolderRace {
+  std::size_t holder_count = 0;
+  // Returns the holder's reply. Must end soon after `stop_token` is signaled.
+  std::function<std::string(std::size_t holder_index, std::stop_token stop_token)> call_holder;
+  // Whether the calls to other sites, which started at about the same time, have mostly ended.
+  std::function<bool()> have_peers_answered;
+  // Calls all holders at once, and waits up to kHedgeDelay after the first reply for the others.
+  bool calls_every_holder = false;
+};
+
+// Neither field is set for a holder that was not called.
+struct HolderOutcome {
+  std::optional<std::string> reply;
+  std::exception_ptr failure;
+};
+
+// Calls the first holder, and the next one whenever all calls so far have failed, or have taken kHedgeDelay more than
+// twice the peers' time. Cancels the remaining calls after a reply. Returns one outcome per holder.
+[[nodiscard]] std::vector<HolderOutcome> run_holder_race(Runtime& runtime, const std::stop_token& stop_token,
+                                                         const HolderRace& race);
+
+}  // namespace coreset
