@@ -5,8 +5,10 @@ import os
 import time
 import tomllib
 import uuid
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any, Self, Unpack, cast
 from urllib.parse import quote
@@ -14,7 +16,7 @@ from urllib.parse import quote
 import numpy as np
 from numpy.typing import NDArray
 
-from coreset.documents import Job, JobOptions, JobOutput, Report, SitePartitions, StrPath, Version
+from coreset.documents import Job, JobOptions, JobOutput, Node, Report, SitePartitions, StrPath, Version
 from coreset.errors import (
     ERROR_CLASSES_BY_CODE,
     CoresetError,
@@ -38,6 +40,18 @@ def read_text(path: Path) -> str:
         raise error_class(f"cannot read path={path}: {error.strerror}") from None
 
 
+class TokenFile:
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._token = read_text(path)
+
+    def reload_token(self) -> str:
+        """Follows a replacement of the file, during which it may be missing or empty."""
+        with suppress(NotFoundError):
+            self._token = read_text(self._path) or self._token
+        return self._token
+
+
 def make_job_target(job_id: str) -> str:
     if not isinstance(job_id, str) or not job_id:
         raise InvalidArgumentError(f'job_id={job_id!r:.100}, expected a non-empty string such as job["job_id"]')
@@ -49,7 +63,7 @@ class Client:
 
     Every call follows the leader, and retries for `retry_seconds` while no coordinator answers. An attempt fails after
     `timeout_seconds` without a byte. A method that creates a job returns it at once, and never creates it twice; pass
-    an `idempotency_key` to extend that to a repeated call.
+    an `idempotency_key` to extend that to a repeated call. A `token` that is a function is called for each request.
     """
 
     def __init__(
@@ -57,12 +71,13 @@ class Client:
         urls: str | Sequence[str],
         *,
         ca_file: StrPath,
-        token: str,
+        token: str | Callable[[], str],
         retry_seconds: float = 20,
         timeout_seconds: float = 10,
     ) -> None:
         urls = [urls] if isinstance(urls, str) else urls
-        self._transport = Transport(urls, ca_file, token.strip(), retry_seconds, timeout_seconds + POLL_SECONDS)
+        get_token = token if callable(token) else partial(str, token)
+        self._transport = Transport(urls, ca_file, get_token, retry_seconds, timeout_seconds + POLL_SECONDS)
 
     @classmethod
     def from_config(cls, config_path: StrPath | None = None, *, retry_seconds: float = 20) -> Self:
@@ -74,7 +89,7 @@ class Client:
         except (tomllib.TOMLDecodeError, KeyError, TypeError) as error:
             raise InvalidArgumentError(f"cannot find the coordinators in config_path={path}: {error!r}") from None
         directory = path.parent / config.get("credentials_directory", "credentials")
-        token = read_text(directory / "api_token")
+        token = TokenFile(directory.absolute() / "api_token").reload_token
         return cls(urls, ca_file=directory / "ca.crt", token=token, retry_seconds=retry_seconds)
 
     def submit_job(self, k: int, *, idempotency_key: str | None = None, **options: Unpack[JobOptions]) -> Job:
@@ -106,10 +121,18 @@ class Client:
     def get_job(self, job_id: str) -> Job:
         return cast(Job, self._request_json("GET", make_job_target(job_id)))
 
-    def list_jobs(self, limit: int = 50, *, before_sequence: int | None = None) -> list[Job]:
-        """Returns jobs newest first. For the next page, pass the last job's `sequence`."""
+    def list_jobs(self, limit: int = 50, *, before_sequence: int | None = None, search: str = "") -> list[Job]:
+        """Returns jobs newest first. For the next page, pass the last job's `sequence`.
+
+        `search` selects the jobs in that state, or whose ID, idempotency key or dataset contains it.
+        """
         cursor = "" if before_sequence is None else f"&before_sequence={before_sequence:d}"
-        return cast(list[Job], self._request_json("GET", f"/v1/jobs?limit={limit:d}{cursor}")["jobs"])
+        target = f"/v1/jobs?limit={limit:d}{cursor}&search={quote(search, safe='')}"
+        return cast(list[Job], self._request_json("GET", target)["jobs"])
+
+    def list_nodes(self) -> list[Node]:
+        """Probes every relay and site, and returns their health after the leader's."""
+        return cast(list[Node], self._request_json("GET", "/v1/nodes")["nodes"])
 
     def wait_for_job(
         self, job_id: str, *, timeout_seconds: float | None = None, show_progress: bool | None = None

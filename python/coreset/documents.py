@@ -112,6 +112,17 @@ class SitePartitions(TypedDict):
     partitions: list[Partition]
 
 
+class Node(TypedDict):
+    name: str
+    role: Literal["coordinator", "relay", "site"]
+    region: str | None
+    is_up: bool
+    error: str | None
+    has_other_configuration: bool
+    last_success_unix_ms: int | None
+    certificate_expiry_unix_ms: int | None
+
+
 class Version(TypedDict):
     site: str
     store_id: str

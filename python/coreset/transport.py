@@ -6,6 +6,7 @@ import ssl
 import time
 from collections.abc import Callable, Sequence
 from contextlib import closing
+from pathlib import Path
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
 
@@ -84,28 +85,45 @@ def decode_error(response: http.client.HTTPResponse) -> Exception:
     return ERROR_CLASSES_BY_CODE.get(code, CoresetError)(message)
 
 
+def make_headers(token: str) -> dict[str, str]:
+    token = token.strip()
+    if not (token.isascii() and token.isprintable()):
+        raise InvalidArgumentError("token has a character that is not printable ASCII")
+    return {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+
+
+def create_tls_context(ca_file: StrPath) -> ssl.SSLContext:
+    """Unlike create_default_context, this trusts no system CA."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    try:
+        context.load_verify_locations(ca_file)
+    except OSError as error:
+        raise NotFoundError(f"cannot load a certificate from ca_file={ca_file}: {error}") from None
+    return context
+
+
 class Transport:
     """Opens one connection per attempt, so it is safe to share between threads and to inherit by fork."""
 
     def __init__(
-        self, urls: Sequence[str], ca_file: StrPath, token: str, retry_seconds: float, timeout_seconds: float
+        self,
+        urls: Sequence[str],
+        ca_file: StrPath,
+        get_token: Callable[[], str],
+        retry_seconds: float,
+        timeout_seconds: float,
     ) -> None:
         if not urls:
             raise InvalidArgumentError("urls is empty, expected at least one coordinator")
-        if not (token.isascii() and token.isprintable()):
-            raise InvalidArgumentError("token has a character that is not printable ASCII")
+        make_headers(get_token())
         self._addresses = [parse_url(url) for url in urls]
         self._leader_address = self._addresses[0]
-        self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        self._get_token = get_token
         self._retry_seconds = retry_seconds
         self._timeout_seconds = timeout_seconds
-        # Unlike create_default_context, this trusts no system CA.
-        self._context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        self._context.minimum_version = ssl.TLSVersion.TLSv1_3
-        try:
-            self._context.load_verify_locations(ca_file)
-        except OSError as error:
-            raise NotFoundError(f"cannot load a certificate from ca_file={ca_file}: {error}") from None
+        self._ca_file = Path(ca_file).absolute()
+        self._context = create_tls_context(ca_file)
 
     def send_request(
         self,
@@ -120,13 +138,14 @@ class Transport:
         candidates = list(dict.fromkeys([address, *self._addresses]))
         failures: dict[tuple[str, int], Exception] = {}
         deadline = None
+        has_reloaded_authorities = False
         final_attempt_count = 0
         delay_seconds = FIRST_RETRY_DELAY_SECONDS
         while True:
             connection = http.client.HTTPSConnection(*address, timeout=self._timeout_seconds, context=self._context)
             try:
                 with closing(connection):
-                    connection.request(method, target, encoded_body, self._headers)
+                    connection.request(method, target, encoded_body, make_headers(self._get_token()))
                     with connection.getresponse() as response:
                         if response.status != http.client.OK:
                             raise decode_error(response)
@@ -136,6 +155,10 @@ class Transport:
             except (RetryableResponseError, OSError, http.client.HTTPException) as error:
                 failure = failures[address] = error
 
+            if isinstance(failure, ssl.SSLCertVerificationError) and not has_reloaded_authorities:
+                # The CA may have been rotated.
+                self._context, has_reloaded_authorities = create_tls_context(self._ca_file), True
+                continue
             reasons = "; ".join(f"{host}:{port}: {error}" for (host, port), error in failures.items())
             if all(isinstance(failures.get(candidate), ssl.SSLCertVerificationError) for candidate in candidates):
                 raise PermissionDeniedError(f"cannot verify any coordinator against ca_file: {reasons}")

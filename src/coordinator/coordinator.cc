@@ -3,7 +3,6 @@
 #include "coordinator/api/api.h"
 #include "coordinator/api/status_page.h"
 #include "coordinator/leadership/leader_election.h"
-#include "rpc/credentials.h"
 
 namespace coreset {
 namespace {
@@ -14,19 +13,28 @@ std::unique_ptr<Database> open_database(const JobStoreConfig& config) {
              : open_postgresql_database(config.postgresql_url, config.allows_asynchronous_replicas);
 }
 
+ClusterConfig select_local_region(ClusterConfig config, const std::string& coordinator_name) {
+  const std::string& local_region = config.get_node(NodeRole::kCoordinator, coordinator_name).region;
+  if (local_region.empty()) return config;
+  for (RegionConfig& region : config.regions) region.is_local = region.name == local_region;
+  return config;
+}
+
 }  // namespace
 
 struct Coordinator::State {
   State(ClusterConfig cluster_config, const std::string& name, Transport& transport, Runtime& runtime)
-      : config(std::move(cluster_config)),
+      : config(select_local_region(std::move(cluster_config), name)),
         node_name(config.get_node(NodeRole::kCoordinator, name).name),
-        token(load_api_token(config)),
+        authenticator(config),
+        monitor(config, config.get_node(NodeRole::kCoordinator, name), transport, runtime),
         database(open_database(config.job_store)),
-        election(config, node_name, *database, transport, runtime) {}
+        election(config, node_name, *database, monitor, runtime) {}
 
   ClusterConfig config;
   std::string node_name;
-  std::string token;
+  Authenticator authenticator;
+  FleetMonitor monitor;
   std::unique_ptr<Database> database;
   LeaderElection election;
 };
@@ -40,14 +48,15 @@ HttpResponse Coordinator::handle_request(const HttpRequest& request) {
   if (std::optional<HttpResponse> file = find_status_page_file(request)) return *std::move(file);
   return handle_api_request({.config = state_->config,
                              .node_name = state_->node_name,
-                             .token = state_->token,
+                             .caller = state_->authenticator.identify_caller(request),
+                             .monitor = state_->monitor,
                              .leadership = state_->election.get_leadership()},
                             request);
 }
 
 bool Coordinator::is_authenticated(const HttpRequest& request) const {
-  const auto authorization = request.headers.find("authorization");
-  return authorization != request.headers.end() && matches_bearer_token(authorization->second, state_->token);
+  const Caller caller = state_->authenticator.identify_caller(request);
+  return caller.is_operator || caller.site != nullptr;
 }
 
 void Coordinator::stop() { state_->election.stop(); }

@@ -21,7 +21,7 @@ class Coordinator {
 
   // Answers one API request, including its authentication. Blocks during a long poll. Reports errors as responses.
   HttpResponse handle_request(const HttpRequest& request);
-  // Looks only at the header.
+  // Whether the sender may write anything. Looks only at the header.
   [[nodiscard]] bool is_authenticated(const HttpRequest& request) const;
 
   // Interrupts the jobs, which the next leader resumes, ends long polls and releases the lease. Idempotent.

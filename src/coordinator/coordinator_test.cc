@@ -51,6 +51,12 @@ bool matches_schema(const Json& document, const Json& schema, const Json& value)
   return std::ranges::all_of(schema.at("required"), [&](const Json& name) { return value.contains(name); });
 }
 
+// Uses each path parameter's name as its value.
+std::string make_example_target(std::string route) {
+  std::erase_if(route, [](char character) { return character == '{' || character == '}'; });
+  return route.substr(route.find('/'));
+}
+
 class CoordinatorTest : public testing::Test {
  protected:
   explicit CoordinatorTest(const std::string& postgresql_url = "") {
@@ -173,8 +179,8 @@ TEST_F(CoordinatorTest, EveryRouteIsDocumentedAndMatchesItsSchema) {
   submit_job();
   ASSERT_EQ(wait_for_job()["state"], "done");
   for (const char* path :
-       {"/metrics", "/v1/health", "/v1/ready", "/v1/openapi.json", "/v1/jobs", "/v1/datasets", "/v1/datasets/{dataset}",
-        "/v1/datasets/{dataset}/partitions", "/v1/jobs/{job_id}/report.json"}) {
+       {"/metrics", "/v1/health", "/v1/ready", "/v1/nodes", "/v1/openapi.json", "/v1/jobs", "/v1/datasets",
+        "/v1/datasets/{dataset}", "/v1/datasets/{dataset}/partitions", "/v1/jobs/{job_id}/report.json"}) {
     call_route("GET", path);
   }
   for (const char* name : {"coreset_points.npy", "coreset_weights.npy", "centers.npy"}) download_file(name);
@@ -218,14 +224,62 @@ TEST_F(CoordinatorTest, EveryRouteIsDocumentedAndMatchesItsSchema) {
   EXPECT_THAT(called_routes, testing::UnorderedElementsAreArray(list_api_routes()));
 }
 
-TEST_F(CoordinatorTest, EveryRouteNeedsTheToken) {
+TEST_F(CoordinatorTest, EveryRouteButTheHealthChecksNeedsCredentials) {
   token.back() ^= 1;
   for (const std::string& route : list_api_routes()) {
     const std::string method = route.substr(0, route.find(' '));
-    const std::string target = route.substr(method.size() + 1);
+    const std::string target = make_example_target(route);
+    if (target == "/v1/health" || target == "/v1/ready") {
+      EXPECT_EQ(coordinator->handle_request({.target = target}).status, 200);
+      continue;
+    }
     expect_error(send_request(method, target), 401, "permission_denied");
     expect_error(coordinator->handle_request({.method = method, .target = target}), 401, "permission_denied");
   }
+}
+
+TEST_F(CoordinatorTest, ReadOnlyTokenChangesNothingAndGetsNoRows) {
+  token = load_token(get_read_token_path(config));
+  for (const std::string& route : list_api_routes()) {
+    const std::string method = route.substr(0, route.find(' '));
+    const bool is_forbidden =
+        method != "GET" || route.ends_with(".npy") || route.ends_with(".parquet") || route.contains("{holder}");
+    EXPECT_EQ(send_request(method, make_example_target(route)).status == 403, is_forbidden) << route;
+  }
+}
+
+TEST_F(CoordinatorTest, SiteCertificateReachesOnlyThatSitesRecords) {
+  submit_job();
+  ASSERT_EQ(wait_for_job()["state"], "done");
+  for (NodeConfig& site : config.regions.at(1).sites) {
+    if (site.name == "west/1") site.replicated_sites = {"west/0"};
+  }
+  coordinator.reset();
+  coordinator = start_coordinator("first");
+  const auto send_as_site = [&](const std::string& client, const std::string& route, const char* site,
+                                const char* holder) {
+    const std::size_t separator_index = route.find(' ');
+    const std::string target = fmt::format(fmt::runtime(route.substr(separator_index + 1)), fmt::arg("job_id", job_id),
+                                           fmt::arg("dataset", "default"), fmt::arg("site", encode_url_component(site)),
+                                           fmt::arg("holder", encode_url_component(holder)));
+    return coordinator->handle_request(
+        {.method = route.substr(0, separator_index), .target = target, .client_site = client});
+  };
+  for (const std::string& route : list_api_routes()) {
+    const bool is_holder_route = route.contains("{holder}");
+    const bool is_allowed =
+        is_holder_route || route.ends_with("/health") || route.ends_with("/ready") || route.ends_with("/report.json");
+    EXPECT_EQ(send_as_site("west/0", route, "west/0", "west/0").status != 403, is_allowed) << route;
+    if (!is_holder_route) continue;
+    expect_error(send_as_site("west/0", route, "west/0", "west/1"), 403, "needs the API token");
+    expect_error(send_as_site("west/0", route, "west/1", "west/0"), 403, "replica_of");
+    expect_error(send_as_site("removed", route, "removed", "removed"), 401, "permission_denied");
+    EXPECT_NE(send_as_site("west/1", route, "west/0", "west/1").status, 403) << route;
+  }
+  const Json report = Json::parse(send_as_site("west/0", "GET /v1/jobs/{job_id}/report.json", "", "").body);
+  EXPECT_FALSE(report.contains("cluster_sizes"));
+  ASSERT_EQ(report["versions"].size(), 1);
+  EXPECT_EQ(report["versions"][0]["site"], "west/0");
 }
 
 TEST_F(CoordinatorTest, DownloadsMatchTheReportAndSurviveRestart) {

@@ -1,6 +1,7 @@
 #include "job_store/job_store.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <ranges>
 
 #include "base/error.h"
@@ -42,10 +43,10 @@ proto::JobRecord JobStore::insert_job(proto::JobRecord record, const std::map<st
                                  {record.idempotency_key()});
     const proto::JobSpecification& specification = record.specification();
     const std::string value = record.SerializeAsString();
-    transaction.execute_deferred(
-        "INSERT INTO jobs VALUES ($1, $2, NULLIF($3, ''), 0, 0, $4, $5, $6, $7)",
-        {specification.job_id(), sequence, record.idempotency_key(), compute_sql_checksum(value), SqlBytes{value},
-         specification.parameters().dataset(), std::int64_t{record.state()}});
+    transaction.execute_deferred("INSERT INTO jobs VALUES ($1, $2, NULLIF($3, ''), 0, 0, $4, $5, $6, $7, $8, 0)",
+                                 {specification.job_id(), sequence, record.idempotency_key(),
+                                  compute_sql_checksum(value), SqlBytes{value}, specification.parameters().dataset(),
+                                  std::int64_t{record.state()}, std::int64_t{specification.parameters().kind()}});
     BlobTables tables(database_.get_dialect(), transaction, specification.job_id());
     tables.create_chunk_table();
     for (const auto& [key, blob] : blobs) tables.write_blob(key, blob, compute_sql_checksum(blob));
@@ -74,9 +75,10 @@ proto::JobRecord JobStore::update_job(const std::string& job_id, const std::func
     if (is_damaged_job(record) && !record.is_deleted()) return;
     const std::string value = record.SerializeAsString();
     transaction.execute_deferred(
-        "UPDATE jobs SET is_final = $2, is_released = $3, checksum = $4, value = $5, state = $6 WHERE job_id = $1",
+        "UPDATE jobs SET is_final = $2, is_released = $3, checksum = $4, value = $5, state = $6,"
+        " finish_unix_ms = $7 WHERE job_id = $1",
         {job_id, std::int64_t{is_final_state(record.state())}, std::int64_t{record.is_released()},
-         compute_sql_checksum(value), SqlBytes{value}, std::int64_t{record.state()}});
+         compute_sql_checksum(value), SqlBytes{value}, std::int64_t{record.state()}, record.finish_unix_ms()});
   };
   database_.run_write_transaction(update_row, Access::kReservedWrite);
   return record;
@@ -91,14 +93,37 @@ std::optional<proto::JobRecord> JobStore::find_job_by_key(const std::string& ide
       database_.run_query(fmt::format("{} WHERE idempotency_key = $1", kSelectJobs), {idempotency_key}));
 }
 
-std::vector<proto::JobRecord> JobStore::list_jobs(std::int64_t before_sequence, std::int64_t limit) {
-  return parse_jobs(database_.run_query(
-      fmt::format("{} WHERE sequence < $1 ORDER BY sequence DESC LIMIT $2", kSelectJobs), {before_sequence, limit}));
+std::vector<proto::JobRecord> JobStore::list_jobs(std::int64_t before_sequence, std::int64_t limit,
+                                                  const std::string& search_text) {
+  std::string pattern = "%";
+  for (const char character : search_text)
+    pattern += fmt::format("{}{}", std::string_view("%_!").contains(character) ? "!" : "", character);
+  pattern += '%';
+  proto::JobState state{};
+  const bool is_state_name = proto::JobState_Parse("JOB_STATE_" + boost::algorithm::to_upper_copy(search_text), &state);
+  const std::string statement = fmt::format(
+      "{0} WHERE sequence < $1 AND (lower(job_id) {1} OR lower(idempotency_key) {1} OR lower(dataset) {1} OR state = "
+      "$4)"
+      " ORDER BY sequence DESC LIMIT $2",
+      kSelectJobs, "LIKE lower($3) ESCAPE '!'");
+  return parse_jobs(
+      database_.run_query(statement, {before_sequence, limit, pattern, is_state_name ? std::int64_t{state} : -1}));
 }
 
-void JobStore::visit_jobs(std::int64_t before_sequence, const std::function<bool(proto::JobRecord)>& visit_job) {
+std::map<std::string, std::int64_t> JobStore::get_last_success_times() {
+  std::map<std::string, std::int64_t> times;
+  for (const SqlRow& row : database_.run_query(
+           "SELECT dataset, MAX(finish_unix_ms) FROM jobs WHERE state = $1 AND kind = $2 GROUP BY dataset",
+           {std::int64_t{proto::JOB_STATE_DONE}, std::int64_t{proto::JOB_KIND_CLUSTER}})) {
+    times[row.get_string(0)] = row.get_integer(1);
+  }
+  return times;
+}
+
+void JobStore::visit_jobs(std::int64_t before_sequence, const std::function<bool(proto::JobRecord)>& visit_job,
+                          const std::string& search_text) {
   for (bool has_more = true; has_more;) {
-    std::vector<proto::JobRecord> records = list_jobs(before_sequence, kPageJobCount);
+    std::vector<proto::JobRecord> records = list_jobs(before_sequence, kPageJobCount, search_text);
     has_more = std::ssize(records) == kPageJobCount;
     for (proto::JobRecord& record : records) {
       before_sequence = static_cast<std::int64_t>(record.sequence());

@@ -43,10 +43,15 @@ class JobStore {
   [[nodiscard]] proto::JobRecord get_job(const std::string& job_id);
   // Throws kDataLoss if the record is damaged.
   [[nodiscard]] std::optional<proto::JobRecord> find_job_by_key(const std::string& idempotency_key);
-  // Returns at most `limit` jobs whose sequence is below `before_sequence`, newest first.
-  [[nodiscard]] std::vector<proto::JobRecord> list_jobs(std::int64_t before_sequence, std::int64_t limit);
+  // Returns at most `limit` jobs whose sequence is below `before_sequence`, newest first. Unless `search_text` is
+  // empty, it must be the name of their state, or part of their ID, key or dataset, ignoring case.
+  [[nodiscard]] std::vector<proto::JobRecord> list_jobs(std::int64_t before_sequence, std::int64_t limit,
+                                                        const std::string& search_text = "");
   // Passes those jobs to `visit_job` until it returns false. Reads them in pages, each in its own transaction.
-  void visit_jobs(std::int64_t before_sequence, const std::function<bool(proto::JobRecord)>& visit_job);
+  void visit_jobs(std::int64_t before_sequence, const std::function<bool(proto::JobRecord)>& visit_job,
+                  const std::string& search_text = "");
+  // Maps each dataset to the Unix time in milliseconds at which a cluster job on it was last done.
+  [[nodiscard]] std::map<std::string, std::int64_t> get_last_success_times();
   // Returns the jobs that are not released, oldest first.
   [[nodiscard]] std::vector<proto::JobRecord> list_unreleased_jobs();
 

@@ -57,6 +57,23 @@ TEST_P(JobStoreTest, JobsAndKeysSurviveRestartInSubmissionOrder) {
   EXPECT_THAT([&] { return store->get_job("7"); }, throws_error(ErrorCode::kNotFound, "job_id=7"));
 }
 
+TEST_P(JobStoreTest, SearchMatchesStatesAndLiteralText) {
+  store->insert_job(make_record("a1", "100%_Night!"));
+  store->insert_job(make_record("b2", "100 nights"));
+  store->update_job("b2", [](proto::JobRecord& record) { record.set_state(proto::JOB_STATE_REFUSED); });
+  for (const auto& [text, expected_count] : {std::pair("", 2),
+                                             {"night", 2},
+                                             {"%", 1},
+                                             {"_n", 1},
+                                             {"t!", 1},
+                                             {"A1", 1},
+                                             {"refused", 1},
+                                             {"done", 0},
+                                             {"'\\", 0}}) {
+    EXPECT_EQ(store->list_jobs(100, 100, text).size(), expected_count) << text;
+  }
+}
+
 TEST_P(JobStoreTest, BlobsOfAnySizeRoundTrip) {
   store->insert_job(make_record("job"));
   std::string value(3'000'000, '\0');

@@ -43,18 +43,21 @@ bool is_damaged_job(const proto::JobRecord& record) {
 
 void migrate_jobs_to_version_2(Transaction& transaction) {
   transaction.execute_deferred("ALTER TABLE jobs ADD COLUMN dataset TEXT NOT NULL DEFAULT ''");
-  transaction.execute_deferred("ALTER TABLE jobs ADD COLUMN state BIGINT NOT NULL DEFAULT 0");
+  for (const char* column : {"state", "kind", "finish_unix_ms"}) {
+    transaction.execute_deferred(fmt::format("ALTER TABLE jobs ADD COLUMN {} BIGINT NOT NULL DEFAULT 0", column));
+  }
   const std::string select_page = fmt::format("{} WHERE sequence > $1 ORDER BY sequence LIMIT $2", kSelectJobs);
   for (std::vector<SqlRow> rows = transaction.execute(select_page, {0, kPageJobCount}); !rows.empty();
        rows = transaction.execute(select_page, {rows.back().get_integer(3), kPageJobCount})) {
     for (const SqlRow& row : rows) {
       const proto::JobRecord record = parse_job(row);
       transaction.execute_deferred(
-          "UPDATE jobs SET dataset = $2, state = $3 WHERE sequence = $1",
-          {row.get_integer(3), record.specification().parameters().dataset(), std::int64_t{record.state()}});
+          "UPDATE jobs SET dataset = $2, state = $3, kind = $4, finish_unix_ms = $5 WHERE sequence = $1",
+          {row.get_integer(3), record.specification().parameters().dataset(), std::int64_t{record.state()},
+           std::int64_t{record.specification().parameters().kind()}, record.finish_unix_ms()});
     }
   }
-  transaction.execute_deferred("CREATE INDEX dataset_jobs ON jobs (dataset, sequence, state)");
+  transaction.execute_deferred("CREATE INDEX dataset_jobs ON jobs (dataset, sequence, state, kind, finish_unix_ms)");
 }
 
 }  // namespace coreset

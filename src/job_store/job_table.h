@@ -17,7 +17,7 @@ inline bool is_final_state(proto::JobState state) { return state >= proto::JOB_S
 [[nodiscard]] proto::JobRecord parse_job(const SqlRow& row);
 [[nodiscard]] bool is_damaged_job(const proto::JobRecord& record);
 
-// Adds the columns `dataset` and `state`.
+// Adds the columns `dataset`, `state`, `kind` and `finish_unix_ms`.
 void migrate_jobs_to_version_2(Transaction& transaction);
 
 }  // namespace coreset

@@ -55,9 +55,10 @@ LeaseAttempt acquire_lease(Database& database, const std::string& holder, std::c
     if (schema_version < kSchemaVersion) migrate_schema(database, transaction);
     const SqlRow lease = read_lease(database, transaction, "");
     const std::int64_t epoch = std::max(lease.get_integer(1) + 1, lease.get_integer(3));
-    transaction.execute_deferred(fmt::format("UPDATE lease SET epoch = $1, holder = $2, expiry_unix_ms = {} + $3",
-                                             database.get_dialect().unix_time_ms),
-                                 {epoch, holder, duration.count()});
+    transaction.execute_deferred(
+        fmt::format("UPDATE lease SET epoch = $1, holder = $2, handover = 0, expiry_unix_ms = {} + $3",
+                    database.get_dialect().unix_time_ms),
+        {epoch, holder, duration.count()});
     attempt = {.epoch = epoch, .holder = holder, .is_sole_writer = process_lock == ProcessLock::kAcquired};
   });
   return attempt;
@@ -69,6 +70,36 @@ void renew_lease(Database& database, std::uint64_t epoch, std::chrono::milliseco
     transaction.execute_deferred(
         fmt::format("UPDATE lease SET expiry_unix_ms = {} + $1", database.get_dialect().unix_time_ms),
         {duration.count()});
+  });
+}
+
+Handover get_handover(Database& database) {
+  std::int64_t state = 0;
+  database.run_transaction(Access::kRead, [&](Transaction& transaction) {
+    if (transaction.execute("SELECT version FROM schema_version").at(0).get_integer(0) < kSchemaVersion) return;
+    state = transaction.execute("SELECT handover FROM lease").at(0).get_integer(0);
+  });
+  return static_cast<Handover>(state);
+}
+
+Handover request_handover(Database& database, std::uint64_t epoch, bool is_requested) {
+  std::int64_t state = 0;
+  database.run_transaction(Access::kLease, [&](Transaction& transaction) {
+    check_lease(database, transaction, epoch);
+    state =
+        transaction
+            .execute(
+                "UPDATE lease SET handover = CASE WHEN handover = 0 THEN $1 ELSE handover * $1 END RETURNING handover",
+                {std::int64_t{is_requested}})
+            .at(0)
+            .get_integer(0);
+  });
+  return static_cast<Handover>(state);
+}
+
+void accept_handover(Database& database) {
+  database.run_transaction(Access::kLease, [](Transaction& transaction) {
+    transaction.execute("UPDATE lease SET handover = 2 WHERE handover = 1");
   });
 }
 

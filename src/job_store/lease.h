@@ -30,6 +30,16 @@ struct LeaseAttempt {
 // Makes the lease expire `duration` from now; zero releases it. Throws kFenced if a later epoch exists.
 void renew_lease(Database& database, std::uint64_t epoch, std::chrono::milliseconds duration);
 
+// A leader that cannot serve gives up the lease only once a standby has found that it can, since a takeover that cures
+// nothing would only delay the jobs. A new epoch starts with kNone.
+enum class Handover : std::uint8_t { kNone, kRequested, kAccepted };
+
+[[nodiscard]] Handover get_handover(Database& database);
+// For the leader of `epoch`. A repeated request keeps an acceptance. Returns the new state.
+Handover request_handover(Database& database, std::uint64_t epoch, bool is_requested);
+// For a standby. Does nothing unless a handover is requested.
+void accept_handover(Database& database);
+
 // Throws kFenced unless `epoch` is current, and otherwise keeps it current until `transaction` ends.
 void check_lease(Database& database, Transaction& transaction, std::uint64_t epoch);
 

@@ -32,6 +32,7 @@ void create_version_1(const SqlDialect& /*dialect*/, Transaction& transaction) {
 
 void migrate_to_version_2(const SqlDialect& dialect, Transaction& transaction) {
   BlobTables::migrate_to_version_2(dialect, transaction);
+  transaction.execute("ALTER TABLE lease ADD COLUMN handover BIGINT NOT NULL DEFAULT 0");
   migrate_jobs_to_version_2(transaction);
   migrate_catalog_to_version_2(transaction);
 }

@@ -1,5 +1,6 @@
 #include "rpc/certificate.h"
 
+#include <fmt/ranges.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
@@ -11,10 +12,8 @@ namespace {
 
 using Bio = OpenSslPointer<BIO, BIO_free>;
 
-constexpr int kAuthorityValidityDays = 20 * 365;
-constexpr int kNodeValidityDays = 2 * 365;
-// Tolerates hosts whose clocks are behind the issuer's.
-constexpr int kBackdatingDays = 1;
+constexpr std::chrono::days kAuthorityValidity{20 * 365};
+constexpr std::chrono::days kNodeValidity{(2 * 365) + 1};
 
 void check_openssl(bool is_successful) {
   if (!is_successful) throw Error(ErrorCode::kInternal, "cannot create a certificate: {}", take_openssl_error());
@@ -50,15 +49,17 @@ void add_extension(X509& certificate, X509& issuer, int extension_id, const std:
   check_openssl(extension != nullptr && X509_add_ext(&certificate, extension.get(), -1) == 1);
 }
 
-Certificate create_unsigned_certificate(EVP_PKEY& key, int validity_days) {
+Certificate create_unsigned_certificate(EVP_PKEY& key, UnixTime start_time, std::chrono::days validity) {
   Certificate certificate(X509_new());
   const OpenSslPointer<BIGNUM, BN_free> serial_number(BN_new());
-  check_openssl(BN_rand(serial_number.get(), 127, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY) == 1 &&
-                BN_to_ASN1_INTEGER(serial_number.get(), X509_get_serialNumber(certificate.get())) != nullptr &&
-                X509_set_version(certificate.get(), X509_VERSION_3) == 1 &&
-                X509_time_adj_ex(X509_getm_notBefore(certificate.get()), -kBackdatingDays, 0, nullptr) != nullptr &&
-                X509_time_adj_ex(X509_getm_notAfter(certificate.get()), validity_days, 0, nullptr) != nullptr &&
-                X509_set_pubkey(certificate.get(), &key) == 1);
+  check_openssl(
+      BN_rand(serial_number.get(), 127, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY) == 1 &&
+      BN_to_ASN1_INTEGER(serial_number.get(), X509_get_serialNumber(certificate.get())) != nullptr &&
+      X509_set_version(certificate.get(), X509_VERSION_3) == 1 &&
+      ASN1_TIME_set(X509_getm_notBefore(certificate.get()), start_time.time_since_epoch().count()) != nullptr &&
+      ASN1_TIME_set(X509_getm_notAfter(certificate.get()), (start_time + validity).time_since_epoch().count()) !=
+          nullptr &&
+      X509_set_pubkey(certificate.get(), &key) == 1);
   return certificate;
 }
 
@@ -71,9 +72,22 @@ bool is_ip_address(const std::string& host) {
   return OpenSslPointer<ASN1_OCTET_STRING, ASN1_OCTET_STRING_free>(a2i_IPADDRESS(host.c_str())) != nullptr;
 }
 
-bool covers_host(X509& certificate, const std::string& host) {
-  return (is_ip_address(host) ? X509_check_ip_asc(&certificate, host.c_str(), 0)
-                              : X509_check_host(&certificate, host.data(), host.size(), 0, nullptr)) == 1;
+UnixTime convert_time(const ASN1_TIME* time) {
+  std::tm fields{};
+  ASN1_TIME_to_tm(time, &fields);
+  return UnixTime(std::chrono::seconds(timegm(&fields)));
+}
+
+// A type of name without an entry would be unconstrained, so the list starts with one that no host has for each.
+std::string format_name_constraints(const std::vector<NodeConfig>& coordinators) {
+  std::string text = "critical,permitted;DNS:invalid,permitted;IP:0.0.0.0/255.255.255.255";
+  for (const NodeConfig& coordinator : coordinators) {
+    for (const std::string& host : list_host_names(coordinator)) {
+      const char* mask = host.contains(':') ? "ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff" : "255.255.255.255";
+      text += is_ip_address(host) ? fmt::format(",permitted;IP:{}/{}", host, mask) : ",permitted;DNS:" + host;
+    }
+  }
+  return text;
 }
 
 }  // namespace
@@ -90,6 +104,26 @@ NodeIdentity get_identity(const NodeConfig& node) {
 
 NodeIdentity get_identity(const X509& certificate) {
   return {.role = get_attribute(certificate, NID_organizationalUnitName), .name = get_attribute(certificate, NID_name)};
+}
+
+UnixTime get_start_time(const X509& certificate) { return convert_time(X509_get0_notBefore(&certificate)); }
+
+UnixTime get_expiry_time(const X509& certificate) { return convert_time(X509_get0_notAfter(&certificate)); }
+
+UnixTime get_default_start_time() {
+  return std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()) - std::chrono::days(1);
+}
+
+std::vector<std::string> list_host_names(const NodeConfig& node) {
+  if (node.role != NodeRole::kCoordinator) return {};
+  std::vector<std::string> hosts = node.host_aliases;
+  hosts.insert(hosts.begin(), node.address.host);
+  return hosts;
+}
+
+bool covers_host(X509& certificate, const std::string& host) {
+  return (is_ip_address(host) ? X509_check_ip_asc(&certificate, host.c_str(), 0)
+                              : X509_check_host(&certificate, host.data(), host.size(), 0, nullptr)) == 1;
 }
 
 Certificate parse_certificate(std::string_view pem) {
@@ -124,18 +158,20 @@ PrivateKey generate_private_key() {
   return key;
 }
 
-Certificate create_authority_certificate(EVP_PKEY& key) {
-  Certificate certificate = create_unsigned_certificate(key, kAuthorityValidityDays);
+Certificate create_authority_certificate(EVP_PKEY& key, const std::vector<NodeConfig>& coordinators) {
+  Certificate certificate = create_unsigned_certificate(key, get_default_start_time(), kAuthorityValidity);
   add_attribute(*certificate, NID_commonName, "coreset CA");
   add_extension(*certificate, *certificate, NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
   add_extension(*certificate, *certificate, NID_key_usage, "critical,keyCertSign");
+  add_extension(*certificate, *certificate, NID_name_constraints, format_name_constraints(coordinators));
   add_extension(*certificate, *certificate, NID_subject_key_identifier, "hash");
   sign_certificate(*certificate, *certificate, key);
   return certificate;
 }
 
-Certificate create_node_certificate(const NodeConfig& node, EVP_PKEY& key, X509& authority, EVP_PKEY& authority_key) {
-  Certificate certificate = create_unsigned_certificate(key, kNodeValidityDays);
+Certificate create_node_certificate(const NodeConfig& node, EVP_PKEY& key, X509& authority, EVP_PKEY& authority_key,
+                                    UnixTime start_time) {
+  Certificate certificate = create_unsigned_certificate(key, start_time, kNodeValidity);
   // The subject has no commonName: HTTPS clients fall back to it as a host name, and only coordinators may have one.
   const NodeIdentity identity = get_identity(node);
   add_attribute(*certificate, NID_organizationalUnitName, identity.role);
@@ -143,27 +179,12 @@ Certificate create_node_certificate(const NodeConfig& node, EVP_PKEY& key, X509&
   add_extension(*certificate, authority, NID_key_usage, "critical,digitalSignature");
   add_extension(*certificate, authority, NID_ext_key_usage, "serverAuth,clientAuth");
   add_extension(*certificate, authority, NID_authority_key_identifier, "keyid");
-  if (node.role == NodeRole::kCoordinator) {
-    const std::string& host = node.address.host;
-    add_extension(*certificate, authority, NID_subject_alt_name, (is_ip_address(host) ? "IP:" : "DNS:") + host);
-  }
+  std::vector<std::string> hosts = list_host_names(node);
+  for (std::string& host : hosts) host.insert(0, is_ip_address(host) ? "IP:" : "DNS:");
+  if (!hosts.empty())
+    add_extension(*certificate, authority, NID_subject_alt_name, fmt::to_string(fmt::join(hosts, ",")));
   sign_certificate(*certificate, authority, authority_key);
   return certificate;
-}
-
-std::optional<std::string> find_certificate_defect(const NodeConfig& node, X509* certificate, const EVP_PKEY* key,
-                                                   X509& authority) {
-  if (certificate == nullptr || key == nullptr) return "it does not hold a PEM certificate and private key";
-  if (X509_check_private_key(certificate, key) != 1) return "its private key does not match its certificate";
-  if (X509_verify(certificate, X509_get0_pubkey(&authority)) != 1) return "another CA issued it";
-  if (const NodeIdentity identity = get_identity(*certificate); identity != get_identity(node)) {
-    return fmt::format("it identifies {} {:?}", identity.role, identity.name);
-  }
-  if (X509_cmp_current_time(X509_get0_notAfter(certificate)) <= 0) return "it has expired";
-  if (node.role == NodeRole::kCoordinator && !covers_host(*certificate, node.address.host)) {
-    return fmt::format("it does not cover host {}", node.address.host);
-  }
-  return std::nullopt;
 }
 
 }  // namespace coreset

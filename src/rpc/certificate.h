@@ -3,10 +3,11 @@
 #include <openssl/evp.h>
 #include <openssl/x509.h>
 
+#include <chrono>
 #include <memory>
-#include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "rpc/cluster_config.h"
 
@@ -22,6 +23,7 @@ using OpenSslPointer = std::unique_ptr<T, OpenSslDeleter<free_object>>;
 
 using Certificate = OpenSslPointer<X509, X509_free>;
 using PrivateKey = OpenSslPointer<EVP_PKEY, EVP_PKEY_free>;
+using UnixTime = std::chrono::sys_seconds;
 
 // Returns the reason of this thread's oldest OpenSSL error, and clears the others.
 [[nodiscard]] std::string take_openssl_error();
@@ -38,6 +40,15 @@ struct NodeIdentity {
 // A missing attribute is empty.
 [[nodiscard]] NodeIdentity get_identity(const X509& certificate);
 
+[[nodiscard]] UnixTime get_start_time(const X509& certificate);
+[[nodiscard]] UnixTime get_expiry_time(const X509& certificate);
+// The start of validity of a certificate that is issued now. It tolerates hosts whose clocks are behind.
+[[nodiscard]] UnixTime get_default_start_time();
+
+// Returns the names and IP addresses under which HTTPS clients reach a coordinator; other nodes have none.
+[[nodiscard]] std::vector<std::string> list_host_names(const NodeConfig& node);
+[[nodiscard]] bool covers_host(X509& certificate, const std::string& host);
+
 // Both return null unless `pem` holds such an object.
 [[nodiscard]] Certificate parse_certificate(std::string_view pem);
 [[nodiscard]] PrivateKey parse_private_key(std::string_view pem);
@@ -46,14 +57,10 @@ struct NodeIdentity {
 [[nodiscard]] std::string format_pem(const EVP_PKEY& key);
 
 [[nodiscard]] PrivateKey generate_private_key();
-[[nodiscard]] Certificate create_authority_certificate(EVP_PKEY& key);
-// A coordinator's certificate also names its host, so that any HTTPS client can verify it.
+// The CA is constrained to the hosts of `coordinators`, so a browser that trusts it trusts it for nothing else.
+[[nodiscard]] Certificate create_authority_certificate(EVP_PKEY& key, const std::vector<NodeConfig>& coordinators);
+// A coordinator's certificate also names its hosts, so that any HTTPS client can verify it.
 [[nodiscard]] Certificate create_node_certificate(const NodeConfig& node, EVP_PKEY& key, X509& authority,
-                                                  EVP_PKEY& authority_key);
-
-// Returns why `certificate` and `key` do not identify `node` under `authority`, or nothing if they do. Either may be
-// null.
-[[nodiscard]] std::optional<std::string> find_certificate_defect(const NodeConfig& node, X509* certificate,
-                                                                 const EVP_PKEY* key, X509& authority);
+                                                  EVP_PKEY& authority_key, UnixTime start_time);
 
 }  // namespace coreset

@@ -69,6 +69,29 @@ class TableReader {
     }
   }
 
+  // A missing array is empty.
+  [[nodiscard]] std::vector<std::string> read_strings(std::string_view key) const {
+    if (!contains(key)) return {};
+    const toml::array* array = table_[key].as_array();
+    if (array == nullptr || !(array->empty() || array->is_homogeneous<std::string>()))
+      fail(key, "must be an array of strings");
+    std::vector<std::string> values;
+    for (const toml::node& element : *array) values.emplace_back(element.value_or(""));
+    return values;
+  }
+
+  [[nodiscard]] std::vector<std::string> read_hosts(std::string_view key) const {
+    std::vector<std::string> hosts = read_strings(key);
+    for (const std::string& host : hosts) {
+      try {
+        std::ignore = parse_address(format_address({.host = host, .port = 1}));
+      } catch (const Error&) {
+        fail(key, fmt::format("has the entry {:?}, expected a host name or IP address without a port", host));
+      }
+    }
+    return hosts;
+  }
+
   [[nodiscard]] bool read_flag(std::string_view key) const {
     if (contains(key) && !table_[key].is_boolean()) fail(key, "must be true or false");
     return table_[key].value_or(false);
@@ -121,7 +144,9 @@ class NodeReader {
     std::vector<NodeConfig> nodes;
     for (const TableReader& table :
          role == NodeRole::kSite
-             ? parent.read_tables(key, {"name", "address", "listen_address", "thread_count", "directory"})
+             ? parent.read_tables(key, {"name", "address", "listen_address", "thread_count", "directory", "replica_of"})
+         : role == NodeRole::kCoordinator
+             ? parent.read_tables(key, {"name", "address", "listen_address", "thread_count", "region", "host_aliases"})
              : parent.read_tables(key, {"name", "address", "listen_address", "thread_count"})) {
       nodes.push_back(read_node(table, role, region));
     }
@@ -135,6 +160,9 @@ class NodeReader {
         .name = table.read_name(), .role = role, .region = region, .address = table.read_address("address")};
     node.listen_address = table.contains("listen_address") ? table.read_address("listen_address") : node.address;
     node.thread_count = table.read_count("thread_count", 0, 0, 4096);
+    node.replicated_sites = table.read_strings("replica_of");
+    node.host_aliases = table.read_hosts("host_aliases");
+    if (table.contains("region")) node.region = table.read_string("region");
     const auto check_unique = [&](std::string_view key, const std::string& value) {
       const auto [entry, is_new] = owners_.try_emplace({key, value}, node.name);
       if (!is_new) table.fail(key, fmt::format("is {:?}, which node {:?} already uses", value, entry->second));
@@ -206,6 +234,13 @@ toml::array format_nodes(const std::vector<NodeConfig>& nodes, const fs::path& b
     if (node.listen_address != node.address) table.insert("listen_address", format_address(node.listen_address));
     if (node.thread_count != 0) table.insert("thread_count", static_cast<std::int64_t>(node.thread_count));
     if (node.role == NodeRole::kSite) table.insert("directory", format_path(node.directory, base_directory));
+    if (node.role == NodeRole::kCoordinator && !node.region.empty()) table.insert("region", node.region);
+    for (const auto& [key, values] :
+         {std::pair("host_aliases", node.host_aliases), {"replica_of", node.replicated_sites}}) {
+      toml::array elements;
+      elements.insert(elements.end(), values.begin(), values.end());
+      if (!values.empty()) table.insert(key, std::move(elements));
+    }
     array.push_back(std::move(table));
   }
   return array;
@@ -280,6 +315,11 @@ ClusterConfig load_cluster_config(const fs::path& path) {
   }
   if (config.regions.empty()) root.fail("regions", "is missing or empty, expected at least one entry");
   std::ranges::sort(config.regions, {}, &RegionConfig::name);
+  for (const NodeConfig& node : config.coordinators) {
+    if (node.region.empty() || region_names.contains(node.region)) continue;
+    root.fail("coordinators", fmt::format("has region={:?} for {:?}, expected one of: {}", node.region, node.name,
+                                          fmt::join(region_names, ", ")));
+  }
   return config;
 }
 

@@ -21,7 +21,7 @@ struct NodeConfig {
   // Unique among all nodes of the cluster. Any UTF-8 text without control characters, so never use it as a path.
   std::string name;
   NodeRole role = NodeRole::kSite;
-  // Empty for a coordinator.
+  // Optional for a coordinator: the region that is local, in place of RegionConfig::is_local, while it leads.
   std::string region;
   // What peers dial. A coordinator's address serves the HTTPS API.
   Address address;
@@ -31,6 +31,10 @@ struct NodeConfig {
   std::filesystem::path directory;
   // Compute threads. Zero means one per available core.
   std::size_t thread_count = 0;
+  // Further names or IP addresses for a coordinator's certificate, such as a load balancer's.
+  std::vector<std::string> host_aliases;
+  // The other sites whose records a site may write with its certificate.
+  std::vector<std::string> replicated_sites;
 
   bool operator==(const NodeConfig&) const = default;
 };

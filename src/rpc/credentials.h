@@ -3,16 +3,24 @@
 #include <cstddef>
 #include <filesystem>
 #include <string>
-#include <string_view>
+#include <vector>
 
+#include "rpc/api_token.h"
 #include "rpc/cluster_config.h"
 
 namespace coreset {
 
 struct IssueOptions {
-  // Replaces every node's key and certificate. The CA and the API token stay.
+  // Replaces every node's key and certificate. The old ones stay valid until finish_rotation.
   bool renew_certificates = false;
+  // Replaces both tokens.
   bool renew_token = false;
+  // Adds a CA, which issues all later certificates. The old ones stay trusted until finish_rotation.
+  bool renew_authority = false;
+  // Revokes what the renewals have replaced.
+  bool finish_rotation = false;
+  // Revokes every certificate of these nodes, and issues a new one to those that are still configured.
+  std::vector<std::string> revoked_nodes;
 };
 
 struct IssueReport {
@@ -22,20 +30,23 @@ struct IssueReport {
   std::size_t kept_certificate_count = 0;
 };
 
-// Creates what `config.credentials_directory` lacks: the CA, the API token, and a certificate for each node that has
-// no valid one for its role, name and address. Keys and the token have mode 0600.
+// Creates what `config.credentials_directory` lacks: the CA, the tokens, and a certificate for each node that has
+// no valid one for its role, name and address. Keys and the tokens have mode 0600.
 IssueReport issue_credentials(const ClusterConfig& config, const IssueOptions& options = {});
 
 [[nodiscard]] std::filesystem::path get_authority_certificate_path(const ClusterConfig& config);
 [[nodiscard]] std::filesystem::path get_api_token_path(const ClusterConfig& config);
+// The token that permits only reading, and no rows.
+[[nodiscard]] std::filesystem::path get_read_token_path(const ClusterConfig& config);
 // The file holds the node's private key and its certificate.
 [[nodiscard]] std::filesystem::path get_node_credentials_path(const ClusterConfig& config, const NodeConfig& node);
 
-// Throws kNotFound if the token has not been issued.
-[[nodiscard]] std::string load_api_token(const ClusterConfig& config);
+// Throws as load_token does.
+[[nodiscard]] inline std::string load_api_token(const ClusterConfig& config) {
+  return load_token(get_api_token_path(config));
+}
 
-// Returns whether `authorization`, the value of an Authorization header, is "Bearer " followed by `token`. The time
-// taken does not depend on where they differ.
-[[nodiscard]] bool matches_bearer_token(std::string_view authorization, std::string_view token);
+// Throws kNotFound, with the remedy, if the file is missing.
+[[nodiscard]] std::string read_credentials_file(const std::filesystem::path& path);
 
 }  // namespace coreset

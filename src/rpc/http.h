@@ -28,6 +28,8 @@ struct HttpRequest {
   std::string target;
   HttpHeaders headers;
   std::string body;
+  // Server only. The name of the site whose certificate the client has presented, if any.
+  std::string client_site;
 };
 
 struct HttpResponse {
@@ -66,7 +68,7 @@ struct HttpServerOptions {
   Milliseconds timeout{30'000};
 };
 
-// Serves HTTPS with one thread per connection. Clients are not authenticated: the handler checks the bearer token.
+// Serves HTTPS with one thread per connection. Clients need no certificate: the handler authorizes them.
 // The server itself answers a malformed request with status 400 and an oversized one with 413 or 431, each with the
 // body {"error": {"code": "invalid_argument", "message": ...}}.
 class HttpServer {
@@ -94,8 +96,8 @@ struct HttpCallOptions {
 // Sends HTTPS requests to coordinators over pooled connections. Thread-safe.
 class HttpClient {
  public:
-  // Trusts only the cluster's CA. Needs no private key.
-  explicit HttpClient(const ClusterConfig& config);
+  // Trusts only the cluster's CA. Presents the certificate of `client`, unless it is null.
+  explicit HttpClient(const ClusterConfig& config, const NodeConfig* client = nullptr);
   ~HttpClient();
 
   // Sends `request` to `node.address`, whose certificate must carry the node's role and name, and returns the response

@@ -17,7 +17,8 @@ struct HttpClient::State : ConnectionPool {
   using ConnectionPool::ConnectionPool;
 };
 
-HttpClient::HttpClient(const ClusterConfig& config) : state_(std::make_unique<State>(config, nullptr)) {}
+HttpClient::HttpClient(const ClusterConfig& config, const NodeConfig* client)
+    : state_(std::make_unique<State>(config, client)) {}
 
 HttpClient::~HttpClient() = default;
 

@@ -160,7 +160,8 @@ struct HttpConnection::State {
   Parser<false> response_parser;
 };
 
-HttpConnection::HttpConnection(TlsStream& stream) : state_(std::make_unique<State>(StreamAdapter(stream))) {
+HttpConnection::HttpConnection(TlsStream& stream)
+    : tls_stream_(stream), state_(std::make_unique<State>(StreamAdapter(stream))) {
   // Beast reads no more at a time than the buffer's capacity.
   const std::size_t max_size = state_->input.max_size();
   state_->input.reserve(kInputBufferSize);

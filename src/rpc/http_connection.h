@@ -22,6 +22,8 @@ class HttpConnection {
   explicit HttpConnection(TlsStream& stream);
   ~HttpConnection();
 
+  [[nodiscard]] NodeIdentity get_peer() const { return tls_stream_.get_peer(); }
+
   // Blocks until a message begins. Returns false if the stream ends first.
   [[nodiscard]] bool wait_for_message();
 
@@ -44,6 +46,7 @@ class HttpConnection {
 
  private:
   struct State;
+  const TlsStream& tls_stream_;
   std::unique_ptr<State> state_;
 };
 

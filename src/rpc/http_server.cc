@@ -28,6 +28,8 @@ std::optional<HttpRequest> read_request(Socket& socket, HttpConnection& connecti
   std::optional<HttpRequest> request;
   try {
     request = connection.read_request_header();
+    if (const NodeIdentity peer = connection.get_peer(); peer.role == get_role_name(NodeRole::kSite))
+      request->client_site = peer.name;
     if (const auto expectation = request->headers.find("expect");
         expectation != request->headers.end() && expectation->second == "100-continue") {
       connection.write_response({.status = 100});

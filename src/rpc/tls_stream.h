@@ -8,33 +8,19 @@
 #include <string>
 #include <string_view>
 
-#include "rpc/certificate.h"
-#include "rpc/cluster_config.h"
 #include "rpc/socket.h"
+#include "rpc/tls_context.h"
 
 namespace coreset {
 
-// TLS 1.3 settings that trust only the cluster's CA. No session tickets are sent, so an idle connection carries no
-// bytes. Thread-safe.
-class TlsContext {
- public:
-  // Presents the certificate of `node`, or none if it is null. Throws kNotFound if a credentials file is missing, and
-  // kInvalidArgument if it is invalid for the node or readable by other users.
-  TlsContext(const ClusterConfig& config, const NodeConfig* node);
-
- private:
-  friend class TlsStream;
-  OpenSslPointer<SSL_CTX, SSL_CTX_free> context_;
-};
-
-// TLS over a Socket, which counts its bytes and enforces its timeouts. Every failure throws kUnavailable.
-// Not thread-safe.
+// TLS over a Socket, which counts its bytes and enforces its timeouts. Every failure throws kUnavailable, as does any
+// use after the peer's certificate has been revoked. Not thread-safe.
 class TlsStream {
  public:
   // The largest plaintext of one record.
   static constexpr std::size_t kRecordSize = 16384;
 
-  // `socket` must outlive the stream.
+  // `context` and `socket` must outlive the stream.
   TlsStream(const TlsContext& context, Socket& socket);
   TlsStream(const TlsStream&) = delete;
   TlsStream& operator=(const TlsStream&) = delete;
@@ -43,6 +29,9 @@ class TlsStream {
   void connect(const NodeIdentity& expected_server);
   // Performs the server's handshake. If `allowed_clients` is null, clients need no certificate.
   void accept(const std::set<NodeIdentity>* allowed_clients);
+
+  // Empty if the peer has presented no certificate.
+  [[nodiscard]] NodeIdentity get_peer() const;
 
   // Returns at least one byte, or zero at the end of the stream.
   std::size_t read(std::span<char> output);
@@ -53,12 +42,18 @@ class TlsStream {
   static const BIO_METHOD* get_socket_method();
   static int verify_peer(int is_chain_valid, X509_STORE_CTX* store);
 
+  static void require_peer_certificate(SSL* session);
+
+  void check_peer_after_reload();
   void perform_handshake(const std::set<NodeIdentity>* allowed_peers);
   [[nodiscard]] std::string take_failure();
 
+  const TlsContext& context_;
+  // Those under which the peer was last verified.
+  std::shared_ptr<const TlsCredentials> credentials_;
   Socket& socket_;
   OpenSslPointer<SSL, SSL_free> session_;
-  // Set during the handshake only.
+  // Set during the handshake only; null allows any node.
   const std::set<NodeIdentity>* allowed_peers_ = nullptr;
   bool has_more_ = false;
   bool is_at_end_ = false;

@@ -26,13 +26,25 @@ struct ApiClient::State {
       : coordinators(config.coordinators),
         progress_timeout(config.limits.progress_timeout),
         options(std::move(client_options)),
-        authorization("Bearer " + load_api_token(config)),
-        http_client(config) {}
+        token_path(get_api_token_path(config)),
+        http_client(config, options.site.empty() ? nullptr : &config.get_node(NodeRole::kSite, options.site)) {
+    if (options.site.empty()) *last_token.lock() = load_token(token_path);
+  }
+
+  // Follows a replacement of the token's file, during which the file may be missing or empty.
+  std::string reload_token() {
+    const auto token = last_token.lock();
+    try {
+      return *token = load_token(token_path);
+    } catch (const Error&) {
+      return *token;
+    }
+  }
 
   // Returns the body of a successful response. `wait_time` is how long the server may block by design.
   std::string exchange(HttpRequest request, Milliseconds wait_time, const std::function<void()>& begin_attempt = {},
                        const BodySink& body_sink = {}) {
-    request.headers.insert({{"authorization", authorization}, {"content-type", "application/json"}});
+    request.headers.emplace("content-type", "application/json");
     if (!options.keeps_connections) request.headers.emplace("connection", "close");
     const HttpCallOptions call_options{
         .progress_timeout = progress_timeout + wait_time, .body_sink = body_sink, .stop_token = options.stop_token};
@@ -43,6 +55,7 @@ struct ApiClient::State {
     std::size_t index = leader_index;
     for (Milliseconds delay = kFirstRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
       if (begin_attempt) begin_attempt();
+      request.headers["authorization"] = "Bearer " + reload_token();
       std::string named_leader;
       try {
         HttpResponse response = http_client.send_request(coordinators[index], request, call_options);
@@ -75,7 +88,8 @@ struct ApiClient::State {
   std::vector<NodeConfig> coordinators;
   Milliseconds progress_timeout;
   ApiClientOptions options;
-  std::string authorization;
+  std::filesystem::path token_path;
+  Guarded<std::string> last_token;
   HttpClient http_client;
   // The coordinator that last served a request.
   std::atomic<std::size_t> leader_index = 0;

@@ -21,6 +21,8 @@ struct ApiClientOptions {
   std::stop_token stop_token;
   // If false, each request closes its connection, which would otherwise count against the coordinator's limit.
   bool keeps_connections = true;
+  // If set, the client presents this site's certificate, and needs no API token for the site's own records.
+  std::string site;
 };
 
 // A client of the coordinators' API (docs/api.md). Thread-safe.

@@ -7,8 +7,12 @@
 namespace coreset {
 
 ApiClient ClientOptions::create_client(std::stop_token stop_token) const {
+  return create_site_client("", std::move(stop_token));
+}
+
+ApiClient ClientOptions::create_site_client(const std::string& site, std::stop_token stop_token) const {
   return ApiClient(load_cluster_config(config_path),
-                   {.retry_seconds = retry_seconds, .stop_token = std::move(stop_token)});
+                   {.retry_seconds = retry_seconds, .stop_token = std::move(stop_token), .site = site});
 }
 
 void add_client_options(CLI::App& command, ClientOptions& options) {

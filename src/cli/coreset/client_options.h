@@ -20,6 +20,8 @@ struct ClientOptions {
   bool is_json = false;
 
   [[nodiscard]] ApiClient create_client(std::stop_token stop_token = {}) const;
+  // For a command on the host of `site`; see ApiClientOptions::site.
+  [[nodiscard]] ApiClient create_site_client(const std::string& site, std::stop_token stop_token = {}) const;
 };
 
 // Adds --config, --retry-seconds and --json.

@@ -64,9 +64,10 @@ IngestReport ingest_with_progress(const IngestCommandOptions& options) {
   };
   const ClusterConfig config = load_cluster_config(options.client.config_path);
   // Every site may ingest at once, and a cluster may have more sites than the coordinator has connections.
-  ApiClient client(
-      config,
-      {.retry_seconds = options.client.retry_seconds, .stop_token = ingest.stop_token, .keeps_connections = false});
+  ApiClient client(config, {.retry_seconds = options.client.retry_seconds,
+                            .stop_token = ingest.stop_token,
+                            .keeps_connections = false,
+                            .site = options.site});
   return partitions.empty() ? ingest_site(config, client, options.site, unnamed_files, ingest)
                             : ingest_partitions(config, client, options.site, partitions, ingest);
 }
@@ -136,7 +137,7 @@ void drop_partitions(const DropCommandOptions& options) {
   const std::stop_token interrupt = watch_interrupts();
   SegmentStore store =
       open_holder_store(load_cluster_config(options.client.config_path), options.site, options.replica_of);
-  ApiClient client = options.client.create_client(interrupt);
+  ApiClient client = options.client.create_site_client(options.site, interrupt);
   SiteRegistry registry(client, options.dataset, store.get_site(), options.site);
   const CommitReport report =
       store.drop_partitions(options.dataset, options.names, options.should_purge, registry, interrupt);

@@ -21,6 +21,9 @@ void run_init(const InitOptions& options) {
              get_authority_certificate_path(config).string());
   fmt::print("API token: {} {}\n", describe_outcome(report.is_token_created), get_api_token_path(config).string());
   fmt::print("Node certificates: issued {}, kept {}\n", report.issued_certificate_count, report.kept_certificate_count);
+  if (options.issue.renew_authority || options.issue.finish_rotation || !options.issue.revoked_nodes.empty()) {
+    fmt::print("ca.crt has changed: copy it to every node and client\n");
+  }
 }
 
 const CommandRegistration kRegistration("init", [](CLI::App& command) {
@@ -31,7 +34,15 @@ const CommandRegistration kRegistration("init", [](CLI::App& command) {
       ->required();
   command.add_flag("--renew-certificates", options->issue.renew_certificates,
                    "Replace every node's key and certificate");
-  command.add_flag("--renew-token", options->issue.renew_token, "Replace the API token");
+  command.add_flag("--renew-token", options->issue.renew_token, "Replace the API token and the read-only token");
+  CLI::Option* renew_authority =
+      command.add_flag("--renew-ca", options->issue.renew_authority, "Add a CA that issues all later certificates");
+  command
+      .add_flag("--finish-rotation", options->issue.finish_rotation,
+                "Revoke the certificates and CAs that renewals have replaced")
+      ->excludes(renew_authority);
+  command.add_option("--revoke", options->issue.revoked_nodes,
+                     "Revoke this node's certificates and issue it a new one; may be repeated");
   command.callback([options] { run_init(*options); });
 });
 

@@ -7,6 +7,7 @@
 #include "cli/coreset/client_options.h"
 #include "cli/coreset/commands.h"
 #include "cli/coreset/progress.h"
+#include "rpc/http.h"
 
 namespace coreset {
 namespace {
@@ -20,6 +21,7 @@ struct JobCommandOptions {
   // With --json, prints a done job's report instead of the job.
   bool prints_report = false;
   int limit = 50;
+  std::string search_text;
 };
 
 std::shared_ptr<JobCommandOptions> create_options(CLI::App& command, const std::string& description) {
@@ -168,9 +170,11 @@ const CommandRegistration kDelete("delete", [](CLI::App& command) {
 const CommandRegistration kList("list", [](CLI::App& command) {
   const auto options = create_options(command, "List jobs, newest first");
   command.add_option("--limit", options->limit, "Maximum number of jobs")->capture_default_str();
+  command.add_option("--search", options->search_text,
+                     "Only jobs in this state, or whose ID, key or dataset contains this text");
   command.callback([options] {
-    const Json response =
-        options->client.create_client().send_request("GET", fmt::format("/v1/jobs?limit={}", options->limit));
+    const Json response = options->client.create_client().send_request(
+        "GET", fmt::format("/v1/jobs?limit={}&search={}", options->limit, encode_url_component(options->search_text)));
     if (options->client.is_json) {
       fmt::print("{}\n", format_json(response, 2));
     } else {

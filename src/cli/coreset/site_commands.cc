@@ -60,7 +60,7 @@ void list_versions(const SiteCommandOptions& options) {
 void accept_state(const SiteCommandOptions& options) {
   validate_name("dataset", options.dataset);
   SegmentStore store = options.open_store();
-  ApiClient client = options.client.create_client();
+  ApiClient client = options.client.create_site_client(options.site);
   SiteRegistry registry(client, options.dataset, store.get_site(), options.site);
   proto::SiteVersion previous = registry.get_recorded_version().value_or(proto::SiteVersion());
   const proto::SiteVersion accepted = store.accept_state(options.dataset, registry);
@@ -77,7 +77,7 @@ void accept_state(const SiteCommandOptions& options) {
 
 void collect_garbage(const SiteCommandOptions& options) {
   SegmentStore store = options.open_store();
-  ApiClient client = options.client.create_client();
+  ApiClient client = options.client.create_site_client(options.site);
   const CollectionReport report = store.collect_garbage([&](const std::string& site, const std::string& dataset) {
     return std::make_unique<SiteRegistry>(client, dataset, site, options.site);
   });

@@ -13,6 +13,7 @@
 #include "cli/exit_process.h"
 #include "coordinator/coordinator.h"
 #include "relay/relay_service.h"
+#include "rpc/health_probe.h"
 #include "rpc/rpc_server.h"
 #include "rpc/tls_transport.h"
 #include "site/site_service.h"
@@ -50,7 +51,8 @@ void run_site(ClusterConfig config, const NodeConfig& node) {
                       .open_row_reader = &open_row_reader_in_module,
                       .retention = config.limits.get_retention()});
   SiteService service(store, get_system_runtime());
-  const RpcServer server(config, node, std::bind_front(&SiteService::handle_request, &service));
+  const RpcServer server(
+      config, node, add_probe_handler(config, node, nullptr, std::bind_front(&SiteService::handle_request, &service)));
   // Parsing a large cluster's configuration takes more memory than the rest of an idle site.
   config = {};
   ::malloc_trim(0);
@@ -62,7 +64,9 @@ void run_relay(const ClusterConfig& config, const NodeConfig& node) {
   ::mallopt(M_ARENA_MAX, kRelayArenaCount);
   TlsTransport transport(config, node);
   RelayService service(transport, get_system_runtime());
-  const RpcServer server(config, node, std::bind_front(&RelayService::handle_request, &service));
+  const RpcServer server(
+      config, node,
+      add_probe_handler(config, node, &transport, std::bind_front(&RelayService::handle_request, &service)));
   wait_for_shutdown(node);
 }
 

@@ -13,7 +13,6 @@
 #include "coordinator/lifecycle/job_admission.h"
 #include "coordinator/lifecycle/job_estimate.h"
 #include "coordinator/lifecycle/version_selection.h"
-#include "rpc/credentials.h"
 
 namespace coreset {
 namespace {
@@ -34,23 +33,46 @@ Json encode_leader(const ApiContext& context) {
   return {{"name", leader->name}, {"url", "https://" + format_address(leader->address)}};
 }
 
+// The cause can name hosts and paths, so only an authenticated caller sees it.
+std::string describe_store_error(const ApiContext& context) {
+  const std::string& error = context.leadership.store_error;
+  return error.empty() || context.caller.is_reader ? error : "the job store is unusable; send a token to see the cause";
+}
+
 HttpResponse get_health(const Call& call) {
-  const Leadership& leadership = call.context.leadership;
-  return make_json_response(
-      {{"name", call.context.node_name},
-       {"is_leader", leadership.term != nullptr},
-       {"leader", encode_leader(call.context)},
-       {"job_store_error", leadership.store_error.empty() ? Json() : Json(leadership.store_error)}});
+  const std::string store_error = describe_store_error(call.context);
+  return make_json_response({{"name", call.context.node_name},
+                             {"is_leader", call.context.leadership.term != nullptr},
+                             {"leader", encode_leader(call.context)},
+                             {"job_store_error", store_error.empty() ? Json() : Json(store_error)}});
 }
 
 HttpResponse get_readiness(const Call& call) {
-  // Throws unless this coordinator leads and can read the job store.
-  std::ignore = call.get_store().list_jobs(0, 0);
+  const std::string store_error = describe_store_error(call.context);
+  if (!store_error.empty()) throw Error(ErrorCode::kUnavailable, "{}", store_error);
+  std::ignore = call.get_term();
   return get_health(call);
 }
 
 HttpResponse get_metrics(const Call& call) {
-  return make_response("text/plain; version=0.0.4", format_metrics(call.context.leadership));
+  return make_response("text/plain; version=0.0.4", format_metrics(call.context));
+}
+
+HttpResponse list_nodes(const Call& call) {
+  std::ignore = call.get_term();
+  const auto encode_time = [](std::int64_t unix_ms) { return unix_ms == 0 ? Json() : Json(unix_ms); };
+  Json nodes = Json::array();
+  for (const NodeStatus& status : call.context.monitor.list_nodes()) {
+    nodes.push_back({{"name", status.node->name},
+                     {"role", get_role_name(status.node->role)},
+                     {"region", status.node->region.empty() ? Json() : Json(status.node->region)},
+                     {"is_up", status.error.empty()},
+                     {"error", status.error.empty() ? Json() : Json(status.error)},
+                     {"has_other_configuration", status.has_other_membership},
+                     {"last_success_unix_ms", encode_time(status.last_success_unix_ms)},
+                     {"certificate_expiry_unix_ms", encode_time(status.certificate_expiry_unix_ms)}});
+  }
+  return make_json_response({{"nodes", nodes}});
 }
 
 HttpResponse get_openapi_document(const Call& /*call*/) {
@@ -68,10 +90,12 @@ HttpResponse submit_job(const Call& call) {
 
 HttpResponse list_jobs(const Call& call) {
   constexpr std::int64_t kMaxSequence = std::numeric_limits<std::int64_t>::max();
+  const std::string search_text = call.parameters.contains("search") ? call.parameters.at("search") : "";
+  if (!search_text.empty()) validate_name("search", search_text);
   Json jobs = Json::array();
   for (const proto::JobRecord& record :
        call.get_lifecycle().list_jobs(call.get_number("before_sequence", kMaxSequence, kMaxSequence),
-                                      call.get_number("limit", kDefaultListLimit, kMaxListLimit))) {
+                                      call.get_number("limit", kDefaultListLimit, kMaxListLimit), search_text)) {
     jobs.push_back(encode_job(record));
   }
   return make_json_response({{"jobs", jobs}});
@@ -112,7 +136,16 @@ HttpResponse submit_recluster_job(const Call& call) {
 }
 
 HttpResponse get_report(const Call& call) {
-  return make_json_response(encode_full_report(call.get_store().get_catalog(), call.get_done_job()));
+  Json report = encode_full_report(call.get_store().get_catalog(), call.get_done_job());
+  const Caller& caller = call.context.caller;
+  if (caller.is_reader) return make_json_response(report);
+  // A site gets what it needs to export its labels.
+  std::erase_if(report["versions"].get_ref<Json::array_t&>(),
+                [&](const Json& version) { return !caller.can_hold_site(version.at("site")); });
+  return make_json_response({{"job_id", report["job_id"]},
+                             {"kind", report["kind"]},
+                             {"parameters", report["parameters"]},
+                             {"versions", report["versions"]}});
 }
 
 template <ResultArray array>
@@ -144,36 +177,39 @@ struct Route {
   std::string_view method;
   std::string_view path;
   HttpResponse (*handle_call)(const Call&);
-  std::array<std::string_view, 2> query_names{};
+  Audience audience = Audience::kOperators;
+  std::array<std::string_view, 3> query_names{};
 };
 
 constexpr auto kRoutes = std::to_array<Route>({
-    {"GET", "/metrics", get_metrics},
-    {"GET", "/v1/health", get_health},
-    {"GET", "/v1/ready", get_readiness},
-    {"GET", "/v1/openapi.json", get_openapi_document},
+    {"GET", "/metrics", get_metrics, Audience::kReaders},
+    {"GET", "/v1/health", get_health, Audience::kAnyone},
+    {"GET", "/v1/ready", get_readiness, Audience::kAnyone},
+    {"GET", "/v1/openapi.json", get_openapi_document, Audience::kReaders},
+    {"GET", "/v1/nodes", list_nodes, Audience::kReaders},
     {"POST", "/v1/estimate", get_estimate},
     {"POST", "/v1/jobs", submit_job},
-    {"GET", "/v1/jobs", list_jobs, {"limit", "before_sequence"}},
-    {"GET", "/v1/jobs/{job_id}", get_job, {"wait_seconds"}},
+    {"GET", "/v1/jobs", list_jobs, Audience::kReaders, {"limit", "before_sequence", "search"}},
+    {"GET", "/v1/jobs/{job_id}", get_job, Audience::kReaders, {"wait_seconds"}},
     {"DELETE", "/v1/jobs/{job_id}", delete_job},
     {"POST", "/v1/jobs/{job_id}/cancel", cancel_job},
     {"POST", "/v1/jobs/{job_id}/rerun", rerun_job},
     {"POST", "/v1/jobs/{job_id}/assign", submit_assign_job},
     {"POST", "/v1/jobs/{job_id}/recluster", submit_recluster_job},
-    {"GET", "/v1/jobs/{job_id}/report.json", get_report},
+    {"GET", "/v1/jobs/{job_id}/report.json", get_report, Audience::kReadersAndSites},
     {"GET", "/v1/jobs/{job_id}/coreset_points.npy", download_array<ResultArray::kPoints>},
     {"GET", "/v1/jobs/{job_id}/coreset_weights.npy", download_array<ResultArray::kWeights>},
     {"GET", "/v1/jobs/{job_id}/centers.npy", download_array<ResultArray::kCenters>},
-    {"GET", "/v1/datasets", list_datasets},
-    {"GET", "/v1/datasets/{dataset}", get_dataset},
-    {"GET", "/v1/datasets/{dataset}/partitions", list_partitions},
-    {"GET", "/v1/datasets/{dataset}/sites/{site}/version", get_site_version},
-    {"GET", "/v1/datasets/{dataset}/sites/{site}/holders/{holder}/version", get_holder_version},
-    {"PUT", "/v1/datasets/{dataset}/sites/{site}/holders/{holder}/version", record_holder_version},
-    {"PUT", "/v1/datasets/{dataset}/sites/{site}/holders/{holder}/reservation", reserve_holder_version},
-    {"POST", "/v1/datasets/{dataset}/sites/{site}/holders/{holder}/accept", accept_holder_version},
-    {"GET", "/v1/datasets/{dataset}/sites/{site}/holders/{holder}/retention", get_holder_retention},
+    {"GET", "/v1/datasets", list_datasets, Audience::kReaders},
+    {"GET", "/v1/datasets/{dataset}", get_dataset, Audience::kReaders},
+    {"GET", "/v1/datasets/{dataset}/partitions", list_partitions, Audience::kReaders},
+    {"GET", "/v1/datasets/{dataset}/sites/{site}/version", get_site_version, Audience::kReaders},
+    {"GET", "/v1/datasets/{dataset}/sites/{site}/holders/{holder}/version", get_holder_version, Audience::kHolder},
+    {"PUT", "/v1/datasets/{dataset}/sites/{site}/holders/{holder}/version", record_holder_version, Audience::kHolder},
+    {"PUT", "/v1/datasets/{dataset}/sites/{site}/holders/{holder}/reservation", reserve_holder_version,
+     Audience::kHolder},
+    {"POST", "/v1/datasets/{dataset}/sites/{site}/holders/{holder}/accept", accept_holder_version, Audience::kHolder},
+    {"GET", "/v1/datasets/{dataset}/sites/{site}/holders/{holder}/retention", get_holder_retention, Audience::kHolder},
     {"POST", "/v1/sites/{site}/retire", retire_site},
     {"POST", "/v1/restore/confirm", confirm_restore},
 });
@@ -198,15 +234,12 @@ std::optional<std::map<std::string, std::string>> match_path(std::string_view pa
 }
 
 HttpResponse route_request(const ApiContext& context, const HttpRequest& request) {
-  const auto authorization = request.headers.find("authorization");
-  if (authorization == request.headers.end() || !matches_bearer_token(authorization->second, context.token)) {
-    throw Error(ErrorCode::kPermissionDenied, "the Authorization header does not hold the cluster's bearer token");
-  }
   HttpTarget target = parse_target(request.target);
   for (const Route& route : kRoutes) {
     if (route.method != request.method) continue;
     auto parameters = match_path(route.path, target.segments);
     if (!parameters) continue;
+    context.caller.check_permission(route.audience, *parameters);
     for (const auto& [name, value] : *parameters) validate_name(name, value);
     // A filter that was ignored, such as state=failed, would select the wrong jobs.
     for (const auto& [name, value] : target.query) {
@@ -226,7 +259,8 @@ HttpResponse make_error_response(const ApiContext& context, ErrorCode code, std:
   Json body = {{"error", encode_error(code, message)}};
   if (code == ErrorCode::kUnavailable) body["leader"] = encode_leader(context);
   HttpResponse response = make_json_response(body, get_http_status(code));
-  if (code == ErrorCode::kPermissionDenied) response.headers["www-authenticate"] = "Bearer";
+  if (code == ErrorCode::kPermissionDenied && context.caller.is_authenticated()) response.status = 403;
+  if (response.status == 401) response.headers["www-authenticate"] = "Bearer";
   return response;
 }
 

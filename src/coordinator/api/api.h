@@ -4,6 +4,7 @@
 #include <string_view>
 #include <vector>
 
+#include "coordinator/api/authorization.h"
 #include "coordinator/leadership/leader_election.h"
 #include "rpc/http.h"
 
@@ -12,11 +13,12 @@ namespace coreset {
 struct ApiContext {
   const ClusterConfig& config;
   std::string_view node_name;
-  std::string_view token;
+  Caller caller;
+  FleetMonitor& monitor;
   Leadership leadership;
 };
 
-// Authenticates, routes and answers one request of the API (docs/api.md). Reports every error as a response.
+// Authorizes, routes and answers one request of the API (docs/api.md). Reports every error as a response.
 [[nodiscard]] HttpResponse handle_api_request(const ApiContext& context, const HttpRequest& request);
 
 // Returns "METHOD PATH" for each route, with path parameters in braces.

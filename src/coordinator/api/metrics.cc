@@ -1,6 +1,9 @@
 #include "coordinator/api/metrics.h"
 
+#include <boost/algorithm/string/replace.hpp>
+
 #include "coordinator/api/api_json.h"
+#include "coordinator/lifecycle/version_selection.h"
 
 namespace coreset {
 namespace {
@@ -27,17 +30,14 @@ class MetricsWriter {
   std::string text_;
 };
 
-}  // namespace
+std::string escape_label(std::string value) {
+  boost::algorithm::replace_all(value, R"(\)", R"(\\)");
+  boost::algorithm::replace_all(value, R"(")", R"(\")");
+  boost::algorithm::replace_all(value, "\n", R"(\n)");
+  return value;
+}
 
-std::string format_metrics(const Leadership& leadership) {
-  MetricsWriter writer;
-  writer.begin_metric("is_leader", "gauge", "1 if this coordinator leads.");
-  writer.add_sample(leadership.term ? 1 : 0);
-  writer.begin_metric("job_store_up", "gauge", "0 if this coordinator cannot acquire or renew a lease.");
-  writer.add_sample(leadership.store_error.empty() ? 1 : 0);
-  if (!leadership.term) return writer.get_text();
-
-  LifecycleStatistics statistics = leadership.term->get_lifecycle().get_statistics();
+void add_job_metrics(MetricsWriter& writer, LifecycleStatistics statistics) {
   writer.begin_metric("active_jobs", "gauge", "Jobs that have not ended.");
   for (const auto state : {proto::JOB_STATE_PINNING, proto::JOB_STATE_QUEUED, proto::JOB_STATE_RUNNING}) {
     writer.add_state_sample(statistics.active_job_counts[state], state);
@@ -55,6 +55,74 @@ std::string format_metrics(const Leadership& leadership) {
   writer.add_sample(statistics.finished_total_bytes);
   writer.begin_metric("job_cross_region_bytes_total", "counter", "Bytes of those jobs between regions.");
   writer.add_sample(statistics.finished_cross_region_bytes);
+}
+
+void add_node_metrics(MetricsWriter& writer, const std::vector<NodeStatus>& nodes) {
+  const auto add_gauge = [&](std::string_view name, std::string_view help, bool needs_answer, const auto& get_value) {
+    writer.begin_metric(name, "gauge", help);
+    for (const NodeStatus& status : nodes) {
+      const NodeConfig& node = *status.node;
+      if (node.role == NodeRole::kCoordinator || (needs_answer && status.last_success_unix_ms == 0)) continue;
+      writer.add_sample(std::int64_t{get_value(status)},
+                        fmt::format(R"({{node="{}",role="{}",region="{}"}})", escape_label(node.name),
+                                    get_role_name(node.role), escape_label(node.region)));
+    }
+  };
+  add_gauge("node_up", "1 if the relay or site answers.", false,
+            [](const NodeStatus& status) { return status.error.empty(); });
+  add_gauge("node_last_success_timestamp_seconds", "When it last answered this process.", true,
+            [](const NodeStatus& status) { return status.last_success_unix_ms / 1000; });
+  add_gauge("node_certificate_expiry_timestamp_seconds", "When its certificate expires.", true,
+            [](const NodeStatus& status) { return status.certificate_expiry_unix_ms / 1000; });
+  add_gauge("node_configuration_differs", "1 if its configuration lists other nodes than the leader's.", true,
+            [](const NodeStatus& status) { return status.has_other_membership; });
+}
+
+void add_dataset_metrics(MetricsWriter& writer, const ClusterConfig& config, JobStore& store) {
+  std::map<std::string, proto::SiteVersion> versions_by_labels;
+  for (const std::string& dataset : store.get_catalog().list_datasets()) {
+    CatalogSnapshot sites = store.get_catalog().get_snapshot(dataset);
+    for (const auto& [name, region] : locate_sites(config, sites))
+      sites.try_emplace(name, std::make_shared<proto::CatalogSite>());
+    for (const auto& [name, site] : sites) {
+      if (site->is_retired()) continue;
+      versions_by_labels[fmt::format(R"({{dataset="{}",site="{}"}})", escape_label(dataset), escape_label(name))] =
+          select_partitions(*site, "", "");
+    }
+  }
+  writer.begin_metric("site_partitions", "gauge", "Partitions in the site's newest version of the dataset.");
+  for (const auto& [labels, version] : versions_by_labels) writer.add_sample(version.partition_count(), labels);
+  writer.begin_metric("site_rows", "gauge", "Rows in that version.");
+  for (const auto& [labels, version] : versions_by_labels) writer.add_sample(version.row_count(), labels);
+  writer.begin_metric("site_last_ingest_timestamp_seconds", "gauge", "When it was committed; 0 if there is none.");
+  for (const auto& [labels, version] : versions_by_labels) writer.add_sample(version.commit_unix_ms() / 1000, labels);
+  writer.begin_metric("dataset_last_success_timestamp_seconds", "gauge", "When a cluster job was last done.");
+  for (const auto& [dataset, unix_ms] : store.get_last_success_times()) {
+    writer.add_sample(unix_ms / 1000, fmt::format(R"({{dataset="{}"}})", escape_label(dataset)));
+  }
+}
+
+}  // namespace
+
+std::string format_metrics(const ApiContext& context) {
+  const std::shared_ptr<LeaderTerm>& term = context.leadership.term;
+  bool is_store_up = context.leadership.store_error.empty();
+  MetricsWriter writer;
+  writer.begin_metric("is_leader", "gauge", "1 if this coordinator leads.");
+  writer.add_sample(term ? 1 : 0);
+  writer.begin_metric("certificate_expiry_timestamp_seconds", "gauge", "When this coordinator's certificate expires.");
+  writer.add_sample(context.monitor.get_certificate_expiry_unix_ms() / 1000);
+  if (term) {
+    add_job_metrics(writer, term->get_lifecycle().get_statistics());
+    add_node_metrics(writer, context.monitor.list_nodes());
+    try {
+      if (is_store_up) add_dataset_metrics(writer, context.config, term->get_store());
+    } catch (const Error&) {
+      is_store_up = false;
+    }
+  }
+  writer.begin_metric("job_store_up", "gauge", "0 if the job store is unreachable, damaged or full.");
+  writer.add_sample(is_store_up ? 1 : 0);
   return writer.get_text();
 }
 

@@ -2,11 +2,11 @@
 
 #include <string>
 
-#include "coordinator/leadership/leader_election.h"
+#include "coordinator/api/api.h"
 
 namespace coreset {
 
 // Returns the coordinator's metrics in the Prometheus text format. A standby reports no job metrics.
-[[nodiscard]] std::string format_metrics(const Leadership& leadership);
+[[nodiscard]] std::string format_metrics(const ApiContext& context);
 
 }  // namespace coreset

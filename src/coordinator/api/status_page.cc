@@ -47,7 +47,8 @@ constexpr const char* kContentSecurityPolicy =
 }  // namespace
 
 std::optional<HttpResponse> find_status_page_file(const HttpRequest& request) {
-  const auto* file = std::ranges::find(kFiles, request.target, &StaticFile::target);
+  const auto* file = std::ranges::find(kFiles, std::string_view(request.target).substr(0, request.target.find('?')),
+                                       &StaticFile::target);
   if (request.method != "GET" || file == kFiles.end()) return std::nullopt;
   return HttpResponse{.headers = {{"content-type", std::string(file->content_type)},
                                   {"content-security-policy", kContentSecurityPolicy},

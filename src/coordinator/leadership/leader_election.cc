@@ -12,8 +12,8 @@ constexpr Milliseconds kUpdateInterval{1000};
 }  // namespace
 
 LeaderElection::LeaderElection(const ClusterConfig& config, std::string node_name, Database& database,
-                               Transport& transport, Runtime& runtime)
-    : config_(config), node_name_(std::move(node_name)), database_(database), transport_(transport), runtime_(runtime) {
+                               FleetMonitor& monitor, Runtime& runtime)
+    : config_(config), node_name_(std::move(node_name)), database_(database), monitor_(monitor), runtime_(runtime) {
   try {
     update_lease();
   } catch (const Error& error) {
@@ -68,6 +68,7 @@ void LeaderElection::update_lease() {
   const Milliseconds start_time = runtime_.get_monotonic_time();
   LeaseAttempt lease = state_.lock()->lease;
   const bool was_held = lease.epoch.has_value();
+  if (!was_held && start_time < state_.lock()->next_attempt_time) return;
   try {
     if (!was_held) {
       lease = acquire_lease(database_, node_name_, kLeaseDuration);
@@ -93,16 +94,34 @@ void LeaderElection::update_term() {
     term.reset();
   }
   const std::optional<std::uint64_t> epoch = state_.lock()->lease.epoch;
-  if (!epoch) return;
+  if (!epoch) {
+    if (get_handover(database_) == Handover::kRequested && !monitor_.find_service_defect(true))
+      accept_handover(database_);
+    return;
+  }
   if (!term) {
-    term = std::make_shared<LeaderTerm>(config_, database_, *epoch, transport_, runtime_);
+    term = std::make_shared<LeaderTerm>(config_, database_, *epoch, monitor_, runtime_);
     spdlog::info("coordinator={} leads in epoch={}", node_name_, *epoch);
     const auto state = state_.lock();
     state->term = term;
     if (state->lease.epoch != epoch) term->stop();
   }
   term->get_lifecycle().load_jobs();
+  if (config_.coordinators.size() > 1) check_service(*epoch);
   database_.reserve_space();
+}
+
+void LeaderElection::check_service(std::uint64_t epoch) {
+  const std::string defect = monitor_.find_service_defect(false).value_or("");
+  const bool had_defect = state_.lock()->has_requested_handover;
+  if (defect.empty() && !had_defect) return;
+  if (!had_defect) spdlog::warn("coordinator={} cannot serve: {}", node_name_, defect);
+  const Handover handover = request_handover(database_, epoch, !defect.empty());
+  state_.lock()->has_requested_handover = !defect.empty();
+  if (handover != Handover::kAccepted) return;
+  spdlog::warn("coordinator={} resigns in favor of a standby", node_name_);
+  state_.lock()->next_attempt_time = runtime_.get_monotonic_time() + kLeaseDuration;
+  end_term();
 }
 
 void LeaderElection::end_term() {

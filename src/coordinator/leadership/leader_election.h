@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/guarded.h"
+#include "coordinator/leadership/fleet_monitor.h"
 #include "coordinator/leadership/leader_term.h"
 #include "job_store/lease.h"
 
@@ -22,12 +23,13 @@ struct Leadership {
 };
 
 // Keeps trying to acquire the job store's lease, renews it, and runs a LeaderTerm while it holds it. The lease has a
-// thread of its own, so no other use of a slow job store delays its renewal. Thread-safe.
+// thread of its own, so no other use of a slow job store delays its renewal. A leader that cannot serve hands
+// the lease to a standby that can. Thread-safe.
 class LeaderElection {
  public:
   // Makes the first attempt before it returns, and throws if the job store is damaged or has a later schema version.
   // The references must outlive the object and every term that it returns.
-  LeaderElection(const ClusterConfig& config, std::string node_name, Database& database, Transport& transport,
+  LeaderElection(const ClusterConfig& config, std::string node_name, Database& database, FleetMonitor& monitor,
                  Runtime& runtime);
   ~LeaderElection();
 
@@ -45,6 +47,9 @@ class LeaderElection {
     std::shared_ptr<LeaderTerm> term;
     std::string lease_error;
     std::string term_error;
+    bool has_requested_handover = false;
+    // After resigning, this coordinator leaves the lease to the others until then.
+    Milliseconds next_attempt_time = Milliseconds::min();
   };
   using Update = void (LeaderElection::*)();
 
@@ -53,12 +58,14 @@ class LeaderElection {
   void update_lease();
   // Ends a term that has stopped, starts one for a new lease, and checks the job store for the current one.
   void update_term();
+  // Resigns if this leader cannot serve and a standby can.
+  void check_service(std::uint64_t epoch);
   void end_term();
 
   const ClusterConfig& config_;
   std::string node_name_;
   Database& database_;
-  Transport& transport_;
+  FleetMonitor& monitor_;
   Runtime& runtime_;
 
   Guarded<State> state_;

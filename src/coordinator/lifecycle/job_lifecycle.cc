@@ -265,14 +265,16 @@ proto::JobRecord JobLifecycle::get_job(const std::string& job_id) {
   return record;
 }
 
-std::vector<proto::JobRecord> JobLifecycle::list_jobs(std::int64_t before_sequence, std::int64_t limit) {
+std::vector<proto::JobRecord> JobLifecycle::list_jobs(std::int64_t before_sequence, std::int64_t limit,
+                                                      const std::string& search_text) {
   std::vector<proto::JobRecord> records;
   if (limit == 0) return records;
-  store_.visit_jobs(before_sequence, [&](proto::JobRecord record) {
+  const auto add_record = [&](proto::JobRecord record) {
     if (!is_final_state(record.state())) record = get_record(record.specification().job_id());
     if (!record.is_deleted()) records.push_back(std::move(record));
     return std::ssize(records) < limit;
-  });
+  };
+  store_.visit_jobs(before_sequence, add_record, search_text);
   return records;
 }
 

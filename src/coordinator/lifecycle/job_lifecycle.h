@@ -89,7 +89,8 @@ class JobLifecycle {
   // for an unknown or deleted job.
   [[nodiscard]] proto::JobRecord get_job(const std::string& job_id);
   // Returns at most `limit` such records whose sequence is below `before_sequence`, newest first.
-  [[nodiscard]] std::vector<proto::JobRecord> list_jobs(std::int64_t before_sequence, std::int64_t limit);
+  [[nodiscard]] std::vector<proto::JobRecord> list_jobs(std::int64_t before_sequence, std::int64_t limit,
+                                                        const std::string& search_text = "");
   [[nodiscard]] LifecycleStatistics get_statistics() const;
   [[nodiscard]] bool has_unreleased_jobs() const;
 

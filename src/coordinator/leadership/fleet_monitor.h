@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/guarded.h"
+#include "rpc/health_probe.h"
+#include "rpc/tls_context.h"
+
+namespace coreset {
+
+struct NodeStatus {
+  const NodeConfig* node = nullptr;
+  // Why the node did not answer the last probe; empty if it did.
+  std::string error;
+  // These are from its last answer to this process. The times are 0 if there was none.
+  bool has_other_membership = false;
+  std::int64_t certificate_expiry_unix_ms = 0;
+  std::int64_t last_success_unix_ms = 0;
+};
+
+// A coordinator's view of the nodes. As its Transport, it observes every call to a relay; it sends probes only on
+// demand, so an idle cluster sends nothing over metered links. Thread-safe.
+class FleetMonitor final : public Transport {
+ public:
+  // The references must outlive the object.
+  FleetMonitor(const ClusterConfig& config, const NodeConfig& coordinator, Transport& transport, Runtime& runtime);
+
+  std::string call(const std::string& node, std::string_view request, const CallOptions& options,
+                   ByteCount& byte_count) override;
+
+  // Returns this coordinator, then each region's relays and sites. Probes them, unless it has just done so.
+  [[nodiscard]] std::vector<NodeStatus> list_nodes();
+  [[nodiscard]] std::int64_t get_certificate_expiry_unix_ms() const;
+
+  // Returns why this coordinator cannot serve: its certificate is invalid, or no relay answers it. Unless
+  // `should_probe`, probes the relays only once the last call to each has failed.
+  [[nodiscard]] std::optional<std::string> find_service_defect(bool should_probe);
+
+ private:
+  struct Statuses {
+    std::vector<NodeStatus> nodes;
+    Milliseconds expiry_time = Milliseconds::min();
+  };
+
+  const ClusterConfig& config_;
+  const NodeConfig& coordinator_;
+  Transport& transport_;
+  Runtime& runtime_;
+  TlsContext credentials_;
+  // For each relay that was called, the time since which its calls fail, or the maximum if the last one succeeded.
+  Guarded<std::map<std::string, Milliseconds>> failure_times_;
+  // Locked during a probe, so that concurrent requests share one.
+  Guarded<Statuses> statuses_;
+};
+
+}  // namespace coreset
