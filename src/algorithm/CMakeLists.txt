@@ -1,2 +1,2 @@
 pkg_check_modules(ZSTD REQUIRED IMPORTED_TARGET libzstd)
-add_coreset_library(algorithm SOURCES */*.cc LIBRARIES coreset_codec coreset_proto PkgConfig::ZSTD)
+add_coreset_library(algorithm SOURCES */*.cc LIBRARIES coreset_codec coreset_proto coreset_sample_index PkgConfig::ZSTD)

@@ -40,6 +40,10 @@ void set_thread_count(std::size_t thread_count) {
   if (thread_count > 1) control.emplace(tbb::global_control::max_allowed_parallelism, thread_count);
 }
 
+std::size_t get_thread_count() {
+  return is_single_threaded ? 1 : tbb::global_control::active_value(tbb::global_control::max_allowed_parallelism);
+}
+
 void run_parallel(std::size_t count, const std::function<void(std::size_t)>& body) {
   const TaskContext& context = get_task_context();
   if (count <= 1 || is_single_threaded) {

@@ -8,6 +8,8 @@ namespace coreset {
 
 // Limits the compute threads of this process, including the caller's. Zero means one per available core.
 void set_thread_count(std::size_t thread_count);
+// No result may depend on it.
+std::size_t get_thread_count();
 
 // Calls body(index) for each index in [0, count) on the compute threads, and rethrows one of their exceptions.
 // Calls may nest, and the caller may hold a lock: while it waits it runs only iterations of this loop.

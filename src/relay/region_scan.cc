@@ -1,35 +1,10 @@
 #include "relay/region_scan.h"
 
 #include "algorithm/analytics/label_summary.h"
-#include "algorithm/plan/message_bounds.h"
 #include "algorithm/plan/scan_budget.h"
-#include "algorithm/sampling/row_transform.h"
 #include "base/message.h"
 
 namespace coreset {
-
-proto::FeatureMoments RegionScan::measure_features(SiteAccess& access) {
-  sites_.fill_slots(access, moments_, [&](std::size_t site) {
-    proto::SiteRequest request;
-    request.mutable_measure();
-    return parse_message<proto::FeatureMoments>(
-        sites_.call_site(access, "measure", site, request, bound_feature_table_bytes(sites_.get_plan().dimension)));
-  });
-  proto::FeatureMoments total;
-  for (const auto& moments : moments_) merge_feature_moments(total, moments.value());
-  return total;
-}
-
-proto::RowCounts RegionScan::sketch_rows(SiteAccess& access) {
-  sites_.fill_slots(access, row_counts_, [&](std::size_t site) {
-    proto::SiteRequest request;
-    request.mutable_sketch();
-    return parse_message<proto::RowCounts>(sites_.call_site(access, "sketch", site, request, kSiteEntrySizeBytes));
-  });
-  proto::RowCounts total;
-  for (const auto& counts : row_counts_) total.MergeFrom(counts.value());
-  return total;
-}
 
 proto::LabelSummary RegionScan::assign_rows(SiteAccess& access, std::span<const std::string_view> center_chunks) {
   sites_.fill_slots(access, summaries_, [&](std::size_t site) {

@@ -16,15 +16,11 @@ class RegionScan {
   // `client` must outlive the object.
   RegionScan(SiteClient& client, proto::RegionSetup setup) : sites_(client, std::move(setup)) {}
 
-  [[nodiscard]] proto::FeatureMoments measure_features(SiteAccess& access);
-  [[nodiscard]] proto::RowCounts sketch_rows(SiteAccess& access);
   // Sends each site the chunks that it lacks.
   [[nodiscard]] proto::LabelSummary assign_rows(SiteAccess& access, std::span<const std::string_view> center_chunks);
 
  private:
   RegionSites sites_;
-  std::vector<std::optional<proto::FeatureMoments>> moments_;
-  std::vector<std::optional<proto::RowCounts>> row_counts_;
   std::vector<std::optional<proto::LabelSummary>> summaries_;
 };
 

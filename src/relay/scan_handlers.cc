@@ -12,14 +12,6 @@ struct ScanState {
   std::unique_ptr<RegionScan> scan;
 };
 
-std::string handle_measure(StepContext& context) {
-  return context.states.scan.lock()->get_scan(context).measure_features(context.access).SerializeAsString();
-}
-
-std::string handle_sketch(StepContext& context) {
-  return context.states.scan.lock()->get_scan(context).sketch_rows(context.access).SerializeAsString();
-}
-
 std::string handle_assign(StepContext& context) {
   std::vector<std::string_view> center_chunks;
   for (const proto::RelayLogEntry* entry : context.log) {

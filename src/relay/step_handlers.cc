@@ -13,13 +13,9 @@ using Request = proto::RelayRequest;
 constexpr auto kHandlers = std::to_array<std::pair<Request::OperationCase, std::string (*)(StepContext&)>>({
     {Request::kPin, handle_pin},
 
-    {Request::kMeasure, handle_measure},
-    {Request::kSketch, handle_sketch},
     {Request::kAssign, handle_assign},
 
-    {Request::kDraw, handle_draw},
-    {Request::kCount, handle_count},
-    {Request::kSample, handle_sample},
+    {Request::kSampling, handle_sampling},
 
     {Request::kAnchors, handle_anchors},
     {Request::kHeader, handle_header},
@@ -41,7 +37,7 @@ std::string handle_step(StepContext& context) {
 
 std::optional<std::string> make_site_log_entry(const proto::RelayLogEntry& entry) {
   if (entry.has_transform()) return entry.transform().SerializeAsString();
-  if (entry.has_seeds()) return entry.seeds();
+  if (entry.has_sampling()) return entry.sampling().SerializeAsString();
   return std::nullopt;
 }
 

@@ -19,13 +19,9 @@ namespace coreset {
 
 std::string handle_pin(StepContext& context);
 
-std::string handle_measure(StepContext& context);
-std::string handle_sketch(StepContext& context);
 std::string handle_assign(StepContext& context);
 
-std::string handle_draw(StepContext& context);
-std::string handle_count(StepContext& context);
-std::string handle_sample(StepContext& context);
+std::string handle_sampling(StepContext& context);
 
 std::string handle_anchors(StepContext& context);
 std::string handle_header(StepContext& context);

@@ -10,7 +10,7 @@ std::string handle_quantize(SiteJob& job, const proto::SiteRequest& request) {
   ByteReader reader(quantize.precisions(), "row precisions");
   const auto precisions = reader.read_vector<RowPrecision>(quantize.sample_indexes_size());
   reader.check_end();
-  const Matrix rows = job.read_sampled_rows(request, quantize.sample_indexes());
+  const Matrix rows = job.get_sampler(request).read_sampled_rows(quantize.sample_indexes());
   return RowQuantizer(rows.get_dimension(), request.setup().seed()).quantize_rows(rows, precisions).serialize();
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/matrix_operations.h"
 #include "base/message.h"
+#include "base/task_context.h"
 #include "base/value_scale.h"
 #include "site/quantize_handler.h"
 #include "site/row_labeling.h"
@@ -12,23 +13,6 @@ namespace coreset {
 proto::RowTransform SiteSession::parse_transform() const {
   check_argument(log_.get_size() > 0, "cannot transform rows: log_size=0, expected the transform as entry 0");
   return parse_message<proto::RowTransform>(log_.get_entry(0));
-}
-
-const JobRows& SiteSession::get_rows(const proto::JobSetup& setup) {
-  if (!rows_) {
-    rows_ = setup.has_transform()
-                ? std::make_unique<JobRows>(*snapshot_, parse_transform(), store_, stop_source_.get_token())
-                : std::make_unique<JobRows>(*snapshot_);
-  }
-  return *rows_;
-}
-
-const proto::FeatureMoments& SiteSession::get_moments() {
-  if (moments_) return *moments_;
-  proto::FeatureMoments moments;
-  scan_rows(*snapshot_->open_reader(), 1, stop_source_.get_token(),
-            [&](RowBatch& batch, std::uint64_t /*first_row_index*/) { add_feature_moments(moments, batch.rows); });
-  return moments_.emplace(std::move(moments));
 }
 
 proto::AssignReply SiteSession::assign_rows(const proto::SiteRequest& request) {
@@ -51,7 +35,22 @@ proto::AssignReply SiteSession::assign_rows(const proto::SiteRequest& request) {
   return assignment_;
 }
 
+std::string SiteSession::compute_payload(const proto::SiteRequest& request) {
+  switch (request.operation_case()) {
+    case proto::SiteRequest::kSampling:
+      return job_.handle_sampling(request);
+    case proto::SiteRequest::kQuantize:
+      return handle_quantize(job_, request);
+    case proto::SiteRequest::kAssign:
+      return assign_rows(request).SerializeAsString();
+    default:
+      throw Error(ErrorCode::kInvalidArgument, "cannot serve job_id={}: the request has no operation",
+                  request.job_id());
+  }
+}
+
 proto::SiteReply SiteSession::handle_request(const proto::SiteRequest& request) {
+  const TaskScope scope({.stop_token = stop_source_.get_token()});
   const std::scoped_lock lock(mutex_);
   const std::uint32_t dimension = snapshot_->get_version().dimension();
   check_argument(dimension > 0 && dimension == request.setup().dimension(),
@@ -60,18 +59,8 @@ proto::SiteReply SiteSession::handle_request(const proto::SiteRequest& request) 
   proto::SiteReply reply;
   if (!log_.merge_suffix(request.log())) {
     reply.set_log_size(static_cast<std::uint32_t>(log_.get_size()));
-  } else if (request.has_measure()) {
-    reply.set_payload(get_moments().SerializeAsString());
-  } else if (request.has_sketch()) {
-    proto::RowCounts counts;
-    counts.add_row_counts(get_rows(request.setup()).get_row_count());
-    reply.set_payload(counts.SerializeAsString());
-  } else if (request.has_assign()) {
-    reply.set_payload(assign_rows(request).SerializeAsString());
   } else {
-    if (!job_) job_ = std::make_unique<SiteJob>(store_, request, get_rows(request.setup()), log_);
-    if (!request.has_quantize()) return job_->handle_request(request);
-    reply.set_payload(handle_quantize(*job_, request));
+    reply.set_payload(compute_payload(request));
   }
   return reply;
 }

@@ -3,13 +3,11 @@
 #include <cstdint>
 #include <memory>
 #include <mutex>
-#include <optional>
 #include <stop_token>
 #include <string>
 
 #include "proto/protocol.pb.h"
 #include "rpc/job_log.h"
-#include "site/job_rows.h"
 #include "site/site_job.h"
 
 namespace coreset {
@@ -29,9 +27,8 @@ class SiteSession {
 
  private:
   // These require mutex_.
+  [[nodiscard]] std::string compute_payload(const proto::SiteRequest& request);
   [[nodiscard]] proto::RowTransform parse_transform() const;
-  [[nodiscard]] const JobRows& get_rows(const proto::JobSetup& setup);
-  [[nodiscard]] const proto::FeatureMoments& get_moments();
   [[nodiscard]] proto::AssignReply assign_rows(const proto::SiteRequest& request);
 
   SegmentStore& store_;
@@ -40,9 +37,7 @@ class SiteSession {
   std::mutex mutex_;
   std::shared_ptr<const Snapshot> snapshot_;
   JobLog log_;
-  std::optional<proto::FeatureMoments> moments_;
-  std::unique_ptr<const JobRows> rows_;
-  std::unique_ptr<SiteJob> job_;
+  SiteJob job_{store_, *snapshot_, log_};
   std::string center_bytes_;
   proto::AssignReply assignment_;
 };

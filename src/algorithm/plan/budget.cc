@@ -4,9 +4,9 @@
 #include <cmath>
 
 #include "algorithm/plan/message_bounds.h"
+#include "algorithm/plan/sampling_plan.h"
 #include "codec/difference_codec.h"
 #include "codec/row_coder.h"
-#include "codec/seed_codec.h"
 
 namespace coreset {
 namespace {
@@ -14,7 +14,7 @@ namespace {
 // Handshakes, pins and seeding requests of one site, on its own link and on its relay's.
 constexpr std::uint64_t kSiteOverheadBytes = 48 << 10;
 constexpr std::uint64_t kSiteCrossRegionBytes = 4 << 10;
-// Handshakes and envelopes of one region, and the allowance of small jobs for retries and kMinResendBytes.
+// Handshakes and envelopes of one region, and the allowance of small jobs for retries.
 constexpr std::uint64_t kRegionOverheadBytes = 4 << 20;
 constexpr std::uint64_t kRegionRetryBytes = 4 << 20;
 
@@ -46,33 +46,19 @@ std::uint64_t bound_cross_region_bytes(const JobShape& shape, const JobPlan& pla
       get_max_difference_size(plan.k, plan.dimension, kExactBitCount) +
       (kMaxRefinementRoundCount - 1) * (update_bytes + bound_moment_bytes(plan, false)) +
       bound_moment_bytes(plan, true);
-  const std::uint64_t region_bytes = bound_seed_bytes(plan.seeding) +
-                                     4 * bound_cell_table_bytes(plan.get_max_cell_count()) +
+  const std::uint64_t region_bytes = 2 * bound_cell_table_bytes(SamplingPlan(shape).get_max_cell_count()) +
                                      get_max_difference_size(2 * plan.k, plan.dimension, kExactBitCount) +
                                      get_max_row_model_size(plan.dimension) + refinement_bytes + kRegionOverheadBytes;
-  return add_framing(shape.site_count * kSiteCrossRegionBytes + bound_candidate_bytes(plan.seeding.candidate_count) +
+  return add_framing(shape.site_count * kSiteCrossRegionBytes + bound_sampling_bytes(shape).relay_links +
                      shape.region_count * region_bytes +
                      count_coreset_rows(plan, kBudgetExplainedShare) *
                          (get_coded_row_size(plan, kBudgetExplainedShare) + kRowAttributeBytes));
 }
 
 std::uint64_t bound_site_link_bytes(const JobShape& shape, const JobPlan& plan) {
-  const std::uint64_t float_row_size_bytes = plan.dimension * sizeof(float);
-  const std::uint64_t site_bytes = kSiteOverheadBytes + plan.seeding.seed_count * kOffsetSeedSizeBytes +
-                                   bound_cell_table_bytes(plan.seeding.seed_count);
-  const std::uint64_t reservoir_bytes =
-      plan.reservoir_row_count * (kSampleHeaderSizeBytes + plan.reservoir_row_size_bytes) +
-      shape.region_count * plan.get_max_cell_count() * float_row_size_bytes;
-  // Corrections and exact resends are large only on unusual data. They share the allowance for lost relays.
-  const std::uint64_t correction_bytes = std::uint64_t{plan.seeding.correction_count} * kMaxExactSketchSizeBytes +
-                                         bound_cell_table_bytes(plan.seeding.correction_count);
-  const auto resend_count = static_cast<std::uint64_t>(static_cast<double>(plan.reservoir_row_count) *
-                                                       (kResendFraction + 1 / kHeavyRowScore));
-  const std::uint64_t allowance =
-      std::min(reservoir_bytes / 3, shape.site_count * correction_bytes + resend_count * (float_row_size_bytes + 4));
-  return add_framing(shape.site_count * site_bytes + bound_candidate_bytes(plan.seeding.candidate_count) +
-                     reservoir_bytes + count_coreset_rows(plan, kBudgetExplainedShare) * get_fetched_row_size(plan) +
-                     allowance + shape.region_count * kRegionRetryBytes);
+  return add_framing(shape.site_count * kSiteOverheadBytes + bound_sampling_bytes(shape).site_links +
+                     count_coreset_rows(plan, kBudgetExplainedShare) * get_fetched_row_size(plan) +
+                     shape.region_count * kRegionRetryBytes);
 }
 
 }  // namespace
@@ -94,12 +80,11 @@ ByteBudget estimate_bytes(const JobShape& shape) {
   // Anchors, centers and all refinement rounds take about three bytes per coordinate of a center.
   const std::uint64_t coreset_bytes =
       coreset_row_count * row_size_bytes + 3 * plan.k * plan.dimension * shape.region_count;
-  const std::uint64_t seed_bytes = plan.seeding.seed_count * (kOffsetSeedSizeBytes + 10);
+  const SamplingBytes sampling = estimate_sampling_bytes(shape);
   const std::uint64_t relay_link_bytes =
-      coreset_bytes + shape.site_count * kSiteCrossRegionBytes / 8 + 3 * seed_bytes * shape.region_count;
-  const std::uint64_t site_link_bytes = bound_sample_bytes(plan, reservoir_row_count) +
-                                        coreset_row_count * get_fetched_row_size(plan) +
-                                        shape.site_count * (seed_bytes + kSiteOverheadBytes / 8);
+      coreset_bytes + shape.site_count * kSiteCrossRegionBytes / 8 + sampling.relay_links;
+  const std::uint64_t site_link_bytes =
+      sampling.site_links + coreset_row_count * get_fetched_row_size(plan) + shape.site_count * kSiteOverheadBytes / 8;
   return {.total = relay_link_bytes + site_link_bytes,
           .cross_region = relay_link_bytes * (shape.region_count - 1) / shape.region_count};
 }
@@ -112,7 +97,7 @@ MemoryEstimate estimate_memory(const JobShape& shape, double largest_region_shar
       std::min(reservoir_row_count, static_cast<double>(count_coreset_rows(plan, kTypicalExplainedShare))) / 2;
   // float32 rows, their int8 copy for the nearest-center filter, and per-row tables.
   const double row_size_bytes = 5.2 * dimension + 100;
-  const double center_bytes = static_cast<double>(plan.get_max_cell_count()) * dimension * 16;
+  const double center_bytes = static_cast<double>(SamplingPlan(shape).get_max_cell_count()) * dimension * 16;
   return {.relay_bytes =
               static_cast<std::uint64_t>(reservoir_row_count * largest_region_share * row_size_bytes + center_bytes),
           .coordinator_bytes = static_cast<std::uint64_t>(solver_row_count * row_size_bytes + center_bytes)};

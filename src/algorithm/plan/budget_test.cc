@@ -24,7 +24,7 @@ TEST(BudgetTest, DoesNotDependOnRowCount) {
   EXPECT_EQ(compute_byte_budget(shape).total, compute_byte_budget(kFullShape).total);
 }
 
-TEST(BudgetTest, BytesPerAdditionalSiteDoNotGrowWithDimension) {
+TEST(BudgetTest, BytesPerAdditionalSiteGrowWithDimensionOnlyByColumnMoments) {
   const auto get_site_bytes = [](std::uint32_t dimension) {
     JobShape shape = kFullShape;
     shape.dimension = dimension;
@@ -33,7 +33,7 @@ TEST(BudgetTest, BytesPerAdditionalSiteDoNotGrowWithDimension) {
     shape.site_count += 1000;
     return static_cast<double>(compute_byte_budget(shape).total - smaller) / 1000;
   };
-  EXPECT_NEAR(get_site_bytes(4096), get_site_bytes(32), 1);
+  EXPECT_LE(get_site_bytes(4096) - get_site_bytes(32), 129 * (4096 - 32));
 }
 
 TEST(BudgetTest, EstimateCountsFloat32RowsWhenReservoirIsSentExactly) {

@@ -4,15 +4,12 @@
 #include <cmath>
 
 #include "base/error.h"
-#include "codec/modulo_codec.h"
 #include "proto/setup.pb.h"
 
 namespace coreset {
 namespace {
 
-constexpr std::size_t kMaxExactReservoirDimension = 32;
 constexpr std::uint64_t kMaxCompleteSizeBytes = 1 << 20;
-constexpr std::size_t kPageValueCount = std::size_t{4} << 20;
 constexpr std::size_t kPartValueCount = std::size_t{8} << 20;
 
 }  // namespace
@@ -28,7 +25,6 @@ JobPlan::JobPlan(const proto::JobSetup& setup)
           .row_count = setup.row_count(), .dimension = setup.dimension(), .k = setup.k(), .epsilon = setup.epsilon()}) {
   const std::size_t max_message_row_count = setup.max_message_row_count();
   if (max_message_row_count == 0) return;
-  sample_page_row_count = std::min(sample_page_row_count, max_message_row_count);
   part_row_count = std::min(part_row_count, max_message_row_count);
 }
 
@@ -36,27 +32,8 @@ JobPlan::JobPlan(const JobShape& shape)
     : dimension(shape.dimension), k(shape.k), epsilon(shape.epsilon), error_budget(k, dimension, epsilon) {
   validate_parameters(shape.k, shape.epsilon);
   check_argument(dimension > 0, "cannot plan a job: dimension=0, expected at least 1");
-  const std::size_t float_row_size_bytes = dimension * sizeof(float);
-
-  seeding.seed_count = std::max(shape.k + shape.k / 2, shape.k + 32);
-  seeding.correction_count = shape.k + 16;
-  seeding.round_count = 40;
-  seeding.candidate_count = 4 * get_max_cell_count() + 8192;
-
   reservoir_row_count = error_budget.get_reservoir_row_count();
-  reservoir_bit_count = epsilon < kDefaultEpsilon ? 8 : 7;
-  reservoir_row_size_bytes = std::max(ModuloCodec::get_row_size_bytes(dimension, reservoir_bit_count),
-                                      std::min(dimension, kMaxExactReservoirDimension) * sizeof(float));
-  is_reservoir_exact = std::min(shape.row_count, reservoir_row_count) * float_row_size_bytes <=
-                       reservoir_row_count * reservoir_row_size_bytes;
-  sample_page_row_count = std::max<std::size_t>(1, kPageValueCount / std::max<std::size_t>(dimension, 16));
-
   part_row_count = std::max<std::size_t>(1, kPartValueCount / std::max<std::size_t>(dimension, 128));
-}
-
-std::size_t JobPlan::get_sample_payload_size_bytes() const {
-  return is_reservoir_exact ? dimension * sizeof(float)
-                            : ModuloCodec::get_row_size_bytes(dimension, reservoir_bit_count);
 }
 
 // The second condition covers data with at most k distinct rows. It spends about the bytes that anchors would take.

@@ -12,14 +12,8 @@ inline constexpr std::uint64_t kSiteEntrySizeBytes = 256;
 // The fields of a request or reply around its payload.
 inline constexpr std::uint64_t kEnvelopeSizeBytes = 1024;
 
-std::uint64_t bound_candidate_bytes(std::uint64_t draw_count);
-std::uint64_t bound_seed_bytes(const SeedingLimits& limits);
-// Of CellCounts, ReservoirSummary or CoresetPlan.
+// Of a weight and a cost per cell.
 std::uint64_t bound_cell_table_bytes(std::uint64_t cell_count);
-std::uint64_t bound_sample_bytes(const JobPlan& plan, std::uint64_t row_count);
 std::uint64_t bound_moment_bytes(const JobPlan& plan, bool is_final);
-
-// A sample of this expected size is larger than the result with probability below 1e-20 (Bernstein's inequality).
-std::uint64_t bound_sample_size(double expected_size);
 
 }  // namespace coreset

@@ -7,14 +7,12 @@ namespace {
 constexpr std::uint64_t kAttemptCount = 3;
 // Handshakes, envelopes and heartbeats on one link.
 constexpr std::uint64_t kAssignOverheadBytes = 48 << 10;
-constexpr std::uint64_t kTransformOverheadBytes = 16 << 10;
 // One site's entries in its relay's pin, setup and replies.
 constexpr std::uint64_t kSiteCrossRegionBytes = 1 << 10;
 // The retry allowance of small jobs.
 constexpr std::uint64_t kRegionRetryBytes = 2 << 20;
 
 ByteBudget sum_links(const JobShape& shape, std::uint64_t link_bytes) {
-  if (link_bytes == 0) return {};
   const std::uint64_t cross_region =
       kAttemptCount * (shape.region_count * link_bytes + shape.site_count * kSiteCrossRegionBytes) +
       shape.region_count * kRegionRetryBytes;
@@ -35,19 +33,12 @@ std::uint64_t bound_assign_link_bytes(std::uint64_t center_count, std::uint64_t 
   return payload_bytes + payload_bytes / 64 + kAssignOverheadBytes;
 }
 
-std::uint64_t bound_transform_link_bytes(const proto::JobParameters& parameters, std::uint64_t dimension) {
-  if (parameters.should_standardize()) return 2 * bound_feature_table_bytes(dimension) + kTransformOverheadBytes;
-  return parameters.is_cosine() ? kTransformOverheadBytes : 0;
-}
-
 ByteBudget compute_job_budget(const proto::JobParameters& parameters, const JobShape& shape) {
   if (parameters.kind() == proto::JOB_KIND_RECLUSTER) return {};
   if (parameters.kind() == proto::JOB_KIND_ASSIGN) {
     return sum_links(shape, bound_assign_link_bytes(shape.k, shape.dimension, parameters.has_float64_centers()));
   }
-  const ByteBudget budget = compute_byte_budget(shape);
-  const ByteBudget extra = sum_links(shape, bound_transform_link_bytes(parameters, shape.dimension));
-  return {.total = budget.total + extra.total, .cross_region = budget.cross_region + extra.cross_region};
+  return compute_byte_budget(shape);
 }
 
 }  // namespace coreset

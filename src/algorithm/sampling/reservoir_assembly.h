@@ -5,29 +5,30 @@
 #include <span>
 #include <vector>
 
-#include "algorithm/plan/job_plan.h"
 #include "algorithm/sampling/reservoir.h"
-#include "proto/sampling.pb.h"
+#include "algorithm/sampling/sample_header.h"
+#include "base/random.h"
 
 namespace coreset {
 
-using SitePages = std::vector<proto::SampledRows>;
+// The pages of one site's sample that a relay has received.
+struct SiteHeaders {
+  // Throws kInvalidArgument, without effect, if `page` is malformed.
+  void append_page(const proto::SamplePage& page, std::size_t cell_count);
 
-// A reservoir row that its site must resend as float32.
-struct MissingRow {
-  std::uint64_t sample_index;
-  std::size_t reservoir_index;
+  std::vector<SampleHeader> headers;
+  std::vector<double> weights;  // The rows' own.
 };
 
 struct ReservoirAssembly {
-  Reservoir reservoir;                                // Ordered by cell. The points of missing rows are undefined.
-  std::vector<std::vector<MissingRow>> missing_rows;  // Per site.
+  Reservoir reservoir;                     // Without points. All noise costs are 0.
+  std::vector<std::uint32_t> modulo_keys;  // Per row.
+  // Per non-empty cell, its row of lowest cost.
+  std::vector<std::size_t> reference_rows;
 };
 
-// Merges identical rows and decodes the rest against `references`, one per cell (none if the plan's rows are exact).
-// If more than kResendFraction of the rows cannot be decoded, those are subsampled within each cell.
-// Throws kInvalidArgument if that would cost the accuracy bound, or if a page is malformed.
-ReservoirAssembly assemble_reservoir(const JobPlan& plan, std::span<const SitePages> sites, MatrixView references,
-                                     std::size_t cell_count, std::uint64_t seed);
+// Merges equal rows, and orders them by cell. `random` chooses their representatives.
+[[nodiscard]] ReservoirAssembly assemble_reservoir(std::span<const SiteHeaders> sites, std::size_t cell_count,
+                                                   const RandomStream& random);
 
 }  // namespace coreset

@@ -5,19 +5,10 @@
 #include <vector>
 
 #include "base/matrix.h"
-#include "proto/protocol.pb.h"
+#include "proto/job.pb.h"
 
 // Standardization and normalization of rows. No result depends on the thread count or the instruction set.
 namespace coreset {
-
-// Adds `rows` to `moments`, on the compute threads. A constant column keeps its exact value as mean and a scatter of 0.
-void add_feature_moments(proto::FeatureMoments& moments, MatrixView rows);
-
-// Adds the rows that `part` describes. Throws kInvalidArgument if the dimensions differ.
-void merge_feature_moments(proto::FeatureMoments& moments, const proto::FeatureMoments& part);
-
-// Returns the transform to mean 0 and population variance 1. A constant column gets scale 1.
-[[nodiscard]] proto::RowTransform make_standardization(const proto::FeatureMoments& moments);
 
 // Scales `row` to unit length. Returns false, and leaves the row unchanged, if it is a zero vector.
 bool normalize_row(std::span<float> row);

@@ -1,97 +1,139 @@
 #include "algorithm/sampling/sensitivity.h"
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <cmath>
 #include <numeric>
 
-#include "base/bfloat16.h"
 #include "base/bytes.h"
 #include "base/error.h"
 
 namespace coreset {
+namespace {
 
-void add_cell_counts(CellTotals& totals, const proto::CellCounts& counts) {
-  const auto nonempty_count = std::ranges::count_if(counts.row_counts(), [](auto count) { return count > 0; });
-  check_argument(
-      std::cmp_equal(counts.row_counts_size(), totals.weights.size()) && nonempty_count == counts.mean_costs_size(),
-      "cannot add cell counts: cell_count={}, expected {}; cost_count={}, expected {}", counts.row_counts_size(),
-      totals.weights.size(), counts.mean_costs_size(), nonempty_count);
-  int entry = 0;
-  for (int cell = 0; cell < counts.row_counts_size(); ++cell) {
-    const auto row_count = static_cast<double>(counts.row_counts(cell));
-    if (row_count == 0) continue;
-    totals.weights[cell] += row_count;
-    totals.costs[cell] += row_count * counts.mean_costs(entry++);
-  }
+// The share of the reservoir that follows the index's scores. No projection can hide a row from them.
+constexpr double kScoreShare = 0.15;
+// The outliers' part of that is their part of the cost, up to this limit.
+constexpr double kMaxOutlierShare = 0.5;
+// Cells divide this part of the rest equally. The other part goes half by a row's cost and half by its cell's mean
+// cost, as in Bansal et al., "Sensitivity Sampling for k-Means".
+constexpr double kEqualCellShare = 0.3;
+
+constexpr std::array<double, 4> kQuarterOctaves{1, 1.189207115002721, 1.4142135623730951, 1.681792830507429};
+constexpr double kEighthOctave = 1.0905077326652577;
+constexpr double kMinRate = 0x1p-256;
+constexpr double kMaxRate = 0x1p64;
+
+// A Code is the upper bits of a non-negative float64, without the sign.
+template <typename Code>
+constexpr int kDroppedBitCount = 63 - 8 * sizeof(Code);
+
+template <typename Code>
+Code encode_logarithmic(double value) {
+  return static_cast<Code>(((std::bit_cast<std::uint64_t>(value) >> (kDroppedBitCount<Code> - 1)) + 1) / 2);
 }
 
-proto::CellCounts encode_cell_counts(const CellTotals& totals) {
-  proto::CellCounts counts;
-  for (std::size_t cell = 0; cell < totals.weights.size(); ++cell) {
-    counts.add_row_counts(static_cast<std::uint64_t>(totals.weights[cell]));
-    if (totals.weights[cell] > 0) counts.add_mean_costs(static_cast<float>(totals.costs[cell] / totals.weights[cell]));
+template <typename Code>
+double decode_logarithmic(Code code) {
+  return std::bit_cast<double>(std::uint64_t{code} << kDroppedBitCount<Code>);
+}
+
+std::vector<double> decode_cell_table(std::string_view bytes, std::size_t cell_count) {
+  ByteReader reader(bytes, "sampling rates");
+  std::vector<double> values(cell_count);
+  for (double& value : values) value = decode_logarithmic(reader.read_value<std::uint16_t>());
+  reader.check_end();
+  return values;
+}
+
+}  // namespace
+
+void CellCountSums::add_counts(const proto::CellCounts& counts) {
+  check_argument(counts.weights_size() == counts.cell_increments_size() && counts.costs_size() == counts.weights_size(),
+                 "cannot add cell counts: weight_count={} and cost_count={}, expected {}", counts.weights_size(),
+                 counts.costs_size(), counts.cell_increments_size());
+  std::size_t cell = 0;
+  for (int entry = 0; entry < counts.weights_size(); ++entry) {
+    cell += counts.cell_increments(entry);
+    const double cost = decode_logarithmic(counts.costs(entry));
+    check_argument(cell < weights.size() && counts.weights(entry) > 0 && std::isfinite(counts.weights(entry) + cost),
+                   "cannot add cell counts: cell={} of {} has weight={} and cost={}", cell, weights.size(),
+                   counts.weights(entry), cost);
+    weights[cell] += counts.weights(entry);
+    costs[cell] += cost;
   }
+  inlier_share += counts.inlier_share();
+  outlier_share += counts.outlier_share();
+  index_row_count += counts.index_row_count();
+  zero_vector_count += counts.zero_vector_count();
+  read_size_bytes += counts.read_size_bytes();
+}
+
+proto::CellCounts CellCountSums::encode_counts() const {
+  proto::CellCounts counts;
+  std::uint32_t previous_cell = 0;
+  for (std::uint32_t cell = 0; cell < weights.size(); ++cell) {
+    if (weights[cell] == 0) continue;
+    counts.add_cell_increments(cell - previous_cell);
+    counts.add_weights(weights[cell]);
+    counts.add_costs(encode_logarithmic<std::uint32_t>(costs[cell]));
+    previous_cell = cell;
+  }
+  counts.set_inlier_share(inlier_share);
+  counts.set_outlier_share(outlier_share);
+  counts.set_index_row_count(index_row_count);
+  counts.set_zero_vector_count(zero_vector_count);
+  counts.set_read_size_bytes(read_size_bytes);
   return counts;
 }
 
-std::vector<CellRate> compute_cell_rates(const CellTotals& totals, double sample_size, double equal_share) {
-  const auto nonempty_count =
-      static_cast<double>(std::ranges::count_if(totals.weights, [](double weight) { return weight > 0; }));
-  const double total_cost = std::accumulate(totals.costs.begin(), totals.costs.end(), 0.0);
-  std::vector<CellRate> rates(totals.weights.size());
-  for (std::size_t cell = 0; cell < rates.size(); ++cell) {
-    if (totals.weights[cell] == 0) continue;
-    const double cost_share = total_cost > 0 ? totals.costs[cell] / total_cost : 1 / nonempty_count;
-    const double share = equal_share / nonempty_count + (1 - equal_share) * cost_share;
-    rates[cell] = {sample_size * share / totals.weights[cell], totals.costs[cell] / totals.weights[cell]};
+double CellCountSums::compute_cost() const { return std::accumulate(costs.begin(), costs.end(), 0.0); }
+
+proto::SamplingRates compute_sampling_rates(const CellCountSums& counts, const proto::IndexPlan& plan,
+                                            double sample_size) {
+  const auto divide = [](double size, double total) { return total > 0 ? size / total : 0; };
+  const double outlier_part =
+      std::min(kMaxOutlierShare, divide(plan.outlier_cost(), plan.outlier_cost() + plan.inlier_cost()));
+  proto::SamplingRates rates;
+  rates.set_outlier_rate(divide(sample_size * kScoreShare * outlier_part, counts.outlier_share));
+  rates.set_inlier_rate(divide(sample_size * kScoreShare * (1 - outlier_part), counts.inlier_share));
+
+  const double total_cost = counts.compute_cost();
+  const double size = sample_size * (1 - kScoreShare);
+  const double equal_size = total_cost > 0 ? size * kEqualCellShare : size;
+  const auto nonempty_count = static_cast<double>(counts.weights.size() - std::ranges::count(counts.weights, 0));
+  rates.set_cost_rate(divide((size - equal_size) / 2, total_cost));
+  for (std::size_t cell = 0; cell < counts.weights.size(); ++cell) {
+    const double cell_size = equal_size / nonempty_count + rates.cost_rate() * counts.costs[cell];
+    append_value(*rates.mutable_cell_rates(),
+                 encode_logarithmic<std::uint16_t>(divide(cell_size, counts.weights[cell])));
+    append_value(*rates.mutable_mean_costs(),
+                 encode_logarithmic<std::uint16_t>(divide(counts.costs[cell], counts.weights[cell])));
   }
   return rates;
 }
 
-double compute_expected_sample_size(const CellTotals& totals, std::span<const CellRate> rates) {
-  double sample_size = 0;
-  for (std::size_t cell = 0; cell < rates.size(); ++cell) {
-    const double weight = totals.weights[cell];
-    if (weight > 0) sample_size += weight * compute_probability(rates[cell], totals.costs[cell] / weight);
-  }
-  return sample_size;
+RateTable::RateTable(const proto::SamplingRates& rates, std::size_t cell_count)
+    : cell_rates_(decode_cell_table(rates.cell_rates(), cell_count)),
+      mean_costs_(decode_cell_table(rates.mean_costs(), cell_count)),
+      cost_rate_(rates.cost_rate()),
+      inlier_rate_(rates.inlier_rate()),
+      outlier_rate_(rates.outlier_rate()) {}
+
+double decode_rate(std::uint32_t code) {
+  const std::uint64_t power_bits = std::bit_cast<std::uint64_t>(kMinRate) + (std::uint64_t{code / 4} << 52);
+  return kQuarterOctaves[code % 4] * std::bit_cast<double>(power_bits);
 }
 
-proto::SamplingRates encode_rates(std::span<const CellRate> rates) {
-  proto::SamplingRates encoded;
-  for (const CellRate& cell : rates) {
-    append_value(*encoded.mutable_rates(), round_to_bfloat16(cell.rate));
-    // A subnormal mean would round too coarsely to bound the sample size; such a cell is sampled uniformly.
-    const bool is_normal = std::isnormal(static_cast<float>(cell.mean_cost));
-    append_value(*encoded.mutable_mean_costs(), round_to_bfloat16(is_normal ? cell.mean_cost : 0));
-  }
-  return encoded;
-}
-
-std::vector<CellRate> decode_rates(const proto::SamplingRates& rates, std::size_t cell_count) {
-  ByteReader rate_reader(rates.rates(), "sampling rates");
-  ByteReader cost_reader(rates.mean_costs(), "sampling mean costs");
-  std::vector<CellRate> decoded(cell_count);
-  for (CellRate& cell : decoded) {
-    cell = {widen_bfloat16(rate_reader.read_value<Bfloat16>()), widen_bfloat16(cost_reader.read_value<Bfloat16>())};
-  }
-  rate_reader.check_end();
-  return decoded;
-}
-
-std::vector<std::size_t> sample_systematically(std::span<const std::size_t> order,
-                                               std::span<const double> probabilities, RandomStream& random) {
-  std::vector<std::size_t> selected;
-  double accumulator = random.draw_uniform();
-  for (const std::size_t index : order) {
-    if (probabilities[index] < 1) {
-      accumulator += probabilities[index];
-      if (accumulator < 1) continue;
-      accumulator -= 1;
-    }
-    selected.push_back(index);
-  }
-  return selected;
+std::uint32_t encode_rate(double rate, double index_probability) {
+  const double limit =
+      std::max(kMinRate, std::min(index_probability < 1 ? index_probability : kMaxRate, rate * kEighthOctave));
+  const auto octave_code = static_cast<std::uint32_t>(
+      4 * ((std::bit_cast<std::uint64_t>(limit) - std::bit_cast<std::uint64_t>(kMinRate)) >> 52));
+  std::uint32_t code = octave_code;
+  for (std::uint32_t quarter = 1; quarter < 4; ++quarter) code += decode_rate(octave_code + quarter) <= limit ? 1 : 0;
+  return code;
 }
 
 }  // namespace coreset

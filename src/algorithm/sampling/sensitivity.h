@@ -2,50 +2,61 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <span>
 #include <vector>
 
-#include "base/random.h"
 #include "proto/sampling.pb.h"
 
+// A row's rate is its expected number of samples in the reservoir. It may exceed 1.
 namespace coreset {
 
-// The weight and cost of the rows nearest to each of a set of seeds or anchors.
-struct CellTotals {
-  explicit CellTotals(std::size_t cell_count) : weights(cell_count), costs(cell_count) {}
+// See proto::CellCounts.
+struct CellCountSums {
+  explicit CellCountSums(std::size_t cell_count) : weights(cell_count), costs(cell_count) {}
+
+  // Adds a site's or a region's counts. Throws kInvalidArgument if they are malformed.
+  void add_counts(const proto::CellCounts& counts);
+  [[nodiscard]] proto::CellCounts encode_counts() const;
+  [[nodiscard]] double compute_cost() const;
 
   std::vector<double> weights;
   std::vector<double> costs;
+  double inlier_share = 0;
+  double outlier_share = 0;
+  std::uint64_t index_row_count = 0;
+  std::uint64_t zero_vector_count = 0;
+  std::uint64_t read_size_bytes = 0;
 };
 
-// Adds a site's or a region's counts. Throws kInvalidArgument if their sizes do not match `totals`.
-void add_cell_counts(CellTotals& totals, const proto::CellCounts& counts);
-proto::CellCounts encode_cell_counts(const CellTotals& totals);
+// Returns rates that sum to `sample_size` over all rows.
+[[nodiscard]] proto::SamplingRates compute_sampling_rates(const CellCountSums& counts, const proto::IndexPlan& plan,
+                                                          double sample_size);
 
-struct CellRate {
-  double rate = 0;       // The probability of a row of weight 1 and mean cost.
-  double mean_cost = 0;  // Per unit of weight.
+// Decoded SamplingRates. Immutable and thread-safe.
+class RateTable {
+ public:
+  // Throws kInvalidArgument if `rates` has another cell count.
+  RateTable(const proto::SamplingRates& rates, std::size_t cell_count);
+
+  // `share` is the row's share among the outliers if it is one, and otherwise among the inliers.
+  [[nodiscard]] double compute_rate(std::uint32_t cell, double cost, double weight, double share,
+                                    bool is_outlier) const {
+    return weight * (cell_rates_[cell] + cost_rate_ * cost) + share * (is_outlier ? outlier_rate_ : inlier_rate_);
+  }
+
+  [[nodiscard]] double get_mean_cost(std::uint32_t cell) const { return mean_costs_[cell]; }
+
+ private:
+  std::vector<double> cell_rates_;
+  std::vector<double> mean_costs_;
+  double cost_rate_;
+  double inlier_rate_;
+  double outlier_rate_;
 };
 
-// Divides `sample_size` among the non-empty cells: the fraction `equal_share` equally, and the rest by cost.
-// With equal_share = 1/2 this is the four-term distribution of Bansal et al., "Sensitivity Sampling for k-Means".
-std::vector<CellRate> compute_cell_rates(const CellTotals& totals, double sample_size, double equal_share);
-
-// Returns a row's expected number of samples per unit of weight: half by count and half by cost. It may exceed 1.
-inline double compute_probability(const CellRate& cell, double cost) {
-  return cell.mean_cost > 0 ? cell.rate * (0.5 + 0.5 * cost / cell.mean_cost) : cell.rate;
-}
-
-// Returns the sum of compute_probability over the rows that `totals` describes.
-double compute_expected_sample_size(const CellTotals& totals, std::span<const CellRate> rates);
-
-// Rounds to bfloat16. Every node samples and weights with the decoded values, so the rounding adds no bias.
-proto::SamplingRates encode_rates(std::span<const CellRate> rates);
-std::vector<CellRate> decode_rates(const proto::SamplingRates& rates, std::size_t cell_count);
-
-// Visits `order` and selects each index with probability min(1, probabilities[index]), such that every run of
-// consecutive entries gets its expected number of selections to within one.
-std::vector<std::size_t> sample_systematically(std::span<const std::size_t> order,
-                                               std::span<const double> probabilities, RandomStream& random);
+// A rate code is 11 bits, and stands for a power of 2^(1/4).
+inline constexpr int kRateCodeBitCount = 11;
+[[nodiscard]] double decode_rate(std::uint32_t code);
+// Returns the code nearest to `rate`. If `index_probability` is below 1, the code's rate is at most that.
+[[nodiscard]] std::uint32_t encode_rate(double rate, double index_probability);
 
 }  // namespace coreset

@@ -4,75 +4,61 @@
 
 #include <algorithm>
 #include <cmath>
-#include <deque>
 #include <limits>
 #include <numeric>
 
 #include "base/random.h"
-#include "codec/seed_codec.h"
 #include "kernels/distance.h"
 #include "kernels/sketch/projection.h"
 
 namespace coreset {
 namespace {
 
-class TestSite {
- public:
-  TestSite(std::span<const Sketch> sketches, std::size_t dimension)
-      : segment_(build_sketch_segment(sketches, dimension)),
-        state_(CellAssignment::get_state_size_bytes(sketches.size())) {}
-
-  [[nodiscard]] CellAssignment create_assignment() {
-    return {{SketchSegment({segment_.data(), segment_.size()})}, state_, 1.0};
-  }
-
- private:
-  Buffer<char> segment_;
-  Buffer<char> state_;
-};
-
 struct SeedingRun {
-  std::vector<Sketch> seeds;  // As the sites decoded them.
+  std::vector<Sketch> seeds;  // As the sites decoded them, without the first, which is the origin.
   std::uint32_t round_count = 0;
-  std::size_t request_count = 0;
   double max_staleness = 1;
 };
 
-class TestCluster {
- public:
-  TestCluster(std::span<const Sketch> sketches, std::size_t site_count, std::size_t dimension)
-      : row_counts_(site_count, sketches.size() / site_count) {
-    for (std::size_t site = 0; site < site_count; ++site)
-      sites_.emplace_back(sketches.subspan(site * row_counts_[0], row_counts_[0]), dimension);
+// Each site has an equal share of `sketches`. A row's identity is its index.
+SeedingRun run_seeding(std::span<const Sketch> sketches, std::size_t site_count, const SeedingLimits& limits,
+                       std::uint64_t seed, std::span<const double> weights = {}) {
+  std::vector<float> costs(sketches.size());
+  std::vector<std::uint32_t> cells(sketches.size());
+  std::vector<std::uint8_t> pivots(sketches.size());
+  const std::size_t size = sketches.size() / site_count;
+  std::vector<AssignedRows> sites;
+  for (std::size_t first = 0; first < sketches.size(); first += size) {
+    sites.push_back({SketchSpan(sketches.subspan(first, size)),
+                     {&costs[first], size},
+                     {&cells[first], size},
+                     {&pivots[first], size}});
   }
-
-  SeedingRun run_seeding(const SeedingLimits& limits, std::uint64_t seed) {
-    std::vector<CellAssignment> assignments;
-    assignments.reserve(sites_.size());
-    for (TestSite& site : sites_) assignments.push_back(site.create_assignment());
-    LazySeeding seeding(limits, row_counts_, 1, seed);
-    SeedingRun run;
-    for (; !seeding.is_done(); ++run.round_count) {
-      const std::vector<proto::SiteDraw> draws = seeding.plan_round();
-      std::vector<proto::SiteCandidates> replies;
-      for (const proto::SiteDraw& draw : draws) {
-        CellAssignment& assignment = assignments[draw.site_index()];
-        assignment.add_seeds(std::span(run.seeds).subspan(assignment.get_seed_count()));
-        replies.push_back(draw_candidates(assignment, row_counts_[0], draw, seed, run.round_count, draw.site_index()));
-        if (run.round_count > 1)
-          run.max_staleness = std::max(run.max_staleness, draw.stale_cost() / replies.back().fresh_cost());
-      }
-      run.request_count += draws.size();
-      decode_seeds(seeding.finish_round(draws, replies), run.seeds);
+  LazySeeding seeding(limits, site_count, {}, 1);
+  SeedList seeds(1);
+  seeds.append_seeds(encode_exact_sketch({}));
+  CellAssignment assignment(1);
+  SeedingRun run;
+  std::vector<double> stale_costs(site_count);
+  for (; !seeding.is_done(); ++run.round_count) {
+    assignment.add_seeds(std::span(seeds.get_sketches()).subspan(assignment.get_seed_count()));
+    const proto::DrawRequest request = seeding.plan_round(0, site_count);
+    std::vector<proto::SiteCandidates> replies;
+    for (const std::size_t site : list_asked_sites(request, site_count)) {
+      assignment.update_rows(sites[site]);
+      const auto get_row = [&](std::size_t row) {
+        return std::pair(site * size + row, weights.empty() ? 1 : weights[site * size + row]);
+      };
+      replies.push_back(draw_candidates(sites[site], get_row, seeds, request.draw_rate(), {seed, request.round()}));
+      run.max_staleness = std::max(run.max_staleness, stale_costs[site] / replies.back().fresh_cost());
+      stale_costs[site] = replies.back().fresh_cost();
     }
-    EXPECT_EQ(run.seeds, seeding.get_seeds());
-    return run;
+    seeds.append_seeds(seeding.finish_round(replies));
   }
-
- private:
-  std::deque<TestSite> sites_;
-  std::vector<std::uint64_t> row_counts_;
-};
+  EXPECT_EQ(seeds.get_sketches(), seeding.get_seeds());
+  run.seeds.assign(seeds.get_sketches().begin() + 1, seeds.get_sketches().end());
+  return run;
+}
 
 std::size_t find_nearest(std::span<const Sketch> sketches, const Sketch& target) {
   return std::ranges::min_element(sketches, {},
@@ -120,18 +106,21 @@ TEST(LazySeedingTest, DrawsFollowExactDistributionDespiteStaleTotalsAndOneCostly
     for (double& value : sketches[row])
       value = static_cast<float>(20 * site_random.draw_normal() + radius * random.draw_normal());
   }
-  TestCluster cluster(sketches, kSiteCount, kSketchDimension);
+  std::vector<double> weights(sketches.size());
+  for (double& weight : weights) weight = 0.2 + random.draw_uniform();
 
   DrawStatistics row_statistics(sketches.size());
   DrawStatistics site_statistics(kSiteCount);
   DrawStatistics unsquared_statistics(kSiteCount);
   double max_staleness = 1;
   for (std::uint64_t seed = 0; seed < 600; ++seed) {
-    const SeedingRun run = cluster.run_seeding(
-        {.seed_count = 56, .correction_count = 56, .round_count = 40, .candidate_count = 100000}, seed);
+    const SeedingRun run = run_seeding(
+        sketches, kSiteCount, {.seed_count = 56, .correction_count = 56, .round_count = 40, .candidate_count = 100000},
+        seed, weights);
     ASSERT_LT(run.round_count, 40);
     max_staleness = std::max(max_staleness, run.max_staleness);
-    std::vector<double> costs(sketches.size(), 1e30);
+    std::vector<double> costs = weights;
+    for (std::size_t row = 0; row < costs.size(); ++row) costs[row] *= compute_sketch_distance(sketches[row], {});
     for (const Sketch& drawn : run.seeds) {
       std::vector<double> site_costs(kSiteCount);
       std::vector<double> site_distances(kSiteCount);
@@ -144,7 +133,7 @@ TEST(LazySeedingTest, DrawsFollowExactDistributionDespiteStaleTotalsAndOneCostly
       site_statistics.add_draw(site_costs, drawn_row / kSiteRowCount);
       unsquared_statistics.add_draw(site_distances, drawn_row / kSiteRowCount);
       for (std::size_t row = 0; row < costs.size(); ++row)
-        costs[row] = std::min(costs[row], compute_sketch_distance(sketches[row], drawn));
+        costs[row] = std::min(costs[row], weights[row] * compute_sketch_distance(sketches[row], drawn));
     }
   }
   EXPECT_GT(max_staleness, 100);
@@ -173,8 +162,8 @@ TEST_P(PlantedSeedingTest, CellsCostSmallMultipleOfPlantedCostInAllDimensions) {
   }
   std::vector<Sketch> sketches(rows.get_row_count());
   Projection(kDimension, 1).project_rows(rows, sketches);
-  const SeedingRun run = TestCluster(sketches, 20, kDimension)
-                             .run_seeding(JobPlan({.dimension = kDimension, .k = kClusterCount}).seeding, 3);
+  const SeedingRun run =
+      run_seeding(sketches, 20, SamplingPlan({.dimension = kDimension, .k = kClusterCount}).seeding, 3);
 
   std::vector<std::size_t> seed_rows;
   seed_rows.reserve(run.seeds.size());
@@ -198,8 +187,7 @@ TEST(LazySeedingTest, FewerDistinctRowsThanKEndsAtZeroCost) {
     for (double& value : sketches[row])
       value = static_cast<float>(std::ldexp(random.draw_normal(), static_cast<int>(row % 30)));
   }
-  const SeedingRun run =
-      TestCluster(sketches, 6, kSketchDimension).run_seeding(JobPlan({.dimension = 16, .k = 30}).seeding, 0);
+  const SeedingRun run = run_seeding(sketches, 6, SamplingPlan({.dimension = 16, .k = 30}).seeding, 0);
   for (const Sketch& sketch : sketches) EXPECT_TRUE(std::ranges::contains(run.seeds, sketch));
 }
 

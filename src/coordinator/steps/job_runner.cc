@@ -5,6 +5,7 @@
 #include "algorithm/plan/budget.h"
 #include "algorithm/plan/message_bounds.h"
 #include "algorithm/plan/scan_budget.h"
+#include "algorithm/sampling/rounding_check.h"
 #include "base/message.h"
 #include "coordinator/lifecycle/job_admission.h"
 #include "coordinator/relay_client/site_reports.h"
@@ -27,10 +28,9 @@ proto::JobSetup describe_job(const proto::JobParameters& parameters, const proto
   for (const proto::SiteVersion& version : versions.versions()) {
     if (version.row_count() == 0) continue;
     if (first == nullptr) first = &version;
-    check_argument(version.dimension() == first->dimension() && version.projection_seed() == first->projection_seed(),
-                   "dataset={} has dimension={} and projection_seed={} at site={}, but {} and {} at site={}",
-                   parameters.dataset(), version.dimension(), version.projection_seed(), version.site(),
-                   first->dimension(), first->projection_seed(), first->site());
+    check_argument(version.dimension() == first->dimension(),
+                   "dataset={} has dimension={} at site={}, but {} at site={}", parameters.dataset(),
+                   version.dimension(), version.site(), first->dimension(), first->site());
     job.set_dimension(version.dimension());
     job.set_row_count(job.row_count() + version.row_count());
     job.set_max_magnitude(std::max(job.max_magnitude(), version.max_magnitude()));
@@ -56,20 +56,22 @@ ByteBudget derive_budget(const proto::JobSpecification& specification, const pro
 
 proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, std::vector<proto::RegionSetup>& setups,
                               const SourceJob* warm_start) {
-  TransformOutcome rows;
-  if (setups.front().job().has_transform()) rows = transform_rows(operation, regions, setups);
   const proto::JobSetup& job = setups.front().job();
-  const Float64Matrix initial_centers = warm_start == nullptr
-                                            ? Float64Matrix()
-                                            : scale_initial_centers(convert_centers(*warm_start, rows.transform), job);
+  ReservoirSteps steps(operation, regions, setups);
+  const MeasureOutcome measured = measure_rows(steps, job, operation.specification.parameters());
+  const proto::RowTransform& transform = measured.index_plan.transform();
+  const Float64Matrix initial_centers =
+      warm_start == nullptr ? Float64Matrix() : scale_initial_centers(convert_centers(*warm_start, transform), job);
 
-  const ReservoirOutcome outcome = build_reservoirs(operation, regions, setups);
+  const ReservoirOutcome outcome = sample_reservoirs(steps, job, measured);
   proto::JobResult result = summarize_reservoirs(operation, regions, job, outcome, initial_centers);
-  check_sketch_resolution(outcome, job, result.estimated_cost());
+  check_rounding_errors(job, measured, outcome, result.estimated_cost());
   *result.mutable_seeding() = outcome.seeding;
   result.set_reservoir_row_count(outcome.reservoir_row_count);
-  *result.mutable_transform() = rows.transform;
-  result.set_zero_vector_count(rows.zero_vector_count);
+  *result.mutable_transform() = transform;
+  result.set_point_count(outcome.row_count);
+  result.set_total_weight(outcome.total_weight);
+  result.set_zero_vector_count(job.row_count() - outcome.row_count);
   finish_centers(operation, warm_start, result);
   return result;
 }

@@ -1,29 +1,32 @@
 #pragma once
 
-#include <cstdint>
+#include <cstddef>
 #include <span>
+#include <string>
 #include <vector>
 
+#include "algorithm/sampling/sampling_driver.h"
 #include "coordinator/relay_client/region_client.h"
 
 namespace coreset {
 
-struct ReservoirOutcome {
-  proto::SeedingStatistics seeding;
-  std::uint64_t reservoir_row_count = 0;
-  std::vector<std::uint64_t> region_row_counts;  // Of each reservoir.
-  proto::CellFactors cell_factors;
-  double unresolved_cost = 0;  // See SampledRows.unresolved_cost.
-  double mean_cost = 0;        // The seeds' scaled cost per unit of weight.
+// Connects measure_rows and sample_reservoirs to the relays. Each call is a checkpoint, and counts toward its step.
+class ReservoirSteps final : public RegionChannel {
+ public:
+  // `setups` has one entry, with at least one site, for each of `regions`, whose logs are empty. `operation` and
+  // `regions` must outlive the object.
+  ReservoirSteps(JobOperation& operation, const RegionClients& regions, std::span<const proto::RegionSetup> setups);
+
+  [[nodiscard]] std::vector<std::size_t> list_site_counts() const override { return site_counts_; }
+  void append_entry(const proto::SamplingEntry& entry) override;
+  [[nodiscard]] std::vector<std::string> call_regions(std::span<const proto::SamplingRequest> requests) override;
+
+ private:
+  JobOperation& operation_;
+  const RegionClients& regions_;
+  std::vector<std::size_t> site_counts_;
+  std::size_t call_count_ = 0;
+  double remaining_fraction_ = 0.3;  // Of the job's progress.
 };
-
-// Runs the seed, count and sample steps, after which each relay holds its region's reservoir. `setups` has one entry,
-// with at least one site, for each of `regions`, whose logs are empty.
-ReservoirOutcome build_reservoirs(JobOperation& operation, const RegionClients& regions,
-                                  std::span<const proto::RegionSetup> setups);
-
-// Throws kInvalidArgument if the sketches' rounding errors were too large for the sample to determine `cost`, the
-// unscaled cost of the job's centers.
-void check_sketch_resolution(const ReservoirOutcome& outcome, const proto::JobSetup& job, double cost);
 
 }  // namespace coreset

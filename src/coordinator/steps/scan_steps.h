@@ -10,16 +10,6 @@
 // `regions`, whose logs are empty.
 namespace coreset {
 
-struct TransformOutcome {
-  proto::RowTransform transform;
-  std::uint64_t zero_vector_count = 0;
-};
-
-// Derives the transform that the job's parameters ask for, and has the sites sketch the transformed rows. Subtracts
-// skipped zero vectors from the row counts in `setups`, and removes the sites and regions that then have no rows.
-[[nodiscard]] TransformOutcome transform_rows(JobOperation& operation, RegionClients& regions,
-                                              std::vector<proto::RegionSetup>& setups);
-
 // Sends `centers` to the sites, which label their rows. Returns the sum over all sites.
 [[nodiscard]] proto::LabelSummary assign_rows(JobOperation& operation, const RegionClients& regions,
                                               const std::vector<proto::RegionSetup>& setups,

@@ -102,7 +102,7 @@ proto::JobResult summarize_reservoirs(JobOperation& operation, RegionClients& re
 
   LabeledCoreset coreset = run_calibrate_step(operation, *transfer, clusters.partition_centers);
   finish_transfer();
-  const auto total_weight = static_cast<double>(job.row_count());
+  const double total_weight = reservoirs.total_weight;
   run_store_step(operation, job, std::move(coreset.stored),
                  is_complete ? coreset.moments.normalize_weights(total_weight)
                              : coreset.moments.calibrate_clusters(clusters, total_weight),

@@ -5,7 +5,7 @@
 #include <limits>
 #include <ranges>
 
-#include "base/bytes.h"
+#include "base/error.h"
 #include "base/parallel.h"
 #include "kernels/instruction_set.h"
 #include "kernels/sketch/sketch_pivots.h"
@@ -14,24 +14,17 @@
 namespace coreset {
 namespace {
 
-// The segments and state of one site.
 struct TestSite {
-  TestSite(MatrixView rows, std::initializer_list<std::size_t> split_rows = {})
-      : sketches(project_test_rows(rows)), state(CellAssignment::get_state_size_bytes(rows.row_count)) {
-    std::size_t first = 0;
-    for (const std::size_t end : split_rows) {
-      segment_bytes.push_back(build_sketch_segment(std::span(sketches).first(end).subspan(first), rows.dimension));
-      first = end;
-    }
-    segment_bytes.push_back(build_sketch_segment(std::span(sketches).subspan(first), rows.dimension));
+  // As at a site, the sketches of short rows are float32.
+  explicit TestSite(MatrixView rows)
+      : sketches(project_test_rows(rows)), costs(rows.row_count), cells(rows.row_count), pivots(rows.row_count) {
+    if (rows.dimension > kSketchDimension) return;
+    for (const Sketch& sketch : sketches) std::ranges::copy(sketch, float32_sketches.emplace_back().begin());
   }
 
-  CellAssignment make_assignment(double cost_scale = 1) {
-    std::ranges::fill(state, 0x55);
-    std::vector<SketchSegment> segments;
-    segments.reserve(segment_bytes.size());
-    for (const auto& bytes : segment_bytes) segments.emplace_back(view_bytes(bytes));
-    return {std::move(segments), state, cost_scale};
+  AssignedRows make_rows() {
+    std::ranges::fill(costs, 0);
+    return {float32_sketches.empty() ? SketchSpan(sketches) : SketchSpan(float32_sketches), costs, cells, pivots};
   }
 
   // Returns random rows, with repetition; a third of them are moved off the row.
@@ -46,8 +39,10 @@ struct TestSite {
   }
 
   Buffer<Sketch> sketches;
-  Buffer<char> state;
-  std::vector<Buffer<char>> segment_bytes;
+  Buffer<Float32Sketch> float32_sketches;
+  Buffer<float> costs;
+  Buffer<std::uint32_t> cells;
+  Buffer<std::uint8_t> pivots;
 };
 
 using CostAndCell = std::pair<float, std::uint32_t>;
@@ -76,27 +71,23 @@ std::vector<CostAndCell> search_scalar(std::span<const Sketch> rows, std::span<c
 // Compares every batching and instruction set with a scalar search.
 void expect_exact_assignment(TestSite& site, std::span<const Sketch> seeds, double cost_scale) {
   const std::vector<CostAndCell> expected = search_scalar(site.sketches, seeds, cost_scale);
-  std::vector<double> total_costs;
   for (const InstructionSet instruction_set : list_instruction_sets()) {
     set_instruction_set(instruction_set);
     for (const std::size_t growth : {2, 7, 10'000}) {
       set_thread_count(growth == 7 ? 1 : 0);
-      CellAssignment assignment = site.make_assignment(cost_scale);
+      CellAssignment assignment(cost_scale);
+      AssignedRows rows = site.make_rows();
       for (std::size_t size = growth / 2; assignment.get_seed_count() < seeds.size(); size *= growth) {
         assignment.add_seeds(seeds.first(std::min(size, seeds.size())).subspan(assignment.get_seed_count()));
+        if (growth == 2) assignment.update_rows(rows);
       }
-      total_costs.push_back(assignment.get_total_cost());
-      EXPECT_EQ(total_costs.back(), total_costs.front());
-      for (std::size_t position = 0; position < expected.size(); ++position) {
-        const std::pair actual(assignment.get_costs()[position], assignment.get_cells()[position]);
-        ASSERT_EQ(actual, expected[assignment.get_row_index(position)]) << "growth=" << growth;
+      assignment.update_rows(rows);
+      for (std::size_t row = 0; row < expected.size(); ++row) {
+        ASSERT_EQ(std::pair(rows.costs[row], rows.cells[row]), expected[row]) << "growth=" << growth;
       }
     }
   }
   set_instruction_set(get_default_instruction_set());
-  double expected_total_cost = 0;
-  for (const auto& [cost, cell] : expected) expected_total_cost += cost;
-  EXPECT_NEAR(total_costs.front(), expected_total_cost, 1e-11 * expected_total_cost);
 }
 
 class CellAssignmentDataTest : public testing::TestWithParam<std::string_view> {};
@@ -105,7 +96,7 @@ TEST_P(CellAssignmentDataTest, MatchesScalarSearch) {
   const double cost_scale = GetParam() == "huge" ? 0x1p-170 : GetParam() == "tiny" ? 0x1p270 : 0.3;
   for (const std::size_t dimension : {1, 2, 5, 16, 48}) {
     SCOPED_TRACE(dimension);
-    TestSite site(make_sketch_test_rows(GetParam(), 20'000, dimension, 150), {0, 1, 70, 70, 1000});
+    TestSite site(make_sketch_test_rows(GetParam(), 20'000, dimension, 150));
     expect_exact_assignment(site, site.draw_seeds(700), cost_scale);
   }
 }
@@ -115,7 +106,7 @@ INSTANTIATE_TEST_SUITE_P(AllKinds, CellAssignmentDataTest, testing::ValuesIn(kSk
 
 TEST(CellAssignmentTest, BatchLargerThanFilterCapacityMatchesScalarSearch) {
   for (const std::string_view kind : {"separated", "tight"}) {
-    TestSite site(make_sketch_test_rows(kind, 8000, 32, 3), {300});
+    TestSite site(make_sketch_test_rows(kind, 8000, 32, 3));
     expect_exact_assignment(site, site.draw_seeds(12'000), 1);
   }
 }
@@ -170,81 +161,37 @@ TEST(CellAssignmentTest, TotalCostIsCloseToThatOfNearestSeeds) {
     if (kind == "huge" || kind == "tiny") continue;
     for (const std::size_t dimension : {2, 48}) {
       TestSite site(make_sketch_test_rows(kind, 10'000, dimension, 1000));
-      CellAssignment assignment = site.make_assignment();
+      CellAssignment assignment(1);
+      AssignedRows rows = site.make_rows();
       RandomStream random({dimension});
       std::vector<Sketch> seeds{site.sketches[0]};
-      assignment.add_seeds(seeds);
-      while (seeds.size() < 1500 && assignment.get_total_cost() > 0) {
-        for (std::size_t count = 1 + seeds.size() / 16; count > 0; --count)
-          seeds.push_back(assignment.get_sketch(assignment.draw_position(random.draw_uniform())));
+      std::vector<double> cumulative_costs(site.sketches.size());
+      while (true) {
         assignment.add_seeds(std::span(seeds).subspan(assignment.get_seed_count()));
+        assignment.update_rows(rows);
+        std::inclusive_scan(rows.costs.begin(), rows.costs.end(), cumulative_costs.begin(), std::plus(), 0.0);
+        if (seeds.size() >= 1500 || cumulative_costs.back() == 0) break;
+        for (std::size_t count = 1 + seeds.size() / 16; count > 0; --count) {
+          const auto drawn =
+              std::ranges::upper_bound(cumulative_costs, random.draw_uniform() * cumulative_costs.back());
+          seeds.push_back(site.sketches[drawn - cumulative_costs.begin()]);
+        }
       }
       double nearest_cost = 0;
       for (const Sketch& row : site.sketches) {
         nearest_cost += std::ranges::min(
             seeds | std::views::transform([&](const Sketch& seed) { return compute_sketch_distance(row, seed); }));
       }
-      EXPECT_LE(assignment.get_total_cost(), 1.1 * nearest_cost) << kind << ", dimension=" << dimension;
+      EXPECT_LE(cumulative_costs.back(), 1.1 * nearest_cost) << kind << ", dimension=" << dimension;
     }
   }
-}
-
-TEST(CellAssignmentTest, DrawsAreProportionalToCost) {
-  TestSite site(make_sketch_test_rows("duplicates", 9000, 4, 20), {100});
-  CellAssignment assignment = site.make_assignment();
-  assignment.add_seeds(std::span(site.sketches).first(4));
-  constexpr std::size_t kDrawCount = 200'000;
-  std::vector<double> counts(site.sketches.size());
-  for (std::size_t draw = 0; draw < kDrawCount; ++draw)
-    ++counts[assignment.draw_position(static_cast<double>(draw) / kDrawCount)];
-  for (std::size_t position = 0; position < counts.size(); ++position) {
-    const float cost = assignment.get_costs()[position];
-    ASSERT_NEAR(counts[position], kDrawCount * cost / assignment.get_total_cost(), cost > 0 ? 1.001 : 0);
-  }
-  EXPECT_GT(assignment.get_costs()[assignment.draw_position(1 - 0x1p-53)], 0);
-}
-
-TEST(CellAssignmentTest, OneSeedPerDistinctRowGivesZeroCost) {
-  TestSite site(make_sketch_test_rows("duplicates", 40'000, 100, 400), {3, 2000});
-  CellAssignment assignment = site.make_assignment();
-  assignment.add_seeds(std::span(site.sketches).first(1));
-  while (assignment.get_total_cost() > 0)
-    assignment.add_seeds(std::vector<Sketch>{assignment.get_sketch(assignment.draw_position(0.5))});
-  EXPECT_EQ(assignment.get_seed_count(), 400);
-  EXPECT_THROW(static_cast<void>(assignment.draw_position(0.5)), Error);
-}
-
-TEST(CellAssignmentTest, SiteWithoutRowsHasZeroCost) {
-  CellAssignment assignment({}, {}, 1);
-  assignment.add_seeds(std::vector<Sketch>{Sketch{}});
-  EXPECT_EQ(assignment.get_seed_count(), 1);
-  EXPECT_EQ(assignment.get_total_cost(), 0);
-  EXPECT_TRUE(assignment.get_costs().empty());
 }
 
 TEST(CellAssignmentTest, NonFiniteSeedIsRefusedWithoutEffect) {
-  TestSite site(Matrix(10, 2, 1));
-  CellAssignment assignment = site.make_assignment();
+  CellAssignment assignment(1);
   assignment.add_seeds(std::vector<Sketch>{Sketch{}});
   EXPECT_THROW(assignment.add_seeds(std::vector<Sketch>{Sketch{1, 1}, Sketch{std::nan("")}}), Error);
   EXPECT_EQ(assignment.get_seed_count(), 1);
-  EXPECT_EQ(assignment.get_total_cost(), 20);
-}
-
-TEST(CellAssignmentTest, DamagedValuesKeepIndexesInRange) {
-  for (const std::size_t damage_count : {100, 10'000, 1'000'000}) {
-    TestSite site(make_sketch_test_rows("timestamp", 3000, damage_count == 100 ? 20 : 16, 10));
-    RandomStream random({damage_count});
-    Buffer<char>& bytes = site.segment_bytes[0];
-    for (std::size_t index = 0; index < damage_count; ++index)
-      bytes[64 + random.draw_index(bytes.size() - 64)] = static_cast<char>(random.draw_bits() | 0xf0);
-    CellAssignment assignment = site.make_assignment();
-    assignment.add_seeds(site.draw_seeds(500));
-    for (std::size_t position = 0; position < 3000; ++position) {
-      ASSERT_LT(assignment.get_cells()[position], 500);
-      ASSERT_LT(assignment.get_row_index(position), 3000);
-    }
-  }
 }
 
 }  // namespace

@@ -1,10 +1,7 @@
 #include "kernels/sketch/projection.h"
 
 #include <algorithm>
-#include <array>
-#include <bit>
 #include <cmath>
-#include <numeric>
 
 #include "base/error.h"
 #include "base/random.h"
@@ -27,33 +24,6 @@ constexpr std::size_t kDoubleLaneCount = hn::MaxLanes(kDoubleTag);
 constexpr std::size_t kVectorsPerSketch = kSketchDimension / kDoubleLaneCount;
 constexpr std::size_t kTileRowCount = kDoubleLaneCount == 8 ? 8 : 3;  // The accumulators fill the registers.
 constexpr std::size_t kTileColumnCount = 128;
-
-// Returns whether float32 is precise and wide enough for the sketch of `row`.
-HWY_INLINE bool is_float32_sufficient(std::span<const float> row) {
-  // The bits of magnitudes compare like integers. Subtracting 1 makes zero the largest.
-  std::uint32_t max_bits = 0;
-  std::uint32_t min_bits = ~0U;
-  for (const float value : row) {
-    const std::uint32_t bits = std::bit_cast<std::uint32_t>(value) & 0x7fffffffU;
-    max_bits = std::max(max_bits, bits);
-    min_bits = std::min(min_bits, bits - 1);
-  }
-  const auto max_magnitude = std::bit_cast<float>(max_bits);
-  const auto min_magnitude = std::bit_cast<float>(min_bits + 1);
-  return max_magnitude <= 0x1p100F && max_magnitude >= 0x1p-100F && max_magnitude <= min_magnitude * 0x1p16F;
-}
-
-// Rounds each value up or down to float32 by a hash of all of them. Rounding to nearest would give rows that differ in
-// their last bits the same sketch, and seeding could then never tell a rare row from its common neighbor.
-HWY_INLINE void round_sketch(Sketch& sketch) {
-  constexpr std::uint64_t kDroppedBits = (std::uint64_t{1} << 29) - 1;
-  auto values = std::bit_cast<std::array<std::uint64_t, kSketchDimension>>(sketch);
-  const std::uint64_t hash = mix_bits(std::reduce(values.begin(), values.end()));
-  for (std::uint64_t axis = 0; axis < kSketchDimension; ++axis) {
-    values[axis] = (values[axis] + (-((hash >> axis) & 1) & kDroppedBits)) & ~kDroppedBits;
-  }
-  sketch = std::bit_cast<Sketch>(values);
-}
 
 // Each output value is one chain of fused multiply-adds in column order, so the vector width has no effect.
 template <std::size_t kRowCount>
@@ -84,9 +54,6 @@ HWY_INLINE void project_tile(MatrixView rows, const Sketch* column_images, Sketc
     for (std::size_t part = 0; part < kVectorsPerSketch; ++part) {
       hn::StoreU(sums[row][part], kDoubleTag, output[row].data() + part * kDoubleLaneCount);
     }
-  }
-  for (std::size_t row = 0; row < kRowCount; ++row) {
-    if (is_float32_sufficient(rows.get_row(row))) round_sketch(output[row]);
   }
 }
 

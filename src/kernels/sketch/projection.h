@@ -13,9 +13,7 @@ namespace coreset {
 // Maps rows to sketches along kSketchDimension orthogonal random directions, scaled so that squared distances are
 // preserved in expectation. A row of at most kSketchDimension values is its own sketch. Immutable and thread-safe.
 //
-// The product is computed in float64, then rounded to float32 so that it can be stored in half the bytes. It stays in
-// float64 if rounding would lose what the row resolves: if the magnitudes of the row's non-zero values differ by more
-// than a factor of 2^16, or are near either end of the float32 range.
+// float64 resolves values near 1 beside a Unix time, and cannot overflow.
 class Projection {
  public:
   // Throws kInvalidArgument if `dimension` is 0.

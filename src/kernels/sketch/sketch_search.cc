@@ -36,7 +36,6 @@ void SketchSearch::apply_seeds(const SeedUpdate& update, std::span<const std::ui
       return;
     }
     CoreExtent extent = select_core_rows(update.rows);
-    if (core_rows_.empty()) return;  // Only in a damaged segment.
     select_nearby_seeds(update, extent);
     if (std::min(core_rows_.size(), nearby_seeds_.size()) <= kMaxDirectCount) {
       apply_seeds_directly(update, core_rows_, nearby_seeds_);

@@ -6,7 +6,6 @@
 
 #include "base/error.h"
 #include "base/parallel.h"
-#include "kernels/sketch/projection.h"
 #include "storage/partitions/extent_scan.h"
 #include "storage/partitions/id_file.h"
 #include "storage/partitions/stored_partition.h"
@@ -241,24 +240,10 @@ std::vector<double> Snapshot::read_weights(std::size_t segment_index) const {
   return partitions_[find_partition(segment.first_row)]->read_weights(segment.first_partition_row, segment.row_count);
 }
 
-std::vector<SketchSegment> Snapshot::get_sketches() const {
-  std::ignore = list_segments();
-  const std::scoped_lock lock(mutex_);
-  if (sketch_buffers_.empty() && !partitions_.empty()) {
-    const Projection projection(version_.dimension(), 0);
-    Buffer<Sketch> sketches(version_.row_count());
-    SnapshotReader reader(partitions_, version_.dimension());
-    std::size_t first_row = 0;
-    for (RowBatch batch; reader.read_batch(batch); first_row += batch.rows.get_row_count()) {
-      projection.project_rows(batch.rows, std::span(sketches).subspan(first_row, batch.rows.get_row_count()));
-    }
-    for (const auto segment : sketches | std::views::chunk(kMaxSegmentRowCount)) {
-      sketch_buffers_.push_back(build_sketch_segment(segment, version_.dimension()));
-    }
-  }
-  std::vector<SketchSegment> segments;
-  for (const Buffer<char>& buffer : sketch_buffers_) segments.emplace_back(view_bytes(buffer));
-  return segments;
+bool Snapshot::has_random_access() const {
+  return std::ranges::none_of(partitions_, [](const auto& partition) {
+    return std::ranges::any_of(partition->get_entry().layout().extents(), is_decoded);
+  });
 }
 
 std::unique_ptr<RowReader> Snapshot::open_reader() const {

@@ -10,7 +10,6 @@
 
 #include "base/matrix.h"
 #include "formats/row_reader.h"
-#include "kernels/sketch/sketch_segment.h"
 #include "sample_index/segment_source.h"
 #include "storage/partitions/decoded_file.h"
 #include "storage/partitions/ingest_request.h"
@@ -50,9 +49,7 @@ class Snapshot final : public SegmentSource {
   [[nodiscard]] std::vector<std::string> read_index(std::span<const IndexRange> ranges) const override;
   void read_rows(std::span<const std::uint64_t> row_indexes, MutableMatrixView output) const override;
   [[nodiscard]] std::vector<double> read_weights(std::size_t segment_index) const override;
-
-  // Sketches all rows, in memory. The segments are valid while the snapshot lives.
-  [[nodiscard]] std::vector<SketchSegment> get_sketches() const;
+  [[nodiscard]] bool has_random_access() const override;
 
   // Returns a reader of all rows in order, with their IDs, weights and indexes in their files. No batch spans two
   // files. The batches are verified once read_batch has returned false. The snapshot must outlive the reader.
@@ -69,7 +66,6 @@ class Snapshot final : public SegmentSource {
   std::vector<std::uint64_t> first_rows_{0};                  // Of each partition, and then the row count.
   mutable std::mutex mutex_;
   mutable std::optional<std::vector<SnapshotSegment>> segments_;  // Constant once set.
-  mutable std::vector<Buffer<char>> sketch_buffers_;
 };
 
 }  // namespace coreset

@@ -65,7 +65,8 @@ void mutate_message(std::string& bytes, RandomStream& random) {
 // TLS protects messages in transit, so only a faulty node sends a damaged one. Damage that leaves a message valid
 // cannot be detected; any other must end the job with an error, and no node may crash, hang or be left unusable.
 TEST(MalformedMessageTest, JobWithOneDamagedMessageEndsAndLeavesTheClusterUsable) {
-  const std::vector<std::string> operations{"pin", "draw", "count", "reference", "sample", "anchors", "part", "refine"};
+  const std::vector<std::string> operations{"pin",    "measure", "seed", "count", "coded_rows",
+                                            "sample", "anchors", "part", "refine"};
   run_cluster(make_workload(2), [&](Scheduler& scheduler, SimulatedCluster& cluster) {
     const std::string expected_digest = run_job(scheduler, cluster).result().digest();
     std::size_t rejected_count = 0;
@@ -115,7 +116,7 @@ TEST(MalformedMessageTest, RelayRefusesOperationsThatItsLogDoesNotSupport) {
     job.set_epsilon(0.1);
     job.set_dimension(4);
     proto::RelayLogEntry seeds;
-    seeds.set_seeds("not seeds");
+    seeds.mutable_sampling()->set_seeds("not seeds");
     const auto expect_refusal = [&](std::initializer_list<proto::RelayLogEntry> entries, proto::RelayRequest request,
                                     const std::string& text) {
       JobLog log;
@@ -130,15 +131,16 @@ TEST(MalformedMessageTest, RelayRefusesOperationsThatItsLogDoesNotSupport) {
     };
 
     proto::RelayRequest request;
-    request.mutable_count();
+    request.mutable_sampling()->set_count(true);
     expect_refusal({}, request, "no setup");
-    expect_refusal({setup, seeds}, request, "seed");
-    request.mutable_sample();
-    expect_refusal({setup}, request, "no entry of kind=rates");
+    request.mutable_sampling()->set_collect(true);
+    expect_refusal({setup, seeds}, request, "sampling rates");
+    expect_refusal({setup}, request, "no entry of kind=sampling");
     request.mutable_part();
     expect_refusal({setup}, request, "the log has no entry");
-    request.mutable_draw()->add_draws()->set_site_index(7);
-    expect_refusal({setup}, request, "site_index=7");
+    request.mutable_sampling()->mutable_draw()->set_round(1);
+    request.mutable_sampling()->mutable_draw()->add_max_draw_counts(1);
+    expect_refusal({setup}, request, "site_count=1");
     job.set_k(UINT32_MAX);
     expect_refusal({setup}, request, "k=4294967295");
   });

@@ -3,12 +3,17 @@
 #include <boost/scope/scope_exit.hpp>
 #include <optional>
 
+#include "algorithm/sampling/site_channel.h"
 #include "base/hash.h"
 #include "base/message.h"
 #include "rpc/job_log.h"
 
 namespace coreset {
 namespace {
+
+std::string get_sampling_operation(const proto::SamplingRequest& request) {
+  return request.has_rows() && !request.rows().is_exact() ? "coded_rows" : get_step_name(request);
+}
 
 constexpr std::uint64_t kFramingBytes = 80;
 constexpr std::uint64_t kClientHelloBytes = 1500;
@@ -26,6 +31,7 @@ void describe_site_call(std::string_view bytes, CallRecord& call) {
   call.job_id = request.job_id();
   call.epoch = request.epoch();
   call.operation = get_field_name<proto::SiteRequest>(request.operation_case());
+  if (request.has_sampling()) call.operation = get_sampling_operation(request.sampling());
 }
 
 }  // namespace
@@ -80,6 +86,7 @@ void Network::describe_relay_call(std::string_view bytes, CallRecord& call) {
   call.operation = call.request.operation_case() == proto::RelayRequest::OPERATION_NOT_SET
                        ? get_field_name<proto::RelayCall>(call.kind)
                        : get_field_name<proto::RelayRequest>(call.request.operation_case());
+  if (call.request.has_sampling()) call.operation = get_sampling_operation(call.request.sampling());
 }
 
 void Network::count_bytes(const CallRecord& call, std::uint64_t size_bytes) {

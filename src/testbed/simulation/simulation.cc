@@ -127,7 +127,7 @@ class Run {
     if (call.operation == "refine" && cluster_.get_network().count_open_calls("part") > 0) {
       report_.events["path: refinement during a download"] = 1;
     }
-    if (call.operation == "reference") report_.events["path: modulo-coded reservoir"] = 1;
+    if (call.operation == "coded_rows") report_.events["path: modulo-coded reservoir"] = 1;
     if (call.server->name.ends_with("relay1") && call.operation != "release") report_.events["path: failover"] = 1;
     return faults_.choose_message_fault(call);
   }

@@ -1,0 +1,149 @@
+#include "algorithm/sampling/measurement.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "base/error.h"
+
+namespace coreset {
+namespace {
+
+proto::FeatureMoments encode_moments(const ColumnMoments& moments) {
+  proto::FeatureMoments message;
+  message.set_weight(moments.weight);
+  message.mutable_means()->Assign(moments.means.begin(), moments.means.end());
+  message.mutable_scatters()->Assign(moments.scatters.begin(), moments.scatters.end());
+  return message;
+}
+
+ColumnMoments decode_moments(const proto::FeatureMoments& message) {
+  return {message.weight(), {std::from_range, message.means()}, {std::from_range, message.scatters()}};
+}
+
+void merge_message(proto::FeatureMoments& total, const proto::FeatureMoments& part, std::size_t dimension) {
+  if (part.weight() == 0) return;
+  check_argument(
+      part.weight() > 0 && std::cmp_equal(part.means_size(), dimension) && part.scatters_size() == part.means_size(),
+      "cannot merge moments of weight={}: mean_count={} and scatter_count={}, expected {}", part.weight(),
+      part.means_size(), part.scatters_size(), dimension);
+  ColumnMoments moments = decode_moments(total);
+  merge_moments(moments, decode_moments(part));
+  total = encode_moments(moments);
+}
+
+// Returns the transformed rows' cost around the plan's means. get_cost(column) returns that of a stored column.
+template <typename GetCost>
+double sum_column_costs(const proto::IndexPlan& plan, double weight, const GetCost& get_cost) {
+  if (plan.means().empty() || weight == 0) return weight;
+  const auto& scales = plan.transform().scales();
+  double cost = 0;
+  for (int column = 0; column < plan.means_size(); ++column) {
+    cost += scales.empty() ? get_cost(column) : get_cost(column) / (scales[column] * scales[column]);
+  }
+  return cost;
+}
+
+double compute_cost(const proto::IndexPlan& plan, const ColumnMoments& moments) {
+  return sum_column_costs(plan, moments.weight, [&](int column) {
+    const double offset = moments.means[column] - plan.means(column);
+    return moments.scatters[column] + moments.weight * offset * offset;
+  });
+}
+
+}  // namespace
+
+proto::RowMeasurement measure_segments(std::span<const SegmentSummary> summaries) {
+  proto::RowMeasurement total;
+  ColumnMoments inliers;
+  ColumnMoments outliers;
+  for (const SegmentSummary& summary : summaries) {
+    merge_moments(inliers, summary.inliers);
+    merge_moments(outliers, summary.outliers);
+    total.set_row_count(total.row_count() + summary.header.row_count);
+    total.set_zero_vector_count(total.zero_vector_count() + summary.header.zero_vector_count);
+    total.set_zero_vector_weight(total.zero_vector_weight() + summary.header.zero_vector_weight);
+  }
+  *total.mutable_inliers() = encode_moments(inliers);
+  *total.mutable_outliers() = encode_moments(outliers);
+  return total;
+}
+
+void merge_measurement(proto::RowMeasurement& total, const proto::RowMeasurement& part, std::size_t dimension) {
+  merge_message(*total.mutable_inliers(), part.inliers(), dimension);
+  merge_message(*total.mutable_outliers(), part.outliers(), dimension);
+  total.set_row_count(total.row_count() + part.row_count());
+  total.set_zero_vector_count(total.zero_vector_count() + part.zero_vector_count());
+  total.set_zero_vector_weight(total.zero_vector_weight() + part.zero_vector_weight());
+  check_argument(part.columns().empty() || std::cmp_equal(part.columns_size(), dimension),
+                 "cannot merge rounding errors: column_count={}, expected 0 or {}", part.columns_size(), dimension);
+  for (int index = 0; index < part.columns_size(); ++index) {
+    proto::RoundedColumn& column = index < total.columns_size() ? *total.mutable_columns(index) : *total.add_columns();
+    const proto::RoundedColumn& added = part.columns(index);
+    column.set_error_sum(column.error_sum() + added.error_sum());
+    column.set_squared_error_sum(column.squared_error_sum() + added.squared_error_sum());
+    column.set_has_merged_values(column.has_merged_values() || added.has_merged_values());
+    if (column.name().empty()) column.set_name(added.name());
+  }
+}
+
+ColumnMoments merge_all_moments(const proto::RowMeasurement& total) {
+  ColumnMoments moments = decode_moments(total.inliers());
+  merge_moments(moments, decode_moments(total.outliers()));
+  return moments;
+}
+
+proto::IndexPlan make_index_plan(const proto::RowMeasurement& total, const proto::JobParameters& parameters) {
+  const ColumnMoments inliers = decode_moments(total.inliers());
+  const ColumnMoments outliers = decode_moments(total.outliers());
+  const ColumnMoments all_rows = merge_all_moments(total);
+  proto::IndexPlan plan;
+  proto::RowTransform& transform = *plan.mutable_transform();
+  transform.set_should_normalize(parameters.is_cosine());
+  transform.set_should_skip_zero_vectors(parameters.should_skip_zero_vectors());
+  if (parameters.should_standardize()) {
+    transform.mutable_means()->Assign(all_rows.means.begin(), all_rows.means.end());
+    for (const double scatter : all_rows.scatters) {
+      transform.add_scales(scatter > 0 ? std::sqrt(scatter / all_rows.weight) : 1);
+    }
+  }
+  if (parameters.is_cosine()) {
+    plan.set_inlier_weight(compute_total_weight(total, transform));
+    plan.set_inlier_cost(plan.inlier_weight());
+  } else {
+    const std::vector<double>& means = inliers.weight > 0 ? inliers.means : outliers.means;
+    plan.mutable_means()->Assign(means.begin(), means.end());
+    plan.set_inlier_weight(inliers.weight);
+    plan.set_inlier_cost(compute_cost(plan, inliers));
+  }
+  plan.set_outlier_cost(compute_cost(plan, outliers));
+  return plan;
+}
+
+double compute_total_weight(const proto::RowMeasurement& total, const proto::RowTransform& transform) {
+  const bool skips_stored_zeros = transform.should_normalize() && transform.means().empty();
+  return total.inliers().weight() + total.outliers().weight() - (skips_stored_zeros ? total.zero_vector_weight() : 0);
+}
+
+bool can_create_zero_vectors(const proto::RowTransform& transform) {
+  return transform.should_normalize() && !transform.means().empty() &&
+         std::ranges::all_of(transform.means(), [](double mean) { return static_cast<float>(mean) == mean; });
+}
+
+double compute_share_factor(const proto::IndexPlan& plan, const SegmentSummary& summary) {
+  if (summary.inliers.weight == 0) return 1;
+  const double weight_share = summary.inliers.weight / plan.inlier_weight();
+  const double cost_share =
+      plan.inlier_cost() > 0 ? compute_cost(plan, summary.inliers) / plan.inlier_cost() : weight_share;
+  return (weight_share + cost_share) / 2 / summary.header.row_count;
+}
+
+double compute_outlier_share(const proto::IndexPlan& plan, std::span<const float> row, double weight) {
+  const double cost = sum_column_costs(plan, weight, [&](int column) {
+    const double offset = row[column] - plan.means(column);
+    return weight * offset * offset;
+  });
+  return cost < plan.outlier_cost() ? cost / plan.outlier_cost() : 1;
+}
+
+}  // namespace coreset

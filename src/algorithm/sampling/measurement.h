@@ -1,0 +1,37 @@
+#pragma once
+
+#include <span>
+
+#include "proto/sampling.pb.h"
+#include "sample_index/index_format.h"
+
+// The measure step, which reads no row.
+namespace coreset {
+
+[[nodiscard]] proto::RowMeasurement measure_segments(std::span<const SegmentSummary> summaries);
+
+// Adds the rows that `part` describes. Throws kInvalidArgument if it is malformed.
+void merge_measurement(proto::RowMeasurement& total, const proto::RowMeasurement& part, std::size_t dimension);
+
+// Returns the moments of the inliers and outliers together.
+[[nodiscard]] ColumnMoments merge_all_moments(const proto::RowMeasurement& total);
+
+// Derives the transform that `parameters` asks for. Standardization gives mean 0 and population variance 1, and a
+// constant column scale 1.
+[[nodiscard]] proto::IndexPlan make_index_plan(const proto::RowMeasurement& total,
+                                               const proto::JobParameters& parameters);
+
+// Returns the weight of the transformed rows, unless can_create_zero_vectors.
+[[nodiscard]] double compute_total_weight(const proto::RowMeasurement& total, const proto::RowTransform& transform);
+
+// Returns whether a row could equal the means that `transform` subtracts before it normalizes. Only a read of all rows
+// can count such rows.
+[[nodiscard]] bool can_create_zero_vectors(const proto::RowTransform& transform);
+
+// Returns what multiplies the scores of a segment's inliers to give their shares. All inliers' shares sum to 1.
+[[nodiscard]] double compute_share_factor(const proto::IndexPlan& plan, const SegmentSummary& summary);
+
+// Returns the share of the outliers' cost that a stored `row` has.
+[[nodiscard]] double compute_outlier_share(const proto::IndexPlan& plan, std::span<const float> row, double weight);
+
+}  // namespace coreset

@@ -1,0 +1,158 @@
+#include "algorithm/sampling/reservoir_collector.h"
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+#include "algorithm/plan/random_step.h"
+#include "algorithm/sampling/cell_factors.h"
+#include "base/message.h"
+#include "base/parallel.h"
+#include "base/sketch.h"
+#include "codec/modulo_codec.h"
+
+namespace coreset {
+namespace {
+
+constexpr float kUndecodedNoiseCost = -1;
+
+}  // namespace
+
+ReservoirCollector::ReservoirCollector(const proto::RegionSetup& setup, const proto::SamplingRates& rates)
+    : plan_(setup.job()),
+      seed_(setup.job().seed()),
+      region_index_(setup.region_index()),
+      cell_count_(rates.cell_rates().size() / sizeof(std::uint16_t)) {
+  for (const proto::SiteVersion& version : setup.versions()) {
+    max_header_counts_.push_back(std::min<std::uint64_t>(plan_.page_header_count, version.row_count()));
+  }
+}
+
+void ReservoirCollector::fetch_headers(SiteChannel& sites) {
+  headers_.resize(sites.get_site_count());
+  sites.fill_slots(header_slots_, [&](std::size_t site) {
+    proto::SamplingRequest request;
+    proto::SamplePage page;
+    do {
+      request.set_first_sample_index(static_cast<std::uint32_t>(headers_[site].headers.size()));
+      const std::uint64_t max_reply_bytes = (max_header_counts_[site] + 1) * (sizeof(SampleHeader) + sizeof(double));
+      page = parse_message<proto::SamplePage>(sites.call_site(site, request, max_reply_bytes));
+      headers_[site].append_page(page, cell_count_);
+    } while (headers_[site].headers.size() < page.sample_size());
+    return std::string();
+  });
+  assembly_ = assemble_reservoir(headers_, cell_count_, RandomStream{seed_, kChooseRepresentatives, region_index_});
+  Reservoir& reservoir = assembly_.reservoir;
+  reservoir.points = Matrix(reservoir.cells.size(), plan_.dimension);
+  exact_rows_ = coded_rows_ = PendingRows(sites.get_site_count());
+  for (std::uint32_t row = 0; row < reservoir.cells.size(); ++row) {
+    const bool is_exact = plan_.is_exact || row == assembly_.reference_rows[reservoir.cells[row]] ||
+                          reservoir.sample_counts[row] >= kHeavySampleCount;
+    (is_exact ? exact_rows_ : coded_rows_)[reservoir.origins[row].site_index].push_back(row);
+  }
+  headers_.clear();
+  is_assembled_ = true;
+}
+
+template <typename StoreRow>
+std::size_t ReservoirCollector::fetch_page(SiteChannel& sites, std::size_t site, std::span<const std::uint32_t> rows,
+                                           bool is_exact, const StoreRow& store_row) const {
+  rows = rows.last(std::min(plan_.page_row_count, rows.size()));
+  proto::SamplingRequest request;
+  request.mutable_rows()->set_is_exact(is_exact);
+  for (const std::uint32_t row : rows)
+    request.mutable_rows()->add_sample_indexes(assembly_.reservoir.origins[row].sample_index);
+  const std::size_t row_size_bytes =
+      is_exact ? plan_.dimension * sizeof(float) : ModuloCodec::get_row_size_bytes(plan_.dimension, plan_.bit_count);
+  const std::string bytes = sites.call_site(site, request, rows.size() * row_size_bytes);
+  check_argument(bytes.size() == rows.size() * row_size_bytes,
+                 "cannot use the sampled rows of site_index={}: size_bytes={}, expected {} (row_count={})", site,
+                 bytes.size(), rows.size() * row_size_bytes, rows.size());
+  run_parallel_blocks(rows.size(), 512, [&](std::size_t begin, std::size_t end) {
+    for (std::size_t index = begin; index < end; ++index) {
+      store_row(rows[index], std::string_view(bytes).substr(index * row_size_bytes, row_size_bytes));
+    }
+  });
+  return rows.size();
+}
+
+void ReservoirCollector::fetch_exact_rows(SiteChannel& sites, SiteSlots& slots) {
+  const auto store_row = [&](std::uint32_t row, std::string_view bytes) {
+    std::memcpy(assembly_.reservoir.points.get_row(row).data(), bytes.data(), bytes.size());
+    assembly_.reservoir.noise_costs[row] = 0;
+  };
+  sites.fill_slots(slots, [&](std::size_t site) {
+    std::vector<std::uint32_t>& rows = exact_rows_[site];
+    while (!rows.empty()) rows.resize(rows.size() - fetch_page(sites, site, rows, true, store_row));
+    return std::string();
+  });
+}
+
+void ReservoirCollector::fetch_coded_rows(SiteChannel& sites) {
+  Reservoir& reservoir = assembly_.reservoir;
+  const ModuloCodec codec(plan_.dimension, plan_.bit_count, seed_);
+  std::vector<std::vector<double>> prepared_references(cell_count_);
+  run_parallel(cell_count_, [&](std::size_t cell) {
+    const std::size_t row = assembly_.reference_rows[cell];
+    if (row < reservoir.cells.size() && reservoir.cells[row] == cell) {
+      prepared_references[cell] = codec.prepare_reference(reservoir.points.get_row(row));
+    }
+  });
+  const auto decode_row = [&](std::uint32_t row, std::string_view bytes) {
+    const std::uint32_t cell = reservoir.cells[row];
+    reservoir.noise_costs[row] =
+        codec
+            .decode_row(bytes, assembly_.modulo_keys[row], reservoir.points.get_row(assembly_.reference_rows[cell]),
+                        prepared_references[cell], reservoir.points.get_row(row))
+            .value_or(kUndecodedNoiseCost);
+  };
+  sites.fill_slots(code_slots_, [&](std::size_t site) {
+    std::vector<std::uint32_t>& rows = coded_rows_[site];
+    while (!rows.empty()) {
+      for (std::size_t count = fetch_page(sites, site, rows, false, decode_row); count > 0; --count) {
+        if (reservoir.noise_costs[rows.back()] == kUndecodedNoiseCost) exact_rows_[site].push_back(rows.back());
+        rows.pop_back();
+      }
+    }
+    return std::string();
+  });
+  std::size_t failure_count = 0;
+  for (const std::vector<std::uint32_t>& rows : exact_rows_) failure_count += rows.size();
+  check_argument(
+      failure_count <= plan_.max_resend_count,
+      "cannot sample accurately: {} of {} sampled rows differ from their neighbors only in digits that their "
+      "sketches do not resolve; remove fill values and ID columns, subtract large offsets from the columns, "
+      "or use --standardize",
+      failure_count, reservoir.cells.size());
+}
+
+// Only exact rows can count: the modulo code fails long before a float64 projection does. A row that was sampled twice
+// stands for its own copies, which no rounding can hide.
+double ReservoirCollector::estimate_sketch_rounding_cost() const {
+  if (plan_.dimension <= kSketchDimension) return 0;
+  const Reservoir& reservoir = assembly_.reservoir;
+  double cost = 0;
+  for (std::size_t row = 0; row < reservoir.cells.size(); ++row) {
+    if (reservoir.noise_costs[row] > 0 || reservoir.sample_counts[row] > 1) continue;
+    double squared_norm = 0;
+    for (const double value : reservoir.points.get_row(row)) squared_norm += value * value;
+    cost += reservoir.weights[row] * reservoir.relative_variances[row] * squared_norm;
+  }
+  return cost * 0x1p-106 * static_cast<double>(plan_.dimension);
+}
+
+Reservoir ReservoirCollector::collect_reservoir(SiteChannel& sites) {
+  if (!is_assembled_) fetch_headers(sites);
+  fetch_exact_rows(sites, reference_slots_);
+  if (!plan_.is_exact) {
+    fetch_coded_rows(sites);
+    fetch_exact_rows(sites, resend_slots_);
+  }
+  exact_rows_.clear();
+  coded_rows_.clear();
+  summary_ = summarize_cell_weights(assembly_.reservoir, cell_count_);
+  summary_->set_sketch_rounding_cost(estimate_sketch_rounding_cost());
+  return std::exchange(assembly_, {}).reservoir;
+}
+
+}  // namespace coreset

@@ -1,0 +1,73 @@
+#include "algorithm/sampling/rounding_check.h"
+
+#include <cmath>
+#include <vector>
+
+#include "algorithm/sampling/measurement.h"
+#include "base/error.h"
+
+namespace coreset {
+namespace {
+
+// The share of ε that rounding may take if all errors point at the centers. Independent errors take ε²/16.
+constexpr double kRoundingShare = 0.5;
+// The mean squared error of rounding to float32, over the squared value.
+constexpr double kFloat32Distortion = 0x1p-50;
+// Sketches only steer the sampling, so their errors may be this share of the cost.
+constexpr double kMaxSketchRoundingShare = 0.5;
+constexpr std::size_t kMaxNameSizeBytes = 48;
+
+}  // namespace
+
+void set_column_rounding(proto::RowMeasurement& measurement, std::span<const ColumnRounding> rounding,
+                         std::span<const std::string> names) {
+  for (std::size_t index = 0; index < rounding.size(); ++index) {
+    proto::RoundedColumn& column = *measurement.add_columns();
+    if (rounding[index].squared_error_sum == 0 && !rounding[index].has_merged_values) continue;
+    column.set_error_sum(rounding[index].error_sum);
+    column.set_squared_error_sum(rounding[index].squared_error_sum);
+    column.set_has_merged_values(rounding[index].has_merged_values);
+    if (index < names.size()) column.set_name(names[index].substr(0, kMaxNameSizeBytes));
+  }
+}
+
+void check_rounding_errors(const proto::JobSetup& job, const MeasureOutcome& measured, const ReservoirOutcome& sampled,
+                           double cost) {
+  check_argument(sampled.sketch_rounding_cost <= kMaxSketchRoundingShare * cost || !sampled.has_shared_cell,
+                 "cannot sample accurately: beside max_magnitude={:.3g}, sketches do not resolve the differences in "
+                 "other columns (rounding_cost={:.3g}, expected at most {:.3g}); remove fill values and ID columns, "
+                 "subtract large offsets from the columns, or use --standardize",
+                 job.max_magnitude(), sampled.sketch_rounding_cost, kMaxSketchRoundingShare * cost);
+
+  const auto& columns = measured.measurement.columns();
+  std::vector<ColumnRounding> rounding;
+  for (const proto::RoundedColumn& column : columns) {
+    rounding.push_back({column.error_sum(), column.squared_error_sum(), column.has_merged_values()});
+  }
+  rounding.resize(job.dimension());
+  const ColumnMoments moments = merge_all_moments(measured.measurement);
+  const proto::RowTransform& transform = measured.index_plan.transform();
+  std::vector<double> units(std::from_range, transform.scales());
+  units.resize(job.dimension(), 1);
+  double mean_squared_norm = 0;
+  for (int index = 0; job.has_transform() && std::cmp_less(index, job.dimension()); ++index) {
+    const double offset = moments.means[index] - (transform.means().empty() ? 0 : transform.means(index));
+    const double square_sum = moments.scatters[index] + moments.weight * offset * offset;
+    rounding[index] += {.squared_error_sum = kFloat32Distortion * square_sum,
+                        .has_merged_values = sampled.has_shared_cell && moments.scatters[index] > 0};
+    mean_squared_norm += square_sum / moments.weight / (units[index] * units[index]);
+  }
+  for (double& unit : units) unit *= transform.should_normalize() ? std::sqrt(mean_squared_norm) : 1;
+
+  const auto index = find_unresolved_column(rounding, moments.weight, units, cost, kRoundingShare * job.epsilon());
+  if (!index) return;
+  const std::string name = columns.empty() ? "" : columns[static_cast<int>(*index)].name();
+  throw Error(ErrorCode::kInvalidArgument,
+              "cannot cluster accurately with k={} and epsilon={}: float32 rounds {} by about {:.2g}, which is too "
+              "much for clusters of cost={:.3g}; subtract a large offset from the column, remove it, or lower k",
+              job.k(), job.epsilon(),
+              name.empty() ? fmt::format("column_index={}", *index) : fmt::format("column={:?}", name),
+              std::sqrt(rounding[*index].squared_error_sum / moments.weight), cost);
+}
+
+}  // namespace coreset

@@ -1,0 +1,248 @@
+#include "algorithm/sampling/sampling_driver.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <numeric>
+
+#include "algorithm/sampling/cell_factors.h"
+#include "algorithm/sampling/measurement.h"
+#include "algorithm/sampling/region_totals.h"
+#include "algorithm/sampling/row_transform.h"
+#include "algorithm/sampling/sensitivity.h"
+#include "algorithm/seeding/seeding.h"
+#include "base/message.h"
+#include "base/value_scale.h"
+#include "kernels/sketch/projection.h"
+
+namespace coreset {
+namespace {
+
+constexpr double kAllRows = std::numeric_limits<double>::infinity();
+// In units of the reservoir's size.
+constexpr double kFirstDepth = 4;
+constexpr double kMaxAddedVariance = 0.05;
+// If a deeper sample costs this many times more against the same seeds, it has rows that need seeds of their own.
+constexpr double kMaxCostGrowth = 1.25;
+// Of the squared norms to the inliers' variance. The rounding of float32 sketches then costs under 2^-36 of the
+// variance.
+constexpr double kMaxFloat32OffsetRatio = 0x1p12;
+
+template <typename Reply>
+std::vector<Reply> call_all(RegionChannel& regions, void (proto::SamplingRequest::*set_operation)(bool)) {
+  proto::SamplingRequest request;
+  (request.*set_operation)(true);
+  std::vector<Reply> replies;
+  for (const std::string& payload : regions.call_regions(std::vector(regions.list_site_counts().size(), request))) {
+    replies.push_back(parse_message<Reply>(payload));
+  }
+  return replies;
+}
+
+void check_row_count(const proto::JobSetup& job, std::uint64_t zero_vector_count) {
+  check_argument(job.k() + zero_vector_count <= job.row_count(),
+                 "k={} exceeds row_count={} of dataset={} without its zero_vector_count={}", job.k(),
+                 job.row_count() - zero_vector_count, job.dataset(), zero_vector_count);
+}
+
+// Returns the sketch of the inliers' mean, which saves the round trip of a uniform draw.
+Sketch compute_first_seed(const proto::JobSetup& job, const proto::IndexPlan& plan) {
+  Sketch sketch{};
+  if (plan.means().empty()) return sketch;
+  Matrix mean(1, job.dimension());
+  std::ranges::copy(plan.means(), mean.get_row(0).begin());
+  RowTransformer(plan.transform(), job.dimension()).transform_rows(mean.get_mutable_view());
+  Projection(job.dimension(), job.seed()).project_rows(mean, {&sketch, 1});
+  return sketch;
+}
+
+class SamplingDriver {
+ public:
+  SamplingDriver(RegionChannel& regions, const proto::JobSetup& job, const MeasureOutcome& measured)
+      : regions_(regions),
+        job_(job),
+        plan_(job),
+        measurement_(measured.measurement),
+        index_plan_(measured.index_plan),
+        reservoir_size_(static_cast<double>(plan_.reservoir_row_count)),
+        cost_scale_(compute_value_scale(job.max_magnitude()) * compute_value_scale(job.max_magnitude())) {}
+
+  ReservoirOutcome run_steps() {
+    proto::SamplingEntry entry;
+    *entry.mutable_index_plan() = index_plan_;
+    regions_.append_entry(entry);
+    raise_depth(can_create_zero_vectors(index_plan_.transform()) ? kAllRows : kFirstDepth * reservoir_size_);
+    draw_seeds();
+    CellCountSums counts = count_cells();
+    double seeded_cost = counts.compute_cost();
+    while (raise_depth(compute_cost_depth(counts)) || raise_depth(send_rates(counts))) {
+      counts = count_cells();
+      if (counts.compute_cost() <= kMaxCostGrowth * seeded_cost) continue;
+      draw_seeds();
+      counts = count_cells();
+      seeded_cost = counts.compute_cost();
+    }
+    count_rows(counts);
+    outcome_.mean_cost = counts.compute_cost() / outcome_.total_weight;
+    check_underflow();
+    collect_reservoirs(counts);
+    return outcome_;
+  }
+
+ private:
+  // Doubles the depth until it reaches `min_depth`. Returns whether it has changed.
+  bool raise_depth(double min_depth) {
+    if (depth_ >= min_depth) return false;
+    depth_ = std::max(depth_, reservoir_size_);
+    const auto row_count = static_cast<double>(job_.row_count());
+    while (depth_ < min_depth && depth_ < row_count) depth_ *= 2;
+    if (depth_ >= row_count) depth_ = kAllRows;
+    proto::SamplingEntry entry;
+    entry.set_depth(depth_);
+    regions_.append_entry(entry);
+    return true;
+  }
+
+  // Scores follow the cost around the mean. They overstate an ordinary row's importance by the ratio of that cost to
+  // the cells', and so hide a stray row beside tight clusters unless the depth makes up for it.
+  [[nodiscard]] double compute_cost_depth(const CellCountSums& counts) const {
+    const double cost = counts.compute_cost();
+    return cost > 0 ? reservoir_size_ * index_plan_.inlier_cost() * cost_scale_ / cost : kAllRows;
+  }
+
+  // Returns the depth at which the index sample adds little variance at these rates.
+  double send_rates(const CellCountSums& counts) {
+    proto::SamplingEntry entry;
+    *entry.mutable_rates() = compute_sampling_rates(counts, index_plan_, reservoir_size_);
+    regions_.append_entry(entry);
+    if (depth_ == kAllRows) return depth_;
+    proto::AddedVariances total;
+    for (const auto& part : call_all<proto::AddedVariances>(regions_, &proto::SamplingRequest::set_check_depth)) {
+      merge_added_variances(total, part);
+    }
+    double depth = depth_;
+    for (const double variance : total.variances()) {
+      if (variance <= kMaxAddedVariance * reservoir_size_) break;
+      depth *= 2;
+    }
+    return depth;
+  }
+
+  void draw_seeds() {
+    const std::vector<std::size_t> site_counts = regions_.list_site_counts();
+    const Sketch first_seed = compute_first_seed(job_, index_plan_);
+    LazySeeding seeding(plan_.seeding, std::reduce(site_counts.begin(), site_counts.end()), first_seed, cost_scale_);
+    proto::SamplingEntry entry;
+    entry.set_first_seed(encode_exact_sketch(first_seed));
+    regions_.append_entry(entry);
+    proto::SeedingStatistics& statistics = outcome_.seeding;
+    while (!seeding.is_done()) {
+      std::vector<proto::SamplingRequest> requests;
+      std::size_t first_site = 0;
+      for (const std::size_t site_count : site_counts) {
+        *requests.emplace_back().mutable_draw() = seeding.plan_round(first_site, site_count);
+        first_site += site_count;
+      }
+      std::vector<proto::SiteCandidates> replies;
+      for (const std::string& payload : regions_.call_regions(requests)) {
+        auto reply = parse_message<proto::DrawReply>(payload);
+        std::ranges::move(*reply.mutable_sites(), std::back_inserter(replies));
+      }
+      statistics.set_site_request_count(statistics.site_request_count() + replies.size());
+      entry.set_seeds(seeding.finish_round(replies));
+      if (!entry.seeds().empty()) regions_.append_entry(entry);
+    }
+    separated_seed_count_ = seeding.get_separated_seed_count();
+    statistics.set_seed_count(seeding.get_seeds().size());
+    statistics.set_round_count(statistics.round_count() + seeding.get_round());
+  }
+
+  CellCountSums count_cells() {
+    CellCountSums total(outcome_.seeding.seed_count());
+    for (const auto& part : call_all<proto::CellCounts>(regions_, &proto::SamplingRequest::set_count))
+      total.add_counts(part);
+    return total;
+  }
+
+  void count_rows(const CellCountSums& counts) {
+    const proto::RowTransform& transform = index_plan_.transform();
+    std::uint64_t zero_vector_count = counts.zero_vector_count;
+    if (depth_ == kAllRows) {
+      outcome_.total_weight = std::accumulate(counts.weights.begin(), counts.weights.end(), 0.0);
+    } else {
+      outcome_.total_weight = compute_total_weight(measurement_, transform);
+      if (transform.should_normalize() && transform.means().empty())
+        zero_vector_count = measurement_.zero_vector_count();
+    }
+    check_row_count(job_, zero_vector_count);
+    outcome_.row_count = job_.row_count() - zero_vector_count;
+    outcome_.seeding.set_index_row_count(counts.index_row_count);
+    outcome_.seeding.set_read_size_bytes(counts.read_size_bytes);
+  }
+
+  // Refuses, before rows are sampled, a job in which k centers leave only costs that underflow. The solver refuses
+  // those near the limit.
+  void check_underflow() const {
+    if (separated_seed_count_ <= job_.k() && outcome_.mean_cost > 0 &&
+        outcome_.mean_cost < compute_min_resolved_cost(1))
+      throw_underflow_error(job_.max_magnitude(), job_.k());
+  }
+
+  void collect_reservoirs(const CellCountSums& counts) {
+    const auto summaries = call_all<proto::ReservoirSummary>(regions_, &proto::SamplingRequest::set_collect);
+    outcome_.cell_factors = compute_cell_factors(counts.weights, outcome_.total_weight, summaries);
+    for (const proto::ReservoirSummary& summary : summaries) {
+      outcome_.region_row_counts.push_back(summary.row_count());
+      outcome_.reservoir_row_count += summary.row_count();
+      outcome_.sketch_rounding_cost += summary.sketch_rounding_cost() / cost_scale_;
+      std::uint64_t nonempty_count = 0;
+      for (int cell = 0; cell < summary.certain_weights_size(); ++cell) {
+        nonempty_count += summary.certain_weights(cell) + summary.uncertain_weights(cell) > 0 ? 1 : 0;
+      }
+      outcome_.has_shared_cell |= summary.row_count() > nonempty_count;
+    }
+  }
+
+  RegionChannel& regions_;
+  const proto::JobSetup& job_;
+  SamplingPlan plan_;
+  const proto::RowMeasurement& measurement_;
+  const proto::IndexPlan& index_plan_;
+  double reservoir_size_;
+  double cost_scale_;
+  double depth_ = 0;  // In rows.
+  std::size_t separated_seed_count_ = 0;
+  ReservoirOutcome outcome_;
+};
+
+}  // namespace
+
+MeasureOutcome measure_rows(RegionChannel& regions, const proto::JobSetup& job,
+                            const proto::JobParameters& parameters) {
+  MeasureOutcome outcome;
+  for (const auto& part : call_all<proto::RowMeasurement>(regions, &proto::SamplingRequest::set_measure)) {
+    merge_measurement(outcome.measurement, part, job.dimension());
+  }
+  if (outcome.measurement.row_count() != job.row_count()) {
+    throw Error(ErrorCode::kInternal, "the sites measured row_count={}, expected {}", outcome.measurement.row_count(),
+                job.row_count());
+  }
+  if (parameters.is_cosine() && !parameters.should_standardize())
+    check_row_count(job, outcome.measurement.zero_vector_count());
+  proto::IndexPlan& plan = outcome.index_plan = make_index_plan(outcome.measurement, parameters);
+  const double total_weight = compute_total_weight(outcome.measurement, plan.transform());
+  const double cost = plan.inlier_cost() + plan.outlier_cost();
+  check_argument(total_weight > 0 && std::isfinite(cost),
+                 "cannot cluster dataset={}: total_weight={} and cost={}, expected a positive weight and a finite cost",
+                 job.dataset(), total_weight, cost);
+  const double offset_cost = plan.inlier_weight() * compute_sketch_distance(compute_first_seed(job, plan), {});
+  plan.set_has_float32_sketches(compute_value_scale(job.max_magnitude()) == 1 &&
+                                offset_cost + plan.outlier_cost() <= kMaxFloat32OffsetRatio * plan.inlier_cost());
+  return outcome;
+}
+
+ReservoirOutcome sample_reservoirs(RegionChannel& regions, const proto::JobSetup& job, const MeasureOutcome& measured) {
+  return SamplingDriver(regions, job, measured).run_steps();
+}
+
+}  // namespace coreset

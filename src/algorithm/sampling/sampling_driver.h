@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "proto/sampling.pb.h"
+#include "proto/setup.pb.h"
+
+// The coordinator's side of the measure, seed, count and sample steps.
+namespace coreset {
+
+// How those steps reach the relays.
+class RegionChannel {
+ public:
+  virtual ~RegionChannel() = default;
+
+  // One positive entry per region.
+  [[nodiscard]] virtual std::vector<std::size_t> list_site_counts() const = 0;
+
+  // Appends to the log of every site.
+  virtual void append_entry(const proto::SamplingEntry& entry) = 0;
+
+  // Sends requests[region] to each region, and returns the replies. All requests have the same operation.
+  [[nodiscard]] virtual std::vector<std::string> call_regions(std::span<const proto::SamplingRequest> requests) = 0;
+};
+
+struct MeasureOutcome {
+  proto::RowMeasurement measurement;
+  proto::IndexPlan index_plan;
+};
+
+struct ReservoirOutcome {
+  proto::SeedingStatistics seeding;
+  // Of the rows that the job clusters, which exclude skipped zero vectors.
+  std::uint64_t row_count = 0;
+  double total_weight = 0;
+  std::uint64_t reservoir_row_count = 0;
+  std::vector<std::uint64_t> region_row_counts;  // Of each reservoir.
+  proto::CellFactors cell_factors;
+  double mean_cost = 0;             // The seeds' scaled cost per unit of weight.
+  double sketch_rounding_cost = 0;  // See ReservoirSummary; without the value scale.
+  bool has_shared_cell = false;     // Whether a reservoir has two distinct rows in one cell.
+};
+
+// Throws kInvalidArgument if fewer than k rows remain after the transform.
+[[nodiscard]] MeasureOutcome measure_rows(RegionChannel& regions, const proto::JobSetup& job,
+                                          const proto::JobParameters& parameters);
+
+// Reads the index as deeply as the data needs. Afterwards each relay holds its region's reservoir.
+[[nodiscard]] ReservoirOutcome sample_reservoirs(RegionChannel& regions, const proto::JobSetup& job,
+                                                 const MeasureOutcome& measured);
+
+}  // namespace coreset

@@ -1,0 +1,424 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <numeric>
+#include <ranges>
+#include <set>
+
+#include "algorithm/sampling/memory_regions.h"
+#include "algorithm/sampling/rounding_check.h"
+#include "base/matrix_operations.h"
+#include "kernels/distance.h"
+#include "sample_index/memory_segment_source.h"
+
+namespace coreset {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr std::size_t kDimension = 40;
+// Eight times the first depth.
+constexpr std::size_t kRowCount = 1'440'000;
+constexpr std::size_t kClusterCount = 8;
+constexpr std::size_t kSiteCount = 6;
+// About five standard deviations of a reservoir's cost, and half of ε.
+constexpr double kMaxError = 0.025;
+
+// Uniform, with variance 1.
+float draw_noise(RandomStream& random) { return static_cast<float>((random.draw_uniform() - 0.5) * std::sqrt(12.0)); }
+
+struct TestData {
+  // Row i belongs to cluster i / run_length, modulo kClusterCount.
+  explicit TestData(float center_scale = 1, std::size_t run_length = 1, std::size_t row_count = kRowCount)
+      : centers(kClusterCount, kDimension), rows(row_count, kDimension) {
+    for (float& value : centers.get_mutable_view().get_values()) value = center_scale * draw_noise(random);
+    run_parallel_blocks(row_count, 4096, [&](std::size_t begin, std::size_t end) {
+      RandomStream block_random{begin};
+      for (std::size_t row = begin; row < end; ++row) {
+        std::ranges::transform(centers.get_row(row / run_length % kClusterCount), rows.get_row(row).begin(),
+                               [&](float center) { return center + draw_noise(block_random); });
+      }
+    });
+    parameters.set_k(kClusterCount);
+  }
+
+  void add_noise(std::size_t row, double scale) {
+    for (float& value : rows.get_row(row)) value += static_cast<float>(scale * draw_noise(random));
+  }
+
+  RandomStream random{1, 1};
+  Matrix centers;
+  Matrix rows;
+  std::vector<double> weights;
+  proto::JobParameters parameters;
+};
+
+double compute_cost(MatrixView rows, std::span<const double> weights, MatrixView centers) {
+  constexpr std::size_t kBlockSize = 4096;
+  std::vector<double> costs(rows.row_count / kBlockSize + 1);
+  run_parallel_blocks(rows.row_count, kBlockSize, [&](std::size_t begin, std::size_t end) {
+    for (std::size_t row = begin; row < end; ++row) {
+      float cost = std::numeric_limits<float>::infinity();
+      for (std::size_t center = 0; center < centers.row_count; ++center) {
+        cost = std::min(cost, compute_squared_distance(rows.get_row(row), centers.get_row(center)));
+      }
+      costs[begin / kBlockSize] += (weights.empty() ? 1 : weights[row]) * cost;
+    }
+  });
+  return std::accumulate(costs.begin(), costs.end(), 0.0);
+}
+
+struct TestRun {
+  template <typename Sources>
+  TestRun(const Sources& sources, const proto::JobParameters& parameters) {
+    job.set_k(parameters.k());
+    job.set_epsilon(kDefaultEpsilon);
+    job.set_seed(parameters.seed());
+    job.set_dimension(kDimension);
+    job.set_max_magnitude(1);
+    job.set_has_transform(parameters.should_standardize() || parameters.is_cosine());
+    std::vector<const SegmentSource*> pointers;
+    for (const SegmentSource& source : sources) {
+      pointers.push_back(&source);
+      for (const SnapshotSegment& segment : source.list_segments())
+        job.set_row_count(job.row_count() + segment.row_count);
+    }
+    MemoryRegions regions(pointers, 2, job);
+    measured = measure_rows(regions, job, parameters);
+    outcome = sample_reservoirs(regions, job, measured);
+    call_count = regions.call_count;
+    for (MemoryRegion& region : regions.regions) reservoirs.push_back(std::move(region.reservoir));
+  }
+
+  [[nodiscard]] double estimate_cost(MatrixView centers) const {
+    double cost = 0;
+    for (const Reservoir& reservoir : reservoirs) {
+      const std::vector<double> weights = rescale_weights(reservoir, outcome.cell_factors);
+      cost += compute_cost(reservoir.points, weights, centers) -
+              std::inner_product(weights.begin(), weights.end(), reservoir.noise_costs.begin(), 0.0);
+    }
+    return cost;
+  }
+
+  [[nodiscard]] double sum_weights() const {
+    double sum = 0;
+    for (const Reservoir& reservoir : reservoirs) {
+      for (const double weight : rescale_weights(reservoir, outcome.cell_factors)) sum += weight;
+    }
+    return sum;
+  }
+
+  proto::JobSetup job;
+  MeasureOutcome measured;
+  ReservoirOutcome outcome;
+  std::size_t call_count = 0;
+  std::vector<Reservoir> reservoirs;
+};
+
+std::deque<MemorySegmentSource> make_sites(const TestData& data, double size_share = kIndexSizeShare) {
+  std::deque<MemorySegmentSource> sites;
+  const std::size_t size = data.rows.get_row_count() / kSiteCount;
+  for (std::size_t site = 0; site < kSiteCount; ++site) {
+    sites.emplace_back(std::to_string(site), size_share)
+        .add_partition("day", data.rows.get_view().slice_rows(site * size, size),
+                       std::span(data.weights).subspan(data.weights.empty() ? 0 : site * size));
+  }
+  return sites;
+}
+
+// Checks the weights, and the cost on all the planted centers, on half of them and on one. Transforms the data.
+TestRun expect_accurate_sample(TestData& data) {
+  TestRun run(make_sites(data), data.parameters);
+  const RowTransformer transformer(run.measured.index_plan.transform(), kDimension);
+  transformer.transform_rows(data.centers.get_mutable_view());
+  data.weights.resize(data.rows.get_row_count(), 1);
+  for (const std::size_t row : transformer.transform_rows(data.rows.get_mutable_view())) data.weights[row] = 0;
+  EXPECT_NEAR(run.sum_weights() / std::accumulate(data.weights.begin(), data.weights.end(), 0.0), 1, 1e-10);
+  for (const std::size_t center_count : {kClusterCount, kClusterCount / 2, std::size_t{1}}) {
+    const MatrixView centers = data.centers.get_view().slice_rows(0, center_count);
+    EXPECT_NEAR(run.estimate_cost(centers) / compute_cost(data.rows, data.weights, centers), 1, kMaxError)
+        << "center_count=" << center_count;
+  }
+  return run;
+}
+
+TEST(SamplingTest, OrdinaryRowsNeedOneDepthAndSixRoundTrips) {
+  TestData data;
+  const TestRun run = expect_accurate_sample(data);
+  const auto size = static_cast<double>(SamplingPlan(run.job).reservoir_row_count);
+  EXPECT_NEAR(run.outcome.reservoir_row_count, size, 0.02 * size);
+  EXPECT_NEAR(run.outcome.seeding.index_row_count(), 4 * size, 0.04 * size);
+  EXPECT_EQ(run.call_count, 6);
+  for (const Reservoir& reservoir : run.reservoirs) {
+    const auto row_count = static_cast<double>(reservoir.cells.size());
+    EXPECT_NEAR(std::ranges::count_if(reservoir.relative_keys, [](float key) { return key < 0.25; }), row_count / 4,
+                2 * std::sqrt(row_count));
+  }
+}
+
+TEST(SamplingTest, OutlierSiteWithFortyPercentOfTheCost) {
+  // The index sets the fewer outliers aside. The others raise their segment's share.
+  for (const std::size_t outlier_count : {1500, 30'000}) {
+    TestData data;
+    for (std::size_t row = 0; row < outlier_count; ++row) {
+      data.add_noise(7 * row, std::sqrt(0.4 / 0.6 * kRowCount / static_cast<double>(outlier_count)));
+    }
+    const auto sites = make_sites(data);
+    std::ignore = TestRun(sites, data.parameters);
+    if (outlier_count == 1500) {
+      EXPECT_LT(sites[0].get_read_row_count(), sites[2].get_read_row_count() * 5 / 4);
+    }
+    expect_accurate_sample(data);
+  }
+}
+
+TEST(SamplingTest, SmallDistantClusters) {
+  for (const float distance : {4.0F, 12.0F, 60.0F}) {
+    TestData data;
+    for (std::size_t row = 0; row < kRowCount; row += static_cast<std::size_t>(2 * distance * distance) + 1) {
+      RandomStream direction{row % 20};
+      for (float& value : data.rows.get_row(row)) value = value / 10 + distance * draw_noise(direction);
+    }
+    expect_accurate_sample(data);
+  }
+}
+
+TEST(SamplingTest, MillionsOfDuplicatesStoredTogether) {
+  TestData data(1, 1, 2 * kRowCount);
+  for (std::size_t row = 1; row < 2'400'000; ++row)
+    std::ranges::copy(data.rows.get_row(0), data.rows.get_row(row).begin());
+  expect_accurate_sample(data);
+}
+
+TEST(SamplingTest, RowsSortedByCluster) {
+  TestData data(2, kRowCount / kClusterCount);
+  expect_accurate_sample(data);
+}
+
+TEST(SamplingTest, StrayRowsBesideTightClustersForceADeepRead) {
+  TestData data(2000);
+  for (std::size_t row = 5; row < kRowCount; row += kRowCount / 7) data.add_noise(row, 400);
+  EXPECT_EQ(expect_accurate_sample(data).outcome.seeding.index_row_count(), kRowCount);
+}
+
+TEST(SamplingTest, StrayRowsBesideAUnixTimeColumnForceADeepRead) {
+  TestData data;
+  for (std::size_t row = 0; row < kRowCount; ++row) {
+    data.centers.get_row(row % kClusterCount)[0] = data.rows.get_row(row)[0] =
+        1.7e9F + 86400.0F * static_cast<float>(row % kClusterCount);
+  }
+  for (std::size_t row = 5; row < kRowCount; row += kRowCount / 7) data.add_noise(row, 400);
+  EXPECT_EQ(expect_accurate_sample(data).outcome.seeding.index_row_count(), kRowCount);
+}
+
+TEST(SamplingTest, HeavyTails) {
+  for (const double exponent : {1.5, 2.2, 3.0}) {
+    TestData data;
+    for (std::size_t row = 0; row < kRowCount; ++row) {
+      scale_values(data.rows.get_mutable_view().slice_rows(row, 1),
+                   std::pow(1 - data.random.draw_uniform(), -1 / exponent));
+    }
+    expect_accurate_sample(data);
+  }
+}
+
+TEST(SamplingTest, StandardizationFindsOutliersInColumnsOfTinyVariance) {
+  TestData data;
+  data.parameters.set_should_standardize(true);
+  for (Matrix* rows : {&data.rows, &data.centers}) {
+    for (std::size_t row = 0; row < rows->get_row_count(); ++row) {
+      for (float& value : rows->get_row(row).first(20)) value *= 1e-6F;
+    }
+  }
+  for (std::size_t column = 0; column < 20; ++column) data.rows.get_row(70'001 * column)[column] = 0.1;
+  EXPECT_LT(expect_accurate_sample(data).outcome.seeding.index_row_count(), kRowCount / 3);
+}
+
+TEST(SamplingTest, OutliersInTheNullSpaceOfTheProjectionAreSampledWithEverySeed) {
+  for (std::uint64_t seed = 0; seed < 3; ++seed) {
+    Matrix identity(kDimension, kDimension, 0);
+    for (std::size_t row = 0; row < kDimension; ++row) identity.get_row(row)[row] = 1;
+    std::vector<Sketch> images(kDimension);
+    Projection(kDimension, seed).project_rows(identity, images);
+    TestData data;
+    data.parameters.set_seed(seed);
+    for (std::size_t axis = 0; axis < 5; ++axis) {
+      for (std::size_t column = 0; column < kDimension; ++column) {
+        const double overlap =
+            std::inner_product(images[axis].begin(), images[axis].end(), images[column].begin(), 0.0);
+        data.rows.get_row(axis * 200'003)[column] +=
+            static_cast<float>(1e4 * (identity.get_row(axis)[column] - overlap * kSketchDimension / kDimension));
+      }
+    }
+    expect_accurate_sample(data);
+  }
+}
+
+TEST(SamplingTest, WeightsSpanningManyOrdersOfMagnitude) {
+  for (const double scale : {1e-30, 1e25}) {
+    TestData data;
+    for (std::size_t row = 0; row < kRowCount; ++row) {
+      data.weights.push_back(scale * std::exp(3 * data.random.draw_normal() + data.rows.get_row(row)[0]));
+    }
+    data.weights[3] = 0;
+    expect_accurate_sample(data);
+  }
+}
+
+TEST(SamplingTest, CosineCountsZeroVectorsWithoutReadingThem) {
+  TestData data;
+  data.parameters.set_is_cosine(true);
+  for (std::size_t row = 2; row < kRowCount; row += 5) std::ranges::fill(data.rows.get_row(row), 0);
+  EXPECT_THAT([&] { expect_accurate_sample(data); }, ThrowsMessage<Error>(HasSubstr("row_index=2 is a zero vector")));
+
+  data.parameters.set_should_skip_zero_vectors(true);
+  const TestRun run = expect_accurate_sample(data);
+
+  EXPECT_EQ(run.outcome.row_count, kRowCount / 5 * 4);
+  EXPECT_LT(run.outcome.seeding.index_row_count(), kRowCount / 3);
+}
+
+TEST(SamplingTest, RowsThatStandardizationMakesZeroAreCountedExactly) {
+  TestData data;
+  data.parameters.set_is_cosine(true);
+  data.parameters.set_should_standardize(true);
+  data.parameters.set_should_skip_zero_vectors(true);
+  for (std::size_t row = 0; row < kRowCount; ++row) {
+    std::ranges::fill(data.rows.get_row(row), 5);
+    if (row % 4 < 2) data.rows.get_row(row)[row / 4 % kDimension] = row % 4 == 0 ? 4 : 6;
+  }
+  EXPECT_EQ(expect_accurate_sample(data).outcome.row_count, kRowCount / 2);
+}
+
+TEST(SamplingTest, FewDistinctRowsKeepExactCountsIncludingASingleRow) {
+  TestData data;
+  for (std::size_t row = 0; row < kRowCount; ++row)
+    std::ranges::copy(data.centers.get_row(row % 4), data.rows.get_row(row).begin());
+  data.rows.get_row(1000)[0] = std::nextafter(data.rows.get_row(1000)[0], 0.0F);
+
+  const TestRun run(make_sites(data), data.parameters);
+
+  constexpr double kCount = kRowCount / 4.0;
+  EXPECT_THAT(rescale_weights(run.reservoirs[0], run.outcome.cell_factors), testing::Contains(1));
+  EXPECT_EQ(run.outcome.reservoir_row_count, 9);
+  EXPECT_FALSE(run.outcome.has_shared_cell);
+  const MatrixView centers = data.centers.get_view().slice_rows(0, 3);
+  EXPECT_NEAR(run.estimate_cost(centers) / compute_cost(data.rows.get_view().slice_rows(3, 1), {}, centers), kCount,
+              1e-9 * kCount);
+}
+
+TEST(SamplingTest, ResultDependsOnTheSeedButNotOnIndexSizeOrThreadCount) {
+  TestData data(3);
+  const TestRun expected(make_sites(data, 0), data.parameters);
+  ASSERT_GT(expected.call_count, 6);
+  for (const double size_share : {0.2, 2.0}) {
+    set_thread_count(size_share < 1 ? 1 : 0);
+    const TestRun run(make_sites(data, size_share), data.parameters);
+    EXPECT_TRUE(run.reservoirs[0].points == expected.reservoirs[0].points);
+    EXPECT_EQ(run.reservoirs[0].relative_keys, expected.reservoirs[0].relative_keys);
+    EXPECT_EQ(run.outcome.cell_factors.SerializeAsString(), expected.outcome.cell_factors.SerializeAsString());
+  }
+  data.parameters.set_seed(1);
+  EXPECT_NE(TestRun(make_sites(data), data.parameters).reservoirs[0].relative_keys,
+            expected.reservoirs[0].relative_keys);
+}
+
+TEST(SamplingTest, SlidingWindowKeepsMostOfTheReservoir) {
+  constexpr std::size_t kDayCount = 28;
+  constexpr std::size_t kDayRowCount = kRowCount / kSiteCount / (kDayCount + 1);
+  const TestData data;
+  // A row is recognized by its site and dither seed.
+  std::array<std::set<std::pair<std::uint32_t, std::uint16_t>>, 2> samples;
+  for (std::size_t night = 0; night < samples.size(); ++night) {
+    std::deque<MemorySegmentSource> sites;
+    for (std::size_t site = 0; site < kSiteCount; ++site) {
+      sites.emplace_back(std::to_string(site));
+      for (std::size_t day = night; day < night + kDayCount; ++day) {
+        sites.back().add_partition(std::to_string(day), data.rows.get_view().slice_rows(
+                                                            (day * kSiteCount + site) * kDayRowCount, kDayRowCount));
+      }
+    }
+    const TestRun run(sites, data.parameters);
+    for (const auto& [origin, dither_seed] :
+         std::views::zip(run.reservoirs[0].origins, run.reservoirs[0].dither_seeds)) {
+      samples[night].emplace(origin.site_index, dither_seed);
+    }
+  }
+  EXPECT_GT(std::ranges::count_if(samples[1], [&](const auto& row) { return samples[0].contains(row); }),
+            samples[1].size() * 93 / 100);
+}
+
+// Has the first segment of `source` many times, and then the others.
+class RepeatedSource final : public SegmentSource {
+ public:
+  RepeatedSource(const SegmentSource& source, std::size_t copy_count)
+      : source_(source), copy_count_(copy_count), segments_(copy_count, source.list_segments().front()) {
+    segments_.append_range(source.list_segments());
+  }
+
+  [[nodiscard]] const std::vector<SnapshotSegment>& list_segments() const override { return segments_; }
+  [[nodiscard]] std::vector<std::string> read_index(std::span<const IndexRange> ranges) const override {
+    std::vector mapped(std::from_range, ranges);
+    for (IndexRange& range : mapped) range.segment_index -= std::min(range.segment_index, copy_count_);
+    return source_.read_index(mapped);
+  }
+  void read_rows(std::span<const std::uint64_t> /*row_indexes*/, MutableMatrixView /*output*/) const override {
+    throw Error(ErrorCode::kInternal, "a source row was read");
+  }
+  [[nodiscard]] bool has_random_access() const override { return false; }
+  [[nodiscard]] std::vector<double> read_weights(std::size_t /*segment_index*/) const override { return {}; }
+
+ private:
+  const SegmentSource& source_;
+  std::size_t copy_count_;
+  std::vector<SnapshotSegment> segments_;
+};
+
+TEST(SamplingTest, FewFarRowsAmongABillionAreFoundInTheIndexAlone) {
+  constexpr std::size_t kCopyCount = 700;
+  TestData data;
+  TestData last_day(1, 1, 60'000);
+  for (std::size_t row = 0; row < 3; ++row) last_day.add_noise(9973 * row, 2e4);
+  auto sites = make_sites(data);
+  sites[0].add_partition("last", last_day.rows);
+  std::vector<RepeatedSource> repeated_sites;
+  for (const SegmentSource& site : sites) repeated_sites.emplace_back(site, kCopyCount);
+  data.parameters.set_k(1);
+
+  const TestRun run(repeated_sites, data.parameters);
+
+  ASSERT_GT(run.job.row_count(), 1'000'000'000);
+  const double cost =
+      (kCopyCount + 1) * compute_cost(data.rows, {}, data.centers) + compute_cost(last_day.rows, {}, data.centers);
+  EXPECT_NEAR(run.estimate_cost(data.centers) / cost, 1, kMaxError);
+  EXPECT_NEAR(run.sum_weights() / static_cast<double>(run.job.row_count()), 1, 1e-10);
+}
+
+TEST(SamplingTest, TransformIsRefusedOnlyIfItsRoundingMatters) {
+  for (const bool is_cosine : {false, true}) {
+    for (const float distance : {1e4F, 1e7F, 1e8F, 1e12F}) {
+      TestData data(0, 1, 6000);
+      data.parameters.set_is_cosine(is_cosine);
+      data.parameters.set_should_standardize(!is_cosine);
+      std::ranges::fill(data.centers.get_row(1), distance);
+      for (std::size_t row = 0; row < 6000; row += is_cosine ? 1 : 2) {
+        for (float& value : data.rows.get_row(row)) value += distance;
+      }
+      const TestRun run(make_sites(data), data.parameters);
+      RowTransformer(run.measured.index_plan.transform(), kDimension).transform_rows(data.centers.get_mutable_view());
+      const auto check_cost = [&] {
+        check_rounding_errors(run.job, run.measured, run.outcome, run.estimate_cost(data.centers));
+      };
+      // From 1e8 on, the far rows are all equal.
+      if (distance == 1e4F || (is_cosine && distance >= 1e8F)) {
+        EXPECT_NO_THROW(check_cost()) << distance;
+      } else {
+        EXPECT_THAT(check_cost, ThrowsMessage<Error>(HasSubstr("float32 rounds column_index="))) << distance;
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace coreset

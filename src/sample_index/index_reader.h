@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "base/matrix.h"
+#include "sample_index/index_format.h"
+#include "sample_index/segment_source.h"
+
+namespace coreset {
+
+// Where a row was read. It depends on the index's size, so no result may depend on it.
+struct RowLocation {
+  std::uint32_t segment_index;
+  std::uint32_t index : 31;  // Of the record, or of the source row within the segment.
+  std::uint32_t is_record : 1;
+};
+
+struct IndexedRow {
+  RecordHeader header;
+  RowLocation location;
+};
+
+// Reads rows in the order of their priorities: from the index while it lasts, and then from the source rows.
+// Not thread-safe.
+class IndexReader {
+ public:
+  // May change `values`, which has one row per entry of `rows`.
+  using BatchVisitor = std::function<void(std::span<const IndexedRow> rows, MutableMatrixView values)>;
+
+  // `source` must outlive the reader. Throws kInvalidArgument if a segment has another dimension.
+  IndexReader(const SegmentSource& source, std::size_t dimension);
+
+  [[nodiscard]] const SegmentSource& get_source() const { return source_; }
+  [[nodiscard]] std::size_t get_dimension() const { return dimension_; }
+  [[nodiscard]] const std::vector<SegmentSummary>& get_summaries() const { return summaries_; }
+
+  // Visits the inliers of each segment s whose priority is at least lower * scales[s] and below upper * scales[s], and
+  // the outliers if `lower` is 0, in row order. `scales` are positive. Returns the number of bytes requested.
+  std::uint64_t read_priority_range(std::span<const double> scales, double lower, double upper,
+                                    const BatchVisitor& visit_batch) const;
+
+  // Writes the row at `locations[i]` to row i of `output`.
+  void read_rows(std::span<const RowLocation> locations, MutableMatrixView output) const;
+
+ private:
+  const SegmentSource& source_;
+  std::size_t dimension_;
+  std::vector<SegmentSummary> summaries_;
+};
+
+}  // namespace coreset
