@@ -17,6 +17,8 @@ target_link_libraries(coresetd PRIVATE coreset_testbed CLI11::CLI11 ${CMAKE_DL_L
 set_target_properties(coresetd PROPERTIES ENABLE_EXPORTS ON)
 add_dependencies(coresetd coreset_readers)
 
+set_source_files_properties(check_processor.cc PROPERTIES COMPILE_OPTIONS -march=x86-64)
 foreach(program coreset coresetd)
+  target_sources(${program} PRIVATE check_processor.cc)
   target_compile_definitions(${program} PRIVATE CORESET_VERSION="${PROJECT_VERSION}")
 endforeach()

@@ -1,5 +1,6 @@
 #include "rpc/address.h"
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <charconv>
 
 #include "base/error.h"
@@ -27,6 +28,13 @@ Address parse_address(std::string_view text) {
 std::string format_address(const Address& address) {
   return address.host.contains(':') ? fmt::format("[{}]:{}", address.host, address.port)
                                     : fmt::format("{}:{}", address.host, address.port);
+}
+
+std::string select_listen_host(const std::string& host, const std::string& resolved_host) {
+  const bool is_numeric = host.contains(':') || host.find_first_not_of("0123456789.") == std::string::npos;
+  if (is_numeric || boost::algorithm::icontains(host, "localhost") || host == "ip6-loopback") return resolved_host;
+  if (resolved_host.starts_with("127.")) return "0.0.0.0";
+  return resolved_host == "::1" ? "::" : resolved_host;
 }
 
 }  // namespace coreset

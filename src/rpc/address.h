@@ -18,4 +18,8 @@ struct Address {
 [[nodiscard]] Address parse_address(std::string_view text);
 [[nodiscard]] std::string format_address(const Address& address);
 
+// Returns the numeric host on which a node named `host` listens, if that resolves to `resolved_host` here. Debian maps
+// a machine's own name to 127.0.1.1, where no peer reaches it, so such a name stands for every interface.
+[[nodiscard]] std::string select_listen_host(const std::string& host, const std::string& resolved_host);
+
 }  // namespace coreset

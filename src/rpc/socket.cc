@@ -68,8 +68,15 @@ Address get_endpoint(const FileDescriptor& socket, decltype(&::getsockname) get_
 
 }  // namespace
 
-FileDescriptor bind_socket(const Address& address) {
+Address resolve_listen_address(const Address& address) {
   const AddressList endpoints = resolve_address(address);
+  std::array<char, NI_MAXHOST> host{};
+  ::getnameinfo(endpoints->ai_addr, endpoints->ai_addrlen, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
+  return {.host = select_listen_host(address.host, host.data()), .port = address.port};
+}
+
+FileDescriptor bind_socket(const Address& address) {
+  const AddressList endpoints = resolve_address(resolve_listen_address(address));
   FileDescriptor socket = open_socket(*endpoints);
   set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
   if (::bind(socket.get(), endpoints->ai_addr, endpoints->ai_addrlen) != 0) {

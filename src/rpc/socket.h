@@ -15,6 +15,9 @@
 
 namespace coreset {
 
+// Returns the numeric address that bind_socket uses. Throws kUnavailable.
+[[nodiscard]] Address resolve_listen_address(const Address& address);
+
 // Returns a non-blocking TCP socket bound with SO_REUSEADDR. Port 0 selects a free port. While the socket does not
 // listen, it reserves the port: the kernel assigns it to nobody, yet a server that names it can bind it.
 // Throws kUnavailable.

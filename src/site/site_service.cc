@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "base/message.h"
+#include "base/task_context.h"
 #include "rpc/session_table.h"
 #include "site/site_session.h"
 
@@ -29,13 +30,16 @@ class JobSessions {
   SiteSession& open_session(const SegmentStore& node_store, const proto::SiteRequest& request) {
     const std::scoped_lock lock(mutex_);
     SiteSession& session = entries_.try_emplace(request.version().site(), node_store, request).first->second.session;
-    if (is_cancelled_) session.cancel_scans();
+    if (stop_source_.stop_requested()) session.cancel_scans();
     return session;
   }
 
+  // All of a job's requests share one, since one may wait for the work of another.
+  [[nodiscard]] TaskContext get_task_context() const { return {stop_source_.get_token(), progress_}; }
+
   void cancel_scans() {
+    stop_source_.request_stop();
     const std::scoped_lock lock(mutex_);
-    is_cancelled_ = true;
     for (auto& [site, entry] : entries_) entry.session.cancel_scans();
   }
 
@@ -53,7 +57,8 @@ class JobSessions {
 
   std::mutex mutex_;
   std::map<std::string, Entry> entries_;
-  bool is_cancelled_ = false;
+  std::stop_source stop_source_;
+  std::shared_ptr<ProgressCounter> progress_ = std::make_shared<ProgressCounter>();
 };
 
 }  // namespace
@@ -99,6 +104,7 @@ struct SiteService::State {
     if (request.has_release()) return release_job(request);
     const auto job =
         sessions.open_session(request.job_id(), request.epoch(), [] { return std::make_shared<JobSessions>(); });
+    const TaskScope scope(job->get_task_context());
     return job->open_session(store, request).handle_request(request);
   }
 
@@ -113,6 +119,8 @@ SiteService::SiteService(SegmentStore& store, Runtime& runtime)
 SiteService::~SiteService() = default;
 
 std::vector<std::string> SiteService::list_session_job_ids() const { return state_->sessions.list_job_ids(); }
+
+void SiteService::expire_sessions() { state_->sessions.expire_sessions(); }
 
 std::string SiteService::handle_request(std::string_view request) {
   return wait_on_error(ErrorCode::kResourceExhausted, [&] {

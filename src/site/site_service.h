@@ -22,6 +22,9 @@ class SiteService {
   // A RequestHandler.
   [[nodiscard]] std::string handle_request(std::string_view request);
 
+  // Frees the sessions that have been idle for an hour.
+  void expire_sessions();
+
   // Returns the jobs that hold memory here.
   [[nodiscard]] std::vector<std::string> list_session_job_ids() const;
 

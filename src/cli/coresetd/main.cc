@@ -7,7 +7,6 @@
 
 #include "base/parallel.h"
 #include "cli/coreset/interrupt.h"
-#include "cli/coreset/wait_for_stop.h"
 #include "cli/coresetd/json_log.h"
 #include "cli/coresetd/reader_module.h"
 #include "cli/exit_process.h"
@@ -24,6 +23,7 @@ namespace coreset {
 namespace {
 
 constexpr std::chrono::seconds kShutdownTimeout{3};
+constexpr std::chrono::minutes kExpiryInterval{5};
 constexpr int kRelayArenaCount = 8;
 
 struct DaemonOptions {
@@ -34,9 +34,13 @@ struct DaemonOptions {
 
 // Returns when the process is asked to stop. Every node tolerates a crash at any instruction, so a handler that
 // outlasts the shutdown timeout is abandoned.
-void wait_for_shutdown(const NodeConfig& node) {
-  spdlog::info("listening on {} with protocol_version={}", format_address(node.listen_address), kProtocolVersion);
-  wait_for_stop(watch_interrupts());
+void wait_for_shutdown(const NodeConfig& node, const std::function<void()>& expire_sessions = [] {}) {
+  spdlog::info("listening on {} with protocol_version={}", format_address(resolve_listen_address(node.listen_address)),
+               kProtocolVersion);
+  for (const std::stop_token stop_token = watch_interrupts(); !stop_token.stop_requested();) {
+    get_system_runtime().sleep_for(kExpiryInterval, stop_token);
+    expire_sessions();
+  }
   spdlog::info("stopping");
   std::thread([] {
     std::this_thread::sleep_for(kShutdownTimeout);
@@ -56,7 +60,7 @@ void run_site(ClusterConfig config, const NodeConfig& node) {
   // Parsing a large cluster's configuration takes more memory than the rest of an idle site.
   config = {};
   ::malloc_trim(0);
-  wait_for_shutdown(node);
+  wait_for_shutdown(node, [&] { service.expire_sessions(); });
 }
 
 void run_relay(const ClusterConfig& config, const NodeConfig& node) {
@@ -67,7 +71,7 @@ void run_relay(const ClusterConfig& config, const NodeConfig& node) {
   const RpcServer server(
       config, node,
       add_probe_handler(config, node, &transport, std::bind_front(&RelayService::handle_request, &service)));
-  wait_for_shutdown(node);
+  wait_for_shutdown(node, [&] { service.expire_sessions(); });
 }
 
 void run_coordinator(const ClusterConfig& config, const NodeConfig& node) {
