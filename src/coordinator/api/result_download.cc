@@ -2,8 +2,10 @@
 
 #include <deque>
 #include <future>
+#include <map>
 
 #include "base/bytes.h"
+#include "base/guarded.h"
 #include "coordinator/results/result_reader.h"
 #include "coordinator/results/stored_centers.h"
 #include "formats/npy.h"
@@ -11,7 +13,7 @@
 namespace coreset {
 namespace {
 
-// One part is sent while the others are decoded. Each takes at most about 64 MiB.
+// One part is sent while the others are decoded.
 constexpr std::size_t kPipelinedPartCount = 3;
 
 class JobBlobs final : public BlobReader {
@@ -39,14 +41,25 @@ struct StoredCoreset {
   std::unique_ptr<const ResultReader> reader;
 };
 
+// Concurrent downloads of one coreset share its anchors and calibration, which take 100 MB at k = 5,000 and d = 256.
+std::shared_ptr<const StoredCoreset> open_coreset(const std::shared_ptr<JobStore>& store, const std::string& job_id) {
+  static Guarded<std::map<std::pair<const JobStore*, std::string>, std::weak_ptr<const StoredCoreset>>> open_coresets;
+  const auto coresets = open_coresets.lock();
+  std::erase_if(*coresets, [](const auto& entry) { return entry.second.expired(); });
+  std::weak_ptr<const StoredCoreset>& shared = (*coresets)[{store.get(), job_id}];
+  std::shared_ptr<const StoredCoreset> coreset = shared.lock();
+  if (!coreset) shared = coreset = std::make_shared<StoredCoreset>(JobBlobs(store, job_id));
+  return coreset;
+}
+
 void write_points(const ResultReader& reader, const BodySink& sink) {
   // If the sink throws, each future's destructor waits for its task.
-  std::deque<std::future<Matrix>> parts;
+  std::deque<std::future<PartVisitor>> parts;
   for (std::size_t next_index = 0; next_index < reader.get_part_count() || !parts.empty(); parts.pop_front()) {
     for (; next_index < reader.get_part_count() && parts.size() < kPipelinedPartCount; ++next_index) {
       parts.push_back(std::async(std::launch::async, &ResultReader::decode_part, &reader, next_index));
     }
-    sink(view_bytes(parts.front().get().get_view().get_values()));
+    parts.front().get()([&](MatrixView rows) { sink(view_bytes(rows.get_values())); });
   }
 }
 
@@ -64,8 +77,7 @@ HttpResponse make_download_response(std::shared_ptr<JobStore> store, const proto
     response.body += view_bytes(centers.get_view().get_values());
     return response;
   }
-  const auto coreset = std::make_shared<StoredCoreset>(
-      JobBlobs(std::move(store), result.coreset_job_id().empty() ? job_id : result.coreset_job_id()));
+  const auto coreset = open_coreset(store, result.coreset_job_id().empty() ? job_id : result.coreset_job_id());
   const std::uint64_t row_count = coreset->reader->get_row_count();
   const bool is_weights = array == ResultArray::kWeights;
   const std::string header =

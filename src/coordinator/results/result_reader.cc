@@ -9,6 +9,8 @@
 namespace coreset {
 namespace {
 
+constexpr std::size_t kSliceValueCount = 1 << 18;
+
 class Version2Reader final : public ResultReader {
  public:
   Version2Reader(BlobReader& blobs, proto::StoredCoreset stored)
@@ -30,16 +32,22 @@ class Version2Reader final : public ResultReader {
   // The last part holds the appended rows.
   [[nodiscard]] std::size_t get_part_count() const override { return stored_.parts_size() + 1; }
 
-  [[nodiscard]] Matrix decode_part(std::size_t part_index) const override {
-    const std::vector<std::uint32_t> clusters = decode_clusters(part_index);
-    Matrix rows(clusters.size(), stored_.dimension());
-    if (const proto::CalibratedPart* part = find_part(part_index)) {
-      codecs_.front()->dequantize_rows(load_rows(*part), rows.get_mutable_view());
-    } else {
-      std::ranges::fill(rows.get_mutable_view().get_values(), 0);
-    }
-    calibrate_rows(clusters, rows);
-    return rows;
+  [[nodiscard]] PartVisitor decode_part(std::size_t part_index) const override {
+    const proto::CalibratedPart* part = find_part(part_index);
+    return [this, clusters = decode_clusters(part_index),
+            rows = part != nullptr ? load_rows(*part) : QuantizedRows()](const auto& visit_rows) {
+      const std::size_t max_row_count = kSliceValueCount / stored_.dimension() + 1;
+      for (std::size_t first = 0; first < clusters.size(); first += max_row_count) {
+        Matrix slice(std::min(max_row_count, clusters.size() - first), stored_.dimension(), 0);
+        if (rows.get_row_count() > 0) {
+          QuantizedRows quantized;
+          for (std::size_t row = 0; row < slice.get_row_count(); ++row) quantized.append_row(rows, first + row);
+          codecs_.front()->dequantize_rows(quantized, slice.get_mutable_view());
+        }
+        calibrate_rows(std::span(clusters).subspan(first), slice);
+        visit_rows(slice);
+      }
+    };
   }
 
   [[nodiscard]] std::vector<double> decode_weights(std::size_t part_index) const override {

@@ -72,7 +72,26 @@ class Version1Reader final : public ResultReader {
   // The last part holds the appended centers.
   [[nodiscard]] std::size_t get_part_count() const override { return stored_.parts_size() + 1; }
 
-  [[nodiscard]] Matrix decode_part(std::size_t part_index) const override {
+  [[nodiscard]] PartVisitor decode_part(std::size_t part_index) const override {
+    return [rows = decode_rows(part_index)](const auto& visit_rows) { visit_rows(rows); };
+  }
+
+  [[nodiscard]] std::vector<double> decode_weights(std::size_t part_index) const override {
+    const double* weights = stored_.weights().data();
+    return {weights + first_rows_[part_index], weights + first_rows_[part_index + 1]};
+  }
+
+  [[nodiscard]] WeightedPoints read_sample(double /*first_fraction*/, double /*end_fraction*/) override {
+    WeightedPoints sample{Matrix(get_row_count(), stored_.dimension()), {std::from_range, stored_.weights()}};
+    for (std::size_t part_index = 0; part_index < get_part_count(); ++part_index) {
+      const Matrix rows = decode_rows(part_index);
+      copy_rows(rows, sample.points.get_mutable_view().slice_rows(first_rows_[part_index], rows.get_row_count()));
+    }
+    return sample;
+  }
+
+ private:
+  [[nodiscard]] Matrix decode_rows(std::size_t part_index) const {
     if (std::cmp_equal(part_index, stored_.parts_size())) {
       return gather_rows(decode_version1_centers(stored_),
                          std::span<const std::uint32_t>(stored_.calibration().appended_centers()));
@@ -84,21 +103,6 @@ class Version1Reader final : public ResultReader {
     return rows;
   }
 
-  [[nodiscard]] std::vector<double> decode_weights(std::size_t part_index) const override {
-    const double* weights = stored_.weights().data();
-    return {weights + first_rows_[part_index], weights + first_rows_[part_index + 1]};
-  }
-
-  [[nodiscard]] WeightedPoints read_sample(double /*first_fraction*/, double /*end_fraction*/) override {
-    WeightedPoints sample{Matrix(get_row_count(), stored_.dimension()), {std::from_range, stored_.weights()}};
-    for (std::size_t part_index = 0; part_index < get_part_count(); ++part_index) {
-      const Matrix rows = decode_part(part_index);
-      copy_rows(rows, sample.points.get_mutable_view().slice_rows(first_rows_[part_index], rows.get_row_count()));
-    }
-    return sample;
-  }
-
- private:
   void calibrate_rows(std::size_t first_row, Matrix& rows) const {
     run_parallel_blocks(rows.get_row_count(), 1024, [&](std::size_t begin, std::size_t end) {
       for (std::size_t index = begin; index < end; ++index) {
