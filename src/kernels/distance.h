@@ -8,8 +8,8 @@ namespace coreset {
 // Returns the squared Euclidean distance, summed from differences. Symmetric in its arguments.
 float compute_squared_distance(std::span<const float> first, std::span<const float> second);
 
-// Returns the dot product of `row - origin` and `direction`.
-float compute_centered_product(std::span<const float> row, std::span<const float> origin,
-                               std::span<const float> direction);
+float compute_dot_product(std::span<const float> first, std::span<const float> second);
+
+inline float compute_squared_norm(std::span<const float> values) { return compute_dot_product(values, values); }
 
 }  // namespace coreset

@@ -5,7 +5,7 @@
 
 namespace coreset {
 
-// A region's reservoir after the anchor step. Only `tracker` changes later.
+// A region's reservoir after the anchor step.
 struct AnchoredReservoir {
   // Rescales the weights of `sample`. It and `setup` must outlive the object.
   AnchoredReservoir(Reservoir& sample, const proto::AnchorSetup& setup, const JobPlan& plan);

@@ -4,7 +4,6 @@
 #include <cmath>
 #include <limits>
 
-#include "algorithm/clusters/float64_centers.h"
 #include "algorithm/clusters/underflow.h"
 #include "algorithm/sampling/row_transform.h"
 #include "base/hash.h"
@@ -14,17 +13,15 @@
 namespace coreset {
 namespace {
 
-// Each search prepares the centers again, which costs as much as searching for a few hundred rows.
+// Enough rows to occupy every thread.
 constexpr std::size_t kMinBatchRowCount = 8192;
 constexpr std::size_t kMaxBatchValueCount = std::size_t{8} << 20;
 
 // Fills the labels and distances of `output`, and adds the rows to `summary`.
 void label_batch(const RowBatch& batch, std::span<const std::size_t> zero_rows, const LabelingTask& task,
-                 MatrixView rounded_centers, bool has_float64_centers, LabelBatch& output,
-                 proto::LabelSummary& summary) {
+                 const CenterIndex& index, LabelBatch& output, proto::LabelSummary& summary) {
   const MatrixView rows = batch.rows;
-  Assignment assignment = find_nearest_centers(rows, rounded_centers);
-  if (has_float64_centers) correct_assignment(rows, task.centers, assignment);
+  Assignment assignment = index.find_nearest(rows);
   const std::vector<double> costs = resolve_underflows(rows, task.centers, assignment);
   output.labels.assign(assignment.labels.begin(), assignment.labels.end());
   output.distances.assign(assignment.labels.size(), std::numeric_limits<float>::quiet_NaN());
@@ -81,8 +78,7 @@ proto::LabelSummary label_rows(const Snapshot& snapshot, LabelingTask task, cons
   const std::size_t dimension = snapshot.get_version().dimension();
   const RowTransformer transformer(task.transform, dimension);
   scale_values(task.centers.get_mutable_view(), task.value_scale);
-  const Matrix rounded_centers = convert_matrix<float>(task.centers.get_view());
-  const bool has_float64_centers = !is_float32(task.centers);
+  const CenterIndex index(task.centers, SearchAccuracy::kExact);
   proto::LabelSummary summary;
   summary.mutable_cluster_sizes()->resize(static_cast<int>(task.centers.get_row_count()), 0);
   const std::size_t min_batch_row_count =
@@ -98,7 +94,7 @@ proto::LabelSummary label_rows(const Snapshot& snapshot, LabelingTask task, cons
     scan_rows(*reader, min_batch_row_count, stop_token, [&](RowBatch& batch, std::uint64_t /*first_row_index*/) {
       const std::vector<std::size_t> zero_rows = transformer.transform_rows(batch.rows.get_mutable_view());
       scale_values(batch.rows.get_mutable_view(), task.value_scale);
-      label_batch(batch, zero_rows, task, rounded_centers, has_float64_centers, output, summary);
+      label_batch(batch, zero_rows, task, index, output, summary);
       splitter.append_rows(batch, output);
     });
   });

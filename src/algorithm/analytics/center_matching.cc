@@ -5,7 +5,7 @@
 #include <limits>
 #include <numeric>
 
-#include "algorithm/clusters/float64_centers.h"
+#include "algorithm/clusters/center_arithmetic.h"
 #include "base/matrix_operations.h"
 #include "base/parallel.h"
 #include "base/value_scale.h"
@@ -86,6 +86,15 @@ CenterMatching match_centers(Float64MatrixView previous, Float64MatrixView cente
     if (center == unmatched) center = *next_center++;
   }
   return matching;
+}
+
+double measure_changed_share(const WeightedPoints& rows, Float64MatrixView previous, Float64MatrixView centers) {
+  const Assignment before = find_nearest_centers(rows.points, previous);
+  const Assignment after = find_nearest_centers(rows.points, centers);
+  double changed_weight = 0;
+  for (std::size_t row = 0; row < rows.weights.size(); ++row)
+    changed_weight += before.labels[row] == after.labels[row] ? 0 : rows.weights[row];
+  return changed_weight > 0 ? changed_weight / std::accumulate(rows.weights.begin(), rows.weights.end(), 0.0) : 0;
 }
 
 }  // namespace coreset

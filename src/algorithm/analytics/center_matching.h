@@ -19,4 +19,9 @@ struct CenterMatching {
 // Values may have any magnitude in float32's range. Distances are float64 if `centers` lie between float32 values.
 [[nodiscard]] CenterMatching match_centers(Float64MatrixView previous, Float64MatrixView centers);
 
+// Returns the share of the weight of `rows` whose nearest center has another index in `centers` than in `previous`. All
+// are scaled by compute_value_scale().
+[[nodiscard]] double measure_changed_share(const WeightedPoints& rows, Float64MatrixView previous,
+                                           Float64MatrixView centers);
+
 }  // namespace coreset

@@ -5,11 +5,8 @@
 #include <numeric>
 
 #include "algorithm/clusters/cluster_groups.h"
-#include "algorithm/clusters/float64_centers.h"
 #include "base/error.h"
-#include "base/matrix_operations.h"
 #include "base/parallel.h"
-#include "kernels/distance.h"
 #include "kernels/distance_lanes.h"
 
 namespace coreset {
@@ -46,19 +43,37 @@ PartialSums sum_rows(MatrixView points, std::span<const double> weights, std::sp
   return sums;
 }
 
+template <typename T>
+BasicClusterMoments<T> compute_moments(MatrixView points, std::span<const double> weights, const Assignment& assignment,
+                                       BasicMatrixView<const T> centers) {
+  check_argument(weights.size() == points.row_count && assignment.labels.size() == points.row_count,
+                 "cannot compute cluster moments: weight_count={} and label_count={}, expected row_count={}",
+                 weights.size(), assignment.labels.size(), points.row_count);
+  BasicClusterMoments<T> moments{.weights = std::vector<double>(centers.row_count),
+                                 .means = BasicMatrix<T>(centers.row_count, centers.dimension),
+                                 .costs = std::vector<double>(centers.row_count)};
+  const ClusterRows clusters = group_rows_by_label(assignment.labels, centers.row_count);
+  run_parallel(centers.row_count, [&](std::size_t cluster) {
+    const RowMoments rows = compute_row_moments(points, weights, assignment.costs, clusters.get_items(cluster));
+    moments.weights[cluster] = rows.weight;
+    moments.costs[cluster] = rows.cost;
+    if (rows.mean.empty()) std::ranges::copy(centers.get_row(cluster), moments.means.get_row(cluster).begin());
+    std::ranges::copy(rows.mean, moments.means.get_row(cluster).begin());
+  });
+  return moments;
+}
+
 }  // namespace
 
-void compute_moments_of_cluster(MatrixView points, std::span<const double> weights, std::span<const float> costs,
-                                std::span<const std::size_t> rows, std::size_t cluster, ClusterMoments& moments) {
-  moments.weights[cluster] = 0;
-  moments.costs[cluster] = 0;
-  if (rows.empty()) return;
+RowMoments compute_row_moments(MatrixView points, std::span<const double> weights, std::span<const float> costs,
+                               std::span<const std::size_t> rows) {
+  if (rows.empty()) return {};
   // Differences from the first row are zero in a cluster of identical rows, so that its mean is exact.
   const std::span<const float> first_row = points.get_row(rows.front());
-  std::vector<double> origin(first_row.begin(), first_row.end());
+  std::vector<double> mean(first_row.begin(), first_row.end());
   std::vector<PartialSums> blocks((rows.size() + kBlockRowCount - 1) / kBlockRowCount);
   run_parallel_blocks(rows.size(), kBlockRowCount, [&](std::size_t begin, std::size_t end) {
-    blocks[begin / kBlockRowCount] = sum_rows(points, weights, costs, rows.subspan(begin, end - begin), origin);
+    blocks[begin / kBlockRowCount] = sum_rows(points, weights, costs, rows.subspan(begin, end - begin), mean);
   });
   PartialSums& total = blocks.front();
   for (const PartialSums& block : std::span(blocks).subspan(1)) {
@@ -66,46 +81,29 @@ void compute_moments_of_cluster(MatrixView points, std::span<const double> weigh
     total.cost += block.cost;
     std::ranges::transform(total.differences, block.differences, total.differences.begin(), std::plus{});
   }
-  moments.weights[cluster] = total.weight;
-  moments.costs[cluster] = total.cost;
-  if (total.weight == 0) return;
-  if (moments.origins.get_row_count() > 0)
-    std::ranges::transform(origin, moments.origins.get_row(cluster), origin.begin(), std::minus());
-  const std::span<float> mean = moments.means.get_row(cluster);
-  for (std::size_t column = 0; column < mean.size(); ++column) {
-    mean[column] = static_cast<float>(origin[column] + total.differences[column] / total.weight);
-  }
+  if (total.weight == 0) return {};
+  for (std::size_t column = 0; column < mean.size(); ++column) mean[column] += total.differences[column] / total.weight;
+  return {total.weight, std::move(mean), total.cost};
 }
 
 ClusterMoments compute_cluster_moments(MatrixView points, std::span<const double> weights, const Assignment& assignment,
-                                       MatrixView centers, MatrixView origins) {
-  check_argument(weights.size() == points.row_count && assignment.labels.size() == points.row_count,
-                 "cannot compute cluster moments: weight_count={} and label_count={}, expected row_count={}",
-                 weights.size(), assignment.labels.size(), points.row_count);
-  ClusterMoments moments{.weights = std::vector<double>(centers.row_count),
-                         .means = Matrix(centers),
-                         .costs = std::vector<double>(centers.row_count),
-                         .origins = Matrix(origins)};
-  const ClusterRows clusters = group_rows_by_label(assignment.labels, centers.row_count);
-  run_parallel(centers.row_count, [&](std::size_t cluster) {
-    compute_moments_of_cluster(points, weights, assignment.costs, clusters.get_items(cluster), cluster, moments);
-  });
-  return moments;
+                                       MatrixView centers) {
+  return compute_moments(points, weights, assignment, centers);
+}
+
+Float64Moments compute_cluster_moments(MatrixView points, std::span<const double> weights, const Assignment& assignment,
+                                       Float64MatrixView centers) {
+  return compute_moments(points, weights, assignment, centers);
+}
+
+std::vector<double> sum_sampling_variances(std::span<const double> weights, const Assignment& assignment,
+                                           std::size_t cluster_count) {
+  std::vector<double> variances(cluster_count);
+  for (std::size_t row = 0; row < weights.size(); ++row)
+    variances[assignment.labels[row]] += weights[row] * weights[row] * assignment.costs[row];
+  return variances;
 }
 
 double sum_values(std::span<const double> values) { return std::accumulate(values.begin(), values.end(), 0.0); }
-
-Float64Matrix compute_means(const ClusterMoments& moments) { return add_origins(moments.origins, moments.means); }
-
-Matrix round_means(const ClusterMoments& moments) { return convert_matrix<float>(compute_means(moments).get_view()); }
-
-std::vector<double> compute_scatters(const ClusterMoments& moments, MatrixView centers) {
-  std::vector<double> scatters(moments.costs.size());
-  for (std::size_t cluster = 0; cluster < scatters.size(); ++cluster) {
-    const double offset = compute_squared_distance(moments.means.get_row(cluster), centers.get_row(cluster));
-    scatters[cluster] = std::max(0.0, moments.costs[cluster] - moments.weights[cluster] * offset);
-  }
-  return scatters;
-}
 
 }  // namespace coreset

@@ -6,7 +6,7 @@
 
 #include "algorithm/clusters/cluster_moments.h"
 #include "algorithm/plan/random_step.h"
-#include "algorithm/solver/refinement.h"
+#include "algorithm/solver/region_refinement.h"
 #include "base/matrix_operations.h"
 #include "base/random.h"
 #include "kernels/distance.h"

@@ -9,6 +9,8 @@ namespace coreset {
 // Reads samples of a coreset whose rows arrive in ascending order of a fraction in [0, 1).
 class CoresetSampler {
  public:
+  static constexpr std::size_t kSliceCount = 16;
+
   virtual ~CoresetSampler() = default;
 
   // Returns the row count of the whole coreset. Does not wait for rows.

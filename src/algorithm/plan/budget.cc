@@ -5,6 +5,8 @@
 
 #include "algorithm/plan/message_bounds.h"
 #include "algorithm/plan/sampling_plan.h"
+#include "algorithm/solver/coreset_solver.h"
+#include "algorithm/solver/refinement_messages.h"
 #include "codec/difference_codec.h"
 #include "codec/row_coder.h"
 
@@ -41,11 +43,7 @@ std::uint64_t get_coded_row_size(const JobPlan& plan, double explained_share) {
 std::uint64_t get_fetched_row_size(const JobPlan& plan) { return plan.dimension * 9 / 8 + 16; }
 
 std::uint64_t bound_cross_region_bytes(const JobShape& shape, const JobPlan& plan) {
-  const std::uint64_t update_bytes = get_max_difference_size(plan.k, plan.dimension, kRefinementBitCount);
-  const std::uint64_t refinement_bytes =
-      get_max_difference_size(plan.k, plan.dimension, kExactBitCount) +
-      (kMaxRefinementRoundCount - 1) * (update_bytes + bound_moment_bytes(plan, false)) +
-      bound_moment_bytes(plan, true);
+  const std::uint64_t refinement_bytes = bound_refinement_bytes(plan.k, plan.dimension);
   const std::uint64_t region_bytes = 2 * bound_cell_table_bytes(SamplingPlan(shape).get_max_cell_count()) +
                                      get_max_difference_size(2 * plan.k, plan.dimension, kExactBitCount) +
                                      get_max_row_model_size(plan.dimension) + refinement_bytes + kRegionOverheadBytes;
@@ -93,14 +91,14 @@ MemoryEstimate estimate_memory(const JobShape& shape, double largest_region_shar
   const JobPlan plan(shape);
   const auto dimension = static_cast<double>(shape.dimension);
   const auto reservoir_row_count = static_cast<double>(std::min(shape.row_count, plan.reservoir_row_count));
-  const double solver_row_count =
-      std::min(reservoir_row_count, static_cast<double>(count_coreset_rows(plan, kTypicalExplainedShare))) / 2;
-  // float32 rows, their int8 copy for the nearest-center filter, and per-row tables.
-  const double row_size_bytes = 5.2 * dimension + 100;
+  const std::uint64_t coreset_row_count = std::min(shape.row_count, count_coreset_rows(plan, kTypicalExplainedShare));
+  // float32 rows, the quantized coreset rows, and per-row tables.
+  const double row_size_bytes = 4.5 * dimension + 160;
   const double center_bytes = static_cast<double>(SamplingPlan(shape).get_max_cell_count()) * dimension * 16;
   return {.relay_bytes =
               static_cast<std::uint64_t>(reservoir_row_count * largest_region_share * row_size_bytes + center_bytes),
-          .coordinator_bytes = static_cast<std::uint64_t>(solver_row_count * row_size_bytes + center_bytes)};
+          .coordinator_bytes = estimate_solver_bytes(coreset_row_count, plan.k, plan.dimension) +
+                               coreset_row_count * plan.dimension / 2};
 }
 
 }  // namespace coreset

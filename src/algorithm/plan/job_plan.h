@@ -28,11 +28,8 @@ struct JobShape {
 // Throws kInvalidArgument, naming the parameter, if k or epsilon is out of range.
 void validate_parameters(std::uint64_t k, double epsilon);
 
-inline constexpr std::uint32_t kMaxRefinementRoundCount = 8;
-// Bit limits of the center and mean differences.
+// The bit limit of differences that permits exact values.
 inline constexpr int kExactBitCount = 32;
-inline constexpr int kRefinementBitCount = 3;
-inline constexpr int kFinalMeanBitCount = 6;
 
 // The sizes that every node derives from a job's shape. None depends on the row count.
 struct JobPlan {

@@ -14,6 +14,5 @@ inline constexpr std::uint64_t kEnvelopeSizeBytes = 1024;
 
 // Of a weight and a cost per cell.
 std::uint64_t bound_cell_table_bytes(std::uint64_t cell_count);
-std::uint64_t bound_moment_bytes(const JobPlan& plan, bool is_final);
 
 }  // namespace coreset

@@ -8,10 +8,9 @@
 #include <utility>
 #include <vector>
 
-#include "algorithm/clusters/cluster_moments.h"
-#include "algorithm/solver/boundary_moves.h"
-#include "algorithm/solver/solver_search.h"
+#include "algorithm/solver/solver_seeding.h"
 #include "algorithm/solver/solver_starts.h"
+#include "algorithm/solver/spherical_kmeans.h"
 #include "base/error.h"
 #include "base/hash.h"
 #include "base/matrix_operations.h"
@@ -19,88 +18,68 @@
 #include "base/random.h"
 #include "base/value_scale.h"
 #include "kernels/distance.h"
-#include "kernels/nearest/nearest_center.h"
 
 namespace coreset {
 namespace {
 
-// Seeding without greedy selection and a long schedule make the starts on a summary differ more.
-constexpr SearchSchedule kSummarySchedule{.trial_count = 1,
-                                          .round_count = 30,
-                                          .round_iteration_count = 2,
-                                          .initial_loss_factor = 0.3,
-                                          .final_iteration_count = 5};
+constexpr std::size_t kPerturbationRoundCount = 6;
+constexpr std::size_t kAnnealingIterationCount = 20;
+constexpr std::size_t kFinalIterationCount = 3;
 
-constexpr SearchSchedule kResumeSchedule{
-    .round_count = 4, .round_iteration_count = 1, .initial_loss_factor = 1, .final_iteration_count = 1};
-
-// A warm start relocates a center only for a gain, so that the others keep their rows.
-constexpr SearchSchedule kWarmSchedule{
-    .round_count = 10, .round_iteration_count = 2, .initial_loss_factor = 1, .final_iteration_count = 5};
-// With more centers, the few boundaries that Lloyd's iteration leaves tied are a small part of the cost.
-constexpr std::size_t kMaxBoundaryMoveK = 1024;
-
-constexpr SearchSchedule kRoughSchedule{
-    .trial_count = 2, .round_count = 3, .round_iteration_count = 1, .initial_loss_factor = 1};
-constexpr SearchSchedule kFullSchedule{.trial_count = 2,
-                                       .round_count = 10,
-                                       .round_iteration_count = 2,
-                                       .initial_loss_factor = 0.3,
-                                       .final_iteration_count = 5};
-constexpr SearchSchedule kGrownSchedule{.round_count = 2, .round_iteration_count = 2, .initial_loss_factor = 1};
-constexpr SearchSchedule kAnnealingSchedule{.annealing_iteration_count = 20,
-                                            .initial_repulsion = 6,
-                                            .round_count = 2,
-                                            .round_iteration_count = 2,
-                                            .initial_loss_factor = 1,
-                                            .final_iteration_count = 2};
+// A search from scratch takes the higher number of rows per center while that is between these row counts.
+constexpr std::size_t kMinSearchRowsPerCenter = 32;
+constexpr std::size_t kSearchRowsPerCenter = 256;
+constexpr std::size_t kMinSearchRowCount = 8192;
+constexpr std::size_t kMaxSearchRowCount = 65536;
+// A solution for a sample is refined on at most this multiple of its rows.
+constexpr std::size_t kSampleGrowthFactor = 8;
 
 // A row is near a boundary if its second center costs less than this multiple of its own.
 constexpr float kBoundaryCostRatio = 1.5F;
 // Clusters are unseparated if such rows have more than this share of the cost. They then have many poor local optima.
 constexpr double kMaxSeparatedBoundaryShare = 0.7;
-// With more centers the solver is much of a job's time, and Lloyd's iteration on all rows misses the same optima.
-constexpr std::size_t kMaxAnnealedK = 2048;
-// Annealing gains little if a row barely attracts its center. It runs within either of these limits.
-constexpr std::size_t kMaxAnnealedRowsPerCenter = 1000;
-constexpr std::size_t kMaxAnnealedRowCount = 65536;
-// Beyond them, grown centers are improved only if one iteration brings their cost below this multiple of the best.
-constexpr double kMaxGrownCostRatio = 1.001;
+// With more centers only relocations run. The solver is then much of a job's time, the other moves gain about 0.1%, and
+// Lloyd's iteration on all rows misses the same optima.
+constexpr std::size_t kMaxThoroughK = 2048;
 
 // Small problems are solved several times, up to about 0.2 s of CPU time.
 constexpr std::size_t kRestartWork = 2'500'000;
 constexpr std::size_t kMaxRestartCount = 8;
 
+// Seeding without greedy selection and many rounds make the starts on a summary differ more.
+constexpr std::size_t kSummaryRoundCount = 24;
 constexpr std::size_t kMaxSummaryStartCount = 64;
 // Keeps the time of those starts proportional to the row count.
 constexpr std::size_t kRowsPerSummaryStart = 32;
 
 // Collects rows without duplicates. 0 and -0 are equal.
+template <typename T>
 class DistinctRows {
  public:
   [[nodiscard]] std::size_t get_row_count() const { return rows_.size(); }
 
-  void add_rows(MatrixView points, std::size_t max_row_count) {
+  DistinctRows& add_rows(BasicMatrixView<const T> points, std::size_t max_row_count) {
     for (std::size_t row = 0; row < points.row_count && rows_.size() < max_row_count; ++row) {
       if (set_.insert(points.get_row(row)).second) rows_.push_back(points.get_row(row));
     }
+    return *this;
   }
 
-  [[nodiscard]] Matrix copy_rows(std::size_t dimension) const {
-    Matrix result(rows_.size(), dimension);
+  [[nodiscard]] BasicMatrix<T> copy_rows(std::size_t dimension) const {
+    BasicMatrix<T> result(rows_.size(), dimension);
     for (std::size_t row = 0; row < rows_.size(); ++row) std::ranges::copy(rows_[row], result.get_row(row).begin());
     return result;
   }
 
  private:
-  using Row = std::span<const float>;
+  using Row = std::span<const T>;
   struct RowHash {
     std::size_t operator()(Row row) const {
       normalized.resize(row.size());
-      std::ranges::transform(row, normalized.begin(), [](float value) { return value + 0.0F; });
+      std::ranges::transform(row, normalized.begin(), [](T value) { return value + T{0}; });
       return compute_checksum(normalized);
     }
-    mutable std::vector<float> normalized;
+    mutable std::vector<T> normalized;
   };
   struct RowEqual {
     bool operator()(Row first, Row second) const { return std::ranges::equal(first, second); }
@@ -116,21 +95,15 @@ std::vector<double> scale_weights(std::span<const double> weights, double scale)
   return scaled;
 }
 
-ClusterMoments measure_clusters(MatrixView points, std::span<const double> weights, Matrix centers) {
-  ClusterMoments clusters =
-      compute_cluster_moments(points, weights, NearestCenterTracker(points).assign(centers), centers);
-  clusters.means = std::move(centers);
-  return clusters;
+void replace_centers(WeightedView rows, Float64Matrix centers, Solution& solution) {
+  solution.clusters =
+      compute_cluster_moments(rows.points, rows.weights, NearestCenterTracker(rows.points).assign(centers), centers);
+  solution.clusters.means = std::move(centers);
+  solution.cost = sum_values(solution.clusters.costs);
 }
 
-// Repeats the first center. The copies get no rows, so they are the first to be relocated.
-Matrix pad_centers(MatrixView centers, std::size_t k) {
-  std::vector<std::size_t> row_indexes(k, 0);
-  std::ranges::iota(std::span(row_indexes).first(std::min(k, centers.row_count)), 0);
-  return gather_rows(centers, row_indexes);
-}
-
-void check_problem(MatrixView points, std::span<const double> weights, std::size_t k) {
+void check_problem(WeightedView rows, std::size_t k) {
+  const auto [points, weights] = rows;
   check_argument(k > 0, "cannot solve k-means: k=0, expected at least 1");
   check_argument(points.row_count <= std::numeric_limits<std::uint32_t>::max(),
                  "cannot solve k-means: row_count={}, expected fewer than 2^32", points.row_count);
@@ -143,131 +116,180 @@ void check_problem(MatrixView points, std::span<const double> weights, std::size
   }
 }
 
-Solution solve_from_summary(MatrixView points, std::span<const double> weights, std::size_t k, RandomStream random) {
-  const std::size_t start_count = std::min(kMaxSummaryStartCount, points.row_count / kRowsPerSummaryStart);
-  const auto solve = [&](MatrixView means, std::span<const double> mean_weights, RandomStream start_random) {
-    return solve_from_seeds(means, mean_weights, k, kSummarySchedule, start_random);
-  };
-  const Matrix centers = search_summary(points, weights, start_count, solve, random);
-  return improve_centers(points, weights, pad_centers(centers, k), kWarmSchedule, random);
-}
-
-// The number of starts depends on the problem's shape alone, so that the result is reproducible.
-Solution solve_from_scratch(MatrixView points, std::span<const double> weights, std::size_t k, std::uint64_t seed) {
-  const std::size_t work = points.row_count * (points.dimension + 96) * (1 + k / 256);
-  const std::size_t restart_count = std::clamp<std::size_t>(kRestartWork / work, 1, kMaxRestartCount);
-  const bool uses_summary = k > 1 && k <= kMaxSummaryK && points.row_count >= kRowsPerSummaryStart;
-  std::vector<Solution> solutions(restart_count + (uses_summary ? 1 : 0));
-  run_parallel(solutions.size(), [&](std::size_t restart) {
-    solutions[restart] = restart < restart_count ? solve_from_seeds(points, weights, k, kFullSchedule, {seed, restart})
-                                                 : solve_from_summary(points, weights, k, {seed, restart});
+// Samples about `row_count` rows: a third equally, a third by weight, and a third by cost around a typical row.
+WeightedPoints draw_sample(WeightedView rows, std::size_t row_count, RandomStream random) {
+  const auto [points, weights] = rows;
+  std::vector<float> origin(points.dimension);
+  for (std::size_t index = 0; index < 64; ++index) {
+    std::ranges::transform(origin, points.get_row(index * points.row_count / 64), origin.begin(),
+                           [](float sum, float value) { return sum + value / 64; });
+  }
+  Buffer<float> costs(points.row_count);
+  run_parallel_blocks(points.row_count, 4096, [&](std::size_t begin, std::size_t end) {
+    for (std::size_t row = begin; row < end; ++row) costs[row] = compute_squared_distance(points.get_row(row), origin);
   });
-  return std::move(*std::ranges::min_element(solutions, {}, &Solution::cost));
+  const double total_weight = sum_values(weights);
+  const double total_cost = std::inner_product(weights.begin(), weights.end(), costs.begin(), 0.0);
+  std::vector<std::size_t> row_indexes;
+  WeightedPoints sample;
+  for (std::size_t row = 0; row < points.row_count; ++row) {
+    const double share = 1 / static_cast<double>(points.row_count) + weights[row] / total_weight +
+                         (total_cost > 0 ? weights[row] * costs[row] / total_cost : 0);
+    const double probability = std::min(1.0, share * static_cast<double>(row_count) / 3);
+    if (random.draw_uniform() >= probability) continue;
+    row_indexes.push_back(row);
+    sample.weights.push_back(weights[row] / probability);
+  }
+  sample.points = gather_rows(points, row_indexes);
+  return sample;
 }
 
-// `centers` has at least two rows.
-bool has_separated_clusters(MatrixView points, std::span<const double> weights, MatrixView centers) {
-  NearestCenterTracker tracker(points);
-  const Buffer<float>& costs = tracker.assign(centers).costs;
-  std::vector<float> boundary_costs(points.row_count);
-  run_parallel_blocks(points.row_count, 1024, [&](std::size_t begin, std::size_t end) {
+Solution seed_solution(WeightedView rows, std::size_t k, std::size_t trial_count, RandomStream& random) {
+  return {.clusters = {.means = resize_centers(seed_centers_greedily(rows, k, trial_count, random), k)}};
+}
+
+bool has_separated_clusters(const Clustering& clustering) {
+  const std::span<const double> weights = clustering.get_rows().weights;
+  const Buffer<float>& costs = clustering.get_tracker().get_assignment().costs;
+  std::vector<float> boundary_costs(costs.size());
+  run_parallel_blocks(costs.size(), 1024, [&](std::size_t begin, std::size_t end) {
     for (std::size_t row = begin; row < end; ++row) {
-      const float second_cost =
-          compute_squared_distance(points.get_row(row), centers.get_row(tracker.get_second_center(row)));
-      if (second_cost < kBoundaryCostRatio * costs[row]) boundary_costs[row] = costs[row];
+      if (clustering.get_tracker().compute_second_cost(row) < kBoundaryCostRatio * costs[row])
+        boundary_costs[row] = costs[row];
     }
   });
   return std::inner_product(weights.begin(), weights.end(), boundary_costs.begin(), 0.0) <=
          kMaxSeparatedBoundaryShare * std::inner_product(weights.begin(), weights.end(), costs.begin(), 0.0);
 }
 
-// Where clusters are unseparated, also tries grown centers and anneals the better solution. That triples the time, so a
-// large problem is not annealed, and usually gets only one more iteration on all rows.
-Solution escape_local_optimum(MatrixView points, std::span<const double> weights, Solution best, RandomStream random) {
-  const std::size_t k = best.clusters.means.get_row_count();
-  if (best.cost == 0 || k > kMaxAnnealedK) return best;
-  const auto try_centers = [&](Matrix centers, const SearchSchedule& schedule) {
-    Solution solution = improve_centers(points, weights, std::move(centers), schedule, random);
-    if (solution.cost < best.cost) best = std::move(solution);
+Solution choose_better(Solution first, Solution second) { return std::move(second.cost < first.cost ? second : first); }
+
+// Where clusters are unseparated, also tries grown centers and anneals the better solution.
+Solution search_from_seeds(WeightedView rows, std::size_t k, bool may_anneal, RandomStream random) {
+  Solution seeds = seed_solution(rows, k, /*trial_count=*/2, random);
+  LocalSearch search(rows, std::move(seeds), random);
+  search.relocate_centers();
+  if (k > kMaxThoroughK) return search.get_solution();
+  const auto finish_search = [](LocalSearch& last_search) {
+    return last_search.perturb_centers(kPerturbationRoundCount)
+        .run_iterations(kFinalIterationCount)
+        .move_boundaries()
+        .get_solution();
   };
-  if (points.row_count <= std::max(kMaxAnnealedRowCount, kMaxAnnealedRowsPerCenter * k)) {
-    if (has_separated_clusters(points, weights, best.clusters.means)) return best;
-    try_centers(grow_centers(points, weights, k, random), kGrownSchedule);
-    try_centers(best.clusters.means, kAnnealingSchedule);
-    return best;
-  }
-  const WeightedPoints sample = draw_subsample(points, weights, kMaxAnnealedRowCount, random);
-  if (has_separated_clusters(sample.points, sample.weights, best.clusters.means)) return best;
-  Solution grown = improve_centers(points, weights, grow_centers(points, weights, k, random), {}, random);
-  if (grown.cost < kMaxGrownCostRatio * best.cost) try_centers(std::move(grown.clusters.means), kGrownSchedule);
-  return best;
+  if (!may_anneal || k == 1 || has_separated_clusters(search.get_clustering())) return finish_search(search);
+  Solution grown = grow_centers(rows, k, random);
+  grown = LocalSearch(rows, std::move(grown), random).relocate_centers().get_solution();
+  return finish_search(LocalSearch(rows, choose_better(search.get_solution(), std::move(grown)), random)
+                           .anneal_centers(kAnnealingIterationCount));
 }
 
-Solution find_best_solution(MatrixView points, std::span<const double> weights, const SolverOptions& options) {
-  if (options.effort == SolverEffort::kRough)
-    return solve_from_seeds(points, weights, options.k, kRoughSchedule, {options.seed, 0});
-  Solution warm;
-  if (options.initial_centers.row_count > 0 && options.k > 1) {
-    const bool is_resumed = options.effort == SolverEffort::kResume;
-    warm = improve_centers(points, weights, pad_centers(options.initial_centers, options.k),
-                           is_resumed ? kResumeSchedule : kWarmSchedule, {options.seed, 0});
-    if (is_resumed) return warm;
+Solution search_from_summary(WeightedView rows, std::size_t k, RandomStream random) {
+  const auto solve = [&](WeightedView means, RandomStream start_random) {
+    Solution seeds = seed_solution(means, k, /*trial_count=*/1, start_random);
+    return LocalSearch(means, std::move(seeds), start_random)
+        .relocate_centers()
+        .perturb_centers(kSummaryRoundCount)
+        .get_solution();
+  };
+  const std::size_t start_count = std::min(kMaxSummaryStartCount, rows.weights.size() / kRowsPerSummaryStart + 1);
+  Solution best = search_summary(rows, start_count, solve, random);
+  return LocalSearch(rows, std::move(best), random)
+      .relocate_centers()
+      .run_iterations(kFinalIterationCount)
+      .move_boundaries()
+      .get_solution();
+}
+
+// The number of starts depends on the problem's shape alone, so that the result is reproducible.
+Solution search_from_scratch(WeightedView rows, std::size_t k, std::uint64_t seed) {
+  const std::size_t work = rows.points.row_count * (rows.points.dimension + 96) * (1 + k / 256);
+  const std::size_t restart_count = std::clamp<std::size_t>(kRestartWork / work, 1, kMaxRestartCount);
+  std::vector<Solution> solutions(restart_count + (k > 1 && k <= kMaxSummaryK ? 1 : 0));
+  run_parallel(solutions.size(), [&](std::size_t start) {
+    solutions[start] = start < restart_count ? search_from_seeds(rows, k, /*may_anneal=*/start == 0, {seed, start})
+                                             : search_from_summary(rows, k, {seed, start});
+  });
+  return std::move(*std::ranges::min_element(solutions, {}, &Solution::cost));
+}
+
+// Returns k centers, which may coincide.
+Solution find_solution(WeightedView rows, std::size_t k, std::uint64_t seed, Solution start) {
+  const std::size_t row_count = rows.weights.size();
+  if (start.clusters.weights.size() < k) {
+    if (row_count <= 3 * count_search_rows(k)) return search_from_scratch(rows, k, seed);
+    const std::size_t sample_size = std::max(count_search_rows(k), row_count / kSampleGrowthFactor);
+    const bool is_last = sample_size <= 4 * count_search_rows(k);
+    start =
+        find_solution(draw_sample(rows, is_last ? count_search_rows(k) : sample_size, {seed, row_count}), k, seed, {});
   }
-  Solution cold = solve_from_scratch(points, weights, options.k, options.seed);
-  // Annealing fits the sample more closely still, so the comparison precedes it.
-  if (warm.cost <= cold.cost * (1 + kWarmCostTolerance)) return warm;
-  return escape_local_optimum(points, weights, std::move(cold), {options.seed, kMaxRestartCount + 1});
+  return LocalSearch(rows, std::move(start), {seed, row_count, 0}).relocate_centers().get_solution();
 }
 
 // Throws if the distances that underflowed may outweigh the others.
-void check_underflow(MatrixView points, std::span<const double> weights, const ClusterMoments& clusters,
-                     const SolverOptions& options) {
-  const double min_cost = compute_min_resolved_cost(points.dimension);
-  const double cost = std::accumulate(clusters.costs.begin(), clusters.costs.end(), 0.0);
-  if (options.max_magnitude == 0 || cost >= min_cost * std::accumulate(weights.begin(), weights.end(), 0.0)) return;
-  const Assignment assignment = find_nearest_centers(points, clusters.means);
+void check_underflow(WeightedView rows, const Solution& solution, const SolverOptions& options) {
+  const double min_cost = compute_min_resolved_cost(rows.points.dimension);
+  if (options.max_magnitude == 0 || solution.cost >= min_cost * sum_values(rows.weights)) return;
+  const Assignment assignment = find_nearest_centers(rows.points, solution.clusters.means);
   double underflow_weight = 0;
-  for (std::size_t row = 0; row < points.row_count; ++row) {
+  for (std::size_t row = 0; row < rows.weights.size(); ++row) {
     if (assignment.costs[row] < min_cost &&
-        !std::ranges::equal(points.get_row(row), clusters.means.get_row(assignment.labels[row])))
-      underflow_weight += weights[row];
+        !std::ranges::equal(rows.points.get_row(row), solution.clusters.means.get_row(assignment.labels[row])))
+      underflow_weight += rows.weights[row];
   }
-  if (cost < min_cost * underflow_weight) throw_underflow_error(options.max_magnitude, options.k);
+  if (solution.cost < min_cost * underflow_weight) throw_underflow_error(options.max_magnitude, options.k);
 }
 
 }  // namespace
 
 Matrix list_distinct_rows(MatrixView points, std::size_t max_row_count) {
-  DistinctRows rows;
-  rows.add_rows(points, max_row_count);
-  return rows.copy_rows(points.dimension);
+  return DistinctRows<float>().add_rows(points, max_row_count).copy_rows(points.dimension);
 }
 
-ClusterMoments solve_clusters(MatrixView points, std::span<const double> weights, const SolverOptions& options) {
-  check_problem(points, weights, options.k);
-  Matrix distinct_rows = list_distinct_rows(points, std::min(options.k, points.row_count) + 1);
-  if (distinct_rows.get_row_count() <= options.k) return measure_clusters(points, weights, std::move(distinct_rows));
+std::size_t count_search_rows(std::size_t k) {
+  return std::max(kMinSearchRowsPerCenter * k,
+                  std::clamp(kSearchRowsPerCenter * k, kMinSearchRowCount, kMaxSearchRowCount));
+}
+
+Solution solve_kmeans(WeightedView rows, const SolverOptions& options, Solution start) {
+  const std::size_t k = options.k;
+  check_problem(rows, k);
+  Float64Matrix distinct_rows =
+      convert_matrix<double>(list_distinct_rows(rows.points, std::min(k, rows.weights.size()) + 1).get_view());
+  if (distinct_rows.get_row_count() <= k) {
+    replace_centers(rows, std::move(distinct_rows), start);
+    return start;
+  }
 
   // A power of two that brings the largest weight near 1, so that no weighted cost overflows.
-  const double scale = std::ldexp(1.0, std::min(-std::ilogb(std::ranges::max(weights)), 1023));
-  const std::vector<double> scaled_weights = scale_weights(weights, scale);
-  ClusterMoments best = find_best_solution(points, scaled_weights, options).clusters;
-  if (options.effort != SolverEffort::kRough && options.k <= kMaxBoundaryMoveK && best.weights.size() > 1)
-    best = move_boundaries(points, scaled_weights, std::move(best));
-
-  // Centers coincide, or are missing, only if float32 cannot resolve the distances between distinct rows.
-  DistinctRows centers;
-  centers.add_rows(best.means, options.k);
-  if (centers.get_row_count() < options.k || best.weights.empty()) {
-    centers.add_rows(points, options.k);
-    best = measure_clusters(points, scaled_weights, centers.copy_rows(points.dimension));
+  const double scale = std::ldexp(1.0, std::min(-std::ilogb(std::ranges::max(rows.weights)), 1023));
+  const std::vector<double> scaled_weights = scale_weights(rows.weights, scale);
+  rows.weights = scaled_weights;
+  Solution solution = find_solution(rows, k, options.seed, std::move(start));
+  // Centers coincide only if float32 cannot resolve the distances between distinct rows.
+  if (!are_centers_distinct(solution.clusters.means)) {
+    replace_centers(rows,
+                    DistinctRows<double>()
+                        .add_rows(solution.clusters.means, k)
+                        .add_rows(distinct_rows, k)
+                        .copy_rows(rows.points.dimension),
+                    solution);
   }
-  check_underflow(points, scaled_weights, best, options);
-  return {scale_weights(best.weights, 1 / scale), std::move(best.means), scale_weights(best.costs, 1 / scale)};
+  check_underflow(rows, solution, options);
+  if (options.is_cosine) fit_unit_centers(rows, solution);
+  solution.clusters.weights = scale_weights(solution.clusters.weights, 1 / scale);
+  solution.clusters.costs = scale_weights(solution.clusters.costs, 1 / scale);
+  solution.cost /= scale;
+  return solution;
 }
 
-Matrix solve_kmeans(MatrixView points, std::span<const double> weights, const SolverOptions& options) {
-  return solve_clusters(points, weights, options).means;
+Float64Matrix resize_centers(Float64MatrixView centers, std::size_t k) {
+  std::vector<std::size_t> row_indexes(k, 0);
+  std::ranges::iota(std::span(row_indexes).first(std::min(k, centers.row_count)), 0);
+  return gather_rows<double>(centers, row_indexes);
+}
+
+bool are_centers_distinct(Float64MatrixView centers) {
+  return DistinctRows<double>().add_rows(centers, centers.row_count).get_row_count() == centers.row_count;
 }
 
 }  // namespace coreset

@@ -2,44 +2,39 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <span>
 
-#include "algorithm/clusters/cluster_moments.h"
+#include "algorithm/solver/local_search.h"
 #include "base/matrix.h"
 
+// Weighted k-means on rows in memory, which are scaled by compute_value_scale() and have positive finite weights. Runs
+// on the compute threads, and no result depends on their number or on the instruction set.
 namespace coreset {
-
-// The fraction by which the cost from a warm start may exceed the cost from scratch, which fits a sample more closely.
-inline constexpr double kWarmCostTolerance = 0.005;
-
-enum class SolverEffort : std::uint8_t {
-  kRough,  // For anchors: low latency, and a center in every separated cluster.
-  kFull,
-  kResume,  // Only improves initial_centers, a full solution for part of the rows.
-};
 
 struct SolverOptions {
   std::size_t k = 0;
   std::uint64_t seed = 0;
-  SolverEffort effort = SolverEffort::kFull;
-  // At most k rows, scaled like the points. The solution that starts from them is returned unless the one from scratch
-  // is clearly better.
-  MatrixView initial_centers;
   // The largest magnitude before scaling. If positive, a solution whose cost underflows is refused.
   float max_magnitude = 0;
+  // Whether the rows have unit length, and the centers must too.
+  bool is_cosine = false;
 };
 
 // Returns the first distinct rows of `points`, at most `max_row_count`. 0 and -0 are equal.
 Matrix list_distinct_rows(MatrixView points, std::size_t max_row_count);
 
-// Solves weighted k-means on the compute threads. Returns min(k, distinct rows) distinct centers; if there are at most
-// k distinct rows, exactly those. The result depends on neither the thread count nor the instruction set.
-//
-// `points` is scaled by compute_value_scale(), and `weights` has one positive finite entry per row. Throws
-// kInvalidArgument if k is 0, the weights are invalid, or the cost underflows.
-Matrix solve_kmeans(MatrixView points, std::span<const double> weights, const SolverOptions& options);
+// Returns the number of rows on which a search from scratch runs. More rows only refine its solution.
+std::size_t count_search_rows(std::size_t k);
 
-// Also returns each cluster's weight and cost in the solver's last partition. The means are the centers.
-ClusterMoments solve_clusters(MatrixView points, std::span<const double> weights, const SolverOptions& options);
+// Returns min(k, distinct rows) distinct centers; if there are at most k distinct rows, exactly those. `start` is
+// empty, or the solution for a sample of the rows. Throws kInvalidArgument if k is 0, the weights are invalid, or the
+// cost underflows.
+Solution solve_kmeans(WeightedView rows, const SolverOptions& options, Solution start = {});
+
+// Keeps the first `k` of `centers`, or repeats the first. The copies get no rows, so they are the first to be
+// relocated.
+Float64Matrix resize_centers(Float64MatrixView centers, std::size_t k);
+
+// Returns whether no two centers are equal.
+bool are_centers_distinct(Float64MatrixView centers);
 
 }  // namespace coreset

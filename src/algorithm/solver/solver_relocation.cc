@@ -3,8 +3,12 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <optional>
 #include <utility>
 
+#include "algorithm/clusters/center_arithmetic.h"
+#include "base/parallel.h"
+#include "base/random.h"
 #include "kernels/distance.h"
 #include "kernels/distance_lanes.h"
 
@@ -12,53 +16,56 @@ namespace coreset {
 namespace {
 
 // Larger clusters are estimated from a sample of about this size.
-constexpr std::size_t kMaxMemberCount = 4096;
+constexpr std::size_t kMaxMemberCount = 1024;
 constexpr std::size_t kPrefetchRowCount = 4;
 
 struct Member {
-  std::span<const float> row;
-  double weight;
-  float cost;  // To the cluster's mean.
+  std::size_t row;
+  double weight;  // A fraction of the cluster's weight, so that float32 sums cannot overflow.
   std::uint32_t second_center;
+  std::span<const float> residual;  // From the cluster's mean.
+  float cost;                       // The residual's squared norm.
 };
 
-void add_difference(std::span<const float> row, std::span<const float> origin, float factor, std::span<float> sums) {
-  for (std::size_t column = 0; column < row.size(); ++column) {
-    sums[column] = std::fma(factor, row[column] - origin[column], sums[column]);
-  }
+void add_multiple(std::span<const float> values, double factor, std::span<float> sums) {
+  const auto rounded_factor = static_cast<float>(factor);
+  for (std::size_t column = 0; column < values.size(); ++column)
+    sums[column] = std::fma(rounded_factor, values[column], sums[column]);
 }
 
-double compute_squared_norm(std::span<const float> values) {
-  return sum_terms(values.size(), [&](std::size_t index, std::size_t count, __m256 sums) {
-    const __m256 lanes = load_lanes(&values[index], count);
-    return _mm256_fmadd_ps(lanes, lanes, sums);
-  });
-}
-
-// The rows of one cluster. Member weights are fractions of the cluster's weight, so that float32 sums cannot overflow.
+// The rows of one non-empty cluster, relative to its mean.
 class ClusterAnalysis {
  public:
-  ClusterAnalysis(const ClusteringView& clustering, std::size_t cluster, std::span<const std::size_t> rows,
-                  RandomStream random)
-      : moments_(clustering.moments),
-        mean_(moments_.means.get_row(cluster)),
-        weight_(moments_.weights[cluster]),
+  ClusterAnalysis(const Clustering& clustering, std::size_t cluster, RandomStream random)
+      : clusters_(clustering.get_clusters()),
+        mean_(clusters_.means.get_row(cluster)),
+        weight_(clusters_.weights[cluster]),
         random_(random),
         sums_(mean_.size()),
         direction_(mean_.size()) {
-    members_.reserve(rows.size());
-    for (const std::size_t row : rows) {
-      members_.push_back({.row = clustering.points.get_row(row),
-                          .weight = clustering.weights[row] / weight_,
-                          .cost = 0,
-                          .second_center = clustering.tracker.get_second_center(row)});
-    }
+    const WeightedView rows = clustering.get_rows();
+    const NearestCenterTracker& tracker = clustering.get_tracker();
+    members_.reserve(clustering.get_members(cluster).size());
+    for (const std::size_t row : clustering.get_members(cluster))
+      members_.push_back({.row = row, .weight = rows.weights[row] / weight_});
+    if (members_.size() > kMaxMemberCount) sample_members(tracker.get_assignment().costs);
+    for (Member& member : members_) member.second_center = tracker.get_second_center(member.row);
+
+    const std::vector<float> origin(mean_.begin(), mean_.end());
+    std::vector<float> offset(mean_.size());
+    std::ranges::transform(mean_, origin, offset.begin(), std::minus());
+    residuals_ = Matrix(members_.size(), mean_.size());
     for (std::size_t index = 0; index < members_.size(); ++index) {
-      if (index + kPrefetchRowCount < members_.size()) prefetch_values(members_[index + kPrefetchRowCount].row);
-      members_[index].cost = compute_squared_distance(members_[index].row, mean_);
-      mean_cost_ += members_[index].weight * members_[index].cost;
+      prefetch_values(rows.points.get_row(members_[std::min(index + kPrefetchRowCount, members_.size() - 1)].row));
+      Member& member = members_[index];
+      const std::span<const float> values = rows.points.get_row(member.row);
+      const std::span<float> residual = residuals_.get_row(index);
+      for (std::size_t column = 0; column < values.size(); ++column)
+        residual[column] = (values[column] - origin[column]) - offset[column];
+      member.residual = residual;
+      member.cost = compute_squared_norm(residual);
+      mean_cost_ += member.weight * member.cost;
     }
-    if (members_.size() > kMaxMemberCount) sample_members();
   }
 
   void estimate_split(RelocationEstimate& estimate) {
@@ -68,21 +75,31 @@ class ClusterAnalysis {
     for (int trial = 0; trial < 2; ++trial) try_split(/*cut_fraction=*/0.5, /*iteration_count=*/2, estimate);
   }
 
+  // Returns the gain of dividing the rows between two `centers`.
+  double measure_split(const Float64Matrix& centers) {
+    std::ranges::transform(centers.get_row(1), centers.get_row(0), direction_.begin(), std::minus());
+    const double threshold =
+        (compute_float64_cost(centers.get_row(1), mean_) - compute_float64_cost(centers.get_row(0), mean_)) / 2;
+    return cut_members(threshold).value_or(Cut{}).gain;
+  }
+
   void estimate_removal(RelocationEstimate& estimate) {
-    std::ranges::stable_sort(members_, {}, &Member::second_center);
+    std::ranges::sort(members_, {}, [](const Member& member) { return std::pair(member.second_center, member.row); });
     double loss = 0;
     double receiver_weight = -1;
     for (auto member = members_.begin(); member != members_.end();) {
       const std::uint32_t center = member->second_center;
-      const std::span<const float> center_mean = moments_.means.get_row(center);
+      const std::span<const double> second_mean = clusters_.means.get_row(center);
+      std::transform(second_mean.begin(), second_mean.end(), mean_.begin(), direction_.begin(), std::minus());
       std::ranges::fill(sums_, 0.0F);
       double moved_weight = 0;
       for (; member != members_.end() && member->second_center == center; ++member) {
-        loss += member->weight * (compute_squared_distance(member->row, center_mean) - member->cost);
-        add_difference(member->row, center_mean, static_cast<float>(member->weight), sums_);
+        loss += member->weight * (compute_squared_distance(member->residual, direction_) - member->cost);
+        add_multiple(member->residual, member->weight, sums_);
         moved_weight += member->weight;
       }
-      if (moved_weight > 0) loss -= compute_squared_norm(sums_) / (moved_weight + moments_.weights[center] / weight_);
+      add_multiple(direction_, -moved_weight, sums_);
+      if (moved_weight > 0) loss -= compute_squared_norm(sums_) / (moved_weight + clusters_.weights[center] / weight_);
       if (moved_weight > receiver_weight) {
         receiver_weight = moved_weight;
         estimate.receiver = center;
@@ -92,12 +109,24 @@ class ClusterAnalysis {
   }
 
  private:
+  // The parts' means are mean + direction_ and mean - ratio * direction_.
+  struct Cut {
+    double ratio;
+    double squared_length;
+    double gain;
+  };
+
   // Systematic sampling, half by weight and half by cost, which keeps far rows.
-  void sample_members() {
+  void sample_members(std::span<const float> costs) {
+    double mean_cost = 0;
+    for (Member& member : members_) {
+      member.cost = costs[member.row];
+      mean_cost += member.weight * member.cost;
+    }
     double position = random_.draw_uniform();
     std::size_t count = 0;
     for (Member member : members_) {
-      const double share = member.weight * (1 + (mean_cost_ > 0 ? member.cost / mean_cost_ : 1)) / 2;
+      const double share = member.weight * (1 + (mean_cost > 0 ? member.cost / mean_cost : 1)) / 2;
       const double probability = std::min(1.0, share * kMaxMemberCount);
       position += probability;
       if (position < 1) continue;
@@ -117,78 +146,103 @@ class ClusterAnalysis {
     return members_.back();
   }
 
-  // Runs 2-means from a cut at `cut_fraction` of the way from the mean to a random row. Only the outer part is summed:
-  // the other part follows from the cluster's mean.
+  // Separates the rows whose product with direction_ exceeds `threshold`, and sets direction_ to their mean. Only that
+  // outer part is summed: the other part follows from the cluster's mean.
+  std::optional<Cut> cut_members(double threshold) {
+    std::ranges::fill(sums_, 0.0F);
+    double outer_weight = 0;
+    double inner_weight = 0;
+    for (const Member& member : members_) {
+      if (compute_dot_product(member.residual, direction_) > threshold) {
+        add_multiple(member.residual, member.weight, sums_);
+        outer_weight += member.weight;
+      } else {
+        inner_weight += member.weight;
+      }
+    }
+    // A heavy outer part sums to almost zero, and rounding errors would dominate the inner part's mean.
+    if (outer_weight < 1e-30 || inner_weight < 1e-4 * outer_weight) return std::nullopt;
+    const auto outer_factor = static_cast<float>(1 / outer_weight);
+    for (std::size_t column = 0; column < sums_.size(); ++column) direction_[column] = sums_[column] * outer_factor;
+    const double ratio = outer_weight / inner_weight;
+    const double squared_length = compute_squared_norm(direction_);
+    return Cut{ratio, squared_length, std::min(squared_length * outer_weight * (1 + ratio), mean_cost_) * weight_};
+  }
+
+  // Runs 2-means from a cut at `cut_fraction` of the way from the mean to a random row.
   void try_split(double cut_fraction, int iteration_count, RelocationEstimate& estimate) {
     const Member& start = draw_member_by_cost();
-    std::ranges::transform(start.row, mean_, direction_.begin(), std::minus{});
+    std::ranges::copy(start.residual, direction_.begin());
     double threshold = cut_fraction * start.cost;
-    double previous_weight = 0;
+    double previous_ratio = 0;
     for (int iteration = 0; iteration < iteration_count; ++iteration) {
-      std::ranges::fill(sums_, 0.0F);
-      double outer_weight = 0;
-      double inner_weight = 0;
-      for (const Member& member : members_) {
-        if (compute_centered_product(member.row, mean_, direction_) > threshold) {
-          add_difference(member.row, mean_, static_cast<float>(member.weight), sums_);
-          outer_weight += member.weight;
-        } else {
-          inner_weight += member.weight;
-        }
-      }
-      // A heavy outer part sums to almost zero, and rounding errors would dominate the inner part's mean.
-      if (outer_weight < 1e-30 || inner_weight < 1e-4 * outer_weight) return;
-      const auto outer_factor = static_cast<float>(1 / outer_weight);
-      for (std::size_t column = 0; column < sums_.size(); ++column) direction_[column] = sums_[column] * outer_factor;
-      // The parts' means are mean + direction and mean - ratio * direction.
-      const double ratio = outer_weight / inner_weight;
-      const double squared_length = compute_squared_norm(direction_);
-      const double gain = std::min(squared_length * outer_weight * (1 + ratio), mean_cost_) * weight_;
-      if (gain > estimate.split_gain) store_split(gain, static_cast<float>(ratio), estimate);
-      if (std::exchange(previous_weight, outer_weight) == outer_weight) return;
-      threshold = squared_length * (1 - ratio) / 2;
+      const std::optional<Cut> cut = cut_members(threshold);
+      if (!cut) return;
+      if (cut->gain > estimate.split_gain) store_split(*cut, estimate);
+      if (std::exchange(previous_ratio, cut->ratio) == cut->ratio) return;
+      threshold = cut->squared_length * (1 - cut->ratio) / 2;
     }
   }
 
-  void store_split(double gain, float ratio, RelocationEstimate& estimate) const {
-    if (estimate.split_gain == 0) estimate.split_centers = Matrix(2, mean_.size());
-    estimate.split_gain = gain;
-    const std::span<float> outer_mean = estimate.split_centers.get_row(ratio > 1 ? 0 : 1);
-    const std::span<float> inner_mean = estimate.split_centers.get_row(ratio > 1 ? 1 : 0);
+  void store_split(const Cut& cut, RelocationEstimate& estimate) const {
+    if (estimate.split_gain == 0) estimate.split_centers = Float64Matrix(2, mean_.size());
+    estimate.split_gain = cut.gain;
+    const std::span<double> outer_mean = estimate.split_centers.get_row(cut.ratio > 1 ? 0 : 1);
+    const std::span<double> inner_mean = estimate.split_centers.get_row(cut.ratio > 1 ? 1 : 0);
     for (std::size_t column = 0; column < mean_.size(); ++column) {
       outer_mean[column] = mean_[column] + direction_[column];
-      inner_mean[column] = mean_[column] - ratio * direction_[column];
+      inner_mean[column] = mean_[column] - cut.ratio * direction_[column];
     }
   }
 
-  const ClusterMoments& moments_;
-  std::span<const float> mean_;
+  const Float64Moments& clusters_;
+  std::span<const double> mean_;
   double weight_;
   RandomStream random_;
   std::vector<Member> members_;
+  Matrix residuals_;
   double mean_cost_ = 0;
-  std::vector<float> sums_;
-  std::vector<float> direction_;
+  Buffer<float> sums_;
+  Buffer<float> direction_;
 };
 
 // A row's second center is often that of a heavy, wide cluster, which cannot move toward it. Merging with a light
 // cluster that is farther away can then cost less.
-void estimate_merge(const ClusteringView& clustering, std::size_t cluster, RelocationEstimate& estimate) {
-  const ClusterMoments& moments = clustering.moments;
-  const std::span<const float> mean = moments.means.get_row(cluster);
+void estimate_merge(const Float64Moments& clusters, std::size_t cluster, const Alternatives& partners,
+                    RelocationEstimate& estimate) {
+  const std::span<const double> mean = clusters.means.get_row(cluster);
   // Where all rows have the same second center, the two losses differ only by rounding.
   double max_loss = 0.99 * estimate.removal_loss;
-  for (const std::uint32_t partner : clustering.mean_tracker.get_candidates(cluster)) {
-    if (partner == cluster || partner == NearestCenterTracker::kNoCenter || moments.weights[partner] == 0) continue;
-    const std::span<const float> partner_mean = moments.means.get_row(partner);
-    const double share = moments.weights[cluster] / (moments.weights[cluster] + moments.weights[partner]);
-    const double loss = share * moments.weights[partner] * compute_squared_distance(mean, partner_mean);
+  for (const std::uint32_t partner : partners) {
+    if (partner == cluster || partner == kNoCenter || clusters.weights[partner] == 0) continue;
+    const std::span<const double> partner_mean = clusters.means.get_row(partner);
+    const double share = clusters.weights[cluster] / (clusters.weights[cluster] + clusters.weights[partner]);
+    const double loss = share * clusters.weights[partner] * compute_float64_cost(mean, partner_mean);
     if (loss >= max_loss) continue;
     max_loss = estimate.removal_loss = loss;
     estimate.receiver = partner;
-    estimate.merged_mean.assign(partner_mean.begin(), partner_mean.end());
-    add_difference(mean, partner_mean, static_cast<float>(share), estimate.merged_mean);
+    estimate.merged_mean.resize(mean.size());
+    for (std::size_t column = 0; column < mean.size(); ++column)
+      estimate.merged_mean[column] = partner_mean[column] + share * (mean[column] - partner_mean[column]);
   }
+}
+
+// Calls visit(cluster, analysis, estimate) for each non-empty cluster, with the estimate of its removal.
+template <typename Visit>
+void analyze_clusters(const Clustering& clustering, std::uint64_t seed, const Visit& visit) {
+  if (clustering.get_cluster_count() == 1) return;
+  const Float64Moments& clusters = clustering.get_clusters();
+  const CenterSet means(clusters.means);
+  NearestCenterTracker mean_tracker(means.get_origins());
+  mean_tracker.assign(means);
+  run_parallel(means.get_count(), [&](std::size_t cluster) {
+    if (clusters.weights[cluster] == 0) return;
+    ClusterAnalysis analysis(clustering, cluster, {seed, cluster});
+    RelocationEstimate estimate;
+    analysis.estimate_removal(estimate);
+    estimate_merge(clusters, cluster, mean_tracker.get_alternatives(cluster), estimate);
+    visit(cluster, analysis, std::move(estimate));
+  });
 }
 
 template <typename Key>
@@ -201,32 +255,44 @@ std::vector<std::uint32_t> sort_clusters(std::span<const RelocationEstimate> est
 
 }  // namespace
 
-RelocationEstimate estimate_relocation(const ClusteringView& clustering, std::size_t cluster,
-                                       std::span<const std::size_t> rows, RandomStream random) {
-  RelocationEstimate estimate;
-  if (clustering.moments.weights[cluster] == 0) return estimate;
-  ClusterAnalysis analysis(clustering, cluster, rows, random);
-  analysis.estimate_split(estimate);
-  analysis.estimate_removal(estimate);
-  estimate_merge(clustering, cluster, estimate);
-  return estimate;
+std::vector<RelocationEstimate> estimate_relocations(const Clustering& clustering, std::uint64_t seed) {
+  std::vector<RelocationEstimate> estimates(clustering.get_cluster_count());
+  analyze_clusters(clustering, seed, [&](std::size_t cluster, ClusterAnalysis& analysis, RelocationEstimate estimate) {
+    analysis.estimate_split(estimate);
+    estimates[cluster] = std::move(estimate);
+  });
+  return estimates;
 }
 
-std::size_t relocate_centers(std::span<const RelocationEstimate> estimates, double loss_factor,
-                             MutableMatrixView centers) {
+void confirm_estimates(const Clustering& other, std::uint64_t seed, std::span<RelocationEstimate> estimates) {
+  analyze_clusters(other, seed, [&](std::size_t cluster, ClusterAnalysis& analysis, RelocationEstimate removal) {
+    RelocationEstimate& estimate = estimates[cluster];
+    if (estimate.split_gain > 0)
+      estimate.split_gain = std::min(estimate.split_gain, analysis.measure_split(estimate.split_centers));
+    if (removal.removal_loss < estimate.removal_loss) return;
+    estimate.removal_loss = removal.removal_loss;
+    estimate.receiver = removal.receiver;
+    estimate.merged_mean = std::move(removal.merged_mean);
+  });
+}
+
+std::size_t apply_relocations(std::span<const RelocationEstimate> estimates, RelocationRule rule,
+                              Float64Matrix& centers) {
   // The estimates assume that nothing else changes, so a cluster has at most one role.
   enum class Role : std::uint8_t { kNone, kSplit, kRemoved, kReceiver };
   std::vector<Role> roles(estimates.size(), Role::kNone);
+  const auto get_min_gain = [&](const RelocationEstimate& removal) {
+    return removal.receiver == kNoCenter ? 0 : rule.loss_factor * removal.removal_loss + rule.min_gain;
+  };
   const auto splits = sort_clusters(estimates, [](const RelocationEstimate& entry) { return -entry.split_gain; });
-  const auto removals = sort_clusters(estimates, [](const RelocationEstimate& entry) { return entry.removal_loss; });
   std::size_t relocation_count = 0;
   auto split = splits.begin();
-  for (const std::uint32_t removed : removals) {
+  for (const std::uint32_t removed : sort_clusters(estimates, get_min_gain)) {
     const std::uint32_t receiver = estimates[removed].receiver;
-    const bool has_receiver = receiver != NearestCenterTracker::kNoCenter;
+    const bool has_receiver = receiver != kNoCenter;
     if (roles[removed] != Role::kNone || (has_receiver && roles[receiver] == Role::kRemoved)) continue;
     while (split != splits.end() && roles[*split] != Role::kNone) ++split;
-    if (split == splits.end() || estimates[*split].split_gain <= loss_factor * estimates[removed].removal_loss) break;
+    if (split == splits.end() || estimates[*split].split_gain <= get_min_gain(estimates[removed])) break;
     if (*split == removed) continue;
     if (!estimates[removed].merged_mean.empty()) {
       if (roles[receiver] != Role::kNone || *split == receiver) continue;

@@ -1,10 +1,8 @@
 #include "algorithm/solver/solver_seeding.h"
 
 #include <algorithm>
-#include <atomic>
 #include <cmath>
 #include <numeric>
-#include <optional>
 #include <queue>
 #include <utility>
 #include <vector>
@@ -14,16 +12,12 @@
 #include "base/matrix_operations.h"
 #include "base/parallel.h"
 #include "kernels/distance.h"
-#include "kernels/nearest/nearest_scan.h"
+#include "kernels/nearest/center_index.h"
 
 namespace coreset {
 namespace {
 
 constexpr std::size_t kBlockRowCount = 4096;
-// Bounds a round's memory. Exceeded when most candidates fall into one large cluster that has no center yet.
-constexpr std::size_t kMaxImprovementsPerRow = 32;
-// An estimate replaces the exact cost if its margin is below this fraction of the distance.
-constexpr float kMaxRelativeMargin = 0.02F;
 
 // A candidate would lower the cost of `row` to `cost`.
 struct Improvement {
@@ -31,41 +25,19 @@ struct Improvement {
   float cost;
 };
 
-struct BlockImprovements {
-  MatrixView points;
-  MatrixView candidates;
-  std::vector<std::pair<std::uint32_t, Improvement>> entries;
-};
+// The nearest candidates that would lower a row's cost, and their costs.
+struct RowImprovements {
+  static constexpr std::size_t kMaxCount = 1 + std::tuple_size_v<Alternatives>;
 
-class ImprovementVisitor {
- public:
-  ImprovementVisitor(BlockImprovements& block, std::size_t row, float cost)
-      : block_(&block), row_(static_cast<std::uint32_t>(row)), cost_(cost) {}
-
-  [[nodiscard]] float get_radius(float margin) const {
-    return get_cost_radius(cost_, block_->points.dimension) + margin;
-  }
-
-  bool visit(const ScanHit& hit) {
-    const float min_distance = hit.margin / kMaxRelativeMargin;
-    const bool needs_distance = hit.estimate <= min_distance * min_distance;
-    const float cost =
-        needs_distance ? compute_squared_distance(block_->points.get_row(row_), block_->candidates.get_row(hit.center))
-                       : hit.estimate;
-    if (cost < cost_) block_->entries.emplace_back(hit.center, Improvement{.row = row_, .cost = cost});
-    return needs_distance;
-  }
-
- private:
-  BlockImprovements* block_;
-  std::uint32_t row_;
-  float cost_;
+  std::uint32_t count;
+  std::array<std::uint32_t, kMaxCount> candidates;
+  std::array<float, kMaxCount> costs;
 };
 
 class GreedySeeding {
  public:
-  GreedySeeding(const Int8Rows& rows, std::span<const double> weights, std::size_t k, RandomStream& random)
-      : rows_(rows), points_(rows.get_values()), weights_(weights), k_(k), random_(random) {
+  GreedySeeding(WeightedView rows, std::size_t k, RandomStream& random)
+      : points_(rows.points), weights_(rows.weights), k_(k), random_(random), improvements_(points_.row_count) {
     assignment_.labels.assign(points_.row_count, 0);
     assignment_.costs.assign(points_.row_count, 1);
     center_rows_ = draw_rows(1);
@@ -81,22 +53,17 @@ class GreedySeeding {
       // Later rounds repair the choices of early ones, so the last rounds are the smallest relative to the total.
       const std::size_t center_count = center_rows_.size();
       const std::size_t growth = center_count * 4 < k_ ? center_count : (center_count + 2) / 3;
-      std::size_t quota = std::min(growth, k_ - center_count);
-      std::vector<std::size_t> candidates = draw_rows(quota * trial_count);
+      const std::size_t quota = std::min(growth, k_ - center_count);
+      const std::vector<std::size_t> candidates = draw_rows(quota * trial_count);
       if (candidates.empty()) return;
-      std::optional<Groups<Improvement>> improvements = find_improvements(candidates);
-      while (!improvements) {
-        candidates.resize(candidates.size() / 4);
-        quota = (quota + 3) / 4;
-        improvements = find_improvements(candidates);
-      }
-      select_candidates(candidates, *improvements, quota);
+      select_candidates(candidates, find_improvements(candidates), quota);
       if (center_rows_.size() == center_count) return;
     }
   }
 
-  [[nodiscard]] Matrix compute_means() const {
-    return compute_cluster_moments(points_, weights_, assignment_, gather_rows(points_, center_rows_)).means;
+  [[nodiscard]] Float64Matrix compute_means() const {
+    const Float64Matrix centers = convert_matrix<double>(gather_rows(points_, center_rows_).get_view());
+    return compute_cluster_moments(points_, weights_, assignment_, centers).means;
   }
 
  private:
@@ -134,34 +101,32 @@ class GreedySeeding {
     return rows;
   }
 
-  // Returns each candidate's improvements, or nothing if there are more than kMaxImprovementsPerRow per row.
-  [[nodiscard]] std::optional<Groups<Improvement>> find_improvements(std::span<const std::size_t> candidates) const {
-    const Matrix candidate_points = gather_rows(points_, candidates);
-    const Int8Rows quantized_candidates(candidate_points, rows_);
-    const CenterPanels panels(quantized_candidates);
-    const std::size_t block_size = get_scan_row_count(points_.row_count);
-    const std::size_t max_count = kMaxImprovementsPerRow * points_.row_count;
-    std::vector<BlockImprovements> blocks((points_.row_count + block_size - 1) / block_size);
-    std::atomic<std::size_t> total_count = 0;
-    run_parallel_blocks(points_.row_count, block_size, [&](std::size_t begin, std::size_t end) {
-      if (total_count > max_count) return;
-      BlockImprovements block{.points = points_, .candidates = candidate_points};
-      block.entries.reserve(4 * block_size);
-      std::vector<ImprovementVisitor> visitors;
-      visitors.reserve(end - begin);
-      for (std::size_t row = begin; row < end; ++row) visitors.emplace_back(block, row, assignment_.costs[row]);
-      RowScan<ImprovementVisitor>(rows_, list_rows(begin, end), visitors).add_all_rows().scan_panels(panels);
-      total_count += block.entries.size();
-      blocks[begin / block_size] = std::move(block);
+  // Returns each candidate's improvements.
+  [[nodiscard]] Groups<Improvement> find_improvements(std::span<const std::size_t> candidates) {
+    const CenterIndex index(gather_rows(points_, candidates), SearchAccuracy::kApproximate);
+    index.search_rows({.rows = points_}, [&](std::size_t row, const NearCenters& near_centers) {
+      RowImprovements& found = improvements_[row];
+      found.count = 0;
+      const auto add_candidate = [&](std::uint32_t candidate, float cost) {
+        if (cost >= assignment_.costs[row]) return false;
+        found.candidates[found.count] = candidate;
+        found.costs[found.count++] = cost;
+        return true;
+      };
+      if (!add_candidate(near_centers.label, near_centers.cost)) return;
+      for (const std::uint32_t other : near_centers.alternatives) {
+        if (other == kNoCenter || !add_candidate(other, index.get_centers().compute_cost(points_.get_row(row), other)))
+          return;
+      }
     });
-    if (total_count > max_count) return std::nullopt;
-    return Groups<Improvement>(candidates.size(), blocks.size(), 8,
-                               [&](std::size_t begin, std::size_t end, const auto& emit) {
-                                 for (const BlockImprovements& block : std::span(blocks).subspan(begin, end - begin)) {
-                                   for (const auto& [candidate, improvement] : block.entries)
-                                     emit(candidate, improvement);
-                                 }
-                               });
+    return {candidates.size(), points_.row_count, kBlockRowCount,
+            [&](std::size_t begin, std::size_t end, const auto& emit) {
+              for (auto row = static_cast<std::uint32_t>(begin); row < end; ++row) {
+                const RowImprovements& found = improvements_[row];
+                for (std::size_t rank = 0; rank < found.count; ++rank)
+                  emit(found.candidates[rank], Improvement{row, found.costs[rank]});
+              }
+            }};
   }
 
   [[nodiscard]] double compute_gain(std::span<const Improvement> improvements) const {
@@ -203,21 +168,20 @@ class GreedySeeding {
     }
   }
 
-  const Int8Rows& rows_;
   MatrixView points_;
   std::span<const double> weights_;
   std::size_t k_;
   RandomStream& random_;
+  Buffer<RowImprovements> improvements_;
   std::vector<std::size_t> center_rows_;
-  Assignment assignment_;  // With estimated costs.
+  Assignment assignment_;
   double total_cost_ = 0;
 };
 
 }  // namespace
 
-Matrix seed_centers_greedily(const Int8Rows& rows, std::span<const double> weights, std::size_t k,
-                             std::size_t trial_count, RandomStream& random) {
-  GreedySeeding seeding(rows, weights, k, random);
+Float64Matrix seed_centers_greedily(WeightedView rows, std::size_t k, std::size_t trial_count, RandomStream& random) {
+  GreedySeeding seeding(rows, k, random);
   seeding.add_centers(trial_count);
   return seeding.compute_means();
 }

@@ -5,11 +5,9 @@
 #include <utility>
 #include <vector>
 
-#include "algorithm/clusters/cluster_moments.h"
 #include "algorithm/solver/solver_seeding.h"
 #include "base/matrix_operations.h"
 #include "base/parallel.h"
-#include "kernels/nearest/nearest_center.h"
 
 namespace coreset {
 namespace {
@@ -19,73 +17,71 @@ constexpr std::size_t kSummaryRowCount = 256;
 // Each step of the growth splits one cluster in this many.
 constexpr std::size_t kGrowthDivisor = 3;
 constexpr std::size_t kGrowthRowsPerCenter = 300;
-constexpr SearchSchedule kGrowthSchedule{.annealing_iteration_count = 6, .initial_repulsion = 5};
+constexpr std::size_t kGrowthIterationCount = 6;
 // The distance of a split's centers from the mean, over a row's. It is small, so that other clusters keep their rows.
-constexpr float kSplitOffset = 0.01F;
+constexpr double kSplitOffset = 0.01;
 
 // Splits the `split_count` most expensive clusters, each along the direction to a random one of `points`.
-Matrix split_clusters(const ClusterMoments& clusters, std::size_t split_count, MatrixView points,
-                      RandomStream& random) {
+Float64Matrix split_clusters(const Float64Moments& clusters, std::size_t split_count, MatrixView points,
+                             RandomStream& random) {
   const std::size_t cluster_count = clusters.costs.size();
   std::vector<std::size_t> order(cluster_count);
   std::ranges::iota(order, 0);
   std::ranges::stable_sort(order, std::greater(), [&](std::size_t cluster) { return clusters.costs[cluster]; });
-  order.resize(cluster_count + split_count);
-  std::copy_n(order.begin(), split_count, &order[cluster_count]);
-  Matrix centers = gather_rows(clusters.means, order);
+  Float64Matrix centers = clusters.means;
+  centers.resize_rows(cluster_count + split_count);
   for (std::size_t split = 0; split < split_count; ++split) {
     const std::span<const float> row = points.get_row(random.draw_index(points.row_count));
-    const std::span<float> first = centers.get_row(split);
-    const std::span<float> second = centers.get_row(cluster_count + split);
+    const std::span<double> first = centers.get_row(order[split]);
+    const std::span<double> second = centers.get_row(cluster_count + split);
     for (std::size_t column = 0; column < row.size(); ++column) {
-      const float offset = kSplitOffset * (row[column] - first[column]);
+      const double offset = kSplitOffset * (row[column] - first[column]);
+      second[column] = first[column] + offset;
       first[column] -= offset;
-      second[column] += offset;
     }
   }
   return centers;
 }
 
-}  // namespace
-
-Matrix search_summary(MatrixView points, std::span<const double> weights, std::size_t start_count,
-                      const SolveFunction& solve, RandomStream& random) {
-  NearestCenterTracker tracker(points);
-  const Matrix seeds = seed_centers_greedily(tracker.get_rows(), weights, kSummaryRowCount, /*trial_count=*/1, random);
-  const ClusterMoments summary = compute_cluster_moments(points, weights, tracker.assign(seeds), seeds);
-  const std::uint64_t key = random.draw_bits();
-  std::vector<Solution> starts(start_count);
-  run_parallel(start_count,
-               [&](std::size_t start) { starts[start] = solve(summary.means, summary.weights, {key, start}); });
-  return std::move(std::ranges::min_element(starts, {}, &Solution::cost)->clusters.means);
-}
-
-WeightedPoints draw_subsample(MatrixView points, std::span<const double> weights, std::size_t max_row_count,
-                              RandomStream& random) {
-  std::vector<std::size_t> rows(points.row_count);
-  std::ranges::iota(rows, 0);
-  random.shuffle(std::span(rows));
-  rows.resize(std::min(rows.size(), max_row_count));
-  WeightedPoints sample{.points = gather_rows(points, rows)};
-  for (const std::size_t row : rows) sample.weights.push_back(weights[row]);
+// Returns at most `max_row_count` uniformly drawn rows in random order, with their weights unchanged.
+WeightedPoints shuffle_rows(WeightedView rows, std::size_t max_row_count, RandomStream& random) {
+  std::vector<std::size_t> order(rows.weights.size());
+  std::ranges::iota(order, 0);
+  random.shuffle(std::span(order));
+  order.resize(std::min(order.size(), max_row_count));
+  WeightedPoints sample{.points = gather_rows(rows.points, order)};
+  for (const std::size_t row : order) sample.weights.push_back(rows.weights[row]);
   return sample;
 }
 
-Matrix grow_centers(MatrixView points, std::span<const double> weights, std::size_t k, RandomStream& random) {
-  const WeightedPoints sample = draw_subsample(points, weights, kGrowthRowsPerCenter * k, random);
-  const MatrixView first_row = sample.points.get_view().slice_rows(0, 1);
-  ClusterMoments clusters =
-      compute_cluster_moments(sample.points, sample.weights, find_nearest_centers(sample.points, first_row), first_row);
-  while (clusters.costs.size() < k) {
-    const std::size_t cluster_count = clusters.costs.size();
+}  // namespace
+
+Solution search_summary(WeightedView rows, std::size_t start_count, const SolveFunction& solve, RandomStream& random) {
+  Clustering cells(rows);
+  cells.update(seed_centers_greedily(rows, kSummaryRowCount, /*trial_count=*/1, random));
+  const WeightedPoints summary{convert_matrix<float>(cells.get_clusters().means.get_view()),
+                               cells.get_clusters().weights};
+  const std::uint64_t key = random.draw_bits();
+  std::vector<Solution> starts(start_count);
+  run_parallel(start_count, [&](std::size_t start) { starts[start] = solve(summary, {key, start}); });
+  return std::move(*std::ranges::min_element(starts, {}, &Solution::cost));
+}
+
+Solution grow_centers(WeightedView rows, std::size_t k, RandomStream& random) {
+  const WeightedPoints sample = shuffle_rows(rows, kGrowthRowsPerCenter * k, random);
+  Solution solution{.clusters = {.means = convert_matrix<double>(sample.points.get_view().slice_rows(0, 1))}};
+  while (true) {
+    const std::size_t cluster_count = solution.clusters.means.get_row_count();
+    const std::size_t row_count = std::min(sample.weights.size(), kGrowthRowsPerCenter * cluster_count);
+    const WeightedView prefix(sample.points.get_view().slice_rows(0, row_count),
+                              std::span(sample.weights).first(row_count));
+    // Later steps cannot repair the upper levels of the hierarchy, whose steps have few rows.
+    const std::size_t iteration_count = kGrowthIterationCount * (4 * cluster_count < k ? 3 : 1);
+    solution = LocalSearch(prefix, std::move(solution), random).anneal_centers(iteration_count).get_solution();
+    if (cluster_count == k) return solution;
     const std::size_t split_count = std::clamp<std::size_t>(cluster_count / kGrowthDivisor, 1, k - cluster_count);
-    const std::size_t row_count = std::min(sample.weights.size(), kGrowthRowsPerCenter * (cluster_count + split_count));
-    clusters =
-        improve_centers(sample.points.get_view().slice_rows(0, row_count), std::span(sample.weights).first(row_count),
-                        split_clusters(clusters, split_count, sample.points, random), kGrowthSchedule, random)
-            .clusters;
+    solution.clusters.means = split_clusters(solution.clusters, split_count, sample.points, random);
   }
-  return std::move(clusters.means);
 }
 
 }  // namespace coreset

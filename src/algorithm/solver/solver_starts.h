@@ -2,9 +2,8 @@
 
 #include <cstddef>
 #include <functional>
-#include <span>
 
-#include "algorithm/solver/solver_search.h"
+#include "algorithm/solver/local_search.h"
 #include "base/matrix.h"
 #include "base/random.h"
 
@@ -17,20 +16,15 @@ namespace coreset {
 inline constexpr std::size_t kMaxSummaryK = 32;
 
 // Called concurrently, each time with another random stream.
-using SolveFunction = std::function<Solution(MatrixView points, std::span<const double> weights, RandomStream random)>;
+using SolveFunction = std::function<Solution(WeightedView rows, RandomStream random)>;
 
-// Returns the centers of the best of `start_count` solutions for the means of a fine partition. Unlike a subsample,
-// those means keep each cluster's weight exactly, so they rank nearly equal optima correctly.
-Matrix search_summary(MatrixView points, std::span<const double> weights, std::size_t start_count,
-                      const SolveFunction& solve, RandomStream& random);
-
-// Returns at most `max_row_count` uniformly drawn rows in random order, with their weights unchanged.
-WeightedPoints draw_subsample(MatrixView points, std::span<const double> weights, std::size_t max_row_count,
-                              RandomStream& random);
+// Returns the best of `start_count` solutions for the means of a fine partition. Unlike a subsample, those means keep
+// each cluster's weight exactly, so they rank nearly equal optima correctly.
+Solution search_summary(WeightedView rows, std::size_t start_count, const SolveFunction& solve, RandomStream& random);
 
 // Grows one center to `k`, by splitting the most expensive clusters and iterating after each step. On rows that are
 // sums of independent factors, such as one-hot fields, the best clusters form a hierarchy. Lloyd's iteration finds each
-// of its levels from the previous one, but rarely from `k` seeds. Centers can coincide. `k` is at least 2.
-Matrix grow_centers(MatrixView points, std::span<const double> weights, std::size_t k, RandomStream& random);
+// of its levels from the previous one, but rarely from `k` seeds. Centers can coincide.
+Solution grow_centers(WeightedView rows, std::size_t k, RandomStream& random);
 
 }  // namespace coreset

@@ -10,15 +10,20 @@
 
 #include "algorithm/clusters/cluster_moments.h"
 #include "base/error.h"
+#include "base/matrix_operations.h"
 #include "kernels/nearest/nearest_center.h"
 #include "kernels/nearest/nearest_test_data.h"
 
 namespace coreset {
 namespace {
 
-double compute_cost(MatrixView points, std::span<const double> weights, MatrixView centers) {
+double compute_cost(MatrixView points, std::span<const double> weights, const CenterSet& centers) {
   const Assignment assignment = find_nearest_centers(points, centers);
   return std::inner_product(weights.begin(), weights.end(), assignment.costs.begin(), 0.0);
+}
+
+Matrix solve_centers(MatrixView points, std::span<const double> weights, const SolverOptions& options) {
+  return convert_matrix<float>(solve_kmeans({points, weights}, options).clusters.means.get_view());
 }
 
 std::set<std::vector<float>> collect_distinct_rows(MatrixView points) {
@@ -79,7 +84,7 @@ TEST_P(SolverKindTest, CostIsAtMostThatOfGreedyKMeansPlusPlusAndLloyd) {
   const std::vector<double> weights = make_weights(3000, 3);
   const double reference_cost = compute_cost(points, weights, solve_reference(points, weights, 40));
   for (std::uint64_t seed = 0; seed < 2; ++seed) {
-    EXPECT_LE(compute_cost(points, weights, solve_kmeans(points, weights, {.k = 40, .seed = seed})), reference_cost);
+    EXPECT_LE(compute_cost(points, weights, solve_centers(points, weights, {.k = 40, .seed = seed})), reference_cost);
   }
 }
 
@@ -88,7 +93,7 @@ TEST_P(SolverKindTest, CentersAreIdenticalInEachConfiguration) {
   const std::vector<double> weights = make_weights(2000, 2);
   std::optional<Matrix> expected;
   run_in_each_configuration([&] {
-    const Matrix centers = solve_kmeans(points, weights, {.k = 300, .seed = 3});
+    const Matrix centers = solve_centers(points, weights, {.k = 300, .seed = 3});
     if (!expected) expected = centers;
     EXPECT_TRUE(centers == *expected);
   });
@@ -100,7 +105,7 @@ TEST_P(SolverKindTest, CentersAreFiniteAndDistinctAtAnyKAndWeights) {
     const std::size_t distinct_count = collect_distinct_rows(points).size();
     for (const std::size_t k : {1, 2, 70, 199, 201}) {
       for (const int max_exponent : {0, 40, 1020}) {
-        const Matrix centers = solve_kmeans(points, make_weights(200, max_exponent), {.k = k});
+        const Matrix centers = solve_centers(points, make_weights(200, max_exponent), {.k = k});
         ASSERT_TRUE(
             std::ranges::all_of(centers.get_view().get_values(), [](float value) { return std::isfinite(value); }));
         EXPECT_EQ(centers.get_row_count(), std::min(k, distinct_count));
@@ -113,19 +118,18 @@ TEST_P(SolverKindTest, CentersAreFiniteAndDistinctAtAnyKAndWeights) {
 TEST(SolverTest, ResumedSolutionHasTheFullSolutionsCostAndReportsItsClusters) {
   const Matrix points = make_points(PointKind::kMixture, 12000, 24, 31);
   const std::vector<double> weights = make_weights(points.get_row_count(), 2);
-  const Matrix first_centers =
-      solve_kmeans(points.get_view().slice_rows(0, 4000), std::span(weights).first(4000), {.k = 80});
-  const ClusterMoments resumed =
-      solve_clusters(points, weights, {.k = 80, .effort = SolverEffort::kResume, .initial_centers = first_centers});
+  const Solution first =
+      solve_kmeans({points.get_view().slice_rows(0, 4000), std::span(weights).first(4000)}, {.k = 80});
+  const Float64Moments resumed = solve_kmeans({points, weights}, {.k = 80}, first).clusters;
 
   const double cost = compute_cost(points, weights, resumed.means);
-  EXPECT_LT(cost, compute_cost(points, weights, first_centers));
-  EXPECT_LE(cost, 1.01 * compute_cost(points, weights, solve_kmeans(points, weights, {.k = 80})));
+  EXPECT_LT(cost, compute_cost(points, weights, first.clusters.means));
+  EXPECT_LE(cost, 1.01 * compute_cost(points, weights, solve_centers(points, weights, {.k = 80})));
   EXPECT_NEAR(std::reduce(resumed.costs.begin(), resumed.costs.end()), cost, 1e-3 * cost);
   EXPECT_EQ(std::reduce(resumed.weights.begin(), resumed.weights.end()), std::reduce(weights.begin(), weights.end()));
 }
 
-TEST(SolverTest, EverySeparatedClusterGetsACenterAtBothEfforts) {
+TEST(SolverTest, EverySeparatedClusterGetsACenter) {
   constexpr std::size_t kClusterCount = 300;
   const Matrix means = make_points(PointKind::kUnclustered, kClusterCount, 64, 5);
   Matrix points = make_points(PointKind::kUnclustered, 16 * kClusterCount, 64, 6);
@@ -137,12 +141,10 @@ TEST(SolverTest, EverySeparatedClusterGetsACenterAtBothEfforts) {
   Matrix planted_centers = means;
   for (float& value : planted_centers.get_mutable_view().get_values()) value *= 5;
   const std::vector<double> weights(points.get_row_count(), 1);
-  for (const SolverEffort effort : {SolverEffort::kRough, SolverEffort::kFull}) {
-    for (std::uint64_t seed = 0; seed < 5; ++seed) {
-      const Matrix centers = solve_kmeans(points, weights, {.k = kClusterCount, .seed = seed, .effort = effort});
-      const Buffer<std::uint32_t> labels = find_nearest_centers(centers, planted_centers).labels;
-      EXPECT_EQ(std::set(labels.begin(), labels.end()).size(), kClusterCount);
-    }
+  for (std::uint64_t seed = 0; seed < 5; ++seed) {
+    const Matrix centers = solve_centers(points, weights, {.k = kClusterCount, .seed = seed});
+    const Buffer<std::uint32_t> labels = find_nearest_centers(centers, planted_centers).labels;
+    EXPECT_EQ(std::set(labels.begin(), labels.end()).size(), kClusterCount);
   }
 }
 
@@ -158,12 +160,12 @@ TEST(SolverTest, OneHotFieldsGetTheCostOfTheGridOnTwoFields) {
     return points;
   };
   const double grid_cost = (kFieldCount - 2) * (1 - 1.0 / kCategoryCount);
-  // The solver does not anneal the larger problem.
+  // The solver starts on a sample of the larger problem.
   for (const std::size_t row_count : {12000, 70000}) {
     const std::vector<double> weights(row_count, 1.0 / static_cast<double>(row_count));
     for (std::uint64_t seed = 0; seed < 3; ++seed) {
-      const Matrix centers = solve_kmeans(make_one_hot_points(row_count, {seed, 0}), weights,
-                                          {.k = kCategoryCount * kCategoryCount, .seed = seed});
+      const Matrix centers = solve_centers(make_one_hot_points(row_count, {seed, 0}), weights,
+                                           {.k = kCategoryCount * kCategoryCount, .seed = seed});
       EXPECT_LE(compute_cost(make_one_hot_points(row_count, {seed, 1}), weights, centers), 1.01 * grid_cost);
     }
   }
@@ -172,7 +174,7 @@ TEST(SolverTest, OneHotFieldsGetTheCostOfTheGridOnTwoFields) {
 TEST(SolverTest, UnclusteredRowsCostLessThanAtAFixedPointOfLloydsIteration) {
   const Matrix points = make_points(PointKind::kUnclustered, 4000, 64, 10);
   const std::vector<double> weights(points.get_row_count(), 1);
-  EXPECT_LE(compute_cost(points, weights, solve_kmeans(points, weights, {.k = 40})),
+  EXPECT_LE(compute_cost(points, weights, solve_centers(points, weights, {.k = 40})),
             0.99 * compute_cost(points, weights, solve_reference(points, weights, 40)));
 }
 
@@ -184,7 +186,7 @@ TEST(SolverTest, LargeClusterOfTinyWeightIsResolvedAfterTheHeavyRows) {
     weights[row] = 1;
     points.get_row(row)[0] += 100;
   }
-  const Matrix centers = solve_kmeans(points, weights, {.k = 400});
+  const Matrix centers = solve_centers(points, weights, {.k = 400});
   EXPECT_LT(compute_cost(points, weights, centers), 1e-12 * 9000);
 }
 
@@ -193,19 +195,19 @@ TEST(SolverTest, AtMostKDistinctRowsAreReturnedExactly) {
   for (float& value : points.get_row(0)) value = -0.0F;
   const std::vector<double> weights(500, 1);
   for (const std::size_t k : {8, 1000}) {
-    const Matrix centers = solve_kmeans(points, weights, {.k = k});
+    const Matrix centers = solve_centers(points, weights, {.k = k});
     EXPECT_EQ(centers.get_row_count(), 8);
     EXPECT_EQ(collect_distinct_rows(centers), collect_distinct_rows(points));
   }
-  EXPECT_EQ(solve_kmeans(Matrix(0, 3), {}, {.k = 2}).get_row_count(), 0);
+  EXPECT_EQ(solve_centers(Matrix(0, 3), {}, {.k = 2}).get_row_count(), 0);
 }
 
 TEST(SolverTest, InvalidKOrWeightsAreRefused) {
   const Matrix points = make_points(PointKind::kUnclustered, 2, 3, 9);
-  EXPECT_THROW(solve_kmeans(points, std::vector{1.0, 1.0}, {.k = 0}), Error);
-  EXPECT_THROW(solve_kmeans(points, std::vector{1.0}, {.k = 1}), Error);
+  EXPECT_THROW(solve_centers(points, std::vector{1.0, 1.0}, {.k = 0}), Error);
+  EXPECT_THROW(solve_centers(points, std::vector{1.0}, {.k = 1}), Error);
   for (const double weight : {0.0, -1.0, double{NAN}, double{INFINITY}}) {
-    EXPECT_THROW(solve_kmeans(points, std::vector{1.0, weight}, {.k = 1}), Error);
+    EXPECT_THROW(solve_centers(points, std::vector{1.0, weight}, {.k = 1}), Error);
   }
 }
 

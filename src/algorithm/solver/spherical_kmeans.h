@@ -1,14 +1,16 @@
 #pragma once
 
-#include <span>
+#include "algorithm/solver/local_search.h"
 
-#include "base/matrix.h"
-
+// Between vectors of unit length, the squared distance is twice the cosine distance.
 namespace coreset {
 
-// Returns unit-length centers for `points` that stand for unit-length rows: scales `centers` to unit length, then runs
-// Lloyd's iteration with that constraint. With few centers it also tries other starts, and so may return unrelated
-// centers. The result depends on neither the thread count nor the instruction set.
-[[nodiscard]] Matrix fit_unit_centers(MatrixView points, std::span<const double> weights, Matrix centers);
+// Returns the clusters with the best centers, and the costs around those: the means, or under cosine distance the means
+// scaled to unit length.
+Float64Moments compute_best_centers(const Clustering& clustering, bool is_cosine);
+
+// Replaces `solution`, a k-means solution for `rows` of unit length, with centers of unit length, by Lloyd's iteration.
+// With few centers, also tries other starts. Parallel and deterministic.
+void fit_unit_centers(WeightedView rows, Solution& solution);
 
 }  // namespace coreset

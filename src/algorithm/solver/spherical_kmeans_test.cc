@@ -16,30 +16,26 @@ Matrix make_axes() {
 }
 
 // Returns how much of the third axis the center nearest to the second has.
-float find_third_component(const Matrix& centers) {
+double find_third_component(const Float64Matrix& centers) {
   return centers.get_row(centers.get_row(0)[1] > centers.get_row(1)[1] ? 0 : 1)[2];
 }
 
-// A fixed point of Lloyd's iteration that merges the first two axes.
-Matrix make_start() {
-  Matrix centers(2, 3, 0);
+// Starts at a fixed point of Lloyd's iteration that merges the first two axes.
+Float64Matrix fit_two_centers(MatrixView points, const std::vector<double>& weights) {
+  Solution solution{.clusters = {.means = Float64Matrix(2, 3, 0)}};
+  Float64Matrix& centers = solution.clusters.means;
   centers.get_row(0)[0] = centers.get_row(0)[1] = centers.get_row(1)[2] = 1;
+  fit_unit_centers({points, weights}, solution);
   return centers;
 }
 
-TEST(SphericalKmeansTest, LeavesALocalOptimumThatIsClearlyWorse) {
-  const Matrix centers = fit_unit_centers(make_axes(), std::vector{1.1, 1.0, 1.0}, make_start());
-  EXPECT_NEAR(find_third_component(centers), 0.70711, 1e-5);
-}
-
-TEST(SphericalKmeansTest, KeepsALocalOptimumThatIsNearlyAsGood) {
-  const Matrix centers = fit_unit_centers(make_axes(), std::vector{1.001, 1.0, 1.0}, make_start());
-  EXPECT_EQ(find_third_component(centers), 0);
+TEST(SphericalKmeansTest, LeavesALocalOptimumThatIsWorse) {
+  EXPECT_NEAR(find_third_component(fit_two_centers(make_axes(), {1.1, 1.0, 1.0})), 0.70711, 1e-5);
 }
 
 TEST(SphericalKmeansTest, KeepsEveryCenterIfThePointsHaveFewerDistinctRows) {
   const Matrix points = gather_rows(make_axes(), std::vector<std::size_t>{0, 0, 0});
-  EXPECT_EQ(fit_unit_centers(points, std::vector{1.0, 1.0, 1.0}, make_start()).get_row_count(), 2);
+  EXPECT_EQ(fit_two_centers(points, {1.0, 1.0, 1.0}).get_row_count(), 2);
 }
 
 }  // namespace

@@ -1,17 +1,13 @@
 #include <algorithm>
-#include <bit>
 #include <cmath>
 #include <filesystem>
 #include <memory>
 #include <utility>
 #include <vector>
 
-#include "algorithm/solver/float64_solver.h"
-#include "algorithm/solver/solver.h"
+#include "algorithm/solver/row_solver.h"
 #include "base/error.h"
-#include "base/matrix_operations.h"
 #include "base/parallel.h"
-#include "base/value_scale.h"
 #include "cli/coreset/client_options.h"
 #include "cli/coreset/commands.h"
 #include "formats/npy.h"
@@ -64,26 +60,6 @@ WeightedPoints read_problem(const SolveArguments& arguments) {
   return problem;
 }
 
-Float64Matrix solve_problem(WeightedPoints problem, std::size_t k, std::uint64_t seed) {
-  // Scaling can round distinct rows to equal ones, so they are counted before and after it.
-  if (const Matrix rows = list_distinct_rows(problem.points, k + 1); rows.get_row_count() <= k)
-    return convert_matrix<double>(rows.get_view());
-
-  // The bit patterns of finite magnitudes order like their values, and an integer maximum vectorizes.
-  std::uint32_t max_bits = 0;
-  for (const float value : problem.points.get_view().get_values()) {
-    max_bits = std::max(max_bits, std::bit_cast<std::uint32_t>(std::abs(value)));
-  }
-  const auto max_magnitude = std::bit_cast<float>(max_bits);
-  const double scale = compute_value_scale(max_magnitude);
-  scale_values(problem.points.get_mutable_view(), scale);
-  if (list_distinct_rows(problem.points, k + 1).get_row_count() <= k) throw_underflow_error(max_magnitude, k);
-  Float64Matrix centers =
-      solve_float64_kmeans(problem.points, problem.weights, {.k = k, .seed = seed, .max_magnitude = max_magnitude});
-  scale_values(centers.get_mutable_view(), 1 / scale);
-  return centers;
-}
-
 void run_solve(const SolveArguments& arguments) {
   check_argument(arguments.k > 0, "cannot solve k-means: k={}, expected at least 1", arguments.k);
   check_output_path(arguments);
@@ -94,7 +70,7 @@ void run_solve(const SolveArguments& arguments) {
                  "cannot solve k-means on {}: k={} exceeds row_count={} (rows of positive weight); lower --k",
                  arguments.points_path.string(), k, problem.weights.size());
 
-  const Float64Matrix centers = solve_problem(std::move(problem), k, arguments.seed);
+  const Float64Matrix centers = solve_rows(std::move(problem), {.k = k, .seed = arguments.seed});
   write_npy(arguments.output_path, centers.get_view());
   if (centers.get_row_count() < k) {
     fmt::print(stderr, "warning: distinct_row_count={} is below k={}; the centers are those rows, and the cost is 0\n",

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "algorithm/clusters/float64_centers.h"
+#include "algorithm/clusters/center_arithmetic.h"
 #include "base/hash.h"
 #include "base/matrix_operations.h"
 #include "base/message.h"

@@ -1,15 +1,15 @@
 #include "coordinator/steps/center_steps.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
-#include <numeric>
+#include <memory>
+#include <utility>
 
 #include "algorithm/analytics/center_matching.h"
-#include "algorithm/clusters/cluster_moments.h"
-#include "algorithm/clusters/float64_centers.h"
-#include "algorithm/clusters/underflow.h"
-#include "algorithm/solver/float64_solver.h"
-#include "algorithm/solver/spherical_kmeans.h"
+#include "algorithm/clusters/center_arithmetic.h"
+#include "algorithm/solver/coreset_solver.h"
+#include "algorithm/solver/row_solver.h"
 #include "base/matrix_operations.h"
 #include "base/value_scale.h"
 #include "coordinator/results/result_reader.h"
@@ -18,75 +18,93 @@
 namespace coreset {
 namespace {
 
-// No scaled row and no standardized row is larger, and squared distances up to it fit float32.
-constexpr double kMaxScaledMagnitude = 0x1p45;
+// So many rows estimate a changed share of 0.1% to within a sixth.
+constexpr std::size_t kDriftRowCount = 50'000;
+// The values of a stored coreset that are in memory at once, if it has enough slices.
+constexpr std::size_t kMaxPartValueCount = std::size_t{128} << 20;
 
-double clamp_magnitude(double value) { return std::clamp(value, -kMaxScaledMagnitude, kMaxScaledMagnitude); }
+// A stored coreset, scaled for the solver.
+class ScaledCoreset final : public CoresetSampler {
+ public:
+  ScaledCoreset(BlobReader& blobs, const proto::JobSetup& job)
+      : reader_(open_result(blobs)),
+        dimension_(job.dimension()),
+        value_scale_(compute_value_scale(job.max_magnitude())) {}
 
-WeightedPoints load_coreset(JobOperation& operation, BlobReader& blobs, double value_scale) {
-  operation.check_running();
-  WeightedPoints coreset = open_result(blobs)->read_sample(0, 1);
-  scale_values(coreset.points.get_mutable_view(), value_scale);
-  return coreset;
-}
+  [[nodiscard]] double get_value_scale() const { return value_scale_; }
+  [[nodiscard]] std::uint64_t get_row_count() const override { return reader_->get_row_count(); }
 
-// Sets the cluster sizes and the cost, which is `cost_factor` times the sum of squared distances.
-void estimate_clusters(const WeightedPoints& coreset, Float64MatrixView centers, double cost_factor,
-                       proto::JobResult& result) {
-  Assignment assignment = find_nearest_centers(coreset.points, centers);
-  resolve_underflows(coreset.points, centers, assignment);
-  const ClusterMoments moments =
-      compute_cluster_moments(coreset.points, coreset.weights, assignment, convert_matrix<float>(centers));
-  result.mutable_cluster_sizes()->Assign(moments.weights.begin(), moments.weights.end());
-  result.set_estimated_cost(std::accumulate(moments.costs.begin(), moments.costs.end(), 0.0) * cost_factor);
-}
-
-Float64Matrix normalize_centers(Float64MatrixView means) {
-  Float64Matrix centers(means);
-  for (std::size_t index = 0; index < means.row_count; ++index) {
-    const std::span<double> center = centers.get_row(index);
-    const double norm = std::sqrt(std::inner_product(center.begin(), center.end(), center.begin(), 0.0));
-    for (double& value : center) value /= norm > 0 ? norm : 1;
+  [[nodiscard]] WeightedPoints read_sample(double first_fraction, double end_fraction) override {
+    WeightedPoints rows = reader_->read_sample(first_fraction, end_fraction);
+    scale_values(rows.points.get_mutable_view(), value_scale_);
+    return rows;
   }
-  return centers;
-}
 
-Float64Matrix fit_cosine_centers(const WeightedPoints& coreset, Float64MatrixView means, proto::JobResult& result) {
-  // Clusters that need float64 are so narrow that their means already have almost unit length.
-  Float64Matrix centers =
-      is_float32(means)
-          ? convert_matrix<double>(
-                fit_unit_centers(coreset.points, coreset.weights, convert_matrix<float>(means)).get_view())
-          : normalize_centers(means);
-  estimate_clusters(coreset, centers, 0.5, result);
-  return centers;
-}
-
-double compute_drift(std::span<const double> previous, std::span<const double> center, bool is_cosine) {
-  double sum = 0;
-  for (std::size_t column = 0; column < center.size(); ++column) {
-    const double difference = center[column] - previous[column];
-    sum += difference * difference;
+  void visit_rows(const RowVisitor& visit) {
+    const std::size_t part_count =
+        std::min(std::bit_ceil(get_row_count() * dimension_ / kMaxPartValueCount + 1), kSliceCount);
+    const double share = 1 / static_cast<double>(part_count);
+    for (std::size_t part = 0; part < part_count; ++part) {
+      WeightedPoints rows = read_sample(static_cast<double>(part) * share, static_cast<double>(part + 1) * share);
+      for (double& weight : rows.weights) weight *= share;
+      visit(rows);
+    }
   }
-  return is_cosine ? sum / 2 : std::sqrt(sum);
+
+ private:
+  std::unique_ptr<ResultReader> reader_;
+  std::size_t dimension_;
+  double value_scale_;
+};
+
+// Returns the centers of `source` in the units of a job with `transform`.
+Float64Matrix convert_centers(const SourceJob& source, const proto::RowTransform& transform) {
+  Float64Matrix centers = source.centers;
+  const proto::RowTransform& previous = source.result.transform();
+  // Normalization has discarded the length that the conversion needs, so directions are compared as they are.
+  if (previous.should_normalize()) return centers;
+  const bool has_same_units = previous.means().empty() || (std::ranges::equal(previous.means(), transform.means()) &&
+                                                           std::ranges::equal(previous.scales(), transform.scales()));
+  for (std::size_t row = 0; row < centers.get_row_count(); ++row) {
+    const std::span<double> center = centers.get_row(row);
+    for (int column = 0; !has_same_units && column < transform.means_size(); ++column) {
+      center[column] = (center[column] * previous.scales(column) + (previous.means(column) - transform.means(column))) /
+                       transform.scales(column);
+    }
+    if (transform.should_normalize()) normalize_center(center);
+  }
+  return has_same_units ? std::move(centers) : scale_centers(centers, 1);
 }
 
-Float64Matrix keep_segment_ids(Float64MatrixView centers, const SourceJob& source, proto::JobResult& result) {
-  Float64Matrix previous = convert_centers(source, result.transform());
-  previous.resize_rows(std::min(previous.get_row_count(), centers.row_count));
+double estimate_changed_share(ScaledCoreset& coreset, Float64MatrixView previous, Float64MatrixView centers) {
+  if (std::ranges::equal(previous.get_values(), centers.get_values())) return 0;
+  const WeightedPoints rows = coreset.read_sample(0, choose_sample_fraction(coreset.get_row_count(), kDriftRowCount));
+  return measure_changed_share(rows, scale_centers(previous, coreset.get_value_scale()),
+                               scale_centers(centers, coreset.get_value_scale()));
+}
+
+Float64Matrix keep_segment_ids(Float64MatrixView centers, const SourceJob& source, ScaledCoreset& coreset,
+                               proto::JobResult& result) {
+  const Float64Matrix all_previous = convert_centers(source, result.transform());
+  const Float64MatrixView previous =
+      all_previous.get_view().slice_rows(0, std::min(all_previous.get_row_count(), centers.row_count));
   const CenterMatching matching = match_centers(previous, centers);
   const auto cluster_sizes = result.cluster_sizes();
   result.clear_cluster_sizes();
   for (const std::size_t center : matching.order) result.add_cluster_sizes(cluster_sizes[static_cast<int>(center)]);
+  Float64Matrix ordered = gather_rows<double>(centers, matching.order);
 
   proto::Drift& drift = *result.mutable_drift();
   drift.mutable_relocated_ids()->Assign(matching.relocated_ids.begin(), matching.relocated_ids.end());
-  for (std::size_t id = 0; id < previous.get_row_count(); ++id) {
-    drift.add_distances(compute_drift(previous.get_row(id), centers.get_row(matching.order[id]),
-                                      result.transform().should_normalize()));
-    drift.add_previous_cluster_sizes(source.result.cluster_sizes(static_cast<int>(id)));
+  for (std::size_t id = 0; id < previous.row_count; ++id) {
+    const double cost = compute_float64_cost(previous.get_row(id), ordered.get_row(id));
+    drift.add_distances(result.transform().should_normalize() ? cost / 2 : std::sqrt(cost));
+    // Centers from a file have no sizes.
+    if (!source.result.cluster_sizes().empty())
+      drift.add_previous_cluster_sizes(source.result.cluster_sizes(static_cast<int>(id)));
   }
-  return gather_rows<double>(centers, matching.order);
+  drift.set_changed_row_share(estimate_changed_share(coreset, all_previous, ordered));
+  return ordered;
 }
 
 // Returns what a job shares with the job whose coreset it uses.
@@ -94,6 +112,7 @@ proto::JobResult inherit_result(const SourceJob& source) {
   proto::JobResult result = source.result;
   result.clear_blob_keys();
   result.clear_drift();
+  result.clear_solver();
   result.clear_exact_cost();
   result.set_coreset_job_id(source.coreset_job_id);
   return result;
@@ -101,55 +120,44 @@ proto::JobResult inherit_result(const SourceJob& source) {
 
 }  // namespace
 
-Float64Matrix convert_centers(const SourceJob& source, const proto::RowTransform& transform) {
-  Float64Matrix centers = source.centers;
-  // Normalization has discarded the length that the conversion needs, so directions are compared as they are.
-  if (transform.means().empty() || transform.should_normalize()) return centers;
-  const proto::RowTransform& previous = source.result.transform();
-  for (std::size_t row = 0; row < centers.get_row_count(); ++row) {
-    for (int column = 0; column < transform.means_size(); ++column) {
-      double& value = centers.get_row(row)[column];
-      value = clamp_magnitude((value * previous.scales(column) + (previous.means(column) - transform.means(column))) /
-                              transform.scales(column));
-    }
-  }
-  return centers;
+InitialCenters prepare_initial_centers(const SourceJob* warm_start, const proto::JobSetup& job,
+                                       const proto::RowTransform& transform) {
+  if (warm_start == nullptr) return {};
+  return {scale_centers(convert_centers(*warm_start, transform), compute_value_scale(job.max_magnitude()))};
 }
 
-Float64Matrix scale_initial_centers(Float64MatrixView previous_centers, const proto::JobSetup& job) {
-  const double value_scale = compute_value_scale(job.max_magnitude());
-  Float64Matrix centers(previous_centers);
-  for (double& value : centers.get_mutable_view().get_values()) value = clamp_magnitude(value * value_scale);
-  return centers;
-}
-
-void finish_centers(JobOperation& operation, const SourceJob* warm_start, proto::JobResult& result) {
-  const bool is_cosine = result.transform().should_normalize();
-  if (!is_cosine && warm_start == nullptr) return;
+void finish_centers(JobOperation& operation, const proto::JobSetup& job, const SourceJob* warm_start,
+                    proto::JobResult& result) {
+  if (warm_start == nullptr) return;
   operation.progress.start_step("finish");
   JobContext& context = operation.dependencies.context;
-  Float64Matrix centers = load_centers(context, result);
-  if (is_cosine) centers = fit_cosine_centers(load_coreset(operation, context, 1), centers, result);
-  if (warm_start != nullptr) centers = keep_segment_ids(centers, *warm_start, result);
-  store_centers(context, centers, result);
+  ScaledCoreset coreset(context, job);
+  const Float64Matrix centers = load_centers(context, result);
+  const Float64Matrix ordered = keep_segment_ids(centers, *warm_start, coreset, result);
+  if (ordered != centers) store_centers(context, ordered, result);
   operation.progress.finish_step("finish");
 }
 
-proto::JobResult recluster_coreset(JobOperation& operation, const proto::JobSetup& job, const SourceJob& source) {
+proto::JobResult recluster_coreset(JobOperation& operation, const proto::JobSetup& job, const SourceJob& source,
+                                   const SourceJob* warm_start) {
   operation.progress.start_step("solve");
-  const double value_scale = compute_value_scale(job.max_magnitude());
-  const WeightedPoints coreset = load_coreset(operation, source.coreset_blobs, value_scale);
-  operation.progress.advance_fraction(0.2);
   proto::JobResult result = inherit_result(source);
-  Float64Matrix centers = solve_float64_kmeans(
-      coreset.points, coreset.weights, {.k = job.k(), .seed = job.seed(), .max_magnitude = job.max_magnitude()});
-  if (result.transform().should_normalize()) {
-    centers = fit_cosine_centers(coreset, centers, result);
-  } else {
-    estimate_clusters(coreset, centers, 1 / value_scale / value_scale, result);
-    scale_values(centers.get_mutable_view(), 1 / value_scale);
-  }
-  store_centers(operation.dependencies.context, centers, result);
+  ScaledCoreset coreset(source.coreset_blobs, job);
+  const SolverOptions options = make_solver_options(operation, job);
+  CoresetSolution start = solve_coreset(coreset, options, prepare_initial_centers(warm_start, job, result.transform()));
+  operation.progress.advance_fraction(0.5);
+  RefinedCenters refined = refine_locally([&](const RowVisitor& visit) { coreset.visit_rows(visit); },
+                                          std::move(start.solution.clusters.means), start.mobility, options.is_cosine);
+
+  const double value_scale = coreset.get_value_scale();
+  result.mutable_cluster_sizes()->Assign(refined.weights.begin(), refined.weights.end());
+  result.set_estimated_cost(refined.estimated_cost * (options.is_cosine ? 0.5 : 1) / value_scale / value_scale);
+  result.mutable_solver()->set_iteration_count(start.solution.iteration_count);
+  result.mutable_solver()->set_relocation_count(start.solution.relocation_count);
+  result.mutable_solver()->set_is_warm_start_kept(start.is_warm);
+  scale_values(refined.centers.get_mutable_view(), 1 / value_scale);
+  if (warm_start != nullptr) refined.centers = keep_segment_ids(refined.centers, *warm_start, coreset, result);
+  store_centers(operation.dependencies.context, refined.centers, result);
   operation.progress.finish_step("solve");
   return result;
 }

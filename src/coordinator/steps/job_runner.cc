@@ -60,8 +60,7 @@ proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, s
   ReservoirSteps steps(operation, regions, setups);
   const MeasureOutcome measured = measure_rows(steps, job, operation.specification.parameters());
   const proto::RowTransform& transform = measured.index_plan.transform();
-  const Float64Matrix initial_centers =
-      warm_start == nullptr ? Float64Matrix() : scale_initial_centers(convert_centers(*warm_start, transform), job);
+  const InitialCenters initial_centers = prepare_initial_centers(warm_start, job, transform);
 
   const ReservoirOutcome outcome = sample_reservoirs(steps, job, measured);
   proto::JobResult result = summarize_reservoirs(operation, regions, job, outcome, initial_centers);
@@ -72,7 +71,9 @@ proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, s
   result.set_point_count(outcome.row_count);
   result.set_total_weight(outcome.total_weight);
   result.set_zero_vector_count(job.row_count() - outcome.row_count);
-  finish_centers(operation, warm_start, result);
+  // Between unit vectors, the squared distance is twice the cosine distance.
+  if (transform.should_normalize()) result.set_estimated_cost(result.estimated_cost() / 2);
+  finish_centers(operation, job, warm_start, result);
   return result;
 }
 
@@ -134,7 +135,7 @@ proto::JobResult JobRunner::compute_result(const proto::VersionList& versions, c
   state_->ledger.set_budget(derive_budget(specification, versions), versions);
   JobOperation operation(specification, state_->dependencies, state_->ledger, state_->progress);
   const proto::JobKind kind = specification.parameters().kind();
-  if (kind == proto::JOB_KIND_RECLUSTER) return recluster_coreset(operation, job, *source);
+  if (kind == proto::JOB_KIND_RECLUSTER) return recluster_coreset(operation, job, *source, nullptr);
 
   // Sites and regions without rows take no further part.
   RegionClients regions;

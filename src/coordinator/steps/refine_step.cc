@@ -1,20 +1,18 @@
 #include "coordinator/steps/refine_step.h"
 
-#include "algorithm/plan/message_bounds.h"
-#include "algorithm/solver/refinement.h"
+#include "algorithm/solver/center_refinement.h"
 #include "base/message.h"
 
 namespace coreset {
 
 RefineOutcome run_refine_step(JobOperation& operation, const RegionClients& regions, const proto::JobSetup& job,
-                              const proto::CenterSolution& solution, const RefineOptions& options) {
+                              const proto::CenterSolution& solution, MatrixView shared_centers) {
   operation.progress.start_step("refine");
-  CenterRefinement refinement(solution.first_update(), job.dimension(), regions.size());
+  CenterRefinement refinement(solution, {job.dimension(), regions.size(), job.epsilon(),
+                                         operation.specification.parameters().is_cosine(), shared_centers});
   for (std::uint32_t round = 0;; ++round) {
     proto::RelayLogEntry entry;
     *entry.mutable_centers() = refinement.get_update();
-    const bool is_final = entry.centers().is_final();
-    if (is_final && options.publish_partition) options.publish_partition(refinement.compute_centers());
     for (const auto& region : regions) region->append_entry(entry);
     proto::RelayRequest call;
     call.mutable_refine();
@@ -23,17 +21,14 @@ RefineOutcome run_refine_step(JobOperation& operation, const RegionClients& regi
                                                    [&](std::size_t) { return call; })) {
       replies.push_back(parse_message<proto::RegionMoments>(payload));
     }
-    const std::optional<RefinementResult> result = refinement.finish_round(replies);
+    std::optional<RefinedCenters> result = refinement.finish_round(replies);
     if (!result) continue;
     operation.progress.finish_step("refine");
-    RefineOutcome outcome{
-        .clusters = {.centers = compute_means(result->moments),
-                     .estimated_cost = sum_values(compute_scatters(result->moments, result->partition_centers)),
-                     .partition_centers = refinement.compute_centers(),
-                     .weights = result->moments.weights,
-                     .means = compute_means(result->moments),
-                     .costs = result->moments.costs}};
+    RefineOutcome outcome{std::move(*result)};
+    outcome.statistics.set_iteration_count(solution.iteration_count());
+    outcome.statistics.set_relocation_count(solution.relocation_count());
     outcome.statistics.set_refinement_round_count(round + 1);
+    outcome.statistics.set_is_warm_start_kept(solution.is_warm());
     return outcome;
   }
 }

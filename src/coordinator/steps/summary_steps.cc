@@ -17,7 +17,7 @@ namespace coreset {
 namespace {
 
 // The squared error of a warm start's centers at the relays, over a row's mean cost.
-constexpr double kInitialCenterDistortion = 2e-3;
+constexpr double kInitialCenterDistortion = 1e-3;
 
 proto::EncodedAnchors encode_initial_centers(Float64MatrixView centers, double mean_cost) {
   if (centers.row_count == 0) return {};
@@ -53,12 +53,12 @@ proto::AccuracyCheck estimate_accuracy(const JobPlan& plan, std::span<const prot
 }  // namespace
 
 proto::JobResult summarize_reservoirs(JobOperation& operation, RegionClients& regions, const proto::JobSetup& job,
-                                      const ReservoirOutcome& reservoirs, Float64MatrixView initial_centers) {
+                                      const ReservoirOutcome& reservoirs, const InitialCenters& initial_centers) {
   const JobPlan plan(job);
   const std::vector<std::uint64_t> row_counts = remove_empty_regions(regions, reservoirs.region_row_counts);
   const bool is_complete = plan.is_reservoir_sent_whole(reservoirs.reservoir_row_count, regions.size());
   CoresetRequest request{.dimension = plan.dimension,
-                         .initial_centers = encode_initial_centers(initial_centers, reservoirs.mean_cost)};
+                         .initial_centers = encode_initial_centers(initial_centers.centers, reservoirs.mean_cost)};
   const std::vector<proto::AnchorSummary> summaries =
       run_anchor_step(operation, regions, reservoirs.cell_factors, request.initial_centers);
 
@@ -68,10 +68,11 @@ proto::JobResult summarize_reservoirs(JobOperation& operation, RegionClients& re
   std::optional<CoresetTransfer> transfer(std::in_place, operation, regions, request);
   const RefineOutcome refined =
       run_refine_step(operation, regions, job, run_solve_step(operation, job, *transfer, initial_centers),
-                      {.shared_centers = decode_anchors(request.initial_centers, plan.dimension)});
+                      decode_anchors(request.initial_centers, plan.dimension));
   const RefinedCenters& clusters = refined.clusters;
 
   proto::JobResult result;
+  *result.mutable_solver() = refined.statistics;
   // A later attempt reuses the rows of the first, which the report does not count.
   const auto finish_transfer = [&] {
     const proto::Reuse reuse = transfer->wait_for_parts();

@@ -3,15 +3,15 @@
 #include "base/matrix.h"
 #include "coordinator/relay_client/region_client.h"
 #include "coordinator/steps/reservoir_steps.h"
+#include "coordinator/steps/solve_step.h"
 
 namespace coreset {
 
 // Runs every step after the reservoirs exist: anchors, coreset, solve, refine, calibrate and store. Leaves the result's
-// description of the earlier steps unset, and removes from `regions` those with an empty reservoir. `initial_centers`
-// is empty, or the scaled centers of a warm start.
+// description of the earlier steps unset, and removes from `regions` those with an empty reservoir.
 //
 // Throws kResourceExhausted if no coreset of these reservoirs has an estimated error within ε.
 proto::JobResult summarize_reservoirs(JobOperation& operation, RegionClients& regions, const proto::JobSetup& job,
-                                      const ReservoirOutcome& reservoirs, Float64MatrixView initial_centers);
+                                      const ReservoirOutcome& reservoirs, const InitialCenters& initial_centers);
 
 }  // namespace coreset

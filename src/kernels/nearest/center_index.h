@@ -1,34 +1,78 @@
 #pragma once
 
+#include <array>
+#include <cstddef>
 #include <cstdint>
+#include <functional>
+#include <limits>
 #include <memory>
 #include <span>
 
+#include "base/buffer.h"
 #include "base/matrix.h"
-#include "kernels/nearest/nearest_center.h"
+#include "kernels/nearest/center_set.h"
 
+// Nearest-center search in d dimensions. All values are finite and their squared distances fit float32. Every function
+// runs on the compute threads, and its result depends on neither their number nor the instruction set.
 namespace coreset {
 
+inline constexpr std::uint32_t kNoCenter = std::numeric_limits<std::uint32_t>::max();
+
+struct Assignment {
+  Buffer<std::uint32_t> labels;
+  // costs[i] is CenterSet::compute_cost() of row i and center labels[i].
+  Buffer<float> costs;
+};
+
 enum class SearchAccuracy : std::uint8_t {
-  kExact,
+  kExact,  // Ties go to the lowest index.
   // The expected total cost is within 0.01% of the minimum, and a row that equals a center has cost 0.
   kApproximate,
 };
 
+// Other centers near a row than its nearest, in ascending order of estimated distance, padded with kNoCenter.
+using Alternatives = std::array<std::uint32_t, 7>;
+
+struct NearCenters {
+  std::uint32_t label;
+  float cost;
+  Alternatives alternatives;
+};
+
+struct SearchRequest {
+  MatrixView rows;
+  // The rows to search, or empty for all.
+  std::span<const std::uint32_t> row_indexes;
+  // Empty, or for each of `rows` a center that is probably near it. Hints save time, and do not affect the accuracy.
+  std::span<const std::uint32_t> hints;
+  bool needs_alternatives = true;
+};
+
+// Called concurrently, once for each row. May overwrite that row's hint.
+using NearCentersSink = std::function<void(std::size_t row, const NearCenters& near_centers)>;
+
+// Returns `rows` in stable order of labels[row]. Rows with one label read the same centers, which then stay in the
+// cache.
+std::vector<std::uint32_t> sort_by_label(std::span<const std::uint32_t> rows, std::span<const std::uint32_t> labels,
+                                         std::size_t center_count);
+
+class CenterTables;
+
 // Labels any number of batches of rows with one set of centers. Thread-safe.
 class CenterIndex {
  public:
-  // Copies `centers`, of which there is at least one.
-  CenterIndex(Float64MatrixView centers, SearchAccuracy accuracy);
-  ~CenterIndex();
+  // `similar_index`, if not null, has centers of a similar distribution, which saves analyzing these. Throws
+  // kInvalidArgument if there is no center.
+  CenterIndex(CenterSet centers, SearchAccuracy accuracy, const CenterIndex* similar_index = nullptr);
 
-  // Runs on the compute threads. `hints` is empty, or has the index of a center that is probably near each row, such as
-  // the center that is nearest to the row's anchor. Hints affect the time, but not the accuracy.
+  [[nodiscard]] const CenterSet& get_centers() const;
+
+  // These throw kInvalidArgument if the rows have another dimension than the centers.
   [[nodiscard]] Assignment find_nearest(MatrixView rows, std::span<const std::uint32_t> hints = {}) const;
+  void search_rows(const SearchRequest& request, const NearCentersSink& sink) const;
 
  private:
-  struct State;
-  std::unique_ptr<const State> state_;
+  std::shared_ptr<const CenterTables> tables_;
 };
 
 }  // namespace coreset

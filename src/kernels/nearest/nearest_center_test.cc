@@ -9,8 +9,6 @@
 
 #include "base/error.h"
 #include "kernels/distance.h"
-#include "kernels/nearest/nearest_pivot_search.h"
-#include "kernels/nearest/nearest_prefix_search.h"
 #include "kernels/nearest/nearest_test_data.h"
 
 namespace coreset {
@@ -60,13 +58,12 @@ TEST(DistanceTest, MatchesFloat64AtEveryDimension) {
     for (std::size_t column = 0; column < dimension; ++column) {
       const double difference = double{points.get_row(0)[column]} - points.get_row(1)[column];
       expected_distance += difference * difference;
-      expected_product += difference * points.get_row(2)[column];
-      product_magnitude += std::abs(difference * points.get_row(2)[column]);
+      expected_product += double{points.get_row(0)[column]} * points.get_row(2)[column];
+      product_magnitude += std::abs(double{points.get_row(0)[column]} * points.get_row(2)[column]);
     }
     EXPECT_NEAR(compute_squared_distance(points.get_row(0), points.get_row(1)), expected_distance,
                 1e-6 * expected_distance);
-    EXPECT_NEAR(compute_centered_product(points.get_row(0), points.get_row(1), points.get_row(2)), expected_product,
-                1e-6 * product_magnitude);
+    EXPECT_NEAR(compute_dot_product(points.get_row(0), points.get_row(2)), expected_product, 1e-6 * product_magnitude);
   }
 }
 
@@ -85,7 +82,8 @@ TEST_P(NearestCenterKindTest, ExactSearchMatchesExhaustiveSearch) {
                                                                       {50, 1027, 130},
                                                                       {100, 1027, 300},
                                                                       {60, 2, 4200},
-                                                                      {99, 40, 41}}) {
+                                                                      {99, 40, 41},
+                                                                      {150, 130, 1601}}) {
     SCOPED_TRACE(dimension);
     const Matrix points = make_points(GetParam(), row_count, dimension, 1);
     const Matrix centers = make_points(GetParam(), k, dimension, 2);
@@ -133,10 +131,9 @@ TEST_P(NearestCenterKindTest, UpdateFollowsMovedCentersIdenticallyInEachConfigur
 }
 
 TEST_P(NearestCenterKindTest, ReassignIsNearExactAndIdenticalInEachConfiguration) {
-  const Matrix points = make_points(GetParam(), 70000, 128, 11);
+  const Matrix points = make_points(GetParam(), 20000, 128, 11);
   const Matrix previous_centers = make_points(GetParam(), 500, 128, 12);
-  const MatrixView centers = points.get_view().slice_rows(0, 1030);
-  ASSERT_TRUE(is_pivot_search_worthwhile(points, centers.row_count));
+  const MatrixView centers = points.get_view().slice_rows(0, 1600);
   std::optional<Assignment> expected;
   run_in_each_configuration([&] {
     NearestCenterTracker tracker(points);
@@ -151,30 +148,23 @@ TEST_P(NearestCenterKindTest, ReassignIsNearExactAndIdenticalInEachConfiguration
   });
 }
 
-TEST(PivotSearchTest, RowsOnALineFindTheCenterOppositeTheirPivot) {
+TEST(NearestCenterTest, RowsOnALineFindTheCenterOppositeTheirHint) {
   const auto make_line = [](std::size_t row_count, std::uint64_t seed) {
     Matrix points = make_points(PointKind::kUnclustered, row_count, 128, seed);
     for (std::size_t row = 0; row < row_count; ++row) std::ranges::fill(points.get_row(row), points.get_row(row)[0]);
     return points;
   };
-  const Matrix points = make_line(70000, 13);
-  const Matrix centers = make_line(1030, 14);
+  const Matrix points = make_line(20000, 13);
+  const Matrix centers = make_line(1600, 14);
   NearestCenterTracker tracker(points);
   tracker.assign(make_line(20, 15));
   expect_near_exact(tracker.reassign(centers), points, centers, 1e-4);
 }
 
-bool uses_prefix_search(MatrixView points, MatrixView centers) {
-  const Int8Rows rows(points, ErrorBound::kProbable);
-  const Int8Rows quantized_centers(centers, rows);
-  return PrefixSearch(rows, CenterPanels(quantized_centers)).uses_prefix();
-}
-
-TEST(PrefixSearchTest, SeparatedClustersAreNearExactIncludingRowsThatAreFarOnlyInTheLastColumn) {
+TEST(NearestCenterTest, SeparatedClustersAreNearExactIncludingRowsThatAreFarOnlyInTheLastColumn) {
   Matrix points = make_points(PointKind::kMixture, 25001, 200, 7);
-  Matrix centers = make_points(PointKind::kMixture, 700, 200, 8);
+  Matrix centers = make_points(PointKind::kMixture, 1600, 200, 8);
   points.get_row(123).back() = centers.get_row(45).back() = 1000;
-  ASSERT_TRUE(uses_prefix_search(points, centers));
   const Assignment expected = NearestCenterTracker(points).assign(centers);
   expect_near_exact(expected, points, centers, 1e-4);
   EXPECT_EQ(expected.labels[123], 45);
@@ -189,7 +179,7 @@ TEST(NearestCenterTest, RowsOfAnyNormFindFarCentersInEverySearch) {
     return rows;
   };
   const Matrix points = scale_some_rows(make_points(PointKind::kMixture, 50000, 200, 16), 20);
-  Matrix centers = scale_some_rows(make_points(PointKind::kMixture, 1200, 200, 17), 2);
+  Matrix centers = scale_some_rows(make_points(PointKind::kMixture, 1600, 200, 17), 2);
   NearestCenterTracker tracker(points);
   const auto expect_exact_far_rows = [&](const Assignment& actual) {
     expect_near_exact(actual, points, centers, 1e-4);
@@ -205,9 +195,44 @@ TEST(NearestCenterTest, RowsOfAnyNormFindFarCentersInEverySearch) {
   EXPECT_EQ(tracker.update(centers).costs[800], 0);
 }
 
-TEST(PrefixSearchTest, UnclusteredRowsGetTheFullScan) {
-  EXPECT_FALSE(uses_prefix_search(make_points(PointKind::kUnclustered, 25001, 200, 9),
-                                  make_points(PointKind::kUnclustered, 700, 200, 10)));
+TEST(NearestCenterTest, HintsAndSubspacesLoseNothingOnRowsOfLowRank) {
+  for (const std::size_t rank : {4, 12, 32}) {
+    SCOPED_TRACE(rank);
+    const Matrix basis = make_points(PointKind::kUnclustered, 128, rank, 18);
+    const auto make_low_rank_rows = [&](std::size_t row_count, std::uint64_t seed) {
+      const Matrix coordinates = make_points(PointKind::kUnclustered, row_count, rank, seed);
+      Matrix rows(row_count, basis.get_row_count());
+      for (std::size_t row = 0; row < row_count; ++row) {
+        for (std::size_t column = 0; column < basis.get_row_count(); ++column)
+          rows.get_row(row)[column] = compute_dot_product(coordinates.get_row(row), basis.get_row(column));
+      }
+      return rows;
+    };
+    const Matrix points = make_low_rank_rows(8000, 19);
+    const Matrix centers = make_low_rank_rows(1600, 20);
+    const Assignment expected = search_exhaustively(points, centers);
+    const Buffer<std::uint32_t> hints = find_nearest_centers(points, centers.get_view().slice_rows(0, 800)).labels;
+
+    EXPECT_EQ(CenterIndex(centers, SearchAccuracy::kExact).find_nearest(points, hints).labels, expected.labels);
+    EXPECT_EQ(find_nearest_centers(points, centers).labels, expected.labels);
+    expect_near_exact(CenterIndex(centers, SearchAccuracy::kApproximate).find_nearest(points, hints), points, centers,
+                      1e-4);
+  }
+}
+
+TEST(NearestCenterTest, UpdateFollowsAppendedRemovedAndManyMovedCenters) {
+  const Matrix points = make_points(PointKind::kMixture, 40000, 24, 21);
+  Matrix centers = make_points(PointKind::kMixture, 1700, 24, 22);
+  move_centers(points, find_nearest_centers(points, centers), centers);
+  NearestCenterTracker tracker(points);
+  for (const std::size_t k : {1600, 1700, 1650}) {
+    const MatrixView first_centers = centers.get_view().slice_rows(0, k);
+    expect_near_exact(tracker.update(first_centers), points, first_centers, 1e-4);
+  }
+  for (std::size_t iteration = 0; iteration < 5; ++iteration) {
+    move_centers(points, tracker.get_assignment(), centers);
+    expect_near_exact(tracker.update(centers), points, centers, 1e-3);
+  }
 }
 
 TEST(NearestCenterTest, AssignIsNearExactOnRepeatedColumns) {

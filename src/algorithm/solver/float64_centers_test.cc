@@ -1,14 +1,12 @@
-#include "algorithm/clusters/float64_centers.h"
-
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <array>
 #include <limits>
 
-#include "algorithm/solver/float64_solver.h"
+#include "algorithm/clusters/center_arithmetic.h"
+#include "algorithm/solver/solver.h"
 #include "base/matrix_operations.h"
-#include "kernels/distance.h"
 #include "kernels/nearest/nearest_test_data.h"
 
 namespace coreset {
@@ -28,13 +26,14 @@ Float64Matrix make_offset_rows(std::size_t row_count, std::size_t dimension, dou
 void expect_nearest_centers(MatrixView points, Float64MatrixView centers) {
   const Assignment assignment = find_nearest_centers(points, centers);
 
+  const Float64Matrix rows = convert_matrix<double>(points);
   for (std::size_t row = 0; row < points.row_count; ++row) {
     double expected_cost = std::numeric_limits<double>::infinity();
     for (std::size_t center = 0; center < centers.row_count; ++center)
-      expected_cost = std::min(expected_cost, compute_float64_cost(points.get_row(row), centers.get_row(center)));
-    const double cost = compute_float64_cost(points.get_row(row), centers.get_row(assignment.labels[row]));
-    ASSERT_LE(cost, expected_cost * (1 + 1e-5));
-    ASSERT_EQ(assignment.costs[row], static_cast<float>(cost));
+      expected_cost = std::min(expected_cost, compute_float64_cost(rows.get_row(row), centers.get_row(center)));
+    const double cost = compute_float64_cost(rows.get_row(row), centers.get_row(assignment.labels[row]));
+    ASSERT_LE(cost, expected_cost * (1 + 1e-6));
+    ASSERT_FLOAT_EQ(assignment.costs[row], static_cast<float>(cost));
   }
 }
 
@@ -59,7 +58,7 @@ TEST(Float64CentersTest, NearestCentersMatchAnExhaustiveSearch) {
   }
 }
 
-TEST(Float64CentersTest, NearestCentersInManyFramesMatchAnExhaustiveSearch) {
+TEST(Float64CentersTest, NearestCentersInManyGroupsMatchAnExhaustiveSearch) {
   for (const std::size_t dimension : {1, 3}) {
     SCOPED_TRACE(testing::Message() << "dimension=" << dimension);
     expect_nearest_centers(convert_matrix<float>(make_grouped_rows(5000, dimension, 1).get_view()),
@@ -67,31 +66,14 @@ TEST(Float64CentersTest, NearestCentersInManyFramesMatchAnExhaustiveSearch) {
   }
 }
 
-TEST(Float64CentersTest, EachCenterJoinsTheFirstFrameWithinItsLimit) {
-  const Matrix centers = convert_matrix<float>(make_grouped_rows(2000, 2, 1).get_view());
-  constexpr std::array kMaxCosts = {0.0, 4.0, 1e9, std::numeric_limits<double>::infinity(), 1e8, 100.0, 1.0};
-  std::vector<double> max_costs(centers.get_row_count());
-  for (std::size_t center = 0; center < centers.get_row_count(); ++center)
-    max_costs[center] = kMaxCosts[center % kMaxCosts.size()];
-
-  const Frames frames = group_centers(centers, max_costs);
-
-  for (std::size_t center = 0; center < centers.get_row_count(); ++center) {
-    const auto expected_origin = std::ranges::find_if(frames.origin_indexes, [&](std::size_t origin) {
-      return compute_squared_distance(centers.get_row(center), centers.get_row(origin)) <= max_costs[center];
-    });
-    ASSERT_EQ(frames.frame_indexes[center], expected_origin - frames.origin_indexes.begin()) << "center=" << center;
-  }
-}
-
 TEST(Float64CentersTest, SolutionIsEqualInEveryConfiguration) {
   const Matrix points = convert_matrix<float>(make_offset_rows(6000, 6, 300, 1).get_view());
   const std::vector<double> weights(points.get_row_count(), 1);
 
-  const Float64Matrix centers = solve_float64_kmeans(points, weights, {.k = 70});
+  const Float64Matrix centers = solve_kmeans({points, weights}, {.k = 70}).clusters.means;
 
   EXPECT_FALSE(is_float32(centers));
-  run_in_each_configuration([&] { EXPECT_EQ(solve_float64_kmeans(points, weights, {.k = 70}), centers); });
+  run_in_each_configuration([&] { EXPECT_EQ(solve_kmeans({points, weights}, {.k = 70}).clusters.means, centers); });
 }
 
 TEST(Float64CentersTest, ConstantColumnOnALargeOffsetKeepsTheFloat32Solution) {
@@ -99,8 +81,7 @@ TEST(Float64CentersTest, ConstantColumnOnALargeOffsetKeepsTheFloat32Solution) {
   for (std::size_t row = 0; row < points.get_row_count(); ++row) points.get_row(row)[0] = 1.7e12F;
   const std::vector<double> weights(points.get_row_count(), 1);
 
-  EXPECT_EQ(solve_float64_kmeans(points, weights, {.k = 10}),
-            convert_matrix<double>(solve_kmeans(points, weights, {.k = 10}).get_view()));
+  EXPECT_TRUE(is_float32(solve_kmeans({points, weights}, {.k = 10}).clusters.means));
 }
 
 }  // namespace

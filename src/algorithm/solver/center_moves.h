@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "algorithm/solver/clustering.h"
+#include "algorithm/solver/refined_centers.h"
+
+// One Lloyd step on rows that are measured in parts.
+namespace coreset {
+
+// Which centers may move.
+enum class Mobility : std::uint8_t {
+  kAll,
+  kSignificant,  // Those that differ from their means by more than sampling noise, so that labels are stable.
+  kNone,
+};
+
+// The clusters of all rows, summed over parts of the rows.
+struct MergedClusters {
+  // `partition_centers` defines the clusters.
+  explicit MergedClusters(Float64MatrixView partition_centers);
+
+  // `part_variances` is from sum_sampling_variances().
+  void add_part(const Float64Moments& part, std::span<const double> part_variances);
+
+  Float64Moments moments;
+  std::vector<double> variances;
+};
+
+struct CenterMoves {
+  std::vector<std::uint8_t> has_moved;  // Per center.
+  double gain = 0;
+  double cost = 0;  // Of the clusters around the new centers.
+
+  // Whether a further step would gain too little for a warm start.
+  [[nodiscard]] bool is_negligible() const { return gain <= 5e-4 * cost; }
+};
+
+// Moves those of `centers` that `mobility` permits to their clusters' means, or under cosine distance to the means'
+// directions.
+CenterMoves move_centers(const MergedClusters& clusters, Float64MatrixView partition_centers, Mobility mobility,
+                         bool is_cosine, Float64Matrix& centers);
+
+using RowVisitor = std::function<void(WeightedView part)>;
+
+// Runs a few steps on rows of this process. visit_rows(visit) calls `visit` for each part of them.
+RefinedCenters refine_locally(const std::function<void(const RowVisitor&)>& visit_rows, Float64Matrix centers,
+                              Mobility mobility, bool is_cosine);
+
+}  // namespace coreset

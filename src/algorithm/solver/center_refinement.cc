@@ -1,0 +1,146 @@
+#include "algorithm/solver/center_refinement.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "algorithm/clusters/center_arithmetic.h"
+#include "algorithm/solver/refinement_messages.h"
+#include "algorithm/solver/solver.h"
+#include "base/error.h"
+#include "base/matrix_operations.h"
+
+namespace coreset {
+namespace {
+
+// Squared errors relative to the cost. The centers merely steer the partition, whereas the means reach the result.
+constexpr double kCenterDistortion = 2e-3;
+constexpr double kMaxMeanDistortion = 3e-4;
+// Times ε². Calibration moves the coreset by a mean's error, which a center set can exploit in proportion to its root.
+constexpr double kMeanDistortionFactor = 0.08;
+// Nor may the errors exceed this fraction of a round's gain, or they would hide its moves.
+constexpr double kRelativeDistortion = 0.2;
+
+// The assignments have converged when a round's changes gain less than this fraction of the cost.
+constexpr double kMinReassignmentGain = 3e-4;
+// Lloyd's step is too short where clusters overlap, because rows change sides as the centers move.
+constexpr double kStepFactor = 1.7;
+// Each step also repeats this fraction of the last one. Weak structure then emerges in half as many rounds.
+constexpr double kMomentum = 0.6;
+
+void apply_reply(const proto::RegionMoments& reply, bool has_noise, MergedClusters& region) {
+  const int count = reply.cluster_gaps_size();
+  check_argument(reply.weights_size() == count && reply.mean_costs_size() == count &&
+                     reply.mean_variances_size() == (has_noise ? count : 0),
+                 "cannot merge moments: weight_count={}, cost_count={} and variance_count={} for cluster_count={}",
+                 reply.weights_size(), reply.mean_costs_size(), reply.mean_variances_size(), count);
+  std::size_t cluster = 0;
+  for (int index = 0; index < count; ++index, ++cluster) {
+    cluster += reply.cluster_gaps(index);
+    check_argument(cluster < region.variances.size(), "cannot merge moments: cluster_index={}, expected below {}",
+                   cluster, region.variances.size());
+    const double weight = region.moments.weights[cluster] = reply.weights(index);
+    region.moments.costs[cluster] = weight * reply.mean_costs(index);
+    if (has_noise) region.variances[cluster] = weight * weight * reply.mean_variances(index);
+  }
+  apply_mean_changes(reply.mean_differences(), region.moments.means);
+}
+
+}  // namespace
+
+proto::CenterSolution encode_solution(const CoresetSolution& solution) {
+  const auto& [weights, centers, costs] = solution.solution.clusters;
+  proto::CenterSolution encoded;
+  encoded.set_centers(view_bytes(centers.get_view().get_values()));
+  encoded.mutable_weights()->Assign(weights.begin(), weights.end());
+  encoded.mutable_costs()->Assign(costs.begin(), costs.end());
+  encoded.set_mobility(std::to_underlying(solution.mobility));
+  encoded.set_is_warm(solution.is_warm);
+  encoded.set_iteration_count(solution.solution.iteration_count);
+  encoded.set_relocation_count(solution.solution.relocation_count);
+  return encoded;
+}
+
+CenterRefinement::CenterRefinement(const proto::CenterSolution& solution, const RefinementOptions& options)
+    : is_cosine_(options.is_cosine),
+      max_mean_distortion_(std::min(kMaxMeanDistortion, kMeanDistortionFactor * options.epsilon * options.epsilon)),
+      mobility_(static_cast<Mobility>(solution.mobility())),
+      centers_(parse_matrix<double>(solution.centers(), options.dimension, "solution")) {
+  const std::size_t k = centers_.get_row_count();
+  update_.set_center_count(k);
+  update_.set_starts_from_shared_centers(mobility_ != Mobility::kAll && options.shared_centers.row_count > 0);
+  update_.set_mean_distortion(max_mean_distortion_);
+  update_.set_needs_noise(mobility_ == Mobility::kSignificant);
+  partition_centers_ = update_.starts_from_shared_centers()
+                           ? resize_centers(convert_matrix<double>(options.shared_centers), k)
+                           : Float64Matrix(k, options.dimension, 0);
+  const std::vector<float> tolerances = compute_tolerances(solution.weights(), solution.costs(), kCenterDistortion);
+  add_differences(centers_, tolerances, kFirstCenterBitCount);
+  if (!is_float32(centers_)) add_differences(centers_, tolerances, kDifferenceBitCount);
+  regions_.assign(options.region_count, MergedClusters(partition_centers_));
+}
+
+std::optional<RefinedCenters> CenterRefinement::finish_round(std::span<const proto::RegionMoments> replies) {
+  MergedClusters clusters(partition_centers_);
+  double reassignment_gain = 0;
+  std::size_t max_reply_size = 0;
+  for (std::size_t region = 0; region < replies.size(); ++region) {
+    apply_reply(replies[region], update_.needs_noise(), regions_[region]);
+    clusters.add_part(regions_[region].moments, regions_[region].variances);
+    reassignment_gain += replies[region].reassignment_gain();
+    max_reply_size = std::max(max_reply_size, replies[region].ByteSizeLong());
+  }
+  link_bytes_ += update_.ByteSizeLong() + max_reply_size;
+  ++round_count_;
+
+  const std::size_t k = centers_.get_row_count();
+  const CenterMoves moves = move_centers(clusters, partition_centers_, mobility_, is_cosine_, centers_);
+  const bool has_converged =
+      moves.gain == 0 ||
+      (mobility_ == Mobility::kAll ? round_count_ > 1 && reassignment_gain <= kMinReassignmentGain * moves.cost
+                                   : moves.is_negligible());
+  if (has_converged || round_count_ == kMaxRefinementRoundCount ||
+      link_bytes_ >= get_refinement_byte_limit(k, centers_.get_dimension())) {
+    return RefinedCenters{.centers = std::move(centers_),
+                          .estimated_cost = moves.cost,
+                          .partition_centers = std::move(partition_centers_),
+                          .weights = std::move(clusters.moments.weights),
+                          .means = std::move(clusters.moments.means),
+                          .costs = std::move(clusters.moments.costs)};
+  }
+  prepare_update(clusters.moments, moves);
+  return std::nullopt;
+}
+
+void CenterRefinement::add_differences(Float64MatrixView targets, std::span<const float> tolerances,
+                                       int max_bit_count) {
+  std::string& bytes = *update_.add_differences() =
+      encode_changes(targets, partition_centers_, tolerances, max_bit_count);
+  apply_center_changes(bytes, partition_centers_);
+}
+
+void CenterRefinement::prepare_update(const Float64Moments& moments, const CenterMoves& moves) {
+  const bool is_cold = mobility_ == Mobility::kAll;
+  // The first step removes the solver's sampling error, which needs no overshoot.
+  const double step_factor = is_cold && round_count_ > 1 ? kStepFactor : 1;
+  const double momentum = is_cold && round_count_ > 2 ? kMomentum : 0;
+  Float64Matrix targets = partition_centers_;
+  if (round_count_ == 1) previous_partition_centers_ = targets;
+  run_parallel(targets.get_row_count(), [&](std::size_t cluster) {
+    const std::span<double> target = targets.get_row(cluster);
+    const std::span<double> previous = previous_partition_centers_.get_row(cluster);
+    const std::span<const double> center = centers_.get_row(cluster);
+    for (std::size_t column = 0; column < target.size(); ++column) {
+      const double last_step = target[column] - std::exchange(previous[column], target[column]);
+      if (moves.has_moved[cluster] != 0)
+        target[column] += step_factor * (center[column] - target[column]) + momentum * last_step;
+    }
+  });
+  const double max_distortion = is_cold ? kRelativeDistortion * moves.gain / (moves.cost + moves.gain) : 1;
+  update_.clear_differences();
+  update_.set_mean_distortion(std::min(max_mean_distortion_, max_distortion));
+  add_differences(targets,
+                  compute_tolerances(moments.weights, moments.costs, std::min(kCenterDistortion / 4, max_distortion)),
+                  kDifferenceBitCount);
+}
+
+}  // namespace coreset

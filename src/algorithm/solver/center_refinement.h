@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "algorithm/solver/coreset_solver.h"
+#include "proto/refinement.pb.h"
+
+namespace coreset {
+
+proto::CenterSolution encode_solution(const CoresetSolution& solution);
+
+struct RefinementOptions {
+  std::size_t dimension = 0;
+  std::size_t region_count = 0;
+  double epsilon = 0;
+  bool is_cosine = false;
+  // In a warm job, the initial centers as every relay has decoded them.
+  MatrixView shared_centers;
+};
+
+// The coordinator's side of Lloyd rounds over the regions' reservoirs. Performs no I/O. Not thread-safe, and unusable
+// after it has thrown.
+class CenterRefinement {
+ public:
+  CenterRefinement(const proto::CenterSolution& solution, const RefinementOptions& options);
+
+  [[nodiscard]] const proto::CenterUpdate& get_update() const { return update_; }
+
+  // Takes every region's reply to get_update(). Returns the result if that round was the last, and otherwise prepares
+  // the next update.
+  [[nodiscard]] std::optional<RefinedCenters> finish_round(std::span<const proto::RegionMoments> replies);
+
+ private:
+  // Sets the bytes that move partition_centers_ to `targets`.
+  void add_differences(Float64MatrixView targets, std::span<const float> tolerances, int max_bit_count);
+  void prepare_update(const Float64Moments& moments, const CenterMoves& moves);
+
+  bool is_cosine_;
+  double max_mean_distortion_;
+  Mobility mobility_;
+  Float64Matrix centers_;            // The result so far.
+  Float64Matrix partition_centers_;  // As the relays decode them.
+  Float64Matrix previous_partition_centers_;
+  std::vector<MergedClusters> regions_;  // As last decoded.
+  proto::CenterUpdate update_;
+  std::uint32_t round_count_ = 0;
+  std::uint64_t link_bytes_ = 0;  // At most, on any region's link.
+};
+
+}  // namespace coreset

@@ -1,0 +1,52 @@
+#include "algorithm/solver/clustering.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "algorithm/clusters/center_arithmetic.h"
+#include "base/parallel.h"
+
+namespace coreset {
+namespace {
+
+// A cost that falls below this fraction when a center moves to its mean is lost in the difference's rounding error.
+constexpr double kMinResolvedCostFraction = 0x1p-10;
+
+}  // namespace
+
+void Clustering::measure_clusters(const Assignment& assignment, Float64MatrixView centers) {
+  const std::size_t k = centers.row_count;
+  if (k != get_cluster_count()) {
+    members_.reset();
+    clusters_ = {std::vector<double>(k), Float64Matrix(k, centers.dimension), std::vector<double>(k)};
+  }
+  const std::optional<ClusterRows> previous = std::exchange(members_, group_rows_by_label(assignment.labels, k));
+  run_parallel(k, [&](std::size_t cluster) {
+    const bool is_unchanged = previous && clusters_.weights[cluster] > 0 &&
+                              std::ranges::equal(previous->get_items(cluster), get_members(cluster));
+    if (!is_unchanged) measure_cluster(cluster, assignment, centers.get_row(cluster));
+  });
+  cost_ = sum_values(clusters_.costs);
+}
+
+void Clustering::round_cluster_center(std::size_t cluster, std::span<double> center) const {
+  if (clusters_.weights[cluster] > 0)
+    round_center(center, kMaxRoundingCost * get_mean_cluster_cost() / clusters_.weights[cluster]);
+}
+
+void Clustering::measure_cluster(std::size_t cluster, const Assignment& assignment, std::span<const double> center) {
+  const RowMoments moments = compute_row_moments(rows_.points, rows_.weights, assignment.costs, get_members(cluster));
+  const std::span<double> mean = clusters_.means.get_row(cluster);
+  std::ranges::copy(moments.mean.empty() ? center : moments.mean, mean.begin());
+  double cost = moments.cost - moments.weight * compute_float64_cost(center, mean);
+  if (cost < kMinResolvedCostFraction * moments.cost) {
+    const CenterSet mean_set(clusters_.means.get_view().slice_rows(cluster, 1));
+    cost = 0;
+    for (const std::size_t row : get_members(cluster))
+      cost += rows_.weights[row] * mean_set.compute_cost(rows_.points.get_row(row), 0);
+  }
+  clusters_.weights[cluster] = moments.weight;
+  clusters_.costs[cluster] = cost;
+}
+
+}  // namespace coreset

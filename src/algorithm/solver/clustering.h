@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "algorithm/clusters/cluster_groups.h"
+#include "algorithm/clusters/cluster_moments.h"
+#include "base/matrix.h"
+#include "kernels/nearest/nearest_center.h"
+
+namespace coreset {
+
+// Rounding a center to float32 may add this fraction of the mean cluster cost.
+inline constexpr double kMaxRoundingCost = 1e-5;
+
+// Rows with one positive weight each.
+struct WeightedView {
+  WeightedView(MatrixView row_values, std::span<const double> row_weights) : points(row_values), weights(row_weights) {}
+  // NOLINTNEXTLINE(google-explicit-constructor)
+  WeightedView(const WeightedPoints& rows) : WeightedView(rows.points, rows.weights) {}
+
+  MatrixView points;
+  std::span<const double> weights;
+};
+
+// The clusters of some rows, which follow moving centers. Runs on the compute threads. Not thread-safe.
+class Clustering {
+ public:
+  // `rows` outlives the object.
+  explicit Clustering(WeightedView rows) : rows_(rows), tracker_(rows.points) {}
+
+  // Assigns the rows as NearestCenterTracker::update() does, and measures the clusters.
+  void update(Float64MatrixView centers) { measure_clusters(assign_rows(centers), centers); }
+
+  // The two halves of update(), between which a caller may change the assignment.
+  const Assignment& assign_rows(Float64MatrixView centers) { return tracker_.update(centers); }
+  void measure_clusters(const Assignment& assignment, Float64MatrixView centers);
+
+  [[nodiscard]] WeightedView get_rows() const { return rows_; }
+  [[nodiscard]] const NearestCenterTracker& get_tracker() const { return tracker_; }
+  [[nodiscard]] std::size_t get_cluster_count() const { return clusters_.weights.size(); }
+  [[nodiscard]] std::span<const std::size_t> get_members(std::size_t cluster) const {
+    return members_.value().get_items(cluster);
+  }
+  // The costs are around the means.
+  [[nodiscard]] const Float64Moments& get_clusters() const { return clusters_; }
+  [[nodiscard]] double get_cost() const { return cost_; }
+  [[nodiscard]] double get_mean_cluster_cost() const { return cost_ / static_cast<double>(get_cluster_count()); }
+
+  // Rounds a center of `cluster` to float32, unless that adds to the cost.
+  void round_cluster_center(std::size_t cluster, std::span<double> center) const;
+
+ private:
+  void measure_cluster(std::size_t cluster, const Assignment& assignment, std::span<const double> center);
+
+  WeightedView rows_;
+  NearestCenterTracker tracker_;
+  std::optional<ClusterRows> members_;
+  Float64Moments clusters_;
+  double cost_ = 0;
+};
+
+}  // namespace coreset

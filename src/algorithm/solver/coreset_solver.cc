@@ -1,0 +1,85 @@
+#include "algorithm/solver/coreset_solver.h"
+
+#include <algorithm>
+#include <cmath>
+#include <optional>
+#include <utility>
+
+#include "algorithm/solver/warm_start.h"
+
+namespace coreset {
+namespace {
+
+// A cold start ends on a sample of this size, and a warm start divides it in two. Refinement does the rest.
+constexpr std::size_t kRowsPerCenter = 100;
+constexpr std::size_t kMinRowCount = 131072;
+// A row's weights, its tracker's entries and its seeding candidates.
+constexpr std::size_t kRowOverheadBytes = 160;
+// Centers, means and split centers, in float64.
+constexpr std::size_t kCenterCopyCount = 12;
+
+double choose_final_fraction(std::uint64_t coreset_row_count, std::size_t k) {
+  return choose_sample_fraction(coreset_row_count, std::max(kMinRowCount, kRowsPerCenter * k));
+}
+
+double choose_half_fraction(std::uint64_t coreset_row_count, std::size_t k) {
+  return std::ceil(choose_final_fraction(coreset_row_count, k) * CoresetSampler::kSliceCount / 2) /
+         CoresetSampler::kSliceCount;
+}
+
+// Once most centers have changed, there are no stable labels to protect, and refinement can converge.
+Mobility choose_mobility(Float64MatrixView initial_centers, Float64MatrixView centers) {
+  const std::size_t count = std::min(initial_centers.row_count, centers.row_count);
+  std::size_t kept_count = 0;
+  for (std::size_t center = 0; center < count; ++center)
+    kept_count += std::ranges::equal(initial_centers.get_row(center), centers.get_row(center)) ? 1 : 0;
+  return 2 * kept_count >= centers.row_count ? Mobility::kSignificant : Mobility::kAll;
+}
+
+// Refinement needs each cluster's weight and cost, to choose the precision of its center.
+CoresetSolution measure_final_centers(CoresetSampler& sampler, Float64MatrixView centers) {
+  const WeightedPoints rows =
+      sampler.read_sample(0, choose_sample_fraction(sampler.get_row_count(), count_search_rows(centers.row_count)));
+  Float64Moments clusters =
+      compute_cluster_moments(rows.points, rows.weights, find_nearest_centers(rows.points, centers), centers);
+  clusters.means = Float64Matrix(centers);
+  return {.solution = {.clusters = std::move(clusters)}, .is_warm = true, .mobility = Mobility::kNone};
+}
+
+}  // namespace
+
+CoresetSolution solve_coreset(CoresetSampler& sampler, const SolverOptions& options, const InitialCenters& initial) {
+  const Float64MatrixView initial_centers = initial.centers;
+  if (initial.is_final) return measure_final_centers(sampler, initial_centers);
+  const std::uint64_t row_count = sampler.get_row_count();
+  const double half_fraction = choose_half_fraction(row_count, options.k);
+  double fraction = choose_sample_fraction(row_count, count_search_rows(options.k));
+  if (initial_centers.row_count > 0) fraction = std::min(fraction, half_fraction);
+  Solution cold = solve_kmeans(sampler.read_sample(0, fraction), options);
+  if (initial_centers.row_count > 0) {
+    const WeightedPoints training = sampler.read_sample(0, half_fraction);
+    std::optional<Solution> warm =
+        try_warm_start(training, sampler.read_sample(half_fraction, 2 * half_fraction), initial_centers, cold, options);
+    if (warm) {
+      const Mobility mobility = choose_mobility(initial_centers, warm->clusters.means);
+      return {std::move(*warm), true, mobility};
+    }
+  }
+  // If the sample has no more distinct rows than centers, the centers must be all distinct rows of the coreset.
+  const double final_fraction = cold.cost == 0 ? 1 : choose_final_fraction(row_count, options.k);
+  if (final_fraction <= fraction) return {std::move(cold)};
+  return {solve_kmeans(sampler.read_sample(0, final_fraction), options, std::move(cold))};
+}
+
+double choose_sample_fraction(std::uint64_t coreset_row_count, std::size_t row_count) {
+  const double fraction = static_cast<double>(row_count) / static_cast<double>(std::max(row_count, coreset_row_count));
+  return std::ceil(fraction * CoresetSampler::kSliceCount) / CoresetSampler::kSliceCount;
+}
+
+std::uint64_t estimate_solver_bytes(std::uint64_t coreset_row_count, std::size_t k, std::size_t dimension) {
+  const double row_count = 2 * choose_half_fraction(coreset_row_count, k) * static_cast<double>(coreset_row_count);
+  return static_cast<std::uint64_t>(row_count) * (dimension * sizeof(float) + kRowOverheadBytes) +
+         kCenterCopyCount * k * dimension * sizeof(double);
+}
+
+}  // namespace coreset

@@ -1,0 +1,153 @@
+#include "algorithm/solver/local_search.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+#include <vector>
+
+#include "algorithm/solver/boundary_moves.h"
+#include "algorithm/solver/solver_relocation.h"
+#include "base/parallel.h"
+
+namespace coreset {
+namespace {
+
+// A center moves this fraction beyond its mean while its cluster drifts, which shortens Lloyd's slow tail.
+constexpr double kOverRelaxation = 0.7;
+// Lloyd's iteration has converged when it changes the cost by less than this fraction.
+constexpr double kCostTolerance = 2e-5;
+constexpr std::size_t kRoundIterationCount = 2;
+constexpr std::size_t kMaxRoundCount = 12;
+// A round has stalled if it lowers the cost by less than this fraction.
+constexpr double kMinRoundGain = 2e-3;
+// A cluster splits once per round, so after a split that gains this multiple of the mean cluster cost, a separated
+// cluster may still lack a center.
+constexpr double kLargeSplitGain = 3;
+constexpr double kInitialLossFactor = 0.3;
+constexpr double kInitialRepulsion = 6;
+// Repulsion counts at most this share of a cluster's weight for a row, so that it does not dissolve small clusters.
+constexpr double kMaxRepelledShare = 0.02;
+
+}  // namespace
+
+LocalSearch::LocalSearch(WeightedView rows, Solution start, RandomStream random)
+    : clustering_(rows),
+      random_(random),
+      centers_(std::move(start.clusters.means)),
+      best_{.iteration_count = start.iteration_count, .relocation_count = start.relocation_count} {
+  move_centers(clustering_.assign_rows(centers_));
+}
+
+LocalSearch& LocalSearch::run_iterations(std::size_t max_iteration_count) {
+  for (std::size_t iteration = 0; iteration < max_iteration_count && !has_converged_; ++iteration)
+    move_centers(clustering_.assign_rows(centers_));
+  return *this;
+}
+
+LocalSearch& LocalSearch::relocate_centers() {
+  for (std::size_t round = 0; round < kMaxRoundCount; ++round) {
+    const double previous_cost = clustering_.get_cost();
+    if (!run_round(/*loss_factor=*/1)) break;
+    if (clustering_.get_cost() > previous_cost * (1 - kMinRoundGain) && !has_large_split_) break;
+  }
+  return *this;
+}
+
+LocalSearch& LocalSearch::perturb_centers(std::size_t round_count) {
+  for (std::size_t round = 1; round <= round_count; ++round) {
+    if (!run_round(std::lerp(kInitialLossFactor, 1, static_cast<double>(round) / static_cast<double>(round_count))))
+      break;
+  }
+  return *this;
+}
+
+LocalSearch& LocalSearch::anneal_centers(std::size_t iteration_count) {
+  if (centers_.get_row_count() == 1) return *this;
+  Assignment assignment = clustering_.get_tracker().get_assignment();
+  for (std::size_t iteration = 0; iteration < iteration_count; ++iteration) {
+    const double progress = static_cast<double>(iteration) / static_cast<double>(iteration_count);
+    reassign_with_repulsion(std::lerp(kInitialRepulsion, 1, progress), assignment);
+    move_centers(assignment);
+  }
+  has_converged_ = false;
+  return *this;
+}
+
+LocalSearch& LocalSearch::move_boundaries() {
+  for (std::size_t round = 0; round < kMaxRoundCount; ++round) {
+    // The moves start from the best solution, and overshooting could undo them.
+    centers_ = best_.clusters.means;
+    Assignment assignment = clustering_.assign_rows(centers_);
+    clustering_.measure_clusters(assignment, centers_);
+    const double previous_cost = best_.cost;
+    if (!move_boundary_rows(clustering_, assignment)) break;
+    move_centers(assignment);
+    if (best_.cost >= previous_cost) break;
+  }
+  return *this;
+}
+
+bool LocalSearch::run_round(double loss_factor) {
+  const std::vector<RelocationEstimate> estimates = estimate_relocations(clustering_, random_.draw_bits());
+  const std::size_t relocation_count = apply_relocations(estimates, {.loss_factor = loss_factor}, centers_);
+  best_.relocation_count += relocation_count;
+  const double max_gain = std::ranges::max_element(estimates, {}, &RelocationEstimate::split_gain)->split_gain;
+  has_large_split_ = relocation_count > 0 && max_gain > kLargeSplitGain * clustering_.get_mean_cluster_cost();
+  if (relocation_count == 0 && has_converged_) return false;
+  has_converged_ = false;
+  run_iterations(kRoundIterationCount);
+  return true;
+}
+
+// Moves a row that would stay in its cluster to its second center, if that is nearer after the repulsion.
+void LocalSearch::reassign_with_repulsion(double repulsion, Assignment& assignment) {
+  const Assignment& nearest = clustering_.assign_rows(centers_);
+  const NearestCenterTracker& tracker = clustering_.get_tracker();
+  const std::span<const double> weights = clustering_.get_rows().weights;
+  run_parallel_blocks(weights.size(), 1024, [&](std::size_t begin, std::size_t end) {
+    for (std::size_t row = begin; row < end; ++row) {
+      const std::uint32_t cluster = std::exchange(assignment.labels[row], nearest.labels[row]);
+      assignment.costs[row] = nearest.costs[row];
+      if (nearest.labels[row] != cluster) continue;
+      const double share = std::min(weights[row] / clustering_.get_clusters().weights[cluster], kMaxRepelledShare);
+      const float second_cost = tracker.compute_second_cost(row);
+      if (second_cost < assignment.costs[row] * (1 + 2 * repulsion * share)) {
+        assignment.labels[row] = tracker.get_second_center(row);
+        assignment.costs[row] = second_cost;
+      }
+    }
+  });
+}
+
+void LocalSearch::move_centers(const Assignment& assignment) {
+  std::vector<double> previous_weights = clustering_.get_clusters().weights;
+  previous_weights.resize(centers_.get_row_count());
+  const double previous_cost = clustering_.get_cost();
+  clustering_.measure_clusters(assignment, centers_);
+  const Float64Moments& clusters = clustering_.get_clusters();
+  has_converged_ = std::abs(clustering_.get_cost() - previous_cost) <= kCostTolerance * clustering_.get_cost();
+  ++best_.iteration_count;
+  const bool is_best = clustering_.get_cost() < best_.cost;
+  if (is_best) {
+    best_.cost = clustering_.get_cost();
+    best_.clusters.weights = clusters.weights;
+    best_.clusters.costs = clusters.costs;
+    if (best_.clusters.means.get_row_count() == 0) best_.clusters.means = centers_;
+  }
+  run_parallel(centers_.get_row_count(), [&](std::size_t cluster) {
+    const std::span<const double> mean = clusters.means.get_row(cluster);
+    if (is_best) {
+      std::ranges::copy(mean, best_.clusters.means.get_row(cluster).begin());
+      clustering_.round_cluster_center(cluster, best_.clusters.means.get_row(cluster));
+    }
+    // An unchanged cluster is at rest, and one that changed much has just been relocated or received rows.
+    const double weight_change = std::abs(clusters.weights[cluster] - previous_weights[cluster]);
+    const double overshoot = weight_change > 0 && weight_change < previous_weights[cluster] / 4 ? kOverRelaxation : 0;
+    const std::span<double> center = centers_.get_row(cluster);
+    for (std::size_t column = 0; column < center.size(); ++column)
+      center[column] = mean[column] + overshoot * (mean[column] - center[column]);
+    clustering_.round_cluster_center(cluster, center);
+  });
+}
+
+}  // namespace coreset

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <limits>
+
+#include "algorithm/solver/clustering.h"
+#include "base/matrix.h"
+#include "base/random.h"
+
+namespace coreset {
+
+struct Solution {
+  Float64Moments clusters;  // The means are the centers.
+  double cost = std::numeric_limits<double>::infinity();
+  // The steps that led to it.
+  std::uint32_t iteration_count = 0;
+  std::uint32_t relocation_count = 0;
+};
+
+// The solver's moves, in any order. Keeps the best solution of any iteration. Runs on the compute threads, and its
+// result depends on neither their number nor the instruction set. Not thread-safe.
+class LocalSearch {
+ public:
+  // Runs one iteration from the centers of `start`, and continues its counts. `rows` outlives the object.
+  LocalSearch(WeightedView rows, Solution start, RandomStream random);
+
+  // Runs Lloyd's iteration until it converges.
+  LocalSearch& run_iterations(std::size_t max_iteration_count);
+
+  // Alternates relocations that gain with iterations, until a round gains little.
+  LocalSearch& relocate_centers();
+
+  // Runs rounds that also accept relocations that appear to lose, at first up to 70% of their loss, and in the end
+  // none. The estimates ignore that the neighbors adapt, so such relocations often gain.
+  LocalSearch& perturb_centers(std::size_t round_count);
+
+  // A row attracts its own center, which keeps it in its cluster, and with few rows per center that creates many poor
+  // fixed points. These iterations cancel the attraction several times at first, and once at the end, which
+  // approximates Hartigan's rule.
+  LocalSearch& anneal_centers(std::size_t iteration_count);
+
+  // Applies move_boundary_rows() until it finds no move.
+  LocalSearch& move_boundaries();
+
+  [[nodiscard]] const Clustering& get_clustering() const { return clustering_; }
+  [[nodiscard]] Solution get_solution() const { return best_; }
+
+ private:
+  // Returns false if nothing was relocated and Lloyd's iteration has converged.
+  bool run_round(double loss_factor);
+  void reassign_with_repulsion(double repulsion, Assignment& assignment);
+  void move_centers(const Assignment& assignment);
+
+  Clustering clustering_;
+  RandomStream random_;
+  Float64Matrix centers_;
+  bool has_converged_ = false;
+  bool has_large_split_ = false;
+  Solution best_;
+};
+
+}  // namespace coreset

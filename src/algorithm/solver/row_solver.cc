@@ -1,0 +1,84 @@
+#include "algorithm/solver/row_solver.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <optional>
+#include <utility>
+
+#include "algorithm/analytics/center_matching.h"
+#include "algorithm/clusters/center_arithmetic.h"
+#include "algorithm/solver/center_moves.h"
+#include "algorithm/solver/warm_start.h"
+#include "base/matrix_operations.h"
+#include "base/value_scale.h"
+
+namespace coreset {
+namespace {
+
+// No scaled row and no standardized row is larger, and squared distances up to it fit float32.
+constexpr double kMaxScaledMagnitude = 0x1p45;
+
+float find_max_magnitude(MatrixView points) {
+  // The bit patterns of finite magnitudes order like their values, and an integer maximum vectorizes.
+  std::uint32_t max_bits = 0;
+  for (const float value : points.get_values())
+    max_bits = std::max(max_bits, std::bit_cast<std::uint32_t>(std::abs(value)));
+  return std::bit_cast<float>(max_bits);
+}
+
+// The rows are all there is, so they also judge the warm start.
+Float64Matrix start_warm(WeightedView rows, Float64Matrix initial_centers, const SolverOptions& options,
+                         Solution cold) {
+  for (std::size_t center = 0; options.is_cosine && center < initial_centers.get_row_count(); ++center)
+    normalize_center(initial_centers.get_row(center));
+  if (std::optional<Solution> warm = try_warm_start(rows, rows, initial_centers, cold, options)) {
+    const auto visit_rows = [&](const RowVisitor& visit) { visit(rows); };
+    return refine_locally(visit_rows, std::move(warm->clusters.means), Mobility::kSignificant, options.is_cosine)
+        .centers;
+  }
+  const Float64Matrix& centers = cold.clusters.means;
+  initial_centers.resize_rows(std::min(initial_centers.get_row_count(), centers.get_row_count()));
+  return gather_rows<double>(centers, match_centers(initial_centers, centers).order);
+}
+
+}  // namespace
+
+Float64Matrix solve_rows(WeightedPoints rows, const RowSolverOptions& options) {
+  const std::size_t k = options.k;
+  const Float64MatrixView initial_centers = options.initial_centers;
+  check_argument(
+      initial_centers.row_count == 0 ||
+          (initial_centers.row_count <= k && initial_centers.dimension == rows.points.get_dimension() &&
+           std::ranges::all_of(initial_centers.get_values(), [](double value) { return std::isfinite(value); })),
+      "cannot start from initial centers of shape ({}, {}): expected at most k={} rows of dimension={}, with finite "
+      "values",
+      initial_centers.row_count, initial_centers.dimension, k, rows.points.get_dimension());
+  // Scaling can round distinct rows to equal ones, so they are counted before and after it.
+  if (const Matrix distinct_rows = list_distinct_rows(rows.points, k + 1); distinct_rows.get_row_count() <= k) {
+    const Float64Matrix centers = convert_matrix<double>(distinct_rows.get_view());
+    const std::size_t kept_count = std::min(initial_centers.row_count, centers.get_row_count());
+    return gather_rows<double>(centers, match_centers(initial_centers.slice_rows(0, kept_count), centers).order);
+  }
+  const float max_magnitude = find_max_magnitude(rows.points);
+  const double scale = compute_value_scale(max_magnitude);
+  scale_values(rows.points.get_mutable_view(), scale);
+  if (list_distinct_rows(rows.points, k + 1).get_row_count() <= k) throw_underflow_error(max_magnitude, k);
+
+  const SolverOptions solver_options{k, options.seed, max_magnitude, options.is_cosine};
+  Solution cold = solve_kmeans(rows, solver_options);
+  Float64Matrix centers = initial_centers.row_count == 0 ? std::move(cold.clusters.means)
+                                                         : start_warm(rows, scale_centers(initial_centers, scale),
+                                                                      solver_options, std::move(cold));
+  scale_values(centers.get_mutable_view(), 1 / scale);
+  return centers;
+}
+
+Float64Matrix scale_centers(Float64MatrixView centers, double value_scale) {
+  Float64Matrix scaled(centers);
+  for (double& value : scaled.get_mutable_view().get_values())
+    value = std::clamp(value * value_scale, -kMaxScaledMagnitude, kMaxScaledMagnitude);
+  return scaled;
+}
+
+}  // namespace coreset

@@ -1,0 +1,121 @@
+#include "algorithm/solver/warm_start.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "algorithm/clusters/center_arithmetic.h"
+#include "algorithm/solver/solver_relocation.h"
+#include "algorithm/solver/spherical_kmeans.h"
+#include "base/parallel.h"
+
+namespace coreset {
+namespace {
+
+// A change must gain this fraction of the mean cluster cost. Smaller moves are left to refinement, which has more rows.
+constexpr double kMinChangeGain = 0.03;
+// A move must also gain this multiple of its cluster's sampling noise.
+constexpr double kMinNoiseMultiple = 4;
+// Relocations wait until the moves of an iteration gain less than this fraction of the cost.
+constexpr double kMaxSettledGain = 0.01;
+constexpr std::uint32_t kMaxIterationCount = 24;
+// The fraction by which a solution from scratch must be better to replace a warm start.
+constexpr double kMinRestartGain = 0.005;
+
+class WarmSearch {
+ public:
+  WarmSearch(WeightedView training, WeightedView held_out, Float64MatrixView centers, const SolverOptions& options)
+      : options_(options), training_(training), held_out_(held_out), centers_(resize_centers(centers, options.k)) {}
+
+  Solution find_solution() {
+    Solution solution;
+    for (bool has_changed = true; has_changed;) {
+      training_.update(centers_);
+      held_out_.update(centers_);
+      if (++solution.iteration_count == kMaxIterationCount) break;
+      if (move_centers() > kMaxSettledGain * training_.get_cost()) continue;
+      const std::size_t relocation_count = relocate_centers(options_.seed + solution.iteration_count);
+      solution.relocation_count += relocation_count;
+      has_changed = relocation_count > 0;
+    }
+    solution.clusters = compute_best_centers(held_out_, options_.is_cosine);
+    solution.clusters.means = std::move(centers_);
+    solution.cost = sum_values(solution.clusters.costs);
+    return solution;
+  }
+
+ private:
+  [[nodiscard]] double get_min_gain() const { return kMinChangeGain * training_.get_mean_cluster_cost(); }
+
+  void replace_center(std::size_t cluster, std::span<const double> mean) {
+    const std::span<double> center = centers_.get_row(cluster);
+    std::ranges::copy(mean, center.begin());
+    if (options_.is_cosine) normalize_center(center);
+    training_.round_cluster_center(cluster, center);
+  }
+
+  // Returns, per cluster, the gain of moving its center to its mean, or 0 if that is too small to tell from noise.
+  [[nodiscard]] std::vector<double> measure_gains(const Clustering& clustering) const {
+    const Float64Moments& clusters = clustering.get_clusters();
+    const std::vector<double> variances =
+        sum_sampling_variances(clustering.get_rows().weights, clustering.get_tracker().get_assignment(), options_.k);
+    std::vector<double> gains(options_.k);
+    run_parallel(options_.k, [&](std::size_t cluster) {
+      const double weight = clusters.weights[cluster];
+      const double gain =
+          weight * compute_mean_offset(clusters.means.get_row(cluster), centers_.get_row(cluster), options_.is_cosine);
+      if (weight * (gain - get_min_gain()) > kMinNoiseMultiple * variances[cluster]) gains[cluster] = gain;
+    });
+    return gains;
+  }
+
+  // Returns the gain.
+  double move_centers() {
+    const std::vector<double> gains = measure_gains(training_);
+    const std::vector<double> held_out_gains = measure_gains(held_out_);
+    double total_gain = 0;
+    for (std::size_t cluster = 0; cluster < options_.k; ++cluster) {
+      if (gains[cluster] == 0 || held_out_gains[cluster] == 0) continue;
+      replace_center(cluster, training_.get_clusters().means.get_row(cluster));
+      total_gain += gains[cluster];
+    }
+    return total_gain;
+  }
+
+  std::size_t relocate_centers(std::uint64_t seed) {
+    std::vector<RelocationEstimate> estimates = estimate_relocations(training_, seed);
+    confirm_estimates(held_out_, seed, estimates);
+    Float64Matrix means = centers_;
+    const std::size_t relocation_count = apply_relocations(estimates, {.min_gain = get_min_gain()}, means);
+    for (std::size_t cluster = 0; cluster < options_.k; ++cluster) {
+      if (!std::ranges::equal(means.get_row(cluster), centers_.get_row(cluster)))
+        replace_center(cluster, means.get_row(cluster));
+    }
+    return relocation_count;
+  }
+
+  SolverOptions options_;
+  Clustering training_;
+  Clustering held_out_;
+  Float64Matrix centers_;
+};
+
+// Returns the cost after one iteration. Unlike the centers' own cost, it excludes their sampling error and their drift,
+// which refinement removes.
+double measure_cluster_cost(WeightedView rows, Float64MatrixView centers, bool is_cosine) {
+  Clustering clustering(rows);
+  clustering.update(centers);
+  return sum_values(compute_best_centers(clustering, is_cosine).costs);
+}
+
+}  // namespace
+
+std::optional<Solution> try_warm_start(WeightedView training, WeightedView held_out, Float64MatrixView initial_centers,
+                                       const Solution& cold, const SolverOptions& options) {
+  if (cold.cost == 0 || held_out.weights.empty()) return std::nullopt;
+  Solution warm = WarmSearch(training, held_out, initial_centers, options).find_solution();
+  const double cold_cost = measure_cluster_cost(held_out, cold.clusters.means, options.is_cosine);
+  if (warm.cost > (1 + kMinRestartGain) * cold_cost || !are_centers_distinct(warm.clusters.means)) return std::nullopt;
+  return warm;
+}
+
+}  // namespace coreset

@@ -1,0 +1,79 @@
+#include "kernels/nearest/center_set.h"
+
+#include <algorithm>
+#include <cmath>
+#include <functional>
+#include <limits>
+
+#include "base/matrix_operations.h"
+#include "base/parallel.h"
+#include "kernels/distance.h"
+#include "kernels/distance_lanes.h"
+
+namespace coreset {
+namespace {
+
+constexpr std::size_t kBlockRowCount = 256;
+
+}  // namespace
+
+CenterSet::CenterSet(MatrixView centers) : origins_(centers), offset_norms_(centers.row_count) {}
+
+CenterSet::CenterSet(Float64MatrixView centers)
+    : origins_(centers.row_count, centers.dimension), offset_norms_(centers.row_count) {
+  const auto split_center = [&](std::size_t center, std::span<float> offset) {
+    const std::span<const double> values = centers.get_row(center);
+    const std::span<float> origin = origins_.get_row(center);
+    for (std::size_t column = 0; column < values.size(); ++column) {
+      origin[column] = static_cast<float>(values[column]);
+      offset[column] = static_cast<float>(values[column] - origin[column]);
+    }
+  };
+  run_parallel_blocks(centers.row_count, kBlockRowCount, [&](std::size_t begin, std::size_t end) {
+    std::vector<float> offset(centers.dimension);
+    for (std::size_t center = begin; center < end; ++center) {
+      split_center(center, offset);
+      offset_norms_[center] = 1.01F * std::sqrt(compute_squared_norm(offset));
+    }
+  });
+  if (std::ranges::all_of(offset_norms_, [](float norm) { return norm == 0; })) return;
+  offsets_ = Matrix(centers.row_count, centers.dimension);
+  run_parallel_blocks(centers.row_count, kBlockRowCount, [&](std::size_t begin, std::size_t end) {
+    for (std::size_t center = begin; center < end; ++center) split_center(center, offsets_.get_row(center));
+  });
+}
+
+float CenterSet::compute_cost(std::span<const float> row, std::size_t center) const {
+  const std::span<const float> origin = origins_.get_row(center);
+  if (offset_norms_[center] == 0) return compute_squared_distance(row, origin);
+  const std::span<const float> offset = offsets_.get_row(center);
+  return sum_terms(row.size(), [&](std::size_t index, std::size_t count, __m256 sums) {
+    const __m256 difference =
+        (load_lanes(&row[index], count) - load_lanes(&origin[index], count)) - load_lanes(&offset[index], count);
+    return _mm256_fmadd_ps(difference, difference, sums);
+  });
+}
+
+float CenterSet::compute_movement(const CenterSet& other, std::size_t center) const {
+  const std::span<const float> origin = origins_.get_row(center);
+  if (offset_norms_[center] == 0) return other.compute_cost(origin, center);
+  std::vector<float> other_offset(origin.size());
+  other.subtract_origin(center, origin, other_offset);
+  return compute_squared_distance(offsets_.get_row(center), other_offset);
+}
+
+void CenterSet::subtract_origin(std::size_t center, std::span<const float> origin, std::span<float> difference) const {
+  std::ranges::transform(origins_.get_row(center), origin, difference.begin(), std::minus());
+  if (offset_norms_[center] > 0)
+    std::ranges::transform(offsets_.get_row(center), difference, difference.begin(), std::plus());
+}
+
+CenterSet CenterSet::gather_centers(std::span<const std::uint32_t> indexes) const {
+  CenterSet subset;
+  subset.origins_ = gather_rows(origins_, indexes);
+  if (offsets_.get_row_count() > 0) subset.offsets_ = gather_rows(offsets_, indexes);
+  for (const std::uint32_t center : indexes) subset.offset_norms_.push_back(offset_norms_[center]);
+  return subset;
+}
+
+}  // namespace coreset

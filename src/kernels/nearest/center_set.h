@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/matrix.h"
+
+namespace coreset {
+
+// Centers that may lie between float32 values. Each is a float32 origin, its rounded value, plus a float32 offset, so
+// that float32 arithmetic resolves the distances of rows near it. Converts implicitly from a matrix. Immutable.
+class CenterSet {
+ public:
+  CenterSet() = default;
+  // NOLINTBEGIN(google-explicit-constructor)
+  CenterSet(MatrixView centers);
+  CenterSet(Float64MatrixView centers);
+  template <typename T>
+  CenterSet(const BasicMatrix<T>& centers) : CenterSet(centers.get_view()) {}
+  // NOLINTEND(google-explicit-constructor)
+
+  [[nodiscard]] std::size_t get_count() const { return origins_.get_row_count(); }
+  [[nodiscard]] std::size_t get_dimension() const { return origins_.get_dimension(); }
+  [[nodiscard]] MatrixView get_origins() const { return origins_; }
+  // Returns an upper bound on the norm of the offset, which is 0 for a float32 center.
+  [[nodiscard]] float get_offset_norm(std::size_t center) const { return offset_norms_[center]; }
+
+  // Returns the squared distance. For a float32 center, that is compute_squared_distance().
+  [[nodiscard]] float compute_cost(std::span<const float> row, std::size_t center) const;
+  // Returns the squared distance between the centers with index `center` here and in `other`.
+  [[nodiscard]] float compute_movement(const CenterSet& other, std::size_t center) const;
+  // Writes center - origin to the first origin.size() values of `difference`.
+  void subtract_origin(std::size_t center, std::span<const float> origin, std::span<float> difference) const;
+
+  [[nodiscard]] CenterSet gather_centers(std::span<const std::uint32_t> indexes) const;
+
+ private:
+  Matrix origins_;
+  Matrix offsets_;  // Has no rows if all offsets are 0.
+  std::vector<float> offset_norms_;
+};
+
+}  // namespace coreset

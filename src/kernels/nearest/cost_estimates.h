@@ -1,0 +1,83 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "base/buffer.h"
+#include "base/matrix.h"
+#include "kernels/nearest/int8_rows.h"
+
+// The tiled kernels of nearest-center search. SIMD lanes run across centers, so that the results are the same on every
+// instruction set.
+namespace coreset {
+
+// The centers of one pass over a row's codes. Arrays of estimates and margins are padded to a multiple of this.
+inline constexpr std::size_t kPanelSize = 64;
+// The most rows of one kernel call: their estimates for 5,000 centers fit the L2 cache beside the panels.
+inline constexpr std::size_t kTileRowCount = 12;
+
+// The lowest estimate of each residue class of indexes, to a precision of about 2^-10.
+struct LaneMinima {
+  static constexpr std::size_t kCount = 16;
+
+  // The estimates' bits, of which those in index_mask are replaced by index / kCount.
+  alignas(64) std::array<std::int32_t, kCount> keys;
+  std::int32_t index_mask;
+
+  [[nodiscard]] std::uint32_t get_index(std::size_t lane) const { return (keys[lane] & index_mask) * kCount + lane; }
+  [[nodiscard]] std::uint32_t find_lowest_index() const;
+  // Returns a finite upper bound on the eight lowest finite estimates.
+  [[nodiscard]] float bound_lowest_estimates() const;
+};
+
+// Quantized centers, transposed for estimate_int8_costs().
+struct Int8Panels {
+  explicit Int8Panels(const Int8Rows& centers);
+
+  std::size_t column_count;  // A multiple of 4.
+  // The centers' Int8Terms. The missing centers of the last panel are infinitely far.
+  Buffer<float> scales;
+  Buffer<float> squared_norms;
+  Buffer<float> margins;
+  Buffer<std::int32_t> initial_sums;
+  Buffer<std::uint8_t> codes;               // Indexed by [panel][column / 4][center][column % 4].
+  Buffer<std::int16_t> initial_chunk_sums;  // Indexed by [panel][chunk][center][half], modulo 2^16.
+};
+
+// Vectors, transposed for the float32 kernels.
+struct Float32Panels {
+  static constexpr std::size_t kSize = 32;
+
+  // The missing vectors of the last panel consist of `padding`.
+  Float32Panels(MatrixView vectors, float padding);
+
+  std::size_t vector_count;
+  std::size_t dimension;
+  Buffer<float> values;  // Indexed by [panel][column][vector].
+};
+
+// In these three, `output` has kTileRowCount rows of a padded size, and those beyond the input's are unspecified.
+
+// Computes the estimates of Int8Terms for the first `row_count` of the kTileRowCount `rows`.
+void estimate_int8_costs(const Int8Rows& rows, std::size_t row_count, const Int8Panels& panels,
+                         MutableMatrixView output, std::span<LaneMinima, kTileRowCount> minima);
+// Computes squared distances from differences. Eight times slower.
+void estimate_float32_costs(std::span<const float* const> rows, const Float32Panels& panels, MutableMatrixView output);
+// Computes dot products.
+void multiply_rows(std::span<const float* const> rows, const Float32Panels& panels, MutableMatrixView output);
+
+// Computes one row's estimates for the listed centers, and copies their margins. The count is a multiple of 4.
+void estimate_listed_costs(const Int8Rows& rows, std::size_t row, const Int8Rows& centers,
+                           std::span<const std::uint32_t> center_indexes, float* estimates, float* margins);
+
+// The count of `estimates` is a positive multiple of LaneMinima::kCount.
+LaneMinima find_lane_minima(std::span<const float> estimates);
+
+// Lists, in ascending order, each index i for which estimates[i] is at most (radius + margins[i])^2 or `max_estimate`,
+// and returns their count. Reads padded arrays, and may write kPanelSize more indexes.
+std::size_t list_close_estimates(std::span<const float> estimates, const float* margins, float radius,
+                                 float max_estimate, std::uint32_t* indexes);
+
+}  // namespace coreset

@@ -1,0 +1,112 @@
+#include "kernels/nearest/principal_subspace.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <span>
+
+#include "base/matrix_operations.h"
+#include "base/parallel.h"
+#include "kernels/distance.h"
+
+namespace coreset {
+namespace {
+
+constexpr std::size_t kMaxSampleSize = 2048;
+constexpr std::size_t kIterationCount = 4;
+
+void multiply_tile(MatrixView rows, const Float32Panels& panels, MutableMatrixView output) {
+  std::array<const float*, kTileRowCount> pointers{};
+  for (std::size_t row = 0; row < rows.row_count; ++row) pointers[row] = rows.get_row(row).data();
+  multiply_rows(std::span(pointers).first(rows.row_count), panels, output);
+}
+
+Matrix multiply_matrix(MatrixView rows, const Float32Panels& panels) {
+  Matrix products(rows.row_count, panels.vector_count);
+  run_parallel_blocks(rows.row_count, kTileRowCount, [&](std::size_t begin, std::size_t end) {
+    Matrix tile(kTileRowCount, pad_to_multiple(panels.vector_count, kPanelSize));
+    multiply_tile(rows.slice_rows(begin, end - begin), panels, tile.get_mutable_view());
+    for (std::size_t row = begin; row < end; ++row)
+      std::ranges::copy(tile.get_row(row - begin).first(panels.vector_count), products.get_row(row).begin());
+  });
+  return products;
+}
+
+// The size is a multiple of kChunkSize.
+double compute_product(std::span<const double> first, std::span<const double> second) {
+  std::array<double, kChunkSize> sums{};
+  for (std::size_t begin = 0; begin < first.size(); begin += kChunkSize) {
+    for (std::size_t lane = 0; lane < kChunkSize; ++lane) sums[lane] += first[begin + lane] * second[begin + lane];
+  }
+  return std::ranges::fold_left(sums, 0.0, std::plus());
+}
+
+// Gram-Schmidt, twice. A vector that depends on the earlier ones becomes zero.
+Matrix orthonormalize_rows(MatrixView vectors) {
+  Float64Matrix basis = convert_matrix<double>(vectors);
+  for (std::size_t row = 0; row < vectors.row_count; ++row) {
+    const std::span<double> vector = basis.get_row(row);
+    const double initial_norm = std::sqrt(compute_product(vector, vector));
+    for (std::size_t step = 0; step < 2 * row; ++step) {
+      const std::span<const double> earlier = basis.get_row(step % row);
+      const double product = compute_product(vector, earlier);
+      for (std::size_t column = 0; column < vector.size(); ++column) vector[column] -= product * earlier[column];
+    }
+    const double norm = std::sqrt(compute_product(vector, vector));
+    const double factor = norm > 1e-9 * initial_norm ? 1 / norm : 0;
+    for (double& value : vector) value *= factor;
+  }
+  return convert_matrix<float>(basis.get_view());
+}
+
+// Subspace iteration on a sample of unit length, so that no outlier dominates.
+Matrix find_principal_directions(MatrixView vectors, std::size_t direction_count) {
+  const std::size_t sample_size = std::min(vectors.row_count, kMaxSampleSize);
+  Matrix sample(sample_size, vectors.dimension);
+  Matrix columns(vectors.dimension, sample_size);
+  run_parallel_blocks(sample_size, kChunkSize, [&](std::size_t begin, std::size_t end) {
+    for (std::size_t row = begin; row < end; ++row) {
+      const std::span<const float> vector = vectors.get_row(row * vectors.row_count / sample_size);
+      const float factor = 1 / std::max(std::sqrt(compute_squared_norm(vector)), 1e-15F);
+      std::ranges::transform(vector, sample.get_row(row).begin(), [&](float value) { return value * factor; });
+    }
+    for (std::size_t column = 0; column < vectors.dimension; ++column) {
+      for (std::size_t row = begin; row < end; ++row) columns.get_row(column)[row] = sample.get_row(row)[column];
+    }
+  });
+  const Float32Panels sample_panels(sample, 0);
+  const Float32Panels column_panels(columns, 0);
+  Matrix basis(sample.get_view().slice_rows(0, direction_count));
+  for (std::size_t iteration = 0; iteration < kIterationCount; ++iteration)
+    basis = orthonormalize_rows(multiply_matrix(multiply_matrix(basis, sample_panels), column_panels));
+  return basis;
+}
+
+}  // namespace
+
+PrincipalSubspace::PrincipalSubspace(MatrixView vectors, std::size_t reduced_dimension)
+    : basis_(find_principal_directions(vectors, reduced_dimension - kRemainderColumnCount), 0) {}
+
+Matrix PrincipalSubspace::make_buffer() const {
+  return {kTileRowCount, pad_to_multiple(get_reduced_dimension(), kChunkSize), 0};
+}
+
+void PrincipalSubspace::reduce_rows(MatrixView rows, Matrix& buffer, Int8Rows& reduced, std::size_t first_row) const {
+  multiply_tile(rows, basis_, buffer.get_mutable_view());
+  // Bounds the norm of the coordinates' rounding errors, relative to the row's norm.
+  const float relative_error =
+      static_cast<float>(rows.dimension + 32) * 0x1p-24F * std::sqrt(static_cast<float>(basis_.vector_count));
+  for (std::size_t row = 0; row < rows.row_count; ++row) {
+    const std::span<float> values = buffer.get_row(row);
+    const float squared_norm = compute_squared_norm(rows.get_row(row));
+    const float remainder =
+        std::sqrt(std::max(0.0F, squared_norm - compute_squared_norm(values.first(basis_.vector_count))));
+    std::ranges::fill(values.subspan(basis_.vector_count, kRemainderColumnCount), remainder / 2);
+    // The remainder's square is a difference, and its root magnifies the error where it is small.
+    const float square_error = 3 * relative_error * squared_norm + 1e-36F;
+    const float remainder_error = square_error / std::max(remainder, std::sqrt(square_error));
+    reduced.quantize_row(first_row + row, values, relative_error * std::sqrt(squared_norm) + remainder_error);
+  }
+}
+
+}  // namespace coreset
