@@ -15,12 +15,12 @@ from statistics import median
 from tempfile import TemporaryDirectory
 from typing import Any
 
+from harness.commands import start_cluster
 from harness.evaluation import check_output
 from harness.nightly import check_accuracy
 from harness.node_fault import choose_node
 from harness.product import DEFAULT_EPSILON, read_output, run_command
-from harness.site_work import start_cluster
-from harness.workload import ReferenceSample, Workload
+from harness.workload import Workload, export_reference
 
 Job = dict[str, Any]
 
@@ -100,7 +100,7 @@ def main() -> None:
                 list(executor.map(ingest_site, process_ids))
             site_process_id = process_ids[choose_node(input_directory, "site")]
             jobs = run_scenarios(partial(run_job, config_path, workload.k), site_process_id, arguments.repeats)
-            reference = ReferenceSample(input_directory, workload.seed)
+            reference = export_reference(input_directory)
             for job in jobs["four concurrent jobs"][: len(JOB_SEEDS)]:
                 run_command("fetch", job["job_id"], config=config_path, output_directory=output_directory)
                 output = read_output(output_directory)

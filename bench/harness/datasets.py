@@ -5,7 +5,6 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
-import skimage
 
 from harness.arrays import FloatArray
 
@@ -78,6 +77,8 @@ def load_fashion_mnist() -> FloatArray:
 
 def load_image_patches(row_count: int, random: np.random.Generator, side_length: int = 16) -> FloatArray:
     """Returns gray square patches at distinct random positions (5.7 million exist), ordered by photograph."""
+    import skimage  # Deployed hosts lack it.
+
     windows = []
     for name in PHOTOGRAPH_NAMES:
         image = getattr(skimage.data, name)()

@@ -1,141 +1,145 @@
-"""Deploys a generated workload on a list of hosts, and measures it: bench/deploy. Needs only the standard library.
+"""Deploys a generated workload on a list of hosts, and runs nights on it: bench/deploy.
 
-`plan` runs once. Its directory is then copied to every host, where `start`, `ingest` and `monitor` run.
+`plan` runs once, and its directory is copied to every host. There, `configure` writes the state directory that the
+other commands take. Needs only the standard library.
 """
 
 import argparse
 import json
 import os
 import shutil
+import signal
 import subprocess
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, dataclass
 from pathlib import Path
 
+from harness.commands import BINARY_DIRECTORY, run_command
+from harness.deployment_plan import RELAY_PORTS, SITE_PORTS, Node, Plan, assign_stores, write_plan
 from harness.process_usage import read_process_usage, read_received_bytes
+from harness.windows import Window, generate_window, ingest_window
 
-BINARY_DIRECTORY = Path(os.environ.get("CORESET_BINARY_DIRECTORY", Path(__file__).parents[2] / "build" / "bin"))
-COORDINATOR_PORT = 7400
-RELAY_PORTS = range(7401, 7500)
-SITE_PORTS = range(7500, 16000)
 SAMPLE_INTERVAL_SECONDS = 0.1
 SAMPLES_PER_RECORD = 5
 
 
 @dataclass(frozen=True)
-class Node:
-    name: str
-    role: str
-    region: str
-    host: str
-    port: int
-    row_count: int = 0
+class Host:
+    directory: Path
+    plan: Plan
+    nodes: list[Node]
+    store_directories: list[str]
 
-    def format_entry(self, state_directory: Path) -> str:
-        entry = f'name = "{self.name}", address = "{self.host}:{self.port}"'
-        if self.role == "site":
-            entry += f', directory = "{state_directory / self.name}", thread_count = 1'
-        return f"{{ {entry} }}"
+    @staticmethod
+    def read_state(directory: Path) -> "Host":
+        state = json.loads((directory / "host.json").read_text())
+        plan = Plan.read_file(directory)
+        return Host(directory, plan, [node for node in plan.nodes if node.host == state["host"]], state["stores"])
 
+    @property
+    def config_path(self) -> Path:
+        return self.directory / "cluster.toml"
 
-def assign_sites(row_counts: dict[str, int], region: str, hosts: list[str], first_port: int) -> list[Node]:
-    """Gives each site, largest first, to the host with the fewest rows that is below its share of the site count."""
-    max_site_count = -(-len(row_counts) // len(hosts))
-    host_row_counts: dict[str, list[int]] = {host: [] for host in hosts}
-    nodes = []
-    for port, name in enumerate(sorted(row_counts, key=row_counts.__getitem__, reverse=True), first_port):
-        # Empty slots count as the smallest site, so a host with a large site receives the small ones.
-        host = min(
-            (host for host in hosts if len(host_row_counts[host]) < max_site_count),
-            key=lambda host: sum(host_row_counts[host]) - len(host_row_counts[host]) * min(row_counts.values()),
-        )
-        host_row_counts[host].append(row_counts[name])
-        nodes.append(Node(name, "site", region, host, port, row_counts[name]))
-    return nodes
+    def get_night_path(self, name: str) -> Path:
+        return self.directory / f"night-{name}.json"
+
+    def find_process(self, node: Node) -> int | None:
+        """Returns the ID of the node's process if it is running."""
+        try:
+            process_id = int((self.directory / f"{node.file_name}.pid").read_text())
+            arguments = Path(f"/proc/{process_id}/cmdline").read_text().split("\0")
+        except (FileNotFoundError, ProcessLookupError, ValueError):
+            return None
+        return process_id if {str(self.config_path), node.name} <= set(arguments) else None
 
 
-def plan_deployment(directory: Path, hosts_path: Path, state_directory: Path) -> None:
-    sites = json.loads((directory / "input" / "dataset.json").read_text())["sites"]
-    hosts = [line.split() for line in hosts_path.read_text().splitlines()]
-    (coordinator,) = (
-        Node("coordinator", role, region, host, COORDINATOR_PORT)
-        for host, role, region in hosts
-        if role == "coordinator"
-    )
-    nodes = [coordinator]
-    lines = [
-        f'job_store.sqlite_path = "{state_directory / "jobs.sqlite"}"',
-        f"coordinators = [{coordinator.format_entry(state_directory)}]",
-    ]
-    for index, region in enumerate(sorted({site["region"] for site in sites})):
-        (relay_host,) = (host for host, *placement in hosts if placement == ["relay", region])
-        relay = Node(f"{region}-relay", "relay", region, relay_host, RELAY_PORTS[index])
-        row_counts = {site["site"]: site["row_count"] for site in sites if site["region"] == region}
-        site_hosts = [host for host, *placement in hosts if placement == ["site", region]]
-        site_nodes = assign_sites(row_counts, region, site_hosts, SITE_PORTS[len(nodes)])
-        nodes += [relay, *site_nodes]
-        lines += ["[[regions]]", f'name = "{region}"', f"is_local = {str(region == coordinator.region).lower()}"]
-        lines += [f"relays = [{relay.format_entry(state_directory)}]", "sites = ["]
-        lines += [*(f"  {node.format_entry(state_directory)}," for node in site_nodes), "]"]
-    (directory / "cluster.toml").write_text("\n".join(lines) + "\n")
-    (directory / "nodes.json").write_text(json.dumps([asdict(node) for node in nodes]))
-    subprocess.run([BINARY_DIRECTORY / "coreset", "init", "--config", directory / "cluster.toml"], check=True)
-    host_row_counts: Counter[str] = Counter()
-    for node in nodes:
-        host_row_counts[node.host] += node.row_count
-    print(f"{len(nodes)} nodes on {len(host_row_counts)} hosts, at most {max(host_row_counts.values()):,} rows a host")
+def plan_deployment(arguments: argparse.Namespace) -> None:
+    options = {name: getattr(arguments, name) for name in ("workload", "rows", "k", "sites", "seed")}
+    plan = write_plan(arguments.directory, arguments.hosts.read_text(), arguments.max_host_sites, options)
+    row_counts: Counter[str] = Counter()
+    for node in plan.list_nodes("site"):
+        row_counts[node.host] += node.row_count
+    print(f"{len(plan.nodes)} nodes; {min(row_counts.values()):,} to {max(row_counts.values()):,} rows a site host")
 
 
-def read_nodes(directory: Path) -> list[Node]:
-    return [Node(**node) for node in json.loads((directory / "nodes.json").read_text())]
+def configure_host(directory: Path, plan_directory: Path, host_name: str, store_options: list[str]) -> None:
+    shutil.copytree(plan_directory, directory, dirs_exist_ok=True)
+    pairs = (option.rpartition(":") for option in store_options or [f"{directory / 'stores'}:1"])
+    capacities = {Path(path).absolute(): float(capacity) for path, _, capacity in pairs}
+    (directory / "host.json").write_text(json.dumps({"host": host_name, "stores": list(map(str, capacities))}))
+    host = Host.read_state(directory)
+    stores = assign_stores(host.nodes, capacities)
+    for path in (*capacities, *stores.values()):
+        path.mkdir(parents=True, exist_ok=True)
+    host.config_path.write_text(host.plan.format_config(directory / "credentials", stores))
+    os.sync()
 
 
-def start_nodes(directory: Path, nodes: list[Node], state_directory: Path) -> None:
-    state_directory.mkdir(parents=True, exist_ok=True)
-    for node in nodes:
-        command = [BINARY_DIRECTORY / "coresetd", node.role, "--config", directory / "cluster.toml"]
-        with (state_directory / f"{node.name}.log").open("a") as log:
-            process = subprocess.Popen([*map(str, command), "--name", node.name], stdout=log, stderr=log)
-        (state_directory / f"{node.name}.pid").write_text(f"{process.pid}\n")
+def start_nodes(host: Host) -> None:
+    """Starts the nodes that are not running."""
+    stopped_nodes = [node for node in host.nodes if not host.find_process(node)]
+    for node in stopped_nodes:
+        command = [
+            str(BINARY_DIRECTORY / "coresetd"),
+            node.role,
+            "--config",
+            str(host.config_path),
+            "--name",
+            node.name,
+        ]
+        with (host.directory / f"{node.file_name}.log").open("a") as log:
+            process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        (host.directory / f"{node.file_name}.pid").write_text(f"{process.pid}\n")
+    print(f"started {len(stopped_nodes)} of {len(host.nodes)} nodes")
 
 
-def ingest_sites(directory: Path, nodes: list[Node], state_directory: Path, should_write_rows: bool) -> None:
-    def get_rows_path(node: Node) -> Path:
-        if should_write_rows:
-            return state_directory / f"{node.name}.npy"
-        return directory / "input" / node.region / node.name / "rows.synthetic"
-
-    def run_coreset(*arguments: str | Path) -> None:
-        subprocess.run([BINARY_DIRECTORY / "coreset", *arguments], check=True, stdout=subprocess.DEVNULL)
-
-    def ingest_site(node: Node) -> None:
-        config_path = directory / "cluster.toml"
-        run_coreset("ingest", "--config", config_path, "--site", node.name, "--register", get_rows_path(node))
-
-    sites = [node for node in nodes if node.role == "site"]
-    if should_write_rows:
-        for node in sites:
-            options = ("--part=site-rows", f"--site={node.name}", f"--output={get_rows_path(node)}")
-            run_coreset("generate", "export", directory / "input", *options)
-    start_time = time.monotonic()
-    with ThreadPoolExecutor(os.cpu_count()) as executor:
-        list(executor.map(ingest_site, sites))
-    print(f"ingest: {time.monotonic() - start_time:.1f} s, free: {shutil.disk_usage(state_directory).free >> 20} MiB")
+def stop_nodes(host: Host) -> None:
+    for node in host.nodes:
+        if process_id := host.find_process(node):
+            os.kill(process_id, signal.SIGTERM)
+    while any(map(host.find_process, host.nodes)):
+        time.sleep(SAMPLE_INTERVAL_SECONDS)
 
 
-def monitor_nodes(nodes: list[Node], state_directory: Path) -> None:
+def ingest_sites(host: Host, window: Window) -> None:
+    if site_names := ",".join(node.file_name for node in host.nodes if node.role == "site"):
+        options = host.plan.generate_options | {"only_sites": site_names}
+        seconds = ingest_window(host.config_path, generate_window(host.directory / "input", window, options))
+        free_sizes = (f"{shutil.disk_usage(path).free / 2**30:.1f}" for path in host.store_directories)
+        print(f"ingest {seconds:.1f} s, free {' + '.join(free_sizes)} GiB")
+
+
+def drop_caches() -> None:
+    os.sync()
+    Path("/proc/sys/vm/drop_caches").write_text("3")
+
+
+def submit_night(host: Host, name: str, window: Window, previous_name: str | None) -> None:
+    """Runs one job, and records it for bench/check-deployment."""
+    options = {key: host.plan.generate_options[key] for key in ("k", "seed")}
+    if previous_name:
+        options["warm_start"] = json.loads(host.get_night_path(previous_name).read_text())["job"]["job_id"]
+    job = json.loads(run_command("submit", config=host.config_path, wait=True, json=True, retry_seconds=300, **options))
+    host.get_night_path(name).write_text(json.dumps({"window": asdict(window), "previous": previous_name, "job": job}))
+    print(", ".join("{step} {start_seconds:.1f}-{end_seconds:.1f}".format(**step) for step in job["steps"]))
+    result = job["result"]
+    print(f"bytes {job['bytes']}, seeding {result['seeding']}")
+    print(f"{result['coreset_row_count']:,} rows, {result['reuse']['row_count']:,} reused, digest {result['digest']}")
+    print(f"night {name}: job_id {job['job_id']}, job time {job['job_seconds']:.2f} s")
+
+
+def monitor_nodes(host: Host) -> None:
     """Prints a JSON line whenever a counter has changed, until a signal ends the process."""
-    process_ids = {node.name: int((state_directory / f"{node.name}.pid").read_text()) for node in nodes}
     socket_bytes: dict[tuple[str, str], int] = {}
     last_record: object = None
     while True:
         usages: dict[str, tuple[float, int]] = {}
+        process_ids = {node.name: host.find_process(node) for node in host.nodes}
         for _ in range(SAMPLES_PER_RECORD):
             time.sleep(SAMPLE_INTERVAL_SECONDS)
             for name, process_id in process_ids.items():
-                if usage := read_process_usage(process_id):
+                if process_id and (usage := read_process_usage(process_id)):
                     usages[name] = (usage.cpu_seconds, max(usage.anonymous_bytes, usages.get(name, (0, 0))[1]))
         socket_bytes |= read_received_bytes(range(RELAY_PORTS.start, SITE_PORTS.stop))
         received_bytes: Counter[str] = Counter()
@@ -148,30 +152,48 @@ def monitor_nodes(nodes: list[Node], state_directory: Path) -> None:
         last_record = record
 
 
-def main() -> None:
+def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="bench/deploy", description=__doc__)
-    parser.add_argument("command", choices=["plan", "start", "ingest", "monitor"])
-    parser.add_argument("directory", type=Path, help="its subdirectory `input` is from `coreset generate --on-read`")
-    parser.add_argument("--state-directory", type=Path, required=True, help="each host's stores and logs")
-    parser.add_argument("--hosts", type=Path, help="for plan: one line `HOST coordinator|relay|site REGION` a host")
-    parser.add_argument("--host", help="for the other commands: this host's name in that file")
-    parser.add_argument("--write-rows", action="store_true", help="for ingest: writes and registers .npy files")
-    arguments = parser.parse_args()
-    directory, state_directory = arguments.directory, arguments.state_directory.absolute()
+    subparsers = parser.add_subparsers(dest="command", required=True)
+    names = ("plan", "configure", "start", "stop", "ingest", "submit", "monitor")
+    commands = {name: subparsers.add_parser(name) for name in names}
+    for name, command in commands.items():
+        command.add_argument("directory", type=Path, help="a new directory" if name == "plan" else "this host's state")
+    subparsers.add_parser("drop-caches", help="empties this host's page cache; requires root")
+    plan, configure = commands["plan"], commands["configure"]
+    plan.add_argument("--hosts", type=Path, required=True, help="lines of `HOST coordinator|relay|site REGION`")
+    plan.add_argument("--max-host-sites", type=int, default=8, help="the cores of a site host")
+    plan.add_argument("--workload", default="full")
+    plan.add_argument("--seed", type=int, default=1, help="of the data and the jobs")
+    for option in ("--rows", "--k", "--sites"):
+        plan.add_argument(option, type=int, help="overrides the workload's")
+    configure.add_argument("--plan", type=Path, required=True, help="the directory of `plan`")
+    configure.add_argument("--host", required=True, help="its name in the plan; any other name makes a client")
+    configure.add_argument("--stores", nargs="+", metavar="DIRECTORY:CAPACITY", help="the first has the job store")
+    for name in ("ingest", "submit"):
+        commands[name].add_argument("--first-day", type=int, default=0, help="of the window of 28 days")
+        commands[name].add_argument("--revision", type=int, default=0, help="1 changes a tenth of every file's rows")
+    commands["submit"].add_argument("name", help="of the night")
+    commands["submit"].add_argument("--warm-start", metavar="NAME", help="an earlier night")
+    return parser.parse_args()
+
+
+def main() -> None:
+    arguments = parse_arguments()
     if arguments.command == "plan":
-        if not arguments.hosts:
-            parser.error("plan requires --hosts")
-        plan_deployment(directory, arguments.hosts, state_directory)
-        return
-    nodes = [node for node in read_nodes(directory) if node.host == arguments.host]
-    if not nodes:
-        parser.error(f"--host={arguments.host} has no node in {directory / 'nodes.json'}")
-    if arguments.command == "start":
-        start_nodes(directory, nodes, state_directory)
-    elif arguments.command == "ingest":
-        ingest_sites(directory, nodes, state_directory, arguments.write_rows)
+        plan_deployment(arguments)
+    elif arguments.command == "drop-caches":
+        drop_caches()
+    elif arguments.command == "configure":
+        configure_host(arguments.directory.absolute(), arguments.plan, arguments.host, arguments.stores)
     else:
-        monitor_nodes(nodes, state_directory)
+        host = Host.read_state(arguments.directory.absolute())
+        if arguments.command == "ingest":
+            ingest_sites(host, Window(arguments.first_day, arguments.revision))
+        elif arguments.command == "submit":
+            submit_night(host, arguments.name, Window(arguments.first_day, arguments.revision), arguments.warm_start)
+        else:
+            {"start": start_nodes, "stop": stop_nodes, "monitor": monitor_nodes}[arguments.command](host)
 
 
 if __name__ == "__main__":

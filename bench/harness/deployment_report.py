@@ -1,4 +1,4 @@
-"""Checks a job that ran on a deployment: bench/check-deployment."""
+"""Checks the nights that ran on a deployment: bench/check-deployment."""
 
 import argparse
 import json
@@ -6,14 +6,23 @@ import sys
 from collections import Counter
 from pathlib import Path
 from statistics import mean
+from tempfile import TemporaryDirectory
 from typing import Any
 
-from harness.deployment import Node, read_nodes
-from harness.evaluation import check_output
-from harness.nightly import check_accuracy
-from harness.product import read_output
-from harness.workload import ReferenceSample
+import numpy as np
 
+from harness.commands import run_command
+from harness.deployment import Host
+from harness.deployment_plan import Node, Plan
+from harness.night_report import check_night, format_table
+from harness.nightly import print_steps
+from harness.product import JobOutput, read_output
+from harness.roofline import Hardware, compute_roofline
+from harness.windows import Window
+from harness.workload import export_reference
+
+# The hardware of the `full` workload, for the roofline.
+LINK_MBIT, LINK_RTT_MS, SERVER_CORE_COUNT, SITE_DISK_BYTES_PER_SECOND = 20, 150, 8, 125 * 2**20
 # Longer than a monitor's record interval, and shorter than the delay before a done job's release message.
 SETTLING_SECONDS = 1.5
 
@@ -26,11 +35,11 @@ def print_usage(report: dict[str, Any], nodes: list[Node], monitor_paths: list[P
     for path in monitor_paths:
         records = [json.loads(line) for line in path.read_text().splitlines()]
         records = [record for record in records if record["unix_seconds"] < end_time]
-        records = records[sum(record["unix_seconds"] < start_time for record in records) - 1 :]
+        records = records[max(0, sum(record["unix_seconds"] < start_time for record in records) - 1) :]
         received_bytes += Counter(records[-1]["received_bytes"]) - Counter(records[0]["received_bytes"])
         for name, (final_cpu_seconds, _) in records[-1]["usages"].items():
-            cpu_seconds[name] = final_cpu_seconds - records[0]["usages"][name][0]
-            peak_bytes[name] = max(record["usages"][name][1] for record in records)
+            cpu_seconds[name] = final_cpu_seconds - records[0]["usages"].get(name, (0, 0))[0]
+            peak_bytes[name] = max(record["usages"].get(name, (0, 0))[1] for record in records)
 
     relays = [node for node in nodes if node.role == "relay"]
     remote_links = [f"relay-{index}" for index, relay in enumerate(relays) if relay.region != nodes[0].region]
@@ -47,28 +56,59 @@ def print_usage(report: dict[str, Any], nodes: list[Node], monitor_paths: list[P
         )
 
 
+def fetch_night(host: Host, name: str) -> JobOutput:
+    """Keeps the night's report and centers in the state directory."""
+    job_id = json.loads(host.get_night_path(name).read_text())["job"]["job_id"]
+    with TemporaryDirectory(dir=host.directory) as directory:
+        run_command("fetch", job_id, config=host.config_path, output_directory=directory)
+        output = read_output(Path(directory))
+        Path(directory, "report.json").replace(host.directory / f"report-{name}.json")
+        Path(directory, "centers.npy").replace(host.directory / f"centers-{job_id}.npy")
+    return output
+
+
+def check_deployed_night(host: Host, name: str) -> tuple[dict[str, str], list[str]]:
+    night, previous_centers = json.loads(host.get_night_path(name).read_text()), None
+    if night["previous"]:
+        previous_job_id = json.loads(host.get_night_path(night["previous"]).read_text())["job"]["job_id"]
+        if not (centers_path := host.directory / f"centers-{previous_job_id}.npy").exists():
+            fetch_night(host, night["previous"])
+        previous_centers = np.load(centers_path)
+    output = fetch_night(host, name)
+    with TemporaryDirectory(dir=host.directory) as directory:
+        options = host.plan.generate_options | Window(**night["window"]).get_generate_options()
+        run_command("generate", on_read=True, output_directory=directory, **options)
+        reference = export_reference(Path(directory))
+    site_count, relay_count = (len(host.plan.list_nodes(role)) for role in ("site", "relay"))
+    core_counts = site_count, SERVER_CORE_COUNT * relay_count, SERVER_CORE_COUNT
+    hardware = Hardware(LINK_MBIT, LINK_RTT_MS, *core_counts, SITE_DISK_BYTES_PER_SECOND * site_count)
+    roofline = compute_roofline(output.report, hardware)
+    print_steps(output.report, roofline)
+    cells, violations = check_night(output, reference, previous_centers)
+    return {"Night": name, "Roofline, s": f"{roofline['job']:.2f}"} | cells, violations
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(prog="bench/check-deployment", description="Exits with 1 if a check fails.")
-    parser.add_argument("directory", type=Path, help="of `bench/deploy plan`")
-    parser.add_argument("output_directory", type=Path, help="written by `coreset fetch`")
+    parser.add_argument("directory", type=Path, help="the state directory of `bench/deploy submit`")
+    parser.add_argument("names", nargs="+", help="of the nights")
     parser.add_argument(
         "--monitors", type=Path, nargs="+", help="every host's `monitor` output; reports usage instead of accuracy"
     )
     arguments = parser.parse_args()
-    nodes = read_nodes(arguments.directory)
-    report = json.loads((arguments.output_directory / "report.json").read_text())
-    for step in report["steps"]:
-        print("{step:<10}{start_seconds:>8.1f}{end_seconds:>8.1f}".format(**step))
-    print(f"job time: {report['job_seconds']:.2f} s")
-    if arguments.monitors:
-        print_usage(report, nodes, arguments.monitors)
-        return
-    output, parameters = read_output(arguments.output_directory), report["parameters"]
-    violations = check_output(output, sum(node.row_count for node in nodes), parameters["k"])
-    print(f"coreset: {len(output.points):,} rows, weight sum {output.weights.sum():,.3f}")
-    reference = ReferenceSample(arguments.directory / "input", parameters["seed"])
-    violations += check_accuracy(output, reference, parameters["epsilon"])
-    print("\n".join(f"FAILED: {violation}" for violation in violations) or "all checks passed")
+    table_rows, violations = [], []
+    for name in arguments.names:
+        print(f"\n== night {name}", flush=True)
+        if arguments.monitors:
+            job = json.loads((arguments.directory / f"night-{name}.json").read_text())["job"]
+            print_usage(job, Plan.read_file(arguments.directory).nodes, arguments.monitors)
+        else:
+            cells, night_violations = check_deployed_night(Host.read_state(arguments.directory.absolute()), name)
+            table_rows.append(cells)
+            violations += [f"night {name}: {violation}" for violation in night_violations]
+    if table_rows:
+        print("", *format_table(table_rows), "", sep="\n")
+        print("\n".join(f"FAILED: {violation}" for violation in violations) or "all checks passed")
     sys.exit(bool(violations))
 
 

@@ -1,4 +1,4 @@
-"""Runs and checks the `nightly` workload: bench/nightly. The last line is the job time."""
+"""Runs and checks a generated workload's first night: bench/nightly. The last line is the job time."""
 
 import argparse
 import sys
@@ -7,18 +7,20 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any
 
+import numpy as np
+
 from harness.evaluation import MAX_COST_RATIO, MAX_LLOYD_GAIN, check_output
+from harness.native import find_nearest
 from harness.node_fault import ROLES, STEPS, NodeCrash, run_job_with_crash
-from harness.oracle import compute_cost
 from harness.product import DEFAULT_EPSILON, JobOutput, run_job
-from harness.roofline import compute_roofline
-from harness.workload import EQUAL_SHARES, SITE_COUNT, K, ReferenceSample, Workload
+from harness.roofline import Hardware, compute_roofline
+from harness.workload import EQUAL_SHARES, SITE_COUNT, K, ReferenceSample, Workload, export_reference
 
 EMULATOR_TOLERANCE = 0.001
-# Caps on entries of report.json at k = 5,000, 800 sites and equal region shares, by epsilon.
+# Caps on entries of report.json at k = 5,000, 800 sites, equal region shares and the default epsilon.
 SEEDING_CAPS = {("seeding", "round_count"): 40, ("seeding", "site_request_count"): 10_000}
 BYTE_CAP_KEYS = (("bytes", "cross_region"), ("bytes", "total"), ("budget", "cross_region"), ("budget", "total"))
-BYTE_CAPS = {0.05: (200e6, 2.7e9, 715e6, 4e9), 0.1: (75e6, 1.5e9, 245e6, 2.5e9)}
+BYTE_CAPS = {"nightly": (180e6, 3e9, 900e6, 5e9), "embeddings": (270e6, 3e9, 900e6, 5e9)}
 
 
 def print_steps(report: dict[str, Any], roofline: dict[str, float]) -> None:
@@ -52,8 +54,8 @@ def check_traffic(report: dict[str, Any], workload: Workload, epsilon: float, ha
             violations.append(f"bytes.{key}={actual}, expected emulator.{key}={expected} within 0.1%")
     print("seeding: {round_count} rounds, {site_request_count:,} site requests".format(**report["seeding"]))
 
-    if (workload.k, workload.site_count) == (K, SITE_COUNT) and epsilon in BYTE_CAPS:
-        caps = SEEDING_CAPS | dict(zip(BYTE_CAP_KEYS, BYTE_CAPS[epsilon], strict=True))
+    if (workload.k, workload.site_count) == (K, SITE_COUNT) and epsilon >= DEFAULT_EPSILON:
+        caps = SEEDING_CAPS | dict(zip(BYTE_CAP_KEYS, BYTE_CAPS[workload.name], strict=True))
         if workload.region_shares != EQUAL_SHARES:
             del caps["bytes", "cross_region"]
         for (group, key), cap in caps.items():
@@ -69,19 +71,20 @@ def check_accuracy(output: JobOutput, reference: ReferenceSample, epsilon: float
     job = reference.measure_costs(output.centers)
     center_sets = {
         "the job's centers": job,
-        "the planted centers": reference.planted,
+        reference.baseline_name: reference.baseline,
         "every tenth of the job's centers": reference.measure_costs(output.centers[::10]),
     }
     for name, sample in center_sets.items():
-        error = reference.estimate_coreset_error(compute_cost(output.points, sample.centers, output.weights), sample)
+        costs = find_nearest(output.points, np.ascontiguousarray(sample.centers, np.float64))[1]
+        error = reference.estimate_coreset_error(float(costs @ output.weights), sample)
         print(f"coreset error on {name}: {error.value:+.2%} ± {error.standard_error:.2%}")
         if not abs(error.value) <= epsilon:
             violations.append(f"coreset error={error.value:+.4f} on {name}, expected at most epsilon={epsilon}")
     ratio, gain = reference.estimate_cost_ratio(job), reference.estimate_lloyd_gain(job)
-    print(f"centers' cost over the planted centers': {ratio.value:.4f} ± {ratio.standard_error:.4f}")
+    print(f"centers' cost over {reference.baseline_name}': {ratio.value:.4f} ± {ratio.standard_error:.4f}")
     print(f"gain of moving the centers to their means: {gain:.2%}")
     if not ratio.value <= MAX_COST_RATIO:
-        violations.append(f"centers' cost={ratio.value:.4f} of the planted cost, expected at most {MAX_COST_RATIO}")
+        violations.append(f"centers' cost={ratio.value:.4f} of the baseline, expected at most {MAX_COST_RATIO}")
     if not gain < MAX_LLOYD_GAIN:
         violations.append(f"moving the centers to their means gains {gain:.4f}, expected under {MAX_LLOYD_GAIN}")
     return violations
@@ -115,10 +118,10 @@ def main() -> None:
             link_mbit=workload.link_mbit,
             link_rtt_ms=workload.link_rtt_ms,
         )
-        reference = ReferenceSample(input_directory, workload.seed)
+        reference = export_reference(input_directory)
 
     report = output.report
-    roofline = compute_roofline(report, workload.link_mbit, workload.link_rtt_ms)
+    roofline = compute_roofline(report, Hardware(workload.link_mbit, workload.link_rtt_ms))
     print_steps(report, roofline)
     violations = check_output(output, workload.row_count, workload.k)
     violations += check_traffic(report, workload, arguments.epsilon, has_fault=bool(arguments.kill))

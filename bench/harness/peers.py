@@ -1,4 +1,4 @@
-"""Times two alternatives to the service on the `nightly` workload and the same emulated links: bench/peers.
+"""Times two alternatives to the service on a generated workload and the same emulated links: bench/peers.
 
 The time to generate or read rows is not counted, and neither is traffic inside a region.
 """
@@ -9,7 +9,7 @@ import time
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any
@@ -21,11 +21,15 @@ from scipy.sparse import csc_array
 from threadpoolctl import threadpool_info
 
 from harness.arrays import FloatArray, get_thread_count, map_parallel, split_rows
+from harness.evaluation import evaluate_output
+from harness.product import DEFAULT_EPSILON, JobOutput
 from harness.region_links import RegionLinks
-from harness.workload import ReferenceSample, Workload, export_rows
+from harness.workload import Workload, export_reference, export_rows
 
 ITERATION_COUNT = 20
 SAMPLE_ROWS_PER_CENTER = 256
+FLOOR_ROWS_PER_CENTER = (256, 384, 512, 768, 1024, 2048, 4096)
+ORDINARY_NIGHT_COUNT = 6
 
 
 class Stopwatch:
@@ -114,27 +118,66 @@ def compute_centers(totals: FloatArray) -> FloatArray:
     return centers
 
 
-def run_uniform_sample(data: PeerInput, links: RegionLinks, stopwatch: Stopwatch) -> FloatArray:
-    """Gathers 256 k uniformly sampled rows at 8 bits a value, and runs FAISS's k-means on them."""
-    k, seed = data.workload.k, data.workload.seed
-    samples = data.sample_regions(SAMPLE_ROWS_PER_CENTER * k)
-    dimension = samples[0].shape[1]
+def gather_rows(samples: list[FloatArray], links: RegionLinks, stopwatch: Stopwatch) -> FloatArray:
+    """Sends each region's rows at 8 bits a value."""
     with stopwatch.measure("coding"):
         payloads = [quantize_rows(sample) for sample in samples]
     with stopwatch.measure("links"):
         links.broadcast(b"sample")
         payloads = links.gather(payloads)
     with stopwatch.measure("coding"):
-        rows = dequantize_rows(b"".join(payloads), dimension)
+        return dequantize_rows(b"".join(payloads), samples[0].shape[1])
+
+
+def solve_sample(data: PeerInput, rows: FloatArray, stopwatch: Stopwatch) -> FloatArray:
+    k, seed = data.workload.k, data.workload.seed
     with stopwatch.measure("FAISS"):
         if data.use_openmp:
-            kmeans = faiss.Kmeans(dimension, k, niter=ITERATION_COUNT, seed=seed, max_points_per_centroid=len(rows))
+            kmeans = faiss.Kmeans(rows.shape[1], k, niter=ITERATION_COUNT, seed=seed, max_points_per_centroid=len(rows))
             kmeans.train(rows)
             return np.asarray(kmeans.centroids)
         centers = rows[np.random.default_rng(seed).choice(len(rows), k, replace=False)]
         for _ in range(ITERATION_COUNT):
             centers = compute_centers(sum_clusters(rows, centers, use_openmp=False))
         return centers
+
+
+def run_uniform_sample(
+    data: PeerInput, links: RegionLinks, stopwatch: Stopwatch, rows_per_center: int, later_windows: list[Path]
+) -> FloatArray:
+    """Runs FAISS's k-means on a uniform sample. Only the last night's time and bytes are kept.
+
+    For each of `later_windows`, the regions send the sample's new rows, and one Lloyd iteration updates the centers.
+    """
+    samples = data.sample_regions(rows_per_center * data.workload.k)
+    rows = gather_rows(samples, links, stopwatch)
+    centers = solve_sample(data, rows, stopwatch)
+    for directory in later_windows:
+        stopwatch.seconds.clear()
+        links.cross_region_bytes = 0
+        previous_samples = samples
+        samples = replace(data, directory=directory).sample_regions(rows_per_center * data.workload.k)
+        masks = [(sample != previous).any(axis=1) for sample, previous in zip(samples, previous_samples, strict=True)]
+        new_rows = [sample[mask] for sample, mask in zip(samples, masks, strict=True)]
+        rows[np.concatenate(masks)] = gather_rows(new_rows, links, stopwatch)
+        with stopwatch.measure("FAISS"):
+            centers = compute_centers(sum_clusters(rows, centers, data.use_openmp))
+    return centers
+
+
+def find_floor_size(data: PeerInput, links: RegionLinks) -> int | None:
+    """Returns the fewest rows per center with which the uniform sample meets the accuracy floor. Reads all rows."""
+    names = [site["site"] for sites in data.sites_by_region.values() for site in sites]
+    points = np.concatenate([export_rows(data.directory, "site-rows", site=name)[0] for name in names])
+    for rows_per_center in FLOOR_ROWS_PER_CENTER:
+        rows = gather_rows(data.sample_regions(rows_per_center * data.workload.k), links, Stopwatch())
+        output = JobOutput(rows, np.full(len(rows), len(points) / len(rows)), solve_sample(data, rows, Stopwatch()), {})
+        evaluation = evaluate_output(points, output, data.workload.k, data.workload.seed)
+        figures = f"error {evaluation.max_error:.2%}, cost ratio {evaluation.cost_ratio:.4f}"
+        print(f"{rows_per_center} rows per center: {figures}", flush=True)
+        if not evaluation.list_violations(DEFAULT_EPSILON):
+            return rows_per_center
+    return None
 
 
 def sum_region(data: PeerInput, region: str, centers: FloatArray, stopwatch: Stopwatch) -> bytes:
@@ -169,8 +212,10 @@ def run_distributed_lloyd(
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="bench/peers", description="Runs one alternative. Prints its job time last.")
-    parser.add_argument("peer", choices=["uniform-sample", "lloyd"])
+    parser.add_argument("peer", choices=["uniform-sample", "uniform-floor", "lloyd"])
     Workload.add_arguments(parser)
+    parser.add_argument("--rows-per-center", type=int, default=SAMPLE_ROWS_PER_CENTER, help="of `uniform-sample`")
+    parser.add_argument("--ordinary-night", action="store_true", help="times the seventh night of `uniform-sample`")
     parser.add_argument(
         "--lloyd-iterations",
         type=int,
@@ -180,6 +225,8 @@ def main() -> None:
     # Off by default: one serial FAISS call per thread measured faster (journal/0061-peers.md). Try it on other hosts.
     parser.add_argument("--openmp", action="store_true", help="use FAISS's own threading and faiss.Kmeans")
     arguments = parser.parse_args()
+    if arguments.ordinary_night and arguments.peer != "uniform-sample":
+        parser.error(f"--ordinary-night requires peer=uniform-sample, not {arguments.peer}")
     workload = Workload.from_arguments(arguments)
     blas = next(library for library in threadpool_info() if library["user_api"] == "blas")
     print(f"{workload}\n{arguments.peer}: FAISS {faiss.__version__}, {get_thread_count()} threads, ", end="")
@@ -190,15 +237,22 @@ def main() -> None:
         workload.generate_input(data.directory)
         for site in json.loads((data.directory / "dataset.json").read_text())["sites"]:
             data.sites_by_region[site["region"]].append(site)
+        windows = [data.directory]
+        for first_day in range(1, 1 + ORDINARY_NIGHT_COUNT * arguments.ordinary_night):
+            windows.append(Path(directory) / f"input-{first_day}")
+            workload.generate_input(windows[-1], first_day)
         stopwatch, scale = Stopwatch(), 1.0
         with RegionLinks(len(data.sites_by_region), workload.link_mbit, workload.link_rtt_ms) as links:
+            if arguments.peer == "uniform-floor":
+                print(f"rows per center at the floor: {find_floor_size(data, links) or 'not reached'}")
+                return
             if arguments.peer == "lloyd":
                 centers = run_distributed_lloyd(data, links, stopwatch, arguments.lloyd_iterations)
                 scale = ITERATION_COUNT / arguments.lloyd_iterations
                 print(f"accuracy after {arguments.lloyd_iterations} iterations; time and bytes multiplied by {scale:g}")
             else:
-                centers = run_uniform_sample(data, links, stopwatch)
-        reference = ReferenceSample(data.directory, workload.seed)
+                centers = run_uniform_sample(data, links, stopwatch, arguments.rows_per_center, windows[1:])
+        reference = export_reference(windows[-1])
 
     ratio = reference.estimate_cost_ratio(reference.measure_costs(centers))
     print(f"centers' cost over the planted centers': {ratio.value:.4f} ± {ratio.standard_error:.4f}")

@@ -1,9 +1,6 @@
 """Runs the `coreset` program and reads its input and output directories."""
 
 import json
-import os
-import subprocess
-from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -12,20 +9,14 @@ from typing import Any
 import numpy as np
 
 from harness.arrays import FloatArray, get_thread_count
+from harness.commands import BINARY_DIRECTORY as BINARY_DIRECTORY
+from harness.commands import CommandError as CommandError
+from harness.commands import build_command as build_command
+from harness.commands import run_command as run_command
 from harness.datasets import Dataset
 
-BINARY_DIRECTORY = Path(os.environ.get("CORESET_BINARY_DIRECTORY", Path(__file__).parents[2] / "build" / "bin"))
 ARRAY_FILE_NAMES = ("coreset_points.npy", "coreset_weights.npy", "centers.npy")
 DEFAULT_EPSILON = 0.05
-
-
-class CommandError(Exception):
-    """The program exited with a nonzero status."""
-
-    def __init__(self, process: subprocess.CompletedProcess[str]) -> None:
-        super().__init__(f"`{' '.join(process.args)}` exited with status {process.returncode}:\n{process.stderr}")
-        self.exit_status = process.returncode
-        self.stderr = process.stderr
 
 
 @dataclass(frozen=True)
@@ -34,26 +25,6 @@ class JobOutput:
     weights: FloatArray
     centers: FloatArray
     report: dict[str, Any]
-
-
-def build_command(*arguments: object, **options: object) -> list[str]:
-    """Turns `link_mbit=20` into `--link-mbit=20` and `on_read=True` into `--on-read`. Omits options that are None."""
-    flags = {"--" + name.replace("_", "-"): value for name, value in options.items() if value is not None}
-    return [
-        str(BINARY_DIRECTORY / "coreset"),
-        *map(str, arguments),
-        *(flag if value is True else f"{flag}={value}" for flag, value in flags.items()),
-    ]
-
-
-def run_command(*arguments: object, environment: Mapping[str, str] | None = None, **options: object) -> str:
-    """Runs `coreset` and returns its standard output, or raises CommandError."""
-    process = subprocess.run(
-        build_command(*arguments, **options), env={**os.environ, **(environment or {})}, capture_output=True, text=True
-    )
-    if process.returncode != 0:
-        raise CommandError(process)
-    return process.stdout
 
 
 def read_output(output_directory: Path) -> JobOutput:

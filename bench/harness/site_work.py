@@ -5,11 +5,8 @@ import json
 import os
 import resource
 import statistics
-import subprocess
 import time
-from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any
@@ -17,22 +14,10 @@ from typing import Any
 import numpy as np
 
 from harness.arrays import get_thread_count
-from harness.product import build_command, run_command
+from harness.commands import run_command, start_cluster
 from harness.workload import Workload
 
 POLL_INTERVAL_SECONDS = 0.1
-
-
-@contextmanager
-def start_cluster(directory: Path, **options: object) -> Iterator[dict[str, Any]]:
-    """Yields the status of a local cluster, and then stops it."""
-    command = build_command("cluster", "up", directory=directory, json=True, **options)
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
-        try:
-            assert process.stdout is not None
-            yield json.loads(process.stdout.readline())
-        finally:
-            process.terminate()
 
 
 def read_cpu_seconds(process_id: int) -> float:

@@ -1,4 +1,4 @@
-"""The `nightly` workload: its options, its generated rows, and cost estimates from an independent sample."""
+"""The generated workloads: their options, their rows, and cost estimates from an independent sample."""
 
 import argparse
 import json
@@ -11,7 +11,7 @@ import numpy as np
 from scipy.sparse import csc_array
 
 from harness.arrays import FloatArray, IndexArray, compute_squared_norms
-from harness.oracle import assign_rows
+from harness.native import find_nearest
 from harness.product import run_command
 
 ROW_COUNT, K, SITE_COUNT = 100_000_000, 5_000, 800
@@ -21,6 +21,7 @@ EQUAL_SHARES = "25,25,25,25"
 
 @dataclass(frozen=True)
 class Workload:
+    name: str
     row_count: int
     k: int
     site_count: int
@@ -31,6 +32,7 @@ class Workload:
 
     @staticmethod
     def add_arguments(parser: argparse.ArgumentParser) -> None:
+        parser.add_argument("--workload", choices=("nightly", "embeddings"), default="nightly")
         parser.add_argument("--scale", type=float, default=1.0, help="multiplies the row count, k and the site count")
         parser.add_argument("--rows", type=int, help=f"overrides scale x {ROW_COUNT}")
         parser.add_argument("--k", type=int, help=f"overrides scale x {K}")
@@ -43,6 +45,7 @@ class Workload:
     @staticmethod
     def from_arguments(arguments: argparse.Namespace) -> "Workload":
         return Workload(
+            arguments.workload,
             arguments.rows or round(arguments.scale * ROW_COUNT),
             arguments.k or max(1, round(arguments.scale * K)),
             arguments.sites or max(4, round(arguments.scale * SITE_COUNT)),
@@ -52,22 +55,17 @@ class Workload:
             arguments.link_rtt_ms,
         )
 
-    def generate_input(self, input_directory: Path) -> None:
-        run_command(
-            "generate",
-            workload="nightly",
-            on_read=True,
-            rows=self.row_count,
-            k=self.k,
-            sites=self.site_count,
-            region_shares=self.region_shares,
-            seed=self.seed,
-            output_directory=input_directory,
-        )
+    def get_generate_options(self) -> dict[str, Any]:
+        sizes = {"rows": self.row_count, "k": self.k, "sites": self.site_count, "region_shares": self.region_shares}
+        return {"workload": self.name, "seed": self.seed, **sizes}
+
+    def generate_input(self, input_directory: Path, first_day: int = 0) -> None:
+        options = self.get_generate_options()
+        run_command("generate", on_read=True, first_day=first_day or None, output_directory=input_directory, **options)
 
     def __str__(self) -> str:
         return (
-            f"nightly: {self.row_count:,} x 256, k = {self.k:,}, {self.site_count} sites, region shares "
+            f"{self.name}: {self.row_count:,} x 256, k = {self.k:,}, {self.site_count} sites, region shares "
             f"{self.region_shares}, links of {self.link_mbit:g} Mbit/s and {self.link_rtt_ms:g} ms, seed {self.seed}"
         )
 
@@ -96,21 +94,19 @@ class SampleCosts:
 
 
 class ReferenceSample:
-    """A uniform sample of the ordinary rows, and every planted outlier."""
+    """A uniform sample of the `inlier_count` ordinary rows, and every planted outlier."""
 
-    def __init__(self, input_directory: Path, data_seed: int) -> None:
-        # Seed 0 is left to the peers' samples.
-        inliers, inlier_count = export_rows(
-            input_directory, "inlier-sample", rows=REFERENCE_ROW_COUNT, sample_seed=data_seed + 1
-        )
-        outliers = export_rows(input_directory, "outliers")[0]
+    def __init__(
+        self, inliers: FloatArray, inlier_count: int, outliers: FloatArray, centers: FloatArray, centers_name: str
+    ) -> None:
+        self.row_count, self.baseline_name = inlier_count + len(outliers), centers_name
         self.sample_row_count, self.outlier_count, self._inlier_count = len(inliers), len(outliers), inlier_count
         self._points = np.concatenate([inliers, outliers])
         self._weights = np.concatenate([np.full(len(inliers), inlier_count / len(inliers)), np.ones(len(outliers))])
-        self.planted = self.measure_costs(export_rows(input_directory, "centers")[0])
+        self.baseline = self.measure_costs(centers)
 
     def measure_costs(self, centers: FloatArray) -> SampleCosts:
-        return SampleCosts(centers, *assign_rows(self._points, centers))
+        return SampleCosts(centers, *find_nearest(self._points, np.ascontiguousarray(centers, np.float64)))
 
     def _estimate_sum(self, values: FloatArray) -> Estimate:
         variance = values[: self.sample_row_count].var(ddof=1) * (1 / self.sample_row_count - 1 / self._inlier_count)
@@ -122,11 +118,15 @@ class ReferenceSample:
         return Estimate(ratio - 1, ratio * cost.standard_error / cost.value)
 
     def estimate_cost_ratio(self, sample: SampleCosts) -> Estimate:
-        """Returns the cost over the planted centers' cost. Both use the same rows, so their errors partly cancel."""
-        planted_cost = self._estimate_sum(self.planted.costs).value
-        ratio = self._estimate_sum(sample.costs).value / planted_cost
-        deviation = self._estimate_sum(sample.costs - ratio * self.planted.costs)
-        return Estimate(ratio, deviation.standard_error / planted_cost)
+        """Returns the cost over the baseline's cost. Both use the same rows, so their errors partly cancel."""
+        baseline_cost = self._estimate_sum(self.baseline.costs).value
+        ratio = self._estimate_sum(sample.costs).value / baseline_cost
+        deviation = self._estimate_sum(sample.costs - ratio * self.baseline.costs)
+        return Estimate(ratio, deviation.standard_error / baseline_cost)
+
+    def estimate_changed_share(self, sample: SampleCosts, previous_centers: FloatArray) -> float:
+        """Returns the share of the rows whose label differs from that under `previous_centers`."""
+        return float((self.measure_costs(previous_centers).labels != sample.labels) @ self._weights / self.row_count)
 
     def estimate_lloyd_gain(self, sample: SampleCosts) -> float:
         """Returns the fraction of the cost that moving each center to its mean over all rows would remove.
@@ -139,3 +139,11 @@ class ReferenceSample:
         variances = np.bincount(labels, weights * (weights - 1) * sample.costs, k)
         gains = (compute_squared_norms(sums) - variances) / np.maximum(np.bincount(labels, weights, k), 1)
         return float(gains.sum() / (sample.costs @ weights))
+
+
+def export_reference(input_directory: Path) -> ReferenceSample:
+    """`input_directory` is from `coreset generate`. Sample seed 0 is left to the peers."""
+    sample_seed = json.loads((input_directory / "dataset.json").read_text())["seed"] + 1
+    inliers, count = export_rows(input_directory, "inlier-sample", rows=REFERENCE_ROW_COUNT, sample_seed=sample_seed)
+    outliers, centers = (export_rows(input_directory, part)[0] for part in ("outliers", "centers"))
+    return ReferenceSample(inliers, count, outliers, centers, "the planted centers")
