@@ -19,15 +19,15 @@ constexpr hn::FixedTag<std::uint8_t, kGroupSize> kByteTag;
 using Group = hn::Vec<decltype(kTag)>;
 
 HWY_INLINE void pack_group(Group group, int width, std::uint8_t* output) {
-  hn::StoreU(hn::TruncateTo(kByteTag, hn::BitCast(kUnsignedTag, group)), kByteTag, output);
-  for (int bit = 8; bit < width; ++bit) {
+  if (width >= 8) hn::StoreU(hn::TruncateTo(kByteTag, hn::BitCast(kUnsignedTag, group)), kByteTag, output);
+  for (int bit = width >= 8 ? 8 : 0; bit < width; ++bit) {
     output[bit] = static_cast<std::uint8_t>(hn::BitsFromMask(kTag, hn::IsNegative(hn::ShiftLeftSame(group, 31 - bit))));
   }
 }
 
 HWY_INLINE Group unpack_group(const std::uint8_t* input, int width) {
-  Group group = hn::PromoteTo(kTag, hn::LoadU(kByteTag, input));
-  for (int bit = 8; bit < width; ++bit) {
+  Group group = width >= 8 ? hn::PromoteTo(kTag, hn::LoadU(kByteTag, input)) : hn::Zero(kTag);
+  for (int bit = width >= 8 ? 8 : 0; bit < width; ++bit) {
     group |= hn::ShiftLeftSame((hn::Set(kTag, input[bit]) >> hn::Iota(kTag, 0)) & hn::Set(kTag, 1), bit);
   }
   return hn::ShiftRightSame(hn::ShiftLeftSame(group, 32 - width), 32 - width);
@@ -42,8 +42,7 @@ int compute_packed_width(std::span<const std::int32_t> values) {
 }
 
 std::size_t get_packed_size(std::size_t value_count, int width) {
-  check_argument(width == 0 || (width >= 8 && width <= 32),
-                 "cannot decode packed integers: width={}, expected 0 or 8 to 32", width);
+  check_argument(width >= 0 && width <= 32, "cannot decode packed integers: width={}, expected 0 to 32", width);
   return (value_count + kGroupSize - 1) / kGroupSize * static_cast<std::size_t>(width);
 }
 

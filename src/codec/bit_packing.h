@@ -5,11 +5,11 @@
 #include <span>
 #include <string>
 
-// Fixed-width signed integers. A width is 0, if all values are zero, or from 8 to 32. Each group of 8 values takes
-// `width` bytes: the low bytes, then one byte for each higher bit.
+// The low `width` bits of signed integers, for a width from 0 to 32. Each group of 8 values takes `width` bytes: the
+// low bytes if the width is at least 8, then one byte for each other bit.
 namespace coreset {
 
-// Returns the smallest width that holds `values`.
+// Returns 0 for zeros, and otherwise the smallest width that holds `values`, but at least 8, which is the fastest.
 int compute_packed_width(std::span<const std::int32_t> values);
 
 // Throws kInvalidArgument unless `width` is valid.

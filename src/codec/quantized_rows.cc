@@ -106,6 +106,11 @@ void QuantizedRows::append_integers(RowPrecision precision, std::span<const std:
   append_packed(offsets, header.offset_width, records_);
 }
 
+void QuantizedRows::remove_last_row() {
+  records_.resize(record_starts_.back());
+  record_starts_.pop_back();
+}
+
 bool QuantizedRows::has_offsets(std::size_t row) const { return read_header(get_record(row)).offset_width != 0; }
 
 void QuantizedRows::read_points(std::size_t row, std::span<std::int32_t> points) const {
@@ -151,7 +156,9 @@ QuantizedRows QuantizedRows::parse(std::string_view bytes, std::size_t dimension
     read_packed(reader.read_bytes(get_packed_size(dimension, point_width)).begin(), point_width, points);
     read_packed(reader.read_bytes(get_packed_size(dimension, offset_width)).begin(), offset_width, offsets);
     std::int32_t syndrome = 0;
-    for (const std::int32_t& point : points) syndrome |= (point & 1) ^ predict_parity(&point);
+    for (const std::int32_t& point : points) {
+      syndrome |= (point & 1) ^ predict_parity([&](int lag) { return (&point)[-lag]; });
+    }
     check_argument(syndrome == 0, "cannot decode quantized rows: row={} is not a trellis path", row);
     rows.append_integers(precision, points, offsets);  // Repacks, so that equal rows have equal hashes.
   }

@@ -61,6 +61,7 @@ class QuantizedRows {
   // exact row's bits. Each has `dimension` values; an exact row has no points, and empty `offsets` mean zeros.
   void append_integers(RowPrecision precision, std::span<const std::int32_t> points,
                        std::span<const std::int32_t> offsets);
+  void remove_last_row();
   [[nodiscard]] bool has_offsets(std::size_t row) const;
   void read_points(std::size_t row, std::span<std::int32_t> points) const;
   void read_offsets(std::size_t row, std::span<std::int32_t> offsets) const;

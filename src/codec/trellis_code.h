@@ -15,10 +15,11 @@ inline constexpr int kTrellisPeriod = 4;
 // Every point fits in a signed integer of this width, so float32 holds it exactly.
 inline constexpr int kMaxPointWidth = 24;
 
-// The code's parity check. Returns bit 0 of *point, given the kTrellisMemory points before it, which are 0 before the
-// path's start.
-inline std::int32_t predict_parity(const std::int32_t* point) {
-  return (point[-1] ^ point[-6] ^ ((point[-2] ^ point[-4]) >> 1)) & 1;
+// The code's parity check. Returns bit 0 of a point. get_point(lag) returns the point that is `lag` positions before
+// it, from 1 to kTrellisMemory, or 0 before the path's start.
+template <typename GetPoint>
+std::int32_t predict_parity(const GetPoint& get_point) {
+  return (get_point(1) ^ get_point(6) ^ ((get_point(2) ^ get_point(4)) >> 1)) & 1;
 }
 
 }  // namespace coreset

@@ -5,6 +5,7 @@
 
 #include "algorithm/coreset/coreset_plan.h"
 #include "base/bytes.h"
+#include "codec/low_bit_codec.h"
 
 namespace coreset {
 namespace {
@@ -34,31 +35,99 @@ RegionCoreset::RegionCoreset(const RegionSites& sites, const AnchoredReservoir& 
           selection_, get_part_count(layout_),
           [&](const SelectedRow& row) { return get_part_index(layout_, row.is_priority, row.precision.dither_seed); })),
       site_rows_(sites.get_site_count()),
-      site_row_indexes_(selection_.rows.size()) {
-  for (std::size_t site = 0; site < site_rows_.size(); ++site) {
-    for (std::uint32_t row = 0; const std::size_t index : site_indexes_.get_items(site))
-      site_row_indexes_[index] = row++;
-  }
+      site_row_indexes_(selection_.rows.size()) {}
+
+std::vector<RowPrecision> RegionCoreset::list_precisions(std::span<const std::size_t> selected_indexes) const {
+  std::vector<RowPrecision> precisions(selected_indexes.size());
+  std::ranges::transform(selected_indexes, precisions.begin(),
+                         [&](std::size_t index) { return selection_.rows[index].precision; });
+  return precisions;
 }
 
+proto::SiteRequest RegionCoreset::make_request(std::span<const std::size_t> selected_indexes) const {
+  proto::SiteRequest request;
+  proto::QuantizeRequest& quantize = *request.mutable_quantize();
+  for (const std::size_t index : selected_indexes) {
+    quantize.add_sample_indexes(anchored_.reservoir.origins[selection_.rows[index].reservoir_index].sample_index);
+  }
+  quantize.set_precisions(view_bytes(list_precisions(selected_indexes)));
+  return request;
+}
+
+void RegionCoreset::quantize_known_rows(std::span<const std::size_t> selected_indexes, Page& page) const {
+  Matrix rows(selected_indexes.size(), quantizer_.get_dimension());
+  for (std::size_t row = 0; const std::size_t index : selected_indexes) {
+    std::ranges::copy(anchored_.reservoir.points.get_row(selection_.rows[index].reservoir_index),
+                      rows.get_row(row++).begin());
+  }
+  page.rows.append_rows(quantizer_.quantize_rows(rows, list_precisions(selected_indexes)));
+  page.selected_indexes.append_range(selected_indexes);
+}
+
+std::vector<std::size_t> RegionCoreset::fetch_low_bits(SiteAccess& access, std::size_t site,
+                                                       std::span<const std::size_t> selected_indexes,
+                                                       std::span<const std::uint8_t> bit_counts, Page& page) const {
+  if (selected_indexes.empty()) return {};
+  proto::SiteRequest request = make_request(selected_indexes);
+  request.mutable_quantize()->set_low_bit_counts(view_bytes(bit_counts));
+  const std::string reply = sites_.call_site(access, "coreset", site, std::move(request),
+                                             get_low_bits_size(quantizer_.get_dimension(), bit_counts));
+  std::vector<const float*> estimates(selected_indexes.size());
+  std::ranges::transform(selected_indexes, estimates.begin(), [&](std::size_t index) {
+    return anchored_.reservoir.points.get_row(selection_.rows[index].reservoir_index).data();
+  });
+  const std::vector<bool> is_restored =
+      decode_low_bits(quantizer_, reply, estimates, list_precisions(selected_indexes), bit_counts, page.rows);
+  std::vector<std::size_t> failed_indexes;
+  for (std::size_t row = 0; row < selected_indexes.size(); ++row) {
+    (is_restored[row] ? page.selected_indexes : failed_indexes).push_back(selected_indexes[row]);
+  }
+  return failed_indexes;
+}
+
+void RegionCoreset::fetch_whole_rows(SiteAccess& access, std::size_t site,
+                                     std::span<const std::size_t> selected_indexes, Page& page) const {
+  if (selected_indexes.empty()) return;
+  const std::size_t dimension = quantizer_.get_dimension();
+  const std::size_t max_size_bytes = QuantizedRows::get_max_serialized_size(selected_indexes.size(), dimension);
+  const QuantizedRows rows = QuantizedRows::parse(
+      sites_.call_site(access, "coreset", site, make_request(selected_indexes), max_size_bytes), dimension);
+  check_argument(rows.get_row_count() == selected_indexes.size(),
+                 "cannot use quantized rows: row_count={}, expected {}", rows.get_row_count(), selected_indexes.size());
+  page.rows.append_rows(rows);
+  page.selected_indexes.append_range(selected_indexes);
+}
+
+// The reservoir already has each row up to a known noise, so the site sends only what that leaves open.
 void RegionCoreset::fetch_page(SiteAccess& access, std::size_t site) {
   const JobPlan& plan = sites_.get_plan();
   std::span<const std::size_t> indexes = site_indexes_.get_items(site).subspan(site_rows_[site].get_row_count());
   indexes = indexes.first(std::min({indexes.size(), plan.part_row_count, kPageValueCount / plan.dimension + 1}));
-  proto::SiteRequest request;
-  proto::QuantizeRequest& quantize = *request.mutable_quantize();
+  std::vector<std::size_t> known_indexes;
+  std::vector<std::size_t> estimated_indexes;
+  std::vector<std::size_t> unknown_indexes;
+  std::vector<std::uint8_t> bit_counts;
   for (const std::size_t index : indexes) {
     const SelectedRow& row = selection_.rows[index];
-    quantize.add_sample_indexes(anchored_.reservoir.origins[row.reservoir_index].sample_index);
-    append_value(*quantize.mutable_precisions(), row.precision);
+    const float noise_cost = anchored_.reservoir.noise_costs[row.reservoir_index];
+    if (noise_cost == 0) {
+      known_indexes.push_back(index);
+    } else if (const auto bit_count = choose_low_bit_count(quantizer_, row.precision, noise_cost)) {
+      estimated_indexes.push_back(index);
+      bit_counts.push_back(*bit_count);
+    } else {
+      unknown_indexes.push_back(index);
+    }
   }
-  const QuantizedRows rows =
-      QuantizedRows::parse(sites_.call_site(access, "coreset", site, std::move(request),
-                                            QuantizedRows::get_max_serialized_size(indexes.size(), plan.dimension)),
-                           plan.dimension);
-  check_argument(rows.get_row_count() == indexes.size(), "cannot use quantized rows: row_count={}, expected {}",
-                 rows.get_row_count(), indexes.size());
-  site_rows_[site].append_rows(rows);
+  Page page{QuantizedRows(plan.dimension, quantizer_.get_seed())};
+  unknown_indexes.append_range(fetch_low_bits(access, site, estimated_indexes, bit_counts, page));
+  fetch_whole_rows(access, site, unknown_indexes, page);
+  quantize_known_rows(known_indexes, page);
+  for (auto row = static_cast<std::uint32_t>(site_rows_[site].get_row_count());
+       const std::size_t index : page.selected_indexes) {
+    site_row_indexes_[index] = row++;
+  }
+  site_rows_[site].append_rows(page.rows);
 }
 
 void RegionCoreset::fetch_rows(SiteAccess& access) {

@@ -27,6 +27,21 @@ class RegionCoreset {
   [[nodiscard]] PartRows gather_part(std::size_t part_index) const;
 
  private:
+  // Rows of one site, and each one's index into selection_.rows.
+  struct Page {
+    QuantizedRows rows;
+    std::vector<std::size_t> selected_indexes;
+  };
+
+  [[nodiscard]] std::vector<RowPrecision> list_precisions(std::span<const std::size_t> selected_indexes) const;
+  [[nodiscard]] proto::SiteRequest make_request(std::span<const std::size_t> selected_indexes) const;
+  void quantize_known_rows(std::span<const std::size_t> selected_indexes, Page& page) const;
+  // Returns the indexes of the rows that their low bits did not restore.
+  std::vector<std::size_t> fetch_low_bits(SiteAccess& access, std::size_t site,
+                                          std::span<const std::size_t> selected_indexes,
+                                          std::span<const std::uint8_t> bit_counts, Page& page) const;
+  void fetch_whole_rows(SiteAccess& access, std::size_t site, std::span<const std::size_t> selected_indexes,
+                        Page& page) const;
   void fetch_page(SiteAccess& access, std::size_t site);
   [[nodiscard]] PartRows gather_rows(std::span<const std::size_t> selected_indexes) const;
   [[nodiscard]] std::vector<float> choose_anchor_tolerances() const;

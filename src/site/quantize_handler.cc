@@ -1,6 +1,7 @@
 #include "site/quantize_handler.h"
 
 #include "base/bytes.h"
+#include "codec/low_bit_codec.h"
 #include "codec/row_quantizer.h"
 
 namespace coreset {
@@ -11,7 +12,10 @@ std::string handle_quantize(SiteJob& job, const proto::SiteRequest& request) {
   const auto precisions = reader.read_vector<RowPrecision>(quantize.sample_indexes_size());
   reader.check_end();
   const Matrix rows = job.get_sampler(request).read_sampled_rows(quantize.sample_indexes());
-  return RowQuantizer(rows.get_dimension(), request.setup().seed()).quantize_rows(rows, precisions).serialize();
+  const QuantizedRows quantized =
+      RowQuantizer(rows.get_dimension(), request.setup().seed()).quantize_rows(rows, precisions);
+  if (quantize.low_bit_counts().empty()) return quantized.serialize();
+  return encode_low_bits(quantized, std::vector<std::uint8_t>(std::from_range, quantize.low_bit_counts()));
 }
 
 }  // namespace coreset

@@ -39,8 +39,8 @@ std::uint64_t get_coded_row_size(const JobPlan& plan, double explained_share) {
   return get_max_coded_row_size(plan.dimension, plan.error_budget.get_distortion(explained_share));
 }
 
-// Of a coreset row on its way from its site to the relay, with its request.
-std::uint64_t get_fetched_row_size(const JobPlan& plan) { return plan.dimension * 9 / 8 + 16; }
+// Of a coreset row on its way from its site to the relay, with its request. Most rows take 3 bits a value.
+std::uint64_t get_fetched_row_size(const JobPlan& plan) { return plan.dimension * 6 / 8 + 20; }
 
 std::uint64_t bound_cross_region_bytes(const JobShape& shape, const JobPlan& plan) {
   const std::uint64_t refinement_bytes = bound_refinement_bytes(plan.k, plan.dimension);
