@@ -37,5 +37,8 @@ Isotropic rows take 127.58 bytes with a 1-byte dither seed; the prototype took 1
 | Image patches, sampled uniformly | 127.9 | 91.3, with 8 |
 | Embeddings, d = 1,536 | 757.1 | 695.8, with 1 |
 
+**Site to relay.** Whole integers take 262 bytes a row, and up to 1,800 far from the origin. The relay holds a noisy copy,
+so 3 low bits a value and a hash suffice at twice the quantizer's noise: 100 bytes at any distance from the origin.
+
 **Not done.** A column's variance is the row's scale times the covariance's, although the noise adds a constant. An
 additive term should help rows of low rank whose norms vary.

@@ -90,12 +90,6 @@ class EntropyEncoder {
     }
   }
 
-  // Appends `count` intervals, which the caller must set, for values whose tokens are all direct.
-  std::span<EntropyTable::Interval> append_intervals(std::size_t count) {
-    intervals_.resize(intervals_.size() + count);
-    return std::span(intervals_).last(count);
-  }
-
   // Writes the low `bit_count` bits of `bits`.
   void write_bits(std::uint64_t bits, int bit_count);
 

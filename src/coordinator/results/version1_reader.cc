@@ -4,7 +4,7 @@
 
 #include "base/matrix_operations.h"
 #include "base/message.h"
-#include "codec/residual_codec.h"
+#include "codec/version1/residual_decoder.h"
 #include "coordinator/results/stored_parts.h"
 
 namespace coreset {
@@ -21,7 +21,7 @@ class SampleDecoder {
     }
     const auto first_part = parse_message<proto::CoresetPart>(load_required_blob(blobs, sample.part_keys(0)));
     for (const std::string& model : first_part.residual_models())
-      codecs_.push_back(model.empty() ? nullptr : std::make_unique<ResidualCodec>(model, anchors_));
+      codecs_.push_back(model.empty() ? nullptr : std::make_unique<version1::ResidualDecoder>(model, anchors_));
   }
 
   [[nodiscard]] Matrix decode_part(const proto::StoredPart& stored) const {
@@ -52,7 +52,7 @@ class SampleDecoder {
   BlobReader& blobs_;
   const proto::StoredSample& sample_;
   Matrix anchors_;
-  std::vector<std::unique_ptr<ResidualCodec>> codecs_;  // Null for a tier without rows.
+  std::vector<std::unique_ptr<version1::ResidualDecoder>> codecs_;  // Null for a tier without rows.
 };
 
 class Version1Reader final : public ResultReader {

@@ -4,13 +4,12 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
-#include <string>
 #include <vector>
 
 #include "base/bytes.h"
-#include "codec/tile.h"
+#include "codec/version1/tile.h"
 
-namespace coreset {
+namespace coreset::version1 {
 
 // An orthogonal basis, stored as a product of Householder reflections. Reflector i is zero before coordinate i, is
 // get_leading_value(dimension - i) at i, and has stored integers after it. Unlike a quantized matrix, the product is
@@ -31,13 +30,10 @@ class ReflectorBasis {
   ReflectorBasis() = default;
   // `integers` starts with get_integer_count(dimension, reflector_count) values, by reflector.
   ReflectorBasis(std::size_t dimension, std::size_t reflector_count, std::span<const std::int32_t> integers);
-  // Reads what append_to wrote. Throws kInvalidArgument if it is malformed.
+  // Throws kInvalidArgument if the bytes are malformed.
   ReflectorBasis(std::size_t dimension, ByteReader& reader);
 
-  void append_to(std::string& bytes) const;
-
-  // Replace each row with its coordinates in this basis, and the reverse.
-  void transform_tile(Tile& tile) const;
+  // Replaces coordinates in this basis with their rows.
   void restore_tile(Tile& tile) const;
 
   static std::int32_t get_leading_value(std::size_t length);
@@ -45,9 +41,7 @@ class ReflectorBasis {
   static std::size_t get_max_reflector_count(std::size_t dimension);
 
  private:
-  std::size_t reflector_count_ = 0;
-  std::vector<std::int32_t> integers_;
   std::vector<Panel> panels_;
 };
 
-}  // namespace coreset
+}  // namespace coreset::version1

@@ -5,7 +5,7 @@
 
 #include "base/buffer.h"
 
-namespace coreset {
+namespace coreset::version1 {
 
 // The residual kernels work on tiles: kTileRowCount rows, transposed, so that each SIMD lane holds one row and no
 // result depends on the vector width. tile[coordinate][lane].
@@ -16,4 +16,4 @@ using Lanes = std::array<T, kTileRowCount>;
 
 using Tile = Buffer<Lanes<float>>;
 
-}  // namespace coreset
+}  // namespace coreset::version1

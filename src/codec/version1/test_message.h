@@ -1,18 +1,15 @@
-#include <gtest/gtest.h>
+#pragma once
 
 #include <string>
+#include <string_view>
 
-#include "base/hash.h"
-#include "codec/residual_codec.h"
-
-namespace coreset {
-namespace {
+namespace coreset::version1 {
 
 // A model with a basis, and six rows, as format version 1 wrote them. Stored results depend on these decoding forever.
-constexpr std::string_view kModelHex =
+inline constexpr std::string_view kModelHex =
     "01040000009a9999999999b93f03002500000000000000000000aa05000000000000000000000000aa05000000000000000000aa0500d8"
     "0aaa050000000076a61bdc8f000000024c0c30c000000062bac1fd0800000058e5010618000000";
-constexpr std::string_view kRowsHex =
+inline constexpr std::string_view kRowsHex =
     "0600000003d61a00aa0500000000f2793fb800000000581d529a03000000ece9919900000000ece991990000000003d61a00aa05000000"
     "00f2793fb800000000581d529a03000000ece9919900000000ece9919900000000490000000000000000000000b4060000000000b30600"
     "00000000000000000000000000000000000000b306b3060000000000000000000000000000000000000000000000000000000000000000"
@@ -25,7 +22,7 @@ constexpr std::string_view kRowsHex =
     "0000000000800000000000000080000000003f8e2ae3f6478f4e0500b306e70c00e60c01802003e70cb306e60c01802001802002008020"
     "029a13e60c01802000000000ce1fc8861300000093f255274e0000005837f43405000000a48a95ae08000000";
 
-std::string decode_hex(std::string_view hex) {
+inline std::string decode_hex(std::string_view hex) {
   std::string bytes;
   for (std::size_t first = 0; first < hex.size(); first += 2) {
     bytes.push_back(static_cast<char>(std::stoi(std::string(hex.substr(first, 2)), nullptr, 16)));
@@ -33,13 +30,4 @@ std::string decode_hex(std::string_view hex) {
   return bytes;
 }
 
-TEST(ResidualFormatTest, StoredVersion1BytesDecodeToTheSameRows) {
-  const Matrix anchors(2, 4, 0.5F);
-  const DecodedRows rows = ResidualCodec(decode_hex(kModelHex), anchors).decode_rows(decode_hex(kRowsHex));
-  EXPECT_EQ(compute_checksum(rows.points.get_view().get_values()), 0xdd0cdd0c68122cac);
-  EXPECT_EQ(rows.weights, (std::vector<double>{40, 2.1, 24, 40, 40, 40}));
-  EXPECT_EQ(rows.anchor_indexes, (std::vector<std::uint32_t>{0, 1, 1, 1, 1, 1}));
-}
-
-}  // namespace
-}  // namespace coreset
+}  // namespace coreset::version1

@@ -1,14 +1,59 @@
+#include <algorithm>
+#include <bit>
 #include <vector>
 
 #include "base/parallel.h"
 #include "base/random.h"
-#include "codec/direction_codec.h"
-#include "codec/direction_format.h"
 #include "codec/entropy_coder.h"
-#include "codec/trellis_quantizer.h"
+#include "codec/logarithmic_code.h"
+#include "codec/version1/direction_decoder.h"
 
-namespace coreset {
+namespace coreset::version1 {
 namespace {
+
+// Coordinates of one class share a pair of entropy tables, one per quantizer.
+constexpr std::int32_t kMaxClassCount = 48;
+
+// Gains and noise amplitudes are sent relative to this code. Code 0 means zero.
+using AmplitudeCode = LogarithmicCode<7>;
+constexpr std::int32_t kAmplitudeOrigin = AmplitudeCode::encode_nearest(0x1p-24);
+constexpr std::int32_t kMaxAmplitudeCode = AmplitudeCode::encode_nearest(0x1p16) - kAmplitudeOrigin;
+
+// Each block of rows is one entropy-coded stream.
+constexpr std::size_t get_block_row_count(std::size_t dimension) {
+  return std::max<std::size_t>(8192 / dimension, 4) * kTileRowCount;
+}
+
+// The parities of a row's earlier indexes select one of two quantizers. In units of the step, quantizer 0 has the even
+// levels, and quantizer 1 has the odd levels and zero.
+constexpr std::uint32_t kTrellisStateCount = 64;
+constexpr std::uint32_t kParityTaps = 0103;
+constexpr std::uint32_t kQuantizerTaps = 0024;
+
+// Unlike std::popcount, this vectorizes.
+template <std::uint32_t kTaps>
+constexpr std::uint32_t get_tap_parity(std::uint32_t bits) {
+  if constexpr (kTaps == 0) {
+    return 0;
+  } else {
+    return ((bits >> std::countr_zero(kTaps)) & 1) ^ get_tap_parity<kTaps&(kTaps - 1)>(bits);
+  }
+}
+
+// A row starts in state 0. The next state is 2 * state + input bit, modulo the state count.
+constexpr std::uint32_t get_quantizer(std::uint32_t state) { return get_tap_parity<kQuantizerTaps>(2 * state); }
+constexpr std::uint32_t get_index_parity(std::uint32_t state, std::uint32_t input_bit) {
+  return get_tap_parity<kParityTaps>(2 * state + input_bit);
+}
+constexpr std::uint32_t get_next_state(std::uint32_t state, std::int32_t index) {
+  return (2 * state + (get_index_parity(state, 0) ^ (static_cast<std::uint32_t>(index) & 1))) % kTrellisStateCount;
+}
+
+// A symbol is 2 * index + quantizer.
+constexpr std::int32_t get_level(std::int32_t symbol) {
+  const std::int32_t doubled_index = symbol & ~1;
+  return doubled_index - (symbol & 1) * ((doubled_index > 0 ? 1 : 0) - (doubled_index < 0 ? 1 : 0));
+}
 
 // Returns the running sums of `count` deltas, each of which must be in [0, max_value].
 std::vector<std::int32_t> read_coordinate_codes(ByteReader& reader, std::size_t count, std::int32_t max_value) {
@@ -116,4 +161,4 @@ void decode_directions(ByteReader& reader, DirectionShape shape, const Reflector
   });
 }
 
-}  // namespace coreset
+}  // namespace coreset::version1

@@ -1,4 +1,4 @@
-#include "codec/reflector_basis.h"
+#include "codec/version1/reflector_basis.h"
 
 #include <algorithm>
 #include <cmath>
@@ -8,20 +8,19 @@
 #include "kernels/instruction_set.h"
 
 #undef HWY_TARGET_INCLUDE
-#define HWY_TARGET_INCLUDE "codec/reflector_basis.cc"
+#define HWY_TARGET_INCLUDE "codec/version1/reflector_basis.cc"
 #include <hwy/foreach_target.h>  // IWYU pragma: keep
 #include <hwy/highway.h>
 
 HWY_BEFORE_NAMESPACE();
-namespace coreset::HWY_NAMESPACE {
+namespace coreset::version1::HWY_NAMESPACE {
 namespace {
 
 namespace hn = hwy::HWY_NAMESPACE;
 
-template <bool kIsReversed>
 void apply_panel(const ReflectorBasis::Panel& panel, Tile& tile) {
   constexpr std::size_t kWidth = ReflectorBasis::kPanelWidth;
-  constexpr auto get_reflector = [](std::size_t order) { return kIsReversed ? kWidth - 1 - order : order; };
+  constexpr auto get_reflector = [](std::size_t order) { return kWidth - 1 - order; };
   const hn::CappedTag<float, kTileRowCount> tag;
   const std::span entries(panel.entries);
   const std::span values = std::span(tile).last(entries.size());
@@ -53,20 +52,16 @@ void apply_panel(const ReflectorBasis::Panel& panel, Tile& tile) {
   }
 }
 
-void apply_panels(std::span<const ReflectorBasis::Panel> panels, bool is_reversed, Tile& tile) {
-  if (is_reversed) {
-    for (const auto& panel : panels | std::views::reverse) apply_panel<true>(panel, tile);
-  } else {
-    for (const auto& panel : panels) apply_panel<false>(panel, tile);
-  }
+void apply_panels(std::span<const ReflectorBasis::Panel> panels, Tile& tile) {
+  for (const auto& panel : panels | std::views::reverse) apply_panel(panel, tile);
 }
 
 }  // namespace
-}  // namespace coreset::HWY_NAMESPACE
+}  // namespace coreset::version1::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
-namespace coreset {
+namespace coreset::version1 {
 namespace {
 
 HWY_EXPORT(apply_panels);
@@ -86,10 +81,8 @@ void compute_products(ReflectorBasis::Panel& panel) {
 }  // namespace
 
 ReflectorBasis::ReflectorBasis(std::size_t dimension, std::size_t reflector_count,
-                               std::span<const std::int32_t> integers)
-    : reflector_count_(reflector_count),
-      integers_(std::from_range, integers.first(get_integer_count(dimension, reflector_count))) {
-  auto integer = integers_.begin();
+                               std::span<const std::int32_t> integers) {
+  auto integer = integers.begin();
   for (std::size_t first = 0; first < reflector_count; first += kPanelWidth) {
     Panel& panel = panels_.emplace_back();
     const std::size_t length = dimension - first;
@@ -112,14 +105,7 @@ ReflectorBasis::ReflectorBasis(std::size_t dimension, ByteReader& reader) {
   *this = ReflectorBasis(dimension, count, read_integers(reader, get_integer_count(dimension, count)));
 }
 
-void ReflectorBasis::append_to(std::string& bytes) const {
-  append_value(bytes, static_cast<std::uint16_t>(reflector_count_));
-  append_integers(integers_, bytes);
-}
-
-void ReflectorBasis::transform_tile(Tile& tile) const { HWY_DYNAMIC_DISPATCH(apply_panels)(panels_, false, tile); }
-
-void ReflectorBasis::restore_tile(Tile& tile) const { HWY_DYNAMIC_DISPATCH(apply_panels)(panels_, true, tile); }
+void ReflectorBasis::restore_tile(Tile& tile) const { HWY_DYNAMIC_DISPATCH(apply_panels)(panels_, tile); }
 
 std::int32_t ReflectorBasis::get_leading_value(std::size_t length) {
   return static_cast<std::int32_t>(32 * std::sqrt(static_cast<double>(length)));
@@ -133,5 +119,5 @@ std::size_t ReflectorBasis::get_max_reflector_count(std::size_t dimension) {
   return std::min(dimension - 1, kMaxReflectorCount);
 }
 
-}  // namespace coreset
+}  // namespace coreset::version1
 #endif
