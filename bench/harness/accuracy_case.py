@@ -20,6 +20,7 @@ from harness.evaluation import (
     evaluate_output,
 )
 from harness.oracle import compute_cost
+from harness.planted_adversary import attack_starts
 from harness.product import DEFAULT_EPSILON, CommandError, JobOutput, run_dataset
 
 
@@ -70,10 +71,16 @@ def measure_case(case: Case) -> dict[str, Any]:
         output = run_dataset(dataset, epsilon=case.epsilon, seed=case.seed)
     except CommandError as error:
         return {"violations": [str(error)]}
+    points = dataset.transform_points()
     if case.is_full_search:
-        evaluation = evaluate_output(dataset.points, output, dataset.k, case.seed, case.step_count)
+        evaluation = evaluate_output(points, output, dataset.k, case.seed, case.step_count)
     else:
-        evaluation = _evaluate_by_ascent(case, dataset.points, output)
+        evaluation = _evaluate_by_ascent(case, points, output)
+    if dataset.attack_starts:
+        adversary = Adversary(points, output, dataset.attack_starts[0], dataset.k, np.random.default_rng(case.seed))
+        for family, sign in (("minimized from planted centers", -1), ("maximized from planted centers", 1)):
+            centers = attack_starts(adversary, dataset.attack_starts, sign, case.step_count).centers
+            evaluation.errors[family] = compute_coreset_error(points, output, centers)
     return asdict(evaluation) | {
         "max_error": evaluation.max_error,
         "cost_ratio": evaluation.cost_ratio,

@@ -8,12 +8,31 @@ from harness.accuracy_case import Case
 from harness.application_kinds import APPLICATION_KINDS
 from harness.data_kinds import DATA_KINDS, ZERO_COST_KINDS
 from harness.datasets import Shape
+from harness.field_kinds import FIELD_KINDS
+from harness.sampling_kinds import SAMPLING_KINDS
 from harness.structured_kinds import STRUCTURED_KINDS
 
 DEFAULT_SEED = 900_002  # No test uses it. Only the limits that `weak_structure` exercises were changed after its run.
 OTHER_KINDS = {*ZERO_COST_KINDS, *STRUCTURED_KINDS, *APPLICATION_KINDS, "fashion_mnist"}
 GENERAL_KINDS = [kind for kind in DATA_KINDS if kind not in OTHER_KINDS]
 SWEEP_KINDS = ("unclustered", "nightly", "sphere_16", "sums_of_3_in_3k")
+# With enough rows per center that a job reads only part of each site.
+INDEX_KINDS = (
+    *SAMPLING_KINDS,
+    "outlier_site",
+    "few_far_rows",
+    "duplicates",
+    "tight_clusters",
+    "timestamp_column",
+    "heavy_tails",
+)
+# Release 0.1.0 broke a promise on these.
+REGRESSION_SHAPES = {
+    "fields_2_norm_0.5": Shape(3_000_000, 256, 300),
+    "weak_one_hot": Shape(400_000, 1024, 32),
+    "weak_field_on_fixed_axes": Shape(400_000, 256, 64),
+    "weak_topics": Shape(800_000, 256, 200),
+}
 make_ascent_case = partial(Case, is_full_search=False)
 
 
@@ -52,6 +71,17 @@ def build_sweep_table(kinds: tuple[str, ...], settings: list[tuple[Shape, float]
     return Table(["Rows x d", "k", "ε", *(f"`{kind}`" for kind in kinds)], rows)
 
 
+def build_shape_table(make_case: Callable[..., Case], shapes: dict[str, Shape], seed: int) -> Table:
+    rows = [
+        Row(
+            [f"`{kind}`", f"{shape.row_count:,} x {shape.dimension:,}", str(shape.k)],
+            [make_case(kind, shape, seed=seed)],
+        )
+        for kind, shape in shapes.items()
+    ]
+    return Table(["Data", "Rows x d", "k", "Error"], rows)
+
+
 def build_fashion_mnist_table(seed: int) -> Table:
     epsilons = (0.05, 0.1)
     rows = [
@@ -65,6 +95,11 @@ SUITES: dict[str, Callable[[int], Table]] = {
     "general": partial(build_kind_table, GENERAL_KINDS),
     "applications": partial(build_kind_table, APPLICATION_KINDS),
     "structure": partial(build_kind_table, STRUCTURED_KINDS),
+    "fields": partial(build_shape_table, make_ascent_case, dict.fromkeys(FIELD_KINDS, Shape(1_000_000, 128, 32))),
+    "index": partial(
+        build_shape_table, partial(Case, step_count=50), dict.fromkeys(INDEX_KINDS, Shape(8_000_000, 24, 32))
+    ),
+    "regressions": partial(build_shape_table, partial(make_ascent_case, step_count=100), REGRESSION_SHAPES),
     "fashion_mnist": build_fashion_mnist_table,
     "parameters": partial(
         build_sweep_table,

@@ -39,7 +39,7 @@ def _compute_radii(moments: ClusterMoments) -> FloatArray:
     return np.sqrt(moments.costs / np.maximum(moments.weights, 1))[:, None]
 
 
-def _normalize_rows(rows: FloatArray) -> FloatArray:
+def normalize_rows(rows: FloatArray) -> FloatArray:
     """Returns the rows at unit length or 0."""
     norms = np.sqrt(compute_squared_norms(rows))
     return rows / np.where(norms > 0, norms, 1)[:, None]
@@ -47,7 +47,7 @@ def _normalize_rows(rows: FloatArray) -> FloatArray:
 
 def _compute_directions(expected: ClusterMoments, actual: ClusterMoments, ratio: float) -> FloatArray:
     """Returns the gradient of the error with respect to each center, at unit length or 0."""
-    return _normalize_rows(ratio * expected.residual_sums - actual.residual_sums)
+    return normalize_rows(ratio * expected.residual_sums - actual.residual_sums)
 
 
 def _estimate_removal_costs(centers: FloatArray, weights: FloatArray, indexes: IndexArray) -> FloatArray:
@@ -202,9 +202,9 @@ class Adversary:
             candidates.append(self.evaluate_centers(means))
             for axis_count in np.unique(np.searchsorted(variances, WEAK_VARIANCE_RATIOS * variances.mean())):
                 for sample in samples if axis_count else ():
-                    projections = _normalize_rows(sample @ axes[:, :axis_count])
+                    projections = normalize_rows(sample @ axes[:, :axis_count])
                     directions = fit_centers(projections, None, self._k - len(means) + 1, self._random)
-                    offsets = variances.sum() ** 0.5 * _normalize_rows(directions) @ axes.T[:axis_count]
+                    offsets = variances.sum() ** 0.5 * normalize_rows(directions) @ axes.T[:axis_count]
                     candidates.append(self.evaluate_centers(np.concatenate([means[0] + offsets, means[1:]])))
         best = max(candidates, key=lambda candidate: abs(candidate.error))
         return self.anneal(best.centers, 1 if best.error > 0 else -1, step_count, step_scale=0.2)

@@ -20,10 +20,14 @@ from harness.datasets import (
     load_image_patches,
     split_unevenly,
 )
+from harness.field_kinds import FIELD_KINDS
 from harness.product import read_input, run_command
+from harness.sampling_kinds import SAMPLING_KINDS
 from harness.structured_kinds import STRUCTURED_KINDS
 
 DATA_KINDS: dict[str, Callable[[Shape, Random], Dataset]] = STRUCTURED_KINDS | APPLICATION_KINDS
+# These need their Dataset's attack_starts and job_options.
+TARGETED_KINDS = FIELD_KINDS | SAMPLING_KINDS
 # These have at most k distinct rows.
 ZERO_COST_KINDS = ("fewer_distinct_rows_than_k", "one_distinct_row")
 
@@ -34,7 +38,7 @@ def _register_kind(generator: Callable[[Shape, Random], Dataset]) -> Callable[[S
 
 
 def generate_dataset(kind: str, shape: Shape, seed: int) -> Dataset:
-    return DATA_KINDS[kind](shape, np.random.default_rng([seed, 0xDA]))
+    return (DATA_KINDS | TARGETED_KINDS)[kind](shape, np.random.default_rng([seed, 0xDA]))
 
 
 def _draw_clusters(shape: Shape, random: Random, cluster_count: int, separation: float) -> FloatArray:
@@ -257,7 +261,7 @@ def generate_nightly(shape: Shape, random: Random) -> Dataset:
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="bench/generate", description="Writes test data as input for `coreset run`.")
-    parser.add_argument("kind", choices=DATA_KINDS)
+    parser.add_argument("kind", choices=DATA_KINDS | TARGETED_KINDS)
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--row-count", type=int, default=Shape.row_count)
     parser.add_argument("--dimension", type=int, default=Shape.dimension)

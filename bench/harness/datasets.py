@@ -1,8 +1,9 @@
 """Data sets split over regions and sites, and the real ones among them."""
 
 import gzip
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
@@ -32,6 +33,15 @@ class Dataset:
     points: FloatArray  # float32, ordered by region and site
     site_sizes: list[list[int]]  # The row count of each site of each region.
     k: int
+    attack_starts: list[FloatArray] = field(default_factory=list)  # Center sets from how the rows were made.
+    job_options: dict[str, Any] = field(default_factory=dict)  # That the data is built against.
+
+    def transform_points(self) -> FloatArray:
+        """Returns the rows in the units of the job's output."""
+        if not self.job_options.get("standardize"):
+            return self.points
+        residuals = self.points - self.points.mean(axis=0, dtype=np.float64)
+        return np.asarray(residuals / residuals.std(axis=0), np.float32)
 
     def write_sites(self, input_directory: Path) -> None:
         """Writes the input of `coreset run`. A site without rows is an empty directory."""

@@ -12,7 +12,7 @@ from typing import Any
 from harness.product import CommandError, JobOutput, build_command, read_output
 
 ROLES = ("site", "relay", "coordinator")
-STEPS = ("pin", "seed", "count", "sample", "coreset", "solve", "refine")
+STEPS = ("pin", "measure", "seed", "count", "sample", "anchors", "coreset", "solve", "refine", "calibrate")
 
 
 @dataclass(frozen=True)

@@ -42,7 +42,9 @@ def run_dataset(dataset: Dataset, **options: Any) -> JobOutput:
     with TemporaryDirectory() as directory:
         dataset.write_sites(Path(directory, "input"))
         defaults = {"k": dataset.k, "threads": max(2, get_thread_count())}
-        return run_job(Path(directory, "input"), Path(directory, "output"), **(defaults | options))
+        return run_job(
+            Path(directory, "input"), Path(directory, "output"), **(defaults | options | dataset.job_options)
+        )
 
 
 def read_input(input_directory: Path) -> FloatArray:

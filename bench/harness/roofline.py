@@ -66,7 +66,8 @@ def compute_roofline(report: dict[str, Any], hardware: Hardware) -> dict[str, fl
     coding_seconds = coreset_row_count * dimension / CODED_VALUES_PER_CORE_SECOND
     # The round trips of each step, then the seconds of each other resource.
     demands: dict[str, tuple[float, ...]] = {
-        "pin": (3,),  # TCP, TLS and the request.
+        "pin": (1,),
+        "measure": (1,),
         "seed": (
             seeding["round_count"],
             seeding.get("read_size_bytes", 0) / hardware.site_disk_bytes_per_second,
