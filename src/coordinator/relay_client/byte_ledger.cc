@@ -22,6 +22,8 @@ constexpr std::uint64_t kMinPayloadBytes = 4 << 10;
 constexpr std::uint64_t kSiteOverheadBytes = 64 << 10;
 // A relay that is lost during a call is charged at most this fraction of the budget beyond what it has reported.
 constexpr std::uint64_t kSiteAllowanceDivisor = 10;
+// Likewise for each open call whose payload size is unknown.
+constexpr std::uint64_t kOptionalPayloadDivisor = 192;
 
 std::uint64_t subtract_saturating(std::uint64_t left, std::uint64_t right) { return left - std::min(left, right); }
 
@@ -195,7 +197,10 @@ std::optional<ByteReservation> ByteLedger::reserve_bytes(const std::string& rela
   // Each call to an unknown session may reach another process, so only one of them can be given a limit.
   const bool may_call_sites = account.stored.session_id() != 0 || (demand.may_start_session && granted_bytes == 0);
   const std::uint64_t min_site_bytes = may_call_sites ? demand.min_site_bytes : 0;
-  const std::uint64_t payload_bytes = demand.is_payload_optional && account.awaits_report ? 0 : demand.payload_bytes;
+  const std::uint64_t max_optional_bytes =
+      account.awaits_report ? 0 : state->budget.cross_region / kOptionalPayloadDivisor;
+  const std::uint64_t payload_bytes =
+      demand.is_payload_optional ? std::min(demand.payload_bytes, max_optional_bytes) : demand.payload_bytes;
   const std::uint64_t min_payload_bytes = std::min(demand.payload_bytes, kMinPayloadBytes);
   const std::uint64_t required_link_bytes = demand.link_bytes + min_payload_bytes;
   const std::uint64_t required_bytes = required_link_bytes + subtract_saturating(min_site_bytes, granted_bytes);

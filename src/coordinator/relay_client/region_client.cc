@@ -234,10 +234,13 @@ std::optional<proto::LogSuffix> RegionClient::upload_log(Request& request) {
 
 std::uint64_t RegionClient::estimate_site_bytes(const Request& request) const {
   const std::uint64_t allowance = operation_.ledger.get_site_allowance(region_.name());
-  if (request.blockage.denied_bytes() > 0) return allowance + request.denied_bytes;
+  // The denied calls reserve their largest possible replies, and use a fraction of that.
+  if (request.blockage.denied_bytes() > 0) {
+    return allowance + std::max(request.blockage.max_denied_bytes(), request.denied_bytes / 4);
+  }
   const std::uint64_t session_id = operation_.ledger.get_session_id(region_.relays(request.relay.index));
   const auto state = state_.lock();
-  const auto used = state->used_site_bytes.find({session_id, request.operation.operation_case()});
+  const auto used = state->used_site_bytes.find({session_id, request.step, request.operation.operation_case()});
   if (used == state->used_site_bytes.end()) return allowance;
   // Most repeated operations call no site, and a relay that is lost during one should not be charged as if it had.
   const std::uint64_t min_bytes = allowance / 16 + region_.sites_size() * compute_call_byte_bound(0) * 2;
@@ -294,7 +297,7 @@ void RegionClient::prepare_payload(Request& request) {
     blocked_sites_.clear_sites();
     const auto state = state_.lock();
     state->probe_origin_index.reset();
-    state->used_site_bytes[{reply.session_id(), request.operation.operation_case()}] =
+    state->used_site_bytes[{reply.session_id(), request.step, request.operation.operation_case()}] =
         reply.committed_site_bytes() - std::min(reply.committed_site_bytes(), exchange.reservation.reported_site_bytes);
   }
   request.start_download(reply);

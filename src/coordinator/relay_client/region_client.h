@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "coordinator/relay_client/blocked_sites.h"
@@ -58,8 +59,8 @@ class RegionClient {
     JobLog log;
     std::vector<std::size_t> relay_log_sizes;  // As far as known.
     std::uint64_t request_count = 0;
-    // The site bytes of the latest request, by session and operation.
-    std::map<std::pair<std::uint64_t, proto::RelayRequest::OperationCase>, std::uint64_t> used_site_bytes;
+    // The site bytes of the latest request, by session, step and operation.
+    std::map<std::tuple<std::uint64_t, std::string, proto::RelayRequest::OperationCase>, std::uint64_t> used_site_bytes;
     // Set while the other relays are asked whether they reach the sites that block this one.
     std::optional<int> probe_origin_index;
     Milliseconds next_probe_time = Milliseconds::min();

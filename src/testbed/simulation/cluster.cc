@@ -82,18 +82,29 @@ void SimulatedCluster::call_leader(const std::function<void(CoordinatorProcess&)
   }
 }
 
-void SimulatedCluster::ingest_version(const std::string& site, std::uint64_t version) {
-  const IngestRequest request{.inputs = {{.name = "rows", .generator = workload_.describe_rows(site, version)}}};
+void SimulatedCluster::ingest_version(const std::string& site, std::uint64_t version, const std::string& holder) {
+  IngestRequest request;
+  request.inputs = {
+      {.name = "rows",
+       .generator = workload_.describe_rows(site, version, workload_.get_added_row_count(site, version))}};
+  update_store(site, holder.empty() ? site : holder,
+               [&](SegmentStore& store, VersionRegistry& registry) { store.ingest_rows(request, registry); });
+}
+
+void SimulatedCluster::update_store(const std::string& site, const std::string& holder,
+                                    const std::function<void(SegmentStore&, VersionRegistry&)>& operation) {
   while (true) {
-    SiteProcess& process = get_site(site);
+    SiteProcess& process = get_site(holder);
     const auto call_lifecycle = [&](const LifecycleRegistry::Operation& operation) {
       process.pass_fault_point("call");
       call_leader([&](CoordinatorProcess& leader) { operation(leader.get_lifecycle()); });
       process.pass_fault_point("return");
     };
-    LifecycleRegistry registry(call_lifecycle, workload_.parameters.dataset(), site, site);
-    if (try_operation(process, {ErrorCode::kUnavailable, ErrorCode::kResourceExhausted, ErrorCode::kDataLoss},
-                      [&] { process.get_store().ingest_rows(request, registry); })) {
+    LifecycleRegistry registry(call_lifecycle, workload_.parameters.dataset(), site, holder);
+    if (try_operation(process, {ErrorCode::kUnavailable, ErrorCode::kResourceExhausted, ErrorCode::kDataLoss}, [&] {
+          SegmentStore store = process.get_store().locate_site(site);
+          operation(store, registry);
+        })) {
       return;
     }
     scheduler_.sleep_for(kClientRetryDelay);

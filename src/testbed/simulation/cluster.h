@@ -37,8 +37,12 @@ class SimulatedCluster {
   // would retry. Other errors propagate.
   void call_leader(const std::function<void(CoordinatorProcess&)>& operation);
 
-  // Waits until the site has ingested `version` of the workload and the job store has recorded it.
-  void ingest_version(const std::string& site, std::uint64_t version);
+  // Runs the idempotent `operation` on the copy of `site` at `holder`, again after each failure that a client would
+  // retry.
+  void update_store(const std::string& site, const std::string& holder,
+                    const std::function<void(SegmentStore&, VersionRegistry&)>& operation);
+  // Waits until the site, or `holder`, has ingested `version` of the workload and the job store has recorded it.
+  void ingest_version(const std::string& site, std::uint64_t version, const std::string& holder = {});
   // Ingests the first two versions at every site that has rows.
   void ingest_initial_rows();
   // Returns the site's disk as it was before its second version.

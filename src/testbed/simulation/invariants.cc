@@ -64,7 +64,7 @@ void InvariantChecker::check_payload(const CallRecord& call) {
                   key, call.server->name);
 }
 
-std::uint64_t InvariantChecker::check_result(const proto::JobRecord& job) {
+std::uint64_t InvariantChecker::check_result(const proto::JobRecord& job, std::uint64_t row_count) {
   const std::string& job_id = job.specification().job_id();
   check_condition(download_log_sizes_.contains(job_id), "job_id={} is done without a download", job_id);
   const Workload& workload = cluster_.get_workload();
@@ -78,11 +78,6 @@ std::uint64_t InvariantChecker::check_result(const proto::JobRecord& job) {
   check_condition(std::cmp_equal(job.versions().versions_size(), workload.row_counts.size()),
                   "job_id={} has version_count={}, expected {}", job_id, job.versions().versions_size(),
                   workload.row_counts.size());
-  std::uint64_t row_count = 0;
-  for (const proto::SiteVersion& version : job.versions().versions()) {
-    row_count += workload.row_counts.at(version.site());
-    if (version.version() == 3) row_count += workload.get_added_row_count(version.site(), 3);
-  }
 
   StoredBlobs blobs(store_, job_id);
   const WeightedPoints coreset = open_result(blobs)->read_sample(0, 1);
@@ -204,11 +199,7 @@ void InvariantChecker::observe_reply(const CallRecord& call, const std::string& 
 
 void InvariantChecker::check_session_expiry(ServerProcess& relay) {
   relay.sleep_for(std::chrono::minutes(61), {});
-  proto::RelayCall request;
-  request.set_job_id("another job");
-  request.set_epoch(load_epoch());
-  request.mutable_release();
-  std::ignore = relay.handle_request(request.SerializeAsString());
+  dynamic_cast<RelayProcess&>(relay).expire_sessions();
   check_condition(relay.list_session_job_ids().empty(), "node={} has session_count={} after an hour, expected 0",
                   relay.get_node().name, relay.list_session_job_ids().size());
 }

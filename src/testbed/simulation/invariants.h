@@ -34,7 +34,7 @@ class InvariantChecker {
   void observe_reply(const CallRecord& call, const std::string& reply);
 
   // Checks a done job's weights, and returns a checksum of its decoded rows, weights, centers and result record.
-  [[nodiscard]] std::uint64_t check_result(const proto::JobRecord& job);
+  [[nodiscard]] std::uint64_t check_result(const proto::JobRecord& job, std::uint64_t row_count);
   // Checks that a done assign job labeled every row, and returns a checksum of the labels, distances and result record.
   [[nodiscard]] std::uint64_t check_labels(const proto::JobRecord& job);
 

@@ -45,6 +45,7 @@ class RelayProcess final : public ServerProcess {
         transport_(network, *this),
         service_(transport_, *this) {}
 
+  void expire_sessions() { service_.expire_sessions(); }
   std::string handle_request(std::string_view request) override { return service_.handle_request(request); }
   [[nodiscard]] std::vector<std::string> list_session_job_ids() const override {
     return service_.list_session_job_ids();

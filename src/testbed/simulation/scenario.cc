@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <cstdlib>
-
 #include "base/parallel.h"
 
 namespace coreset {
@@ -20,20 +18,16 @@ void run_cluster(Workload workload, const std::function<void(Scheduler&, Simulat
     client(scheduler, cluster);
     cluster.kill_all_processes();
   });
-  if (!scheduler.run_tasks(kMaxSwitchCount)) {
-    // Tasks that wait for each other cannot be unwound.
-    fmt::print(stderr, "deadlock or livelock at time_ms={}\n", scheduler.get_time().count());
-    std::_Exit(1);
-  }
+  scheduler.run_tasks_or_exit(kMaxSwitchCount, 0);
 }
 
-proto::JobRecord run_job(Scheduler& scheduler, SimulatedCluster& cluster) {
+proto::JobRecord run_job(Scheduler& scheduler, SimulatedCluster& cluster, bool waits_for_release) {
   const std::string idempotency_key = std::to_string(scheduler.get_time().count());
   proto::JobRecord job;
   cluster.call_leader([&](CoordinatorProcess& leader) {
     job = leader.get_lifecycle().submit_job(cluster.get_workload().parameters, idempotency_key);
   });
-  while (!job.is_released()) {
+  while (waits_for_release ? !job.is_released() : !is_final_state(job.state())) {
     scheduler.sleep_for(Milliseconds(1000));
     cluster.call_leader(
         [&](CoordinatorProcess& leader) { job = leader.get_store().get_job(job.specification().job_id()); });

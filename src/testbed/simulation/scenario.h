@@ -13,6 +13,6 @@ namespace coreset {
 void run_cluster(Workload workload, const std::function<void(Scheduler&, SimulatedCluster&)>& client);
 
 // Submits the workload's job, and returns its record once it has been released.
-proto::JobRecord run_job(Scheduler& scheduler, SimulatedCluster& cluster);
+proto::JobRecord run_job(Scheduler& scheduler, SimulatedCluster& cluster, bool waits_for_release = true);
 
 }  // namespace coreset

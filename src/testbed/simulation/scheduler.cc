@@ -9,6 +9,7 @@
 #include <boost/context/pooled_fixedsize_stack.hpp>
 #include <boost/scope/scope_exit.hpp>
 #include <condition_variable>
+#include <cstdlib>
 #include <map>
 #include <mutex>
 
@@ -138,6 +139,13 @@ bool Scheduler::run_tasks(std::uint64_t max_switch_count) {
     if (!task.fiber) tasks_.erase(tasks_.begin() + static_cast<std::ptrdiff_t>(index));
   }
   return true;
+}
+
+void Scheduler::run_tasks_or_exit(std::uint64_t max_switch_count, std::uint64_t seed) {
+  if (run_tasks(max_switch_count)) return;
+  fmt::print("seed={}: deadlock or livelock at time_ms={}\n", seed, time_.count());
+  static_cast<void>(std::fflush(stdout));
+  std::_Exit(1);
 }
 
 void Scheduler::record_event(std::string_view event) {

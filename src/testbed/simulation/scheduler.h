@@ -40,6 +40,8 @@ class Scheduler {
 
   // Runs until no task remains, and returns true. Returns false on a deadlock or after `max_switch_count` switches.
   [[nodiscard]] bool run_tasks(std::uint64_t max_switch_count);
+  // Ends the process instead of returning false, because tasks that wait for each other cannot be unwound.
+  void run_tasks_or_exit(std::uint64_t max_switch_count, std::uint64_t seed);
 
   // Adds an event and its time to the trace, whose digest also covers the order in which tasks ran.
   void record_event(std::string_view event);

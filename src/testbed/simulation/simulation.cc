@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <cstdlib>
 #include <optional>
 #include <tuple>
 
@@ -242,7 +241,9 @@ class Run {
                                                                   : "path: refined float64 centers"];
     }
     if (!job.progress().bytes_are_upper_bound()) ++report_.events["path: exact byte report"];
-    done_jobs_.push_back({submission.job_id, kind, version == 3, checker_.check_result(job)});
+    std::uint64_t row_count = version == 3 ? workload_.get_added_row_count(workload_.ingest_site, 3) : 0;
+    for (const auto& [site, count] : workload_.row_counts) row_count += count;
+    done_jobs_.push_back({submission.job_id, kind, version == 3, checker_.check_result(job, row_count)});
   }
 
   void wait_for_releases() {
@@ -298,12 +299,7 @@ class Run {
       delete_jobs(deletion_point_counts);
       cluster_.kill_all_processes();
     });
-    if (!scheduler_.run_tasks(kMaxSwitchCount)) {
-      // Tasks that wait for each other cannot be unwound.
-      fmt::print("seed={}: deadlock or livelock at time_ms={}\n", seed_, scheduler_.get_time().count());
-      static_cast<void>(std::fflush(stdout));
-      std::_Exit(1);
-    }
+    scheduler_.run_tasks_or_exit(kMaxSwitchCount, seed_);
     report_.trace_digest = scheduler_.get_trace_digest();
   }
 

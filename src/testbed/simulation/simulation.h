@@ -24,4 +24,10 @@ struct SimulationReport {
 [[nodiscard]] SimulationReport run_simulation(std::uint64_t seed, MomentFault moment_fault = MomentFault::kNone,
                                               bool prints_trace = false);
 
+inline constexpr std::uint32_t kNightWorkloadCount = 8;
+
+// Likewise runs three nights on a sliding window of partitions, with warm starts, a purge, replicas and damage to the
+// row cache. Each result must equal that of a run without faults, replicas or cached rows.
+[[nodiscard]] SimulationReport run_night_simulation(std::uint64_t seed, bool prints_trace = false);
+
 }  // namespace coreset

@@ -81,6 +81,22 @@ TEST(SimulationTest, MissOfBothCoresetsFailsTheJobUnderFaults) {
   EXPECT_GT(events["fault: coordinator crash"], 0);
 }
 
+TEST(SimulationTest, NightsGiveTheSameResultsWhateverTheFaultsReplicasAndCachedRows) {
+  EventCounts events;
+  for (std::uint64_t seed = 0; seed < 5 * kNightWorkloadCount; ++seed) {
+    const SimulationReport report = run_night_simulation(seed);
+    EXPECT_THAT(report.violations, testing::IsEmpty())
+        << "replay with: build/tests/simulate " << seed << " --nights --trace";
+    for (const auto& [name, count] : report.events) events[name] += count;
+  }
+
+  for (const char* name :
+       {"client: concurrent job", "fault: coordinator pause", "fault: damaged cache blob", "fault: lost cache blob",
+        "fault: lost site", "path: reused rows", "path: served by a replica"}) {
+    EXPECT_GT(events[name], 0) << name;
+  }
+}
+
 TEST(SimulationTest, SeedReplaysItsTrace) {
   std::vector<std::uint64_t> digests(12);
   for (std::uint64_t seed = 0; seed < digests.size(); ++seed) digests[seed] = run_simulation(seed).trace_digest;

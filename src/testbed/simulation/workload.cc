@@ -55,9 +55,9 @@ std::uint64_t Workload::get_added_row_count(const std::string& site, std::uint64
   return version == 1 ? row_count / 2 : version == 2 ? row_count - row_count / 2 : kIngestRowCount;
 }
 
-std::string Workload::describe_rows(const std::string& site, std::uint64_t version) const {
-  return fmt::format("{} {} {} {}", RandomStream{index, compute_checksum(site), version}.draw_bits(),
-                     get_added_row_count(site, version), dimension, value_offset);
+std::string Workload::describe_rows(const std::string& site, std::uint64_t version, std::uint64_t row_count) const {
+  return fmt::format("{} {} {} {}", RandomStream{index, compute_checksum(site), version}.draw_bits(), row_count,
+                     dimension, value_offset);
 }
 
 Workload make_workload(std::uint32_t index, MomentFault moment_fault) {

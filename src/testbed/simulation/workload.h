@@ -38,7 +38,8 @@ struct Workload {
 
   [[nodiscard]] std::uint64_t get_added_row_count(const std::string& site, std::uint64_t version) const;
   // Describes the rows that `version` adds, for open_workload_rows.
-  [[nodiscard]] std::string describe_rows(const std::string& site, std::uint64_t version) const;
+  [[nodiscard]] std::string describe_rows(const std::string& site, std::uint64_t version,
+                                          std::uint64_t row_count) const;
 };
 
 // One workload in three is small enough to travel exactly. The others need a residual-coded coreset, refinement and
