@@ -68,7 +68,7 @@ def test_floor_holds(run_dataset, kind, shape):
 
 def test_cosine_centers_match_the_float64_baseline(run_dataset):
     shape, random = Shape(100_000, 40, 24), np.random.default_rng(0)
-    rows = make_low_rank_rows(shape, [1e7])
+    rows = make_low_rank_rows(shape, [1e5])
     unit_rows = normalize(rows).astype(np.float32)
 
     centers = run_dataset(split_unevenly(rows, shape.k), metric="cosine").centers

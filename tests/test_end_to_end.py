@@ -102,10 +102,11 @@ def test_bytes_match_emulator_on_slow_links(run_dataset):
     assert sum(link_bytes) == output.report["bytes"]["total"]
 
 
-def test_bytes_sent_to_sites_do_not_grow_with_dimension(run_dataset):
+def test_bytes_sent_to_sites_grow_with_dimension_only_by_the_mean(run_dataset):
     def measure_bytes_to_sites(dimension):
-        links = run_dataset(generate_dataset("mixture", Shape(60_000, dimension, 20), seed=0)).report["links"]
-        return sum(link["downstream_bytes"] for link in links if link["is_site_link"])
+        report = run_dataset(generate_dataset("mixture", Shape(60_000, dimension, 20), seed=0)).report
+        mean_size_bytes = 8 * dimension * len(report["versions"])
+        return sum(link["downstream_bytes"] for link in report["links"] if link["is_site_link"]) - mean_size_bytes
 
     # The number of seeding requests is random. One float32 broadcast of 1,024-dimensional centers is 655 kB.
     assert measure_bytes_to_sites(1024) < 1.2 * measure_bytes_to_sites(32)

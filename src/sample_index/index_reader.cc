@@ -116,9 +116,10 @@ class SegmentMerger {
           const auto row = static_cast<std::uint32_t>(batch[index] - first_row);
           const std::span<const float> values = buffer.get_row(index);
           const double weight = weights.empty() ? 1 : weights[row];
-          headers[index] = {compute_row_identity(header.partition_key, header.first_row + row, compute_checksum(values),
-                                                 occurrences[row]),
-                            weight, compute_score(header.score_factors, scorer.compute_terms(values), weight), row};
+          headers[index] = {
+              compute_row_identity(header.partition_key, header.first_row + row,
+                                   compute_value_hash(values, compute_checksum(values)), occurrences[row]),
+              weight, compute_score(header.score_factors, scorer.compute_terms(values), weight), row};
         }
       });
       for (std::size_t index = 0; index < batch.size(); ++index) {

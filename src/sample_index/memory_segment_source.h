@@ -29,8 +29,7 @@ class MemorySegmentSource final : public SegmentSource {
       std::vector<std::uint64_t> hashes(slice.row_count);
       for (std::size_t row = 0; row < slice.row_count; ++row) hashes[row] = compute_checksum(slice.get_row(row));
       SegmentIndex index = build_segment_index(
-          {compute_partition_key(site_, name), first, slice, hashes, counter.count_occurrences(hashes), slice_weights},
-          size_share_);
+          {compute_partition_key(site_, name), first, slice, hashes, slice_weights}, counter, size_share_);
       segments_.push_back({name, first, row_count_, slice.row_count, std::move(index.summary), index.body.size()});
       contents_.push_back({slice, slice_weights, std::move(index.body)});
       row_count_ += slice.row_count;

@@ -12,6 +12,16 @@ constexpr std::size_t kPrefetchDistance = 24;
 
 }  // namespace
 
+std::uint64_t compute_value_hash(std::span<const float> row, std::uint64_t checksum) {
+  std::int32_t min_bits = 0;
+  for (const float value : row) min_bits = std::min(min_bits, std::bit_cast<std::int32_t>(value));
+  if (min_bits != std::bit_cast<std::int32_t>(-0.0F)) return checksum;
+  thread_local Buffer<float> values;
+  values.resize(row.size());
+  std::ranges::transform(row, values.begin(), [](float value) { return value + 0.0F; });
+  return compute_checksum(values);
+}
+
 std::uint64_t& OccurrenceCounter::find_slot(std::uint64_t hash) {
   std::size_t index = hash >> index_shift_;
   while (slots_[index] != 0 && (slots_[index] ^ hash) > kCountMask) index = (index + 1) & (slots_.size() - 1);

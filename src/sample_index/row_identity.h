@@ -20,7 +20,10 @@ inline std::uint64_t compute_partition_key(std::string_view site, std::string_vi
   return compute_checksum(partition, compute_checksum(site));
 }
 
-// `value_hash` is compute_checksum(row), and `row_index` counts from the partition's start.
+// Returns the checksum that `row` would have without -0. `checksum` is compute_checksum(row).
+std::uint64_t compute_value_hash(std::span<const float> row, std::uint64_t checksum);
+
+// `row_index` counts from the partition's start.
 constexpr std::uint64_t compute_row_identity(std::uint64_t partition_key, std::uint64_t row_index,
                                              std::uint64_t value_hash, std::uint32_t occurrence) {
   const std::uint64_t group_start = row_index - row_index % kOccurrenceGroupRowCount;

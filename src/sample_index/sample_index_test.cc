@@ -106,7 +106,8 @@ TEST(RowIdentityTest, RewriteThatReordersAndDeletesRowsKeepsTheSample) {
 
 TEST(SampleIndexTest, RowsReadDependOnNeitherIndexSizeNorThreadCount) {
   for (const std::size_t dimension : {1, 3, 16, 70}) {
-    const Matrix rows = make_irregular_rows(20'000, dimension);
+    Matrix rows = make_irregular_rows(20'000, dimension);
+    for (std::size_t row = 0; row < rows.get_row_count(); row += 11) rows.get_row(row)[0] = -0.0F;
     std::vector<double> weights(rows.get_row_count());
     for (std::size_t row = 0; row < weights.size(); ++row) weights[row] = 0.25 * static_cast<double>(row % 8);
     std::vector<std::vector<ReadRow>> results;

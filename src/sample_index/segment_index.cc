@@ -10,7 +10,6 @@
 #include "base/bytes.h"
 #include "base/parallel.h"
 #include "sample_index/index_format.h"
-#include "sample_index/row_identity.h"
 #include "sample_index/row_statistics.h"
 
 namespace coreset {
@@ -68,17 +67,18 @@ class IndexBuilder {
         identities_(rows_.row_count),
         scores_(rows_.row_count, 0) {}
 
-  SegmentIndex build_index(double size_share) {
+  SegmentIndex build_index(OccurrenceCounter& counter, double size_share) {
     header_.dimension = static_cast<std::uint32_t>(rows_.dimension);
     header_.partition_key = segment_.partition_key;
     header_.first_row = segment_.first_row;
     header_.row_count = static_cast<std::uint32_t>(rows_.row_count);
-    for (std::size_t row = 0; row < rows_.row_count; ++row) {
-      identities_[row] = compute_row_identity(segment_.partition_key, segment_.first_row + row,
-                                              segment_.value_hashes[row], segment_.occurrences[row]);
-    }
     separate_outliers();
-    score_inliers();
+    const Buffer<std::uint64_t> value_hashes = score_inliers();
+    occurrences_ = counter.count_occurrences(value_hashes);
+    for (std::size_t row = 0; row < rows_.row_count; ++row) {
+      identities_[row] =
+          compute_row_identity(segment_.partition_key, segment_.first_row + row, value_hashes[row], occurrences_[row]);
+    }
     std::string body = encode_body(size_share);
     return {encode_summary(summary_), std::move(body)};
   }
@@ -124,14 +124,16 @@ class IndexBuilder {
     summary_.outliers = outliers.get_moments();
   }
 
-  // Also counts the zero vectors, while each row is in the processor's cache.
-  void score_inliers() {
+  // While each row is in the processor's cache, also counts the zero vectors and computes the returned value hashes.
+  Buffer<std::uint64_t> score_inliers() {
+    Buffer<std::uint64_t> value_hashes(rows_.row_count);
     const RowScorer scorer(summary_.inliers, rows_.dimension);
     Buffer<ScoreTerms> terms(rows_.row_count);
     Buffer<char> is_zero(rows_.row_count);
     run_parallel_blocks(rows_.row_count, block_row_count_, [&](std::size_t begin, std::size_t end) {
       for (std::size_t row = begin; row < end; ++row) {
         terms[row] = scorer.compute_terms(rows_.get_row(row));
+        value_hashes[row] = compute_value_hash(rows_.get_row(row), segment_.checksums[row]);
         is_zero[row] = std::ranges::all_of(rows_.get_row(row), [](float value) { return value == 0; }) ? 1 : 0;
       }
     });
@@ -151,6 +153,7 @@ class IndexBuilder {
     for (std::size_t row = 0; row < rows_.row_count; ++row) {
       if (!is_outlier(row)) scores_[row] = compute_score(header_.score_factors, terms[row], get_weight(row));
     }
+    return value_hashes;
   }
 
   // Returns the priorities and indexes of at least the first `count` inliers of positive weight, ascending.
@@ -179,7 +182,7 @@ class IndexBuilder {
     const std::size_t used_bytes = row_table.size() + header_.outlier_count * record_size_bytes;
     const auto size_bytes = static_cast<std::size_t>(size_share * static_cast<double>(rows_.get_values().size_bytes()));
     const std::size_t max_prefix_count = (std::max(size_bytes, used_bytes) - used_bytes) / record_size_bytes;
-    append_occurrences(row_table, segment_.occurrences);
+    append_occurrences(row_table, occurrences_);
     header_.row_table_size_bytes = static_cast<std::uint32_t>(row_table.size());
 
     const auto order = sort_lowest_priorities(codes, max_prefix_count + 1);
@@ -211,20 +214,20 @@ class IndexBuilder {
   std::size_t block_row_count_;
   Buffer<std::uint64_t> identities_;
   Buffer<float> scores_;
+  Buffer<std::uint32_t> occurrences_;
   SegmentSummary summary_;
   SummaryHeader& header_ = summary_.header;
 };
 
 }  // namespace
 
-SegmentIndex build_segment_index(const SegmentRows& segment, double size_share) {
+SegmentIndex build_segment_index(const SegmentRows& segment, OccurrenceCounter& counter, double size_share) {
   const std::size_t row_count = segment.rows.row_count;
-  check_argument(row_count > 0 && segment.value_hashes.size() == row_count && segment.occurrences.size() == row_count &&
+  check_argument(row_count > 0 && segment.checksums.size() == row_count &&
                      (segment.weights.empty() || segment.weights.size() == row_count),
-                 "cannot index a segment: hash_count={}, occurrence_count={} and weight_count={}, expected a positive "
-                 "row_count={}",
-                 segment.value_hashes.size(), segment.occurrences.size(), segment.weights.size(), row_count);
-  return IndexBuilder(segment).build_index(size_share);
+                 "cannot index a segment: checksum_count={} and weight_count={}, expected a positive row_count={}",
+                 segment.checksums.size(), segment.weights.size(), row_count);
+  return IndexBuilder(segment).build_index(counter, size_share);
 }
 
 }  // namespace coreset

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/matrix.h"
+#include "sample_index/row_identity.h"
 
 namespace coreset {
 
@@ -17,12 +18,11 @@ constexpr std::size_t get_segment_row_count(std::size_t dimension) {
 
 // One segment. Each span has one entry per row.
 struct SegmentRows {
-  std::uint64_t partition_key = 0;              // From compute_partition_key.
-  std::uint64_t first_row = 0;                  // Within the partition.
-  MatrixView rows;                              // At least one, all finite.
-  std::span<const std::uint64_t> value_hashes;  // compute_checksum(row).
-  std::span<const std::uint32_t> occurrences;   // From the partition's OccurrenceCounter.
-  std::span<const double> weights;              // From 0 to the largest float32; empty if all are 1.
+  std::uint64_t partition_key = 0;           // From compute_partition_key.
+  std::uint64_t first_row = 0;               // Within the partition.
+  MatrixView rows;                           // At least one, all finite.
+  std::span<const std::uint64_t> checksums;  // compute_checksum(row).
+  std::span<const double> weights;           // From 0 to the largest float32; empty if all are 1.
 };
 
 // index_format.h specifies both parts.
@@ -34,7 +34,9 @@ struct SegmentIndex {
 // The share of a segment's bytes that its index takes, apart from outliers and occurrence numbers beyond it.
 inline constexpr double kIndexSizeShare = 1.0 / 30;
 
-// A pure function, computed in two passes on the compute threads. No job's result depends on `size_share`.
-[[nodiscard]] SegmentIndex build_segment_index(const SegmentRows& segment, double size_share = kIndexSizeShare);
+// `counter` has counted the partition's earlier segments, and counts this one. The result is deterministic, and takes
+// two passes on the compute threads. No job's result depends on `size_share`.
+[[nodiscard]] SegmentIndex build_segment_index(const SegmentRows& segment, OccurrenceCounter& counter,
+                                               double size_share = kIndexSizeShare);
 
 }  // namespace coreset

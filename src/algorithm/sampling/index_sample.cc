@@ -99,10 +99,10 @@ IndexSample::IndexSample(const IndexReader& reader, proto::IndexPlan plan, std::
 void IndexSample::throw_zero_vector_error(std::size_t segment_index, std::uint32_t row_index) const {
   const SnapshotSegment& segment = reader_.get_source().list_segments()[segment_index];
   throw Error(ErrorCode::kInvalidArgument,
-              "in partition={:?}, row_index={} is a zero vector{}, which has no cosine distance; remove it, or submit "
+              "row_index={} is a zero vector{} (partition={:?}), which has no cosine distance; remove it, or submit "
               "the job with --skip-zero-vectors",
-              segment.partition, segment.first_partition_row + row_index,
-              plan_.transform().means().empty() ? "" : " after standardization");
+              segment.first_partition_row + row_index,
+              plan_.transform().means().empty() ? "" : " after standardization", segment.partition);
 }
 
 void IndexSample::add_batch(std::span<const IndexedRow> batch, MutableMatrixView values, ChunkWriter& writer) {

@@ -66,13 +66,12 @@ void IndexFileWriter::extend_runs(std::span<const std::uint64_t> row_checksums) 
 
 void IndexFileWriter::add_segment(MatrixView rows, std::span<const std::uint64_t> row_checksums,
                                   std::span<const double> weights) {
-  const Buffer<std::uint32_t> occurrences = occurrences_.count_occurrences(row_checksums);
   SegmentIndex index = build_segment_index({.partition_key = partition_key_,
                                             .first_row = row_count_,
                                             .rows = rows,
-                                            .value_hashes = row_checksums,
-                                            .occurrences = occurrences,
-                                            .weights = weights});
+                                            .checksums = row_checksums,
+                                            .weights = weights},
+                                           occurrences_);
   std::vector<BlockChecksum> block_checksums;
   const std::size_t block_row_count = get_block_row_count(rows.dimension);
   for (std::size_t row = 0; has_block_checksums_ && row < rows.row_count; row += block_row_count) {
