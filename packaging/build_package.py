@@ -56,6 +56,7 @@ def build_package(binary_directory: Path, environment: Path, output_directory: P
         root = Path(staging_directory) / f"coreset-{version}"
         shutil.copytree(SOURCE_DIRECTORY / "docs", root / "docs")
         shutil.copytree(SOURCE_DIRECTORY / "packaging/systemd", root / "systemd")
+        shutil.copytree(SOURCE_DIRECTORY / "packaging/prometheus", root / "prometheus")
         shutil.copytree(SOURCE_DIRECTORY / "python", root / "python", ignore=PYTHON_BUILD_OUTPUT)
         for name in ("README.md", "pyproject.toml"):
             shutil.copy(SOURCE_DIRECTORY / name, root)

@@ -5,9 +5,10 @@ import os
 import shutil
 import signal
 import socket
+import sqlite3
 import ssl
 import subprocess
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 import pytest
@@ -203,6 +204,33 @@ def test_full_disk_refuses_ingest_and_submit_and_loses_nothing(small_disk):
         wait_until(lambda: all(job["state"] in FINAL_STATES for job in service.list_jobs()), "all jobs")
         assert service.run_job()["result"]["digest"] == job["result"]["digest"]
         assert service.ingest_batch("east/a", index=1)["output"]["row_count"] == 2 * SITE_ROW_COUNT
+
+
+def test_full_disk_is_reported_and_deleting_a_job_frees_its_space(small_disk):
+    def fill_disk():
+        with (small_disk / "filler").open("ab") as filler:
+            filler.write(bytes(shutil.disk_usage(small_disk).free))
+
+    def get_response(path):
+        return service.api.send_request("coordinator-0", "GET", path, None, timeout_seconds=120)
+
+    with LocalCluster(small_disk / "cluster", SITES, ["--threads", 2]) as cluster:
+        service = load_service(cluster)
+        job_ids = [service.run_job(seed=seed)["job_id"] for seed in range(3)]
+        wait_until(lambda: all(job["is_released"] for job in service.list_jobs()), "the releases")
+        fill_disk()
+        wait_until(lambda: get_response("/v1/ready").status == 503, "the failure of the readiness check")
+        assert b"coreset_job_store_up 0" in get_response("/metrics").body
+        cluster.restart_node("coordinator-0")
+        for job_id in job_ids[:2]:
+            assert service.api.call("DELETE", f"/v1/jobs/{job_id}").status == 200
+        with closing(sqlite3.connect(f"file:{cluster.directory}/jobs.sqlite?mode=ro", uri=True)) as store:
+            wait_until(
+                lambda: store.execute("SELECT DISTINCT job_id FROM chunks").fetchall() == [(job_ids[2],)], "the erasure"
+            )
+        (small_disk / "filler").unlink()
+        wait_until(lambda: get_response("/v1/ready").status == 200, "readiness")
+        assert service.api.call("GET", f"/v1/jobs/{job_ids[2]}/coreset_points.npy").status == 200
 
 
 def test_ingest_holds_no_connection_while_it_reads_rows(service, tmp_path):

@@ -26,6 +26,8 @@ constexpr std::int64_t kReserveSizeBytes = 16 << 20;
 constexpr std::chrono::milliseconds kCheckpointDelay{250};
 constexpr std::int64_t kMinLogSizeBytes = 4 << 20;
 constexpr std::int64_t kMaxLogSizeBytes = 1 << 30;
+// With less, the disk counts as full. Emptying an ordinary log must not change that.
+constexpr std::int64_t kMinFreeSizeBytes = 2 * kMinLogSizeBytes;
 
 // A missing file counts as empty.
 std::int64_t get_file_size(const std::string& path) {
@@ -77,7 +79,7 @@ class SqliteDatabase final : public Database {
   void reserve_space() override {
     const auto lock = lock_writer();
     reserve_.grow_to(kReserveSizeBytes);
-    reserve_.check_free_space(kMinLogSizeBytes);
+    reserve_.check_free_space(kMinFreeSizeBytes);
   }
 
   void truncate_log() override {
@@ -120,6 +122,7 @@ class SqliteDatabase final : public Database {
       const std::int64_t size_bytes = transaction.execute("PRAGMA page_count").at(0).get_integer(0) *
                                       transaction.execute("PRAGMA page_size").at(0).get_integer(0);
       reserve_.grow_to(kReserveSizeBytes + std::max<std::int64_t>(size_bytes - get_file_size(path_), 0));
+      reserve_.check_free_space(kMinFreeSizeBytes);
     });
     if (access == Access::kBulkWrite) bulk_write_time_ = Clock::now();
     if (get_log_size() >= kMinLogSizeBytes) log_grown_.notify_one();

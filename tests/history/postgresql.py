@@ -2,36 +2,73 @@
 
 import os
 import shutil
+import signal
 import subprocess
 import tempfile
+from contextlib import suppress
+from pathlib import Path
 from typing import Self
 
 
 class PostgresqlServer:
-    """A context manager. The server listens only on a Unix socket in its own directory."""
+    """A context manager. The server listens only on a Unix socket in its own directory.
+
+    With `primary`, it is a streaming replica of that server.
+    """
+
+    def __init__(self, primary: Self | None = None) -> None:
+        self._primary = primary
 
     def __enter__(self) -> Self:
-        self._directory = tempfile.mkdtemp(prefix="coreset-postgresql-")
-        self._user = "nobody" if os.geteuid() == 0 else None  # The server refuses to run as root.
-        if self._user:
-            shutil.chown(self._directory, self._user)
-        self.url = f"host={self._directory} user=coreset dbname=postgres"
-        self._run_program("initdb", "--username=coreset", "--auth=trust", "--no-sync")
+        self.directory = Path(tempfile.mkdtemp(prefix="coreset-postgresql-"))
+        self.user = "nobody" if os.geteuid() == 0 else None  # The server refuses to run as root.
+        if self.user:
+            shutil.chown(self.directory, self.user)
+        self.url = f"host={self.directory} user=coreset dbname=postgres"
+        if self._primary:
+            self._run_program(
+                "pg_basebackup",
+                f"--dbname={self._primary.url}",
+                "--write-recovery-conf",
+                "--checkpoint=fast",
+                "--no-sync",
+            )
+        else:
+            self._run_program("initdb", "--username=coreset", "--auth=trust", "--no-sync")
         self.start()
         return self
 
     def __exit__(self, *exception: object) -> None:
+        self.send_signal(signal.SIGCONT)
         self.crash()
-        shutil.rmtree(self._directory)
+        shutil.rmtree(self.directory)
 
     def start(self) -> None:
-        self._run_program("pg_ctl", "start", "--log=server.log", f"--options=-h '' -k {self._directory}")
+        self._run_program("pg_ctl", "start", "--log=server.log", f"--options=-h '' -k {self.directory}")
 
     def crash(self) -> None:
         """Stops the server without a checkpoint, so that the next start replays its log."""
         self._run_program("pg_ctl", "stop", "--mode=immediate")
 
+    def promote_replica(self) -> None:
+        self._run_program("pg_ctl", "promote")
+
+    def send_signal(self, signal_number: signal.Signals) -> None:
+        """Signals the server and each of its child processes."""
+        server_id = int((self.directory / "data/postmaster.pid").read_text().split()[0])
+        os.kill(server_id, signal_number)
+        for child_id in subprocess.check_output(["ps", "-o", "pid=", "--ppid", str(server_id)]).split():
+            with suppress(ProcessLookupError):
+                os.kill(int(child_id), signal_number)
+
+    def run_statement(self, statement: str) -> str:
+        return subprocess.check_output(["psql", "-XAt", self.url, "-c", statement], text=True).strip()
+
+    def set_parameter(self, name: str, value: str) -> None:
+        self.run_statement(f"ALTER SYSTEM SET {name} = '{value}'")
+        self._run_program("pg_ctl", "reload")
+
     def _run_program(self, *command: str) -> None:
         subprocess.run(
-            [*command, "--pgdata=data"], cwd=self._directory, user=self._user, stdout=subprocess.DEVNULL, check=True
+            [*command, "--pgdata=data"], cwd=self.directory, user=self.user, stdout=subprocess.DEVNULL, check=True
         )

@@ -10,88 +10,26 @@ from contextlib import closing
 
 import numpy as np
 import pytest
+from deployment import Deployment
 from interface_support import REPOSITORY, run_job
 
 import coreset
 from harness.product import BINARY_DIRECTORY, run_command
-from polling import wait_until
-
-ROLES = {"main": "coordinator", "relay": "relay", "a": "site", "b": "site", "c": "site"}
-
-
-class Deployment:
-    def __init__(self, directory):
-        self.directory = directory
-        self.config_path = directory / "cluster.toml"
-        self.processes = {}
-
-    def write_config(self, site_names):
-        def format_node(name):
-            # Each test process has its own loopback address, so fixed ports do not collide.
-            host = ".".join(map(str, [127, *(os.getpid() + 2**23).to_bytes(3)]))
-            store = f', directory = "{self.directory / "data" / name}"' if ROLES[name] == "site" else ""
-            return (
-                f'{{ name = "{name}", address = "{host}:{7400 + list(ROLES).index(name)}"{store}, thread_count = 2 }}'
-            )
-
-        self.config_path.write_text(f"""
-            coordinators = [{format_node("main")}]
-            job_store.sqlite_path = "{self.directory / "jobs.sqlite"}"
-            [[regions]]
-            name = "east"
-            relays = [{format_node("relay")}]
-            sites = [{", ".join(map(format_node, site_names))}]""")
-        run_command("init", config=self.config_path)
-
-    def stop_node(self, name):
-        if process := self.processes.pop(name, None):
-            process.terminate()
-            assert process.wait() == 0
-
-    def restart_nodes(self, *names):
-        for name in names:
-            self.stop_node(name)
-            host = self.directory / "hosts" / name
-            (host / "credentials/nodes").mkdir(parents=True, exist_ok=True)
-            paths = ["cluster.toml", "credentials/ca.crt", f"credentials/nodes/{name}.pem"]
-            for path in paths + ["credentials/api_token"] * (ROLES[name] == "coordinator"):
-                shutil.copy(self.directory / path, host / path)
-            command = [BINARY_DIRECTORY / "coresetd", ROLES[name], "--config", host / "cluster.toml", "--name", name]
-            with (host / "log").open("w") as log:
-                self.processes[name] = subprocess.Popen(command, stderr=log)
-            wait_until(lambda log_path=host / "log", name=name: self.is_listening(name, log_path.read_text()))
-
-    def is_listening(self, name, log):
-        assert self.processes[name].poll() is None, log
-        return "listening on" in log
-
-    def ingest_rows(self, site, rows):
-        coreset.ingest_rows(rows, site=site, config_path=self.config_path)
-
-    def create_client(self):
-        return coreset.Client.from_config(self.config_path)
-
-    def count_clustered_rows(self):
-        return run_job(self.create_client())["result"]["point_count"]
 
 
 @pytest.fixture
 def deployment(tmp_path, rows):
-    deployment = Deployment(tmp_path)
-    deployment.write_config("ab")
-    try:
-        deployment.restart_nodes("a", "b", "relay", "main")
-        deployment.ingest_rows("a", rows[:100])
-        deployment.ingest_rows("b", rows[100:300])
+    with Deployment(tmp_path) as deployment:
+        deployment.start_nodes(rows[:300])
         yield deployment
-    finally:
-        for process in deployment.processes.values():
-            process.kill()
-            process.wait()
 
 
 def test_certificates_renew_one_node_at_a_time_and_the_token_is_replaced(deployment):
-    old_client = deployment.create_client()
+    credentials = deployment.directory / "credentials"
+    old_token = (credentials / "api_token").read_text()
+    old_client = coreset.Client(
+        f"https://{deployment.get_address('main')}", ca_file=credentials / "ca.crt", token=old_token
+    )
     old_certificate = (deployment.directory / "credentials/nodes/a.pem").read_text()
     run_command("init", config=deployment.config_path, renew_certificates=True)
     assert (deployment.directory / "credentials/nodes/a.pem").read_text() != old_certificate
@@ -115,6 +53,7 @@ def test_sites_are_added_and_retired(deployment, rows):
     assert deployment.count_clustered_rows() == 700
     assert client.wait_for_job(client.rerun_job(first_job_id)["job_id"])["rerun"]["is_identical"]
 
+    run_command("site-retire", config=deployment.config_path, site="a")
     deployment.write_config("bc")
     deployment.restart_nodes("main", "relay")
     deployment.stop_node("a")
@@ -137,11 +76,15 @@ def test_job_store_and_site_are_restored_from_backups(deployment, rows):
     deployment.ingest_rows("a", rows[300:350])
 
     deployment.stop_node("main")
-    for path in directory.glob("jobs.sqlite*"):
+    for path in directory.glob("jobs.sqlite-*"):
         path.unlink()
     (directory / "b").rename(directory / "jobs.sqlite")
     deployment.restart_nodes("main")
     np.testing.assert_array_equal(client.fetch_centers(job_id), centers)
+    with pytest.raises(coreset.CoresetError, match="confirm-restore"):
+        run_job(client, site_timeout_seconds=1)
+    run_command("site-accept", config=deployment.config_path, site="a")
+    run_command("confirm-restore", config=deployment.config_path)
     assert deployment.count_clustered_rows() == 350
 
     deployment.stop_node("a")

@@ -34,8 +34,8 @@ void run_export(const ExportOptions& options) {
                  "output={} has the extension of another format, but labels are written as Parquet; use .parquet",
                  options.output_path.string());
   const std::stop_token interrupt = watch_interrupts();
-  const Json report =
-      options.client.create_client(interrupt).send_request("GET", make_job_target(options.job_id) + "/report.json");
+  const Json report = options.client.create_site_client(options.site, interrupt)
+                          .send_request("GET", make_job_target(options.job_id) + "/report.json");
   const std::uint64_t row_count = export_labels(load_cluster_config(options.client.config_path), report, {options.site},
                                                 options.output_path, interrupt);
   if (options.client.is_json) {

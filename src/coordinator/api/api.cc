@@ -144,6 +144,7 @@ HttpResponse get_report(const Call& call) {
                 [&](const Json& version) { return !caller.can_hold_site(version.at("site")); });
   return make_json_response({{"job_id", report["job_id"]},
                              {"kind", report["kind"]},
+                             {"source_job_id", report["source_job_id"]},
                              {"parameters", report["parameters"]},
                              {"versions", report["versions"]}});
 }

@@ -20,6 +20,12 @@ constexpr unsigned char kMainScript[] = {
 constexpr unsigned char kViewScript[] = {
 #embed "status_page/views.js"
 };
+constexpr unsigned char kFleetScript[] = {
+#embed "status_page/fleet.js"
+};
+constexpr unsigned char kElementScript[] = {
+#embed "status_page/elements.js"
+};
 constexpr unsigned char kIcon[] = {
 #embed "status_page/icon.svg"
 };
@@ -36,6 +42,8 @@ constexpr auto kFiles = std::to_array<StaticFile>({
     {"/status.css", "text/css; charset=utf-8", kStyleSheet},
     {"/status.js", "text/javascript; charset=utf-8", kMainScript},
     {"/views.js", "text/javascript; charset=utf-8", kViewScript},
+    {"/fleet.js", "text/javascript; charset=utf-8", kFleetScript},
+    {"/elements.js", "text/javascript; charset=utf-8", kElementScript},
     {"/icon.svg", "image/svg+xml", kIcon},
 });
 

@@ -1,50 +1,24 @@
-// Turns the API's documents into DOM nodes. Strings only ever become text nodes and property values.
+// Turns the API's job documents into DOM nodes.
+import {
+  createBar, createCaption, createCard, createElement, createFigures, createScrollingTable, createSpread, createTable,
+  formatBytes, formatCount, formatSeconds, formatTime,
+} from "./elements.js";
 
 const MAX_CLUSTER_BAR_COUNT = 150;
-
-export function createElement(tag, properties, ...children) {
-  const element = Object.assign(document.createElement(tag), properties);
-  element.append(...children.filter(Boolean));
-  return element;
-}
-
-const createCaption = (text) => createElement("p", { className: "muted" }, text);
-const createSpread = (...children) => createElement("div", { className: "spread" }, ...children);
-const createCard = (id, title, ...children) =>
-  createElement("section", { id, className: "card" }, createElement("h2", {}, title), ...children);
-
-function createTable(headings, rows) {
-  const createRow = (tag, cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
-  return createElement("table", {}, createRow("th", headings), ...rows.map((cells) => createRow("td", cells)));
-}
-
-function createBar(start, end, limit) {
-  const bar = createElement("div", { hidden: end === 0 });
-  bar.style.marginLeft = `min(${(100 * start) / limit}%, 100% - 2px)`;
-  bar.style.width = `${(100 * (end - start)) / limit}%`;
-  return createElement("div", { className: "track" }, bar);
-}
 
 function createBadge(job) {
   const state = job.blocking_nodes.length > 0 && job.finish_unix_ms === null ? "blocked" : job.state;
   return createElement("span", { className: `badge ${state}` }, state);
 }
 
-const formatCount = (count) => Math.round(count).toLocaleString("en-US");
-const formatSeconds = (seconds) => `${seconds.toFixed(seconds < 10 ? 2 : seconds < 100 ? 1 : 0)} s`;
-const formatTime = (unixMs) => new Date(unixMs).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
-
-function formatBytes(size) {
-  const exponent = Math.min(4, Math.floor(Math.log10(Math.max(1, size)) / 3));
-  return `${(size / 1000 ** exponent).toFixed(exponent === 0 ? 0 : 1)} ${["B", "kB", "MB", "GB", "TB"][exponent]}`;
-}
-
 const formatTitle = (job) => job.parameters.dataset + (job.source_job_id ? ` (${job.kind})` : "");
 const formatProgress = (job) =>
   job.job_seconds === null ? `${Math.round(100 * job.completed_fraction)}%` : formatSeconds(job.job_seconds);
 
-export function renderJobList(jobs, selectedJobId) {
-  if (jobs.length === 0) return [createCaption("No jobs yet. Start one with coreset submit.")];
+export function renderJobList(jobs, selectedJobId, isFiltered) {
+  if (jobs.length === 0) {
+    return [createCaption(isFiltered ? "No job matches." : "No jobs yet. Start one with coreset submit.")];
+  }
   return jobs.map((job) =>
     createElement(
       "a",
@@ -62,16 +36,18 @@ function renderSummary(job) {
   const { parameters, result } = job;
   const figures = {
     [job.job_seconds === null ? "Progress" : "Job time"]: formatProgress(job),
+    ...(job.remaining_seconds != null && { "Time left": `about ${Math.ceil(job.remaining_seconds)} s` }),
     k: formatCount(parameters.k),
     ε: String(parameters.epsilon),
+    Metric: parameters.metric,
+    Scaling: parameters.standardize ? "standardized" : "none",
+    Seed: String(parameters.seed),
     ...(result && {
       Rows: `${formatCount(result.point_count)} × ${result.dimension}`,
       "Coreset rows": formatCount(result.coreset_row_count),
       [result.exact_cost ? "Exact cost" : "Estimated cost"]: (result.exact_cost || result.estimated_cost).toPrecision(5),
     }),
   };
-  const createFigure = ([name, value]) =>
-    createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value));
   return createElement(
     "section",
     { id: "summary", className: "card" },
@@ -80,10 +56,40 @@ function renderSummary(job) {
     job.source_job_id && createCaption(`Source job ${job.source_job_id}`),
     job.rerun && createCaption(`Rerun of job ${job.rerun.original_job_id}`),
     parameters.excluded_sites.length > 0 && createCaption(`Excluded sites: ${parameters.excluded_sites.join(", ")}`),
-    createElement("dl", {}, ...Object.entries(figures).map(createFigure)),
+    createFigures(figures),
     job.job_seconds === null && createBar(0, job.completed_fraction, 1),
     job.error && createElement("p", { className: "alert" }, job.error.message),
   );
+}
+
+function renderAccuracy({ accuracy, parameters }) {
+  const formatPercent = (share) => `${(100 * share).toFixed(2)}%`;
+  const createMeter = (name, error) => {
+    const value = createElement("span", {}, `${formatPercent(error)} of ε = ${formatPercent(parameters.epsilon)}`);
+    return createElement("div", {}, createSpread(name, value), createBar(0, error, parameters.epsilon));
+  };
+  return createCard(
+    "accuracy",
+    "Accuracy",
+    accuracy.probe_count > 0 && createMeter("Largest error on probes", accuracy.max_probe_error),
+    ...(accuracy.attempt_count === 0 ? [] : [
+      createMeter("Estimated cost error", accuracy.estimated_error),
+      createMeter("From sampling", accuracy.sampling_error),
+      createMeter("From quantization", accuracy.noise_error),
+      createCaption("For centers that were fitted to the coreset."),
+    ]),
+  );
+}
+
+function renderVersions({ versions }) {
+  const formatPartitions = (partitions) =>
+    partitions.length > 2
+      ? `${partitions[0].name} to ${partitions.at(-1).name} (${partitions.length})`
+      : partitions.map((partition) => partition.name).join(", ");
+  const rows = versions.map((version) => [
+    version.site, String(version.version), formatPartitions(version.partitions), formatCount(version.row_count),
+  ]);
+  return createCard("versions", "Pinned versions", createScrollingTable(["Site", "Version", "Partitions", "Rows"], rows));
 }
 
 function renderBlockingNodes(job) {
@@ -121,7 +127,7 @@ function renderBytes(job) {
   ]);
   return createCard(
     "bytes",
-    job.bytes_are_upper_bound ? "Bytes against budget (upper bound after a crash)" : "Bytes against budget",
+    job.bytes_are_upper_bound ? "Bytes against budget (upper bound: a call was interrupted)" : "Bytes against budget",
     createTotalMeter("Between regions", "cross_region"),
     createTotalMeter("All links", "total"),
     createTable(["Relay of", "With coordinator", "With sites"], rows),
@@ -151,13 +157,15 @@ function renderClusterSizes(sizes) {
   );
 }
 
-// clusterSizes is null unless the job is done.
-export function renderJob(job, clusterSizes, nowUnixMs) {
+// `report` is null unless the job is done.
+export function renderJob(job, report, nowUnixMs) {
   return [
     renderSummary(job),
     job.blocking_nodes.length > 0 && renderBlockingNodes(job),
     job.steps.length > 0 && renderSteps(job, nowUnixMs),
     job.budget.total > 0 && renderBytes(job),
-    clusterSizes?.length > 0 && renderClusterSizes(clusterSizes),
+    report && report.accuracy.attempt_count + report.accuracy.probe_count > 0 && renderAccuracy(report),
+    report && renderVersions(report),
+    report?.cluster_sizes.length > 0 && renderClusterSizes(report.cluster_sizes),
   ].filter(Boolean);
 }
