@@ -22,6 +22,7 @@ struct FileContents {
   std::vector<double> weights;
   std::vector<std::uint64_t> file_row_indexes;
   std::uint64_t skipped_row_count = 0;
+  std::vector<ColumnRounding> rounding;
 };
 
 inline FileContents read_contents(RowReader& reader) {
@@ -33,6 +34,7 @@ inline FileContents read_contents(RowReader& reader) {
     contents.file_row_indexes.append_range(batch.file_row_indexes);
   }
   contents.skipped_row_count = reader.get_skipped_row_count();
+  contents.rounding = reader.get_column_rounding();
   return contents;
 }
 

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,8 @@ struct ReaderOptions {
   // without another role, and refuses one that looks like a key. The entry "*" stands for those columns, and accepts
   // keys.
   std::vector<std::string> feature_columns;
+  // Replaces an empty `feature_columns` for a file that names its columns. A model supplies it.
+  std::vector<std::string> default_feature_columns;
   std::vector<std::string> ignored_columns;
   std::string id_column;
   // A numeric column. A row whose weight is not positive and within the range of float32 is invalid.
@@ -30,9 +33,9 @@ struct ReaderOptions {
   std::optional<bool> has_header;
   // Skips and counts null, ragged and non-finite rows instead of refusing the file.
   bool skip_invalid_rows = false;
-  // Accepts columns whose spread float32 cannot resolve.
+  // Reports no rounding errors, so that no job is refused for them.
   bool allow_precision_loss = false;
-  // Whether error messages suggest the command-line options for the two fields above.
+  // Whether error messages suggest --skip-invalid-rows.
   bool suggests_options = true;
 };
 
@@ -81,6 +84,9 @@ class RowReader {
   [[nodiscard]] virtual std::uint64_t get_skipped_row_count() const = 0;
   // Names one of those rows and why it is invalid. Empty if there is none.
   [[nodiscard]] virtual std::string describe_skipped_row() const { return {}; }
+
+  // For each value of the last batch, the source value minus that value. Empty if float32 holds every source type.
+  [[nodiscard]] virtual std::span<const double> get_batch_rounding_errors() const { return {}; }
 
   // One entry per coordinate, over the rows read so far. Empty if every source type is exact in float32, and under
   // ReaderOptions::allow_precision_loss.

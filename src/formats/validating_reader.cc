@@ -39,10 +39,7 @@ bool ValidatingReader::read_batch(RowBatch& batch) {
   if (read_file_version() != initial_file_version_) {
     refuse_file("the file changed while it was read; retry once it is complete");
   }
-  if (!end_row_index_) {
-    finish_inspection();
-    check_precision();
-  }
+  if (!end_row_index_) finish_inspection();
   return false;
 }
 
@@ -64,10 +61,7 @@ std::vector<ColumnRounding> ValidatingReader::get_column_rounding() const {
 
 void ValidatingReader::measure_rows(const RowBatch& batch) {
   const bool measures_rounding = !rounding_errors_.empty() && !options_.allow_precision_loss;
-  if (measures_rounding && !rounding_meter_) {
-    rounding_meter_.emplace(dimension_);
-    precision_checker_.emplace(dimension_);
-  }
+  if (measures_rounding && !rounding_meter_) rounding_meter_.emplace(dimension_);
   const Float64MatrixView errors{rounding_errors_.data(), is_rejected_.size(),
                                  rounding_errors_.empty() ? 0 : dimension_};
   for (std::size_t row = 0; row < is_rejected_.size(); ++row) {
@@ -75,7 +69,6 @@ void ValidatingReader::measure_rows(const RowBatch& batch) {
     if (!end_row_index_) inspect_row(batch.rows.get_row(row), errors.get_row(row));
     if (!measures_rounding) continue;
     rounding_meter_->add_row(batch.rows.get_row(row), errors.get_row(row), has_weights() ? batch.weights[row] : 1);
-    precision_checker_->add_row(batch.rows.get_row(row), errors.get_row(row));
   }
 }
 
@@ -151,6 +144,9 @@ void ValidatingReader::remove_rejected_rows(RowBatch& batch) {
       if (!batch.ids.empty()) batch.ids[kept_count] = std::move(batch.ids[row]);
       if (has_weights()) batch.weights[kept_count] = batch.weights[row];
       batch.file_row_indexes[kept_count] = batch.file_row_indexes[row];
+      if (!rounding_errors_.empty()) {
+        std::copy_n(&rounding_errors_[row * dimension_], dimension_, &rounding_errors_[kept_count * dimension_]);
+      }
     }
     ++kept_count;
   }
@@ -159,16 +155,7 @@ void ValidatingReader::remove_rejected_rows(RowBatch& batch) {
   if (!batch.ids.empty()) batch.ids.resize(kept_count);
   if (has_weights()) batch.weights.resize(kept_count);
   batch.file_row_indexes.resize(kept_count);
-}
-
-void ValidatingReader::check_precision() const {
-  if (!precision_checker_) return;
-  if (const std::optional<PrecisionLoss> loss = precision_checker_->find_loss()) {
-    refuse_file(
-        "float32 cannot resolve the spread of {}: {}; subtract the same offset from this column in every file{}",
-        describe_column(loss->column_index), loss->description,
-        options_.suggests_options ? ", or pass --allow-precision-loss" : "");
-  }
+  if (!rounding_errors_.empty()) rounding_errors_.resize(kept_count * dimension_);
 }
 
 }  // namespace coreset

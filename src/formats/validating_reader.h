@@ -12,7 +12,6 @@
 #include <vector>
 
 #include "base/error.h"
-#include "formats/precision_checker.h"
 #include "formats/rounding_meter.h"
 #include "formats/row_reader.h"
 
@@ -30,6 +29,7 @@ class ValidatingReader : public RowReader {
   [[nodiscard]] std::string describe_skipped_row() const final { return skipped_row_description_; }
   [[nodiscard]] bool has_weights() const final { return !options_.weight_column.empty(); }
   [[nodiscard]] std::vector<ColumnRounding> get_column_rounding() const final;
+  [[nodiscard]] std::span<const double> get_batch_rounding_errors() const final { return rounding_errors_; }
   bool read_batch(RowBatch& batch) final;
   void select_rows(std::uint64_t first_row_index, std::uint64_t row_count) final;
 
@@ -113,7 +113,6 @@ class ValidatingReader : public RowReader {
   void reject_non_finite_rows(MatrixView rows);
   void measure_rows(const RowBatch& batch);
   void remove_rejected_rows(RowBatch& batch);
-  void check_precision() const;
 
   std::filesystem::path path_;
   ReaderOptions options_;
@@ -124,7 +123,6 @@ class ValidatingReader : public RowReader {
   std::optional<std::uint64_t> end_row_index_;  // Set by select_rows.
   std::uint64_t skipped_row_count_ = 0;
   std::string skipped_row_description_;
-  std::optional<PrecisionChecker> precision_checker_;
   std::optional<RoundingMeter> rounding_meter_;
 
   // The state of the current batch.

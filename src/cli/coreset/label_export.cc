@@ -29,10 +29,7 @@ std::uint64_t get_row_count(const Json& report, const std::string& site) {
 }
 
 void run_export(const ExportOptions& options) {
-  constexpr std::array kOtherExtensions = {".csv", ".tsv", ".json", ".npy", ".xlsx"};
-  check_argument(!std::ranges::contains(kOtherExtensions, options.output_path.extension()),
-                 "output={} has the extension of another format, but labels are written as Parquet; use .parquet",
-                 options.output_path.string());
+  check_labels_path(options.output_path);
   const std::stop_token interrupt = watch_interrupts();
   const Json report = options.client.create_site_client(options.site, interrupt)
                           .send_request("GET", make_job_target(options.job_id) + "/report.json");
@@ -56,6 +53,13 @@ const CommandRegistration kExportLabels("export-labels", [](CLI::App& command) {
 });
 
 }  // namespace
+
+void check_labels_path(const std::filesystem::path& path) {
+  constexpr std::array kOtherExtensions = {".csv", ".tsv", ".json", ".npy", ".xlsx"};
+  check_argument(!std::ranges::contains(kOtherExtensions, path.extension()),
+                 "output={} has the extension of another format, but labels are written as Parquet; use .parquet",
+                 path.string());
+}
 
 std::uint64_t export_labels(const ClusterConfig& config, const Json& report, const std::vector<std::string>& sites,
                             const std::filesystem::path& path, const std::stop_token& stop_token) {
@@ -93,9 +97,16 @@ std::uint64_t export_labels(const ClusterConfig& config, const Json& report, con
                           .first_row_index = row_index,
                           .ids = batch.ids,
                           .labels = batch.labels,
-                          .distances = batch.distances});
+                          .distances = batch.distances,
+                          .file = batch.file,
+                          .file_row_indexes = batch.file_row_indexes});
       written_row_count += batch.labels.size();
       progress.show_progress(static_cast<double>(written_row_count) / static_cast<double>(total_row_count), "labels");
+    }
+    if (row_index != get_row_count(report, site)) {
+      throw Error(ErrorCode::kDataLoss,
+                  "cannot export labels: site={} has label_count={}, expected {}; run assign again", site, row_index,
+                  get_row_count(report, site));
     }
   }
   writer.commit();

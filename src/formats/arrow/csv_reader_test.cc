@@ -131,8 +131,9 @@ TEST_F(CsvReaderTest, UnreadableFilesAreRefusedWithTheCause) {
   EXPECT_THAT(get_refusal({"\xff\xfe\x31\0,\0\x32\0\n\0", 10}), HasSubstr("UTF-16"));
   EXPECT_THAT(get_refusal("PK\x03\x04\t\n"), HasSubstr("binary data"));
   EXPECT_THAT(get_refusal("Sales report\na,b\n1,2\n"), HasSubstr("not a title"));
+  EXPECT_THAT(get_refusal("Sales report,\n,\na,b\n1,2\n", {.skip_invalid_rows = true}), HasSubstr("not a title"));
+  EXPECT_THAT(get_refusal("Details,,Sums\na,b,c\n1,2,3\n"), HasSubstr("second header"));
   EXPECT_THAT(get_refusal("id,a\nZo\xeb,1\n", {.id_column = "id", .skip_invalid_rows = true}), HasSubstr("not UTF-8"));
-  EXPECT_THAT(get_refusal("time\n1000000000000000001\n1000000000000000002\n"), HasSubstr("spread of column \"time\""));
 }
 
 TEST_F(CsvReaderTest, OpenQuoteIsRefusedInsteadOfHidingLaterRows) {
@@ -220,6 +221,8 @@ TEST_F(CsvReaderTest, WildcardNeverDropsAColumnOfDirectoryNames) {
 }
 
 TEST_F(CsvReaderTest, RoundingErrorsAreWeightedSumsPerColumn) {
+  EXPECT_THAT(read_text("time\n1152921504606846977\n1152921504606846978\n").rounding,
+              ElementsAre(testing::FieldsAre(3, 5, true)));
   const auto reader =
       open_row_reader(write_file("rows.csv", "a,b,w\n0.5,16777217,2\n1.5,1000000003,3\n"), {.weight_column = "w"});
   read_contents(*reader);

@@ -14,9 +14,10 @@
 namespace coreset {
 namespace {
 
-// A list column is decoded in the L2 cache. Scalar columns need more values, to amortize Arrow's cost per column.
+// A list column is decoded in the L2 cache. Scalar columns need long runs, during which a dictionary stays cached.
 constexpr std::int64_t kVectorBatchValueCount = std::int64_t{1} << 16;
-constexpr std::int64_t kScalarBatchValueCount = std::int64_t{1} << 19;
+constexpr std::int64_t kScalarBatchValueCount = std::int64_t{1} << 23;
+constexpr double kMaxBatchRowCount = 1 << 15;
 
 bool contains_duration(const std::shared_ptr<arrow::Field>& field) {
   return field->type()->id() == arrow::Type::DURATION ||
@@ -98,7 +99,7 @@ class ParquetReader final : public RecordBatchReader {
         has_vector_column()
             ? kVectorBatchValueCount / std::max(1.0, value_count / static_cast<double>(group_offsets_.back() + 1))
             : kScalarBatchValueCount / static_cast<double>(get_dimension());
-    file_->set_batch_size(static_cast<std::int64_t>(std::max(1.0, batch_size)));
+    file_->set_batch_size(static_cast<std::int64_t>(std::clamp(batch_size, 1.0, kMaxBatchRowCount)));
   }
 
   bool load_records(std::uint64_t row_index, Records& records) override {

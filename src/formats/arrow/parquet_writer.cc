@@ -2,12 +2,15 @@
 
 #include <arrow/array.h>
 #include <arrow/array/builder_binary.h>
+#include <arrow/array/util.h>
 #include <arrow/io/interfaces.h>
 #include <arrow/record_batch.h>
 #include <arrow/scalar.h>
 #include <arrow/util/key_value_metadata.h>
 #include <parquet/arrow/writer.h>
 
+#include <array>
+#include <boost/nowide/utf/convert.hpp>
 #include <charconv>
 #include <numeric>
 
@@ -17,7 +20,7 @@
 namespace coreset {
 namespace {
 
-constexpr int kFormatVersion = 2;
+constexpr int kFormatVersion = 3;
 constexpr std::size_t kRowGroupValueCount = std::size_t{1} << 22;
 
 // Adapts OutputFile to Arrow, which expects a status instead of an exception.
@@ -61,9 +64,13 @@ class TableWriter {
     key_values->Append("coreset.format_version", std::to_string(kFormatVersion));
     for (const auto& [key, value] : metadata) key_values->Append(key, value);
     schema_ = arrow::schema(std::move(fields), std::move(key_values));
-    // Floating-point values rarely repeat or compress, so only sites and labels use a dictionary.
+    // Floating-point values rarely repeat or compress, so only sites, files and labels use a dictionary.
     parquet::WriterProperties::Builder properties;
-    properties.disable_dictionary()->enable_dictionary("site")->enable_dictionary("label")->enable_page_checksum();
+    properties.disable_dictionary()
+        ->enable_dictionary("site")
+        ->enable_dictionary("file")
+        ->enable_dictionary("label")
+        ->enable_page_checksum();
     // A range over all coordinates would let no reader skip a page.
     properties.disable_statistics("vector.list.element");
     properties.max_row_group_length(static_cast<std::int64_t>(kRowGroupValueCount / values_per_row + 1));
@@ -116,6 +123,11 @@ std::shared_ptr<arrow::Array> wrap_rows(BasicMatrixView<const T> rows) {
                                                      wrap_values(rows.get_values()));
 }
 
+// A file name may be any bytes, but readers reject a file whose strings are not UTF-8. Invalid bytes become U+FFFD.
+arrow::StringScalar make_text(std::string_view bytes) {
+  return arrow::StringScalar(boost::nowide::utf::convert_string<char>(bytes.begin(), bytes.end()));
+}
+
 std::shared_ptr<arrow::Field> make_field(const char* name, std::shared_ptr<arrow::DataType> type) {
   return arrow::field(name, std::move(type), /*nullable=*/false);
 }
@@ -158,9 +170,11 @@ struct AssignmentWriter::State {
 };
 
 AssignmentWriter::AssignmentWriter(const std::filesystem::path& path, IdType id_type, const ParquetMetadata& metadata) {
-  const arrow::FieldVector fields = {make_field("site", arrow::utf8()),
-                                     make_field("id", id_type == IdType::kString ? arrow::utf8() : arrow::int64()),
-                                     make_field("label", arrow::int64()), make_field("distance", arrow::float32())};
+  arrow::FieldVector fields = {make_field("site", arrow::utf8()),
+                               make_field("id", id_type == IdType::kString ? arrow::utf8() : arrow::int64()),
+                               make_field("label", arrow::int64()), make_field("distance", arrow::float32())};
+  if (id_type == IdType::kNone)
+    fields.append_range(std::array{arrow::field("file", arrow::utf8()), arrow::field("file_row", arrow::int64())});
   state_ = std::make_unique<State>(TableWriter(path, fields, fields.size(), metadata), id_type);
 }
 
@@ -185,11 +199,20 @@ void AssignmentWriter::append_rows(const AssignedRows& rows) {
       check_argument(result.ptr == id.end() && result.ec == std::errc{}, "cannot write id={:?}: expected an int64", id);
     }
   }
-  std::shared_ptr<arrow::Array> site_column;
-  table.check_status(builder.AppendScalar(arrow::StringScalar(std::string(rows.site)), std::ssize(rows.labels)));
-  table.check_status(builder.Finish(&site_column));
+  const auto repeat_value = [&](const arrow::Scalar& value) {
+    auto result = arrow::MakeArrayFromScalar(value, std::ssize(rows.labels));
+    table.check_status(result.status());
+    return std::move(result).ValueUnsafe();
+  };
   const std::vector<std::int64_t> labels(rows.labels.begin(), rows.labels.end());
-  table.append_columns({site_column, id_column, wrap_values<std::int64_t>(labels), wrap_values(rows.distances)});
+  arrow::ArrayVector columns = {repeat_value(make_text(rows.site)), id_column, wrap_values<std::int64_t>(labels),
+                                wrap_values(rows.distances)};
+  const std::vector<std::int64_t> file_rows(rows.file_row_indexes.begin(), rows.file_row_indexes.end());
+  if (state_->id_type == IdType::kNone) {
+    columns.push_back(file_rows.empty() ? repeat_value(arrow::StringScalar()) : repeat_value(make_text(rows.file)));
+    columns.push_back(file_rows.empty() ? repeat_value(arrow::Int64Scalar()) : wrap_values<std::int64_t>(file_rows));
+  }
+  table.append_columns(columns);
 }
 
 void AssignmentWriter::commit() { state_->table.commit(); }

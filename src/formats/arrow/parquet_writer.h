@@ -36,7 +36,7 @@ void write_centers_parquet(const std::filesystem::path& path, std::span<const st
                            Float64MatrixView centers, std::span<const double> cluster_sizes,
                            const ParquetMetadata& metadata);
 
-// Consecutive rows of one site.
+// Consecutive rows of one file of one site.
 struct AssignedRows {
   std::string_view site;
   std::uint64_t first_row_index = 0;
@@ -44,10 +44,13 @@ struct AssignedRows {
   std::span<const std::string> ids;
   std::span<const std::int32_t> labels;
   std::span<const float> distances;
+  // The input file, and each row's index in it. Both are written as null if the indexes are empty.
+  std::string_view file;
+  std::span<const std::uint64_t> file_row_indexes;
 };
 
 // Streams the columns site, id, label (int64) and distance (float32) with bounded memory. The id column is a string for
-// IdType::kString and int64 otherwise. Not thread-safe.
+// IdType::kString and int64 otherwise. IdType::kNone adds the columns file and file_row (int64). Not thread-safe.
 class AssignmentWriter {
  public:
   AssignmentWriter(const std::filesystem::path& path, IdType id_type, const ParquetMetadata& metadata);

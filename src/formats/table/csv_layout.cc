@@ -113,6 +113,16 @@ bool is_header_recognizable(const std::vector<Row>& rows) {
   return false;
 }
 
+// A spreadsheet pads a title, or a row of group names, to the width of its table.
+void check_header_is_first(const std::vector<Row>& rows, std::size_t column_count, const std::filesystem::path& path) {
+  const auto names = std::span(rows.front()).first(column_count);
+  if (rows.size() == 1 || std::ranges::none_of(names.subspan(1), &std::string_view::empty)) return;
+  check_argument(std::ranges::any_of(rows[1], is_number),
+                 "cannot read {}: the first line, which starts with {:?}, has empty names, and the next has no number; "
+                 "the file must start with one line of column names, not a title or a second header",
+                 path.string(), names.front().substr(0, 40));
+}
+
 }  // namespace
 
 std::string_view trim_field(std::string_view field) {
@@ -177,6 +187,7 @@ CsvLayout infer_csv_layout(const std::vector<Row>& rows, const ReaderOptions& op
   while (column_count > 1 && std::ranges::all_of(rows, [&](const Row& row) { return row[column_count - 1].empty(); })) {
     --column_count;
   }
+  if (layout.has_header) check_header_is_first(rows, column_count, path);
   for (std::size_t index = 0; index < column_count; ++index) {
     layout.columns.push_back(describe_column(rows, index, layout.has_header));
   }

@@ -168,6 +168,9 @@ void RecordBatchReader::decode_scalars(const Records& records, std::size_t offse
   }
   visit_column_tiles(columns.size(), row_count, [&](std::size_t index, std::size_t row, std::size_t count) {
     columns[index].visit_numbers(row, count, [&](auto values) {
+      // The hardware does not prefetch hundreds of streams.
+      __builtin_prefetch(values.data() + 2 * count);
+      __builtin_prefetch(values.data() + 2 * count + count / 2);
       store_values(batch, values, row * dimension + features[index].coordinate, dimension);
     });
   });

@@ -28,7 +28,9 @@ void append_directory_columns(const std::filesystem::path& path, std::vector<Col
 void TableReader::select_table_columns(std::vector<ColumnDescription> columns, bool has_names) {
   const std::size_t file_column_count = columns.size();
   append_directory_columns(get_path(), columns);
-  selection_ = select_columns(columns, get_options(), get_path());
+  ReaderOptions options = get_options();
+  if (has_names && options.feature_columns.empty()) options.feature_columns = options.default_feature_columns;
+  selection_ = select_columns(columns, options, get_path());
   const std::size_t feature_count = selection_.feature_indexes.size();
   for (std::size_t coordinate = 0; coordinate < feature_count; ++coordinate) {
     const std::size_t index = selection_.feature_indexes[coordinate];
@@ -45,7 +47,7 @@ void TableReader::select_table_columns(std::vector<ColumnDescription> columns, b
   }
   set_columns(feature_count,
               has_names || feature_count != file_column_count ? selection_.feature_names : std::vector<std::string>{});
-  if (get_options().feature_columns.empty()) key_detector_.emplace(selection_.feature_names);
+  if (options.feature_columns.empty()) key_detector_.emplace(selection_.feature_names);
 }
 
 void TableReader::begin_table_batch(RowBatch& batch, std::size_t row_count) {
