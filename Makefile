@@ -6,7 +6,7 @@ ENVIRONMENT_STAMP := $(ENVIRONMENT_DIRECTORY)/environment.yml
 export PATH := $(ENVIRONMENT_DIRECTORY)/bin:$(PATH)
 export CCACHE_BASEDIR := $(CURDIR)
 
-.PHONY: build build-tests configure demo environment format lint package test test-asan test-sanitizers test-tsan
+.PHONY: build build-tests configure demo environment format lint package stage-wheel test test-asan test-sanitizers test-tsan wheel
 
 # Tests and benchmarks run the programs of this build.
 export CORESET_BINARY_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/bin
@@ -15,7 +15,7 @@ TEST_WORKER_COUNT ?= $(CORE_COUNT)
 CPP_FILES = $(shell find src tests bench -name '*.cc' -o -name '*.h')
 
 build: configure
-	cmake --build $(BUILD_DIRECTORY) --target coreset coresetd harness_native
+	cmake --build $(BUILD_DIRECTORY) --target coreset coresetd harness_native python_extension
 
 build-tests: configure
 	cmake --build $(BUILD_DIRECTORY)
@@ -35,6 +35,15 @@ test-asan test-tsan: test-%:
 package: build
 	python packaging/build_package.py --binary-directory $(BUILD_DIRECTORY)/bin \
 	  --environment $(ENVIRONMENT_DIRECTORY) --output-directory dist
+
+wheel: build
+	BUILD_DIRECTORY=$(BUILD_DIRECTORY) python -m pip wheel --no-build-isolation --no-deps --no-index --wheel-dir dist .
+
+# setup.py calls this, with the package's directory in the wheel as PACKAGE_DIRECTORY.
+stage-wheel: configure
+	cmake --build $(BUILD_DIRECTORY) --target coreset coresetd python_extension
+	python packaging/bundle.py --binary-directory $(BUILD_DIRECTORY)/bin --environment $(ENVIRONMENT_DIRECTORY) \
+	  --extension "python/coreset/$(EXTENSION_NAME)" --package-directory "$(PACKAGE_DIRECTORY)"
 
 demo: build
 	@bench/demo

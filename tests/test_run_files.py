@@ -67,3 +67,13 @@ def test_concurrent_runs_leave_the_files_of_one_job(tmp_path):
         list(pool.map(lambda k: run_command("run", directory, k=k, output_directory=output_directory), range(2, 6)))
     report = json.loads((output_directory / "report.json").read_text())
     assert len(np.load(output_directory / "centers.npy")) == report["center_count"]
+
+
+def test_solve_refuses_a_column_that_float32_does_not_resolve(tmp_path):
+    options = {"points": tmp_path / "points.npy", "k": 50, "output": tmp_path / "centers.npy"}
+    np.save(options["points"], 1.8e9 + 18 * np.arange(600))
+    with pytest.raises(CommandError, match="spread of column 0"):
+        run_command("solve", **options)
+    np.save(options["points"], 0.1 * np.arange(600))
+    run_command("solve", **options)
+    assert np.load(options["output"]).shape == (50, 1)

@@ -33,7 +33,9 @@ class ReaderOptions(TypedDict, total=False):
     feature_columns: Sequence[str]
     ignore_columns: Sequence[str]
     id_column: str
+    weight_column: str
     delimiter: str
+    decimal_comma: bool
     header: bool
     skip_invalid_rows: bool
     allow_precision_loss: bool

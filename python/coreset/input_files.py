@@ -2,7 +2,9 @@
 
 import os
 from collections.abc import Iterator, Sequence
+from functools import cmp_to_key
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any, Protocol, TypeAlias
 
 import numpy as np
@@ -13,7 +15,7 @@ from coreset.errors import InvalidArgumentError
 
 
 class ArrowStream(Protocol):
-    """A pandas or Polars data frame, or an Arrow table."""
+    """A table or a stream of pandas, Polars, DuckDB, PyArrow or any other library."""
 
     def __arrow_c_stream__(self, requested_schema: Any = None) -> Any: ...
 
@@ -21,14 +23,58 @@ class ArrowStream(Protocol):
 RowSource: TypeAlias = StrPath | Sequence[StrPath] | Iterator[Path] | ArrowStream | ArrayLike
 
 
+def sort_paths(paths: list[StrPath]) -> list[StrPath]:
+    """Orders paths as the program orders the files of a directory."""
+    from coreset._native import precedes_naturally
+
+    def compare_names(left: str, right: str) -> int:
+        return precedes_naturally(right, left) - precedes_naturally(left, right)
+
+    return sorted(paths, key=lambda path: list(map(cmp_to_key(compare_names), Path(path).parts)))
+
+
+def is_table(source: object) -> bool:
+    return hasattr(source, "__arrow_c_stream__")
+
+
+def export_arrow_stream(source: Any, default_column_name: str = "vector") -> object:
+    """Returns the stream of `source` as a capsule. A single column, such as a Series of vectors, becomes a table."""
+    import pyarrow as pa
+
+    try:
+        # These attributes are looked up on the type, since a frame's attributes include its columns.
+        if hasattr(type(source), "dtype") or isinstance(source, pa.ChunkedArray):
+            source = pa.table({str(getattr(source, "name", None) or default_column_name): pa.chunked_array(source)})
+        return source.__arrow_c_stream__()
+    except (pa.ArrowException, ValueError) as error:
+        raise InvalidArgumentError(f"cannot read type={type(source).__name__} as an Arrow stream: {error}") from None
+
+
+def write_table(source: Any, path: Path) -> Path:
+    """Holds one record batch in memory at a time."""
+    import pyarrow as pa
+
+    capsule = export_arrow_stream(source)
+    stream = SimpleNamespace(__arrow_c_stream__=lambda requested_schema=None: capsule)
+    try:
+        with pa.RecordBatchReader.from_stream(stream) as reader, pa.ipc.new_stream(path, reader.schema) as writer:
+            for batch in reader:
+                writer.write_batch(batch)
+    except pa.ArrowException as error:
+        raise InvalidArgumentError(f"cannot read type={type(source).__name__} as an Arrow stream: {error}") from None
+    return path
+
+
 def list_paths(source: object) -> list[Path] | None:
     """Returns the absolute paths that `source` names, or None if it holds rows."""
+    if is_table(source):
+        return None
     if isinstance(source, Iterator):
         source = list(source)
         if not source or not all(isinstance(item, str | os.PathLike) for item in source):
             raise InvalidArgumentError("the iterator yields no path, expected input files; pass rows as an array")
         # Path.glob yields files in an order that varies, and the row order affects the result.
-        source = sorted(source)
+        source = sort_paths(source)
     items = [source] if isinstance(source, str | os.PathLike) else source
     if not isinstance(items, Sequence) or not items or not all(isinstance(item, str | os.PathLike) for item in items):
         return None
@@ -37,18 +83,8 @@ def list_paths(source: object) -> list[Path] | None:
 
 def write_rows(rows: Any, directory: Path) -> Path:
     """Keeps the data types, so that the program can check that float32 resolves the values."""
-    if hasattr(rows, "__arrow_c_stream__"):
-        import pyarrow as pa
-        import pyarrow.parquet as pq
-
-        try:
-            table = pa.table(rows)
-        except pa.ArrowException as error:
-            raise InvalidArgumentError(
-                f"cannot convert type={type(rows).__name__} to an Arrow table: {error}"
-            ) from None
-        pq.write_table(table, directory / "table.parquet", compression="none", use_dictionary=False)
-        return directory / "table.parquet"
+    if is_table(rows):
+        return write_table(rows, directory / "table.arrows")
     if np.ma.is_masked(rows):
         raise InvalidArgumentError(f"the array has masked_count={np.sum(rows.mask)}, expected 0")
     array = np.asarray(rows)

@@ -14,6 +14,8 @@ from coreset.errors import NotFoundError
 from coreset.input_files import write_rows
 from coreset.program import run_program
 
+BATCH_VALUE_COUNT = 1 << 20
+
 
 @dataclass(frozen=True)
 class Assignment:
@@ -25,37 +27,52 @@ class Assignment:
 @dataclass(frozen=True)
 class LocalRun:
     output: JobOutput
-    feature_names: list[str]
     assignment: Assignment | None
 
 
-def is_site_layout(path: Path) -> bool:
-    """Returns whether `path` has region directories, unlike a directory of part files."""
-    return any(child.is_dir() and not child.name.startswith((".", "_")) for child in path.glob("*"))
-
-
-def prepare_input(source: list[Path] | NDArray[Any], directory: Path) -> Path:
-    """Returns a directory of the layout <region>/<site>/<files>. Anything but such a directory becomes one site."""
-    if isinstance(source, list) and len(source) == 1 and is_site_layout(source[0]):
-        return source[0]
-    site_directory = directory / "local" / "local"
-    site_directory.mkdir(parents=True)
-    if not isinstance(source, list):
-        write_rows(source, site_directory)
-        return directory
-    for index, path in enumerate(source):
+def check_paths_exist(paths: list[Path]) -> None:
+    for path in paths:
         if not path.exists():
             raise NotFoundError(f"cannot read path={path}: it does not exist")
-        # A site reads its files in order of path.
-        (site_directory / f"{index:06}-{path.name}").symlink_to(path)
-    return directory
 
 
-def run_local_job(source: list[Path] | NDArray[Any], flags: list[str], show_progress: bool | None) -> LocalRun:
+def read_label_columns(path: Path, names: list[str]) -> list[NDArray[Any]]:
+    import pyarrow.parquet as pq
+
+    table = pq.ParquetFile(path).read(names)
+    return [np.require(table[name].to_numpy(), requirements="W") for name in names]
+
+
+def write_weighted_rows(rows: NDArray[Any], weights: NDArray[np.float64], directory: Path) -> Path:
+    import pyarrow as pa
+
+    table = pa.table({"vector": pa.FixedSizeListArray.from_arrays(rows.ravel(), rows.shape[1]), "weight": weights})
+    return write_rows(table.to_reader(max_chunksize=1 + BATCH_VALUE_COUNT // rows.shape[1]), directory)
+
+
+def run_local_job(
+    source: list[Path] | NDArray[Any],
+    flags: list[str],
+    show_progress: bool | None,
+    *,
+    weights: NDArray[np.float64] | None = None,
+    initial_centers: NDArray[np.float64] | None = None,
+) -> LocalRun:
+    """`weights` belong to an array as `source`."""
     with tempfile.TemporaryDirectory(prefix="coreset-") as directory:
-        output_directory = Path(directory) / "output"
-        input_directory = prepare_input(source, Path(directory) / "input")
-        run_program("run", [*flags, f"--output-directory={output_directory}"], [input_directory], show_progress)
+        output_directory = Path(directory, "output")
+        flags = [*flags, f"--output-directory={output_directory}"]
+        if isinstance(source, list):
+            check_paths_exist(source)
+        elif weights is None:
+            source = [write_rows(source, Path(directory))]
+        else:
+            source = [write_weighted_rows(source, weights, Path(directory))]
+            flags.append("--weight-column=weight")
+        if initial_centers is not None:
+            np.save(Path(directory, "initial_centers.npy"), initial_centers)
+            flags.append(f"--initial-centers={directory}/initial_centers.npy")
+        run_program("run", flags, source, show_progress)
         report = json.loads((output_directory / "report.json").read_bytes())
         output = JobOutput(
             centers=np.load(output_directory / "centers.npy"),
@@ -64,9 +81,6 @@ def run_local_job(source: list[Path] | NDArray[Any], flags: list[str], show_prog
             report=report,
         )
         if "--assign" not in flags:
-            return LocalRun(output, report["feature_names"], None)
-        import pyarrow.parquet as pq
-
-        table = pq.ParquetFile(output_directory / "labels.parquet").read(["id", "label"])
-        labels, ids = (np.require(table[name].to_numpy(), requirements="W") for name in ("label", "id"))
-        return LocalRun(output, report["feature_names"], Assignment(labels, ids, report["assignment"]))
+            return LocalRun(output, None)
+        labels, ids = read_label_columns(output_directory / "labels.parquet", ["label", "id"])
+        return LocalRun(output, Assignment(labels, ids, report["assignment"]))

@@ -14,6 +14,7 @@ from coreset.documents import ReaderOptions
 from coreset.errors import ERROR_CLASSES_BY_EXIT_CODE, CoresetError, InvalidArgumentError, ProgramNotFoundError
 from coreset.progress import ProgressBar
 
+BUNDLED_PROGRAM = Path(__file__).parent / "bin" / "coreset"
 STOP_TIMEOUT_SECONDS = 15
 WARNING_PREFIX = "warning: "
 PROGRESS_PREFIX = '{"completed_fraction":'
@@ -21,7 +22,7 @@ PROGRESS_PREFIX = '{"completed_fraction":'
 
 def find_program() -> str:
     setting = os.environ.get("CORESET_PROGRAM")
-    if path := shutil.which(setting or "coreset"):
+    if path := shutil.which(setting or str(BUNDLED_PROGRAM if BUNDLED_PROGRAM.exists() else "coreset")):
         return path
     cause = f"CORESET_PROGRAM={setting} is not executable" if setting else "it is not on PATH"
     raise ProgramNotFoundError(
@@ -52,13 +53,17 @@ def check_boolean(name: str, value: object) -> bool:
     return bool(value)
 
 
-def format_reader_flags(options: ReaderOptions) -> list[str]:
+def check_reader_options(options: ReaderOptions) -> None:
     if unknown_names := options.keys() - ReaderOptions.__optional_keys__:
         raise TypeError(
             f"unexpected keyword arguments {sorted(unknown_names)}, expected {sorted(ReaderOptions.__optional_keys__)}"
         )
     if (columns := options.get("feature_columns")) is not None and len(columns) == 0:
         raise InvalidArgumentError("feature_columns is empty, expected at least one column, or None for the default")
+
+
+def format_reader_flags(options: ReaderOptions) -> list[str]:
+    check_reader_options(options)
     return format_flags({**options, "no_header": options.get("header") is False})
 
 

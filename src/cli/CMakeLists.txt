@@ -2,14 +2,14 @@ find_package(CLI11 CONFIG REQUIRED)
 
 file(GLOB command_sources CONFIGURE_DEPENDS coreset/*.cc)
 add_executable(coreset ${command_sources})
-target_link_libraries(coreset PRIVATE coreset_testbed coreset_arrow_formats CLI11::CLI11)
+target_link_libraries(coreset PRIVATE coreset_testbed coreset_arrow_formats coreset_model CLI11::CLI11)
 
 # The daemon does not link Arrow, which would triple its start time. A site loads this module when it first reads a
 # registered Parquet file. The daemon exports its symbols, so that the module shares its thread limit.
 add_library(coreset_readers MODULE reader_module_entry.cc)
 target_link_libraries(coreset_readers PRIVATE coreset_arrow_formats)
 set_target_properties(coreset_readers PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
-set_target_properties(coreset_base coreset_formats coreset_arrow_formats PROPERTIES POSITION_INDEPENDENT_CODE ON)
+set_target_properties(coreset_arrow_formats PROPERTIES POSITION_INDEPENDENT_CODE ON)
 
 file(GLOB daemon_sources CONFIGURE_DEPENDS coresetd/*.cc)
 add_executable(coresetd ${daemon_sources} coreset/interrupt.cc)

@@ -16,6 +16,7 @@
 #include "formats/arrow/parquet_reader.h"
 #include "formats/arrow/parquet_writer.h"
 #include "formats/npy.h"
+#include "model/model.h"
 #include "storage/file_system/file_set.h"
 #include "storage/file_system/file_system.h"
 #include "storage/file_system/temporary_directory.h"
@@ -103,6 +104,21 @@ std::vector<std::string> write_parquet_files(ApiClient& client, const std::files
   return names;
 }
 
+Model make_model(Float64Matrix centers, const Json& report) {
+  // A member is null, or missing from the report of an earlier release, if it does not apply.
+  const auto get_member = [&]<typename T>(const char* name, const T& default_value) {
+    return report.contains(name) && !report[name].is_null() ? report[name].get<T>() : default_value;
+  };
+  return {.centers = std::move(centers),
+          .transform = {.means = get_member("feature_mean", std::vector<double>()),
+                        .scales = get_member("feature_scale", std::vector<double>()),
+                        .is_cosine = report.at("parameters").at("metric") == "cosine",
+                        .skips_zero_vectors = report.at("parameters").at("skip_zero_vectors")},
+          .feature_names = get_member("feature_names", std::vector<std::string>()),
+          .vector_column = get_member("vector_column", std::string()),
+          .job_id = report.at("job_id")};
+}
+
 // Returns the files in `directory` that an earlier job than that of `report` has left.
 std::vector<std::filesystem::path> list_obsolete_files(const std::filesystem::path& directory, const Json& report) {
   std::vector<std::filesystem::path> paths;
@@ -181,6 +197,8 @@ Json fetch_result(ApiClient& client, const std::string& job_id, const OutputOpti
   } else {
     download_file(client, job_id, directory / kPointsFile, row_count * dimension * sizeof(float));
   }
+  write_model(directory / kModelFile, make_model(read_npy_float64_matrix(directory / kCentersFile), report));
+  names.emplace_back(kModelFile);
   if (write_extra_files) names.append_range(write_extra_files(directory));
   file_system.create_file(directory / kReportFile)->write_at(0, format_json(report, 2) + "\n");
   names.emplace_back(kReportFile);

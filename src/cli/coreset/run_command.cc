@@ -42,7 +42,6 @@ struct IngestTotals {
   std::uint64_t row_count = 0;
   std::uint64_t skipped_row_count = 0;
   std::string skipped_row_description;
-  std::vector<std::string> feature_names;
 };
 
 // The first failure stops the other sites and is the one that is thrown.
@@ -71,7 +70,6 @@ IngestTotals ingest_sites(const ClusterConfig& config, ApiClient& client, const 
       totals.row_count += report.version.row_count();
       if (totals.skipped_row_count == 0) totals.skipped_row_description = report.skipped_row_description;
       totals.skipped_row_count += report.skipped_row_count;
-      if (!report.feature_names.empty()) totals.feature_names = report.feature_names;
       progress.show_progress(static_cast<double>(++finished_site_count) / static_cast<double>(sites.size()),
                              fmt::format("ingest, {} rows", totals.row_count));
     } catch (const Error& error) {
@@ -117,10 +115,7 @@ void run_local_job(const RunOptions& options) {
   check_argument(std::isfinite(options.link.round_trip_ms) && options.link.round_trip_ms >= 0,
                  "link_rtt_ms={}, expected a finite value of at least 0", options.link.round_trip_ms);
   const RunInput input = scan_run_input(options.input_paths, options.output.directory);
-  if (!input.ignored_files.empty()) {
-    fmt::print(stderr, "warning: ignored {} files outside the site directories, such as {}\n",
-               input.ignored_files.size(), input.ignored_files.front().string());
-  }
+  print_ignored_files(input);
   const std::stop_token interrupt = watch_interrupts();
   check_output_directory(options.output);
   set_thread_count(options.thread_count);
@@ -163,7 +158,6 @@ void run_local_job(const RunOptions& options) {
   const Json report = fetch_result(client, job_id, options.output,
                                    {{"ingest_seconds", ingest_time.count()},
                                     {"skipped_row_count", totals.skipped_row_count},
-                                    {"feature_names", totals.feature_names},
                                     {"emulator",
                                      {{"total", bytes_after.total - bytes_before.total},
                                       {"cross_region", bytes_after.cross_region - bytes_before.cross_region}}},

@@ -106,4 +106,10 @@ RunInput scan_run_input(const std::vector<Path>& paths, const Path& output_direc
   }
 }
 
+void print_ignored_files(const RunInput& input) {
+  if (input.ignored_files.empty()) return;
+  fmt::print(stderr, "warning: ignored {} files outside the site directories, such as {}\n", input.ignored_files.size(),
+             input.ignored_files.front().string());
+}
+
 }  // namespace coreset

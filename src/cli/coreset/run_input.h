@@ -27,4 +27,7 @@ struct RunInput {
 [[nodiscard]] RunInput scan_run_input(const std::vector<std::filesystem::path>& paths,
                                       const std::filesystem::path& output_directory);
 
+// Prints a warning to standard error if there are ignored files.
+void print_ignored_files(const RunInput& input);
+
 }  // namespace coreset

@@ -2,6 +2,7 @@
 #include <cmath>
 #include <filesystem>
 #include <memory>
+#include <numeric>
 #include <utility>
 #include <vector>
 
@@ -11,6 +12,7 @@
 #include "cli/coreset/client_options.h"
 #include "cli/coreset/commands.h"
 #include "formats/npy.h"
+#include "model/predictor.h"
 
 namespace coreset {
 namespace {
@@ -36,8 +38,8 @@ void check_output_path(const SolveArguments& arguments) {
 }
 
 // Reads the points and weights, without the rows of weight 0.
-WeightedPoints read_problem(const SolveArguments& arguments) {
-  WeightedPoints problem{.points = read_npy_matrix(arguments.points_path)};
+WeightedPoints read_problem(const SolveArguments& arguments, std::vector<ColumnRounding>& rounding) {
+  WeightedPoints problem{.points = read_npy_matrix(arguments.points_path, &rounding)};
   const std::size_t row_count = problem.points.get_row_count();
   if (arguments.weights_path.empty()) {
     problem.weights.assign(row_count, 1);
@@ -60,17 +62,35 @@ WeightedPoints read_problem(const SolveArguments& arguments) {
   return problem;
 }
 
+void check_rounding(const std::filesystem::path& points_path, std::span<const ColumnRounding> rounding,
+                    const Float64Matrix& centers) {
+  constexpr double kMaxRelativeError = 0.025;  // As in a job with the default epsilon.
+  if (rounding.empty()) return;
+  const Matrix points = read_npy_matrix(points_path);
+  Buffer<std::int64_t> labels(points.get_row_count());
+  Buffer<double> costs(labels.size());
+  Predictor({.centers = centers}).find_labels<float>({points}, labels, costs);
+  const std::optional<std::size_t> column = find_unresolved_column(
+      rounding, static_cast<double>(costs.size()), {}, std::reduce(costs.begin(), costs.end()), kMaxRelativeError);
+  check_argument(!column,
+                 "cannot solve k-means on {}: float32 cannot resolve the spread of column {} within the clusters; "
+                 "subtract an offset from it, or lower --k",
+                 points_path.string(), column.value_or(0));
+}
+
 void run_solve(const SolveArguments& arguments) {
   check_argument(arguments.k > 0, "cannot solve k-means: k={}, expected at least 1", arguments.k);
   check_output_path(arguments);
   set_thread_count(arguments.thread_count);
   const auto k = static_cast<std::size_t>(arguments.k);
-  WeightedPoints problem = read_problem(arguments);
+  std::vector<ColumnRounding> rounding;
+  WeightedPoints problem = read_problem(arguments, rounding);
   check_argument(k <= problem.weights.size(),
                  "cannot solve k-means on {}: k={} exceeds row_count={} (rows of positive weight); lower --k",
                  arguments.points_path.string(), k, problem.weights.size());
 
   const Float64Matrix centers = solve_rows(std::move(problem), {.k = k, .seed = arguments.seed});
+  check_rounding(arguments.points_path, rounding, centers);
   write_npy(arguments.output_path, centers.get_view());
   if (centers.get_row_count() < k) {
     fmt::print(stderr, "warning: distinct_row_count={} is below k={}; the centers are those rows, and the cost is 0\n",

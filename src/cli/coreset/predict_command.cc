@@ -1,0 +1,169 @@
+#include <cmath>
+#include <memory>
+
+#include "base/parallel.h"
+#include "cli/coreset/commands.h"
+#include "cli/coreset/interrupt.h"
+#include "cli/coreset/label_export.h"
+#include "cli/coreset/progress.h"
+#include "cli/coreset/reader_options.h"
+#include "cli/coreset/run_input.h"
+#include "formats/arrow/open_row_reader.h"
+#include "formats/arrow/parquet_writer.h"
+#include "formats/source_rows.h"
+#include "model/predictor.h"
+
+namespace coreset {
+namespace {
+
+// The compute threads search one chunk while the next is read.
+constexpr std::size_t kChunkValueCount = std::size_t{1} << 21U;
+constexpr std::size_t kMaxChunkRowCount = std::size_t{1} << 17U;
+
+struct PredictOptions {
+  std::filesystem::path model_path;
+  std::vector<std::filesystem::path> input_paths;
+  std::filesystem::path output_path;
+  ReaderOptions reader;
+  std::size_t thread_count = 0;
+  bool is_json = false;
+};
+
+// Writes the labels of one file after another.
+class FileLabeler {
+ public:
+  explicit FileLabeler(const PredictOptions& options)
+      : output_path_(options.output_path), predictor_(read_model(options.model_path)), reader_options_(options.reader) {
+    reader_options_.default_feature_columns = predictor_.get_model().list_feature_columns();
+    reader_options_.allow_precision_loss = true;  // read_source_rows does not round.
+  }
+
+  void label_file(const std::string& site, const std::filesystem::path& path, const std::stop_token& stop_token) {
+    const std::unique_ptr<RowReader> reader = open_row_reader(path, reader_options_);
+    if (!writer_) {
+      id_type_ = reader->get_id_type();
+      writer_.emplace(output_path_, id_type_, ParquetMetadata{{"source_job_id", predictor_.get_model().job_id}});
+    }
+    check_argument(reader->get_id_type() == id_type_,
+                   "cannot label {}: --id-column={:?} has integers in some files and strings in others", path.string(),
+                   reader_options_.id_column);
+    const auto read_chunk = [&] {
+      return read_source_rows(*reader, std::min(kChunkValueCount, kMaxChunkRowCount * reader->get_dimension()));
+    };
+    for (SourceRows chunk = read_chunk(); !chunk.file_row_indexes.empty();) {
+      if (stop_token.stop_requested()) throw Error(ErrorCode::kCancelled, "the prediction was interrupted");
+      const SourceRows current_chunk = std::exchange(chunk, {});
+      run_parallel(2, [&](std::size_t task_index) {
+        if (task_index == 0) chunk = read_chunk();
+        if (task_index == 1) label_chunk(site, path.native(), current_chunk);
+      });
+    }
+    if (skipped_row_count_ == 0)
+      skipped_row_description_ = fmt::format("{}: {}", path.string(), reader->describe_skipped_row());
+    skipped_row_count_ += reader->get_skipped_row_count();
+  }
+
+  // Returns the totals.
+  Json commit_labels() {
+    check_argument(row_count_ > 0 || skipped_row_count_ == 0, "all {} rows are invalid, such as {}", skipped_row_count_,
+                   skipped_row_description_);
+    if (skipped_row_count_ > 0)
+      fmt::print(stderr, "warning: skipped {} invalid rows, such as {}\n", skipped_row_count_,
+                 skipped_row_description_);
+    if (writer_) writer_->commit();
+    return {{"row_count", row_count_}, {"skipped_row_count", skipped_row_count_}, {"cost", cost_}};
+  }
+
+ private:
+  void label_chunk(std::string_view site, std::string_view file, const SourceRows& chunk) {
+    const std::size_t row_count = chunk.file_row_indexes.size();
+    Buffer<std::int64_t> labels(row_count);
+    Buffer<double> costs(row_count);
+    try {
+      std::visit(
+          [&]<typename T>(const BasicMatrix<T>& rows) {
+            predictor_.find_labels<T>({rows, chunk.file_row_indexes}, labels, costs);
+          },
+          chunk.rows);
+    } catch (const Error& error) {
+      throw Error(error.get_code(), "cannot label {}: {}", file, error.what());
+    }
+    Buffer<float> distances(row_count);
+    for (std::size_t row = 0; row < row_count; ++row) {
+      distances[row] =
+          static_cast<float>(predictor_.get_model().transform.is_cosine ? costs[row] : std::sqrt(costs[row]));
+      if (labels[row] >= 0) cost_ += costs[row] * (chunk.weights.empty() ? 1 : chunk.weights[row]);
+    }
+    writer_.value().append_rows({.site = site,
+                                 .first_row_index = site_row_counts_[std::string(site)],
+                                 .ids = chunk.ids,
+                                 .labels = std::vector<std::int32_t>(labels.begin(), labels.end()),
+                                 .distances = distances,
+                                 .file = file,
+                                 .file_row_indexes = chunk.file_row_indexes});
+    site_row_counts_[std::string(site)] += row_count;
+    row_count_ += row_count;
+  }
+
+  std::filesystem::path output_path_;
+  Predictor predictor_;
+  ReaderOptions reader_options_;
+  std::optional<AssignmentWriter> writer_;
+  IdType id_type_ = IdType::kNone;
+  std::map<std::string, std::uint64_t> site_row_counts_;
+  std::uint64_t row_count_ = 0;
+  std::uint64_t skipped_row_count_ = 0;
+  std::string skipped_row_description_;
+  double cost_ = 0;
+};
+
+void run_predict(const PredictOptions& options) {
+  check_labels_path(options.output_path);
+  set_thread_count(options.thread_count);
+  FileLabeler labeler(options);
+  const RunInput input = scan_run_input(options.input_paths, {});
+  print_ignored_files(input);
+  std::vector<std::pair<std::string, std::filesystem::path>> files;
+  for (const SiteInput& site : input.sites) {
+    for (const std::filesystem::path& path : site.files) {
+      std::error_code ignored;
+      check_argument(!std::filesystem::equivalent(path, options.output_path, ignored),
+                     "cannot write output={}: it is an input file; choose another path", options.output_path.string());
+      files.emplace_back(site.site, path);
+    }
+  }
+  const std::stop_token interrupt = watch_interrupts();
+  {
+    ProgressLine progress;
+    for (std::size_t index = 0; index < files.size(); ++index) {
+      progress.show_progress(static_cast<double>(index) / static_cast<double>(files.size()), "labels");
+      labeler.label_file(files[index].first, files[index].second, interrupt);
+    }
+  }
+  const Json totals = labeler.commit_labels();
+  if (options.is_json) {
+    fmt::print("{}\n", format_json(totals, 2));
+  } else {
+    fmt::print("wrote {} labels to {}, cost {}\n", totals.at("row_count").dump(), options.output_path.string(),
+               totals.at("cost").dump());
+  }
+}
+
+const CommandRegistration kPredict("predict", [](CLI::App& command) {
+  command.description("Label the rows of files with a saved model, without a cluster");
+  const auto options = std::make_shared<PredictOptions>();
+  command
+      .add_option("INPUT", options->input_paths, "Files and directories, or - for an Arrow stream on standard input")
+      ->required();
+  command.add_option("--model", options->model_path, "The model.cbor of run or fetch, or a model saved from Python")
+      ->required();
+  command.add_option("--output", options->output_path, "Parquet file for the labels")->required();
+  command.add_option("--threads", options->thread_count, "Compute threads; by default one per core")
+      ->check(CLI::Range(0, 4096));
+  command.add_flag("--json", options->is_json, "Print the row counts and the cost as JSON");
+  add_reader_options(command, options->reader);
+  command.callback([options] { run_predict(*options); });
+});
+
+}  // namespace
+}  // namespace coreset

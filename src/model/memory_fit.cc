@@ -1,0 +1,139 @@
+#include "model/memory_fit.h"
+
+#include <numeric>
+
+#include "algorithm/solver/row_solver.h"
+#include "base/matrix_operations.h"
+#include "formats/rounding_meter.h"
+#include "model/predictor.h"
+#include "model/row_values.h"
+
+namespace coreset {
+namespace {
+
+// A constant column gets its value as mean, and the scale 1.
+template <typename T>
+void fit_standardization(BasicMatrixView<const T> rows, std::span<const double> weights, FeatureTransform& transform) {
+  std::vector<double> means(rows.dimension);
+  std::vector<double> scatters(rows.dimension);
+  double total_weight = 0;
+  for (std::size_t row = 0; row < rows.row_count; ++row) {
+    const double weight = weights.empty() ? 1 : weights[row];
+    const double share = weight / (total_weight + weight);
+    for (std::size_t column = 0; column < rows.dimension; ++column) {
+      const double difference = rows.get_row(row)[column] - means[column];
+      means[column] += share * difference;
+      scatters[column] += total_weight * share * difference * difference;
+    }
+    total_weight += weight;
+  }
+  transform.means = std::move(means);
+  for (const double scatter : scatters) transform.scales.push_back(scatter > 0 ? std::sqrt(scatter / total_weight) : 1);
+}
+
+// Transforms the rows, and omits skipped zero vectors with their weights.
+template <typename T>
+Float64Matrix transform_rows(BasicMatrixView<const T> rows, const FeatureTransform& transform,
+                             std::vector<double>& weights) {
+  Float64Matrix result(rows.row_count, rows.dimension);
+  std::size_t kept_count = 0;
+  for (std::size_t row = 0; row < rows.row_count; ++row) {
+    std::ranges::copy(rows.get_row(row), result.get_row(kept_count).begin());
+    if (transform.transform_row(result.get_row(kept_count), row)) weights[kept_count++] = weights[row];
+  }
+  result.resize_rows(kept_count);
+  weights.resize(kept_count);
+  return result;
+}
+
+void translate_rows(Float64Matrix& rows, std::span<const double> origin, double sign) {
+  for (std::size_t row = 0; row < rows.get_row_count(); ++row) {
+    for (std::size_t column = 0; column < origin.size(); ++column) rows.get_row(row)[column] += sign * origin[column];
+  }
+}
+
+// Returns rows - origin.
+template <typename T>
+Matrix round_rows(BasicMatrixView<const T> rows, std::span<const double> weights, std::span<const double> origin,
+                  RoundingMeter& meter) {
+  Matrix rounded(rows.row_count, rows.dimension);
+  std::vector<double> errors(rows.dimension);
+  for (std::size_t row = 0; row < rows.row_count; ++row) {
+    const std::span<float> output = rounded.get_row(row);
+    for (std::size_t column = 0; column < rows.dimension; ++column) {
+      const double value = rows.get_row(row)[column] - origin[column];
+      output[column] = static_cast<float>(value);
+      errors[column] = value - output[column];
+    }
+    if constexpr (std::is_same_v<T, double>) meter.add_row(output, errors, weights[row]);
+  }
+  return rounded;
+}
+
+// Sets the centers and the points of `fit`, which has its transform and weights. `rows` is transformed.
+template <typename T>
+void solve_transformed_rows(BasicMatrixView<const T> rows, const FitOptions& options, Fit& fit) {
+  const std::vector<double>& weights = fit.rows.weights;
+  check_argument(options.k <= rows.row_count, "k={} exceeds row_count={}", options.k, rows.row_count);
+  const std::vector<double> origin = options.is_cosine ? std::vector<double>(rows.dimension) : choose_origin(rows);
+  std::vector<double> center_weights(options.initial_centers.row_count);
+  FeatureTransform center_transform = fit.model.transform;
+  center_transform.skips_zero_vectors = false;
+  Float64Matrix initial_centers = transform_rows(options.initial_centers, center_transform, center_weights);
+  translate_rows(initial_centers, origin, -1);
+
+  RoundingMeter meter(rows.dimension);
+  Float64Matrix& centers = fit.model.centers;
+  centers = solve_rows(
+      {round_rows(rows, weights, origin, meter), weights},
+      {.k = options.k, .seed = options.seed, .is_cosine = options.is_cosine, .initial_centers = initial_centers});
+  translate_rows(centers, origin, 1);
+
+  Buffer<std::int64_t> labels(rows.row_count);
+  Buffer<double> costs(rows.row_count);
+  Predictor({.centers = centers}).find_labels<T>({rows}, labels, costs);
+  fit.cluster_weights.resize(centers.get_row_count());
+  for (std::size_t row = 0; row < rows.row_count; ++row) fit.cluster_weights[labels[row]] += weights[row];
+  const double cost = std::inner_product(costs.begin(), costs.end(), weights.begin(), 0.0);
+  fit.cost = options.is_cosine ? cost / 2 : cost;
+  const auto column = options.max_rounding_error.and_then([&](double max_error) {
+    return find_unresolved_column(meter.get_column_rounding(), std::reduce(weights.begin(), weights.end()), {}, cost,
+                                  max_error);
+  });
+  if (column) {
+    throw Error(
+        ErrorCode::kInvalidArgument,
+        "cannot cluster with k={}: float32 cannot resolve the spread of column {} within the clusters; lower k, "
+        "or pass allow_precision_loss",
+        options.k,
+        options.feature_names.empty() ? fmt::to_string(*column) : fmt::format("{:?}", options.feature_names[*column]));
+  }
+  fit.rows.points = convert_matrix<float>(rows);
+}
+
+}  // namespace
+
+template <typename T>
+Fit fit_in_memory(BasicMatrixView<const T> rows, std::span<const double> weights, const FitOptions& options) {
+  check_argument(weights.empty() || weights.size() == rows.row_count, "weight_count={}, expected row_count={}",
+                 weights.size(), rows.row_count);
+  check_argument(options.initial_centers.row_count == 0 || options.initial_centers.dimension == rows.dimension,
+                 "the initial centers have dimension={}, expected {}", options.initial_centers.dimension,
+                 rows.dimension);
+  check_rows_are_finite(rows, 0);
+  Fit fit{.model = {.transform = {.is_cosine = options.is_cosine, .skips_zero_vectors = options.skips_zero_vectors},
+                    .feature_names = options.feature_names}};
+  fit.rows.weights = weights.empty() ? std::vector(rows.row_count, 1.0) : std::vector(std::from_range, weights);
+  if (options.should_standardize) fit_standardization(rows, weights, fit.model.transform);
+  if (fit.model.transform.is_identity()) {
+    solve_transformed_rows(rows, options, fit);
+  } else {
+    solve_transformed_rows(transform_rows(rows, fit.model.transform, fit.rows.weights).get_view(), options, fit);
+  }
+  return fit;
+}
+
+template Fit fit_in_memory(MatrixView, std::span<const double>, const FitOptions&);
+template Fit fit_in_memory(Float64MatrixView, std::span<const double>, const FitOptions&);
+
+}  // namespace coreset

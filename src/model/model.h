@@ -1,0 +1,53 @@
+#pragma once
+
+#include <filesystem>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/matrix.h"
+
+namespace coreset {
+
+// The mapping from raw rows to the units of the centers.
+struct FeatureTransform {
+  // Both empty unless rows are standardized.
+  std::vector<double> means;
+  std::vector<double> scales;
+  bool is_cosine = false;
+  bool skips_zero_vectors = false;
+
+  [[nodiscard]] bool is_identity() const { return means.empty() && !is_cosine; }
+
+  // Transforms a finite row in place. Returns false for a zero vector that is skipped, and throws kInvalidArgument,
+  // naming `row_index`, for one that is not.
+  bool transform_row(std::span<double> row, std::uint64_t row_index) const;
+
+  bool operator==(const FeatureTransform&) const = default;
+};
+
+// All that labeling new rows needs. It holds no rows.
+struct Model {
+  Float64Matrix centers;
+  FeatureTransform transform;
+  // One name per coordinate, or the name of the vector column, or neither.
+  std::vector<std::string> feature_names;
+  std::string vector_column;
+  std::string job_id;  // Empty if no job computed the centers.
+
+  // Returns the value for ReaderOptions::default_feature_columns.
+  [[nodiscard]] std::vector<std::string> list_feature_columns() const {
+    return vector_column.empty() ? feature_names : std::vector{vector_column};
+  }
+
+  bool operator==(const Model&) const = default;
+};
+
+// Throws kInvalidArgument unless there is a center, the sizes agree, and all values are finite.
+void check_model(const Model& model);
+
+// docs/stored-formats.md specifies the file. Writing is atomic, and reading throws kInvalidArgument for any damage.
+void write_model(const std::filesystem::path& path, const Model& model);
+[[nodiscard]] Model read_model(const std::filesystem::path& path);
+
+}  // namespace coreset

@@ -1,0 +1,172 @@
+#include "model/predictor.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "base/matrix_operations.h"
+#include "base/parallel.h"
+#include "base/value_scale.h"
+#include "model/row_values.h"
+
+namespace coreset {
+namespace {
+
+constexpr std::size_t kBlockValueCount = std::size_t{1} << 17U;
+constexpr std::size_t kMaxBlockRowCount = 4096;
+// Rounding a row by this fraction of its distance changes the difference of two distances by at most 1e-5.
+constexpr double kMaxRoundingFraction = 5e-6;
+// The squared distances of larger scaled values could overflow float32.
+constexpr float kMaxSearchedMagnitude = 0x1p50F;
+constexpr double kNan = std::numeric_limits<double>::quiet_NaN();
+
+Model get_checked_model(Model model) {
+  check_model(model);
+  return model;
+}
+
+Float64Matrix convert_centers(Float64Matrix centers, std::span<const double> origin, double scale) {
+  for (std::size_t center = 0; center < centers.get_row_count(); ++center) {
+    const std::span<double> values = centers.get_row(center);
+    for (std::size_t column = 0; column < values.size(); ++column)
+      values[column] = (values[column] - origin[column]) * scale;
+  }
+  return centers;
+}
+
+}  // namespace
+
+Predictor::Predictor(Model model)
+    : model_(get_checked_model(std::move(model))),
+      origin_(choose_origin(model_.centers.get_view())),
+      scale_(
+          compute_value_scale(find_max_magnitude(convert_centers(model_.centers, origin_, 1).get_view().get_values()))),
+      has_raw_units_(scale_ == 1 && std::ranges::all_of(origin_, [](double value) { return value == 0; })),
+      index_(convert_centers(model_.centers, origin_, scale_).get_view(), SearchAccuracy::kExact) {}
+
+template <typename T, typename Body>
+void Predictor::visit_blocks(const PredictorInput<T>& input, const Body& body) const {
+  const std::size_t dimension = model_.centers.get_dimension();
+  check_argument(input.rows.dimension == dimension, "the rows have dimension={}, expected {} as in the model",
+                 input.rows.dimension, dimension);
+  const std::size_t block_row_count = std::clamp<std::size_t>(kBlockValueCount / dimension, 1, kMaxBlockRowCount);
+  run_parallel_blocks(input.rows.row_count, block_row_count, [&](std::size_t begin, std::size_t end) {
+    const BasicMatrixView<const T> raw_rows = input.rows.slice_rows(begin, end - begin);
+    const float max_magnitude = check_rows_are_finite(raw_rows, begin);
+    std::vector<std::size_t> zero_rows;
+    if (model_.transform.is_identity()) return body(raw_rows, begin, max_magnitude, zero_rows);
+    Float64Matrix rows = convert_matrix<double>(raw_rows);
+    for (std::size_t row = begin; row < end; ++row) {
+      const std::uint64_t row_index = input.row_indexes.empty() ? row : input.row_indexes[row];
+      if (!model_.transform.transform_row(rows.get_row(row - begin), row_index)) zero_rows.push_back(row);
+    }
+    body(rows.get_view(), begin, max_magnitude, zero_rows);
+  });
+}
+
+template <typename T>
+double Predictor::compute_cost(std::span<const T> row, std::size_t center) const {
+  const std::span<const double> values = model_.centers.get_row(center);
+  return sum_squares(row.size(), [&](std::size_t column) { return row[column] - values[column]; });
+}
+
+template <typename T>
+std::uint32_t Predictor::search_in_float64(std::span<const T> row) const {
+  std::pair<double, std::uint32_t> nearest = {compute_cost(row, 0), 0};
+  for (std::uint32_t center = 1; center < model_.centers.get_row_count(); ++center) {
+    nearest = std::min(nearest, {compute_cost(row, center), center});
+  }
+  return nearest.second;
+}
+
+// Searches in float32, and again in float64 for a row whose label rounding, overflow or underflow may have changed.
+template <typename T>
+void Predictor::label_block(BasicMatrixView<const T> rows, float max_magnitude, std::span<std::int64_t> labels,
+                            std::span<double> costs) const {
+  MatrixView searched_rows;
+  if constexpr (std::is_same_v<T, float>) {
+    if (has_raw_units_ && max_magnitude <= kMaxSearchedMagnitude) searched_rows = rows;
+  }
+  Matrix rounded_rows;
+  std::vector<double> squared_errors(rows.row_count);
+  if (searched_rows.data == nullptr) {
+    rounded_rows = Matrix(rows.row_count, rows.dimension);
+    searched_rows = rounded_rows;
+    for (std::size_t row = 0; row < rows.row_count; ++row) {
+      const std::span<float> rounded = rounded_rows.get_row(row);
+      const auto convert_value = [values = rows.get_row(row), origin = origin_.data(), scale = scale_](
+                                     std::size_t column) { return (values[column] - origin[column]) * scale; };
+      for (std::size_t column = 0; column < rounded.size(); ++column)
+        rounded[column] = static_cast<float>(convert_value(column));
+      squared_errors[row] =
+          sum_squares(rounded.size(), [&](std::size_t column) { return convert_value(column) - rounded[column]; });
+      if (find_max_magnitude<float>(rounded) <= kMaxSearchedMagnitude) continue;
+      std::ranges::fill(rounded, 0);
+      squared_errors[row] = std::numeric_limits<double>::infinity();
+    }
+  }
+  const Assignment assignment = index_.find_nearest(searched_rows);
+  const double min_resolved_cost = compute_min_resolved_cost(rows.dimension) / kMaxRoundingFraction;
+  for (std::size_t row = 0; row < rows.row_count; ++row) {
+    std::uint32_t label = assignment.labels[row];
+    const double cost = assignment.costs[row];
+    const bool is_resolved =
+        cost >= min_resolved_cost && squared_errors[row] <= kMaxRoundingFraction * kMaxRoundingFraction * cost;
+    if (!is_resolved && compute_cost(rows.get_row(row), label) > 0) label = search_in_float64(rows.get_row(row));
+    labels[row] = label;
+    // Between unit vectors, the squared distance is twice the cosine distance.
+    if (!costs.empty()) costs[row] = compute_cost(rows.get_row(row), label) / (model_.transform.is_cosine ? 2 : 1);
+  }
+}
+
+template <typename T>
+void Predictor::find_labels(const PredictorInput<T>& input, std::span<std::int64_t> labels,
+                            std::span<double> costs) const {
+  visit_blocks(
+      input, [&](auto rows, std::size_t first_row, float max_magnitude, std::span<const std::size_t> zero_rows) {
+        label_block(rows, max_magnitude, labels.subspan(first_row), costs.empty() ? costs : costs.subspan(first_row));
+        for (const std::size_t row : zero_rows) {
+          labels[row] = -1;
+          if (!costs.empty()) costs[row] = kNan;
+        }
+      });
+}
+
+template <typename T>
+void Predictor::compute_distances(const PredictorInput<T>& input, BasicMatrixView<double> distances) const {
+  visit_blocks(input,
+               [&](auto rows, std::size_t first_row, float /*max_magnitude*/, std::span<const std::size_t> zero_rows) {
+                 // The rows of a tile are transposed, so that each has one SIMD lane and each center is loaded once for
+                 // all of them.
+                 using Lanes = std::array<double, 32>;
+                 std::vector<Lanes> columns(rows.dimension);
+                 for (std::size_t begin = 0; begin < rows.row_count; begin += Lanes().size()) {
+                   const std::size_t lane_count = std::min(Lanes().size(), rows.row_count - begin);
+                   for (std::size_t lane = 0; lane < lane_count; ++lane) {
+                     for (std::size_t column = 0; column < rows.dimension; ++column)
+                       columns[column][lane] = rows.get_row(begin + lane)[column];
+                   }
+                   for (std::size_t center = 0; center < distances.dimension; ++center) {
+                     Lanes sums{};
+                     for (std::size_t column = 0; const double value : model_.centers.get_row(center)) {
+                       const Lanes& values = columns[column++];
+#pragma GCC unroll 8
+                       for (std::size_t lane = 0; lane < sums.size(); ++lane)
+                         sums[lane] = std::fma(values[lane] - value, values[lane] - value, sums[lane]);
+                     }
+                     const bool is_cosine = model_.transform.is_cosine;
+                     for (double& sum : sums) sum = is_cosine ? sum / 2 : std::sqrt(sum);
+                     for (std::size_t lane = 0; lane < lane_count; ++lane)
+                       distances.get_row(first_row + begin + lane)[center] = sums[lane];
+                   }
+                 }
+                 for (const std::size_t row : zero_rows) std::ranges::fill(distances.get_row(row), kNan);
+               });
+}
+
+template void Predictor::find_labels(const PredictorInput<float>&, std::span<std::int64_t>, std::span<double>) const;
+template void Predictor::find_labels(const PredictorInput<double>&, std::span<std::int64_t>, std::span<double>) const;
+template void Predictor::compute_distances(const PredictorInput<float>&, BasicMatrixView<double>) const;
+template void Predictor::compute_distances(const PredictorInput<double>&, BasicMatrixView<double>) const;
+
+}  // namespace coreset

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "kernels/nearest/center_index.h"
+#include "model/model.h"
+
+namespace coreset {
+
+// Raw rows. T is float or double.
+template <typename T>
+struct PredictorInput {
+  BasicMatrixView<const T> rows;
+  // The indexes by which errors name zero vectors; by default those in `rows`.
+  std::span<const std::uint64_t> row_indexes;
+};
+
+// Applies a model on the compute threads, with memory that does not grow with the row count. Thread-safe.
+//
+// Distances are computed in float64. A label's distance is within 1e-5 of the least, whatever the rows' offset and
+// scale, and exact ties go to the lowest index. The methods throw kInvalidArgument for rows of another dimension, a
+// value that is not finite, or a zero vector that the model does not skip.
+class Predictor {
+ public:
+  // Throws like check_model.
+  explicit Predictor(Model model);
+
+  [[nodiscard]] const Model& get_model() const { return model_; }
+
+  // `labels` has one entry per row, and so has `costs` unless it is empty. A cost is a squared distance or a cosine
+  // distance. A skipped zero vector gets the label -1 and the cost NaN.
+  template <typename T>
+  void find_labels(const PredictorInput<T>& input, std::span<std::int64_t> labels, std::span<double> costs) const;
+
+  // Writes each row's Euclidean or cosine distance to each center. A skipped zero vector gets NaN.
+  template <typename T>
+  void compute_distances(const PredictorInput<T>& input, BasicMatrixView<double> distances) const;
+
+ private:
+  // Calls body(rows, first_row, max_magnitude, zero_rows) for blocks of transformed rows, which are a view of float or
+  // double. The last two refer to the raw rows.
+  template <typename T, typename Body>
+  void visit_blocks(const PredictorInput<T>& input, const Body& body) const;
+
+  template <typename T>
+  void label_block(BasicMatrixView<const T> rows, float max_magnitude, std::span<std::int64_t> labels,
+                   std::span<double> costs) const;
+  template <typename T>
+  [[nodiscard]] double compute_cost(std::span<const T> row, std::size_t center) const;
+  template <typename T>
+  [[nodiscard]] std::uint32_t search_in_float64(std::span<const T> row) const;
+
+  Model model_;
+  // index_ holds (center - origin_) * scale_.
+  std::vector<double> origin_;
+  double scale_;
+  bool has_raw_units_;
+  CenterIndex index_;
+};
+
+}  // namespace coreset

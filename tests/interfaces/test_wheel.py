@@ -1,0 +1,31 @@
+import json
+import os
+import subprocess
+import sys
+
+import numpy as np
+from interface_support import REPOSITORY
+
+from harness.product import BINARY_DIRECTORY
+
+SCRIPT = """
+import coreset, numpy
+sources = ("rows.npy", numpy.load("rows.npy"))
+print([coreset.CoresetKMeans(4, thread_count=2).fit(source).cluster_sizes_.tolist() for source in sources])
+"""
+
+
+def test_wheel_runs_without_the_checkout_and_carries_licenses(tmp_path, rows):
+    pip = [sys.executable, "-m", "pip"]
+    options = ["--no-index", "--no-build-isolation", "--no-deps"]
+    variables = {"BUILD_DIRECTORY": str(BINARY_DIRECTORY.parent), "ENVIRONMENT_DIRECTORY": sys.prefix}
+    subprocess.run([*pip, "wheel", *options, REPOSITORY], cwd=tmp_path, env=os.environ | variables, check=True)
+    subprocess.run([*pip, "install", *options, "--target=site", *tmp_path.glob("*.whl")], cwd=tmp_path, check=True)
+
+    np.save(tmp_path / "rows.npy", rows.astype(np.float64))
+    isolation = {"cwd": tmp_path, "env": {"PATH": "", "PYTHONPATH": "site"}}
+    assert json.loads(subprocess.check_output([sys.executable, "-c", SCRIPT], **isolation)) == [[300] * 4] * 2
+    for name in ("coreset", "coresetd"):
+        assert subprocess.check_output([f"site/bin/{name}", "--version"], text=True, **isolation).startswith(name)
+    for package in ("libarrow", "libstdcxx", "cli11", "nanobind"):
+        assert sum(path.stat().st_size for path in tmp_path.glob(f"site/coreset/licenses/{package}/*")) > 1000, package
