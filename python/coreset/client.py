@@ -5,7 +5,7 @@ import os
 import time
 import tomllib
 import uuid
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -14,9 +14,20 @@ from typing import Any, Self, Unpack, cast
 from urllib.parse import quote
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
-from coreset.documents import Job, JobOptions, JobOutput, Node, Report, SitePartitions, StrPath, Version
+from coreset.documents import (
+    AssignOptions,
+    Job,
+    JobOptions,
+    JobOutput,
+    Node,
+    Profile,
+    Report,
+    SitePartitions,
+    StrPath,
+    Version,
+)
 from coreset.errors import (
     ERROR_CLASSES_BY_CODE,
     CoresetError,
@@ -58,6 +69,10 @@ def make_job_target(job_id: str) -> str:
     return f"/v1/jobs/{quote(job_id, safe='')}"
 
 
+def list_rows(centers: ArrayLike | None) -> Any:
+    return None if centers is None else np.asarray(centers, dtype=np.float64).tolist()
+
+
 class Client:
     """Submits and reads jobs. Thread-safe.
 
@@ -92,20 +107,45 @@ class Client:
         token = TokenFile(directory.absolute() / "api_token").reload_token
         return cls(urls, ca_file=directory / "ca.crt", token=token, retry_seconds=retry_seconds)
 
-    def submit_job(self, k: int, *, idempotency_key: str | None = None, **options: Unpack[JobOptions]) -> Job:
-        """Starts clustering the newest version of a dataset."""
-        return self._create_job("/v1/jobs", idempotency_key, k=k, **options)
+    def submit_job(
+        self,
+        k: int,
+        *,
+        initial_centers: ArrayLike | None = None,
+        idempotency_key: str | None = None,
+        **options: Unpack[JobOptions],
+    ) -> Job:
+        """Starts clustering the newest version of a dataset. `initial_centers` are in the rows' original units."""
+        return self._create_job("/v1/jobs", idempotency_key, k=k, initial_centers=list_rows(initial_centers), **options)
 
     def assign_labels(
-        self, job_id: str, *, site_timeout_seconds: int | None = None, idempotency_key: str | None = None
+        self, job_id: str, *, idempotency_key: str | None = None, **options: Unpack[AssignOptions]
     ) -> Job:
-        """Starts a job that labels every row at its site, and gives exact cluster sizes and the exact cost."""
-        target = f"{make_job_target(job_id)}/assign"
-        return self._create_job(target, idempotency_key, site_timeout_seconds=site_timeout_seconds)
+        """Starts a job that labels every row at its site, and gives the exact cost and a segment profile."""
+        return self._create_job(f"{make_job_target(job_id)}/assign", idempotency_key, **options)
 
-    def recluster_job(self, job_id: str, k: int, *, seed: int | None = None, idempotency_key: str | None = None) -> Job:
+    def recluster_job(
+        self,
+        job_id: str,
+        k: int,
+        *,
+        seed: int | None = None,
+        warm_start_job_id: str | None = None,
+        initial_centers: ArrayLike | None = None,
+        idempotency_key: str | None = None,
+    ) -> Job:
         """Starts a job that solves for a smaller `k` on the stored coreset, without contacting a site."""
-        return self._create_job(f"{make_job_target(job_id)}/recluster", idempotency_key, k=k, seed=seed)
+        start = {"warm_start_job_id": warm_start_job_id, "initial_centers": list_rows(initial_centers)}
+        return self._create_job(f"{make_job_target(job_id)}/recluster", idempotency_key, k=k, seed=seed, **start)
+
+    def compute_cost_curve(self, job_id: str, k_values: Iterable[int], *, seed: int | None = None) -> dict[int, float]:
+        """Returns the estimated cost for each of `k_values`, from the job's stored coreset. Leaves no job behind."""
+        costs = {}
+        for k in sorted(set(k_values), reverse=True):
+            recluster_job_id = self.wait_for_job(self.recluster_job(job_id, k, seed=seed)["job_id"])["job_id"]
+            costs[k] = self.fetch_report(recluster_job_id)["estimated_cost"]
+            self.delete_job(recluster_job_id)
+        return dict(reversed(costs.items()))
 
     def rerun_job(self, job_id: str, *, idempotency_key: str | None = None) -> Job:
         """Starts a job that recomputes a done job on the same data versions."""
@@ -156,6 +196,10 @@ class Client:
 
     def fetch_report(self, job_id: str) -> Report:
         return cast(Report, self._request_json("GET", f"{make_job_target(job_id)}/report.json"))
+
+    def fetch_profile(self, job_id: str) -> Profile:
+        """Returns the size, spread, regions and center of each segment of a done assign job."""
+        return cast(Profile, self._request_json("GET", f"{make_job_target(job_id)}/profile.json"))
 
     def fetch_centers(self, job_id: str) -> NDArray[np.float64]:
         return self._fetch_array(job_id, "centers.npy")

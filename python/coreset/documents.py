@@ -27,6 +27,18 @@ class JobOptions(TypedDict, total=False):
     warm_start_job_id: str | None
 
 
+class AssignOptions(TypedDict, total=False):
+    site_timeout_seconds: int | None
+    sites: Sequence[str]
+    excluded_sites: Sequence[str]
+    newest: bool
+    dataset: str | None
+    first_partition: str | None
+    last_partition: str | None
+    allow_empty_sites: bool
+    comparison_job_id: str | None
+
+
 class ReaderOptions(TypedDict, total=False):
     """The options of docs/input-formats.md."""
 
@@ -185,6 +197,9 @@ class JobSummary(TypedDict):
     job_id: str
     kind: Literal["cluster", "assign", "recluster"]
     source_job_id: str | None
+    start_job_id: str | None
+    comparison_job_id: str | None
+    initial_centers_digest: str | None
     parameters: JobParameters
     algorithm_version: int
     submit_unix_ms: int
@@ -222,6 +237,28 @@ class Report(JobSummary, JobResult):
     feature_scale: list[float] | None
     drift: Drift | None
     ingest_seconds: float | None
+
+
+class Moves(TypedDict):
+    previous_row_counts: list[int]
+    unmoved_row_counts: list[int]
+    from_labels: list[int]
+    to_labels: list[int]
+    row_counts: list[int]
+    is_complete: bool
+
+
+class Profile(TypedDict):
+    format_version: int
+    job_id: str
+    row_counts: list[int]
+    weights: list[float]
+    costs: list[float]
+    spreads: list[float]
+    feature_names: list[str]
+    centers: list[list[float]]
+    regions: list[dict[str, Any]]
+    moves: Moves | None
 
 
 @dataclass(frozen=True, eq=False)

@@ -1,7 +1,6 @@
-"""Clusters a dataset once a night, keeps the segment IDs of the previous night, and saves centers and report.
+"""The steps of one night on a sliding window of daily partitions (docs/nightly.md).
 
-Repeating it for the same date resumes that night's job, or starts another if that one ended in an error. The exit
-codes are those of the coreset program: a scheduler should retry on 3, 4 and 5.
+Every step is safe to repeat. The exit codes are those of the coreset program: a scheduler should retry on 3, 4 and 5.
 """
 
 import argparse
@@ -9,6 +8,7 @@ import datetime
 import itertools
 import json
 import sys
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
@@ -16,37 +16,93 @@ import numpy as np
 import coreset
 
 
-def find_previous_job_id(output_directory: Path, date: datetime.date) -> str | None:
-    paths = [path for path in output_directory.glob("*/report.json") if path.parent.name < str(date)]
-    return json.loads(max(paths).read_bytes())["job_id"] if paths else None
+def get_first_day(options: argparse.Namespace) -> str:
+    return str(options.date - datetime.timedelta(days=options.window_days - 1))
 
 
-def run_nightly_job(dataset: str, k: int, date: datetime.date, output_directory: Path) -> None:
+def get_night_directory(options: argparse.Namespace) -> Path:
+    return Path(options.output_directory, str(options.date))
+
+
+def run_job(client: coreset.Client, key: str, submit_job: Callable[[str], coreset.Job]) -> str:
+    """Returns the ID of the done job. A refused job passes its key to the retry, but a cancelled one keeps it."""
+    jobs = (submit_job(f"{key}/{index}") for index in itertools.count())
+    return client.wait_for_job(next(job for job in jobs if job["state"] != "cancelled")["job_id"])["job_id"]
+
+
+def ingest_day(options: argparse.Namespace) -> None:
+    """Runs on each site's host."""
+    coreset.ingest_rows(
+        options.input,
+        site=options.site,
+        dataset=options.dataset,
+        partition=str(options.date),
+        id_column=options.id_column,
+    )
+
+
+def cluster_window(options: argparse.Namespace) -> None:
+    """Runs on any host. Waits for late sites, clusters from the previous night's centers, and labels the rows."""
     client = coreset.Client.from_config()
-    previous_job_id = find_previous_job_id(output_directory, date)
-    for attempt_index in itertools.count():
-        key = f"nightly/{dataset}/{date}/{attempt_index}"
-        job = client.submit_job(k, dataset=dataset, warm_start_job_id=previous_job_id, idempotency_key=key)
-        if job["error"] is None:
-            break
-    client.wait_for_job(job["job_id"])
+    reports = [path for path in options.output_directory.glob("*/report.json") if path.parent.name < str(options.date)]
+    previous_job_id = json.loads(max(reports).read_bytes())["source_job_id"] if reports else None
+    job_id = run_job(
+        client,
+        f"nightly/{options.dataset}/{options.date}/{options.revision}",
+        lambda key: client.submit_job(
+            options.k,
+            dataset=options.dataset,
+            first_partition=get_first_day(options),
+            last_partition=str(options.date),
+            site_timeout_seconds=options.site_timeout_seconds,
+            warm_start_job_id=previous_job_id,
+            idempotency_key=key,
+        ),
+    )
+    assign_job_id = run_job(client, f"labels/{job_id}", lambda key: client.assign_labels(job_id, idempotency_key=key))
 
-    directory = output_directory / str(date)
+    directory = get_night_directory(options)
     directory.mkdir(parents=True, exist_ok=True)
-    np.save(directory / "centers.npy", client.fetch_centers(job["job_id"]))
+    np.save(directory / "centers.npy", client.fetch_centers(job_id))
     # report.json appears last and atomically, so it marks a complete night.
-    (directory / "report.partial").write_text(json.dumps(client.fetch_report(job["job_id"])))
+    (directory / "report.partial").write_text(json.dumps(client.fetch_report(assign_job_id)))
     (directory / "report.partial").replace(directory / "report.json")
+
+
+def export_site_labels(options: argparse.Namespace) -> None:
+    """Runs on each site's host."""
+    report = json.loads((get_night_directory(options) / "report.json").read_bytes())
+    coreset.export_labels(report["job_id"], options.labels, site=options.site)
+
+
+def expire_days(options: argparse.Namespace) -> None:
+    """Runs on each site's host. Drops the partitions before the window."""
+    sites = {site["site"]: site for site in coreset.Client.from_config().list_partitions(options.dataset)}
+    names = [partition["name"] for partition in sites[options.site]["partitions"]]
+    if expired_names := [name for name in names if name < get_first_day(options)]:
+        coreset.drop_partitions(expired_names, site=options.site, dataset=options.dataset)
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--dataset", default="default")
-    parser.add_argument("--k", type=int, required=True)
     parser.add_argument("--date", type=datetime.date.fromisoformat, default=datetime.date.today())
-    parser.add_argument("--output-directory", type=Path, required=True)
+    parser.add_argument("--window-days", type=int, default=28)
+    parser.add_argument("--output-directory", type=Path, default=Path("nights"))
+    steps = parser.add_subparsers(dest="step", required=True)
+    functions = {"ingest": ingest_day, "cluster": cluster_window, "export": export_site_labels, "expire": expire_days}
+    ingest, cluster, export, expire = map(steps.add_parser, functions)
+    for step in (ingest, export, expire):
+        step.add_argument("--site", required=True)
+    ingest.add_argument("--id-column", required=True)
+    ingest.add_argument("input", type=Path)
+    cluster.add_argument("--k", type=int, required=True)
+    cluster.add_argument("--site-timeout-seconds", type=int, default=3600)
+    cluster.add_argument("--revision", type=int, default=0, help="Raise it to cluster a done night again")
+    export.add_argument("labels", type=Path)
+    options = parser.parse_args()
     try:
-        run_nightly_job(**vars(parser.parse_args()))
+        functions[options.step](options)
     except coreset.CoresetError as error:
         print(f"error: {error}", file=sys.stderr)
         return error.exit_code

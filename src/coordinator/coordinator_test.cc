@@ -207,7 +207,8 @@ TEST_F(CoordinatorTest, EveryRouteIsDocumentedAndMatchesItsSchema) {
   run_derived_job("/v1/jobs/{job_id}/recluster", {{"k", 2}, {"seed", 1}});
   run_derived_job("/v1/jobs", {{"k", 2}, {"standardize", true}, {"metric", "cosine"}});
   run_derived_job("/v1/jobs", {{"k", 2}, {"standardize", true}, {"metric", "cosine"}, {"warm_start_job_id", job_id}});
-  run_derived_job("/v1/jobs/{job_id}/assign", {{"site_timeout_seconds", 600}});
+  run_derived_job("/v1/jobs/{job_id}/assign", {{"site_timeout_seconds", 600}, {"comparison_job_id", job_id}});
+  call_route("GET", "/v1/jobs/{job_id}/profile.json");
   cluster.set_reachable("west/1", false);
   job_id = Json::parse(call_route("POST", "/v1/jobs/{job_id}/rerun", {{"idempotency_key", "key"}}).body).at("job_id");
   call_route("POST", "/v1/jobs/{job_id}/cancel");
@@ -242,8 +243,8 @@ TEST_F(CoordinatorTest, ReadOnlyTokenChangesNothingAndGetsNoRows) {
   token = load_token(get_read_token_path(config));
   for (const std::string& route : list_api_routes()) {
     const std::string method = route.substr(0, route.find(' '));
-    const bool is_forbidden =
-        method != "GET" || route.ends_with(".npy") || route.ends_with(".parquet") || route.contains("{holder}");
+    const bool is_forbidden = method != "GET" || route.ends_with(".npy") || route.ends_with("profile.json") ||
+                              route.ends_with(".parquet") || route.contains("{holder}");
     EXPECT_EQ(send_request(method, make_example_target(route)).status == 403, is_forbidden) << route;
   }
 }

@@ -3,11 +3,15 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <optional>
 
+#include "algorithm/analytics/label_summary.h"
 #include "algorithm/clusters/underflow.h"
 #include "algorithm/sampling/row_transform.h"
+#include "algorithm/solver/row_solver.h"
 #include "base/hash.h"
 #include "base/matrix_operations.h"
+#include "base/value_scale.h"
 #include "site/row_scan.h"
 
 namespace coreset {
@@ -17,31 +21,60 @@ namespace {
 constexpr std::size_t kMinBatchRowCount = 8192;
 constexpr std::size_t kMaxBatchValueCount = std::size_t{8} << 20;
 
-// Fills the labels and distances of `output`, and adds the rows to `summary`.
-void label_batch(const RowBatch& batch, std::span<const std::size_t> zero_rows, const LabelingTask& task,
-                 const CenterIndex& index, LabelBatch& output, proto::LabelSummary& summary) {
-  const MatrixView rows = batch.rows;
-  Assignment assignment = index.find_nearest(rows);
-  const std::vector<double> costs = resolve_underflows(rows, task.centers, assignment);
-  output.labels.assign(assignment.labels.begin(), assignment.labels.end());
-  output.distances.assign(assignment.labels.size(), std::numeric_limits<float>::quiet_NaN());
-  for (const std::size_t row : zero_rows) output.labels[row] = kNoLabel;
-  // Between unit vectors, the squared distance is twice the cosine distance.
-  const bool is_cosine = task.transform.should_normalize();
-  const double cost_factor = is_cosine ? 0.5 : 1 / task.value_scale / task.value_scale;
-  auto& cluster_sizes = *summary.mutable_cluster_sizes();
-  double batch_cost = 0;
-  for (std::size_t row = 0; row < output.labels.size(); ++row) {
-    if (output.labels[row] == kNoLabel) continue;
-    const double cost = costs[row] * cost_factor;
-    output.distances[row] = static_cast<float>(is_cosine ? cost : std::sqrt(cost));
-    ++cluster_sizes[output.labels[row]];
-    batch_cost += batch.weights.empty() ? cost : batch.weights[row] * cost;
+// Labels rows with one job's centers, in that job's units.
+class Labeler {
+ public:
+  Labeler(const proto::JobSetup& setup, const proto::RowTransform& transform, std::string_view centers, bool is_float64)
+      : transformer_(transform, setup.dimension()),
+        is_cosine_(transform.should_normalize()),
+        value_scale_(compute_value_scale(setup.max_magnitude())),
+        centers_(scale_centers(parse_as_float64(centers, is_float64, setup.dimension(), "centers"), value_scale_)),
+        index_(centers_, SearchAccuracy::kExact) {}
+
+  [[nodiscard]] int get_center_count() const { return static_cast<int>(centers_.get_row_count()); }
+
+  // Overwrites `rows`, and returns their costs.
+  std::vector<double> label_rows(MutableMatrixView rows, std::vector<std::int32_t>& labels) const {
+    const std::vector<std::size_t> zero_rows = transformer_.transform_rows(rows);
+    scale_values(rows, value_scale_);
+    Assignment assignment = index_.find_nearest(rows);
+    std::vector<double> costs = resolve_underflows(rows, centers_, assignment);
+    labels.assign(assignment.labels.begin(), assignment.labels.end());
+    for (const std::size_t row : zero_rows) labels[row] = kNoLabel;
+    // Between unit vectors, the squared distance is twice the cosine distance.
+    const double cost_factor = is_cosine_ ? 0.5 : 1 / value_scale_ / value_scale_;
+    for (double& cost : costs) cost *= cost_factor;
+    return costs;
   }
-  summary.set_cost(summary.cost() + batch_cost);
-  summary.set_zero_vector_count(summary.zero_vector_count() + zero_rows.size());
-  summary.set_digest(compute_checksum(output.distances, compute_checksum(output.labels, summary.digest())));
-}
+
+  // Fills the labels and distances of `output`, and adds the rows to `summary`.
+  void label_batch(RowBatch& batch, LabelBatch& output, proto::LabelSummary& summary) const {
+    const std::vector<double> costs = label_rows(batch.rows.get_mutable_view(), output.labels);
+    output.distances.assign(costs.size(), std::numeric_limits<float>::quiet_NaN());
+    double batch_cost = 0;
+    for (std::size_t row = 0; row < costs.size(); ++row) {
+      const std::int32_t label = output.labels[row];
+      if (label == kNoLabel) continue;
+      const double weight = batch.weights.empty() ? 1 : batch.weights[row];
+      output.distances[row] = static_cast<float>(is_cosine_ ? costs[row] : std::sqrt(costs[row]));
+      ++(*summary.mutable_cluster_sizes())[label];
+      (*summary.mutable_cluster_weights())[label] += weight;
+      (*summary.mutable_cluster_costs())[label] += weight * costs[row];
+      batch_cost += weight * costs[row];
+    }
+    summary.set_cost(summary.cost() + batch_cost);
+    summary.set_zero_vector_count(summary.zero_vector_count() + std::ranges::count(output.labels, kNoLabel));
+    summary.set_digest(compute_checksum(output.distances, compute_checksum(output.labels, summary.digest())));
+  }
+
+ private:
+  RowTransformer transformer_;
+  bool is_cosine_;
+  // Keeps the squared distances of transformed rows within float32.
+  double value_scale_;
+  Float64Matrix centers_;
+  CenterIndex index_;
+};
 
 // Divides consecutive batches at the ends of the input files, and adds each row's file, index in it and ID.
 class FileSplitter {
@@ -73,16 +106,25 @@ class FileSplitter {
 
 }  // namespace
 
-proto::LabelSummary label_rows(const Snapshot& snapshot, LabelingTask task, const LabelDirectory& directory,
+proto::LabelSummary label_rows(const Snapshot& snapshot, const LabelingTask& task, const LabelDirectory& directory,
                                const std::stop_token& stop_token) {
-  const std::size_t dimension = snapshot.get_version().dimension();
-  const RowTransformer transformer(task.transform, dimension);
-  scale_values(task.centers.get_mutable_view(), task.value_scale);
-  const CenterIndex index(task.centers, SearchAccuracy::kExact);
+  const proto::AssignCenters& centers = task.centers;
+  const Labeler labeler(task.setup, task.transform, centers.centers(), task.setup.has_float64_centers());
   proto::LabelSummary summary;
-  summary.mutable_cluster_sizes()->resize(static_cast<int>(task.centers.get_row_count()), 0);
-  const std::size_t min_batch_row_count =
-      std::min({kMinBatchRowCount, 8 * task.centers.get_row_count(), kMaxBatchValueCount / dimension});
+  summary.mutable_cluster_sizes()->resize(labeler.get_center_count(), 0);
+  summary.mutable_cluster_weights()->resize(labeler.get_center_count(), 0);
+  summary.mutable_cluster_costs()->resize(labeler.get_center_count(), 0);
+  std::optional<Labeler> previous_labeler;
+  MoveCounter moves(labeler.get_center_count());
+  if (centers.has_previous_transform()) {
+    previous_labeler.emplace(task.setup, centers.previous_transform(), centers.previous_centers(),
+                             centers.has_float64_previous_centers());
+    check_argument(previous_labeler->get_center_count() <= labeler.get_center_count(),
+                   "the comparison job has center_count={}, expected at most {}", previous_labeler->get_center_count(),
+                   labeler.get_center_count());
+  }
+  const std::size_t min_batch_row_count = std::min(
+      {kMinBatchRowCount, std::size_t{8} * labeler.get_center_count(), kMaxBatchValueCount / task.setup.dimension()});
 
   snapshot.check_files();
   const std::unique_ptr<RowReader> reader = snapshot.open_reader();
@@ -91,10 +133,11 @@ proto::LabelSummary label_rows(const Snapshot& snapshot, LabelingTask task, cons
     snapshot.check_not_purged();
     FileSplitter splitter(snapshot.list_files(), append_batch);
     LabelBatch output;
+    std::vector<std::int32_t> previous_labels;
     scan_rows(*reader, min_batch_row_count, stop_token, [&](RowBatch& batch, std::uint64_t /*first_row_index*/) {
-      const std::vector<std::size_t> zero_rows = transformer.transform_rows(batch.rows.get_mutable_view());
-      scale_values(batch.rows.get_mutable_view(), task.value_scale);
-      label_batch(batch, zero_rows, task, index, output, summary);
+      if (previous_labeler) previous_labeler->label_rows(Matrix(batch.rows).get_mutable_view(), previous_labels);
+      labeler.label_batch(batch, output, summary);
+      if (previous_labeler) moves.add_rows(previous_labels, output.labels);
       splitter.append_rows(batch, output);
     });
   });
@@ -103,6 +146,7 @@ proto::LabelSummary label_rows(const Snapshot& snapshot, LabelingTask task, cons
     directory.remove_labels(task.job_id);
     throw Error(ErrorCode::kCancelled, "job_id={} was cancelled", task.job_id);
   }
+  if (previous_labeler) *summary.mutable_moves() = moves.get_moves();
   return summary;
 }
 

@@ -3,7 +3,6 @@
 #include <stop_token>
 #include <string>
 
-#include "base/matrix.h"
 #include "proto/protocol.pb.h"
 #include "storage/labels/label_directory.h"
 #include "storage/partitions/snapshot.h"
@@ -12,17 +11,15 @@ namespace coreset {
 
 struct LabelingTask {
   std::string job_id;
+  proto::JobSetup setup;
   proto::RowTransform transform;
-  // In the units of the transformed rows.
-  Float64Matrix centers;
-  // Keeps the squared distances of transformed rows within float32.
-  double value_scale = 1;
+  proto::AssignCenters centers;
 };
 
 // Finds the exact nearest center of every row, with bounded memory, and stores the labels durably in `directory`. The
 // summary is a pure function of `task` and the rows. Throws kCancelled, and leaves no file, if `stop_token` is
 // signaled.
-[[nodiscard]] proto::LabelSummary label_rows(const Snapshot& snapshot, LabelingTask task,
+[[nodiscard]] proto::LabelSummary label_rows(const Snapshot& snapshot, const LabelingTask& task,
                                              const LabelDirectory& directory, const std::stop_token& stop_token);
 
 }  // namespace coreset

@@ -3,7 +3,6 @@
 #include "base/matrix_operations.h"
 #include "base/message.h"
 #include "base/task_context.h"
-#include "base/value_scale.h"
 #include "site/quantize_handler.h"
 #include "site/row_labeling.h"
 #include "site/row_scan.h"
@@ -22,14 +21,12 @@ proto::AssignReply SiteSession::assign_rows(const proto::SiteRequest& request) {
     assignment_.set_held_chunk_count(assign.chunk_index() + 1);
   }
   if (assignment_.held_chunk_count() == assign.chunk_count() && !assignment_.has_summary()) {
-    proto::LabelSummary summary =
-        label_rows(*snapshot_,
-                   {.job_id = request.job_id(),
-                    .transform = parse_transform(),
-                    .centers = parse_as_float64(center_bytes_, request.setup().has_float64_centers(),
-                                                request.setup().dimension(), "centers"),
-                    .value_scale = compute_value_scale(request.setup().max_magnitude())},
-                   store_.locate_labels(), stop_source_.get_token());
+    proto::LabelSummary summary = label_rows(*snapshot_,
+                                             {.job_id = request.job_id(),
+                                              .setup = request.setup(),
+                                              .transform = parse_transform(),
+                                              .centers = parse_message<proto::AssignCenters>(center_bytes_)},
+                                             store_.locate_labels(), stop_source_.get_token());
     *assignment_.mutable_summary() = std::move(summary);
   }
   return assignment_;

@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 
 import coreset
+from fleet import Fleet
 from harness.product import BINARY_DIRECTORY
 
 
@@ -25,3 +26,9 @@ def cluster(rows):
         for site, site_rows in zip(cluster.site_names, np.split(rows, 2), strict=True):
             coreset.ingest_rows(site_rows, site=site, config_path=cluster.config_path)
         yield cluster
+
+
+@pytest.fixture
+def fleet(tmp_path):
+    with Fleet(tmp_path) as fleet:
+        yield fleet

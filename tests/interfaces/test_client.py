@@ -268,25 +268,3 @@ def test_local_cluster_stops_when_python_is_killed(tmp_path):
         assert count_processes(tmp_path) == 4
         process.kill()
     wait_until(lambda: count_processes(tmp_path) == 0)
-
-
-def test_nightly_example_resumes_retries_and_keeps_segment_ids(cluster, tmp_path):
-    environment = {**os.environ, "CORESET_CONFIG": str(cluster.config_path), "PYTHONPATH": str(REPOSITORY / "python")}
-
-    def start_example(date, k=4):
-        options = [f"--k={k}", f"--date={date}", f"--output-directory={tmp_path}"]
-        return subprocess.Popen([sys.executable, REPOSITORY / "python/examples/nightly.py", *options], env=environment)
-
-    assert start_example("2030-01-01", k=5000).wait() == 2
-    set_node_state(cluster, cluster.site_names[0], "cut")
-    process = start_example("2030-01-01")
-    cluster.client.cancel_job(wait_until(cluster.client.list_jobs)[0]["job_id"])
-    assert process.wait() == 6
-    assert list(tmp_path.iterdir()) == []
-
-    set_node_state(cluster, cluster.site_names[0], "up")
-    assert [start_example(date).wait() for date in ("2030-01-01", "2030-01-02", "2030-01-02")] == [0, 0, 0]
-    second_job, first_job, _ = cluster.client.list_jobs()
-    assert second_job["parameters"]["warm_start_job_id"] == first_job["job_id"]
-    assert json.loads((tmp_path / "2030-01-02/report.json").read_text())["drift"]["relocated_ids"] == []
-    np.testing.assert_allclose(*(np.load(path) for path in tmp_path.glob("*/centers.npy")), atol=1e-3)

@@ -1,5 +1,7 @@
 #include "algorithm/plan/scan_budget.h"
 
+#include "algorithm/analytics/label_summary.h"
+
 namespace coreset {
 namespace {
 
@@ -23,20 +25,24 @@ ByteBudget sum_links(const JobShape& shape, std::uint64_t link_bytes) {
 
 std::uint64_t bound_feature_table_bytes(std::uint64_t dimension) { return 2 * dimension * sizeof(double) + 32; }
 
-std::uint64_t bound_label_summary_bytes(std::uint64_t center_count) { return 10 * center_count + 64; }
+std::uint64_t bound_label_summary_bytes(std::uint64_t center_count, bool has_moves) {
+  return 26 * center_count + 128 + (has_moves ? 20 * center_count + 12 * get_max_move_count(center_count) : 0);
+}
 
-std::uint64_t bound_assign_link_bytes(std::uint64_t center_count, std::uint64_t dimension, bool has_float64_centers) {
-  const std::uint64_t value_size_bytes = has_float64_centers ? sizeof(double) : sizeof(float);
-  const std::uint64_t payload_bytes = center_count * dimension * value_size_bytes +
-                                      bound_feature_table_bytes(dimension) + bound_label_summary_bytes(center_count);
-  // TLS records and the envelope of each chunk add under 1/64.
-  return payload_bytes + payload_bytes / 64 + kAssignOverheadBytes;
+std::uint64_t bound_assign_center_bytes(const proto::JobParameters& parameters, const JobShape& shape) {
+  const std::uint64_t value_count = std::uint64_t{shape.k} * shape.dimension;
+  const std::uint64_t transform_bytes = bound_feature_table_bytes(shape.dimension);
+  return value_count * (parameters.has_float64_centers() ? sizeof(double) : sizeof(float)) + transform_bytes +
+         (parameters.comparison_job_id().empty() ? 0 : value_count * sizeof(double) + transform_bytes);
 }
 
 ByteBudget compute_job_budget(const proto::JobParameters& parameters, const JobShape& shape) {
   if (parameters.kind() == proto::JOB_KIND_RECLUSTER) return {};
   if (parameters.kind() == proto::JOB_KIND_ASSIGN) {
-    return sum_links(shape, bound_assign_link_bytes(shape.k, shape.dimension, parameters.has_float64_centers()));
+    const std::uint64_t payload_bytes = bound_assign_center_bytes(parameters, shape) +
+                                        bound_label_summary_bytes(shape.k, !parameters.comparison_job_id().empty());
+    // TLS records and the envelope of each chunk add under 1/64.
+    return sum_links(shape, payload_bytes + payload_bytes / 64 + kAssignOverheadBytes);
   }
   return compute_byte_budget(shape);
 }

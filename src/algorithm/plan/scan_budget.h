@@ -14,10 +14,10 @@ inline constexpr std::size_t kCenterChunkSizeBytes = std::size_t{256} << 10;
 
 // Of a RowTransform that standardizes.
 std::uint64_t bound_feature_table_bytes(std::uint64_t dimension);
-std::uint64_t bound_label_summary_bytes(std::uint64_t center_count);
+std::uint64_t bound_label_summary_bytes(std::uint64_t center_count, bool has_moves);
 
-// The bytes that an assign job needs on one link, to a site or to a relay, without faults.
-std::uint64_t bound_assign_link_bytes(std::uint64_t center_count, std::uint64_t dimension, bool has_float64_centers);
+// The centers and transforms that an assign job sends on each link.
+std::uint64_t bound_assign_center_bytes(const proto::JobParameters& parameters, const JobShape& shape);
 
 // The published limit on the bytes of a job of any kind, retries included.
 ByteBudget compute_job_budget(const proto::JobParameters& parameters, const JobShape& shape);

@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "base/runtime.h"
+#include "cli/coreset/initial_centers.h"
 
 namespace coreset {
 
@@ -43,7 +44,16 @@ Json JobOptions::encode_parameters() const {
   parameters.set_should_skip_zero_vectors(should_skip_zero_vectors);
   validate_transform(parameters);
   parameters.set_source_job_id(warm_start_job_id);
-  return coreset::encode_parameters(parameters);
+  Json body = coreset::encode_parameters(parameters);
+  if (!initial_centers_path.empty()) body["initial_centers"] = read_initial_centers(initial_centers_path);
+  return body;
+}
+
+void add_initial_centers_option(CLI::App& command, JobOptions& options) {
+  command
+      .add_option("--initial-centers", options.initial_centers_path,
+                  "Start from the centers in this .npy file or output directory, and keep their segment IDs")
+      ->check(make_name_validator("initial_centers"));
 }
 
 void add_size_options(CLI::App& command, JobOptions& options) {

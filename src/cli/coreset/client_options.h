@@ -41,6 +41,7 @@ struct JobOptions {
   std::string metric = "euclidean";
   bool should_skip_zero_vectors = false;
   std::string warm_start_job_id;
+  std::filesystem::path initial_centers_path;
 
   // Returns the API's form. Throws kInvalidArgument, naming the parameter.
   [[nodiscard]] Json encode_parameters() const;
@@ -52,6 +53,7 @@ void add_size_options(CLI::App& command, JobOptions& options);
 void add_execution_options(CLI::App& command, JobOptions& options);
 void add_seed_option(CLI::App& command, JobOptions& options);
 void add_timeout_option(CLI::App& command, JobOptions& options);
+void add_initial_centers_option(CLI::App& command, JobOptions& options);
 // Adds the options that select the rows: the dataset, its sites and its partitions.
 void add_data_options(CLI::App& command, JobOptions& options);
 

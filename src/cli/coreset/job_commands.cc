@@ -6,6 +6,7 @@
 
 #include "cli/coreset/client_options.h"
 #include "cli/coreset/commands.h"
+#include "cli/coreset/initial_centers.h"
 #include "cli/coreset/progress.h"
 #include "rpc/http.h"
 
@@ -17,6 +18,10 @@ struct JobCommandOptions {
   JobOptions job;
   std::string job_id;
   std::string idempotency_key;
+  // Of assign.
+  std::vector<std::string> sites;
+  std::string comparison_job_id;
+  bool uses_newest_versions = false;
   bool should_wait = false;
   // With --json, prints a done job's report instead of the job.
   bool prints_report = false;
@@ -46,7 +51,15 @@ void add_wait_option(CLI::App& command, JobCommandOptions& options) {
 void add_submission_options(CLI::App& command, JobCommandOptions& options) {
   add_wait_option(command, options);
   command.add_option("--idempotency-key", options.idempotency_key,
-                     "Repeating the command with this key returns the same job");
+                     "Repeating the command with this key returns the same job, unless that was refused or has failed");
+}
+
+void add_start_options(CLI::App& command, JobOptions& options) {
+  command
+      .add_option("--warm-start", options.warm_start_job_id,
+                  "Start from this done job's centers and keep its segment IDs")
+      ->check(make_name_validator("warm_start_job_id"));
+  add_initial_centers_option(command, options);
 }
 
 void report_job(ApiClient& client, Json job, const JobCommandOptions& options) {
@@ -88,10 +101,7 @@ const CommandRegistration kSubmit("submit", [](CLI::App& command) {
   add_size_options(command, options->job);
   add_execution_options(command, options->job);
   add_data_options(command, options->job);
-  command
-      .add_option("--warm-start", options->job.warm_start_job_id,
-                  "Start from this done job's centers and keep its segment IDs")
-      ->check(make_name_validator("warm_start_job_id"));
+  add_start_options(command, options->job);
   add_submission_options(command, *options);
   command.callback([options] { create_job("/v1/jobs", options->job.encode_parameters(), *options); });
 });
@@ -115,9 +125,29 @@ const CommandRegistration kAssign("assign", [](CLI::App& command) {
   const auto options =
       create_derived_job_options(command, "Label a done job's rows at their sites, and compute its exact cost");
   add_timeout_option(command, options->job);
+  options->job.dataset.clear();
+  add_data_options(command, options->job);
+  command.get_option("--exclude-site")->allow_extra_args(false);
+  command.add_option("--site", options->sites, "Label only this site; may be repeated")->allow_extra_args(false);
+  command.add_flag("--newest", options->uses_newest_versions,
+                   "Label the newest versions instead of the job's; --dataset and a partition range imply it");
+  command
+      .add_option("--compare-with", options->comparison_job_id,
+                  "Also count the rows whose segment differs under this done job's centers")
+      ->check(make_name_validator("comparison_job_id"));
   command.callback([options] {
+    const JobOptions& job = options->job;
     create_job(make_job_target(options->job_id) + "/assign",
-               {{"site_timeout_seconds", options->job.site_timeout_seconds}}, *options);
+               {{"site_timeout_seconds", job.site_timeout_seconds},
+                {"sites", options->sites},
+                {"excluded_sites", job.excluded_sites},
+                {"newest", options->uses_newest_versions},
+                {"dataset", encode_name(job.dataset)},
+                {"first_partition", encode_name(job.first_partition)},
+                {"last_partition", encode_name(job.last_partition)},
+                {"allow_empty_sites", job.allow_empty_sites},
+                {"comparison_job_id", encode_name(options->comparison_job_id)}},
+               *options);
   });
 });
 
@@ -125,9 +155,12 @@ const CommandRegistration kRecluster("recluster", [](CLI::App& command) {
   const auto options = create_derived_job_options(command, "Solve for a smaller k on a done job's stored coreset");
   command.add_option("--k", options->job.k, "Number of centers")->required()->transform(make_decimal_validator());
   add_seed_option(command, options->job);
+  add_start_options(command, options->job);
   command.callback([options] {
-    create_job(make_job_target(options->job_id) + "/recluster", {{"k", options->job.k}, {"seed", options->job.seed}},
-               *options);
+    const JobOptions& job = options->job;
+    Json body = {{"k", job.k}, {"seed", job.seed}, {"warm_start_job_id", encode_name(job.warm_start_job_id)}};
+    if (!job.initial_centers_path.empty()) body["initial_centers"] = read_initial_centers(job.initial_centers_path);
+    create_job(make_job_target(options->job_id) + "/recluster", std::move(body), *options);
   });
 });
 

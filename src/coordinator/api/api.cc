@@ -9,6 +9,7 @@
 #include "coordinator/api/api_call.h"
 #include "coordinator/api/dataset_routes.h"
 #include "coordinator/api/metrics.h"
+#include "coordinator/api/profile_route.h"
 #include "coordinator/api/result_download.h"
 #include "coordinator/lifecycle/job_admission.h"
 #include "coordinator/lifecycle/job_estimate.h"
@@ -83,9 +84,10 @@ HttpResponse submit_job(const Call& call) {
   const JsonRequest body(call.request.body,
                          {"dataset", "k", "epsilon", "seed", "excluded_sites", "site_timeout_seconds", "standardize",
                           "metric", "skip_zero_vectors", "warm_start_job_id", "allow_empty_sites", "first_partition",
-                          "last_partition", "idempotency_key"});
-  return make_json_response(
-      encode_job(call.get_lifecycle().submit_job(decode_parameters(body), body.get_string("idempotency_key", ""))));
+                          "last_partition", "initial_centers", "idempotency_key"});
+  const std::unique_ptr<Float64Matrix> centers = body.get_matrix("initial_centers");
+  return make_json_response(encode_job(
+      call.get_lifecycle().submit_job(decode_parameters(body), body.get_string("idempotency_key", ""), centers.get())));
 }
 
 HttpResponse list_jobs(const Call& call) {
@@ -123,16 +125,30 @@ HttpResponse rerun_job(const Call& call) {
 }
 
 HttpResponse submit_assign_job(const Call& call) {
-  const JsonRequest body(call.request.body, {"site_timeout_seconds", "idempotency_key"});
-  return make_json_response(encode_job(call.get_lifecycle().submit_assign_job(
-      call.get_job_id(), body.get_uint32("site_timeout_seconds", kDefaultSiteTimeoutSeconds),
-      body.get_string("idempotency_key", ""))));
+  const JsonRequest body(call.request.body,
+                         {"site_timeout_seconds", "sites", "excluded_sites", "newest", "dataset", "first_partition",
+                          "last_partition", "allow_empty_sites", "comparison_job_id", "idempotency_key"});
+  const AssignOptions options{
+      .site_timeout_seconds = body.get_uint32("site_timeout_seconds", kDefaultSiteTimeoutSeconds),
+      .sites = body.get_strings("sites"),
+      .excluded_sites = body.get_strings("excluded_sites"),
+      .uses_newest_versions = body.get_boolean("newest"),
+      .dataset = body.get_name("dataset"),
+      .first_partition = body.get_name("first_partition"),
+      .last_partition = body.get_name("last_partition"),
+      .allow_empty_sites = body.get_boolean("allow_empty_sites"),
+      .comparison_job_id = body.get_name("comparison_job_id")};
+  return make_json_response(encode_job(
+      call.get_lifecycle().submit_assign_job(call.get_job_id(), options, body.get_string("idempotency_key", ""))));
 }
 
 HttpResponse submit_recluster_job(const Call& call) {
-  const JsonRequest body(call.request.body, {"k", "seed", "idempotency_key"});
+  const JsonRequest body(call.request.body, {"k", "seed", "warm_start_job_id", "initial_centers", "idempotency_key"});
+  const ReclusterOptions options{.k = body.get_uint32("k"),
+                                 .seed = body.get_uint64("seed", 0),
+                                 .warm_start_job_id = body.get_name("warm_start_job_id")};
   return make_json_response(encode_job(call.get_lifecycle().submit_recluster_job(
-      call.get_job_id(), body.get_uint32("k"), body.get_uint64("seed", 0), body.get_string("idempotency_key", ""))));
+      call.get_job_id(), options, body.get_string("idempotency_key", ""), body.get_matrix("initial_centers").get())));
 }
 
 HttpResponse get_report(const Call& call) {
@@ -198,6 +214,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"POST", "/v1/jobs/{job_id}/assign", submit_assign_job},
     {"POST", "/v1/jobs/{job_id}/recluster", submit_recluster_job},
     {"GET", "/v1/jobs/{job_id}/report.json", get_report, Audience::kReadersAndSites},
+    {"GET", "/v1/jobs/{job_id}/profile.json", get_profile},
     {"GET", "/v1/jobs/{job_id}/coreset_points.npy", download_array<ResultArray::kPoints>},
     {"GET", "/v1/jobs/{job_id}/coreset_weights.npy", download_array<ResultArray::kWeights>},
     {"GET", "/v1/jobs/{job_id}/centers.npy", download_array<ResultArray::kCenters>},

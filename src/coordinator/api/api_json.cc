@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <cmath>
 
+#include "coordinator/lifecycle/derived_jobs.h"
 #include "coordinator/lifecycle/job_admission.h"
 #include "job_store/job_store.h"
 
@@ -37,8 +38,8 @@ const ErrorDescription& describe_error(ErrorCode code) {
   return description == kErrors.end() ? kErrors[0] : *description;
 }
 
-// The deepest request is an object that holds an array of strings.
-constexpr int kMaxRequestDepth = 2;
+// The deepest request is an object that holds an array of rows.
+constexpr int kMaxRequestDepth = 3;
 
 void check_member(bool is_valid, const std::string& name, const Json& value, std::string_view expected) {
   check_argument(is_valid, "{}={:.100}, expected {}", name, format_json(value), expected);
@@ -56,8 +57,6 @@ Json encode_time(std::int64_t unix_ms) { return unix_ms == 0 ? Json() : Json(uni
 Json encode_byte_totals(const proto::ByteTotals& totals) {
   return {{"total", totals.total()}, {"cross_region", totals.cross_region()}};
 }
-
-Json encode_name(const std::string& name) { return name.empty() ? Json() : Json(name); }
 
 Json encode_site_time(const proto::SiteTime& time) {
   return {{"site", time.site()}, {"holder", time.holder()}, {"seconds", time.seconds()}};
@@ -99,11 +98,6 @@ std::string get_kind_name(proto::JobKind kind) {
   return boost::algorithm::to_lower_copy(proto::JobKind_Name(kind).substr(std::string_view("JOB_KIND_").size()));
 }
 
-// Null unless the job has a source and `is_applicable`.
-Json encode_source_job_id(const proto::JobParameters& parameters, bool is_applicable) {
-  return is_applicable && !parameters.source_job_id().empty() ? Json(parameters.source_job_id()) : Json();
-}
-
 Json encode_drift(const proto::Drift& drift) {
   return {{"distances", encode_array(drift.distances(), std::identity())},
           {"previous_cluster_sizes", encode_array(drift.previous_cluster_sizes(), std::identity())},
@@ -115,23 +109,27 @@ Json encode_drift(const proto::Drift& drift) {
 Json encode_common_members(const proto::JobRecord& record) {
   const proto::JobProgress& progress = record.progress();
   const proto::JobParameters& parameters = record.specification().parameters();
-  Json job = {{"job_id", record.specification().job_id()},
-              {"kind", get_kind_name(parameters.kind())},
-              {"source_job_id", encode_source_job_id(parameters, parameters.kind() != proto::JOB_KIND_CLUSTER)},
-              {"parameters", encode_parameters(parameters)},
-              {"algorithm_version", record.specification().algorithm_version()},
-              {"submit_unix_ms", record.submit_unix_ms()},
-              {"start_unix_ms", encode_time(record.start_unix_ms())},
-              {"finish_unix_ms", encode_time(record.finish_unix_ms())},
-              {"job_seconds", is_final_state(record.state()) ? Json(compute_job_seconds(record)) : Json()},
-              {"bytes", encode_byte_totals(progress.bytes())},
-              {"bytes_are_upper_bound", progress.bytes_are_upper_bound()},
-              {"budget", encode_byte_totals(progress.budget())},
-              {"steps", encode_array(progress.steps(), encode_step)},
-              {"links", encode_array(progress.links(), encode_link)},
-              {"congestion_control", encode_name(progress.congestion_control())},
-              {"serving_holders", encode_array(progress.serving_holders(), encode_site_holders)},
-              {"rerun", nullptr}};
+  Json job = {
+      {"job_id", record.specification().job_id()},
+      {"kind", get_kind_name(parameters.kind())},
+      {"source_job_id", parameters.kind() == proto::JOB_KIND_CLUSTER ? Json() : Json(parameters.source_job_id())},
+      {"start_job_id", encode_name(get_start_job_id(record))},
+      {"comparison_job_id", encode_name(parameters.comparison_job_id())},
+      {"initial_centers_digest", encode_name(boost::algorithm::hex_lower(parameters.initial_centers_digest()))},
+      {"parameters", encode_parameters(parameters)},
+      {"algorithm_version", record.specification().algorithm_version()},
+      {"submit_unix_ms", record.submit_unix_ms()},
+      {"start_unix_ms", encode_time(record.start_unix_ms())},
+      {"finish_unix_ms", encode_time(record.finish_unix_ms())},
+      {"job_seconds", is_final_state(record.state()) ? Json(compute_job_seconds(record)) : Json()},
+      {"bytes", encode_byte_totals(progress.bytes())},
+      {"bytes_are_upper_bound", progress.bytes_are_upper_bound()},
+      {"budget", encode_byte_totals(progress.budget())},
+      {"steps", encode_array(progress.steps(), encode_step)},
+      {"links", encode_array(progress.links(), encode_link)},
+      {"congestion_control", encode_name(progress.congestion_control())},
+      {"serving_holders", encode_array(progress.serving_holders(), encode_site_holders)},
+      {"rerun", nullptr}};
   if (record.has_original()) {
     const proto::OriginalJob& original = record.original();
     const bool is_same_algorithm = original.algorithm_version() == record.specification().algorithm_version();
@@ -262,6 +260,21 @@ std::vector<std::string> JsonRequest::get_strings(const std::string& name) const
   return value.get<std::vector<std::string>>();
 }
 
+std::unique_ptr<Float64Matrix> JsonRequest::get_matrix(const std::string& name) const {
+  if (!has_member(name)) return nullptr;
+  const Json& rows = get_member(name);
+  check_argument(rows.is_array() && !rows.empty() && rows[0].is_array() && !rows[0].empty(),
+                 "{} is not a non-empty array of rows", name);
+  for (std::size_t row = 0; row < rows.size(); ++row) {
+    check_argument(
+        rows[row].is_array() && rows[row].size() == rows[0].size() && std::ranges::all_of(rows[row], &Json::is_number),
+        "row={} of {} is not an array of {} finite numbers", row, name, rows[0].size());
+  }
+  auto matrix = std::make_unique<Float64Matrix>(rows.size(), rows[0].size());
+  for (std::size_t row = 0; row < rows.size(); ++row) std::ranges::copy(rows[row], matrix->get_row(row).begin());
+  return matrix;
+}
+
 std::string get_state_name(proto::JobState state) {
   return boost::algorithm::to_lower_copy(proto::JobState_Name(state).substr(std::string_view("JOB_STATE_").size()));
 }
@@ -283,6 +296,8 @@ double compute_job_seconds(const proto::JobRecord& record) {
   return static_cast<double>(std::max<std::int64_t>(0, record.finish_unix_ms() - record.submit_unix_ms())) / 1000;
 }
 
+Json encode_name(const std::string& name) { return name.empty() ? Json() : Json(name); }
+
 Json encode_error(ErrorCode code, std::string_view message) {
   return {{"code", get_error_name(code)}, {"message", message}};
 }
@@ -300,7 +315,7 @@ Json encode_parameters(const proto::JobParameters& parameters) {
           {"standardize", parameters.should_standardize()},
           {"metric", get_metric_name(parameters)},
           {"skip_zero_vectors", parameters.should_skip_zero_vectors()},
-          {"warm_start_job_id", encode_source_job_id(parameters, parameters.kind() == proto::JOB_KIND_CLUSTER)}};
+          {"warm_start_job_id", encode_name(get_warm_start_job_id(parameters))}};
 }
 
 proto::JobParameters decode_parameters(const JsonRequest& request) {

@@ -4,12 +4,14 @@
 #include <cstdint>
 #include <initializer_list>
 #include <limits>
+#include <memory>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <string>
 #include <string_view>
 
 #include "base/error.h"
+#include "base/matrix.h"
 #include "proto/job_record.pb.h"
 
 namespace coreset {
@@ -38,6 +40,8 @@ class JsonRequest {
   // False by default.
   [[nodiscard]] bool get_boolean(const std::string& name) const;
   [[nodiscard]] std::vector<std::string> get_strings(const std::string& name) const;
+  // Reads an array of rows of equal length. Null by default.
+  [[nodiscard]] std::unique_ptr<Float64Matrix> get_matrix(const std::string& name) const;
 
  private:
   [[nodiscard]] const Json& get_member(const std::string& name) const;
@@ -56,6 +60,8 @@ class JsonRequest {
 // From submit to the final state.
 [[nodiscard]] double compute_job_seconds(const proto::JobRecord& record);
 
+// The empty string gives null.
+[[nodiscard]] Json encode_name(const std::string& name);
 [[nodiscard]] Json encode_error(ErrorCode code, std::string_view message);
 [[nodiscard]] Json encode_parameters(const proto::JobParameters& parameters);
 [[nodiscard]] proto::JobParameters decode_parameters(const JsonRequest& request);

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/guarded.h"
+#include "coordinator/api/job_blobs.h"
 #include "coordinator/results/result_reader.h"
 #include "coordinator/results/stored_centers.h"
 #include "formats/npy.h"
@@ -15,24 +16,6 @@ namespace {
 
 // One part is sent while the others are decoded.
 constexpr std::size_t kPipelinedPartCount = 3;
-
-class JobBlobs final : public BlobReader {
- public:
-  JobBlobs(std::shared_ptr<JobStore> store, std::string job_id)
-      : store_(std::move(store)), job_id_(std::move(job_id)) {}
-
-  std::optional<std::string> load_blob(const std::string& key) override {
-    std::optional<std::string> blob = store_->load_blob(job_id_, key);
-    if (!blob && store_->get_job(job_id_).has_purge_unix_ms()) {
-      throw Error(ErrorCode::kNotFound, "job_id={} was deleted during the download", job_id_);
-    }
-    return blob;
-  }
-
- private:
-  std::shared_ptr<JobStore> store_;
-  std::string job_id_;
-};
 
 struct StoredCoreset {
   explicit StoredCoreset(JobBlobs job_blobs) : blobs(std::move(job_blobs)), reader(open_result(blobs)) {}

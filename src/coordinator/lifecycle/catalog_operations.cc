@@ -10,23 +10,54 @@
 
 namespace coreset {
 
+namespace {
+
+// Returns the version of the site that an unfinished job needs. A job that has selected none yet must include the rows
+// of `acknowledged`, if that is not null.
+proto::SiteVersion find_needed_version(const proto::JobRecord& record, const std::string& site,
+                                       const proto::CatalogSite* acknowledged) {
+  const proto::JobParameters& parameters = record.specification().parameters();
+  if (parameters.kind() == proto::JOB_KIND_RECLUSTER || std::ranges::contains(parameters.excluded_sites(), site)) {
+    return {};
+  }
+  const auto version = std::ranges::find(record.versions().versions(), site, &proto::SiteVersion::site);
+  if (version != record.versions().versions().end()) return *version;
+  if (acknowledged == nullptr || record.has_versions()) return {};
+  return select_partitions(*acknowledged, parameters.first_partition(), parameters.last_partition());
+}
+
+}  // namespace
+
 std::vector<std::string> JobLifecycle::record_version(const std::string& dataset, const proto::SiteRecord& record) {
-  store_.get_catalog().record_version(dataset, record);
-  return enforce_revocations(dataset, record.version().site());
+  const std::string& site = record.version().site();
+  const auto previous = get_catalog().find_site(dataset, site);
+  get_catalog().record_version(dataset, record);
+  std::vector<std::string> job_ids = enforce_revocations(dataset, site);
+  if (!previous || record.purged().empty()) return job_ids;
+  // A record lists every purge of its holder. One that repeats a version may be the retry of the latest.
+  const auto current = get_catalog().find_site(dataset, site);
+  if (current->revocations_size() > previous->revocations_size() ||
+      current->version().version() == previous->version().version()) {
+    store_.delete_cached_blobs(dataset);
+  }
+  return job_ids;
 }
 
 void JobLifecycle::accept_version(const std::string& dataset, const proto::SiteRecord& record) {
-  store_.get_catalog().accept_version(dataset, record);
+  const auto previous = get_catalog().find_site(dataset, record.version().site());
+  get_catalog().accept_version(dataset, record);
   spdlog::warn("an operator accepted version={} of dataset={} at site={} (holder={})", record.version().version(),
                dataset, record.version().site(), record.holder());
-  enforce_revocations(dataset, record.version().site());
+  enforce_revocations(dataset, record.version().site(), previous.get());
 }
 
 std::vector<std::string> JobLifecycle::retire_site(const std::string& dataset, const std::string& site,
                                                    bool should_purge) {
-  store_.get_catalog().retire_site(dataset, site, should_purge);
+  get_catalog().retire_site(dataset, site, should_purge);
   spdlog::warn("an operator retired site={} from dataset={} (purge={})", site, dataset, should_purge);
-  return enforce_revocations(dataset, site);
+  std::vector<std::string> job_ids = enforce_revocations(dataset, site);
+  if (should_purge) store_.delete_cached_blobs(dataset);
+  return job_ids;
 }
 
 void JobLifecycle::confirm_restore() {
@@ -34,7 +65,8 @@ void JobLifecycle::confirm_restore() {
   restore_detector_->confirm_catalog();
 }
 
-std::vector<std::string> JobLifecycle::enforce_revocations(const std::string& dataset, const std::string& site_name) {
+std::vector<std::string> JobLifecycle::enforce_revocations(const std::string& dataset, const std::string& site_name,
+                                                           const proto::CatalogSite* acknowledged) {
   restore_detector_->record_commit();
   const auto site = store_.get_catalog().find_site(dataset, site_name);
   if (site->revocations().empty()) return {};
@@ -46,14 +78,9 @@ std::vector<std::string> JobLifecycle::enforce_revocations(const std::string& da
   for (const auto& [job_id, job] : jobs) {
     // Only a holder of write_mutex_ changes a record.
     const proto::JobRecord& record = job->record;
-    const proto::JobParameters& parameters = record.specification().parameters();
-    const auto version = std::ranges::find(record.versions().versions(), site_name, &proto::SiteVersion::site);
-    if (is_final_state(record.state()) || parameters.dataset() != dataset ||
-        parameters.kind() == proto::JOB_KIND_RECLUSTER || version == record.versions().versions().end()) {
-      continue;
-    }
+    if (is_final_state(record.state()) || record.specification().parameters().dataset() != dataset) continue;
     try {
-      check_not_revoked(*site, *version);
+      check_not_revoked(*site, find_needed_version(record, site_name, acknowledged));
     } catch (const Error& error) {
       const proto::JobProgress progress = job->get_progress();
       write_record([&] {

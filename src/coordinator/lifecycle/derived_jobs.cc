@@ -1,9 +1,14 @@
 #include "coordinator/lifecycle/derived_jobs.h"
 
+#include <algorithm>
+#include <ranges>
+#include <set>
+
 #include "coordinator/api/api_json.h"
 #include "coordinator/lifecycle/job_admission.h"
 #include "coordinator/lifecycle/version_selection.h"
 #include "coordinator/steps/job_runner.h"
+#include "rpc/node_name.h"
 
 namespace coreset {
 namespace {
@@ -24,24 +29,59 @@ proto::JobRecord copy_inputs(const proto::JobRecord& source) {
   return record;
 }
 
-// Gives the job's sites their current regions and relays. A result depends on the regions, so a rerun cannot follow a
-// site that has moved.
-void update_regions(const ClusterConfig& config, Catalog& catalog, bool is_rerun,
-                    proto::JobSpecification& specification) {
-  const SiteRegions current = locate_sites(config, catalog.get_snapshot(specification.parameters().dataset()));
+// Gives the job's sites, apart from the excluded ones, their current regions and relays. A result depends on the
+// regions, so a rerun cannot follow a site that has moved.
+void update_regions(const ClusterConfig& config, const CatalogSnapshot& catalog, bool is_rerun,
+                    proto::JobRecord& record) {
+  proto::JobSpecification& specification = *record.mutable_specification();
+  const SiteRegions current = locate_sites(config, catalog);
+  const auto versions = index_versions(record.versions());
   SiteRegions sites;
   for (const proto::Region& region : specification.regions()) {
     for (const std::string& site : region.sites()) {
-      check_argument(current.contains(site), "cannot read the rows of job_id={}: site={} is no longer in the cluster",
+      if (std::ranges::binary_search(specification.parameters().excluded_sites(), site)) continue;
+      // A deleted source has lost its versions.
+      if (!versions.contains(site)) continue;
+      if (current.contains(site)) sites.emplace(site, current.at(site));
+      if (versions.at(site)->row_count() == 0) continue;
+      check_argument(current.contains(site),
+                     "cannot read the rows of job_id={}: site={} is retired or no longer in the cluster",
                      specification.job_id(), site);
       check_argument(!is_rerun || current.at(site)->name == region.name(),
                      "cannot rerun job_id={}: site={} is no longer in region={}", specification.job_id(), site,
                      region.name());
-      sites.emplace(site, current.at(site));
     }
   }
+  proto::VersionList kept_versions;
   specification.clear_regions();
-  for (proto::Region& region : group_sites(sites)) *specification.add_regions() = std::move(region);
+  for (proto::Region& region : group_sites(sites)) {
+    for (const std::string& site : region.sites()) *kept_versions.add_versions() = *versions.at(site);
+    *specification.add_regions() = std::move(region);
+  }
+  *record.mutable_versions() = std::move(kept_versions);
+}
+
+// Adds the sites that `options` leave out to the excluded ones.
+void exclude_sites(const ClusterConfig& config, const CatalogSnapshot& catalog, const AssignOptions& options,
+                   proto::JobSpecification& specification) {
+  auto known_sites = locate_sites(config, catalog) | std::views::keys | std::ranges::to<std::set>();
+  known_sites.insert_range(catalog | std::views::keys);
+  proto::JobParameters& parameters = *specification.mutable_parameters();
+  std::set<std::string> excluded(parameters.excluded_sites().begin(), parameters.excluded_sites().end());
+  for (const std::string& site : options.excluded_sites) {
+    check_argument(known_sites.contains(site), "excluded_sites names site={}, which is not in the cluster",
+                   escape_name(site));
+  }
+  for (const std::string& site : options.sites) {
+    check_argument(known_sites.contains(site), "sites names site={}, which is not in the cluster", escape_name(site));
+    check_argument(!excluded.contains(site), "job_id={} excluded site={}; use --newest to label its rows",
+                   specification.job_id(), site);
+  }
+  for (const std::string& site : known_sites) {
+    if (!options.sites.empty() && !std::ranges::contains(options.sites, site)) excluded.insert(site);
+  }
+  excluded.insert_range(options.excluded_sites);
+  parameters.mutable_excluded_sites()->Assign(excluded.begin(), excluded.end());
 }
 
 proto::JobRecord derive_record(const proto::JobRecord& source, proto::JobKind kind) {
@@ -50,6 +90,9 @@ proto::JobRecord derive_record(const proto::JobRecord& source, proto::JobKind ki
   if (specification.coreset_k() == 0) specification.set_coreset_k(specification.parameters().k());
   specification.mutable_parameters()->set_kind(kind);
   specification.mutable_parameters()->set_source_job_id(specification.job_id());
+  specification.mutable_parameters()->clear_initial_centers_digest();
+  specification.mutable_parameters()->clear_warm_start_job_id();
+  specification.mutable_parameters()->clear_comparison_job_id();
   return record;
 }
 
@@ -59,8 +102,9 @@ proto::JobRecord make_rerun_record(const ClusterConfig& config, Catalog& catalog
   check_done(source, "rerun");
   proto::JobRecord record = copy_inputs(source);
   if (source.specification().parameters().kind() != proto::JOB_KIND_RECLUSTER) {
-    update_regions(config, catalog, true, *record.mutable_specification());
+    update_regions(config, catalog.get_snapshot(source.specification().parameters().dataset()), true, record);
   }
+  record.set_start_job_id(source.start_job_id());
   record.mutable_original()->set_job_id(source.specification().job_id());
   record.mutable_original()->set_digest(source.result().digest());
   record.mutable_original()->set_algorithm_version(source.specification().algorithm_version());
@@ -68,43 +112,100 @@ proto::JobRecord make_rerun_record(const ClusterConfig& config, Catalog& catalog
 }
 
 proto::JobRecord make_assign_record(const ClusterConfig& config, Catalog& catalog, const proto::JobRecord& source,
-                                    std::uint32_t site_timeout_seconds) {
+                                    const AssignOptions& options) {
   check_done(source, "assign");
-  check_argument(site_timeout_seconds > 0, "site_timeout_seconds=0, expected at least 1");
+  check_argument(options.site_timeout_seconds > 0, "site_timeout_seconds=0, expected at least 1");
   proto::JobRecord record = derive_record(source, proto::JOB_KIND_ASSIGN);
-  update_regions(config, catalog, false, *record.mutable_specification());
-  record.mutable_specification()->mutable_parameters()->set_site_timeout_seconds(site_timeout_seconds);
-  record.mutable_specification()->mutable_parameters()->set_has_float64_centers(source.result().has_float64_centers());
+  proto::JobSpecification& specification = *record.mutable_specification();
+  proto::JobParameters& parameters = *specification.mutable_parameters();
+  parameters.set_site_timeout_seconds(options.site_timeout_seconds);
+  parameters.set_has_float64_centers(source.result().has_float64_centers());
+  parameters.set_comparison_job_id(options.comparison_job_id);
+  parameters.set_allow_empty_sites(parameters.allow_empty_sites() || options.allow_empty_sites);
+  const bool has_other_rows =
+      !options.dataset.empty() || !options.first_partition.empty() || !options.last_partition.empty();
+  if (has_other_rows) {
+    if (!options.dataset.empty()) parameters.set_dataset(options.dataset);
+    parameters.set_first_partition(options.first_partition);
+    parameters.set_last_partition(options.last_partition);
+  }
+  record.set_has_fixed_versions(!has_other_rows && !options.uses_newest_versions);
+  if (!record.has_fixed_versions()) parameters.clear_excluded_sites();
+  const CatalogSnapshot snapshot = catalog.get_snapshot(parameters.dataset());
+  exclude_sites(config, snapshot, options, specification);
+  if (record.has_fixed_versions()) {
+    update_regions(config, snapshot, false, record);
+  } else {
+    *specification.mutable_regions() = make_specification(config, snapshot, parameters).regions();
+    record.clear_versions();
+  }
   return record;
 }
 
-proto::JobRecord make_recluster_record(const proto::JobRecord& source, std::uint32_t k, std::uint64_t seed) {
+proto::JobRecord make_recluster_record(const proto::JobRecord& source, const ReclusterOptions& options) {
   check_done(source, "recluster");
   proto::JobRecord record = derive_record(source, proto::JOB_KIND_RECLUSTER);
   const std::uint32_t coreset_k = record.specification().coreset_k();
-  check_argument(k >= 1 && k <= coreset_k,
+  check_argument(options.k >= 1 && options.k <= coreset_k,
                  "cannot recluster job_id={}: k={}, expected 1 to {}, the k of its coreset; submit a new job for more",
-                 source.specification().job_id(), k, coreset_k);
-  record.mutable_specification()->mutable_parameters()->set_k(k);
-  record.mutable_specification()->mutable_parameters()->set_seed(seed);
+                 source.specification().job_id(), options.k, coreset_k);
+  proto::JobParameters& parameters = *record.mutable_specification()->mutable_parameters();
+  parameters.set_k(options.k);
+  parameters.set_seed(options.seed);
+  parameters.set_warm_start_job_id(options.warm_start_job_id);
   return record;
 }
 
-void check_warm_start(const proto::JobParameters& parameters, std::uint32_t dimension, const proto::JobRecord& source) {
-  check_done(source, "warm start from");
+const std::string& get_warm_start_job_id(const proto::JobParameters& parameters) {
+  return parameters.kind() == proto::JOB_KIND_CLUSTER ? parameters.source_job_id() : parameters.warm_start_job_id();
+}
+
+const std::string& get_start_job_id(const proto::JobRecord& record) {
+  return record.start_job_id().empty() ? get_warm_start_job_id(record.specification().parameters())
+                                       : record.start_job_id();
+}
+
+std::string choose_start_job(JobStore& store, const proto::JobRecord& record, const proto::JobRecord& source) {
+  for (proto::JobRecord job = source;
+       !job.is_deleted() && job.result().center_count() == source.result().center_count();
+       job = store.get_job(get_start_job_id(job))) {
+    if (std::ranges::includes(record.specification().parameters().excluded_sites(),
+                              job.specification().parameters().excluded_sites())) {
+      return job.specification().job_id();
+    }
+    if (get_start_job_id(job).empty()) break;
+  }
+  return source.specification().job_id();
+}
+
+void check_same_features(std::string_view operation, const proto::JobRecord& record, const proto::JobRecord& source) {
+  check_done(source, operation);
   const std::string& job_id = source.specification().job_id();
+  const proto::JobParameters& parameters = record.specification().parameters();
   const proto::JobParameters& previous = source.specification().parameters();
-  check_argument(parameters.k() >= source.result().center_count(),
-                 "cannot warm start from job_id={}: k={}, expected at least its center_count={}; recluster it first",
-                 job_id, parameters.k(), source.result().center_count());
+  const std::uint32_t dimension = compute_job_size(record.specification(), record.versions()).shape.dimension;
   check_argument(dimension == 0 || dimension == source.result().dimension(),
-                 "cannot warm start from job_id={}: dimension={}, expected {}", job_id, dimension,
+                 "cannot {} job_id={}: dimension={}, expected {}", operation, job_id, dimension,
                  source.result().dimension());
+  const auto [name, expected_name] =
+      std::ranges::mismatch(record.schema().feature_names(), source.schema().feature_names());
+  if (name != record.schema().feature_names().end() && expected_name != source.schema().feature_names().end()) {
+    throw Error(ErrorCode::kInvalidArgument, "cannot {} job_id={}: the rows have column={} where it had {}", operation,
+                job_id, *name, *expected_name);
+  }
   check_argument(parameters.should_standardize() == previous.should_standardize() &&
                      parameters.is_cosine() == previous.is_cosine(),
-                 "cannot warm start from job_id={}: standardize={} and metric={}, expected {} and {}", job_id,
+                 "cannot {} job_id={}: standardize={} and metric={}, expected {} and {}", operation, job_id,
                  parameters.should_standardize(), get_metric_name(parameters), previous.should_standardize(),
                  get_metric_name(previous));
+}
+
+void check_earlier_centers(std::string_view operation, const proto::JobRecord& record, const proto::JobRecord& source) {
+  check_same_features(operation, record, source);
+  const std::uint32_t k = record.specification().parameters().k();
+  check_argument(k >= source.result().center_count(),
+                 "cannot {} job_id={}: k={}, expected at least its center_count={}; recluster it first", operation,
+                 source.specification().job_id(), k, source.result().center_count());
 }
 
 }  // namespace coreset

@@ -1,24 +1,58 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
 
-#include "job_store/catalog.h"
-#include "proto/job_record.pb.h"
+#include "job_store/job_store.h"
 #include "rpc/cluster_config.h"
 
 // The rules for jobs that build on a done job. Each function throws kConflict if `source` is not done, and
 // kInvalidArgument, naming the parameter, if the new job does not fit it.
 namespace coreset {
 
-// These return a new job on the sites and versions of `source`, without its job_id and state.
+struct AssignOptions {
+  std::uint32_t site_timeout_seconds = 0;
+  // If not empty, every other site is excluded.
+  std::vector<std::string> sites;
+  std::vector<std::string> excluded_sites;
+  // Labels the catalog's newest versions instead of the source's. Any of the next three implies it; if all are empty,
+  // they are the source's.
+  bool uses_newest_versions = false;
+  std::string dataset;
+  std::string first_partition;
+  std::string last_partition;
+  bool allow_empty_sites = false;
+  std::string comparison_job_id;
+};
+
+struct ReclusterOptions {
+  std::uint32_t k = 0;
+  std::uint64_t seed = 0;
+  std::string warm_start_job_id;
+};
+
+// These return a new job without its job_id and state.
 [[nodiscard]] proto::JobRecord make_rerun_record(const ClusterConfig& config, Catalog& catalog,
                                                  const proto::JobRecord& source);
 [[nodiscard]] proto::JobRecord make_assign_record(const ClusterConfig& config, Catalog& catalog,
-                                                  const proto::JobRecord& source, std::uint32_t site_timeout_seconds);
-[[nodiscard]] proto::JobRecord make_recluster_record(const proto::JobRecord& source, std::uint32_t k,
-                                                     std::uint64_t seed);
+                                                  const proto::JobRecord& source, const AssignOptions& options);
+[[nodiscard]] proto::JobRecord make_recluster_record(const proto::JobRecord& source, const ReclusterOptions& options);
 
-// A `dimension` of 0 is not yet known.
-void check_warm_start(const proto::JobParameters& parameters, std::uint32_t dimension, const proto::JobRecord& source);
+// Return the warm start that the client named, and the job whose centers it uses. Both are empty for a cold job.
+[[nodiscard]] const std::string& get_warm_start_job_id(const proto::JobParameters& parameters);
+[[nodiscard]] const std::string& get_start_job_id(const proto::JobRecord& record);
+
+// Centers drift away from the segments of an excluded site. If `source` excluded a site that `record` includes, returns
+// the last stored job of its chain of warm starts that did not. Otherwise, or if there is none, returns its own ID.
+[[nodiscard]] std::string choose_start_job(JobStore& store, const proto::JobRecord& record,
+                                           const proto::JobRecord& source);
+
+// Checks that the rows of both jobs have the same columns and units, as far as those of `record` are known yet.
+// `operation` completes "cannot ... job_id".
+void check_same_features(std::string_view operation, const proto::JobRecord& record, const proto::JobRecord& source);
+// Also checks that `source` has at most k centers.
+void check_earlier_centers(std::string_view operation, const proto::JobRecord& record, const proto::JobRecord& source);
 
 }  // namespace coreset

@@ -15,11 +15,10 @@ namespace {
 MemoryEstimate estimate_job_memory(const proto::JobSpecification& specification, const JobSize& size) {
   JobShape shape = size.shape;
   if (specification.parameters().kind() == proto::JOB_KIND_ASSIGN) {
-    const std::uint64_t center_bytes =
-        std::uint64_t{shape.k} * shape.dimension *
-        (specification.parameters().has_float64_centers() ? sizeof(double) : sizeof(float));
+    const std::uint64_t center_bytes = bound_assign_center_bytes(specification.parameters(), shape);
     const std::uint64_t call_bytes =
-        3 * std::min<std::uint64_t>(center_bytes, kCenterChunkSizeBytes) + 2 * bound_label_summary_bytes(shape.k);
+        3 * std::min<std::uint64_t>(center_bytes, kCenterChunkSizeBytes) +
+        4 * bound_label_summary_bytes(shape.k, !specification.parameters().comparison_job_id().empty());
     return {.relay_bytes = 4 * center_bytes + shape.site_count * call_bytes,
             .coordinator_bytes = (3 + shape.region_count) * center_bytes};
   }
@@ -105,6 +104,11 @@ JobSize compute_job_size(const proto::JobSpecification& specification, const pro
 }
 
 void check_row_count(const proto::JobSpecification& specification, const JobShape& shape) {
+  if (specification.parameters().kind() == proto::JOB_KIND_ASSIGN) {
+    check_argument(shape.row_count > 0, "the selected sites and partitions of dataset={} have row_count=0",
+                   specification.parameters().dataset());
+    return;
+  }
   check_argument(shape.k <= shape.row_count, "k={} exceeds row_count={} of dataset={}; lower k or ingest more rows",
                  shape.k, shape.row_count, specification.parameters().dataset());
 }

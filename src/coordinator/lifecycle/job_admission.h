@@ -39,7 +39,7 @@ struct JobSize {
 [[nodiscard]] JobSize compute_job_size(const proto::JobSpecification& specification,
                                        const proto::VersionList& versions);
 
-// Throws kInvalidArgument if k exceeds the row count.
+// Throws kInvalidArgument if the job has too few rows.
 void check_row_count(const proto::JobSpecification& specification, const JobShape& shape);
 
 // Throws kResourceExhausted, with both figures, if the job alone would exceed a limit.

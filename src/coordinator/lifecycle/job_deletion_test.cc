@@ -49,7 +49,7 @@ TEST_F(JobDeletionTest, DeletedJobIsUnknownAndItsBlobsAndPinsAreRemoved) {
     EXPECT_THAT(lifecycle->delete_job(job_id), IsEmpty());
     EXPECT_THAT([&] { std::ignore = lifecycle->get_job(job_id); }, throws_error(ErrorCode::kNotFound, "was deleted"));
     EXPECT_THAT([&] { lifecycle->rerun_job(job_id, ""); }, throws_error(ErrorCode::kNotFound, "was deleted"));
-    EXPECT_THAT([&] { lifecycle->submit_assign_job(job_id, 1, ""); },
+    EXPECT_THAT([&] { lifecycle->submit_assign_job(job_id, {.site_timeout_seconds = 1}, ""); },
                 throws_error(ErrorCode::kNotFound, "was deleted"));
     EXPECT_THAT([&] { run_cluster_job(job_id); }, throws_error(ErrorCode::kNotFound, "was deleted"));
     EXPECT_THAT([&] { run_cluster_job("", "key"); }, throws_error(ErrorCode::kConflict, "was deleted"));
@@ -120,8 +120,8 @@ TEST_F(JobDeletionTest, JobSubmittedDuringTheSearchForDependentsKeepsItsSource) 
 TEST_F(JobDeletionTest, QueuedJobKeepsTheCoresetOfItsSourcesSource) {
   const std::string cluster_id = run_cluster_job();
   const std::string expected_points = download_points(lifecycle->get_job(cluster_id));
-  const std::string recluster_id = finish_job(lifecycle->submit_recluster_job(cluster_id, 2, 0, ""));
-  const proto::JobRecord submitted = lifecycle->submit_assign_job(recluster_id, 20, "");
+  const std::string recluster_id = finish_job(lifecycle->submit_recluster_job(cluster_id, {.k = 2}, ""));
+  const proto::JobRecord submitted = lifecycle->submit_assign_job(recluster_id, {.site_timeout_seconds = 20}, "");
   const std::string& assign_id = submitted.specification().job_id();
   EXPECT_THAT(lifecycle->delete_job(recluster_id), ElementsAre(assign_id));
   EXPECT_THAT(lifecycle->delete_job(cluster_id), ElementsAre(assign_id));

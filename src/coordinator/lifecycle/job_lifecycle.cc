@@ -1,4 +1,4 @@
-// JobLifecycle's client operations, its cache of the job store, and its queue. job_stages.cc holds the stages.
+// JobLifecycle's operations on stored jobs, its cache of the job store, and its queue. job_stages.cc holds the stages.
 #include "coordinator/lifecycle/job_lifecycle.h"
 
 #include <spdlog/spdlog.h>
@@ -7,10 +7,8 @@
 
 #include "coordinator/api/api_json.h"
 #include "coordinator/lifecycle/active_job.h"
-#include "coordinator/lifecycle/derived_jobs.h"
 #include "coordinator/lifecycle/job_admission.h"
 #include "coordinator/lifecycle/job_dependents.h"
-#include "coordinator/lifecycle/version_selection.h"
 #include "rpc/node_name.h"
 
 namespace coreset {
@@ -18,16 +16,6 @@ namespace {
 
 // Bounds the threads that wait for unreachable nodes on behalf of jobs that have ended.
 constexpr std::size_t kMaxConcurrentReleases = 8;
-
-bool is_same_request(const proto::JobRecord& left, const proto::JobRecord& right) {
-  return left.original().job_id() == right.original().job_id() &&
-         left.specification().parameters().SerializeAsString() ==
-             right.specification().parameters().SerializeAsString();
-}
-
-void check_not_deleted(const proto::JobRecord& record) {
-  if (record.is_deleted()) throw Error(ErrorCode::kNotFound, "job_id={} was deleted", record.specification().job_id());
-}
 
 std::unique_ptr<RestoreDetector> create_restore_detector(const JobStoreConfig& config, const Catalog& catalog) {
   if (!config.postgresql_url.empty()) return create_postgresql_restore_detector(catalog);
@@ -122,89 +110,6 @@ void JobLifecycle::cache_record(const proto::JobRecord& record) {
   on_change_();
 }
 
-proto::JobRecord JobLifecycle::submit_job(const proto::JobParameters& parameters, const std::string& idempotency_key) {
-  proto::JobRecord record;
-  validate_name("dataset", parameters.dataset());
-  const CatalogSnapshot catalog = get_catalog().get_snapshot(parameters.dataset());
-  *record.mutable_specification() = make_specification(config_, catalog, parameters);
-  record.set_idempotency_key(idempotency_key);
-  return insert_job(record, [&] {
-    const VersionSelection selection = select_versions(config_, catalog, record.specification());
-    const JobSize size = compute_job_size(record.specification(), selection.versions);
-    if (selection.late_sites.empty()) check_row_count(record.specification(), size.shape);
-    check_memory(size, config_.limits);
-    if (!parameters.source_job_id().empty()) {
-      check_warm_start(parameters, size.shape.dimension, get_job(parameters.source_job_id()));
-    }
-  });
-}
-
-proto::JobRecord JobLifecycle::rerun_job(const std::string& original_job_id, const std::string& idempotency_key) {
-  return insert_derived_job(original_job_id, idempotency_key, [&](const proto::JobRecord& original) {
-    return make_rerun_record(config_, get_catalog(), original);
-  });
-}
-
-proto::JobRecord JobLifecycle::submit_assign_job(const std::string& source_job_id, std::uint32_t site_timeout_seconds,
-                                                 const std::string& idempotency_key) {
-  return insert_derived_job(source_job_id, idempotency_key, [&](const proto::JobRecord& source) {
-    return make_assign_record(config_, get_catalog(), source, site_timeout_seconds);
-  });
-}
-
-proto::JobRecord JobLifecycle::submit_recluster_job(const std::string& source_job_id, std::uint32_t k,
-                                                    std::uint64_t seed, const std::string& idempotency_key) {
-  return insert_derived_job(source_job_id, idempotency_key,
-                            [&](const proto::JobRecord& source) { return make_recluster_record(source, k, seed); });
-}
-
-proto::JobRecord JobLifecycle::insert_derived_job(
-    const std::string& parent_job_id, const std::string& idempotency_key,
-    const std::function<proto::JobRecord(const proto::JobRecord&)>& derive_record) {
-  const proto::JobRecord parent = get_record(parent_job_id);
-  // A repeated request must find its job even if the parent, which was done, has since been deleted.
-  if (parent.state() != proto::JOB_STATE_DONE) check_not_deleted(parent);
-  proto::JobRecord record = derive_record(parent);
-  record.set_idempotency_key(idempotency_key);
-  return insert_job(record, [&] {
-    // This runs under write_mutex_, so no deletion can come between it and the insert.
-    check_not_deleted(get_record(parent_job_id));
-    check_memory(compute_job_size(record.specification(), record.versions()), config_.limits);
-  });
-}
-
-proto::JobRecord JobLifecycle::insert_job(proto::JobRecord record, const std::function<void()>& check_new_job) {
-  const std::string& key = record.idempotency_key();
-  if (!key.empty()) validate_name("idempotency_key", key);
-  const std::scoped_lock lock(write_mutex_);
-  load_jobs_locked();
-  if (const auto earlier = key.empty() ? std::nullopt : store_.find_job_by_key(key)) {
-    if (earlier->is_deleted() || !is_same_request(*earlier, record)) {
-      throw Error(ErrorCode::kConflict, "idempotency_key={} belongs to job_id={}, which {}; use another key", key,
-                  earlier->specification().job_id(), earlier->is_deleted() ? "was deleted" : "has other parameters");
-    }
-    return write_record([&] { return *earlier; });
-  }
-  check_new_job();
-  {
-    const std::scoped_lock jobs_lock(mutex_);
-    const std::size_t job_count =
-        std::ranges::count_if(jobs_, [](const auto& entry) { return !is_final_state(entry.second->record.state()); });
-    const ClusterLimits& limits = config_.limits;
-    if (job_count >= limits.max_concurrent_jobs + limits.max_queued_jobs) {
-      throw Error(ErrorCode::kResourceExhausted,
-                  "the queue is full: active_job_count={} with max_concurrent_jobs={} and max_queued_jobs={}; "
-                  "submit again when a job has ended",
-                  job_count, limits.max_concurrent_jobs, limits.max_queued_jobs);
-    }
-  }
-  // Random, so that a restored job store cannot repeat an ID under which sites hold a pin.
-  record.mutable_specification()->set_job_id(fmt::format("{:016x}", runtime_.generate_identifier()));
-  record.set_state(proto::JOB_STATE_PINNING);
-  record.set_submit_unix_ms(runtime_.get_unix_time().count());
-  return write_record([&] { return store_.insert_job(record); });
-}
-
 proto::JobRecord JobLifecycle::update_job(const std::string& job_id, const RecordUpdate& modify) {
   const std::scoped_lock lock(write_mutex_);
   return write_record([&] { return store_.update_job(job_id, modify); });
@@ -261,7 +166,7 @@ std::vector<std::string> JobLifecycle::delete_job(const std::string& job_id) {
 
 proto::JobRecord JobLifecycle::get_job(const std::string& job_id) {
   proto::JobRecord record = get_record(job_id);
-  check_not_deleted(record);
+  if (record.is_deleted()) throw Error(ErrorCode::kNotFound, "job_id={} was deleted", job_id);
   return record;
 }
 

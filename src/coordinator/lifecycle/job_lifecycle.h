@@ -10,7 +10,9 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/matrix.h"
 #include "base/runtime.h"
+#include "coordinator/lifecycle/derived_jobs.h"
 #include "coordinator/lifecycle/pin_index.h"
 #include "job_store/job_store.h"
 #include "job_store/restore_detector.h"
@@ -56,16 +58,19 @@ class JobLifecycle {
   void load_jobs();
 
   // Stores a new job. With the `idempotency_key` of an earlier job, returns that job, or throws kConflict if it was a
-  // different request or is deleted. Throws kInvalidArgument for bad parameters, and kResourceExhausted if the queue
-  // is full or the job cannot fit in memory.
-  proto::JobRecord submit_job(const proto::JobParameters& parameters, const std::string& idempotency_key);
+  // different request or is deleted; a job that was refused or has failed passes its key to the new one instead.
+  // `initial_centers` may be null. Throws kInvalidArgument for bad parameters, and kResourceExhausted if the queue is
+  // full or the job cannot fit in memory.
+  proto::JobRecord submit_job(const proto::JobParameters& parameters, const std::string& idempotency_key,
+                              const Float64Matrix* initial_centers = nullptr);
   // Submits a job that recomputes a done job on its version list. Throws kConflict if the original is not done.
   proto::JobRecord rerun_job(const std::string& original_job_id, const std::string& idempotency_key);
   // Both submit a job that builds on a done job, and throw as the functions of derived_jobs.h do.
-  proto::JobRecord submit_assign_job(const std::string& source_job_id, std::uint32_t site_timeout_seconds,
+  proto::JobRecord submit_assign_job(const std::string& source_job_id, const AssignOptions& options,
                                      const std::string& idempotency_key);
-  proto::JobRecord submit_recluster_job(const std::string& source_job_id, std::uint32_t k, std::uint64_t seed,
-                                        const std::string& idempotency_key);
+  proto::JobRecord submit_recluster_job(const std::string& source_job_id, const ReclusterOptions& options,
+                                        const std::string& idempotency_key,
+                                        const Float64Matrix* initial_centers = nullptr);
   // Idempotent. Throws kConflict if the job has ended in another state.
   proto::JobRecord cancel_job(const std::string& job_id);
   // Makes a job unknown to every other method, and purges each deleted job on which no remaining job depends: its next
@@ -115,10 +120,13 @@ class JobLifecycle {
   void cache_record(const proto::JobRecord& record);
   const PinIndex& load_pin_index();
 
-  proto::JobRecord insert_job(proto::JobRecord record, const std::function<void()>& check_new_job);
-  // Inserts the job that `derive_record` makes from the record of `parent_job_id`.
-  proto::JobRecord insert_derived_job(const std::string& parent_job_id, const std::string& idempotency_key,
-                                      const std::function<proto::JobRecord(const proto::JobRecord&)>& derive_record);
+  // `check_new_job` runs under write_mutex_, so no deletion can come between it and the insert. `initial_centers` is
+  // the blob of that name, or empty.
+  proto::JobRecord insert_job(proto::JobRecord record, const std::string& idempotency_key,
+                              const std::string& initial_centers, const RecordUpdate& check_new_job);
+  proto::JobRecord insert_derived_job(const std::string& parent_job_id, proto::JobRecord record,
+                                      const std::string& idempotency_key, const std::string& initial_centers);
+  [[nodiscard]] proto::JobRecord get_parent_job(const std::string& job_id);
   // Like get_job, but also returns a deleted job.
   [[nodiscard]] proto::JobRecord get_record(const std::string& job_id);
   proto::JobRecord update_job(const std::string& job_id, const RecordUpdate& modify);
@@ -126,7 +134,9 @@ class JobLifecycle {
   proto::JobRecord update_active_job(ActiveJob& job, const RecordUpdate& modify);
   void set_final_state(proto::JobRecord& record, proto::JobState state, const proto::JobProgress& progress);
   void set_error(proto::JobRecord& record, const Error& error, const proto::JobProgress& progress);
-  std::vector<std::string> enforce_revocations(const std::string& dataset, const std::string& site_name);
+  // Follows each write to the catalog. `acknowledged` is the site before a write that may have lost rows.
+  std::vector<std::string> enforce_revocations(const std::string& dataset, const std::string& site_name,
+                                               const proto::CatalogSite* acknowledged = nullptr);
 
   void run_stage(ActiveJob& job, const proto::JobRecord& record);
   void pin_job(ActiveJob& job, const proto::JobRecord& record);
@@ -136,7 +146,6 @@ class JobLifecycle {
   // Sleeps briefly. Throws kDeadlineExceeded once the job's site_timeout_seconds have passed since its submission.
   void wait_for_nodes(ActiveJob& job, const proto::JobRecord& record, std::vector<proto::BlockingNode> nodes);
   void compute_job(ActiveJob& job, const proto::JobRecord& record);
-  [[nodiscard]] proto::JobResult compute_result(ActiveJob& job, const proto::JobRecord& record);
   void fail_job(ActiveJob& job, const Error& error);
   void release_job(ActiveJob& job, const proto::JobRecord& record);
 

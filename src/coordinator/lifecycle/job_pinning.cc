@@ -64,8 +64,7 @@ std::vector<proto::BlockingNode> JobLifecycle::try_pin_job(ActiveJob& job, const
   check_memory(compute_job_size(specification, selection.versions), config_.limits);
   const proto::VersionList pinned = job.get_runner()->pin_versions(selection.versions);
   if (record.has_fixed_versions()) return {};
-  // A holder acknowledges a version only after the catalog has it, so this later snapshot lacks none in the normal
-  // case.
+  // A holder acknowledges a version after the catalog has it, so only a restored catalog can lack one.
   const auto list_holders = [&] {
     return list_unrecorded_holders(store_.get_catalog().get_snapshot(specification.parameters().dataset()), pinned);
   };

@@ -4,11 +4,10 @@
 #include <algorithm>
 
 #include "coordinator/lifecycle/active_job.h"
-#include "coordinator/lifecycle/derived_jobs.h"
 #include "coordinator/lifecycle/job_admission.h"
 #include "coordinator/lifecycle/job_lifecycle.h"
+#include "coordinator/lifecycle/job_sources.h"
 #include "coordinator/lifecycle/version_selection.h"
-#include "coordinator/results/stored_centers.h"
 
 namespace coreset {
 namespace {
@@ -121,28 +120,6 @@ proto::JobRecord JobLifecycle::update_active_job(ActiveJob& job, const RecordUpd
   return record;
 }
 
-proto::JobResult JobLifecycle::compute_result(ActiveJob& job, const proto::JobRecord& record) {
-  const proto::JobParameters& parameters = record.specification().parameters();
-  if (parameters.source_job_id().empty()) return job.get_runner()->compute_result(record.versions());
-  proto::JobRecord source;
-  proto::JobRecord coreset_source;
-  job.context.retry_operation([&] {
-    source = store_.get_job(parameters.source_job_id());
-    const std::string& coreset_job_id = source.result().coreset_job_id();
-    coreset_source = coreset_job_id.empty() ? source : store_.get_job(coreset_job_id);
-  });
-  if (parameters.kind() == proto::JOB_KIND_CLUSTER) {
-    check_warm_start(parameters, compute_job_size(record.specification(), record.versions()).shape.dimension, source);
-  }
-  StoredJobContext blobs(store_, runtime_, source.specification(), job.stop_source.get_token());
-  StoredJobContext coreset_blobs(store_, runtime_, coreset_source.specification(), job.stop_source.get_token());
-  const SourceJob source_job{.result = source.result(),
-                             .centers = load_centers(blobs, source.result()),
-                             .coreset_job_id = coreset_source.specification().job_id(),
-                             .coreset_blobs = coreset_blobs};
-  return job.get_runner()->compute_result(record.versions(), &source_job);
-}
-
 void JobLifecycle::compute_job(ActiveJob& job, const proto::JobRecord& record) {
   check_memory(compute_job_size(record.specification(), record.versions()), config_.limits);
   if (record.state() == proto::JOB_STATE_QUEUED) {
@@ -152,7 +129,9 @@ void JobLifecycle::compute_job(ActiveJob& job, const proto::JobRecord& record) {
     });
     if (is_final_state(started.state())) return;
   }
-  const proto::JobResult result = compute_result(job, record);
+  const LoadedSources sources(store_, runtime_, job.context, record, job.stop_source.get_token());
+  proto::JobResult result = job.get_runner()->compute_result(record.versions(), sources.get_sources());
+  if (!record.specification().parameters().initial_centers_digest().empty()) result.add_blob_keys(kInitialCentersKey);
   check_rerun_digest(record, result);
   proto::JobProgress progress = job.get_progress();
   progress.clear_blocking_nodes();

@@ -141,6 +141,8 @@ std::vector<proto::Region> locate_job_nodes(const ClusterConfig& config, const C
     }
   }
   SiteRegions nodes = locate_nodes(config);
+  // A damaged record has lost its regions.
+  if (names.empty()) return group_sites(nodes);
   std::erase_if(nodes, [&](const auto& entry) { return !names.contains(entry.first); });
   return group_sites(nodes);
 }

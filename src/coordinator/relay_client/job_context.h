@@ -39,4 +39,14 @@ struct SourceJob {
   BlobReader& coreset_blobs;
 };
 
+// Each pointer is null if the job's parameters name no such source.
+struct JobSources {
+  // The centers of an assign job, or the coreset of a recluster job.
+  const SourceJob* source = nullptr;
+  const SourceJob* warm_start = nullptr;
+  const SourceJob* comparison = nullptr;
+  // Whether `warm_start` had the same rows and parameters, so that its centers are the result.
+  bool is_warm_start_final = false;
+};
+
 }  // namespace coreset

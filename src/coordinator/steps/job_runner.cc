@@ -9,9 +9,9 @@
 #include "base/message.h"
 #include "coordinator/lifecycle/job_admission.h"
 #include "coordinator/relay_client/site_reports.h"
+#include "coordinator/steps/assign_step.h"
 #include "coordinator/steps/center_steps.h"
 #include "coordinator/steps/reservoir_steps.h"
-#include "coordinator/steps/scan_steps.h"
 #include "coordinator/steps/summary_steps.h"
 
 namespace coreset {
@@ -38,8 +38,6 @@ proto::JobSetup describe_job(const proto::JobParameters& parameters, const proto
   job.set_has_transform(parameters.should_standardize() || parameters.is_cosine());
   // A transformed value is at most the square root of the row count, which needs no value scale.
   if (job.has_transform()) job.set_max_magnitude(1);
-  check_argument(job.k() <= job.row_count(), "k={} is above the row_count={} of dataset={}", job.k(), job.row_count(),
-                 job.dataset());
   return job;
 }
 
@@ -55,12 +53,13 @@ ByteBudget derive_budget(const proto::JobSpecification& specification, const pro
 }
 
 proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, std::vector<proto::RegionSetup>& setups,
-                              const SourceJob* warm_start) {
+                              const JobSources& sources) {
   const proto::JobSetup& job = setups.front().job();
   ReservoirSteps steps(operation, regions, setups);
   const MeasureOutcome measured = measure_rows(steps, job, operation.specification.parameters());
   const proto::RowTransform& transform = measured.index_plan.transform();
-  const InitialCenters initial_centers = prepare_initial_centers(warm_start, job, transform);
+  InitialCenters initial_centers = prepare_initial_centers(sources.warm_start, job, transform);
+  initial_centers.is_final = sources.is_warm_start_final;
 
   const ReservoirOutcome outcome = sample_reservoirs(steps, job, measured);
   proto::JobResult result = summarize_reservoirs(operation, regions, job, outcome, initial_centers);
@@ -73,7 +72,7 @@ proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, s
   result.set_zero_vector_count(job.row_count() - outcome.row_count);
   // Between unit vectors, the squared distance is twice the cosine distance.
   if (transform.should_normalize()) result.set_estimated_cost(result.estimated_cost() / 2);
-  finish_centers(operation, job, warm_start, result);
+  finish_centers(operation, job, sources.warm_start, result);
   return result;
 }
 
@@ -128,14 +127,20 @@ proto::VersionList JobRunner::pin_versions(const proto::VersionList& versions) {
   return pinned;
 }
 
-proto::JobResult JobRunner::compute_result(const proto::VersionList& versions, const SourceJob* source) {
+proto::JobResult JobRunner::compute_result(const proto::VersionList& versions, const JobSources& sources) {
   const proto::JobSpecification& specification = state_->specification;
   proto::JobSetup job = describe_job(specification.parameters(), versions);
   job.set_max_message_row_count(state_->dependencies.max_message_row_count);
   state_->ledger.set_budget(derive_budget(specification, versions), versions);
   JobOperation operation(specification, state_->dependencies, state_->ledger, state_->progress);
   const proto::JobKind kind = specification.parameters().kind();
-  if (kind == proto::JOB_KIND_RECLUSTER) return recluster_coreset(operation, job, *source, nullptr);
+  if (kind == proto::JOB_KIND_ASSIGN && !job.has_transform()) {
+    // The centers may come from rows that are much larger than these.
+    for (const double value : sources.source->centers.get_view().get_values()) {
+      job.set_max_magnitude(std::max(job.max_magnitude(), static_cast<float>(std::abs(value))));
+    }
+  }
+  if (kind == proto::JOB_KIND_RECLUSTER) return recluster_coreset(operation, job, *sources.source, sources.warm_start);
 
   // Sites and regions without rows take no further part.
   RegionClients regions;
@@ -155,11 +160,8 @@ proto::JobResult JobRunner::compute_result(const proto::VersionList& versions, c
     regions.push_back(std::make_unique<RegionClient>(operation, region));
   }
 
-  proto::JobResult result =
-      kind == proto::JOB_KIND_ASSIGN
-          ? store_assignment(operation, *source,
-                             assign_rows(operation, regions, setups, source->result.transform(), source->centers))
-          : cluster_rows(operation, regions, setups, source);
+  proto::JobResult result = kind == proto::JOB_KIND_ASSIGN ? assign_rows(operation, regions, setups, sources)
+                                                           : cluster_rows(operation, regions, setups, sources);
   regions.clear();
   state_->ledger.flush();
   log_slowest_sites(specification.job_id(), get_progress());

@@ -48,8 +48,8 @@ class JobRunner {
   [[nodiscard]] proto::VersionList pin_versions(const proto::VersionList& versions);
 
   // Computes the job on the pinned `versions` and stores its coreset and centers as blobs. The caller commits the
-  // result. `source` is the job that the parameters name, or null if they name none.
-  [[nodiscard]] proto::JobResult compute_result(const proto::VersionList& versions, const SourceJob* source = nullptr);
+  // result.
+  [[nodiscard]] proto::JobResult compute_result(const proto::VersionList& versions, const JobSources& sources = {});
 
   // Frees the job's memory on the relays and nodes of `regions`, and with `release_pins` its pins. Makes one attempt,
   // ignores stop_token, and returns whether every node confirmed. Idempotent.

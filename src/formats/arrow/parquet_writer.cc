@@ -153,6 +153,19 @@ void CoresetWriter::append_rows(MatrixView points, std::span<const double> weigh
 
 void CoresetWriter::commit() { state_->table.commit(); }
 
+void write_table_parquet(const std::filesystem::path& path, const std::vector<TableColumn>& columns,
+                         const ParquetMetadata& metadata) {
+  arrow::FieldVector fields;
+  arrow::ArrayVector arrays;
+  for (const TableColumn& column : columns) {
+    arrays.push_back(std::visit([](const auto& values) { return wrap_values(std::span(values)); }, column.values));
+    fields.push_back(make_field(column.name.c_str(), arrays.back()->type()));
+  }
+  TableWriter table(path, fields, fields.size(), metadata);
+  table.append_columns(arrays);
+  table.commit();
+}
+
 void write_centers_parquet(const std::filesystem::path& path, std::span<const std::int64_t> ids,
                            Float64MatrixView centers, std::span<const double> cluster_sizes,
                            const ParquetMetadata& metadata) {

@@ -7,6 +7,8 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <variant>
+#include <vector>
 
 #include "base/matrix.h"
 #include "formats/row_reader.h"
@@ -35,6 +37,15 @@ class CoresetWriter {
 void write_centers_parquet(const std::filesystem::path& path, std::span<const std::int64_t> ids,
                            Float64MatrixView centers, std::span<const double> cluster_sizes,
                            const ParquetMetadata& metadata);
+
+struct TableColumn {
+  std::string name;
+  std::variant<std::vector<std::int64_t>, std::vector<double>> values;
+};
+
+// `columns` is not empty, and all have the same length.
+void write_table_parquet(const std::filesystem::path& path, const std::vector<TableColumn>& columns,
+                         const ParquetMetadata& metadata);
 
 // Consecutive rows of one file of one site.
 struct AssignedRows {

@@ -165,7 +165,8 @@ class Run {
     const std::string& job_id = source.specification().job_id();
     Submission& submission = record_submission(key, [&](JobLifecycle& jobs) {
       return key == "rerun" ? jobs.rerun_job(job_id, key)
-                            : jobs.submit_assign_job(job_id, workload_.parameters.site_timeout_seconds(), key);
+                            : jobs.submit_assign_job(
+                                  job_id, {.site_timeout_seconds = workload_.parameters.site_timeout_seconds()}, key);
     });
     submission.min_version = submission.max_version = get_ingest_version(source);
     return submission;

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <span>
+
+#include "base/error.h"
+#include "base/matrix.h"
+
+namespace coreset {
+
+// Converts standardized `centers` to the rows' original units. Empty `means` and `scales` change nothing.
+inline void restore_original_units(std::span<const double> means, std::span<const double> scales,
+                                   Float64Matrix& centers) {
+  for (std::size_t row = 0; !means.empty() && row < centers.get_row_count(); ++row) {
+    const std::span<double> center = centers.get_row(row);
+    check_argument(center.size() == means.size() && center.size() == scales.size(),
+                   "the centers have dimension={}, but feature_mean has {} values and feature_scale {}", center.size(),
+                   means.size(), scales.size());
+    for (std::size_t column = 0; column < center.size(); ++column) {
+      center[column] = center[column] * scales[column] + means[column];
+    }
+  }
+}
+
+}  // namespace coreset

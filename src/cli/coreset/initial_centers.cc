@@ -1,0 +1,28 @@
+#include "cli/coreset/initial_centers.h"
+
+#include <fstream>
+
+#include "algorithm/analytics/original_units.h"
+#include "formats/npy.h"
+
+namespace coreset {
+
+Json read_initial_centers(std::filesystem::path path) {
+  constexpr std::string_view kCentersFile = "centers.npy";
+  if (std::filesystem::is_directory(path)) path /= kCentersFile;
+  Float64Matrix centers = read_npy_float64_matrix(path);
+  if (std::ifstream file(path.parent_path() / "report.json"); file && path.filename() == kCentersFile) {
+    const Json report = Json::parse(file, nullptr, false);
+    check_argument(report.is_object(), "cannot read the units of {}: report.json beside it is not a JSON object",
+                   path.string());
+    if (report.value("feature_mean", Json()).is_array()) {
+      restore_original_units(report.at("feature_mean").get<std::vector<double>>(),
+                             report.at("feature_scale").get<std::vector<double>>(), centers);
+    }
+  }
+  Json rows = Json::array();
+  for (std::size_t row = 0; row < centers.get_row_count(); ++row) rows.push_back(centers.get_row(row));
+  return rows;
+}
+
+}  // namespace coreset

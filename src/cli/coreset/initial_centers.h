@@ -1,0 +1,13 @@
+#pragma once
+
+#include <filesystem>
+
+#include "coordinator/api/api_json.h"
+
+namespace coreset {
+
+// Returns the API's initial_centers, in the rows' original units. `path` is a .npy file or an output directory of
+// `fetch` or `run`. The centers of such a directory are converted from the units that its report gives.
+[[nodiscard]] Json read_initial_centers(std::filesystem::path path);
+
+}  // namespace coreset

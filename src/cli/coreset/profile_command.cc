@@ -1,0 +1,102 @@
+// The command profile, which writes an assign job's segment profile as Parquet (docs/analytics.md).
+#include <algorithm>
+#include <cmath>
+#include <memory>
+#include <numeric>
+#include <set>
+
+#include "cli/coreset/client_options.h"
+#include "cli/coreset/commands.h"
+#include "formats/arrow/parquet_writer.h"
+
+namespace coreset {
+namespace {
+
+using Counts = std::vector<std::int64_t>;
+using Numbers = std::vector<double>;
+
+struct ProfileOptions {
+  ClientOptions client;
+  std::string job_id;
+  std::filesystem::path segments_path;
+  std::filesystem::path moves_path;
+};
+
+// A zero denominator gives 0.
+Numbers divide_values(Numbers numerators, const Numbers& denominators) {
+  std::ranges::transform(numerators, denominators, numerators.begin(), [](double numerator, double denominator) {
+    return denominator > 0 ? numerator / denominator : 0;
+  });
+  return numerators;
+}
+
+Counts subtract_counts(Counts counts, const Counts& subtrahends) {
+  std::ranges::transform(counts, subtrahends, counts.begin(), std::minus());
+  return counts;
+}
+
+std::vector<TableColumn> make_segment_columns(const Json& profile) {
+  const Numbers row_counts = profile.at("row_counts");
+  Counts labels(row_counts.size());
+  std::ranges::iota(labels, 0);
+  const double total_row_count = std::accumulate(row_counts.begin(), row_counts.end(), 0.0);
+  std::vector<TableColumn> columns = {{"label", labels},
+                                      {"row_count", profile.at("row_counts").get<Counts>()},
+                                      {"row_share", divide_values(row_counts, Numbers(labels.size(), total_row_count))},
+                                      {"total_weight", profile.at("weights").get<Numbers>()},
+                                      {"total_cost", profile.at("costs").get<Numbers>()},
+                                      {"spread", profile.at("spreads").get<Numbers>()}};
+  for (const Json& region : profile.at("regions")) {
+    columns.emplace_back("share_in_" + region.at("region").get<std::string>(),
+                         divide_values(region.at("row_counts"), row_counts));
+  }
+  if (const Json& moves = profile.at("moves"); !moves.is_null()) {
+    const Counts unmoved_counts = moves.at("unmoved_row_counts");
+    columns.emplace_back("moved_in_count", subtract_counts(profile.at("row_counts"), unmoved_counts));
+    columns.emplace_back("moved_out_count", subtract_counts(moves.at("previous_row_counts"), unmoved_counts));
+  }
+  const Json& centers = profile.at("centers");
+  const Json& feature_names = profile.at("feature_names");
+  std::set<std::string> names;
+  for (const TableColumn& column : columns) names.insert(column.name);
+  for (std::size_t feature = 0; feature < centers.at(0).size(); ++feature) {
+    std::string name =
+        feature_names.empty() ? fmt::format("feature_{}", feature) : feature_names.at(feature).get<std::string>();
+    while (!names.insert(name).second) name.insert(0, "feature_");
+    Numbers values;
+    for (const Json& center : centers) values.push_back(center.at(feature));
+    columns.emplace_back(std::move(name), std::move(values));
+  }
+  return columns;
+}
+
+void write_profile(const ProfileOptions& options) {
+  const Json profile =
+      options.client.create_client().send_request("GET", make_job_target(options.job_id) + "/profile.json");
+  const Json& moves = profile.at("moves");
+  check_argument(options.moves_path.empty() || !moves.is_null(),
+                 "job_id={} counted no moves; run `coreset assign` with --compare-with", options.job_id);
+  ParquetMetadata metadata = {{"coreset.job_id", options.job_id}};
+  write_table_parquet(options.segments_path, make_segment_columns(profile), metadata);
+  if (options.moves_path.empty()) return;
+  metadata["coreset.is_complete"] = moves.at("is_complete").dump();
+  write_table_parquet(options.moves_path,
+                      {{"from_label", moves.at("from_labels").get<Counts>()},
+                       {"to_label", moves.at("to_labels").get<Counts>()},
+                       {moves.at("is_complete") ? "row_count" : "min_row_count", moves.at("row_counts").get<Counts>()}},
+                      metadata);
+}
+
+const CommandRegistration kProfile("profile", [](CLI::App& command) {
+  command.description("Write the size, spread, regions and center of each segment of a done assign job");
+  const auto options = std::make_shared<ProfileOptions>();
+  add_client_options(command, options->client);
+  command.remove_option(command.get_option("--json"));
+  command.add_option("JOB_ID", options->job_id, "An assign job")->required();
+  command.add_option("--output", options->segments_path, "Parquet file with one row per segment")->required();
+  command.add_option("--moves-output", options->moves_path, "Parquet file with the moves between segments");
+  command.callback([options] { write_profile(*options); });
+});
+
+}  // namespace
+}  // namespace coreset

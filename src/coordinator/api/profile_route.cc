@@ -1,0 +1,78 @@
+#include "coordinator/api/profile_route.h"
+
+#include <cmath>
+
+#include "algorithm/analytics/original_units.h"
+#include "base/message.h"
+#include "coordinator/api/job_blobs.h"
+#include "coordinator/results/stored_centers.h"
+#include "coordinator/steps/assign_step.h"
+
+namespace coreset {
+namespace {
+
+template <typename Values>
+Json encode_values(const Values& values) {
+  return Json::array_t(values.begin(), values.end());
+}
+
+Json encode_moves(const proto::SegmentMoves& moves) {
+  return {{"previous_row_counts", encode_values(moves.previous_sizes())},
+          {"unmoved_row_counts", encode_values(moves.unmoved_counts())},
+          {"from_labels", encode_values(moves.from_labels())},
+          {"to_labels", encode_values(moves.to_labels())},
+          {"row_counts", encode_values(moves.row_counts())},
+          {"is_complete", !moves.is_truncated()}};
+}
+
+// The mean cosine distance, or the root mean square of the Euclidean distance.
+Json encode_spreads(const proto::LabelSummary& summary, bool is_cosine) {
+  Json spreads = Json::array();
+  for (int label = 0; label < summary.cluster_costs_size(); ++label) {
+    const double weight = summary.cluster_weights(label);
+    const double mean_cost = weight > 0 ? summary.cluster_costs(label) / weight : 0;
+    spreads.push_back(is_cosine ? mean_cost : std::sqrt(mean_cost));
+  }
+  return spreads;
+}
+
+Json encode_centers(BlobReader& blobs, const proto::JobResult& result) {
+  Float64Matrix centers = load_centers(blobs, result);
+  restore_original_units(result.transform().means(), result.transform().scales(), centers);
+  Json rows = Json::array();
+  for (std::size_t row = 0; row < centers.get_row_count(); ++row) rows.push_back(centers.get_row(row));
+  return rows;
+}
+
+}  // namespace
+
+HttpResponse get_profile(const Call& call) {
+  const proto::JobRecord record = call.get_done_job();
+  JobBlobs blobs({call.context.leadership.term, &call.get_store()}, call.get_job_id());
+  const std::optional<std::string> blob = blobs.load_blob(kProfileKey);
+  if (!blob) {
+    throw Error(ErrorCode::kConflict, "job_id={} has no segment profile; run `coreset assign {}` and use its job",
+                call.get_job_id(), call.get_job_id());
+  }
+  const auto profile = parse_message<proto::StoredProfile>(*blob);
+  check_argument(profile.format_version() == kProfileFormatVersion,
+                 "cannot read the segment profile: format_version={}, expected {}; upgrade this program",
+                 profile.format_version(), kProfileFormatVersion);
+  Json regions = Json::array();
+  for (const proto::RegionSizes& region : profile.regions()) {
+    regions.push_back({{"region", region.region()}, {"row_counts", encode_values(region.cluster_sizes())}});
+  }
+  const proto::LabelSummary& total = profile.total();
+  return make_json_response({{"format_version", kProfileFormatVersion},
+                             {"job_id", record.specification().job_id()},
+                             {"row_counts", encode_values(total.cluster_sizes())},
+                             {"weights", encode_values(total.cluster_weights())},
+                             {"costs", encode_values(total.cluster_costs())},
+                             {"spreads", encode_spreads(total, record.specification().parameters().is_cosine())},
+                             {"feature_names", encode_values(record.schema().feature_names())},
+                             {"centers", encode_centers(blobs, record.result())},
+                             {"regions", regions},
+                             {"moves", total.has_moves() ? encode_moves(total.moves()) : Json()}});
+}
+
+}  // namespace coreset

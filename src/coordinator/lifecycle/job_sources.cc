@@ -1,0 +1,101 @@
+#include "coordinator/lifecycle/job_sources.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/matrix_operations.h"
+#include "base/message.h"
+#include "coordinator/lifecycle/derived_jobs.h"
+#include "coordinator/lifecycle/job_admission.h"
+#include "coordinator/results/stored_centers.h"
+#include "coordinator/results/stored_parts.h"
+
+namespace coreset {
+namespace {
+
+constexpr std::uint32_t kInitialCentersFormatVersion = 1;
+
+// Jobs with equal descriptions solve the same problem, whatever their seeds.
+std::string describe_problem(const proto::JobRecord& record) {
+  const proto::JobSpecification& specification = record.specification();
+  const proto::JobParameters& parameters = specification.parameters();
+  std::string description = fmt::format("{} {} {} {}", specification.algorithm_version(),
+                                        std::to_underlying(parameters.kind()), parameters.k(), parameters.epsilon());
+  for (const proto::SiteVersion& version : record.versions().versions()) {
+    if (version.row_count() > 0) description += fmt::format("\n{}\n{}", version.site(), version.digest());
+  }
+  return description;
+}
+
+}  // namespace
+
+std::string encode_initial_centers(Float64MatrixView centers, std::uint32_t k) {
+  check_argument(centers.row_count >= 1 && centers.row_count <= k,
+                 "initial_centers has center_count={}, expected 1 to k={}", centers.row_count, k);
+  const auto values = centers.get_values();
+  const auto invalid = std::ranges::find_if_not(values, [](double value) { return std::isfinite(float(value)); });
+  if (invalid != values.end()) {
+    throw Error(ErrorCode::kInvalidArgument, "initial_centers has value={} in row={}, expected a finite float32 value",
+                *invalid, static_cast<std::size_t>(invalid - values.begin()) / centers.dimension);
+  }
+  proto::StoredInitialCenters stored;
+  stored.set_format_version(kInitialCentersFormatVersion);
+  stored.set_dimension(centers.dimension);
+  stored.set_centers(view_bytes(values));
+  return stored.SerializeAsString();
+}
+
+LoadedSources::LoadedSources(JobStore& store, Runtime& runtime, StoredJobContext& context,
+                             const proto::JobRecord& record, std::stop_token stop_token)
+    : store_(store), runtime_(runtime), context_(context), stop_token_(std::move(stop_token)) {
+  const proto::JobParameters& parameters = record.specification().parameters();
+  if (parameters.kind() != proto::JOB_KIND_CLUSTER) {
+    const proto::JobRecord source = load_record(parameters.source_job_id());
+    check_same_features("use the centers of", record, source);
+    sources_.source = load_job(source);
+  }
+  if (const std::string& job_id = get_start_job_id(record); !job_id.empty()) {
+    const proto::JobRecord start = load_record(job_id);
+    check_earlier_centers("warm start from", record, start);
+    sources_.warm_start = load_job(start);
+    sources_.is_warm_start_final =
+        parameters.kind() == proto::JOB_KIND_CLUSTER && describe_problem(record) == describe_problem(start);
+  } else if (!parameters.initial_centers_digest().empty()) {
+    sources_.warm_start =
+        load_initial_centers(compute_job_size(record.specification(), record.versions()).shape.dimension);
+  }
+  if (!parameters.comparison_job_id().empty()) {
+    sources_.comparison = load_job(load_record(parameters.comparison_job_id()));
+  }
+}
+
+proto::JobRecord LoadedSources::load_record(const std::string& job_id) {
+  proto::JobRecord record;
+  context_.retry_operation([&] { record = store_.get_job(job_id); });
+  return record;
+}
+
+const SourceJob* LoadedSources::load_job(const proto::JobRecord& record) {
+  const std::string& coreset_job_id = record.result().coreset_job_id();
+  const proto::JobSpecification coreset_job =
+      (coreset_job_id.empty() ? record : load_record(coreset_job_id)).specification();
+  StoredJobContext blobs(store_, runtime_, record.specification(), stop_token_);
+  return &jobs_.emplace_back(
+      SourceJob{.result = record.result(),
+                .centers = load_centers(blobs, record.result()),
+                .coreset_job_id = coreset_job.job_id(),
+                .coreset_blobs = contexts_.emplace_back(store_, runtime_, coreset_job, stop_token_)});
+}
+
+const SourceJob* LoadedSources::load_initial_centers(std::uint32_t dimension) {
+  const auto stored = parse_message<proto::StoredInitialCenters>(load_required_blob(context_, kInitialCentersKey));
+  check_argument(stored.format_version() == kInitialCentersFormatVersion,
+                 "cannot read initial_centers: format_version={}, expected {}; upgrade this program",
+                 stored.format_version(), kInitialCentersFormatVersion);
+  check_argument(stored.dimension() == dimension, "initial_centers has dimension={}, expected {}", stored.dimension(),
+                 dimension);
+  return &jobs_.emplace_back(
+      SourceJob{.centers = parse_as_float64(stored.centers(), true, dimension, "centers"), .coreset_blobs = context_});
+}
+
+}  // namespace coreset

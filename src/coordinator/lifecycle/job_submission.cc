@@ -1,0 +1,147 @@
+// JobLifecycle's operations that create a job.
+#include <algorithm>
+
+#include "base/partition_digest.h"
+#include "coordinator/lifecycle/active_job.h"
+#include "coordinator/lifecycle/job_admission.h"
+#include "coordinator/lifecycle/job_lifecycle.h"
+#include "coordinator/lifecycle/job_sources.h"
+#include "coordinator/lifecycle/version_selection.h"
+
+namespace coreset {
+namespace {
+
+bool is_same_request(const proto::JobRecord& left, const proto::JobRecord& right) {
+  return left.original().job_id() == right.original().job_id() &&
+         left.specification().parameters().SerializeAsString() ==
+             right.specification().parameters().SerializeAsString();
+}
+
+// Returns the blob of `centers`, which may be null, and adds its digest to the job's parameters.
+std::string attach_initial_centers(const Float64Matrix* centers, proto::JobRecord& record) {
+  if (centers == nullptr) return {};
+  proto::JobParameters& parameters = *record.mutable_specification()->mutable_parameters();
+  check_argument(get_warm_start_job_id(parameters).empty(),
+                 "the job has both warm_start_job_id={} and initial_centers, expected at most one of them",
+                 get_warm_start_job_id(parameters));
+  std::string blob = encode_initial_centers(*centers, parameters.k());
+  parameters.set_initial_centers_digest(compute_digest(blob));
+  return blob;
+}
+
+}  // namespace
+
+proto::JobRecord JobLifecycle::submit_job(const proto::JobParameters& parameters, const std::string& idempotency_key,
+                                          const Float64Matrix* initial_centers) {
+  validate_name("dataset", parameters.dataset());
+  const CatalogSnapshot catalog = get_catalog().get_snapshot(parameters.dataset());
+  proto::JobRecord record;
+  *record.mutable_specification() = make_specification(config_, catalog, parameters);
+  const std::string blob = attach_initial_centers(initial_centers, record);
+  return insert_job(std::move(record), idempotency_key, blob, [&](proto::JobRecord& job) {
+    // The job as it would be if it pinned now.
+    proto::JobRecord pinned = job;
+    const VersionSelection selection = select_versions(config_, catalog, job.specification());
+    *pinned.mutable_versions() = selection.versions;
+    *pinned.mutable_schema() = select_schema(catalog, selection.versions);
+    const JobSize size = compute_job_size(job.specification(), selection.versions);
+    if (selection.late_sites.empty()) check_row_count(job.specification(), size.shape);
+    check_memory(size, config_.limits);
+    if (parameters.source_job_id().empty()) return;
+    const proto::JobRecord source = get_job(parameters.source_job_id());
+    check_earlier_centers("warm start from", pinned, source);
+    job.set_start_job_id(choose_start_job(store_, job, source));
+  });
+}
+
+proto::JobRecord JobLifecycle::rerun_job(const std::string& original_job_id, const std::string& idempotency_key) {
+  proto::JobRecord record = make_rerun_record(config_, get_catalog(), get_parent_job(original_job_id));
+  const bool has_initial_centers = !record.specification().parameters().initial_centers_digest().empty();
+  return insert_derived_job(
+      original_job_id, std::move(record), idempotency_key,
+      has_initial_centers ? store_.load_blob(original_job_id, kInitialCentersKey).value_or("") : "");
+}
+
+proto::JobRecord JobLifecycle::submit_assign_job(const std::string& source_job_id, const AssignOptions& options,
+                                                 const std::string& idempotency_key) {
+  return insert_derived_job(source_job_id,
+                            make_assign_record(config_, get_catalog(), get_parent_job(source_job_id), options),
+                            idempotency_key, "");
+}
+
+proto::JobRecord JobLifecycle::submit_recluster_job(const std::string& source_job_id, const ReclusterOptions& options,
+                                                    const std::string& idempotency_key,
+                                                    const Float64Matrix* initial_centers) {
+  const proto::JobRecord source = get_parent_job(source_job_id);
+  proto::JobRecord record = make_recluster_record(source, options);
+  // An assign job may have labeled other rows than those of the coreset.
+  if (source.specification().parameters().kind() == proto::JOB_KIND_ASSIGN && !source.is_deleted()) {
+    record = make_recluster_record(get_record(source.result().coreset_job_id()), options);
+    record.mutable_specification()->mutable_parameters()->set_source_job_id(source_job_id);
+  }
+  const std::string blob = attach_initial_centers(initial_centers, record);
+  return insert_derived_job(source_job_id, std::move(record), idempotency_key, blob);
+}
+
+proto::JobRecord JobLifecycle::get_parent_job(const std::string& job_id) {
+  // A repeated request must find its job even if the parent, which was done, has since been deleted.
+  proto::JobRecord parent = get_record(job_id);
+  return parent.state() == proto::JOB_STATE_DONE ? std::move(parent) : get_job(job_id);
+}
+
+proto::JobRecord JobLifecycle::insert_derived_job(const std::string& parent_job_id, proto::JobRecord record,
+                                                  const std::string& idempotency_key,
+                                                  const std::string& initial_centers) {
+  return insert_job(std::move(record), idempotency_key, initial_centers, [&](const proto::JobRecord& job) {
+    std::ignore = get_job(parent_job_id);
+    check_memory(compute_job_size(job.specification(), job.versions()), config_.limits);
+    // The original keeps what its rerun needs stored, even if a client has deleted that.
+    if (job.has_original()) return;
+    const proto::JobParameters& parameters = job.specification().parameters();
+    if (!parameters.warm_start_job_id().empty()) {
+      check_earlier_centers("warm start from", job, get_job(parameters.warm_start_job_id()));
+    }
+    if (!parameters.comparison_job_id().empty()) {
+      check_earlier_centers("compare with", job, get_job(parameters.comparison_job_id()));
+    }
+  });
+}
+
+proto::JobRecord JobLifecycle::insert_job(proto::JobRecord record, const std::string& idempotency_key,
+                                          const std::string& initial_centers, const RecordUpdate& check_new_job) {
+  if (!idempotency_key.empty()) validate_name("idempotency_key", idempotency_key);
+  record.set_idempotency_key(idempotency_key);
+  const std::scoped_lock lock(write_mutex_);
+  load_jobs_locked();
+  const auto earlier = idempotency_key.empty() ? std::nullopt : store_.find_job_by_key(idempotency_key);
+  if (earlier && earlier->state() != proto::JOB_STATE_REFUSED && earlier->state() != proto::JOB_STATE_FAILED) {
+    if (earlier->is_deleted() || !is_same_request(*earlier, record)) {
+      throw Error(ErrorCode::kConflict, "idempotency_key={} belongs to job_id={}, which {}; use another key",
+                  idempotency_key, earlier->specification().job_id(),
+                  earlier->is_deleted() ? "was deleted" : "has other parameters");
+    }
+    return write_record([&] { return *earlier; });
+  }
+  check_new_job(record);
+  {
+    const std::scoped_lock jobs_lock(mutex_);
+    const std::size_t job_count =
+        std::ranges::count_if(jobs_, [](const auto& entry) { return !is_final_state(entry.second->record.state()); });
+    const ClusterLimits& limits = config_.limits;
+    if (job_count >= limits.max_concurrent_jobs + limits.max_queued_jobs) {
+      throw Error(ErrorCode::kResourceExhausted,
+                  "the queue is full: active_job_count={} with max_concurrent_jobs={} and max_queued_jobs={}; "
+                  "submit again when a job has ended",
+                  job_count, limits.max_concurrent_jobs, limits.max_queued_jobs);
+    }
+  }
+  // Random, so that a restored job store cannot repeat an ID under which sites hold a pin.
+  record.mutable_specification()->set_job_id(fmt::format("{:016x}", runtime_.generate_identifier()));
+  record.set_state(proto::JOB_STATE_PINNING);
+  record.set_submit_unix_ms(runtime_.get_unix_time().count());
+  std::map<std::string, std::string> blobs;
+  if (!initial_centers.empty()) blobs.emplace(kInitialCentersKey, initial_centers);
+  return write_record([&] { return store_.insert_job(record, blobs); });
+}
+
+}  // namespace coreset

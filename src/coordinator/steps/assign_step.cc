@@ -1,0 +1,93 @@
+#include "coordinator/steps/assign_step.h"
+
+#include <numeric>
+
+#include "algorithm/analytics/label_summary.h"
+#include "algorithm/plan/scan_budget.h"
+#include "base/bytes.h"
+#include "base/matrix_operations.h"
+#include "base/message.h"
+#include "coordinator/steps/center_steps.h"
+
+namespace coreset {
+namespace {
+
+std::string encode_centers(const SourceJob& job) {
+  if (job.result.has_float64_centers()) return std::string(view_bytes(job.centers.get_view().get_values()));
+  return std::string(view_bytes(convert_matrix<float>(job.centers.get_view()).get_view().get_values()));
+}
+
+void deliver_centers(JobOperation& operation, const RegionClients& regions,
+                     const std::vector<proto::RegionSetup>& setups, const JobSources& sources) {
+  operation.progress.start_step("centers");
+  proto::AssignCenters centers;
+  centers.set_centers(encode_centers(*sources.source));
+  if (sources.comparison != nullptr) {
+    centers.set_previous_centers(encode_centers(*sources.comparison));
+    centers.set_has_float64_previous_centers(sources.comparison->result.has_float64_centers());
+    *centers.mutable_previous_transform() = sources.comparison->result.transform();
+    centers.mutable_previous_transform()->set_should_skip_zero_vectors(centers.previous_transform().should_normalize());
+  }
+  const std::string center_bytes = centers.SerializeAsString();
+  for (std::size_t region = 0; region < regions.size(); ++region) {
+    proto::RelayLogEntry entry;
+    *entry.mutable_scan_setup() = setups[region];
+    regions[region]->append_entry(entry);
+    *entry.mutable_transform() = sources.source->result.transform();
+    regions[region]->append_entry(entry);
+    for (std::size_t offset = 0; offset < center_bytes.size(); offset += kCenterChunkSizeBytes) {
+      entry.set_center_chunk(center_bytes.substr(offset, kCenterChunkSizeBytes));
+      regions[region]->append_entry(entry);
+    }
+  }
+  proto::RelayRequest delivery;
+  delivery.mutable_deliver();
+  call_regions(operation, regions, "centers", "centers/delivered", [&](std::size_t) { return delivery; });
+  operation.progress.finish_step("centers");
+  operation.progress.advance_fraction(0.1);
+}
+
+// Returns one summary per region.
+std::vector<proto::LabelSummary> label_regions(JobOperation& operation, const RegionClients& regions) {
+  operation.progress.start_step("assign");
+  proto::RelayRequest call;
+  call.mutable_assign();
+  std::vector<proto::LabelSummary> summaries;
+  for (const std::string& payload :
+       call_regions(operation, regions, "assign", "assign", [&](std::size_t) { return call; })) {
+    summaries.push_back(parse_message<proto::LabelSummary>(payload));
+  }
+  operation.progress.finish_step("assign");
+  return summaries;
+}
+
+}  // namespace
+
+proto::JobResult assign_rows(JobOperation& operation, const RegionClients& regions,
+                             const std::vector<proto::RegionSetup>& setups, const JobSources& sources) {
+  deliver_centers(operation, regions, setups, sources);
+  const std::vector<proto::LabelSummary> summaries = label_regions(operation, regions);
+  proto::StoredProfile profile;
+  profile.set_format_version(kProfileFormatVersion);
+  const proto::LabelSummary& total = *profile.mutable_total() = merge_label_summaries(summaries);
+  const std::uint64_t point_count = std::reduce(total.cluster_sizes().begin(), total.cluster_sizes().end());
+  if (point_count + total.zero_vector_count() != setups.front().job().row_count()) {
+    throw Error(ErrorCode::kInternal, "the sites scanned row_count={}, expected {}",
+                point_count + total.zero_vector_count(), setups.front().job().row_count());
+  }
+  for (std::size_t region = 0; region < regions.size(); ++region) {
+    proto::RegionSizes& sizes = *profile.add_regions();
+    sizes.set_region(regions[region]->get_region().name());
+    *sizes.mutable_cluster_sizes() = summaries[region].cluster_sizes();
+  }
+  operation.dependencies.context.store_blob(kProfileKey, profile.SerializeAsString());
+
+  proto::JobResult result = store_assignment(operation, *sources.source, total);
+  result.add_blob_keys(kProfileKey);
+  result.set_point_count(point_count);
+  result.set_zero_vector_count(total.zero_vector_count());
+  result.set_total_weight(std::accumulate(total.cluster_weights().begin(), total.cluster_weights().end(), 0.0));
+  return result;
+}
+
+}  // namespace coreset

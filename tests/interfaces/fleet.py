@@ -1,0 +1,104 @@
+"""A local cluster that a test can stop, back up, restore and reconfigure."""
+
+import json
+import shutil
+import sqlite3
+import tomllib
+from contextlib import ExitStack, closing, contextmanager
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import coreset
+from harness.product import run_command
+
+
+def make_rows(row_count, seed=0):
+    return np.random.default_rng([row_count, seed]).normal(size=(row_count, 3)).astype(np.float32)
+
+
+def write_table(path, **columns):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    pq.write_table(pa.table(columns), path)
+    return path
+
+
+class Fleet(ExitStack):
+    """Sites A and B share a region, and C is in another."""
+
+    A, B, C = SITES = ("east/a", "east/b", "west/c")
+
+    def __init__(self, directory):
+        super().__init__()
+        self.directory = directory / "cluster"
+        self.config_path = self.directory / "cluster.toml"
+        self.start_nodes(self.SITES)
+
+    def start_nodes(self, sites):
+        layout = self.directory.parent / f"layout-{len(sites)}"
+        for site in sites:
+            (layout / site).mkdir(parents=True, exist_ok=True)
+        self.config_path.unlink(missing_ok=True)
+        cluster = coreset.LocalCluster(self.directory, layout_directory=layout, thread_count=2)
+        self.client = self.enter_context(cluster).client
+
+    @contextmanager
+    def stop_nodes(self, next_sites=SITES):
+        """Starts them again after the block, with `next_sites` in the configuration."""
+        self.close()
+        yield
+        self.start_nodes(next_sites)
+
+    def get_disk(self, site):
+        regions = tomllib.loads(self.config_path.read_text())["regions"]
+        return next(self.directory / n["directory"] for region in regions for n in region["sites"] if n["name"] == site)
+
+    def replace_disk(self, site, source=None):
+        with self.stop_nodes():
+            shutil.rmtree(self.get_disk(site), ignore_errors=True)
+            if source:
+                shutil.copytree(source, self.get_disk(site))
+
+    def back_up_job_store(self, path):
+        with closing(sqlite3.connect(self.directory / "jobs.sqlite")) as source, closing(sqlite3.connect(path)) as copy:
+            source.backup(copy)
+
+    def restore_job_store(self, path):
+        with self.stop_nodes():
+            for suffix in ("-wal", "-shm"):
+                (self.directory / f"jobs.sqlite{suffix}").unlink(missing_ok=True)
+            shutil.copy(path, self.directory / "jobs.sqlite")
+
+    def set_node_state(self, node, state):
+        run_command("cluster", "link", directory=self.directory, node=node, state=state)
+
+    def run_command(self, *arguments, **options):
+        return run_command(*arguments, config=self.config_path, **options)
+
+    def run_json(self, *arguments, **options):
+        return json.loads(self.run_command(*arguments, json=True, **options))
+
+    def ingest_rows(self, site, source, **options):
+        return coreset.ingest_rows(source, site=site, config_path=self.config_path, **options)
+
+    def ingest_everywhere(self, row_count, **options):
+        for index, site in enumerate(self.SITES):
+            self.ingest_rows(site, make_rows(row_count, index), **options)
+
+    def read_labels(self, job_id, site):
+        path = self.directory.parent / "labels.parquet"
+        coreset.export_labels(job_id, path, site=site, config_path=self.config_path)
+        return pq.read_table(path).to_pydict()
+
+    def finish_job(self, job):
+        """Returns the report."""
+        return self.client.fetch_report(self.client.wait_for_job(job["job_id"])["job_id"])
+
+    def run_job(self, k=2, **options):
+        return self.finish_job(self.client.submit_job(k, **({"site_timeout_seconds": 60} | options)))
+
+    def expect_refusal(self, message, **options):
+        with pytest.raises(coreset.CoresetError, match=message):
+            self.run_job(site_timeout_seconds=1, **options)

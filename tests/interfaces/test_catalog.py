@@ -1,0 +1,238 @@
+"""Jobs read exactly the rows that the job store's catalog records, or are refused with the cause."""
+
+import shutil
+
+import numpy as np
+import pytest
+
+import coreset
+from fleet import Fleet, make_rows, write_table
+from harness.product import CommandError
+from polling import wait_until
+
+A, B, C = Fleet.SITES
+
+
+def list_partition_names(report):
+    return [[partition["name"] for partition in version["partitions"]] for version in report["versions"]]
+
+
+def wait_for_blocking_node(fleet, job):
+    return wait_until(lambda: fleet.client.get_job(job["job_id"])["blocking_nodes"])[0]
+
+
+def test_site_without_a_version_blocks_the_job_unless_allowed(fleet):
+    fleet.ingest_rows(A, make_rows(100))
+    fleet.ingest_rows(B, make_rows(0))
+    with pytest.raises(CommandError, match=f"node_count=1 .* {C} has no version of dataset=default"):
+        fleet.run_command("submit", k=2, wait=True, site_timeout_seconds=1)
+    job = fleet.run_json("submit", k=2, wait=True, allow_empty_sites=True)
+    assert (job["result"]["point_count"], job["parameters"]["allow_empty_sites"]) == (100, True)
+
+
+def test_retry_with_the_same_key_succeeds_after_a_refusal(fleet):
+    fleet.ingest_rows(A, make_rows(7))
+    fleet.expect_refusal("has no version", idempotency_key="night")
+    fleet.ingest_everywhere(10)
+    report = fleet.run_job(idempotency_key="night")
+    assert report["point_count"] == 37
+    assert fleet.run_job(idempotency_key="night")["job_id"] == report["job_id"]
+
+
+def test_id_type_and_vector_column_belong_to_the_dataset(fleet, tmp_path):
+    def write_file(name, ids, column="embedding"):
+        return write_table(tmp_path / name, shopper=ids, **{column: make_rows(2).tolist()})
+
+    fleet.ingest_rows(A, write_file("a.parquet", [1, 2]), id_column="shopper")
+    fleet.ingest_rows(B, write_file("b.parquet", [3, 4]), id_column="shopper")
+    for source, options, message in [
+        (make_rows(2), {}, "id_type=none, expected integer"),
+        (write_file("text.parquet", ["u", "v"]), {"id_column": "shopper"}, "id_type=string, expected integer"),
+        (write_file("other.parquet", [5, 6], "other"), {"id_column": "shopper"}, "vector_column=other"),
+    ]:
+        with pytest.raises(coreset.ConflictError, match=f"{message}.* at site={A}"):
+            fleet.ingest_rows(B, source, replace=True, **options)
+    report = fleet.run_job(allow_empty_sites=True)
+    assert report["vector_column"] == "embedding"
+    assignment = fleet.finish_job(fleet.client.assign_labels(report["job_id"]))
+    assert fleet.read_labels(assignment["job_id"], B)["id"] == [3, 4]
+
+
+def test_report_lists_the_files_in_the_order_of_the_rows(fleet, tmp_path):
+    expected_files = [{"name": str(tmp_path / f"shard_{count}.npy"), "row_count": count} for count in (10, 2, 7)]
+    for file in expected_files:
+        np.save(file["name"], make_rows(file["row_count"]))
+    fleet.ingest_rows(A, [file["name"] for file in expected_files])
+    job_id = fleet.run_job(allow_empty_sites=True)["job_id"]
+    fleet.ingest_rows(A, make_rows(5), replace=True)
+    assert fleet.client.fetch_report(job_id)["versions"][0]["partitions"][0]["files"] == expected_files
+
+
+def test_recorded_site_must_be_configured_excluded_or_retired(fleet):
+    fleet.ingest_everywhere(100)
+    with fleet.stop_nodes(next_sites=(A, B)):
+        pass
+    fleet.expect_refusal(f"site={C} has row_count=100 .* not in the coordinator's configuration")
+    assert "(not in the configuration)" in fleet.run_command("partitions")
+    assert fleet.run_job(excluded_sites=[C])["point_count"] == 200
+    fleet.run_command("site-retire", site=C)
+    assert fleet.run_job()["point_count"] == 200
+    assert [version["site"] for version in fleet.client.list_versions()] == [A, B]
+
+
+def test_rows_that_move_while_a_site_is_down_count_once(fleet):
+    rows = make_rows(200)
+    fleet.ingest_everywhere(200)
+    fleet.set_node_state(A, "cut")
+    job = fleet.client.submit_job(2)
+    wait_for_blocking_node(fleet, job)
+    fleet.ingest_rows(B, rows[:180])
+    fleet.ingest_rows(A, rows[180:], replace=True)
+    fleet.set_node_state(A, "up")
+    assert [version["row_count"] for version in fleet.finish_job(job)["versions"]] == [200, 200, 200]
+    assert [version["row_count"] for version in fleet.run_job()["versions"]] == [20, 380, 200]
+
+
+def test_file_with_ids_is_at_one_site_and_can_move_there_and_back_with_one_key(fleet, tmp_path):
+    path = write_table(tmp_path / "rows.parquet", shopper=range(50), embedding=make_rows(50).tolist())
+    other_path = write_table(tmp_path / "other.parquet", shopper=range(50, 55), embedding=make_rows(5).tolist())
+    fleet.ingest_rows(A, path, id_column="shopper", key="file")
+    with pytest.raises(coreset.ConflictError, match=f"site={A} has the rows and IDs of file={path}"):
+        fleet.ingest_rows(B, path, id_column="shopper")
+    assert fleet.run_job(allow_empty_sites=True)["point_count"] == 50
+
+    fleet.ingest_rows(A, other_path, id_column="shopper", replace=True)
+    fleet.ingest_rows(B, path, id_column="shopper", key="file", partition="moved")
+    coreset.drop_partitions("moved", site=B, config_path=fleet.config_path)
+    fleet.ingest_rows(A, path, id_column="shopper", key="file")
+    assert fleet.run_job(allow_empty_sites=True)["point_count"] == 55
+
+
+def test_reattached_disk_does_not_count_after_its_loss_was_accepted(fleet, tmp_path):
+    fleet.ingest_everywhere(100)
+    detached_disk = shutil.copytree(fleet.get_disk(A), tmp_path / "detached")
+    fleet.replace_disk(A)
+    fleet.run_command("site-accept", site=A)
+    fleet.ingest_rows(B, make_rows(100))
+    fleet.replace_disk(A, detached_disk)
+    assert fleet.run_job()["point_count"] == 300
+    with pytest.raises(coreset.CoresetError, match="site-accept"):
+        fleet.ingest_rows(A, make_rows(5))
+    assert fleet.run_job()["point_count"] == 300
+
+
+def test_restored_job_store_and_site_need_the_operators_confirmation(fleet, tmp_path):
+    fleet.ingest_everywhere(100)
+    fleet.back_up_job_store(tmp_path / "backup.sqlite")
+    older_disk = shutil.copytree(fleet.get_disk(A), tmp_path / "backup")
+    fleet.ingest_rows(A, make_rows(30))
+    fleet.ingest_rows(B, make_rows(4))
+    fleet.restore_job_store(tmp_path / "backup.sqlite")
+    fleet.replace_disk(A, older_disk)
+    fleet.expect_refusal("job store was restored from a backup")
+
+    fleet.ingest_rows(A, make_rows(30))
+    fleet.run_command("confirm-restore")
+    fleet.expect_refusal(f"{B} has version=2 of site={B}, but the job store has recorded version=1")
+    fleet.run_command("site-accept", site=B)
+    assert fleet.run_job()["point_count"] == 334
+
+
+def test_swapped_columns_never_mix_after_a_restore(fleet, tmp_path):
+    columns = {"age": [39.5, 40.5], "income": [899.5, 900.5]}
+    ordered = write_table(tmp_path / "ordered.parquet", **columns)
+    swapped = write_table(tmp_path / "swapped.parquet", **dict(reversed(columns.items())))
+    fleet.back_up_job_store(tmp_path / "backup.sqlite")
+    for site in (A, B):
+        fleet.ingest_rows(site, ordered)
+    fleet.restore_job_store(tmp_path / "backup.sqlite")
+    fleet.client.confirm_restore()
+    fleet.ingest_rows(A, swapped, replace=True)
+    fleet.expect_refusal(f"{B} has no version", excluded_sites=[C])
+    with pytest.raises(CommandError, match="feature columns differ"):
+        fleet.run_command("site-accept", site=B)
+
+    fleet.ingest_rows(A, ordered, replace=True)
+    fleet.run_command("site-accept", site=B)
+    report = fleet.run_job(1, excluded_sites=[C])
+    assert report["feature_names"] == ["age", "income"]
+    np.testing.assert_allclose(fleet.client.fetch_centers(report["job_id"]), [[40, 900]], atol=0.01)
+
+
+def test_range_waits_for_the_late_site_and_reads_only_its_partitions(fleet):
+    for day in (1, 2):
+        fleet.ingest_everywhere(10 * day, partition=f"day{day}")
+    for site in (A, B):
+        fleet.ingest_rows(site, make_rows(30), partition="day3")
+    fleet.ingest_rows(A, make_rows(40), partition="day4")
+    fleet.expect_refusal(f"{C} lacks partition=day3", last_partition="day3")
+    fleet.expect_refusal(f"{B} lacks partition=day4", first_partition="day2")
+    fleet.expect_refusal("first_partition=b follows last_partition=a", first_partition="b", last_partition="a")
+    assert fleet.run_command("partitions").splitlines()[-1].split() == f"{C} 2 30 2 day1 day2 day3 day4".split()
+
+    job = fleet.run_json("submit", k=2, first_partition="day2", last_partition="day3")
+    assert wait_for_blocking_node(fleet, job)["node"] == C
+    fleet.ingest_rows(C, make_rows(0), partition="day3")
+    report = fleet.finish_job(job)
+    assert report["point_count"] == 120
+    assert list_partition_names(report) == [["day2", "day3"]] * 3
+
+
+def test_node_without_selected_rows_does_not_delay_a_job(fleet):
+    fleet.ingest_everywhere(10, partition="day1")
+    for site, row_count in ((A, 20), (B, 20), (C, 0)):
+        fleet.ingest_rows(site, make_rows(row_count), partition="day2")
+    fleet.set_node_state(C, "cut")
+    assert fleet.run_job(first_partition="day2")["point_count"] == 40
+
+
+def test_purge_refuses_jobs_and_reruns_of_its_partition_and_lists_the_done_ones(fleet):
+    for day in (1, 2):
+        fleet.ingest_everywhere(10 * day, partition=f"day{day}")
+    affected_id = fleet.run_job()["job_id"]
+    unaffected_id = fleet.run_job(first_partition="day2")["job_id"]
+    fleet.set_node_state(C, "cut")
+    unfinished = fleet.client.submit_job(2)
+    wait_for_blocking_node(fleet, unfinished)
+
+    purge = fleet.ingest_rows(A, make_rows(9), partition="day1", purge=True)
+    assert purge["affected_job_ids"] == [affected_id]
+    fleet.set_node_state(C, "up")
+    for job in (unfinished, fleet.client.rerun_job(affected_id)):
+        with pytest.raises(coreset.NotFoundError, match=f"partition=day1 in version=2 of site={A} was purged"):
+            fleet.finish_job(job)
+    assert fleet.finish_job(fleet.client.rerun_job(unaffected_id))["rerun"]["is_identical"]
+
+
+def test_retired_site_is_left_out_and_its_purge_erases_rows_and_labels(fleet):
+    fleet.ingest_everywhere(100)
+    job_id = fleet.run_job()["job_id"]
+    assign_id = fleet.finish_job(fleet.client.assign_labels(job_id))["job_id"]
+    assert set(fleet.client.retire_site(A, purge=True)) == {job_id, assign_id}
+    fleet.run_command("site-collect", site=A)
+    for path in filter(lambda path: path.is_file(), fleet.get_disk(A).rglob("*")):
+        assert path.suffix != ".labels"
+        assert make_rows(100)[0].tobytes() not in path.read_bytes()
+    with pytest.raises(coreset.ConflictError, match="retired"):
+        fleet.ingest_rows(A, make_rows(5))
+    assert fleet.run_job()["point_count"] == 200
+
+
+def test_replica_serves_a_site_only_with_the_current_contents(fleet):
+    fleet.ingest_everywhere(100, partition="day")
+    expected_digest = fleet.run_job()["digest"]
+    with pytest.raises(coreset.InvalidArgumentError, match="region"):
+        fleet.ingest_rows(C, make_rows(100), partition="day", replica_of=A)
+    fleet.ingest_rows(B, make_rows(100), partition="day", replica_of=A)
+    assert fleet.client.list_partitions()[0]["partitions"][0]["holders"] == [A, B]
+
+    with fleet.stop_nodes(next_sites=(B, C)):
+        pass
+    report = fleet.run_job()
+    assert (report["digest"], report["serving_holders"]) == (expected_digest, [{"site": A, "holders": [B]}])
+
+    with fleet.stop_nodes():
+        pass
+    fleet.ingest_rows(A, make_rows(50), partition="day")
+    fleet.set_node_state(A, "cut")
+    fleet.expect_refusal(A)

@@ -1,0 +1,64 @@
+"""python/examples/nightly.py, through three nights with a late site, a cancellation and a backfill."""
+
+import json
+import os
+import subprocess
+import sys
+
+import pyarrow.parquet as pq
+
+from fleet import Fleet, write_table
+from interface_support import REPOSITORY
+from polling import wait_until
+
+A, B, C = Fleet.SITES
+
+
+def test_nights_survive_a_late_site_and_a_backfill_and_keep_the_segment_ids(fleet, rows, tmp_path):
+    environment = {**os.environ, "CORESET_CONFIG": str(fleet.config_path), "PYTHONPATH": str(REPOSITORY / "python")}
+
+    def start_step(day, *arguments):
+        options = [f"--date=2030-01-0{day}", "--window-days=2", f"--output-directory={tmp_path / 'nights'}"]
+        command = [sys.executable, REPOSITORY / "python/examples/nightly.py", *options, *arguments]
+        return subprocess.Popen(command, env=environment)
+
+    def run_step(day, *arguments):
+        assert start_step(day, *arguments).wait() == 0
+
+    def ingest_day(day, site, row_count=100):
+        indexes = range(400 * Fleet.SITES.index(site) + 100 * day, len(rows))[:row_count]
+        path = write_table(tmp_path / site / f"{day}.parquet", shopper=indexes, embedding=rows[indexes].tolist())
+        run_step(day, "ingest", f"--site={site}", "--id-column=shopper", path)
+
+    def finish_night(day, *arguments):
+        """Returns the row count, and the label of each shopper of site A."""
+        run_step(day, "cluster", "--k=4", *arguments)
+        run_step(day, "export", f"--site={A}", tmp_path / "labels.parquet")
+        labels = pq.read_table(tmp_path / "labels.parquet").to_pydict()
+        report = json.loads((tmp_path / f"nights/2030-01-0{day}/report.json").read_text())
+        return report["point_count"], dict(zip(labels["id"], labels["label"], strict=True))
+
+    for site in (A, B):
+        ingest_day(1, site)
+    assert start_step(1, "cluster", "--k=4", "--site-timeout-seconds=1").wait() == 3
+    process = start_step(1, "cluster", "--k=4")
+    fleet.client.cancel_job(wait_until(lambda: fleet.client.list_jobs()[:-1])[0]["job_id"])
+    assert process.wait() == 6
+    ingest_day(1, C)
+    row_count, first_labels = finish_night(1)
+    assert (row_count, len(set(first_labels.values()))) == (300, 4)
+
+    for day in (2, 3):
+        for site in Fleet.SITES:
+            ingest_day(day, site)
+    expected_labels = {shopper: first_labels[100 + shopper % 4] for shopper in range(200, 400)}
+    assert finish_night(3) == (600, expected_labels)
+    job_count = len(fleet.client.list_jobs())
+    run_step(3, "cluster", "--k=4")
+    assert len(fleet.client.list_jobs()) == job_count
+
+    run_step(3, "expire", f"--site={A}")
+    names = [partition["name"] for partition in fleet.client.list_partitions()[0]["partitions"]]
+    assert names == ["2030-01-02", "2030-01-03"]
+    ingest_day(2, B, row_count=60)
+    assert finish_night(3, "--revision=1") == (560, expected_labels)
