@@ -1,5 +1,7 @@
 #include "sample_index/row_identity.h"
 
+#include <immintrin.h>
+
 #include <algorithm>
 #include <bit>
 #include <utility>
@@ -10,12 +12,24 @@ namespace {
 constexpr std::uint64_t kCountMask = kOccurrenceGroupRowCount - 1;
 constexpr std::size_t kPrefetchDistance = 24;
 
+// As a signed integer, -0 is the lowest of all bit patterns.
+bool has_negative_zero(std::span<const float> values) {
+  constexpr auto kBits = std::bit_cast<std::int32_t>(-0.0F);
+  const auto load_bits = [&](std::size_t index) { return _mm256_castps_si256(_mm256_loadu_ps(&values[index])); };
+  __m256i minima = _mm256_setzero_si256();
+  for (; values.size() >= 32; values = values.subspan(32)) {
+    minima = _mm256_min_epi32(minima, _mm256_min_epi32(_mm256_min_epi32(load_bits(0), load_bits(8)),
+                                                       _mm256_min_epi32(load_bits(16), load_bits(24))));
+  }
+  std::int32_t minimum = 0;
+  for (const float value : values) minimum = std::min(minimum, std::bit_cast<std::int32_t>(value));
+  return minimum == kBits || _mm256_movemask_epi8(_mm256_cmpeq_epi32(minima, _mm256_set1_epi32(kBits))) != 0;
+}
+
 }  // namespace
 
 std::uint64_t compute_value_hash(std::span<const float> row, std::uint64_t checksum) {
-  std::int32_t min_bits = 0;
-  for (const float value : row) min_bits = std::min(min_bits, std::bit_cast<std::int32_t>(value));
-  if (min_bits != std::bit_cast<std::int32_t>(-0.0F)) return checksum;
+  if (!has_negative_zero(row)) return checksum;
   thread_local Buffer<float> values;
   values.resize(row.size());
   std::ranges::transform(row, values.begin(), [](float value) { return value + 0.0F; });
@@ -29,12 +43,17 @@ std::uint64_t& OccurrenceCounter::find_slot(std::uint64_t hash) {
 }
 
 void OccurrenceCounter::reserve_slots(std::size_t entry_count) {
-  const std::size_t slot_count = std::bit_ceil(entry_count + entry_count / 2 + 1);
-  if (slot_count <= slots_.size()) return;
+  if (2 * entry_count <= slots_.size()) return;
+  const std::size_t slot_count = std::min(std::bit_ceil(4 * entry_count), 2 * kOccurrenceGroupRowCount);
   index_shift_ = std::countl_zero(slot_count) + 1;
-  for (const std::uint64_t entry : std::exchange(slots_, Buffer<std::uint64_t>(slot_count, 0))) {
-    if (entry != 0) find_slot(entry) = entry;
+  Buffer<std::uint64_t> entries = std::exchange(slots_, Buffer<std::uint64_t>(slot_count, 0));
+  // Removes the empty slots without a branch, which would be unpredictable.
+  std::size_t count = 0;
+  for (const std::uint64_t entry : entries) {
+    entries[count] = entry;
+    count += entry != 0 ? 1 : 0;
   }
+  for (const std::uint64_t entry : std::span(entries).first(count)) find_slot(entry) = entry;
 }
 
 Buffer<std::uint32_t> OccurrenceCounter::count_occurrences(std::span<const std::uint64_t> value_hashes) {

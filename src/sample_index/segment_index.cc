@@ -43,6 +43,10 @@ std::vector<double> estimate_median(MatrixView rows) {
 
 // Returns the squared distance above which a row is an outlier.
 double find_outlier_limit(const Buffer<double>& distances) {
+  // Most segments need no quantile, because even the lowest possible mean of the others leaves no outlier.
+  const double max_distance = std::ranges::max(distances);
+  const double mean = std::accumulate(distances.begin(), distances.end(), 0.0) / static_cast<double>(distances.size());
+  if (max_distance <= kOutlierDistanceRatio * (mean - max_distance / kRowsPerOutlier)) return max_distance;
   Buffer<double> ordered = distances;
   const std::size_t inlier_count = distances.size() - distances.size() / kRowsPerOutlier;
   const auto quantile = ordered.begin() + static_cast<std::ptrdiff_t>(inlier_count - 1);

@@ -31,6 +31,8 @@ class IndexSample::ChunkWriter {
         capacity_(std::min(max_row_count_, kMaxChunkRowCount)),
         row_count_(capacity_) {}
 
+  [[nodiscard]] bool is_float32() const { return is_float32_; }
+
   void add_row(const Row& row, const Sketch& sketch) {
     if (row_count_ == capacity_) {
       const std::size_t row_size_bytes = sketch_size_bytes_ + sizeof(Row) + sizeof(float) + sizeof(std::uint32_t) + 1;
@@ -123,7 +125,8 @@ void IndexSample::add_batch(std::span<const IndexedRow> batch, MutableMatrixView
   zero_vector_count_ += zero_rows.size();
   Buffer<Sketch> sketches(batch.size());
   run_parallel_blocks(batch.size(), kProjectionBlockRowCount, [&](std::size_t begin, std::size_t end) {
-    projection_.project_rows(values.slice_rows(begin, end - begin), std::span(sketches).first(end).subspan(begin));
+    projection_.project_rows(values.slice_rows(begin, end - begin), std::span(sketches).first(end).subspan(begin),
+                             writer.is_float32());
   });
   for (std::size_t index = 0; index < batch.size(); ++index) {
     if (!std::ranges::binary_search(zero_rows, index)) writer.add_row(rows[index], sketches[index]);

@@ -24,7 +24,7 @@ constexpr double kFirstDepth = 4;
 constexpr double kMaxAddedVariance = 0.05;
 // If a deeper sample costs this many times more against the same seeds, it has rows that need seeds of their own.
 constexpr double kMaxCostGrowth = 1.25;
-// Of the squared norms to the inliers' variance. The rounding of float32 sketches then costs under 2^-36 of the
+// Of the squared norms to the inliers' variance. The rounding of float32 sketches then costs about 2^-30 of the
 // variance.
 constexpr double kMaxFloat32OffsetRatio = 0x1p12;
 

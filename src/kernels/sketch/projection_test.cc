@@ -55,6 +55,25 @@ TEST(ProjectionTest, SketchDoesNotDependOnBatchOrInstructionSet) {
   }
 }
 
+TEST(ProjectionTest, Float32SketchIsCloseAndDoesNotDependOnBatchOrInstructionSet) {
+  const Matrix rows = make_sketch_test_rows("separated", 29, 300, 4);
+  const auto precise_sketches = project_test_rows(rows);
+  const Projection projection(300, 1);
+  Buffer<Sketch> expected(rows.get_row_count());
+  for (std::size_t row = 0; row < expected.size(); ++row) {
+    projection.project_rows(rows.get_view().slice_rows(row, 1), {&expected[row], 1}, true);
+    EXPECT_LT(compute_sketch_distance(expected[row], precise_sketches[row]),
+              0x1p-40 * compute_sketch_distance(expected[row], {}));
+  }
+  for (const InstructionSet instruction_set : list_instruction_sets()) {
+    set_instruction_set(instruction_set);
+    Buffer<Sketch> sketches(expected.size());
+    projection.project_rows(rows, sketches, true);
+    EXPECT_EQ(sketches, expected);
+  }
+  set_instruction_set(get_default_instruction_set());
+}
+
 TEST(ProjectionTest, ProjectionSeedChangesSketch) {
   const Matrix rows = make_sketch_test_rows("separated", 1, 64, 4);
   EXPECT_NE(project_test_rows(rows, 1), project_test_rows(rows, 2));

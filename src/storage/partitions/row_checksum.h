@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstddef>
 #include <cstdint>
@@ -16,8 +17,13 @@ namespace coreset {
 // Returns the largest absolute value, which is infinity or NaN if any value is.
 inline float find_max_magnitude(std::span<const float> values) {
   // Without the sign, bit patterns are ordered like magnitudes, with infinity and NaN last.
-  std::uint32_t max_bits = 0;
-  for (const float value : values) max_bits = std::max(max_bits, std::bit_cast<std::uint32_t>(value) & 0x7fffffffU);
+  const auto get_bits = [](float value) { return std::bit_cast<std::uint32_t>(value) & 0x7fffffffU; };
+  std::array<std::uint32_t, 32> lanes{};  // Several vectors, so that their latencies overlap.
+  for (; values.size() >= lanes.size(); values = values.subspan(lanes.size())) {
+    for (std::size_t lane = 0; lane < lanes.size(); ++lane) lanes[lane] = std::max(lanes[lane], get_bits(values[lane]));
+  }
+  std::uint32_t max_bits = std::ranges::max(lanes);
+  for (const float value : values) max_bits = std::max(max_bits, get_bits(value));
   return std::bit_cast<float>(max_bits);
 }
 
