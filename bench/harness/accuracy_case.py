@@ -9,7 +9,7 @@ from harness.adversary import Adversary
 from harness.arrays import FloatArray
 from harness.baseline import LLOYD_ITERATION_COUNT, run_lloyd, seed_centers
 from harness.data_kinds import generate_dataset
-from harness.datasets import Shape
+from harness.datasets import Dataset, Shape
 from harness.evaluation import (
     ATTACK_STEP_COUNT,
     BASELINE_RUN_COUNT,
@@ -64,6 +64,18 @@ def _evaluate_by_ascent(case: Case, points: FloatArray, output: JobOutput) -> Ev
     return Evaluation(errors, cost, float(np.median(baseline_costs)), compute_lloyd_gain(cost, refined_cost))
 
 
+def measure_planted_errors(dataset: Dataset, output: JobOutput, step_count: int) -> dict[str, float]:
+    """Returns the errors after an ascent each way from the dataset's attack starts, if it has any."""
+    if not (starts := dataset.attack_starts):
+        return {}
+    points = dataset.transform_points()
+    adversary = Adversary(points, output, starts[0], dataset.k, np.random.default_rng(0))
+    return {
+        family: compute_coreset_error(points, output, attack_starts(adversary, starts, sign, step_count).centers)
+        for family, sign in (("minimized from planted centers", -1), ("maximized from planted centers", 1))
+    }
+
+
 def measure_case(case: Case) -> dict[str, Any]:
     """Runs one job and returns its figures and violations. A job that is not done has only violations."""
     dataset = generate_dataset(case.kind, case.shape, case.seed)
@@ -76,11 +88,7 @@ def measure_case(case: Case) -> dict[str, Any]:
         evaluation = evaluate_output(points, output, dataset.k, case.seed, case.step_count)
     else:
         evaluation = _evaluate_by_ascent(case, points, output)
-    if dataset.attack_starts:
-        adversary = Adversary(points, output, dataset.attack_starts[0], dataset.k, np.random.default_rng(case.seed))
-        for family, sign in (("minimized from planted centers", -1), ("maximized from planted centers", 1)):
-            centers = attack_starts(adversary, dataset.attack_starts, sign, case.step_count).centers
-            evaluation.errors[family] = compute_coreset_error(points, output, centers)
+    evaluation.errors.update(measure_planted_errors(dataset, output, case.step_count))
     return asdict(evaluation) | {
         "max_error": evaluation.max_error,
         "cost_ratio": evaluation.cost_ratio,

@@ -56,13 +56,14 @@ def generate_weak_one_hot(shape: Shape, random: Random) -> Dataset:
 
 
 def generate_weak_field_on_fixed_axes(shape: Shape, random: Random) -> Dataset:
-    """A field of norm 0.1 on half of a fixed Hadamard basis, and noise of norm 1 on the other half."""
-    dimension = 1 << shape.dimension.bit_length() - 1
-    field_axes, noise_axes = np.split(compute_version1_axes(dimension), 2)
-    vectors = draw_directions(random, shape.k, dimension // 2) @ field_axes
-    points = draw_noise(random, shape.row_count, dimension // 2) @ noise_axes
-    points += (0.1 * vectors)[random.integers(shape.k, size=shape.row_count)]
-    return build_dataset(points, shape.k, vectors)
+    """Four distant groups. Each has noise of norm 1 on a quarter of a fixed basis, and a field of 0.15 on the rest."""
+    dimension, groups = 1 << shape.dimension.bit_length() - 1, np.arange(shape.k) % 4
+    axes, means = compute_version1_axes(dimension), 5 * draw_directions(random, 4, dimension)[groups]
+    is_field = np.arange(dimension) % 4 != groups[:, None]
+    vectors = np.sign(draw_noise(random, shape.k, dimension)) * is_field / (0.75 * dimension) ** 0.5
+    labels = random.integers(shape.k, size=shape.row_count)
+    coordinates = np.where(is_field[labels], 0.15 * vectors[labels], 2 * draw_noise(random, len(labels), dimension))
+    return build_dataset(coordinates @ axes + means[labels], shape.k, vectors @ axes + means)
 
 
 def generate_weak_topics(shape: Shape, random: Random) -> Dataset:

@@ -63,7 +63,7 @@ def generate_stray_rows(shape: Shape, random: Random) -> Dataset:
 
 def generate_null_space_outliers(shape: Shape, random: Random) -> Dataset:
     """Five rows hold most of the cost, and have ordinary sketches. The dimension must exceed the sketch's."""
-    dataset, job_seed = generate_clusters(2, 1, shape, random), int(random.integers(2**31))
+    dataset, job_seed = generate_clusters(2, 1, shape, random), 0
     basis, offsets = compute_sketch_basis(shape.dimension, job_seed), draw_directions(random, 5, shape.dimension)
     indexes = random.choice(shape.row_count, len(offsets), replace=False)
     dataset.points[indexes] += 2 * shape.row_count**0.5 * (offsets - offsets @ basis.T @ basis)

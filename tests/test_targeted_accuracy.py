@@ -1,0 +1,54 @@
+"""Small versions of the suites `fields`, `index` and `regressions`, whose data targets one part of the algorithm."""
+
+import numpy as np
+import pytest
+
+from harness.accuracy_case import measure_planted_errors
+from harness.accuracy_suites import INDEX_KINDS
+from harness.adversary import Adversary
+from harness.baseline import fit_centers, run_lloyd, seed_centers
+from harness.data_kinds import generate_dataset
+from harness.datasets import Shape
+from harness.evaluation import MAX_COST_RATIO, check_output
+from harness.field_kinds import FIELD_KINDS
+from harness.oracle import compute_cost
+from harness.product import DEFAULT_EPSILON
+
+FIELD_SHAPES = {"weak_one_hot": Shape(25_000, 1024, 32), "weak_field_on_fixed_axes": Shape(50_000, 256, 32)}
+
+
+@pytest.mark.parametrize("kind", FIELD_KINDS)
+def test_ascents_from_an_uncalibrated_field_stay_within_epsilon(run_dataset, kind):
+    dataset = generate_dataset(kind, FIELD_SHAPES.get(kind, Shape(100_000, 64, 32)), seed=0)
+
+    output = run_dataset(dataset)
+
+    assert check_output(output, len(dataset.points), dataset.k) == []
+    assert max(map(abs, measure_planted_errors(dataset, output, step_count=15).values())) <= DEFAULT_EPSILON
+
+
+def test_centers_on_weak_topics_cost_as_little_as_the_baseline(run_dataset):
+    dataset = generate_dataset("weak_topics", Shape(130_000, 256, 32), seed=0)
+    baseline_centers = fit_centers(dataset.points, None, dataset.k, np.random.default_rng(0))
+
+    centers = run_dataset(dataset).centers
+
+    assert compute_cost(dataset.points, centers) <= MAX_COST_RATIO * compute_cost(dataset.points, baseline_centers)
+
+
+@pytest.mark.parametrize("kind", INDEX_KINDS)
+def test_floor_holds_with_more_rows_than_the_first_index_sample(run_dataset, kind):
+    dataset, random = generate_dataset(kind, Shape(800_000, 20, 16), seed=0), np.random.default_rng(0)
+    points = dataset.transform_points()
+
+    output = run_dataset(dataset, **dataset.job_options)
+
+    adversary = Adversary(points, output, output.centers, dataset.k, random)
+    baseline_centers = run_lloyd(adversary.data, seed_centers(points, None, dataset.k, random), 10)
+    moments = adversary.data.compute_moments(baseline_centers)
+    subsets = [np.delete(baseline_centers, index, axis=0) for index in np.argsort(moments.weights)[:8]]
+    random_rows = points[random.integers(len(points), size=dataset.k)].astype(np.float64)
+    assert check_output(output, len(points), dataset.k) == []
+    assert adversary.data.compute_moments(output.centers).total_cost <= MAX_COST_RATIO * moments.total_cost
+    for centers in (output.centers, baseline_centers, random_rows, *subsets, *dataset.attack_starts):
+        assert abs(adversary.evaluate_centers(centers).error) <= DEFAULT_EPSILON
