@@ -5,7 +5,6 @@
 #include <cstring>
 #include <numeric>
 #include <ranges>
-#include <tuple>
 
 #include "base/error.h"
 #include "base/parallel.h"
@@ -18,11 +17,13 @@ namespace {
 
 // A batch stays in the processor's cache from the read to the projection.
 constexpr std::size_t kThreadBatchSizeBytes = std::size_t{256} << 10;
+constexpr std::size_t kMaxBatchThreadCount = 4;
 // Index reads are queued together up to this size.
 constexpr std::size_t kQueueSizeBytes = std::size_t{4} << 20;
 
 std::size_t get_batch_row_count(std::size_t dimension) {
-  return get_thread_count() * (1 + kThreadBatchSizeBytes / get_record_size_bytes(dimension));
+  return std::min(get_thread_count(), kMaxBatchThreadCount) *
+         (1 + kThreadBatchSizeBytes / get_record_size_bytes(dimension));
 }
 
 // Calls visit_range(index, bytes) for each of `ranges`, in order.
@@ -180,13 +181,13 @@ IndexReader::IndexReader(const SegmentSource& source, std::size_t dimension) : s
   }
 }
 
-std::uint64_t IndexReader::read_priority_range(std::span<const double> scales, double lower, double upper,
-                                               const BatchVisitor& visit_batch) const {
+std::uint64_t IndexReader::read_priority_range(std::size_t first_segment, std::span<const double> scales, double lower,
+                                               double upper, const BatchVisitor& visit_batch) const {
   const std::size_t record_size_bytes = get_record_size_bytes(dimension_);
   std::vector<IndexRange> ranges;  // Each segment's records, then its row table.
-  for (std::size_t segment = 0; segment < summaries_.size(); ++segment) {
+  for (std::size_t segment = first_segment; segment < first_segment + scales.size(); ++segment) {
     const auto& [header, inliers, outliers, block_priorities] = summaries_[segment];
-    const double threshold = upper * scales[segment];
+    const double threshold = upper * scales[segment - first_segment];
     const std::size_t block_count = std::ranges::lower_bound(block_priorities, threshold) - block_priorities.begin();
     const std::size_t prefix_count =
         std::min<std::size_t>(header.prefix_count, block_count * get_block_record_count(dimension_));
@@ -204,8 +205,8 @@ std::uint64_t IndexReader::read_priority_range(std::span<const double> scales, d
       record_bytes = std::move(bytes);
       return;
     }
-    const auto segment = static_cast<std::uint32_t>(range_index / 2);
-    const PriorityRange range{lower * scales[segment], upper * scales[segment]};
+    const auto segment = static_cast<std::uint32_t>(first_segment + range_index / 2);
+    const PriorityRange range{lower * scales[segment - first_segment], upper * scales[segment - first_segment]};
     SegmentMerger merger(*this, segment, range, record_bytes, writer);
     if (range.upper > summaries_[segment].header.priority_limit) {
       size_bytes += merger.write_source_rows(bytes, buffer) * dimension_ * sizeof(float);
@@ -225,18 +226,23 @@ void IndexReader::read_rows(std::span<const RowLocation> locations, MutableMatri
   });
   const auto first_record = std::ranges::find_if(order, [&](std::size_t row) { return locations[row].is_record != 0; });
 
-  Matrix buffer(get_batch_row_count(dimension_), dimension_);
-  for (const auto batch : std::span(order.begin(), first_record) | std::views::chunk(buffer.get_row_count())) {
-    std::vector<std::uint64_t> row_indexes;
-    for (const std::size_t row : batch) {
-      row_indexes.push_back(source_.list_segments()[locations[row].segment_index].first_row + locations[row].index);
+  // Each thread reads one ascending run, because a compressed file can only be decoded forward.
+  const auto source_row_count = static_cast<std::size_t>(first_record - order.begin());
+  const std::size_t run_size = std::max(get_batch_row_count(dimension_), source_row_count / get_thread_count() + 1);
+  run_parallel_blocks(source_row_count, run_size, [&](std::size_t begin, std::size_t end) {
+    Matrix buffer(std::min(end - begin, get_batch_row_count(dimension_)), dimension_);
+    for (const auto batch : std::span(order).first(end).subspan(begin) | std::views::chunk(buffer.get_row_count())) {
+      std::vector<std::uint64_t> row_indexes;
+      for (const std::size_t row : batch) {
+        row_indexes.push_back(source_.list_segments()[locations[row].segment_index].first_row + locations[row].index);
+      }
+      report_progress();
+      source_.read_rows(row_indexes, buffer.get_mutable_view().slice_rows(0, batch.size()));
+      for (std::size_t index = 0; index < batch.size(); ++index) {
+        std::ranges::copy(buffer.get_row(index), output.get_row(batch[index]).begin());
+      }
     }
-    report_progress();
-    source_.read_rows(row_indexes, buffer.get_mutable_view().slice_rows(0, batch.size()));
-    for (std::size_t index = 0; index < batch.size(); ++index) {
-      std::ranges::copy(buffer.get_row(index), output.get_row(batch[index]).begin());
-    }
-  }
+  });
 
   const std::size_t record_size_bytes = get_record_size_bytes(dimension_);
   std::vector<std::span<const std::size_t>> groups;

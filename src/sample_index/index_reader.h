@@ -25,7 +25,7 @@ struct IndexedRow {
 };
 
 // Reads rows in the order of their priorities: from the index while it lasts, and then from the source rows.
-// Not thread-safe.
+// Thread-safe.
 class IndexReader {
  public:
   // May change `values`, which has one row per entry of `rows`.
@@ -38,10 +38,11 @@ class IndexReader {
   [[nodiscard]] std::size_t get_dimension() const { return dimension_; }
   [[nodiscard]] const std::vector<SegmentSummary>& get_summaries() const { return summaries_; }
 
-  // Visits the inliers of each segment s whose priority is at least lower * scales[s] and below upper * scales[s], and
-  // the outliers if `lower` is 0, in row order. `scales` are positive. Returns the number of bytes requested.
-  std::uint64_t read_priority_range(std::span<const double> scales, double lower, double upper,
-                                    const BatchVisitor& visit_batch) const;
+  // Visits the inliers of each segment first_segment + i whose priority is at least lower * scales[i] and below
+  // upper * scales[i], and the outliers if `lower` is 0, in row order. `scales` are positive. Returns the number of
+  // bytes requested.
+  std::uint64_t read_priority_range(std::size_t first_segment, std::span<const double> scales, double lower,
+                                    double upper, const BatchVisitor& visit_batch) const;
 
   // Writes the row at `locations[i]` to row i of `output`.
   void read_rows(std::span<const RowLocation> locations, MutableMatrixView output) const;

@@ -59,7 +59,7 @@ class MemorySegmentSource final : public SegmentSource {
     read_row_count_ += row_indexes.size();
   }
 
-  [[nodiscard]] bool has_random_access() const override { return true; }
+  [[nodiscard]] bool is_generated() const override { return true; }
 
   [[nodiscard]] std::vector<double> read_weights(std::size_t segment_index) const override {
     return {std::from_range, contents_[segment_index].weights};

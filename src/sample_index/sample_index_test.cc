@@ -47,7 +47,7 @@ std::vector<ReadRow> read_range(const SegmentSource& source, std::size_t dimensi
   std::vector<ReadRow> rows;
   std::vector<RowLocation> locations;
   reader.read_priority_range(
-      std::vector(reader.get_summaries().size(), 1.0), lower, upper,
+      0, std::vector(reader.get_summaries().size(), 1.0), lower, upper,
       [&](std::span<const IndexedRow> batch, MutableMatrixView values) {
         for (std::size_t index = 0; index < batch.size(); ++index) {
           const RecordHeader& header = batch[index].header;

@@ -40,8 +40,8 @@ class SegmentSource {
   // Writes row `row_indexes[i]` to row i of `output`. The indexes must not descend.
   virtual void read_rows(std::span<const std::uint64_t> row_indexes, MutableMatrixView output) const = 0;
 
-  // Whether read_rows takes time in proportion to the rows that it returns, however scattered they are.
-  [[nodiscard]] virtual bool has_random_access() const = 0;
+  // Whether all rows are computed on read, which is cheaper than keeping them in memory.
+  [[nodiscard]] virtual bool is_generated() const = 0;
 
   // Returns one weight per row of the segment, or nothing if all are 1.
   [[nodiscard]] virtual std::vector<double> read_weights(std::size_t segment_index) const = 0;

@@ -13,6 +13,8 @@
 namespace coreset {
 namespace {
 
+// Segments are read in parallel, in runs that yield about this many rows.
+constexpr double kRunRowCount = 65536;
 constexpr std::size_t kMaxChunkRowCount = std::size_t{1} << 18;
 constexpr std::size_t kMinChunkRowCount = 1024;
 constexpr std::size_t kProjectionBlockRowCount = 256;
@@ -22,13 +24,13 @@ constexpr std::size_t kProjectionBlockRowCount = 256;
 // Appends rows to new chunks.
 class IndexSample::ChunkWriter {
  public:
-  // `expected_row_count` bounds the expected number of rows in the whole sample.
-  ChunkWriter(IndexSample& sample, double expected_row_count, bool is_float32)
-      : sample_(sample),
+  // The counts bound the expected number of rows of this writer, and of the whole sample.
+  ChunkWriter(const ScratchAllocator& allocate_scratch, double row_count, double total_row_count, bool is_float32)
+      : allocate_scratch_(allocate_scratch),
         is_float32_(is_float32),
         sketch_size_bytes_(is_float32_ ? sizeof(Float32Sketch) : sizeof(Sketch)),
-        max_row_count_(static_cast<std::size_t>(1.03 * expected_row_count) + kMinChunkRowCount),
-        capacity_(std::min(max_row_count_, kMaxChunkRowCount)),
+        total_row_count_(static_cast<std::size_t>(total_row_count)),
+        capacity_(std::min(static_cast<std::size_t>(1.03 * row_count) + kMinChunkRowCount, kMaxChunkRowCount)),
         row_count_(capacity_) {}
 
   [[nodiscard]] bool is_float32() const { return is_float32_; }
@@ -36,11 +38,10 @@ class IndexSample::ChunkWriter {
   void add_row(const Row& row, const Sketch& sketch) {
     if (row_count_ == capacity_) {
       const std::size_t row_size_bytes = sketch_size_bytes_ + sizeof(Row) + sizeof(float) + sizeof(std::uint32_t) + 1;
-      sample_.chunks_.push_back(
-          {sample_.allocate_scratch_(capacity_ * row_size_bytes, max_row_count_ * row_size_bytes)});
+      chunks.push_back({allocate_scratch_(capacity_ * row_size_bytes, total_row_count_ * row_size_bytes)});
       row_count_ = 0;
     }
-    Chunk& chunk = sample_.chunks_.back();
+    Chunk& chunk = chunks.back();
     char* position = chunk.memory.get();
     ++row_count_;
     if (is_float32_) {
@@ -59,6 +60,10 @@ class IndexSample::ChunkWriter {
     chunk.cells.pivots = take_array<std::uint8_t>(position);
   }
 
+  std::vector<Chunk> chunks;
+  std::uint64_t zero_vector_count = 0;
+  std::uint64_t read_size_bytes = 0;
+
  private:
   // Returns the used part of the array at `position`, and advances past the whole.
   template <typename T>
@@ -66,10 +71,10 @@ class IndexSample::ChunkWriter {
     return {reinterpret_cast<T*>(std::exchange(position, position + capacity_ * sizeof(T))), row_count_};
   }
 
-  IndexSample& sample_;
+  const ScratchAllocator& allocate_scratch_;
   bool is_float32_;
   std::size_t sketch_size_bytes_;
-  std::size_t max_row_count_;
+  std::size_t total_row_count_;
   std::size_t capacity_;
   std::size_t row_count_;  // In the last chunk.
 };
@@ -107,7 +112,7 @@ void IndexSample::throw_zero_vector_error(std::size_t segment_index, std::uint32
               plan_.transform().means().empty() ? "" : " after standardization", segment.partition);
 }
 
-void IndexSample::add_batch(std::span<const IndexedRow> batch, MutableMatrixView values, ChunkWriter& writer) {
+void IndexSample::add_batch(std::span<const IndexedRow> batch, MutableMatrixView values, ChunkWriter& writer) const {
   Buffer<Row> rows(batch.size());
   for (std::size_t index = 0; index < batch.size(); ++index) {
     const auto& [header, location] = batch[index];
@@ -122,7 +127,7 @@ void IndexSample::add_batch(std::span<const IndexedRow> batch, MutableMatrixView
     const IndexedRow& row = batch[zero_rows.front()];
     throw_zero_vector_error(row.location.segment_index, row.header.row_index);
   }
-  zero_vector_count_ += zero_rows.size();
+  writer.zero_vector_count += zero_rows.size();
   Buffer<Sketch> sketches(batch.size());
   run_parallel_blocks(batch.size(), kProjectionBlockRowCount, [&](std::size_t begin, std::size_t end) {
     projection_.project_rows(values.slice_rows(begin, end - begin), std::span(sketches).first(end).subspan(begin),
@@ -135,10 +140,11 @@ void IndexSample::add_batch(std::span<const IndexedRow> batch, MutableMatrixView
 
 void IndexSample::increase_depth(double depth) {
   check_argument(depth > depth_, "cannot read the index: depth={}, expected above {}", depth, depth_);
-  double expected_row_count = 0;
+  std::vector<double> row_counts{0};  // Bounds on the expected rows before each segment.
   for (std::size_t segment = 0; segment < share_factors_.size(); ++segment) {
     const SummaryHeader& header = reader_.get_summaries()[segment].header;
-    expected_row_count += header.outlier_count + header.row_count * std::min(1.0, depth * share_factors_[segment]);
+    row_counts.push_back(row_counts.back() + header.outlier_count +
+                         header.row_count * std::min(1.0, depth * share_factors_[segment]));
   }
   if (depth_ == 0) first_depth_ = depth;
   // Short rows are their own sketches. Otherwise float32 resolves the clusters unless they are so tight that all rows
@@ -149,10 +155,26 @@ void IndexSample::increase_depth(double depth) {
     zero_vector_count_ = 0;
     depth_ = 0;
   }
-  ChunkWriter writer(*this, expected_row_count, is_exact || (std::isfinite(depth) && plan_.has_float32_sketches()));
-  read_size_bytes_ += reader_.read_priority_range(
-      share_factors_, depth_, depth,
-      [&](std::span<const IndexedRow> batch, MutableMatrixView values) { add_batch(batch, values, writer); });
+  const bool is_float32 = is_exact || (std::isfinite(depth) && plan_.has_float32_sketches());
+  std::vector<std::size_t> first_segments{0};
+  std::vector<ChunkWriter> writers;
+  for (std::size_t end = 1; end < row_counts.size(); ++end) {
+    const double row_count = row_counts[end] - row_counts[first_segments.back()];
+    if (row_count < kRunRowCount && end + 1 < row_counts.size()) continue;
+    writers.emplace_back(allocate_scratch_, row_count, row_counts.back(), is_float32);
+    first_segments.push_back(end);
+  }
+  run_parallel_in_order(writers.size(), writers.size(), [&](std::size_t run, std::size_t /*worker_index*/) {
+    writers[run].read_size_bytes = reader_.read_priority_range(
+        first_segments[run], std::span(share_factors_).first(first_segments[run + 1]).subspan(first_segments[run]),
+        depth_, depth,
+        [&](std::span<const IndexedRow> batch, MutableMatrixView values) { add_batch(batch, values, writers[run]); });
+  });
+  for (const ChunkWriter& writer : writers) {
+    chunks_.append_range(writer.chunks);
+    zero_vector_count_ += writer.zero_vector_count;
+    read_size_bytes_ += writer.read_size_bytes;
+  }
   depth_ = depth;
 }
 

@@ -70,7 +70,7 @@ class IndexSample {
     return row.is_outlier ? 1 : std::min(1.0, depth * row.share);
   }
   [[noreturn]] void throw_zero_vector_error(std::size_t segment_index, std::uint32_t row_index) const;
-  void add_batch(std::span<const IndexedRow> batch, MutableMatrixView values, ChunkWriter& writer);
+  void add_batch(std::span<const IndexedRow> batch, MutableMatrixView values, ChunkWriter& writer) const;
 
   const IndexReader& reader_;
   proto::IndexPlan plan_;

@@ -366,7 +366,7 @@ class RepeatedSource final : public SegmentSource {
   void read_rows(std::span<const std::uint64_t> /*row_indexes*/, MutableMatrixView /*output*/) const override {
     throw Error(ErrorCode::kInternal, "a source row was read");
   }
-  [[nodiscard]] bool has_random_access() const override { return false; }
+  [[nodiscard]] bool is_generated() const override { return false; }
   [[nodiscard]] std::vector<double> read_weights(std::size_t /*segment_index*/) const override { return {}; }
 
  private:

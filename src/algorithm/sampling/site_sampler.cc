@@ -200,7 +200,7 @@ const SiteSampler::Sample& SiteSampler::get_sample() {
   const std::size_t record_count =
       std::ranges::count_if(sample.locations, [](RowLocation location) { return location.is_record != 0; });
   if (!sample.locations.empty() &&
-      (2 * record_count > sample.locations.size() || !reader_.get_source().has_random_access())) {
+      (2 * record_count > sample.locations.size() || !reader_.get_source().is_generated())) {
     const std::size_t size_bytes = sample.locations.size() * plan_.dimension * sizeof(float);
     sample.values = allocate_scratch_(size_bytes, size_bytes);
     reader_.read_rows(sample.locations,

@@ -11,8 +11,8 @@
 namespace coreset {
 namespace {
 
-// Each holds buffers for every column.
-constexpr std::size_t kMaxIdleReaderCount = 4;
+// Idle readers beyond one per thread. Each holds buffers for every column.
+constexpr std::size_t kSpareReaderCount = 3;
 constexpr std::string_view kRemedy = "restore the file, or ingest its rows again with --partition or --replace";
 
 std::ptrdiff_t find_row_group(const proto::SourceFile& file, std::uint64_t file_row) {
@@ -124,7 +124,7 @@ std::unique_ptr<DecodedFileReader> DecodedFilePool::acquire_reader(const proto::
 void DecodedFilePool::release_reader(std::unique_ptr<DecodedFileReader> reader) {
   const std::scoped_lock lock(mutex_);
   idle_readers_.push_front(std::move(reader));
-  if (idle_readers_.size() > kMaxIdleReaderCount) idle_readers_.pop_back();
+  if (idle_readers_.size() > get_thread_count() + kSpareReaderCount) idle_readers_.pop_back();
 }
 
 void DecodedFilePool::read_rows(const proto::PartitionLayout& layout, const proto::SourceFile& file,

@@ -240,11 +240,7 @@ std::vector<double> Snapshot::read_weights(std::size_t segment_index) const {
   return partitions_[find_partition(segment.first_row)]->read_weights(segment.first_partition_row, segment.row_count);
 }
 
-bool Snapshot::has_random_access() const {
-  return std::ranges::none_of(partitions_, [](const auto& partition) {
-    return std::ranges::any_of(partition->get_entry().layout().extents(), is_decoded);
-  });
-}
+bool Snapshot::is_generated() const { return std::ranges::all_of(partitions_, &StoredPartition::is_generated); }
 
 std::unique_ptr<RowReader> Snapshot::open_reader() const {
   return std::make_unique<SnapshotReader>(partitions_, version_.dimension());

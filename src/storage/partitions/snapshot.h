@@ -49,7 +49,7 @@ class Snapshot final : public SegmentSource {
   [[nodiscard]] std::vector<std::string> read_index(std::span<const IndexRange> ranges) const override;
   void read_rows(std::span<const std::uint64_t> row_indexes, MutableMatrixView output) const override;
   [[nodiscard]] std::vector<double> read_weights(std::size_t segment_index) const override;
-  [[nodiscard]] bool has_random_access() const override;
+  [[nodiscard]] bool is_generated() const override;
 
   // Returns a reader of all rows in order, with their IDs, weights and indexes in their files. No batch spans two
   // files. The batches are verified once read_batch has returned false. The snapshot must outlive the reader.

@@ -27,6 +27,7 @@ class StoredPartition {
   [[nodiscard]] const StoreContext& get_context() const { return context_; }
   [[nodiscard]] const proto::PartitionEntry& get_entry() const { return entry_; }
   [[nodiscard]] const RowTable& get_table() const { return table_; }
+  [[nodiscard]] bool is_generated() const { return is_generated_; }
 
   // Checks the files' status. Reads a registered file only if its status has changed.
   void check_files() const;
