@@ -76,6 +76,7 @@ class IngestClient:
         self.random = workload.make_random("ingest", site, len(attempts))
         self._next_index = 1 + max((attempt.arguments["batch"]["index"] for attempt in attempts), default=-1)
         self._acknowledged: list[tuple[Batch, bool]] = []
+        self._replacement_indexes: dict[str, int] = {}  # By dataset, the last batch that replaced all rows.
         if attempts:
             self._ingest_batch(Batch(**attempts[-1].arguments["batch"]), attempts[-1].arguments["is_replace"])
 
@@ -89,7 +90,10 @@ class IngestClient:
             time.sleep(self.random.uniform(0, 2 * self.workload.ingest_interval_seconds))
             if self._acknowledged and self.random.random() < 0.2:
                 batch, is_replace = self._acknowledged[self.random.integers(len(self._acknowledged))]
-                self._ingest_batch(batch, is_replace)
+                if batch.index < self._replacement_indexes.get(batch.dataset, 0):
+                    self._attempt_ingest("conflicting_ingest", batch, is_replace)
+                else:
+                    self._ingest_batch(batch, is_replace)
                 self._attempt_ingest("conflicting_ingest", replace(batch, row_count=batch.row_count + 1), is_replace)
             else:
                 self.ingest_new_batch(str(self.random.choice(self.workload.datasets)), self.random.random() < 0.25)
@@ -98,6 +102,8 @@ class IngestClient:
     def ingest_new_batch(self, dataset: str, is_replace: bool) -> None:
         batch = self._make_batch(dataset, is_replace)
         self._ingest_batch(batch, is_replace)
+        if is_replace:
+            self._replacement_indexes[dataset] = batch.index
         if get_ingest_key(batch):
             self._acknowledged.append((batch, is_replace))
 

@@ -74,6 +74,30 @@ std::optional<std::uint64_t> find_keyed_version(const proto::Manifest& manifest,
   return version;
 }
 
+// Returns the current partitions with the contents that `version` gave to `partitions`. Throws kConflict if one is gone,
+// since a late retry cannot be told from a request to bring the rows back.
+PartitionList find_keyed_partitions(const proto::Manifest& manifest, std::uint64_t version,
+                                    const PartitionList& partitions, const IngestOptions& options) {
+  const PartitionList current = list_current_partitions(manifest);
+  std::string_view last_unnamed_name;
+  for (const proto::PartitionEntry* entry : list_partitions(manifest, version)) {
+    if (entry->name().starts_with(kUnnamedPrefix)) last_unnamed_name = entry->name();
+  }
+  PartitionList matches;
+  for (const proto::PartitionEntry* partition : partitions) {
+    const std::string_view name = partition->name().starts_with(kUnnamedPrefix) ? last_unnamed_name : partition->name();
+    const auto match = std::ranges::equal_range(current, name, {}, &proto::PartitionEntry::name);
+    if (match.empty() || match.front()->digest() != partition->digest()) {
+      throw Error(ErrorCode::kConflict,
+                  "cannot ingest into dataset={:?}: key={:?} was committed as version {}, but those rows have since "
+                  "been replaced or dropped; to add them again, use a new key",
+                  options.dataset, options.key, version);
+    }
+    matches.push_back(match.front());
+  }
+  return matches;
+}
+
 }  // namespace
 
 bool has_unchanged_inputs(FileSystem& file_system, const proto::PartitionEntry& stored, const PartitionInput& partition,
@@ -93,20 +117,14 @@ bool has_unchanged_inputs(FileSystem& file_system, const proto::PartitionEntry& 
 
 std::optional<DuplicateIngest> find_duplicate_ingest(const proto::Manifest& manifest, const PartitionList& partitions,
                                                      const IngestOptions& options) {
-  PartitionList current = list_current_partitions(manifest);
   DuplicateIngest duplicate;
   std::vector<StoredExtent> matches;
   if (!options.key.empty()) {
     duplicate.version = find_keyed_version(manifest, partitions, options).value_or(0);
-    std::erase_if(current, [&](const proto::PartitionEntry* entry) {
-      return entry->added_version() > duplicate.version ||
-             (entry->name().starts_with(kUnnamedPrefix) && !options.should_replace &&
-              entry->added_version() < duplicate.version) ||
-             !std::ranges::contains(partitions, entry->digest(), &proto::PartitionEntry::digest);
-    });
-    matches = list_extents(current);
+    if (duplicate.version == 0) return std::nullopt;
+    matches = list_extents(find_keyed_partitions(manifest, duplicate.version, partitions, options));
   } else if (!options.should_replace && !partitions.empty() && partitions.front()->name().starts_with(kUnnamedPrefix)) {
-    matches = match_appended_content(current, *partitions.front(), options.dataset);
+    matches = match_appended_content(list_current_partitions(manifest), *partitions.front(), options.dataset);
   }
   for (const StoredExtent& match : matches) {
     if (match.extent->has_registered() && !options.should_register) {

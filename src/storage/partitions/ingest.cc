@@ -174,13 +174,12 @@ class Ingest {
       if (options_.report_progress)
         options_.report_progress(total_row_count += row_count, has_one_input ? input_row_count : 0);
     };
-    run_parallel_in_order(
-        tasks_.size(), kMaxConcurrentPartitionCount, [&](std::size_t index, std::size_t /*worker_index*/) {
-          PartitionTask& task = tasks_[index];
-          task.staged = task.is_skipped
-                            ? StagedPartition{.entry = *task.stored}
-                            : stage_partition(context_, options_, *task.input, task.file_id, schema_, count_rows);
-        });
+    std::vector<Matrix> segment_buffers(kMaxConcurrentPartitionCount);
+    run_parallel_in_order(tasks_.size(), segment_buffers.size(), [&](std::size_t index, std::size_t worker_index) {
+      PartitionTask& task = tasks_[index];
+      task.staged = task.is_skipped ? StagedPartition{.entry = *task.stored}
+                                    : stage_partition(context_, options_, *task.input, task.file_id, schema_, count_rows, segment_buffers[worker_index]);
+    });
     for (const PartitionTask& task : tasks_) {
       merge_schema(task.staged.schema, "partition=" + task.input->name, options_.dataset, schema_);
     }

@@ -151,7 +151,7 @@ TEST_F(IngestTest, ReplacementForgetsContentButNotKeys) {
   ingest_rows(make_rows(100, 1), {.key = "first"});
   ingest_rows(make_rows(10, 2), {.should_replace = true});
   EXPECT_EQ(ingest_rows(make_rows(10, 2), {.should_replace = true}).duplicate_version, 2);
-  EXPECT_EQ(ingest_rows(make_rows(100, 1), {.key = "first"}).version.row_count(), 10);
+  EXPECT_ERROR(ingest_rows(make_rows(100, 1), {.key = "first"}), ErrorCode::kConflict, "since been replaced");
   EXPECT_EQ(ingest_rows(make_rows(100, 1)).version.row_count(), 110);
   EXPECT_EQ(ingest_rows(make_rows(10, 2), {.should_replace = true}).version.row_count(), 10);
 }

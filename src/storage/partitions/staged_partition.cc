@@ -54,14 +54,15 @@ auto list_directory_columns(const std::filesystem::path& path) {
 class PartitionWriter {
  public:
   PartitionWriter(const StoreContext& context, const IngestOptions& options, const RowCounter& count_rows,
-                  bool is_generated, StagedPartition& result)
+                  bool is_generated, Matrix& segment_buffer, StagedPartition& result)
       : context_(context),
         options_(options),
         count_rows_(count_rows),
         is_generated_(is_generated),
         result_(result),
         entry_(result.entry),
-        layout_(*result.entry.mutable_layout()) {}
+        layout_(*result.entry.mutable_layout()),
+ segment_rows_(segment_buffer) {}
 
   void add_input(const IngestInput& input) {
     check_not_cancelled();
@@ -163,7 +164,8 @@ class PartitionWriter {
       layout_.set_dimension(schema.dimension());
       layout_.set_id_type(schema.id_type());
       layout_.set_has_weights(schema.has_weights());
-      segment_rows_ = Matrix(context_.get_segment_size(schema.dimension()), schema.dimension());
+      if (segment_rows_.get_dimension() != schema.dimension()) {
+ segment_rows_ = Matrix(context_.get_segment_size(schema.dimension()), schema.dimension()); }
       row_checksums_.resize(segment_rows_.get_row_count());
       index_file_ = context_.get_file_system().create_file(get_path(kIndexExtension));
       index_writer_ = std::make_unique<IndexFileWriter>(context_, entry_, !is_generated_, *index_file_);
@@ -265,7 +267,7 @@ class PartitionWriter {
   proto::PartitionLayout& layout_;
 
   // The segment in progress. The weights may extend into the next one.
-  Matrix segment_rows_;
+  Matrix& segment_rows_;
   Buffer<std::uint64_t> row_checksums_;
   std::vector<double> pending_weights_;
   std::size_t buffered_row_count_ = 0;
@@ -285,13 +287,13 @@ class PartitionWriter {
 
 StagedPartition stage_partition(const StoreContext& context, const IngestOptions& options,
                                 const PartitionInput& partition, std::uint64_t file_id,
-                                const proto::DatasetSchema& expected_schema, const RowCounter& count_rows) {
+                                const proto::DatasetSchema& expected_schema, const RowCounter& count_rows, Matrix& segment_buffer) {
   StagedPartition result{.schema = expected_schema};
   result.entry.set_name(partition.name);
   result.entry.set_file_id(file_id);
   const bool is_generated =
       std::ranges::all_of(partition.inputs, [](const IngestInput& input) { return input.open_reader == nullptr; });
-  PartitionWriter writer(context, options, count_rows, is_generated, result);
+  PartitionWriter writer(context, options, count_rows, is_generated, segment_buffer, result);
   for (const IngestInput& input : partition.inputs) writer.add_input(input);
   writer.finish_partition();
   return result;
