@@ -12,6 +12,7 @@ import pytest
 
 import coreset
 from harness.product import BINARY_DIRECTORY, run_command
+from polling import wait_until
 
 
 def make_rows(seed, row_count=40, dimension=8):
@@ -60,7 +61,10 @@ class Service:
         return [path for path in self.get_store(site).rglob("*") if path.is_file()]
 
     def has_stored_bytes(self, pattern, site=None):
-        return any(pattern in path.read_bytes() for path in self.list_stored_files(site))
+        try:
+            return any(pattern in path.read_bytes() for path in self.list_stored_files(site))
+        except FileNotFoundError:  # The site is collecting.
+            return self.has_stored_bytes(pattern, site)
 
     def has_loaded_arrow(self):
         nodes = json.loads(run_command("cluster", "status", directory=self.directory, json=True))["nodes"]
@@ -172,3 +176,21 @@ def test_purge_erases_rows_ids_and_labels_and_lists_the_jobs(service, tmp_path, 
     assert not service.has_stored_bytes(b"kept-")
     with pytest.raises(coreset.NotFoundError, match="never had"):
         service.drop_partitions(["1", "3"])
+
+
+def test_drop_and_purge_reach_a_replica_that_was_down(service, tmp_path):
+    replica = service.other_site
+    for day in (1, 2, 3):
+        write_table(tmp_path / "table" / f"dt={day}" / "rows.parquet", make_rows(day), f"day{day}")
+    version = service.ingest_rows(tmp_path / "table")
+    assert service.ingest_rows(tmp_path / "table", site=replica, replica_of=service.site)["digest"] == version["digest"]
+    service.drop_partitions("1")
+    wait_until(lambda: not service.has_stored_bytes(b"day1-", replica), "the replica's drop")
+
+    service.run_job()
+    service.set_node_state(replica, "down")
+    service.drop_partitions("2", purge=True)
+    assert service.has_stored_bytes(b"day2-", replica)
+    service.set_node_state(replica, "up")
+    wait_until(lambda: not service.has_stored_bytes(b"day2-", replica), "the replica's purge")
+    assert service.has_stored_bytes(b"day3-", replica)

@@ -12,7 +12,7 @@ set_target_properties(coreset_readers PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAK
 set_target_properties(coreset_arrow_formats PROPERTIES POSITION_INDEPENDENT_CODE ON)
 
 file(GLOB daemon_sources CONFIGURE_DEPENDS coresetd/*.cc)
-add_executable(coresetd ${daemon_sources} coreset/interrupt.cc)
+add_executable(coresetd ${daemon_sources} coreset/api_client.cc coreset/interrupt.cc)
 target_link_libraries(coresetd PRIVATE coreset_testbed CLI11::CLI11 ${CMAKE_DL_LIBS})
 set_target_properties(coresetd PROPERTIES ENABLE_EXPORTS ON)
 add_dependencies(coresetd coreset_readers)

@@ -203,6 +203,11 @@ std::vector<std::string> Catalog::list_datasets() const {
   return datasets;
 }
 
+std::vector<std::string> Catalog::list_loaded_datasets() {
+  const std::scoped_lock lock(mutex_);
+  return {std::from_range, std::views::keys(datasets_)};
+}
+
 CatalogSnapshot Catalog::get_snapshot(const std::string& dataset) { return load_dataset(dataset).get_snapshot(); }
 
 std::shared_ptr<const proto::CatalogSite> Catalog::find_site(const std::string& dataset, const std::string& site) {

@@ -28,6 +28,8 @@ class Catalog {
 
   // In ascending order.
   [[nodiscard]] std::vector<std::string> list_datasets() const;
+  // Omits those that this object has neither read nor written. Does not use the database.
+  [[nodiscard]] std::vector<std::string> list_loaded_datasets();
   // Includes every write that has returned.
   [[nodiscard]] CatalogSnapshot get_snapshot(const std::string& dataset);
   // Returns null if the site has no version.

@@ -122,6 +122,13 @@ void apply_purges(proto::CatalogSite& site, const proto::SiteRecord& record, con
     names.insert(partition.name());
     add_purged_partition(site, partition);
   }
+  for (const PartitionLifetime& lifetime : record.is_purge() ? load_history() : std::vector<PartitionLifetime>()) {
+    const proto::Partition& partition = lifetime.partition;
+    if ((record.is_replacement() || std::ranges::contains(record.purged_partitions(), partition.name())) &&
+        !is_current(partition) && !contains_partition(site.purged(), partition)) {
+      names.insert(partition.name());
+    }
+  }
   if (names.empty()) return;
   add_revocation(
       site, proto::Revocation::CAUSE_PURGE,
@@ -187,8 +194,10 @@ proto::CatalogSite apply_record(const proto::CatalogSite& site, const proto::Sit
   }
   PartitionMap partitions;
   for (const proto::Partition& partition : site.partitions()) {
-    const bool is_dropped = record.is_replacement() || contains_partition(holder.partitions(), partition) ||
-                            std::ranges::contains(record.dropped_partitions(), partition.name());
+    const bool was_held = contains_partition(holder.partitions(), partition) &&
+                          !std::ranges::contains(record.followed_drops(), partition.name());
+    const bool is_dropped =
+        record.is_replacement() || was_held || std::ranges::contains(record.dropped_partitions(), partition.name());
     if (!is_dropped || contains_partition(record.partitions(), partition)) partitions[partition.name()] = partition;
   }
   for (const proto::Partition& partition : record.partitions()) {

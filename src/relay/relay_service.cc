@@ -22,8 +22,7 @@ struct RelayService::State {
     const proto::ReleaseRequest& release = request.release();
     const auto get_site_name = [&](std::size_t index) { return release.sites(static_cast<int>(index)); };
     proto::SiteRequest site_request;
-    site_request.mutable_release()->set_dataset(release.dataset());
-    site_request.mutable_release()->set_release_pins(release.release_pins());
+    (*site_request.mutable_release() = release).clear_sites();
     SiteClient client(request.job_id(), transport, runtime);
     SiteAccess access{.epoch = request.epoch(), .byte_limit = std::numeric_limits<std::int64_t>::max()};
     std::vector<std::optional<std::string>> confirmations(release.sites_size());

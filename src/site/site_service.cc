@@ -98,9 +98,21 @@ struct SiteService::State {
     return reply;
   }
 
+  proto::SiteReply collect_dataset(const std::string& dataset) {
+    check_argument(open_registry != nullptr, "cannot collect dataset={:?}: the service has no RegistryFactory",
+                   dataset);
+    if (store.collect_garbage(open_registry, dataset).locked_dataset_count > 0) {
+      throw Error(ErrorCode::kUnavailable, "cannot collect dataset={:?}: another process is writing it", dataset);
+    }
+    proto::SiteReply reply;
+    reply.set_payload("");
+    return reply;
+  }
+
   proto::SiteReply dispatch_request(const proto::SiteRequest& request) {
     store.check_epoch(request.epoch());
     if (request.has_pin()) return pin_version(request);
+    if (request.release().should_collect()) return collect_dataset(request.release().dataset());
     if (request.has_release()) return release_job(request);
     const auto job =
         sessions.open_session(request.job_id(), request.epoch(), [] { return std::make_shared<JobSessions>(); });
@@ -109,12 +121,13 @@ struct SiteService::State {
   }
 
   SegmentStore& store;
+  RegistryFactory open_registry;
   SessionTable<JobSessions> sessions;
   std::mutex pin_mutex;  // Keeps a pin in progress from following its release.
 };
 
-SiteService::SiteService(SegmentStore& store, Runtime& runtime)
-    : state_(new State{store, SessionTable<JobSessions>(runtime)}) {}
+SiteService::SiteService(SegmentStore& store, Runtime& runtime, RegistryFactory open_registry)
+    : state_(new State{store, std::move(open_registry), SessionTable<JobSessions>(runtime)}) {}
 
 SiteService::~SiteService() = default;
 

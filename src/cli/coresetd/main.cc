@@ -8,6 +8,7 @@
 #include "base/parallel.h"
 #include "cli/coreset/interrupt.h"
 #include "cli/coresetd/json_log.h"
+#include "cli/coresetd/node_registry.h"
 #include "cli/coresetd/reader_module.h"
 #include "cli/exit_process.h"
 #include "coordinator/coordinator.h"
@@ -49,12 +50,14 @@ void wait_for_shutdown(const NodeConfig& node, const std::function<void()>& expi
   }).detach();
 }
 
-void run_site(ClusterConfig config, const NodeConfig& node) {
+void run_site(ClusterConfig config, const std::filesystem::path& config_path, const NodeConfig& node) {
   SegmentStore store(get_system_file_system(), node.directory, node.name, get_system_runtime(),
                      {.open_row_source = &open_synthetic_source,
                       .open_row_reader = &open_row_reader_in_module,
                       .retention = config.limits.get_retention()});
-  SiteService service(store, get_system_runtime());
+  SiteService service(store, get_system_runtime(), [&](const std::string& site, const std::string& dataset) {
+    return std::make_unique<NodeRegistry>(config_path, node.name, site, dataset);
+  });
   const RpcServer server(
       config, node, add_probe_handler(config, node, nullptr, std::bind_front(&SiteService::handle_request, &service)));
   // Parsing a large cluster's configuration takes more memory than the rest of an idle site.
@@ -96,7 +99,7 @@ void run_node(const DaemonOptions& options) {
   set_thread_count(node.thread_count);
   switch (node.role) {
     case NodeRole::kSite:
-      run_site(std::move(config), node);
+      run_site(std::move(config), options.config_path, node);
       break;
     case NodeRole::kRelay:
       run_relay(config, node);

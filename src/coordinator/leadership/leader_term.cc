@@ -5,6 +5,8 @@
 #include <system_error>
 #include <vector>
 
+#include "coordinator/lifecycle/holder_notifier.h"
+
 namespace coreset {
 namespace {
 
@@ -23,6 +25,9 @@ LeaderTerm::LeaderTerm(const ClusterConfig& config, Database& database, std::uin
       lifecycle_(config, store_, transport, runtime, [this] { notify_change(); }) {
   lifecycle_.load_jobs();
   scheduler_ = std::jthread([this] { run_scheduler(); });
+  notifier_ = std::jthread([this, &config, &transport](const std::stop_token& stop_token) {
+    HolderNotifier(config, store_, transport, runtime_).notify_holders(stop_token);
+  });
 }
 
 LeaderTerm::~LeaderTerm() { stop(); }

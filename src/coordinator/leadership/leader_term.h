@@ -25,7 +25,10 @@ class LeaderTerm {
   [[nodiscard]] proto::JobRecord wait_for_job(const std::string& job_id, Milliseconds timeout);
 
   // Interrupts the jobs and the calls of wait_for_job.
-  void stop() { lifecycle_.stop(); }
+  void stop() {
+    lifecycle_.stop();
+    notifier_.request_stop();
+  }
 
  private:
   void notify_change();
@@ -41,6 +44,7 @@ class LeaderTerm {
   JobStore store_;
   JobLifecycle lifecycle_;
   std::jthread scheduler_;
+  std::jthread notifier_;
 };
 
 }  // namespace coreset

@@ -26,13 +26,17 @@ bool has_files(const StoreContext& context, const proto::Manifest& manifest, con
 
 }  // namespace
 
-VersionDraft::VersionDraft(proto::Manifest parent) : manifest_(std::move(parent)) { manifest_.add_versions(); }
+VersionDraft::VersionDraft(proto::Manifest parent, bool follows_catalog)
+    : manifest_(std::move(parent)), follows_catalog_(follows_catalog) {
+  manifest_.add_versions();
+}
 
 std::vector<std::string> VersionDraft::drop_partitions(const PartitionFilter& should_drop) {
   std::vector<std::string> names;
   for (proto::PartitionEntry& entry : *manifest_.mutable_partitions()) {
     if (entry.removed_version() > 0 || !should_drop(entry)) continue;
     entry.set_removed_version(get_newest_version(manifest_));
+    entry.set_follows_drop(follows_catalog_);
     names.emplace_back(entry.name());
     has_changes_ = true;
   }
@@ -65,6 +69,7 @@ void VersionDraft::purge_partitions(const PartitionFilter& should_purge) {
   for (proto::PartitionEntry& entry : *manifest_.mutable_partitions()) {
     if (entry.is_purged() || !should_purge(entry) || current_keys.contains(make_partition_key(entry))) continue;
     entry.set_is_purged(true);
+    if (!follows_catalog_) entry.set_purge_command_version(get_newest_version(manifest_));
     has_changes_ = true;
   }
 }
@@ -87,8 +92,7 @@ void DatasetWriter::synchronize_with_catalog() {
                 "confirm it with `coreset site-accept`",
                 context_.directory.get_path().string(), context_.dataset, context_.site);
   }
-  // Until a version is recorded, the catalog's list lacks its partitions.
-  if (recorded_version_ == 0 || recorded_version_ < get_newest_version(manifest_)) return;
+  if (get_newest_version(manifest_) == 0) return;
   if (is_format_1) record_version({});
 
   const proto::SiteRetention retention = registry_.get_retention();
@@ -99,9 +103,11 @@ void DatasetWriter::synchronize_with_catalog() {
     purged.erase(make_partition_key(partition));
   }
   const auto is_purged = [&](const proto::PartitionEntry& entry) { return purged.contains(make_partition_key(entry)); };
-  VersionDraft draft(manifest_);
-  draft.drop_partitions(
-      [&](const proto::PartitionEntry& entry) { return is_purged(entry) || !current_names.contains(entry.name()); });
+  VersionDraft draft(manifest_, true);
+  draft.drop_partitions([&](const proto::PartitionEntry& entry) {
+    // Until a version is recorded, the catalog's list lacks its partitions.
+    return is_purged(entry) || (entry.added_version() <= recorded_version_ && !current_names.contains(entry.name()));
+  });
   draft.purge_partitions(is_purged);
   if (!draft.has_changes()) return;
   commit_version(std::move(draft), {});
@@ -109,9 +115,11 @@ void DatasetWriter::synchronize_with_catalog() {
 }
 
 proto::SiteRecord DatasetWriter::make_record(const proto::Manifest& manifest, const CommandIntent& intent) const {
-  proto::SiteRecord record = make_site_record(manifest, context_.site);
+  proto::SiteRecord record = make_site_record(manifest, context_.site, recorded_version_);
   record.mutable_dropped_partitions()->Assign(intent.dropped_partitions.begin(), intent.dropped_partitions.end());
   record.set_is_replacement(intent.is_replacement);
+  record.mutable_purged_partitions()->Assign(intent.purged_partitions.begin(), intent.purged_partitions.end());
+  record.set_is_purge(intent.is_purge);
   return record;
 }
 

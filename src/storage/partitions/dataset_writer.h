@@ -19,7 +19,8 @@ using PartitionFilter = std::function<bool(const proto::PartitionEntry&)>;
 // The next version of a manifest, in memory. Not thread-safe.
 class VersionDraft {
  public:
-  explicit VersionDraft(proto::Manifest parent);
+  // With `follows_catalog`, the changes repeat what another holder has recorded, and are not reported as new ones.
+  explicit VersionDraft(proto::Manifest parent, bool follows_catalog = false);
 
   [[nodiscard]] proto::Manifest& get_manifest() { return manifest_; }
   [[nodiscard]] proto::VersionEntry& get_version() { return *manifest_.mutable_versions()->rbegin(); }
@@ -37,12 +38,14 @@ class VersionDraft {
 
  private:
   proto::Manifest manifest_;
+  bool follows_catalog_;
   bool has_changes_ = false;
 };
 
 // What a command asked for, which the catalog also applies to partitions that only other holders have.
 struct CommandIntent {
   std::vector<std::string> dropped_partitions;
+  std::vector<std::string> purged_partitions;
   bool is_replacement = false;
   bool is_purge = false;
 };

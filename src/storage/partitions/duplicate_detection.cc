@@ -74,8 +74,8 @@ std::optional<std::uint64_t> find_keyed_version(const proto::Manifest& manifest,
   return version;
 }
 
-// Returns the current partitions with the contents that `version` gave to `partitions`. Throws kConflict if one is gone,
-// since a late retry cannot be told from a request to bring the rows back.
+// Returns the current partitions with the contents that `version` gave to `partitions`. Throws kConflict if one is
+// gone, since a late retry cannot be told from a request to bring the rows back.
 PartitionList find_keyed_partitions(const proto::Manifest& manifest, std::uint64_t version,
                                     const PartitionList& partitions, const IngestOptions& options) {
   const PartitionList current = list_current_partitions(manifest);

@@ -127,6 +127,7 @@ class Ingest {
       if (!options_.key.empty()) draft_.get_version().set_input_digest(compute_input_digest(partitions));
     }
     if (options_.should_purge) {
+      intent.purged_partitions = {names_.begin(), names_.end()};
       draft_.purge_partitions(
           [&](const proto::PartitionEntry& entry) { return options_.should_replace || names_.contains(entry.name()); });
     }
@@ -178,7 +179,8 @@ class Ingest {
     run_parallel_in_order(tasks_.size(), segment_buffers.size(), [&](std::size_t index, std::size_t worker_index) {
       PartitionTask& task = tasks_[index];
       task.staged = task.is_skipped ? StagedPartition{.entry = *task.stored}
-                                    : stage_partition(context_, options_, *task.input, task.file_id, schema_, count_rows, segment_buffers[worker_index]);
+                                    : stage_partition(context_, options_, *task.input, task.file_id, schema_,
+                                                      count_rows, segment_buffers[worker_index]);
     });
     for (const PartitionTask& task : tasks_) {
       merge_schema(task.staged.schema, "partition=" + task.input->name, options_.dataset, schema_);

@@ -148,17 +148,21 @@ proto::SiteVersion make_site_version(const proto::Manifest& manifest, const std:
   return result;
 }
 
-proto::SiteRecord make_site_record(const proto::Manifest& manifest, const std::string& site) {
+proto::SiteRecord make_site_record(const proto::Manifest& manifest, const std::string& site,
+                                   std::uint64_t recorded_version) {
   proto::SiteRecord record;
   *record.mutable_version() = make_site_version(manifest, site, get_newest_version(manifest));
   *record.mutable_schema() = manifest.schema();
   for (const proto::PartitionEntry* entry : list_current_partitions(manifest)) {
     *record.add_partitions() = describe_partition(*entry);
   }
-  for (const auto& [name, digest] : list_purged_partitions(manifest)) {
+  const std::set<PartitionKey> purged_keys = list_purged_partitions(manifest);
+  for (const proto::PartitionEntry& entry : manifest.partitions()) {
+    if (entry.follows_drop() && entry.removed_version() > recorded_version) record.add_followed_drops(entry.name());
+    if (entry.purge_command_version() <= recorded_version || !purged_keys.contains(make_partition_key(entry))) continue;
     proto::Partition& purged = *record.add_purged();
-    purged.set_name(name);
-    purged.set_digest(digest);
+    purged.set_name(entry.name());
+    purged.set_digest(entry.digest());
   }
   return record;
 }

@@ -69,7 +69,8 @@ std::uint64_t compute_feature_name_checksum(const proto::DatasetSchema& schema);
 void summarize_partitions(const PartitionList& partitions, proto::SiteVersion& version);
 // Version 0 has only its site.
 proto::SiteVersion make_site_version(const proto::Manifest& manifest, const std::string& site, std::uint64_t version);
-// Describes the newest version.
-proto::SiteRecord make_site_record(const proto::Manifest& manifest, const std::string& site);
+// Describes the newest version, and the purges and drops since `recorded_version`.
+proto::SiteRecord make_site_record(const proto::Manifest& manifest, const std::string& site,
+                                   std::uint64_t recorded_version);
 
 }  // namespace coreset

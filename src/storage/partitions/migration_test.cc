@@ -83,7 +83,8 @@ TEST(MigrationTest, CollectionRecordsThePartitionsAndRemovesOnlySketchFiles) {
 
 TEST(MigrationTest, RetriesOfOldIngestsAddNothing) {
   Format1Site site;
-  EXPECT_ERROR(site.ingest_rows(make_fixture_rows({1}), {.key = "first"}), ErrorCode::kConflict, "committed as version 1");
+  EXPECT_ERROR(site.ingest_rows(make_fixture_rows({1}), {.key = "first"}), ErrorCode::kConflict,
+               "committed as version 1");
   EXPECT_ERROR(site.ingest_rows(make_fixture_rows({6}), {.key = "first"}), ErrorCode::kConflict, "used by version 1");
   const std::vector inputs{make_input({.rows = make_fixture_rows({5})}), make_input({.rows = make_fixture_rows({4})})};
   EXPECT_EQ(site.ingest_inputs(inputs).duplicate_version, 5);

@@ -137,7 +137,7 @@ TEST_F(PartitionTest, PurgeErasesPinnedRowsIdsAndLabelsAndKeepsTheOthers) {
   EXPECT_EQ(drop_partitions({"01"}, true).version.version(), 3);
 
   ingest_partitions({make_day(1)});
-  EXPECT_THAT(catalog.retention.purged(), IsEmpty());
+  EXPECT_THAT(open_store().describe_dataset("default").purged(), IsEmpty());
   EXPECT_THAT(read_all_batches(*open_snapshot(both_days)).ids, ElementsAre("shopper-1", "shopper-2"));
 }
 
@@ -201,6 +201,8 @@ TEST_F(PartitionTest, ReplicaServesTheSameIndexAndFollowsDropsAndPurgesThatItMis
   holder.catalog.retention = catalog.retention;
   holder.collect_garbage();
   EXPECT_EQ(replica.describe_dataset("default").partitions_size(), 1);
+  EXPECT_THAT(holder.catalog.reserved.followed_drops(), ElementsAre("01", "02"));
+  EXPECT_THAT(holder.catalog.reserved.purged(), IsEmpty());
   EXPECT_TRUE(holder.has_stored_bytes("shopper-1"));
   EXPECT_FALSE(holder.has_stored_bytes("shopper-2"));
 }

@@ -224,7 +224,9 @@ CommitReport SegmentStore::drop_partitions(const std::string& dataset, const std
   VersionDraft draft(writer.get_manifest());
   std::vector<std::string> dropped_names = draft.drop_partitions(is_named);
   if (should_purge) draft.purge_partitions(is_named);
-  const CommandIntent intent{.dropped_partitions = names, .is_purge = should_purge};
+  const CommandIntent intent{.dropped_partitions = names,
+                             .purged_partitions = should_purge ? names : std::vector<std::string>(),
+                             .is_purge = should_purge};
   if (draft.has_changes() || get_newest_version(writer.get_manifest()) == 0) {
     writer.commit_version(std::move(draft), intent);
   }
@@ -238,10 +240,14 @@ proto::SiteVersion SegmentStore::accept_state(const std::string& dataset, Versio
   return DatasetWriter(context, wait_for_writer_lock(context, {}), registry).accept_state();
 }
 
-CollectionReport SegmentStore::collect_garbage(const RegistryFactory& open_registry) {
+CollectionReport SegmentStore::collect_garbage(const RegistryFactory& open_registry, const std::string& dataset) {
   CollectionReport report{.removed_file_count = locate_labels().remove_expired_labels()};
   std::vector<DatasetDirectory> directories = DatasetDirectory::list_datasets(file_system_, directory_);
   directories.append_range(list_replica_datasets());
+  if (!dataset.empty()) {
+    const std::filesystem::path name = locate_dataset(dataset).directory.get_path().filename();
+    std::erase_if(directories, [&](const auto& directory) { return directory.get_path().filename() != name; });
+  }
   std::exception_ptr first_failure;
   for (const DatasetDirectory& directory : directories) {
     try {
@@ -251,7 +257,10 @@ CollectionReport SegmentStore::collect_garbage(const RegistryFactory& open_regis
       const bool is_replica = directory.get_path().parent_path() != directory_;
       const StoreContext context = locate_site(is_replica ? manifest.site() : site_).locate_dataset(manifest.dataset());
       std::unique_ptr<FileLock> lock = context.directory.try_lock_writer();
-      if (!lock) continue;
+      if (!lock) {
+        ++report.locked_dataset_count;
+        continue;
+      }
       const std::unique_ptr<VersionRegistry> registry = open_registry(context.site, context.dataset);
       DatasetWriter writer(context, std::move(lock), *registry);
       writer.synchronize_with_catalog();
@@ -294,7 +303,7 @@ std::vector<VersionStatus> SegmentStore::list_versions(const std::string& datase
 }
 
 proto::SiteRecord SegmentStore::describe_dataset(const std::string& dataset) {
-  return make_site_record(locate_dataset(dataset).directory.load_manifest(site_), site_);
+  return make_site_record(locate_dataset(dataset).directory.load_manifest(site_), site_, 0);
 }
 
 }  // namespace coreset

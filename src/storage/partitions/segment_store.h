@@ -20,9 +20,6 @@
 namespace coreset {
 
 using ScratchBuffer = MappedRegion;
-// Opens the catalog for this node's copy of `site`.
-using RegistryFactory =
-    std::function<std::unique_ptr<VersionRegistry>(const std::string& site, const std::string& dataset)>;
 
 struct VersionStatus {
   proto::SiteVersion version;
@@ -95,11 +92,11 @@ class SegmentStore {
   // version without any partition whose files are missing or incomplete.
   proto::SiteVersion accept_state(const std::string& dataset, VersionRegistry& registry);
 
-  // For every dataset of this site and of the replicas here, applies the catalog's drops and purges, and then removes
-  // what collect_dataset_garbage does. Skips a dataset that is being written or has no manifest; its next writer
-  // collects it. If a dataset is damaged or lacks its recorded version, removes nothing of it, and throws after the
-  // others.
-  CollectionReport collect_garbage(const RegistryFactory& open_registry);
+  // For `dataset`, or else every dataset, of this site and of the replicas here, applies the catalog's drops and
+  // purges, and then removes what collect_dataset_garbage does. Skips a dataset that is being written or has no
+  // manifest; its next writer collects it. If a dataset is damaged or lacks its recorded version, removes nothing of
+  // it, and throws after the others.
+  CollectionReport collect_garbage(const RegistryFactory& open_registry, const std::string& dataset = {});
 
   // Returns the datasets that have a version, in ascending order.
   [[nodiscard]] std::vector<std::string> list_datasets();

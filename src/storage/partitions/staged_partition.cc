@@ -62,7 +62,7 @@ class PartitionWriter {
         result_(result),
         entry_(result.entry),
         layout_(*result.entry.mutable_layout()),
- segment_rows_(segment_buffer) {}
+        segment_rows_(segment_buffer) {}
 
   void add_input(const IngestInput& input) {
     check_not_cancelled();
@@ -165,7 +165,8 @@ class PartitionWriter {
       layout_.set_id_type(schema.id_type());
       layout_.set_has_weights(schema.has_weights());
       if (segment_rows_.get_dimension() != schema.dimension()) {
- segment_rows_ = Matrix(context_.get_segment_size(schema.dimension()), schema.dimension()); }
+        segment_rows_ = Matrix(context_.get_segment_size(schema.dimension()), schema.dimension());
+      }
       row_checksums_.resize(segment_rows_.get_row_count());
       index_file_ = context_.get_file_system().create_file(get_path(kIndexExtension));
       index_writer_ = std::make_unique<IndexFileWriter>(context_, entry_, !is_generated_, *index_file_);
@@ -287,7 +288,8 @@ class PartitionWriter {
 
 StagedPartition stage_partition(const StoreContext& context, const IngestOptions& options,
                                 const PartitionInput& partition, std::uint64_t file_id,
-                                const proto::DatasetSchema& expected_schema, const RowCounter& count_rows, Matrix& segment_buffer) {
+                                const proto::DatasetSchema& expected_schema, const RowCounter& count_rows,
+                                Matrix& segment_buffer) {
   StagedPartition result{.schema = expected_schema};
   result.entry.set_name(partition.name);
   result.entry.set_file_id(file_id);

@@ -29,7 +29,8 @@ using RowCounter = std::function<void(std::uint64_t row_count, std::uint64_t inp
 // `segment_buffer` for consecutive partitions: faulting in new memory costs as much as reading the rows.
 StagedPartition stage_partition(const StoreContext& context, const IngestOptions& options,
                                 const PartitionInput& partition, std::uint64_t file_id,
-                                const proto::DatasetSchema& expected_schema, const RowCounter& count_rows, Matrix& segment_buffer);
+                                const proto::DatasetSchema& expected_schema, const RowCounter& count_rows,
+                                Matrix& segment_buffer);
 
 // Adds to `schema` what `added` defines and it does not. Throws kInvalidArgument, naming `input_name`, if they
 // contradict each other. A schema without an ID type constrains only the dimension.

@@ -222,6 +222,25 @@ class MockRuntime final : public Runtime {
   std::atomic<std::uint64_t> identifier_count_ = 0;
 };
 
+// Returns the contents of every file under `directory`, by path.
+inline std::map<std::filesystem::path, std::string> read_files(FileSystem& disk,
+                                                               const std::filesystem::path& directory) {
+  std::map<std::filesystem::path, std::string> files;
+  for (const std::string& name : disk.list_directory(directory)) {
+    if (disk.has_directory(directory / name)) {
+      files.merge(read_files(disk, directory / name));
+    } else {
+      files[directory / name] = read_whole_file(disk, directory / name);
+    }
+  }
+  return files;
+}
+
+inline bool contains_bytes(FileSystem& disk, const std::filesystem::path& directory, std::string_view bytes) {
+  return std::ranges::any_of(read_files(disk, directory),
+                             [&](const auto& file) { return file.second.contains(bytes); });
+}
+
 // One site with its disk, clock and record in the job store.
 struct SiteFixture {
   MemoryFileSystem disk;
@@ -314,22 +333,8 @@ struct SiteFixture {
     return paths;
   }
 
-  // Returns the contents of every file under `directory`, by path.
-  std::map<std::filesystem::path, std::string> read_stored_files(
-      const std::filesystem::path& directory = kStoreDirectory) {
-    std::map<std::filesystem::path, std::string> files;
-    for (const std::string& name : disk.list_directory(directory)) {
-      if (disk.has_directory(directory / name)) {
-        files.merge(read_stored_files(directory / name));
-      } else {
-        files[directory / name] = read_whole_file(disk, directory / name);
-      }
-    }
-    return files;
-  }
-  bool has_stored_bytes(std::string_view bytes) {
-    return std::ranges::any_of(read_stored_files(), [&](const auto& file) { return file.second.contains(bytes); });
-  }
+  std::map<std::filesystem::path, std::string> read_stored_files() { return read_files(disk, kStoreDirectory); }
+  bool has_stored_bytes(std::string_view bytes) { return contains_bytes(disk, kStoreDirectory, bytes); }
 
   void flip_bit(const std::filesystem::path& path, std::size_t offset) {
     const char byte = static_cast<char>(read_whole_file(disk, path).at(offset) ^ 1);

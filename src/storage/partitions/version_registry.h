@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -23,5 +25,9 @@ class VersionRegistry {
   virtual void accept_version(const proto::SiteRecord& record) = 0;
   [[nodiscard]] virtual proto::SiteRetention get_retention() = 0;
 };
+
+// Opens the catalog for this node's copy of `site`.
+using RegistryFactory =
+    std::function<std::unique_ptr<VersionRegistry>(const std::string& site, const std::string& dataset)>;
 
 }  // namespace coreset

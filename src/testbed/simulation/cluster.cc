@@ -51,7 +51,8 @@ void SimulatedCluster::start_process(const NodeConfig& node, const MemoryFileSys
   };
   if (node.role == NodeRole::kSite) {
     network_.attach_server(std::make_shared<SiteProcess>(scheduler_, node, hook,
-                                                         disk != nullptr ? *disk : get_site(node.name).get_disk()));
+                                                         disk != nullptr ? *disk : get_site(node.name).get_disk(),
+                                                         std::bind_front(&SimulatedCluster::open_registry, this)));
   } else if (node.role == NodeRole::kRelay) {
     network_.attach_server(std::make_shared<RelayProcess>(scheduler_, node, hook, network_));
   } else {
@@ -91,24 +92,34 @@ void SimulatedCluster::ingest_version(const std::string& site, std::uint64_t ver
                [&](SegmentStore& store, VersionRegistry& registry) { store.ingest_rows(request, registry); });
 }
 
+std::unique_ptr<VersionRegistry> SimulatedCluster::open_registry(Process& holder, const std::string& site,
+                                                                 const std::string& dataset) {
+  const auto call_lifecycle = [this, &holder](const LifecycleRegistry::Operation& operation) {
+    holder.pass_fault_point("call");
+    call_leader([&](CoordinatorProcess& leader) { operation(leader.get_lifecycle()); });
+    holder.pass_fault_point("return");
+  };
+  return std::make_unique<LifecycleRegistry>(call_lifecycle, dataset, site, holder.get_node().name);
+}
+
 void SimulatedCluster::update_store(const std::string& site, const std::string& holder,
                                     const std::function<void(SegmentStore&, VersionRegistry&)>& operation) {
   while (true) {
     SiteProcess& process = get_site(holder);
-    const auto call_lifecycle = [&](const LifecycleRegistry::Operation& operation) {
-      process.pass_fault_point("call");
-      call_leader([&](CoordinatorProcess& leader) { operation(leader.get_lifecycle()); });
-      process.pass_fault_point("return");
-    };
-    LifecycleRegistry registry(call_lifecycle, workload_.parameters.dataset(), site, holder);
     if (try_operation(process, {ErrorCode::kUnavailable, ErrorCode::kResourceExhausted, ErrorCode::kDataLoss}, [&] {
           SegmentStore store = process.get_store().locate_site(site);
-          operation(store, registry);
+          operation(store, *open_registry(process, site, workload_.parameters.dataset()));
         })) {
       return;
     }
     scheduler_.sleep_for(kClientRetryDelay);
   }
+}
+
+void SimulatedCluster::ingest_version(const std::string& site, std::uint64_t version) {
+  const IngestRequest request{.inputs = {{.name = "rows", .generator = workload_.describe_rows(site, version)}}};
+  change_store(site, site,
+               [&](SegmentStore& store, VersionRegistry& registry) { store.ingest_rows(request, registry); });
 }
 
 void SimulatedCluster::ingest_initial_rows() {

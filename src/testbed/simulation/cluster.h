@@ -49,6 +49,8 @@ class SimulatedCluster {
   [[nodiscard]] const MemoryFileSystem& get_old_disk(const std::string& site) { return old_disks_[site]; }
 
  private:
+  std::unique_ptr<VersionRegistry> open_registry(Process& holder, const std::string& site, const std::string& dataset);
+
   Scheduler& scheduler_;
   const Workload& workload_;
   Process::FaultHook fault_hook_;

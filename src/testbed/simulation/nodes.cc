@@ -1,5 +1,6 @@
 #include "testbed/simulation/nodes.h"
 
+#include "coordinator/lifecycle/holder_notifier.h"
 #include "job_store/lease.h"
 #include "testbed/simulation/workload.h"
 
@@ -12,11 +13,11 @@ constexpr Milliseconds kPollInterval{250};
 }  // namespace
 
 SiteProcess::SiteProcess(Scheduler& scheduler, const NodeConfig& node, FaultHook fault_hook,
-                         const MemoryFileSystem& disk)
+                         const MemoryFileSystem& disk, const RegistryOpener& open_registry)
     : ServerProcess(scheduler, node, std::move(fault_hook)),
       disk_(disk),
       store_(disk_, kSiteDirectory, node.name, *this, {.open_row_source = open_workload_rows}),
-      service_(store_, *this) {
+      service_(store_, *this, std::bind_front(open_registry, std::ref<Process>(*this))) {
   disk_.set_fault_hook([this](FileOperation operation, const std::filesystem::path& path) {
     // Destructors remove files and handle only Error. The disk of a killed process is discarded in any case.
     try {
@@ -58,12 +59,16 @@ void CoordinatorProcess::run_transaction(Access access, const std::function<void
 }
 
 void CoordinatorProcess::run_term() {
+  const std::stop_source notifier_stop_source;
   while (!lifecycle_ || !lifecycle_->is_stopped()) {
     has_changed_ = false;
     try {
       if (!lifecycle_) {
         store_.emplace(static_cast<Database&>(*this), *acquire_lease(*this, get_node().name, {}).epoch);
         lifecycle_.emplace(config_, *store_, transport_, *this, [this] { has_changed_ = true; });
+        std::ignore = start_task([this, stop_token = notifier_stop_source.get_token()] {
+          HolderNotifier(config_, *store_, transport_, *this).notify_holders(stop_token);
+        });
       }
       lifecycle_->load_jobs();
       is_loaded_ = true;
@@ -75,6 +80,7 @@ void CoordinatorProcess::run_term() {
     }
     wait_until([this] { return has_changed_; }, scheduler_.get_time() + kPollInterval);
   }
+  notifier_stop_source.request_stop();
 }
 
 }  // namespace coreset

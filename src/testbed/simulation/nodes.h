@@ -19,8 +19,12 @@ inline constexpr const char* kSiteDirectory = "/site";
 
 class SiteProcess final : public ServerProcess {
  public:
+  using RegistryOpener = std::function<std::unique_ptr<VersionRegistry>(Process& holder, const std::string& site,
+                                                                        const std::string& dataset)>;
+
   // Starts on a copy of `disk`, so that a killed process cannot affect its successor.
-  SiteProcess(Scheduler& scheduler, const NodeConfig& node, FaultHook fault_hook, const MemoryFileSystem& disk);
+  SiteProcess(Scheduler& scheduler, const NodeConfig& node, FaultHook fault_hook, const MemoryFileSystem& disk,
+              const RegistryOpener& open_registry);
 
   [[nodiscard]] MemoryFileSystem& get_disk() { return disk_; }
   [[nodiscard]] SegmentStore& get_store() { return store_; }

@@ -1,0 +1,124 @@
+#include "coordinator/lifecycle/holder_notifier.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "algorithm/plan/message_bounds.h"
+#include "base/hash.h"
+#include "base/message.h"
+#include "base/partition_digest.h"
+#include "proto/protocol.pb.h"
+
+namespace coreset {
+namespace {
+
+// Each check reads only memory.
+constexpr Milliseconds kCheckInterval{1000};
+constexpr Milliseconds kMaxRetryDelay{60'000};
+constexpr std::size_t kMaxConcurrentCallCount = 16;
+
+// Extends `digest` by what `holder` must apply. The catalog does not know which earlier partitions a holder still has,
+// so that includes every purge.
+std::uint64_t extend_required_digest(std::uint64_t digest, const proto::CatalogSite& site,
+                                     const proto::CatalogHolder& holder) {
+  for (const proto::Partition& partition : holder.partitions()) {
+    const bool is_dropped =
+        !std::ranges::binary_search(site.partitions(), partition.name(), {}, &proto::Partition::name);
+    if (!is_dropped && !contains_partition(site.purged(), partition)) continue;
+    digest = compute_checksum(partition.name(), digest + holder.version().version());
+  }
+  if (site.purged().empty() && !site.is_retired()) return digest;
+  // Contents can be purged, ingested and purged again, which adds a revocation.
+  return compute_checksum(compute_partition_list_digest(site.purged()), digest + site.revocations_size());
+}
+
+}  // namespace
+
+void HolderNotifier::update_notifications(const std::string& dataset) {
+  DatasetState& state = datasets_[dataset];
+  CatalogSnapshot snapshot = store_.get_catalog().get_snapshot(dataset);
+  if (snapshot == state.snapshot) return;
+  state.snapshot = std::move(snapshot);
+  for (auto& [node, notification] : state.notifications) notification.required_digest = 0;
+  for (const auto& [name, site] : state.snapshot) {
+    if (site->holders_size() < 2 && !site->is_retired()) continue;
+    for (const proto::CatalogHolder& holder : site->holders()) {
+      std::uint64_t& digest = state.notifications[holder.name()].required_digest;
+      digest = extend_required_digest(digest, *site, holder);
+    }
+  }
+}
+
+bool HolderNotifier::try_notify_node(const std::string& dataset, const std::string& node,
+                                     const std::stop_token& stop_token) {
+  proto::RelayCall request;
+  request.set_epoch(store_.get_epoch());
+  request.mutable_release()->set_dataset(dataset);
+  request.mutable_release()->set_should_collect(true);
+  request.mutable_release()->add_sites(node);
+  for (const RegionConfig& region : config_.regions) {
+    if (!std::ranges::contains(region.sites, node, &NodeConfig::name)) continue;
+    for (const NodeConfig& relay : region.relays) {
+      try {
+        ByteCount bytes;
+        const std::string reply =
+            transport_.call(relay.name, request.SerializeAsString(),
+                            {.max_reply_bytes = kEnvelopeSizeBytes, .stop_token = stop_token}, bytes);
+        if (parse_message<proto::RelayReply>(reply).has_payload()) return true;
+      } catch (const Error& error) {
+        spdlog::debug("cannot notify node={} through relay={}: {}", node, relay.name, error.what());
+      }
+    }
+    spdlog::warn("node={} has not yet applied the drops and purges of dataset={}", node, dataset);
+  }
+  return false;
+}
+
+void HolderNotifier::send_notifications(const std::string& dataset, const std::stop_token& stop_token) {
+  std::vector<std::pair<const std::string, Notification>*> due;
+  for (auto& entry : datasets_[dataset].notifications) {
+    const Notification& notification = entry.second;
+    if (notification.required_digest != 0 && notification.required_digest != notification.confirmed_digest &&
+        notification.retry_time <= runtime_.get_monotonic_time()) {
+      due.push_back(&entry);
+    }
+  }
+  if (due.empty()) return;
+  run_concurrently(runtime_, due.size(), kMaxConcurrentCallCount, [&](std::size_t index) {
+    auto& [node, notification] = *due[index];
+    if (stop_token.stop_requested()) return;
+    if (try_notify_node(dataset, node, stop_token)) {
+      notification = {.required_digest = notification.required_digest,
+                      .confirmed_digest = notification.required_digest};
+      return;
+    }
+    notification.retry_delay = std::clamp(2 * notification.retry_delay, kCheckInterval, kMaxRetryDelay);
+    notification.retry_time = runtime_.get_monotonic_time() + notification.retry_delay;
+  });
+}
+
+void HolderNotifier::notify_holders(const std::stop_token& stop_token) {
+  Catalog& catalog = store_.get_catalog();
+  for (bool has_loaded_all = false; !stop_token.stop_requested(); runtime_.sleep_for(kCheckInterval, stop_token)) {
+    try {
+      for (const std::string& dataset : has_loaded_all ? catalog.list_loaded_datasets() : catalog.list_datasets()) {
+        datasets_.try_emplace(dataset);
+      }
+      has_loaded_all = true;
+    } catch (const Error& error) {
+      spdlog::debug("cannot list the datasets: {}", error.what());
+    }
+    for (const auto& [dataset, state] : datasets_) {
+      try {
+        update_notifications(dataset);
+        send_notifications(dataset, stop_token);
+      } catch (const std::exception& error) {
+        spdlog::debug("cannot notify the holders of dataset={}: {}", dataset, error.what());
+      }
+    }
+  }
+}
+
+}  // namespace coreset

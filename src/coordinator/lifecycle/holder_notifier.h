@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <stop_token>
+#include <string>
+#include <utility>
+
+#include "base/runtime.h"
+#include "job_store/job_store.h"
+#include "rpc/cluster_config.h"
+#include "rpc/transport.h"
+
+namespace coreset {
+
+// Makes each storage node apply the drops, purges and retirements that were recorded without it. The catalog is its
+// only state, so a new leader repeats what may be incomplete. A site with one holder causes no call unless it is
+// retired. Not thread-safe.
+class HolderNotifier {
+ public:
+  // The references must outlive the object.
+  HolderNotifier(const ClusterConfig& config, JobStore& store, Transport& transport, Runtime& runtime)
+      : config_(config), store_(store), transport_(transport), runtime_(runtime) {}
+
+  // Calls each node that is behind until it confirms. Returns once `stop_token` is signaled.
+  void notify_holders(const std::stop_token& stop_token);
+
+ private:
+  struct Notification {
+    // Digests of what the node must apply, which is 0 for nothing, and of what it last confirmed.
+    std::uint64_t required_digest = 0;
+    std::uint64_t confirmed_digest = 0;
+    Milliseconds retry_delay{};
+    Milliseconds retry_time = Milliseconds::min();
+  };
+  struct DatasetState {
+    CatalogSnapshot snapshot;
+    std::map<std::string, Notification> notifications;  // By node.
+  };
+
+  void update_notifications(const std::string& dataset);
+  void send_notifications(const std::string& dataset, const std::stop_token& stop_token);
+  // Returns whether the node has confirmed.
+  bool try_notify_node(const std::string& dataset, const std::string& node, const std::stop_token& stop_token);
+
+  const ClusterConfig& config_;
+  JobStore& store_;
+  Transport& transport_;
+  Runtime& runtime_;
+  std::map<std::string, DatasetState> datasets_;
+};
+
+}  // namespace coreset
