@@ -188,7 +188,7 @@ def test_drop_and_purge_reach_a_replica_that_was_down(service, tmp_path):
     wait_until(lambda: not service.has_stored_bytes(b"day1-", replica), "the replica's drop")
 
     service.run_job()
-    service.set_node_state(replica, "down")
+    service.set_node_state(replica, "cut")
     service.drop_partitions("2", purge=True)
     assert service.has_stored_bytes(b"day2-", replica)
     service.set_node_state(replica, "up")

@@ -12,7 +12,7 @@
 namespace coreset {
 
 // One holder's record of one site of a dataset, reached through the API. `client` must outlive it.
-class SiteRegistry final : public VersionRegistry {
+class SiteRegistry : public VersionRegistry {
  public:
   // An empty `holder` is the node with the site's name.
   SiteRegistry(ApiClient& client, const std::string& dataset, const std::string& site, const std::string& holder = {})

@@ -9,7 +9,7 @@
 #include "base/hash.h"
 #include "base/message.h"
 #include "base/partition_digest.h"
-#include "proto/protocol.pb.h"
+#include "proto/relay_call.pb.h"
 
 namespace coreset {
 namespace {

@@ -117,7 +117,8 @@ void SimulatedCluster::update_store(const std::string& site, const std::string& 
 }
 
 void SimulatedCluster::ingest_version(const std::string& site, std::uint64_t version) {
-  const IngestRequest request{.inputs = {{.name = "rows", .generator = workload_.describe_rows(site, version)}}};
+  IngestRequest request;
+  request.inputs = {{.name = "rows", .generator = workload_.describe_rows(site, version)}};
   change_store(site, site,
                [&](SegmentStore& store, VersionRegistry& registry) { store.ingest_rows(request, registry); });
 }
