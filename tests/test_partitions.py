@@ -185,12 +185,12 @@ def test_drop_and_purge_reach_a_replica_that_was_down(service, tmp_path):
     version = service.ingest_rows(tmp_path / "table")
     assert service.ingest_rows(tmp_path / "table", site=replica, replica_of=service.site)["digest"] == version["digest"]
     service.drop_partitions("1")
-    wait_until(lambda: not service.has_stored_bytes(b"day1-", replica), "the replica's drop")
+    wait_until(lambda: not service.has_stored_bytes(b"day1-", replica))
 
     service.run_job()
     service.set_node_state(replica, "cut")
     service.drop_partitions("2", purge=True)
     assert service.has_stored_bytes(b"day2-", replica)
     service.set_node_state(replica, "up")
-    wait_until(lambda: not service.has_stored_bytes(b"day2-", replica), "the replica's purge")
+    wait_until(lambda: not service.has_stored_bytes(b"day2-", replica))
     assert service.has_stored_bytes(b"day3-", replica)

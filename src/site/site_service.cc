@@ -98,11 +98,12 @@ struct SiteService::State {
     return reply;
   }
 
-  proto::SiteReply collect_dataset(const std::string& dataset) {
+  proto::SiteReply collect_dataset(const proto::ReleaseRequest& request) {
+    const std::string& dataset = request.dataset();
     check_argument(open_registry != nullptr, "cannot collect dataset={:?}: the service has no RegistryFactory",
                    dataset);
-    if (store.collect_garbage(open_registry, dataset).locked_dataset_count > 0) {
-      throw Error(ErrorCode::kUnavailable, "cannot collect dataset={:?}: another process is writing it", dataset);
+    for (const std::string& site : request.collected_sites()) {
+      store.locate_site(site).collect_dataset(dataset, *open_registry(site, dataset));
     }
     proto::SiteReply reply;
     reply.set_payload("");
@@ -112,7 +113,7 @@ struct SiteService::State {
   proto::SiteReply dispatch_request(const proto::SiteRequest& request) {
     store.check_epoch(request.epoch());
     if (request.has_pin()) return pin_version(request);
-    if (request.release().should_collect()) return collect_dataset(request.release().dataset());
+    if (request.release().collected_sites_size() > 0) return collect_dataset(request.release());
     if (request.has_release()) return release_job(request);
     const auto job =
         sessions.open_session(request.job_id(), request.epoch(), [] { return std::make_shared<JobSessions>(); });

@@ -50,13 +50,13 @@ def populate_cluster(cluster):
     for dataset, ids in {"strings": [f"é-{index}" for index in range(12)], "integers": list(range(-6, 6))}.items():
         rows = [row for part in (ids[:7], ids[7:]) for row in ingest_version(cluster, site, dataset, part, random)]
         expected["rows"][dataset] = rows
-        job_id = record_job(f"exact-{dataset}", client.submit_job, 3, dataset=dataset)
+        job_id = record_job(f"exact-{dataset}", client.submit_job, 3, dataset=dataset, allow_empty_sites=True)
         assign_job_id = record_job(f"assign-{dataset}", client.assign_labels, job_id)
         expected["labels"][assign_job_id] = read_labels(cluster, assign_job_id, site, ".")
-    record_job("standardized", client.submit_job, 3, dataset="strings", standardize=True)
+    record_job("standardized", client.submit_job, 3, dataset="strings", standardize=True, allow_empty_sites=True)
     np.save("times.npy", np.float32(1.7e9 + 128 * np.arange(12)))
     run_command("ingest", "times.npy", site=site, config=cluster.config_path, dataset="times")
-    record_job("float64-centers", client.submit_job, 3, dataset="times")
+    record_job("float64-centers", client.submit_job, 3, dataset="times", allow_empty_sites=True)
     expected["versions"] = {dataset: client.list_versions(dataset) for dataset in expected["rows"]}
 
     # Only the results of this dataset are kept, since its rows take 15 MB.

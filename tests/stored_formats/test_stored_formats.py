@@ -59,7 +59,9 @@ def test_stored_versions_hold_the_ingested_rows_and_ids(cluster, expected, datas
     assert select_members(client.list_versions(dataset), versions) == versions
     ids, rows = zip(*expected["rows"][dataset], strict=True)
     # With k equal to the row count, each row is its own center.
-    job_id = client.wait_for_job(client.submit_job(len(rows), dataset=dataset)["job_id"])["job_id"]
+    job_id = client.wait_for_job(client.submit_job(len(rows), dataset=dataset, allow_empty_sites=True)["job_id"])[
+        "job_id"
+    ]
     assign_job_id = client.wait_for_job(client.assign_labels(job_id)["job_id"])["job_id"]
     labels = read_labels(cluster, assign_job_id, expected["site"], tmp_path)
     assert labels["id"] == list(ids)

@@ -41,22 +41,26 @@ void HolderNotifier::update_notifications(const std::string& dataset) {
   CatalogSnapshot snapshot = store_.get_catalog().get_snapshot(dataset);
   if (snapshot == state.snapshot) return;
   state.snapshot = std::move(snapshot);
-  for (auto& [node, notification] : state.notifications) notification.required_digest = 0;
+  for (auto& [node, notification] : state.notifications) {
+    notification.sites.clear();
+    notification.required_digest = 0;
+  }
   for (const auto& [name, site] : state.snapshot) {
     if (site->holders_size() < 2 && !site->is_retired()) continue;
     for (const proto::CatalogHolder& holder : site->holders()) {
-      std::uint64_t& digest = state.notifications[holder.name()].required_digest;
-      digest = extend_required_digest(digest, *site, holder);
+      Notification& notification = state.notifications[holder.name()];
+      const std::uint64_t digest = extend_required_digest(notification.required_digest, *site, holder);
+      if (std::exchange(notification.required_digest, digest) != digest) notification.sites.push_back(name);
     }
   }
 }
 
 bool HolderNotifier::try_notify_node(const std::string& dataset, const std::string& node,
-                                     const std::stop_token& stop_token) {
+                                     const std::vector<std::string>& sites, const std::stop_token& stop_token) {
   proto::RelayCall request;
   request.set_epoch(store_.get_epoch());
   request.mutable_release()->set_dataset(dataset);
-  request.mutable_release()->set_should_collect(true);
+  request.mutable_release()->mutable_collected_sites()->Assign(sites.begin(), sites.end());
   request.mutable_release()->add_sites(node);
   for (const RegionConfig& region : config_.regions) {
     if (!std::ranges::contains(region.sites, node, &NodeConfig::name)) continue;
@@ -89,9 +93,9 @@ void HolderNotifier::send_notifications(const std::string& dataset, const std::s
   run_concurrently(runtime_, due.size(), kMaxConcurrentCallCount, [&](std::size_t index) {
     auto& [node, notification] = *due[index];
     if (stop_token.stop_requested()) return;
-    if (try_notify_node(dataset, node, stop_token)) {
-      notification = {.required_digest = notification.required_digest,
-                      .confirmed_digest = notification.required_digest};
+    if (try_notify_node(dataset, node, notification.sites, stop_token)) {
+      notification.confirmed_digest = notification.required_digest;
+      notification.retry_delay = {};
       return;
     }
     notification.retry_delay = std::clamp(2 * notification.retry_delay, kCheckInterval, kMaxRetryDelay);

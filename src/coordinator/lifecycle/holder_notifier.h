@@ -4,7 +4,7 @@
 #include <map>
 #include <stop_token>
 #include <string>
-#include <utility>
+#include <vector>
 
 #include "base/runtime.h"
 #include "job_store/job_store.h"
@@ -27,6 +27,8 @@ class HolderNotifier {
 
  private:
   struct Notification {
+    // A node confirms only with the recorded version of each, so an empty or older disk cannot.
+    std::vector<std::string> sites;
     // Digests of what the node must apply, which is 0 for nothing, and of what it last confirmed.
     std::uint64_t required_digest = 0;
     std::uint64_t confirmed_digest = 0;
@@ -41,7 +43,8 @@ class HolderNotifier {
   void update_notifications(const std::string& dataset);
   void send_notifications(const std::string& dataset, const std::stop_token& stop_token);
   // Returns whether the node has confirmed.
-  bool try_notify_node(const std::string& dataset, const std::string& node, const std::stop_token& stop_token);
+  bool try_notify_node(const std::string& dataset, const std::string& node, const std::vector<std::string>& sites,
+                       const std::stop_token& stop_token);
 
   const ClusterConfig& config_;
   JobStore& store_;

@@ -109,9 +109,12 @@ void DatasetWriter::synchronize_with_catalog() {
     return is_purged(entry) || (entry.added_version() <= recorded_version_ && !current_names.contains(entry.name()));
   });
   draft.purge_partitions(is_purged);
-  if (!draft.has_changes()) return;
-  commit_version(std::move(draft), {});
-  record_version({});
+  if (draft.has_changes()) commit_version(std::move(draft), {});
+  // Also after a crash between that commit and its record, since only a recorded removal is collected.
+  const bool has_unrecorded_removal = std::ranges::any_of(manifest_.partitions(), [&](const auto& entry) {
+    return entry.removed_version() > recorded_version_ && (entry.follows_drop() || entry.is_purged());
+  });
+  if (has_unrecorded_removal) record_version({});
 }
 
 proto::SiteRecord DatasetWriter::make_record(const proto::Manifest& manifest, const CommandIntent& intent) const {

@@ -14,8 +14,6 @@ struct CollectionReport {
   // The versions that were complete, and have lost a partition.
   std::size_t collected_version_count = 0;
   std::size_t removed_file_count = 0;
-  // The datasets that were skipped because another process was writing them.
-  std::size_t locked_dataset_count = 0;
 };
 
 LabelDirectory locate_label_directory(const StoreContext& context);

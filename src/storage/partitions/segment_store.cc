@@ -63,6 +63,16 @@ std::unique_ptr<FileLock> wait_for_writer_lock(const StoreContext& context, cons
   throw Error(ErrorCode::kCancelled, "the wait for the lock on {} was cancelled", directory.get_path().string());
 }
 
+// Returns false if another writer holds the lock.
+bool try_collect_dataset(const StoreContext& context, VersionRegistry& registry, CollectionReport& report) {
+  std::unique_ptr<FileLock> lock = context.directory.try_lock_writer();
+  if (!lock) return false;
+  DatasetWriter writer(context, std::move(lock), registry);
+  writer.synchronize_with_catalog();
+  writer.collect_garbage(report);
+  return true;
+}
+
 }  // namespace
 
 SegmentStore::SegmentStore(FileSystem& file_system, const std::filesystem::path& directory, std::string site,
@@ -240,14 +250,17 @@ proto::SiteVersion SegmentStore::accept_state(const std::string& dataset, Versio
   return DatasetWriter(context, wait_for_writer_lock(context, {}), registry).accept_state();
 }
 
-CollectionReport SegmentStore::collect_garbage(const RegistryFactory& open_registry, const std::string& dataset) {
+void SegmentStore::collect_dataset(const std::string& dataset, VersionRegistry& registry) {
+  const StoreContext context = locate_dataset(dataset);
+  context.directory.create_if_new();
+  if (CollectionReport report; try_collect_dataset(context, registry, report)) return;
+  throw Error(ErrorCode::kUnavailable, "cannot collect dataset={:?}: another process is writing it", dataset);
+}
+
+CollectionReport SegmentStore::collect_garbage(const RegistryFactory& open_registry) {
   CollectionReport report{.removed_file_count = locate_labels().remove_expired_labels()};
   std::vector<DatasetDirectory> directories = DatasetDirectory::list_datasets(file_system_, directory_);
   directories.append_range(list_replica_datasets());
-  if (!dataset.empty()) {
-    const std::filesystem::path name = locate_dataset(dataset).directory.get_path().filename();
-    std::erase_if(directories, [&](const auto& directory) { return directory.get_path().filename() != name; });
-  }
   std::exception_ptr first_failure;
   for (const DatasetDirectory& directory : directories) {
     try {
@@ -256,15 +269,7 @@ CollectionReport SegmentStore::collect_garbage(const RegistryFactory& open_regis
       if (get_newest_version(manifest) == 0) continue;
       const bool is_replica = directory.get_path().parent_path() != directory_;
       const StoreContext context = locate_site(is_replica ? manifest.site() : site_).locate_dataset(manifest.dataset());
-      std::unique_ptr<FileLock> lock = context.directory.try_lock_writer();
-      if (!lock) {
-        ++report.locked_dataset_count;
-        continue;
-      }
-      const std::unique_ptr<VersionRegistry> registry = open_registry(context.site, context.dataset);
-      DatasetWriter writer(context, std::move(lock), *registry);
-      writer.synchronize_with_catalog();
-      writer.collect_garbage(report);
+      try_collect_dataset(context, *open_registry(context.site, context.dataset), report);
     } catch (const Error& error) {
       if (first_failure) {
         spdlog::error("cannot collect {}: {}", directory.get_path().string(), error.what());

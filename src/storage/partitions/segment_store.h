@@ -92,11 +92,13 @@ class SegmentStore {
   // version without any partition whose files are missing or incomplete.
   proto::SiteVersion accept_state(const std::string& dataset, VersionRegistry& registry);
 
-  // For `dataset`, or else every dataset, of this site and of the replicas here, applies the catalog's drops and
-  // purges, and then removes what collect_dataset_garbage does. Skips a dataset that is being written or has no
-  // manifest; its next writer collects it. If a dataset is damaged or lacks its recorded version, removes nothing of
-  // it, and throws after the others.
-  CollectionReport collect_garbage(const RegistryFactory& open_registry, const std::string& dataset = {});
+  // Applies the catalog's drops and purges, and then removes what collect_dataset_garbage does. Throws kUnavailable if
+  // the dataset is being written, and kDataLoss, without removing anything, if it is damaged or lacks its recorded
+  // version.
+  void collect_dataset(const std::string& dataset, VersionRegistry& registry);
+  // The same for every dataset of this site and of the replicas here. Skips one that is being written or has no
+  // manifest; its next writer collects it. Throws the first failure after it has collected the others.
+  CollectionReport collect_garbage(const RegistryFactory& open_registry);
 
   // Returns the datasets that have a version, in ascending order.
   [[nodiscard]] std::vector<std::string> list_datasets();
