@@ -48,9 +48,10 @@ class Service:
     def run_job(self, k=3, **options):
         return self.wait_for_job(self.client.submit_job(k, allow_empty_sites=True, **options))
 
-    def read_labels(self, job_id):
+    def read_labels(self, job_id, **options):
         path = self.directory / "labels.parquet"
-        coreset.export_labels(self.wait_for_job(self.client.assign_labels(job_id)), path, **self.site_options)
+        assign_job_id = self.wait_for_job(self.client.assign_labels(job_id))
+        coreset.export_labels(assign_job_id, path, **(self.site_options | options))
         return pq.read_table(path).to_pydict()
 
     def get_store(self, site=None):
@@ -194,3 +195,50 @@ def test_drop_and_purge_reach_a_replica_that_was_down(service, tmp_path):
     service.set_node_state(replica, "up")
     wait_until(lambda: not service.has_stored_bytes(b"day2-", replica))
     assert service.has_stored_bytes(b"day3-", replica)
+
+
+def test_replica_gives_the_same_result_and_labels_while_the_site_is_down(service, tmp_path):
+    path = write_table(tmp_path / "rows.parquet", make_rows(1, 500), "shopper")
+    replica_options = {"site": service.other_site, "replica_of": service.site}
+    service.ingest_rows(path, partition="1")
+    job_id = service.run_job()
+    expected_labels = service.read_labels(job_id)
+    service.ingest_rows(path, partition="1", register=True, **replica_options)
+    service.set_node_state(service.site, "cut")
+    other_job_id = service.run_job()
+    assert service.client.fetch_report(other_job_id)["digest"] == service.client.fetch_report(job_id)["digest"]
+    assert service.read_labels(other_job_id, **replica_options) == expected_labels
+
+
+def test_rows_of_a_job_outlive_a_pin_that_a_restore_lost(service, tmp_path):
+    service.ingest_rows(write_table(tmp_path / "old.parquet", make_rows(1), "old"))
+    job_id = service.run_job()
+    (pin_path,) = service.get_store().glob("dataset-*/pin1-*")
+    pin_path.unlink()
+    service.ingest_rows(write_table(tmp_path / "new.parquet", make_rows(2), "new"), replace=True)
+    assert service.read_labels(job_id)["id"][0] == "old-0"
+
+
+def test_directory_of_another_site_is_rejected(service, tmp_path):
+    for seed, site in enumerate((service.site, service.other_site)):
+        service.ingest_rows(write_table(tmp_path / "rows.parquet", make_rows(seed), site), site=site)
+    assign_job_id = service.wait_for_job(service.client.assign_labels(service.run_job()))
+    store = service.get_store()
+    shutil.rmtree(store)
+    shutil.copytree(service.get_store(service.other_site), store)
+    message = f"belongs to site={service.other_site}"
+    with pytest.raises(coreset.DataLossError, match=message):
+        coreset.export_labels(assign_job_id, tmp_path / "labels.parquet", **service.site_options)
+    with pytest.raises(coreset.DataLossError, match=message):
+        service.ingest_rows(write_table(tmp_path / "rows.parquet", make_rows(2), "new"))
+    with pytest.raises(coreset.DeadlineExceededError, match=message):
+        service.run_job(site_timeout_seconds=1)
+
+
+def test_ids_belong_to_the_dataset_at_all_sites(service, tmp_path):
+    for seed, site in enumerate((service.site, service.other_site)):
+        path = write_table(tmp_path / "rows.parquet", make_rows(seed), site, number=np.arange(40))
+        service.ingest_rows(path, site=site)
+    for id_column in (None, "number"):
+        with pytest.raises(coreset.ConflictError, match="expected string"):
+            service.ingest_rows(path, replace=True, id_column=id_column)

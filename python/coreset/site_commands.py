@@ -83,7 +83,9 @@ def drop_partitions(
     return cast(CommitReport, json.loads(run_program("drop-partition", flags, operands, show_progress=None)))
 
 
-def export_labels(job_id: str, output_path: StrPath, *, site: str, config_path: StrPath | None = None) -> None:
+def export_labels(
+    job_id: str, output_path: StrPath, *, site: str, config_path: StrPath | None = None, replica_of: str | None = None
+) -> None:
     """Writes a site's rows of a done assign job to a Parquet file with the columns site, id, label and distance."""
-    flags = format_flags({"config": config_path, "site": site, "output": output_path})
+    flags = format_flags({"config": config_path, "site": site, "replica_of": replica_of, "output": output_path})
     run_program("export-labels", flags, [job_id], show_progress=None)

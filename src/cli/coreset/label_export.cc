@@ -18,14 +18,39 @@ struct ExportOptions {
   ClientOptions client;
   std::string job_id;
   std::string site;
+  std::string replica_of;
   std::filesystem::path output_path;
 };
 
-std::uint64_t get_row_count(const Json& report, const std::string& site) {
+const Json& get_version(const Json& report, const std::string& site) {
   for (const Json& version : report.at("versions")) {
-    if (version.at("site") == site) return version.at("row_count");
+    if (version.at("site") == site) return version;
   }
   throw Error(ErrorCode::kNotFound, "site={} took no part in job_id={}", site, report.at("job_id").get<std::string>());
+}
+
+std::uint64_t get_row_count(const Json& report, const std::string& site) {
+  return get_version(report, site).at("row_count");
+}
+
+LabelReader open_site_labels(SegmentStore& store, const Json& report) {
+  const Json& version = get_version(report, store.get_site());
+  try {
+    LabelReader reader = store.locate_labels().open_labels(report.at("job_id"));
+    // A file of format 1 does not name its site, but then the job's version names the store.
+    if (reader.get_header()) return reader;
+    const proto::SiteRecord record = store.describe_dataset(report.at("parameters").at("dataset"));
+    const std::string store_id = fmt::format("{:016x}", record.version().store_id());
+    if (version.at("store_id") == store_id) return reader;
+    throw Error(ErrorCode::kDataLoss,
+                "cannot export labels: store_id={}, expected {}; restore the directory of site={}", store_id,
+                version.at("store_id").get<std::string>(), store.get_site());
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kNotFound || version.at("holders").size() < 2) throw;
+    throw Error(ErrorCode::kNotFound,
+                "{}; or export them with --replica-of at the one of holders={} that served the job", error.what(),
+                version.at("holders").dump());
+  }
 }
 
 void run_export(const ExportOptions& options) {
@@ -33,10 +58,11 @@ void run_export(const ExportOptions& options) {
   const std::stop_token interrupt = watch_interrupts();
   const Json report = options.client.create_site_client(options.site, interrupt)
                           .send_request("GET", make_job_target(options.job_id) + "/report.json");
-  const std::uint64_t row_count = export_labels(load_cluster_config(options.client.config_path), report, {options.site},
-                                                options.output_path, interrupt);
+  const std::string& site = options.replica_of.empty() ? options.site : options.replica_of;
+  const std::uint64_t row_count = export_labels(load_cluster_config(options.client.config_path), report, {site},
+                                                options.output_path, interrupt, options.site);
   if (options.client.is_json) {
-    fmt::print("{}\n", format_json({{"site", options.site}, {"row_count", row_count}}, 2));
+    fmt::print("{}\n", format_json({{"site", site}, {"row_count", row_count}}, 2));
   } else {
     fmt::print("wrote {} labels to {}\n", row_count, options.output_path.string());
   }
@@ -48,6 +74,8 @@ const CommandRegistration kExportLabels("export-labels", [](CLI::App& command) {
   command.add_option("JOB_ID", options->job_id, "As printed by assign")->required();
   add_client_options(command, options->client);
   command.add_option("--site", options->site, "Name of the site")->required();
+  command.add_option("--replica-of", options->replica_of,
+                     "Export that site's labels, if this node's copy served the job");
   command.add_option("--output", options->output_path, "Parquet file for site, id, label and distance")->required();
   command.callback([options] { run_export(*options); });
 });
@@ -62,14 +90,16 @@ void check_labels_path(const std::filesystem::path& path) {
 }
 
 std::uint64_t export_labels(const ClusterConfig& config, const Json& report, const std::vector<std::string>& sites,
-                            const std::filesystem::path& path, const std::stop_token& stop_token) {
+                            const std::filesystem::path& path, const std::stop_token& stop_token,
+                            const std::string& holder) {
   const std::string job_id = report.at("job_id");
   check_argument(report.at("kind") == "assign",
                  "cannot export labels: job_id={0} has kind={1}, expected assign; run `coreset assign {0}` and export "
                  "the job that it prints",
                  job_id, report.at("kind").get<std::string>());
   const auto open_labels = [&](const std::string& site) {
-    return open_site_store(config, site).locate_labels().open_labels(job_id);
+    SegmentStore store = open_site_store(config, holder.empty() ? site : holder).locate_site(site);
+    return open_site_labels(store, report);
   };
   std::vector<std::string> sites_with_rows;
   std::uint64_t total_row_count = 0;
