@@ -242,3 +242,20 @@ def test_ids_belong_to_the_dataset_at_all_sites(service, tmp_path):
     for id_column in (None, "number"):
         with pytest.raises(coreset.ConflictError, match="expected string"):
             service.ingest_rows(path, replace=True, id_column=id_column)
+
+
+def test_assign_rewrites_labels_that_a_restore_removed_while_it_waited(service, tmp_path):
+    paths = [tmp_path / "0.parquet", tmp_path / "1.parquet"]
+    for seed, site in enumerate((service.site, service.other_site)):
+        service.ingest_rows(write_table(paths[seed], make_rows(seed), site), site=site)
+    job_id = service.run_job()
+    # The other site cannot create its directory of labels, so the job waits for it.
+    blocking_file = service.get_store(service.other_site) / "labels"
+    blocking_file.touch()
+    job = service.client.assign_labels(job_id)
+    wait_until(lambda: list(service.get_store().glob("labels/*.labels")))
+    wait_until(lambda: service.client.get_job(job["job_id"])["blocking_nodes"])
+    shutil.rmtree(service.get_store() / "labels")
+    blocking_file.unlink()
+    coreset.export_labels(service.wait_for_job(job), tmp_path / "labels.parquet", **service.site_options)
+    assert pq.read_table(tmp_path / "labels.parquet")["id"] == pq.read_table(paths[0])["id"]

@@ -17,7 +17,11 @@ std::string handle_assign(StepContext& context) {
   for (const proto::RelayLogEntry* entry : context.log) {
     if (entry->has_center_chunk()) center_chunks.emplace_back(entry->center_chunk());
   }
-  return context.states.scan.lock()->get_scan(context).assign_rows(context.access, center_chunks).SerializeAsString();
+  const auto state = context.states.scan.lock();
+  RegionScan& scan = state->get_scan(context);
+  if (context.request.has_assign()) return scan.assign_rows(context.access, center_chunks).SerializeAsString();
+  scan.confirm_labels(context.access, context.request.confirm_labels(), center_chunks);
+  return {};
 }
 
 }  // namespace coreset

@@ -14,6 +14,7 @@ constexpr auto kHandlers = std::to_array<std::pair<Request::OperationCase, std::
     {Request::kPin, handle_pin},
 
     {Request::kAssign, handle_assign},
+    {Request::kConfirmLabels, handle_assign},
 
     {Request::kSampling, handle_sampling},
 

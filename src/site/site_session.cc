@@ -8,6 +8,15 @@
 #include "site/row_scan.h"
 
 namespace coreset {
+namespace {
+
+proto::AssignReply make_confirmation() {
+  proto::AssignReply reply;
+  reply.mutable_summary();
+  return reply;
+}
+
+}  // namespace
 
 proto::RowTransform SiteSession::parse_transform() const {
   check_argument(log_.get_size() > 0, "cannot transform rows: log_size=0, expected the transform as entry 0");
@@ -16,6 +25,10 @@ proto::RowTransform SiteSession::parse_transform() const {
 
 proto::AssignReply SiteSession::assign_rows(const proto::SiteRequest& request) {
   const proto::AssignRequest& assign = request.assign();
+  if (assign.is_confirmation()) {
+    if (store_.locate_labels().has_labels(request.job_id())) return make_confirmation();
+    assignment_.clear_summary();
+  }
   if (!assign.chunk().empty() && assign.chunk_index() == assignment_.held_chunk_count()) {
     center_bytes_ += assign.chunk();
     assignment_.set_held_chunk_count(assign.chunk_index() + 1);
@@ -29,7 +42,7 @@ proto::AssignReply SiteSession::assign_rows(const proto::SiteRequest& request) {
                                              store_.locate_labels(), stop_source_.get_token());
     *assignment_.mutable_summary() = std::move(summary);
   }
-  return assignment_;
+  return assign.is_confirmation() && assignment_.has_summary() ? make_confirmation() : assignment_;
 }
 
 std::string SiteSession::compute_payload(const proto::SiteRequest& request) {

@@ -46,10 +46,13 @@ LabelReader open_site_labels(SegmentStore& store, const Json& report) {
                 "cannot export labels: store_id={}, expected {}; restore the directory of site={}", store_id,
                 version.at("store_id").get<std::string>(), store.get_site());
   } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kNotFound || version.at("holders").size() < 2) throw;
-    throw Error(ErrorCode::kNotFound,
-                "{}; or export them with --replica-of at the one of holders={} that served the job", error.what(),
-                version.at("holders").dump());
+    for (const Json& entry : report.at("serving_holders")) {
+      if (error.get_code() != ErrorCode::kNotFound || entry.at("site") != store.get_site()) continue;
+      throw Error(ErrorCode::kNotFound,
+                  "{}, or export them on the host of holder={}, with --replica-of if it has a replica", error.what(),
+                  entry.at("holders").back().get<std::string>());
+    }
+    throw;
   }
 }
 

@@ -47,6 +47,21 @@ void deliver_centers(JobOperation& operation, const RegionClients& regions,
   operation.progress.advance_fraction(0.1);
 }
 
+// A restore may have removed one site's labels while the job waited for another. So all sites confirm at the end, and
+// again if that round waited too.
+void confirm_labels(JobOperation& operation, const RegionClients& regions) {
+  constexpr int kMaxRoundCount = 4;
+  constexpr Milliseconds kMaxRoundTime{2000};
+  Runtime& runtime = operation.dependencies.runtime;
+  for (int round = 0; round < kMaxRoundCount; ++round) {
+    const Milliseconds start_time = runtime.get_monotonic_time();
+    proto::RelayRequest call;
+    call.set_confirm_labels(runtime.generate_identifier());
+    call_regions(operation, regions, "assign", "", [&](std::size_t) { return call; });
+    if (runtime.get_monotonic_time() - start_time <= kMaxRoundTime) return;
+  }
+}
+
 // Returns one summary per region.
 std::vector<proto::LabelSummary> label_regions(JobOperation& operation, const RegionClients& regions) {
   operation.progress.start_step("assign");
@@ -57,6 +72,7 @@ std::vector<proto::LabelSummary> label_regions(JobOperation& operation, const Re
        call_regions(operation, regions, "assign", "assign", [&](std::size_t) { return call; })) {
     summaries.push_back(parse_message<proto::LabelSummary>(payload));
   }
+  confirm_labels(operation, regions);
   operation.progress.finish_step("assign");
   return summaries;
 }

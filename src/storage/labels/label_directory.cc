@@ -1,5 +1,6 @@
 #include "storage/labels/label_directory.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/bytes.h"
@@ -114,6 +115,14 @@ void LabelDirectory::write_labels(const std::string& job_id, const proto::LabelH
   }
   file_system_.sync_directory(path_);
   for (const std::string& name : earlier_names) file_system_.remove_file(path_ / name);
+}
+
+bool LabelDirectory::has_labels(const std::string& job_id) const {
+  const bool has_file = std::ranges::any_of(list_files(format_digest(compute_digest(job_id))),
+                                            [](const std::string& name) { return name.ends_with(kCompleteExtension); });
+  // The process that wrote the file may have died before it synced the name.
+  if (has_file) file_system_.sync_directory(path_);
+  return has_file;
 }
 
 LabelReader LabelDirectory::open_labels(const std::string& job_id) const {

@@ -74,6 +74,8 @@ class LabelDirectory {
   void write_labels(const std::string& job_id, const proto::LabelHeader& header,
                     const std::function<void(const BatchSink&)>& produce_batches) const;
 
+  // Whether the job has a complete file, which is then durable.
+  [[nodiscard]] bool has_labels(const std::string& job_id) const;
   // Throws kNotFound if the job has no complete file, and kDataLoss if its file is another site's.
   [[nodiscard]] LabelReader open_labels(const std::string& job_id) const;
 

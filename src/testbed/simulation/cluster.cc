@@ -116,13 +116,6 @@ void SimulatedCluster::update_store(const std::string& site, const std::string& 
   }
 }
 
-void SimulatedCluster::ingest_version(const std::string& site, std::uint64_t version) {
-  IngestRequest request;
-  request.inputs = {{.name = "rows", .generator = workload_.describe_rows(site, version)}};
-  change_store(site, site,
-               [&](SegmentStore& store, VersionRegistry& registry) { store.ingest_rows(request, registry); });
-}
-
 void SimulatedCluster::ingest_initial_rows() {
   for (const auto& [site, row_count] : workload_.row_counts) {
     if (row_count == 0) continue;
