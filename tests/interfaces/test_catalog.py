@@ -93,7 +93,7 @@ def test_rows_that_move_while_a_site_is_down_count_once(fleet):
     assert [version["row_count"] for version in fleet.run_job()["versions"]] == [20, 380, 200]
 
 
-def test_file_with_ids_is_at_one_site_and_can_move_there_and_back_with_one_key(fleet, tmp_path):
+def test_file_with_ids_is_at_one_site_and_moves_back_only_with_a_new_key(fleet, tmp_path):
     path = write_table(tmp_path / "rows.parquet", shopper=range(50), embedding=make_rows(50).tolist())
     other_path = write_table(tmp_path / "other.parquet", shopper=range(50, 55), embedding=make_rows(5).tolist())
     fleet.ingest_rows(A, path, id_column="shopper", key="file")
@@ -104,7 +104,9 @@ def test_file_with_ids_is_at_one_site_and_can_move_there_and_back_with_one_key(f
     fleet.ingest_rows(A, other_path, id_column="shopper", replace=True)
     fleet.ingest_rows(B, path, id_column="shopper", key="file", partition="moved")
     coreset.drop_partitions("moved", site=B, config_path=fleet.config_path)
-    fleet.ingest_rows(A, path, id_column="shopper", key="file")
+    with pytest.raises(coreset.ConflictError, match="use a new key"):
+        fleet.ingest_rows(A, path, id_column="shopper", key="file")
+    fleet.ingest_rows(A, path, id_column="shopper", key="back")
     assert fleet.run_job(allow_empty_sites=True)["point_count"] == 55
 
 
