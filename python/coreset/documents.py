@@ -221,6 +221,7 @@ class Job(JobSummary):
     sequence: int
     idempotency_key: str
     completed_fraction: float
+    remaining_seconds: float | None
     blocking_nodes: list[BlockingNode]
     is_released: bool
     result: JobResult | None

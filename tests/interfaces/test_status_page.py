@@ -96,7 +96,7 @@ def test_done_job_shows_its_accuracy_versions_and_parameters(
 ) -> None:
     job = run_job(cluster.client, seed=2**64 - 1, metric="cosine", standardize=True, epsilon=0.1)
     page.sign_in(token)
-    page.wait_for_text("#accuracy", f"{job['result']['accuracy']['estimated_error']:.2%} of ε = 10.00%")
+    page.wait_for_text("#accuracy", f"{job['result']['accuracy']['estimated_error']:.2%} (ε = 10.00%)")
     assert {"cosine", "standardized", str(2**64 - 1)} <= set(page.get_text("#summary dd").split("\n"))
     assert page.get_text("#versions td:first-child").split("\n") == cluster.site_names
     assert page.get_text("#versions td:nth-child(even)").split("\n") == ["1", "600"] * 2
@@ -194,3 +194,32 @@ def test_fleet_view_lists_a_dead_site_first(page: Page, cluster: coreset.LocalCl
     page.click_element("#fleet-badge")
     page.wait_for_text("#nodes tr:nth-child(2)", cluster.site_names[1])
     assert page.get_text("#dataset-0 td:nth-child(even)").split("\n") == ["1", "600"] * 2
+
+
+def test_running_job_shows_the_time_left_and_keeps_its_steps_across_faults(
+    page: Page, rows: np.ndarray, tmp_path: Path
+) -> None:
+    sites = ["east/a", "west/b"]
+    with LocalCluster(tmp_path / "cluster", sites, ["--link-rtt-ms", 700, "--threads", 1]) as cluster:
+        for site, site_rows in zip(sites, np.split(rows, 2), strict=True):
+            coreset.ingest_rows(site_rows, site=site, config_path=cluster.config_path)
+        client = coreset.Client.from_config(cluster.config_path)
+        page.send_command("Page.navigate", url=f"https://{cluster.get_node('coordinator-0')['address']}")
+        page.sign_in((cluster.directory / "credentials/read_token").read_text().strip())
+        page.wait_for_text("#jobs", "No jobs yet")
+        job_id = client.submit_job(4)["job_id"]
+        page.wait_for_text("#summary", "Time left")
+
+        cluster.set_link_state("region", "west", "cut")
+        page.wait_for_text("#blocking-nodes", "west")
+        assert "crash" not in page.get_text("main")
+        finished_steps = [step for step in client.get_job(job_id)["steps"] if step["end_seconds"]]
+        cluster.restart_node("coordinator-0")
+        cluster.set_link_state("region", "west", "up")
+        page.wait_for_text("#summary .badge", "done")
+        report_steps = {step["step"]: step for step in client.fetch_report(job_id)["steps"]}
+        assert [step["step"] for step in finished_steps[:3]] == ["pin", "measure", "seed"]
+        for step in finished_steps:
+            assert all(report_steps[step["step"]][key] == step[key] for key in ("start_seconds", "end_seconds"))
+        assert report_steps["store"]["start_seconds"] > finished_steps[-1]["end_seconds"]
+        assert page.get_text("#steps td:first-child").split("\n") == list(report_steps)

@@ -37,8 +37,10 @@ std::string describe_activity(const Json& job) {
     if (step.at("end_seconds").is_null()) steps.push_back(get_text(step, "step"));
   }
   if (steps.empty()) steps.push_back(get_text(job, "state"));
-  return fmt::format("{}, {} between regions", fmt::join(steps, " + "),
-                     format_size(job.at("bytes").at("cross_region")));
+  const Json& seconds = job.at("remaining_seconds");
+  return fmt::format("{}, {} between regions{}", fmt::join(steps, " + "),
+                     format_size(job.at("bytes").at("cross_region")),
+                     seconds.is_null() ? "" : fmt::format(", about {:.0f} s left", seconds.get<double>()));
 }
 
 std::string describe_bytes(const Json& job, const char* name) {

@@ -356,6 +356,8 @@ Json encode_job(const proto::JobRecord& record) {
   job["sequence"] = record.sequence();
   job["idempotency_key"] = record.idempotency_key();
   job["completed_fraction"] = record.progress().completed_fraction();
+  const bool has_estimate = record.progress().has_remaining_seconds() && !is_final_state(record.state());
+  job["remaining_seconds"] = has_estimate ? Json(record.progress().remaining_seconds()) : Json();
   job["blocking_nodes"] = encode_array(record.progress().blocking_nodes(), encode_blocking_node);
   job["is_released"] = record.is_released();
   job["result"] = record.has_result() ? encode_result(record.result()) : Json();

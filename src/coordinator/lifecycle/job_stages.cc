@@ -81,7 +81,8 @@ void JobLifecycle::run_stage(ActiveJob& job, const proto::JobRecord& record) {
                                                 .context = job.context,
                                                 .epoch = store_.get_epoch(),
                                                 .stop_token = job.stop_source.get_token(),
-                                                .max_message_row_count = config_.limits.max_message_row_count}));
+                                                .max_message_row_count = config_.limits.max_message_row_count,
+                                                .submit_unix_time = Milliseconds(record.submit_unix_ms())}));
   };
   if (is_final_state(record.state())) {
     store_.delete_checkpoints(job.job_id);

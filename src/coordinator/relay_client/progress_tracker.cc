@@ -4,11 +4,16 @@
 
 #include <algorithm>
 
+#include "base/message.h"
+#include "coordinator/relay_client/progress_estimate.h"
+#include "rpc/node_name.h"
+
 namespace coreset {
 namespace {
 
 // Bounds the size of a job's record.
 constexpr std::size_t kMaxIntervalCount = 256;
+constexpr const char* kStepsKey = "steps";
 
 }  // namespace
 
@@ -25,19 +30,45 @@ proto::StepTime& ProgressTracker::find_step(const std::string& step) {
   return time;
 }
 
+void ProgressTracker::restore_steps(JobContext& context, proto::JobKind kind, Milliseconds submit_unix_time) {
+  if (context_ != nullptr) return;
+  const auto stored = parse_message<proto::JobProgress>(context.load_blob(kStepsKey).value_or(""));
+  const std::lock_guard lock(mutex_);
+  context_ = &context;
+  kind_ = kind;
+  // The earlier leader's clock may have been ahead of this one's.
+  std::chrono::duration<double> age = std::max(runtime_.get_unix_time() - submit_unix_time, Milliseconds(0));
+  for (const proto::StepTime& step : stored.steps()) {
+    if (!step.has_end_seconds()) continue;
+    steps_.push_back(step);
+    restored_steps_.insert(step.step());
+    age = std::max(age, std::chrono::duration<double>(step.end_seconds()));
+  }
+  start_time_ = runtime_.get_monotonic_time() - std::chrono::round<Milliseconds>(age);
+}
+
 void ProgressTracker::start_step(const std::string& step) {
   const std::lock_guard lock(mutex_);
-  find_step(step).clear_end_seconds();
+  if (step == "coreset") transfer_fraction_ = 0;
+  if (!restored_steps_.contains(step)) find_step(step).clear_end_seconds();
 }
 
 void ProgressTracker::finish_step(const std::string& step) {
-  const std::lock_guard lock(mutex_);
-  find_step(step).set_end_seconds(get_seconds_since(start_time_));
+  {
+    const std::lock_guard lock(mutex_);
+    if (restored_steps_.contains(step)) return;
+    find_step(step).set_end_seconds(get_seconds_since(start_time_));
+  }
+  if (context_ == nullptr) return;
+  proto::JobProgress progress;
+  fill_progress(progress);
+  progress.clear_blocking_nodes();
+  context_->store_blob(kStepsKey, progress.SerializeAsString());
 }
 
-void ProgressTracker::advance_fraction(double fraction) {
+void ProgressTracker::advance_transfer(double fraction) {
   const std::lock_guard lock(mutex_);
-  completed_fraction_ = std::min(1.0, completed_fraction_ + fraction);
+  transfer_fraction_ += fraction;
 }
 
 void ProgressTracker::record_intervals(const std::string& region, const std::string& step,
@@ -61,7 +92,7 @@ void ProgressTracker::record_intervals(const std::string& region, const std::str
     if (intervals_.size() >= kMaxIntervalCount || std::ranges::contains(open_nodes, node.node())) continue;
     Interval& interval = intervals_.emplace_back(region, is_timed ? step : steps_.back().step());
     interval.times.set_node(node.node());
-    interval.times.set_reason(node.reason().empty() ? "unavailable" : node.reason());
+    interval.times.set_reason(node.reason().empty() ? "unavailable" : escape_name(node.reason()));
     interval.times.set_start_seconds(now);
     spdlog::warn("job_id={} step={} is blocked by node={}: {}", job_id_, interval.step, node.node(),
                  interval.times.reason());
@@ -85,6 +116,9 @@ void ProgressTracker::fill_progress(proto::JobProgress& progress) const {
       if (interval.is_open) times.set_end_seconds(get_seconds_since(start_time_));
     }
   }
+  const ProgressEstimate estimate =
+      estimate_progress(kind_, progress, get_seconds_since(start_time_), transfer_fraction_);
+  completed_fraction_ = std::max(completed_fraction_, estimate.completed_fraction);
   progress.set_completed_fraction(completed_fraction_);
   for (const auto& [region, blockage] : blockages_) {
     for (const proto::BlockingNode& reported : blockage.nodes) {
@@ -93,6 +127,8 @@ void ProgressTracker::fill_progress(proto::JobProgress& progress) const {
       node.set_blocked_seconds(node.blocked_seconds() + get_seconds_since(blockage.report_time));
     }
   }
+  if (estimate.remaining_seconds && progress.blocking_nodes().empty())
+    progress.set_remaining_seconds(*estimate.remaining_seconds);
 }
 
 }  // namespace coreset

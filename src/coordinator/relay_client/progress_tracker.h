@@ -2,10 +2,12 @@
 
 #include <map>
 #include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "base/runtime.h"
+#include "coordinator/relay_client/job_context.h"
 #include "proto/job.pb.h"
 
 namespace coreset {
@@ -16,10 +18,15 @@ class ProgressTracker {
   ProgressTracker(std::string job_id, Runtime& runtime)
       : job_id_(std::move(job_id)), runtime_(runtime), start_time_(runtime.get_monotonic_time()) {}
 
-  // Starting a step again extends it.
+  // Counts times from `submit_unix_time`, adopts the steps that an earlier leader finished, and makes finish_step store
+  // them in `context`, which must outlive the tracker. Only the first call has an effect; it must precede every step.
+  void restore_steps(JobContext& context, proto::JobKind kind, Milliseconds submit_unix_time);
+
+  // Starting a step again extends it, unless it was restored.
   void start_step(const std::string& step);
   void finish_step(const std::string& step);
-  void advance_fraction(double fraction);
+  // Adds to the fraction of the coreset that has arrived since its step last started.
+  void advance_transfer(double fraction);
 
   // Replaces the nodes that block `region` in `step`. Their blocked_seconds keep growing from the given values.
   void set_blocking_nodes(const std::string& region, const std::string& step,
@@ -52,7 +59,12 @@ class ProgressTracker {
   mutable std::mutex mutex_;
   std::vector<proto::StepTime> steps_;
   std::vector<Interval> intervals_;
-  double completed_fraction_ = 0;
+  JobContext* context_ = nullptr;
+  proto::JobKind kind_ = proto::JOB_KIND_CLUSTER;
+  std::set<std::string> restored_steps_;
+  double transfer_fraction_ = 0;
+  // The highest that was reported, so that a progress bar never moves back.
+  mutable double completed_fraction_ = 0;
   std::map<std::string, Blockage> blockages_;  // By region.
 };
 

@@ -44,7 +44,6 @@ void deliver_centers(JobOperation& operation, const RegionClients& regions,
   delivery.mutable_deliver();
   call_regions(operation, regions, "centers", "centers/delivered", [&](std::size_t) { return delivery; });
   operation.progress.finish_step("centers");
-  operation.progress.advance_fraction(0.1);
 }
 
 // A restore may have removed one site's labels while the job waited for another. So all sites confirm at the end, and

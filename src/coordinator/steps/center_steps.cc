@@ -145,7 +145,6 @@ proto::JobResult recluster_coreset(JobOperation& operation, const proto::JobSetu
   ScaledCoreset coreset(source.coreset_blobs, job);
   const SolverOptions options = make_solver_options(operation, job);
   CoresetSolution start = solve_coreset(coreset, options, prepare_initial_centers(warm_start, job, result.transform()));
-  operation.progress.advance_fraction(0.5);
   RefinedCenters refined = refine_locally([&](const RowVisitor& visit) { coreset.visit_rows(visit); },
                                           std::move(start.solution.clusters.means), start.mobility, options.is_cosine);
 

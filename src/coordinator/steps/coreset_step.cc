@@ -7,7 +7,6 @@
 namespace coreset {
 namespace {
 
-constexpr double kTransferProgressFraction = 0.65;
 // Per region. A part of cached rows is small, so this many are needed to hide the round trips.
 constexpr std::size_t kStreamCount = 8;
 constexpr std::size_t kDecoderCount = 8;
@@ -119,7 +118,7 @@ void CoresetTransfer::download_part(const PartLocation& part) {
   }
   reused_row_count_ += encoded->reused_row_count();
   reused_size_bytes_ += encoded->reused_row_count() > 0 ? encoded->reused_rows().size() : 0;
-  operation_.progress.advance_fraction(kTransferProgressFraction / static_cast<double>(parts_.size()));
+  operation_.progress.advance_transfer(1 / static_cast<double>(parts_.size()));
   if (++finished_part_count_ == parts_.size()) operation_.progress.finish_step("coreset");
 }
 

@@ -85,6 +85,10 @@ struct JobRunner::State {
         ledger(specification, dependencies.context, dependencies.runtime),
         progress(specification.job_id(), dependencies.runtime) {}
 
+  void restore_steps() {
+    progress.restore_steps(dependencies.context, specification.parameters().kind(), dependencies.submit_unix_time);
+  }
+
   proto::JobSpecification specification;
   JobDependencies dependencies;
   ByteLedger ledger;
@@ -98,6 +102,7 @@ JobRunner::~JobRunner() = default;
 
 proto::VersionList JobRunner::pin_versions(const proto::VersionList& versions) {
   const proto::JobSpecification& specification = state_->specification;
+  state_->restore_steps();
   state_->ledger.set_budget(derive_budget(specification, versions), versions);
   JobOperation operation(specification, state_->dependencies, state_->ledger, state_->progress);
   const auto required_versions = index_versions(versions);
@@ -131,6 +136,7 @@ proto::JobResult JobRunner::compute_result(const proto::VersionList& versions, c
   const proto::JobSpecification& specification = state_->specification;
   proto::JobSetup job = describe_job(specification.parameters(), versions);
   job.set_max_message_row_count(state_->dependencies.max_message_row_count);
+  state_->restore_steps();
   state_->ledger.set_budget(derive_budget(specification, versions), versions);
   JobOperation operation(specification, state_->dependencies, state_->ledger, state_->progress);
   const proto::JobKind kind = specification.parameters().kind();

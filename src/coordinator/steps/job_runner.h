@@ -25,6 +25,8 @@ struct JobDependencies {
   std::stop_token stop_token;
   // See ClusterLimits.
   std::uint32_t max_message_row_count = 0;
+  // The origin of the steps' times.
+  Milliseconds submit_unix_time{0};
 };
 
 // Runs the protocol for one job. After a crash, a new runner with the same context resumes from the job's blobs.

@@ -31,10 +31,6 @@ std::vector<std::string> ReservoirSteps::call_regions(std::span<const proto::Sam
         return request;
       });
   operation_.progress.finish_step(step);
-  // The number of calls is not known in advance.
-  const double fraction = requests.front().has_collect() ? remaining_fraction_ : remaining_fraction_ / 6;
-  operation_.progress.advance_fraction(fraction);
-  remaining_fraction_ -= fraction;
   return payloads;
 }
 

@@ -26,7 +26,6 @@ class ReservoirSteps final : public RegionChannel {
   const RegionClients& regions_;
   std::vector<std::size_t> site_counts_;
   std::size_t call_count_ = 0;
-  double remaining_fraction_ = 0.3;  // Of the job's progress.
 };
 
 }  // namespace coreset

@@ -42,7 +42,6 @@ void run_store_step(JobOperation& operation, const proto::JobSetup& job, proto::
   scale_values(centers.get_mutable_view(), 1 / value_scale);
   store_centers(context, centers, result);
   operation.progress.finish_step("store");
-  operation.progress.advance_fraction(1);
 }
 
 }  // namespace coreset

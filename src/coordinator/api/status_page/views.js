@@ -65,7 +65,7 @@ function renderSummary(job) {
 function renderAccuracy({ accuracy, parameters }) {
   const formatPercent = (share) => `${(100 * share).toFixed(2)}%`;
   const createMeter = (name, error) => {
-    const value = createElement("span", {}, `${formatPercent(error)} of ε = ${formatPercent(parameters.epsilon)}`);
+    const value = createElement("span", {}, `${formatPercent(error)} (ε = ${formatPercent(parameters.epsilon)})`);
     return createElement("div", {}, createSpread(name, value), createBar(0, error, parameters.epsilon));
   };
   return createCard(
@@ -89,7 +89,8 @@ function renderVersions({ versions }) {
   const rows = versions.map((version) => [
     version.site, String(version.version), formatPartitions(version.partitions), formatCount(version.row_count),
   ]);
-  return createCard("versions", "Pinned versions", createScrollingTable(["Site", "Version", "Partitions", "Rows"], rows));
+  const title = `Pinned versions (${formatCount(versions.length)})`;
+  return createCard("versions", title, createScrollingTable(["Site", "Version", "Partitions", "Rows"], rows));
 }
 
 function renderBlockingNodes(job) {
