@@ -34,11 +34,12 @@ proto::DrawReply fetch_candidates(const SamplingPlan& plan, const proto::DrawReq
 
 }  // namespace
 
-void merge_added_variances(proto::AddedVariances& total, const proto::AddedVariances& part) {
+void merge_depth_check(proto::DepthCheck& total, const proto::DepthCheck& part) {
   check_argument(part.variances_size() == kCheckedDepthCount, "cannot check the depth: variance_count={}, expected {}",
                  part.variances_size(), kCheckedDepthCount);
   total.mutable_variances()->resize(kCheckedDepthCount, 0);
   std::ranges::transform(total.variances(), part.variances(), total.mutable_variances()->begin(), std::plus());
+  total.set_sample_size(total.sample_size() + part.sample_size());
 }
 
 std::string fetch_region_total(const SamplingPlan& plan, const proto::SamplingRequest& request, SiteChannel& sites,
@@ -64,9 +65,9 @@ std::string fetch_region_total(const SamplingPlan& plan, const proto::SamplingRe
   }
   check_argument(request.has_check_depth(), "cannot sample: operation={} is not for a relay",
                  std::to_underlying(request.operation_case()));
-  proto::AddedVariances total;
+  proto::DepthCheck total;
   for (const auto& reply : fetch_replies((kCheckedDepthCount + 1) * sizeof(double))) {
-    merge_added_variances(total, parse_message<proto::AddedVariances>(reply.value()));
+    merge_depth_check(total, parse_message<proto::DepthCheck>(reply.value()));
   }
   return total.SerializeAsString();
 }

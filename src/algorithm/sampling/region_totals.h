@@ -13,6 +13,6 @@ namespace coreset {
                                              SiteChannel& sites, SiteSlots& replies);
 
 // Throws kInvalidArgument if `part` is malformed.
-void merge_added_variances(proto::AddedVariances& total, const proto::AddedVariances& part);
+void merge_depth_check(proto::DepthCheck& total, const proto::DepthCheck& part);
 
 }  // namespace coreset

@@ -21,7 +21,7 @@ namespace {
 constexpr double kAllRows = std::numeric_limits<double>::infinity();
 // In units of the reservoir's size.
 constexpr double kFirstDepth = 4;
-constexpr double kMaxAddedVariance = 0.05;
+constexpr double kMaxAddedVariance = 0.02;
 // If a deeper sample costs this many times more against the same seeds, it has rows that need seeds of their own.
 constexpr double kMaxCostGrowth = 1.25;
 // Of the squared norms to the inliers' variance. The rounding of float32 sketches then costs about 2^-30 of the
@@ -85,6 +85,7 @@ class SamplingDriver {
     count_rows(counts);
     outcome_.mean_cost = counts.compute_cost() / outcome_.total_weight;
     check_underflow();
+    regions_.reserve_reservoirs(sample_sizes_);
     collect_reservoirs(counts);
     return outcome_;
   }
@@ -115,10 +116,11 @@ class SamplingDriver {
     proto::SamplingEntry entry;
     *entry.mutable_rates() = compute_sampling_rates(counts, index_plan_, reservoir_size_);
     regions_.append_entry(entry);
-    if (depth_ == kAllRows) return depth_;
-    proto::AddedVariances total;
-    for (const auto& part : call_all<proto::AddedVariances>(regions_, &proto::SamplingRequest::set_check_depth)) {
-      merge_added_variances(total, part);
+    sample_sizes_.clear();
+    proto::DepthCheck total;
+    for (const auto& part : call_all<proto::DepthCheck>(regions_, &proto::SamplingRequest::set_check_depth)) {
+      merge_depth_check(total, part);
+      sample_sizes_.push_back(static_cast<double>(part.sample_size()));
     }
     double depth = depth_;
     for (const double variance : total.variances()) {
@@ -212,6 +214,7 @@ class SamplingDriver {
   double cost_scale_;
   double depth_ = 0;  // In rows.
   std::size_t separated_seed_count_ = 0;
+  std::vector<double> sample_sizes_;  // Per region, at the last rates.
   ReservoirOutcome outcome_;
 };
 

@@ -25,6 +25,9 @@ class RegionChannel {
 
   // Sends requests[region] to each region, and returns the replies. All requests have the same operation.
   [[nodiscard]] virtual std::vector<std::string> call_regions(std::span<const proto::SamplingRequest> requests) = 0;
+
+  // Precedes the collection of the reservoirs, with an upper bound on each one's rows. May wait or throw.
+  virtual void reserve_reservoirs(std::span<const double> /*row_counts*/) {}
 };
 
 struct MeasureOutcome {

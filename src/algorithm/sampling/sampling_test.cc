@@ -184,6 +184,16 @@ TEST(SamplingTest, SmallDistantClusters) {
   }
 }
 
+TEST(SamplingTest, OneRareClusterKeepsItsCostAtEverySize) {
+  for (const std::size_t stride : {101, 1009, 7001, 90'001}) {
+    TestData data(1.5);
+    for (std::size_t row = 0; row < kRowCount; row += stride) {
+      std::ranges::fill(data.rows.get_row(row), std::sqrt(static_cast<float>(stride)));
+    }
+    expect_accurate_sample(data);
+  }
+}
+
 TEST(SamplingTest, MillionsOfDuplicatesStoredTogether) {
   TestData data(1, 1, 2 * kRowCount);
   for (std::size_t row = 1; row < 2'400'000; ++row)

@@ -43,6 +43,11 @@ class RateTable {
     return weight * (cell_rates_[cell] + cost_rate_ * cost) + share * (is_outlier ? outlier_rate_ : inlier_rate_);
   }
 
+  // Returns the part of a rate that follows the row's cost and its cell's mean cost.
+  [[nodiscard]] double compute_cost_rate(std::uint32_t cell, double cost, double weight) const {
+    return weight * cost_rate_ * (cost + mean_costs_[cell]);
+  }
+
   [[nodiscard]] double get_mean_cost(std::uint32_t cell) const { return mean_costs_[cell]; }
 
  private:

@@ -1,12 +1,12 @@
 #include "algorithm/sampling/site_sampler.h"
 
 #include <algorithm>
-#include <array>
 #include <ranges>
 #include <utility>
 
 #include "algorithm/plan/random_step.h"
 #include "algorithm/sampling/measurement.h"
+#include "algorithm/sampling/region_totals.h"
 #include "algorithm/seeding/seeding.h"
 #include "base/hash.h"
 #include "base/matrix_operations.h"
@@ -21,6 +21,18 @@ constexpr std::size_t kBlockRowCount = 256;
 // The modulo code's step follows this share of the row's cost plus its cell's mean cost. A finer step would make too
 // many rows fail to decode against their reference, which is another row of the cell.
 constexpr double kReferenceCostFactor = 0.3;
+
+struct RowSelection {
+  std::uint32_t rate_code;
+  double relative_key;  // Below 1 if the row is sampled.
+};
+
+RowSelection select_row(const IndexSample& rows, const RateTable& rates, const IndexSample::Row& row,
+                        std::uint32_t cell, float cost) {
+  const std::uint32_t rate_code =
+      encode_rate(rates.compute_rate(cell, cost, row.weight, row.share, row.is_outlier), rows.get_probability(row));
+  return {rate_code, rows.get_key(row) / std::min(1.0, decode_rate(rate_code))};
+}
 
 void clear_negative_zeros(Matrix& rows) {
   for (float& value : rows.get_mutable_view().get_values()) value += 0.0F;
@@ -118,27 +130,27 @@ proto::CellCounts SiteSampler::count_cells() {
 }
 
 // A row of rate r adds r to the variance if it is sampled at that rate, and r²/π if its index probability π is lower.
-proto::AddedVariances SiteSampler::compute_added_variances() {
+// The cells' equal share is left out. It protects a cell that is far from all others, and such a cell has high scores.
+proto::DepthCheck SiteSampler::check_depth() {
   const IndexSample& rows = get_rows();
   const RateTable& rates = get_rates();
-  const auto sum_chunk = [&](const IndexSample::Chunk& chunk) {
-    std::array<double, kCheckedDepthCount> variances{};
+  proto::DepthCheck reply;
+  reply.mutable_variances()->resize(kCheckedDepthCount, 0);
+  const auto check_chunk = [&](const IndexSample::Chunk& chunk) {
+    proto::DepthCheck part = reply;
     for (const auto& [row, cell, cost] : std::views::zip(chunk.rows, chunk.cells.cells, chunk.cells.costs)) {
-      const double rate = rates.compute_rate(cell, cost, row.weight, row.share, row.is_outlier);
+      part.set_sample_size(part.sample_size() + (select_row(rows, rates, row, cell, cost).relative_key < 1 ? 1 : 0));
+      const double rate = rates.compute_cost_rate(cell, cost, row.weight);
       double probability = rows.get_probability(row);
-      for (double& variance : variances) {
+      for (double& variance : *part.mutable_variances()) {
         if (probability >= std::min(1.0, rate)) break;
-        variance += rate * (rate / decode_rate(encode_rate(rate, probability)) - 1) / rows.get_probability(row);
+        variance += rate * (rate / decode_rate(encode_rate(probability, probability)) - 1) / rows.get_probability(row);
         probability *= 2;
       }
     }
-    return variances;
+    return part;
   };
-  proto::AddedVariances reply;
-  reply.mutable_variances()->resize(kCheckedDepthCount, 0);
-  for (const auto& part : map_chunks(sum_chunk)) {
-    std::ranges::transform(reply.variances(), part, reply.mutable_variances()->begin(), std::plus());
-  }
+  for (const proto::DepthCheck& part : map_chunks(check_chunk)) merge_depth_check(reply, part);
   return reply;
 }
 
@@ -178,9 +190,7 @@ const SiteSampler::Sample& SiteSampler::get_sample() {
   const auto select_rows = [&](const IndexSample::Chunk& chunk) {
     std::vector<std::pair<const IndexSample::Row*, SampleHeader>> selected;
     for (const auto& [row, cell, cost] : std::views::zip(chunk.rows, chunk.cells.cells, chunk.cells.costs)) {
-      const std::uint32_t rate_code =
-          encode_rate(rates.compute_rate(cell, cost, row.weight, row.share, row.is_outlier), rows.get_probability(row));
-      const double relative_key = rows.get_key(row) / std::min(1.0, decode_rate(rate_code));
+      const auto [rate_code, relative_key] = select_row(rows, rates, row, cell, cost);
       if (relative_key >= 1) continue;
       selected.emplace_back(
           &row, SampleHeader{.cell = cell,
@@ -259,7 +269,7 @@ std::string SiteSampler::handle_request(const proto::SamplingRequest& request) {
   if (request.has_measure()) return measure_segments(reader_.get_summaries()).SerializeAsString();
   if (request.has_draw()) return draw_seeds(request.draw()).SerializeAsString();
   if (request.has_count()) return count_cells().SerializeAsString();
-  if (request.has_check_depth()) return compute_added_variances().SerializeAsString();
+  if (request.has_check_depth()) return check_depth().SerializeAsString();
   if (request.has_first_sample_index()) return read_page(request.first_sample_index()).SerializeAsString();
   check_argument(request.has_rows(), "cannot sample: operation={} is not for a site",
                  std::to_underlying(request.operation_case()));

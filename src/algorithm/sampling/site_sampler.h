@@ -51,7 +51,7 @@ class SiteSampler {
   auto map_chunks(const ComputePart& compute_part);
   [[nodiscard]] proto::SiteCandidates draw_seeds(const proto::DrawRequest& request);
   [[nodiscard]] proto::CellCounts count_cells();
-  [[nodiscard]] proto::AddedVariances compute_added_variances();
+  [[nodiscard]] proto::DepthCheck check_depth();
   [[nodiscard]] const Sample& get_sample();
   [[nodiscard]] Matrix read_stored_rows(const Sample& sample, std::span<const std::uint32_t> sample_indexes) const;
   void hash_values(Sample& sample);
