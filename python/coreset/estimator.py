@@ -22,8 +22,8 @@ from coreset.prediction import Predictor
 from coreset.program import check_boolean, format_flags, format_reader_flags
 
 # Rows in memory are clustered in this process if they have at most this many values, or rows per center. Above both, a
-# temporary cluster repays its start, and its coreset is much smaller than the rows (journal/0282-in-process-fit.md).
-MAX_IN_PROCESS_VALUE_COUNT = 1 << 23
+# temporary cluster avoids two copies of the rows, and gives a small coreset (journal/0282-in-process-fit.md).
+MAX_IN_PROCESS_VALUE_COUNT = 1 << 26
 MAX_IN_PROCESS_ROWS_PER_CENTER = 1000
 MAX_THREAD_COUNT = 4096
 # A pickle omits these.

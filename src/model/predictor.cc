@@ -18,6 +18,8 @@ constexpr std::size_t kMaxBlockRowCount = 4096;
 constexpr double kMaxRoundingFraction = 5e-6;
 // The squared distances of larger scaled values could overflow float32.
 constexpr float kMaxSearchedMagnitude = 0x1p50F;
+// With at most this many values in all centers, computing every distance is faster than the index.
+constexpr std::size_t kMaxExhaustiveValueCount = 256;
 constexpr double kNan = std::numeric_limits<double>::quiet_NaN();
 
 Model get_checked_model(Model model) {
@@ -32,6 +34,59 @@ Float64Matrix convert_centers(Float64Matrix centers, std::span<const double> ori
       values[column] = (values[column] - origin[column]) * scale;
   }
   return centers;
+}
+
+// Holds consecutive rows transposed, so that each has one SIMD lane and a center is loaded once for all of them.
+class RowTile {
+ public:
+  static constexpr std::size_t kRowCount = 32;
+  using Lanes = std::array<double, kRowCount>;
+
+  explicit RowTile(std::size_t dimension) : columns_(dimension) {}
+
+  // Returns the number of rows that it loaded.
+  template <typename T>
+  std::size_t load_rows(BasicMatrixView<const T> rows, std::size_t first_row) {
+    const std::size_t lane_count = std::min(kRowCount, rows.row_count - first_row);
+    for (std::size_t column = 0; column < rows.dimension; ++column) {
+      for (std::size_t lane = 0; lane < lane_count; ++lane)
+        columns_[column][lane] = rows.get_row(first_row + lane)[column];
+    }
+    return lane_count;
+  }
+
+  [[nodiscard]] Lanes compute_costs(std::span<const double> center) const {
+    Lanes sums{};
+    for (std::size_t column = 0; column < center.size(); ++column) {
+#pragma GCC unroll 8
+      for (std::size_t lane = 0; lane < kRowCount; ++lane) {
+        const double difference = columns_[column][lane] - center[column];
+        sums[lane] = std::fma(difference, difference, sums[lane]);
+      }
+    }
+    return sums;
+  }
+
+ private:
+  std::vector<Lanes> columns_;
+};
+
+template <typename T>
+void search_in_float64(BasicMatrixView<const T> rows, Float64MatrixView centers, std::span<std::int64_t> labels) {
+  RowTile tile(rows.dimension);
+  for (std::size_t begin = 0; begin < rows.row_count; begin += RowTile::kRowCount) {
+    const std::size_t lane_count = tile.load_rows(rows, begin);
+    RowTile::Lanes min_costs = tile.compute_costs(centers.get_row(0));
+    std::array<std::int64_t, RowTile::kRowCount> nearest{};
+    for (std::size_t center = 1; center < centers.row_count; ++center) {
+      const RowTile::Lanes costs = tile.compute_costs(centers.get_row(center));
+      for (std::size_t lane = 0; lane < costs.size(); ++lane) {
+        nearest[lane] = std::max(nearest[lane], costs[lane] < min_costs[lane] ? static_cast<std::int64_t>(center) : 0);
+        min_costs[lane] = std::min(costs[lane], min_costs[lane]);
+      }
+    }
+    std::copy_n(nearest.begin(), lane_count, &labels[begin]);
+  }
 }
 
 }  // namespace
@@ -70,19 +125,9 @@ double Predictor::compute_cost(std::span<const T> row, std::size_t center) const
   return sum_squares(row.size(), [&](std::size_t column) { return row[column] - values[column]; });
 }
 
-template <typename T>
-std::uint32_t Predictor::search_in_float64(std::span<const T> row) const {
-  std::pair<double, std::uint32_t> nearest = {compute_cost(row, 0), 0};
-  for (std::uint32_t center = 1; center < model_.centers.get_row_count(); ++center) {
-    nearest = std::min(nearest, {compute_cost(row, center), center});
-  }
-  return nearest.second;
-}
-
 // Searches in float32, and again in float64 for a row whose label rounding, overflow or underflow may have changed.
 template <typename T>
-void Predictor::label_block(BasicMatrixView<const T> rows, float max_magnitude, std::span<std::int64_t> labels,
-                            std::span<double> costs) const {
+void Predictor::search_index(BasicMatrixView<const T> rows, float max_magnitude, std::span<std::int64_t> labels) const {
   MatrixView searched_rows;
   if constexpr (std::is_same_v<T, float>) {
     if (has_raw_units_ && max_magnitude <= kMaxSearchedMagnitude) searched_rows = rows;
@@ -107,53 +152,52 @@ void Predictor::label_block(BasicMatrixView<const T> rows, float max_magnitude, 
   }
   const Assignment assignment = index_.find_nearest(searched_rows);
   const double min_resolved_cost = compute_min_resolved_cost(rows.dimension) / kMaxRoundingFraction;
+  std::vector<std::size_t> unresolved_rows;
   for (std::size_t row = 0; row < rows.row_count; ++row) {
-    std::uint32_t label = assignment.labels[row];
+    labels[row] = assignment.labels[row];
     const double cost = assignment.costs[row];
     const bool is_resolved =
         cost >= min_resolved_cost && squared_errors[row] <= kMaxRoundingFraction * kMaxRoundingFraction * cost;
-    if (!is_resolved && compute_cost(rows.get_row(row), label) > 0) label = search_in_float64(rows.get_row(row));
-    labels[row] = label;
-    // Between unit vectors, the squared distance is twice the cosine distance.
-    if (!costs.empty()) costs[row] = compute_cost(rows.get_row(row), label) / (model_.transform.is_cosine ? 2 : 1);
+    if (!is_resolved && compute_cost(rows.get_row(row), labels[row]) > 0) unresolved_rows.push_back(row);
   }
+  if (unresolved_rows.empty()) return;
+  std::vector<std::int64_t> exact_labels(unresolved_rows.size());
+  search_in_float64(gather_rows<T>(rows, unresolved_rows).get_view(), model_.centers, exact_labels);
+  for (std::size_t index = 0; index < exact_labels.size(); ++index)
+    labels[unresolved_rows[index]] = exact_labels[index];
 }
 
 template <typename T>
 void Predictor::find_labels(const PredictorInput<T>& input, std::span<std::int64_t> labels,
                             std::span<double> costs) const {
-  visit_blocks(
-      input, [&](auto rows, std::size_t first_row, float max_magnitude, std::span<const std::size_t> zero_rows) {
-        label_block(rows, max_magnitude, labels.subspan(first_row), costs.empty() ? costs : costs.subspan(first_row));
-        for (const std::size_t row : zero_rows) {
-          labels[row] = -1;
-          if (!costs.empty()) costs[row] = kNan;
-        }
-      });
+  visit_blocks(input,
+               [&](auto rows, std::size_t first_row, float max_magnitude, std::span<const std::size_t> zero_rows) {
+                 if (model_.centers.get_view().get_values().size() <= kMaxExhaustiveValueCount) {
+                   search_in_float64(rows, model_.centers, labels.subspan(first_row));
+                 } else {
+                   search_index(rows, max_magnitude, labels.subspan(first_row));
+                 }
+                 // Between unit vectors, the squared distance is twice the cosine distance.
+                 const double cost_factor = model_.transform.is_cosine ? 0.5 : 1;
+                 for (std::size_t row = 0; row < rows.row_count && !costs.empty(); ++row) {
+                   costs[first_row + row] = cost_factor * compute_cost(rows.get_row(row), labels[first_row + row]);
+                 }
+                 for (const std::size_t row : zero_rows) {
+                   labels[row] = -1;
+                   if (!costs.empty()) costs[row] = kNan;
+                 }
+               });
 }
 
 template <typename T>
 void Predictor::compute_distances(const PredictorInput<T>& input, BasicMatrixView<double> distances) const {
   visit_blocks(input,
                [&](auto rows, std::size_t first_row, float /*max_magnitude*/, std::span<const std::size_t> zero_rows) {
-                 // The rows of a tile are transposed, so that each has one SIMD lane and each center is loaded once for
-                 // all of them.
-                 using Lanes = std::array<double, 32>;
-                 std::vector<Lanes> columns(rows.dimension);
-                 for (std::size_t begin = 0; begin < rows.row_count; begin += Lanes().size()) {
-                   const std::size_t lane_count = std::min(Lanes().size(), rows.row_count - begin);
-                   for (std::size_t lane = 0; lane < lane_count; ++lane) {
-                     for (std::size_t column = 0; column < rows.dimension; ++column)
-                       columns[column][lane] = rows.get_row(begin + lane)[column];
-                   }
+                 RowTile tile(rows.dimension);
+                 for (std::size_t begin = 0; begin < rows.row_count; begin += RowTile::kRowCount) {
+                   const std::size_t lane_count = tile.load_rows(rows, begin);
                    for (std::size_t center = 0; center < distances.dimension; ++center) {
-                     Lanes sums{};
-                     for (std::size_t column = 0; const double value : model_.centers.get_row(center)) {
-                       const Lanes& values = columns[column++];
-#pragma GCC unroll 8
-                       for (std::size_t lane = 0; lane < sums.size(); ++lane)
-                         sums[lane] = std::fma(values[lane] - value, values[lane] - value, sums[lane]);
-                     }
+                     RowTile::Lanes sums = tile.compute_costs(model_.centers.get_row(center));
                      const bool is_cosine = model_.transform.is_cosine;
                      for (double& sum : sums) sum = is_cosine ? sum / 2 : std::sqrt(sum);
                      for (std::size_t lane = 0; lane < lane_count; ++lane)

@@ -45,12 +45,9 @@ class Predictor {
   void visit_blocks(const PredictorInput<T>& input, const Body& body) const;
 
   template <typename T>
-  void label_block(BasicMatrixView<const T> rows, float max_magnitude, std::span<std::int64_t> labels,
-                   std::span<double> costs) const;
+  void search_index(BasicMatrixView<const T> rows, float max_magnitude, std::span<std::int64_t> labels) const;
   template <typename T>
   [[nodiscard]] double compute_cost(std::span<const T> row, std::size_t center) const;
-  template <typename T>
-  [[nodiscard]] std::uint32_t search_in_float64(std::span<const T> row) const;
 
   Model model_;
   // index_ holds (center - origin_) * scale_.

@@ -10,8 +10,10 @@
 #include <tbb/task_arena.h>
 
 #include <charconv>
+#include <future>
 #include <map>
 
+#include "base/task_context.h"
 #include "formats/input_listing.h"
 #include "formats/source_rows.h"
 #include "formats/table/record_batch_reader.h"
@@ -55,12 +57,39 @@ nb::object make_array(std::vector<T, Allocator> values) {
   return make_array(values.data(), {values.size()}, values);
 }
 
-// Runs without the interpreter lock. A `thread_count` of 0 means one thread per core that the process may use.
+// A `thread_count` of 0 means one thread per core that the process may use.
+template <typename Operation>
+auto run_in_arena(int thread_count, const Operation& operation) {
+  if (thread_count == 0 || thread_count >= tbb::this_task_arena::max_concurrency()) return operation();
+  return tbb::task_arena(thread_count).execute(operation);
+}
+
+// Runs without the interpreter lock.
 template <typename Operation>
 auto run_computation(int thread_count, const Operation& operation) {
   const nb::gil_scoped_release release;
-  if (thread_count == 0 || thread_count >= tbb::this_task_arena::max_concurrency()) return operation();
-  return tbb::task_arena(thread_count).execute(operation);
+  return run_in_arena(thread_count, operation);
+}
+
+// Like run_computation, but a signal handler that raises, as that of Ctrl-C does, cancels `operation`.
+template <typename Operation>
+auto run_interruptibly(int thread_count, const Operation& operation) {
+  constexpr std::chrono::milliseconds kPollInterval{50};
+  std::stop_source stop_source;
+  const nb::gil_scoped_release release;
+  auto result = std::async(std::launch::async, [&] {
+    return run_in_arena(thread_count, [&] {
+      const TaskScope scope({.stop_token = stop_source.get_token()});
+      return operation();
+    });
+  });
+  while (result.wait_for(kPollInterval) != std::future_status::ready) {
+    const nb::gil_scoped_acquire acquire;
+    if (PyErr_CheckSignals() == 0) continue;
+    stop_source.request_stop();
+    throw nb::python_error();
+  }
+  return result.get();
 }
 
 void translate_error(const std::exception_ptr& exception, void* /*payload*/) {
@@ -199,8 +228,8 @@ void bind_row_functions(nb::module_& module, nb::class_<Predictor>& predictor_cl
       [](const Array<T, 2>& rows, const std::optional<Array<double, 1>>& weights,
          const std::optional<Array<double, 2>>& initial_centers, FitOptions options, int thread_count) {
         if (initial_centers) options.initial_centers = view_matrix(*initial_centers);
-        Fit fit = run_computation(thread_count,
-                                  [&] { return fit_in_memory(view_matrix(rows), view_vector(weights), options); });
+        Fit fit = run_interruptibly(thread_count,
+                                    [&] { return fit_in_memory(view_matrix(rows), view_vector(weights), options); });
         return nb::make_tuple(std::move(fit.model), make_array(std::move(fit.rows.points)),
                               make_array(std::move(fit.rows.weights)), fit.cluster_weights, fit.cost);
       },

@@ -1,4 +1,5 @@
 import pickle
+import signal
 
 import numpy as np
 import pyarrow as pa
@@ -176,6 +177,17 @@ def test_unix_times_get_exact_labels_or_a_refusal_that_names_the_column(k, tmp_p
 )
 def test_estimator_follows_the_conventions_of_scikit_learn(estimator, check):
     check(estimator)
+
+
+def test_interrupt_stops_a_fit_in_this_process():
+    rows = np.random.default_rng(0).standard_normal((1_000_000, 8), np.float32)
+    model = make_model(n_clusters=100_000, thread_count=1)
+    previous_handler = signal.signal(signal.SIGVTALRM, signal.default_int_handler)
+    signal.setitimer(signal.ITIMER_VIRTUAL, 0.3)
+    with pytest.raises(KeyboardInterrupt):
+        model.fit(rows)
+    signal.signal(signal.SIGVTALRM, previous_handler)
+    assert not hasattr(model, "cluster_centers_")
 
 
 def test_failed_fit_names_the_cause_and_leaves_no_model(rows, tmp_path):

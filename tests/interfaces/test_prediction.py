@@ -63,9 +63,10 @@ def test_distances_to_one_nearly_equal_center_keep_their_precision():
     np.testing.assert_allclose(distances, np.linalg.norm(rows[:, None] - centers, axis=2))
 
 
-def test_ties_go_to_the_lowest_index():
+@pytest.mark.parametrize("center_count", [30, 100])
+def test_ties_go_to_the_lowest_index(center_count):
     random = np.random.default_rng(0)
-    centers, rows = (random.integers(-2, 3, (count, 3)).astype(np.float32) for count in (30, 2000))
+    centers, rows = (random.integers(-2, 3, (count, 3)).astype(np.float32) for count in (center_count, 2000))
     labels = Predictor(centers).compute_labels(rows)
     np.testing.assert_array_equal(labels, find_nearest_centers(rows, centers))
 

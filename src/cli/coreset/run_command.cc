@@ -180,6 +180,7 @@ const CommandRegistration kRun("run", [](CLI::App& command) {
       ->required();
   add_size_options(command, options->job);
   add_execution_options(command, options->job);
+  add_initial_centers_option(command, options->job);
   add_output_options(command, options->output);
   command.add_option("--link-mbit", options->link.bandwidth_mbit,
                      "Bandwidth of each link between regions; unthrottled by default");
