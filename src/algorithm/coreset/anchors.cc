@@ -35,18 +35,26 @@ Anchors compute_cell_means(const Reservoir& reservoir) {
   return cells;
 }
 
-// Selects by dither seed: a selection by key would make a row's coreset probability depend on its own key.
-WeightedPoints sample_reservoir(const Reservoir& reservoir, double row_count) {
-  const double fraction = row_count / static_cast<double>(reservoir.weights.size());
+// Uses a subsample by dither seed: a selection by key would make a row's coreset probability depend on its own key.
+void run_lloyd_iterations(const Reservoir& reservoir, Anchors& cells) {
+  const double fraction = kRowsPerAnchor * static_cast<double>(cells.points.get_row_count()) /
+                          static_cast<double>(reservoir.weights.size());
   std::vector<std::size_t> rows;
   std::vector<double> weights;
+  std::vector<std::uint32_t> hints;
   for (std::size_t row = 0; row < reservoir.weights.size(); ++row) {
     const double probability = std::min(1.0, fraction * reservoir.sample_counts[row]);
     if (reservoir.dither_seeds[row] * 0x1p-16 >= probability) continue;
     rows.push_back(row);
     weights.push_back(reservoir.weights[row] / probability);
+    hints.push_back(cells.assignment.labels[row]);
   }
-  return {gather_rows(reservoir.points, rows), std::move(weights)};
+  const Matrix points = gather_rows(reservoir.points, rows);
+  NearestCenterTracker tracker(points);
+  for (int iteration = 0; iteration < kIterationCount; ++iteration) {
+    const Assignment& assignment = iteration == 0 ? tracker.assign(cells.points, hints) : tracker.update(cells.points);
+    cells.points = compute_cluster_moments(points, weights, assignment, cells.points).means;
+  }
 }
 
 // Returns at most `count` distinct rows in random order, drawn by priority sampling on their weighted cost.
@@ -67,25 +75,20 @@ std::vector<std::size_t> draw_rows_by_cost(const Reservoir& reservoir, const Ass
 }  // namespace
 
 Anchors compute_cold_anchors(const Reservoir& reservoir, NearestCenterTracker& tracker) {
-  Matrix points = compute_cell_means(reservoir).points;
-  {
-    const WeightedPoints sample =
-        sample_reservoir(reservoir, kRowsPerAnchor * static_cast<double>(points.get_row_count()));
-    NearestCenterTracker sample_tracker(sample.points);
-    for (int iteration = 0; iteration < kIterationCount; ++iteration) {
-      const Assignment& assignment = iteration == 0 ? sample_tracker.assign(points) : sample_tracker.update(points);
-      points = compute_cluster_moments(sample.points, sample.weights, assignment, points).means;
-    }
-  }
-  Assignment assignment = remove_noise(tracker.assign(points), reservoir);
-  return {std::move(points), std::move(assignment)};
+  Anchors anchors = compute_cell_means(reservoir);
+  run_lloyd_iterations(reservoir, anchors);
+  anchors.assignment = remove_noise(tracker.assign(anchors.points, anchors.assignment.labels), reservoir);
+  return anchors;
 }
 
 Anchors compute_warm_anchors(const Reservoir& reservoir, NearestCenterTracker& tracker, MatrixView initial_centers,
                              const ErrorBudget& budget) {
   const std::size_t row_count = reservoir.weights.size();
-  Anchors anchors{Matrix(initial_centers), remove_noise(tracker.assign(initial_centers), reservoir)};
   Anchors cells = compute_cell_means(reservoir);
+  const Assignment cell_centers = find_nearest_centers(cells.points, initial_centers);
+  Buffer<std::uint32_t> hints = cells.assignment.labels;
+  for (std::uint32_t& hint : hints) hint = cell_centers.labels[hint];
+  Anchors anchors{Matrix(initial_centers), remove_noise(tracker.assign(initial_centers, hints), reservoir)};
   run_parallel_blocks(row_count, kBlockRowCount, [&](std::size_t begin, std::size_t end) {
     for (std::size_t row = begin; row < end; ++row) {
       cells.assignment.costs[row] =

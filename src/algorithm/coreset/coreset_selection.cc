@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
-#include <limits>
 #include <numeric>
+#include <ranges>
 
 #include "base/parallel.h"
 #include "base/random.h"
@@ -12,9 +12,13 @@
 namespace coreset {
 namespace {
 
-// A partition that crosses cells of low cost has more variance than their cost implies, so every row keeps this
-// fraction of its reservoir rate.
-constexpr double kMinReservoirFraction = 0.25;
+// Every row keeps this fraction of its reservoir rate, so that the solver's subsample has rows of cells of low cost
+// too.
+constexpr double kMinReservoirFraction = 0.125;
+// An anchor's rows share at least this many samples by weight, so that its factor is near 1. The factor's limit keeps a
+// light and costly row from receiving the weight of all its neighbors if none of them is selected.
+constexpr double kMinAnchorSampleCount = 8;
+constexpr double kMaxAnchorFactor = 4;
 constexpr double kPrioritySampleCount = 2;
 // Powers of 2^(1/4).
 constexpr std::array kSteps{1.0, 1.189207115002721, 1.4142135623730951, 1.681792830507429, 2.0};
@@ -32,33 +36,35 @@ double round_weight(double weight, double uniform) {
   return std::ldexp(mantissa - upper[-1] > uniform * (upper[0] - upper[-1]) ? upper[0] : upper[-1], exponent - 1);
 }
 
-// The ordinary rows of one anchor.
-struct Stratum {
-  double reservoir_weight = 0;
-  double selected_weight = 0;
-  // The row that a rising rate would select first.
-  float min_key = std::numeric_limits<float>::infinity();
-  std::uint32_t first_row = 0;
-};
-
 }  // namespace
+
+// The number of samples that a reservoir row gets, as a function of the rate.
+struct CoresetSelector::SampleCount {
+  [[nodiscard]] double get_probability(double rate) const { return std::min(1.0, std::max(rate * slope, minimum)); }
+  [[nodiscard]] bool is_priority(double rate) const { return std::max(rate * slope, minimum) >= kPrioritySampleCount; }
+
+  double slope;
+  double minimum;
+};
 
 CoresetSelector::CoresetSelector(const Reservoir& reservoir, std::vector<double> base_weights, const Anchors& anchors)
     : reservoir_(reservoir),
       base_weights_(std::move(base_weights)),
       assignment_(anchors.assignment),
-      mean_costs_(anchors.points.get_row_count()) {
-  std::vector<double> anchor_weights(mean_costs_.size());
+      anchor_weights_(anchors.points.get_row_count()),
+      mean_costs_(anchor_weights_.size()) {
+  std::vector<double> counted_weights(mean_costs_.size());
   for (std::size_t row = 0; row < reservoir.weights.size(); ++row) {
     cost_ += reservoir.weights[row] * assignment_.costs[row];
+    anchor_weights_[assignment_.labels[row]] += base_weights_[row];
     // A row that is sampled with certainty adds no variance to its neighbors, so it counts as one sample.
     const double weight =
         reservoir.weights[row] / (reservoir.relative_variances[row] > 0 ? 1 : reservoir.sample_counts[row]);
-    anchor_weights[assignment_.labels[row]] += weight;
+    counted_weights[assignment_.labels[row]] += weight;
     mean_costs_[assignment_.labels[row]] += weight * assignment_.costs[row];
   }
   for (std::size_t anchor = 0; anchor < mean_costs_.size(); ++anchor) {
-    if (anchor_weights[anchor] > 0) mean_costs_[anchor] /= anchor_weights[anchor];
+    if (counted_weights[anchor] > 0) mean_costs_[anchor] /= counted_weights[anchor];
   }
 }
 
@@ -67,37 +73,52 @@ double CoresetSelector::get_sensitivity(std::size_t row) const {
 }
 
 // Uses the weight before rescaling, whose sampling noise would otherwise change the selection between nights.
-double CoresetSelector::get_sample_count(std::size_t row, double rate) const {
-  const double limit = reservoir_.sample_counts[row];
-  return std::clamp(rate * base_weights_[row] * get_sensitivity(row), kMinReservoirFraction * limit, limit);
+CoresetSelector::SampleCount CoresetSelector::get_sample_count(std::size_t row) const {
+  return {base_weights_[row] * get_sensitivity(row),
+          std::max(kMinReservoirFraction * reservoir_.sample_counts[row],
+                   kMinAnchorSampleCount * base_weights_[row] / anchor_weights_[assignment_.labels[row]])};
 }
 
 proto::AnchorSummary CoresetSelector::summarize_rates() const {
   const double sample_count = std::accumulate(reservoir_.sample_counts.begin(), reservoir_.sample_counts.end(), 0.0);
-  std::vector<proto::RateOutcome> outcomes(cost_ > 0 ? kRateCount : 1);
-  run_parallel(outcomes.size(), [&](std::size_t index) {
-    const double rate = index == 0 ? 0
-                                   : kMinRelativeRate * sample_count / cost_ *
-                                         std::ldexp(kSteps[index % 4], static_cast<int>(index / 4));
-    double variance = 0;
-    double row_count = 0;
-    double priority_row_count = 0;
-    for (std::size_t row = 0; row < reservoir_.weights.size(); ++row) {
-      const double count = get_sample_count(row, rate);
-      const double probability = std::min(1.0, count);
+  using Values = std::array<double, kRateCount>;
+  Values rates{};
+  for (int index = 1; cost_ > 0 && index < kRateCount; ++index)
+    rates[index] = kMinRelativeRate * sample_count / cost_ * std::ldexp(kSteps[index % 4], index / 4);
+  struct Sums {
+    Values variances;
+    Values row_counts;
+    Values priority_row_counts;
+  };
+  std::vector<Sums> blocks(base_weights_.size() / kBlockRowCount + 1);
+  run_parallel_blocks(base_weights_.size(), kBlockRowCount, [&](std::size_t begin, std::size_t end) {
+    Sums sums{};
+    for (std::size_t row = begin; row < end; ++row) {
+      const SampleCount count = get_sample_count(row);
       const double term = reservoir_.weights[row] * get_sensitivity(row);
-      variance += term * term * (reservoir_.relative_variances[row] + (1 / probability - 1));
-      row_count += probability;
-      priority_row_count += count >= kPrioritySampleCount ? 1 : 0;
+      const double relative_variance = reservoir_.relative_variances[row];
+      for (int index = 0; index < kRateCount; ++index) {
+        const double probability = count.get_probability(rates[index]);
+        sums.variances[index] += term * term * (relative_variance + (1 / probability - 1));
+        sums.row_counts[index] += probability;
+        sums.priority_row_counts[index] += count.is_priority(rates[index]) ? 1 : 0;
+      }
     }
-    outcomes[index].set_rate(rate);
-    outcomes[index].set_variance(variance);
-    outcomes[index].set_priority_row_count(priority_row_count);
-    outcomes[index].set_ordinary_row_count(row_count - priority_row_count);
+    blocks[begin / kBlockRowCount] = sums;
   });
   proto::AnchorSummary summary;
   summary.set_cost(cost_);
-  summary.mutable_outcomes()->Assign(outcomes.begin(), outcomes.end());
+  for (int index = 0; index < kRateCount; ++index) {
+    const auto sum_blocks = [&](Values Sums::* values) {
+      return std::ranges::fold_left(blocks, 0.0,
+                                    [&](double sum, const Sums& sums) { return sum + (sums.*values)[index]; });
+    };
+    proto::RateOutcome& outcome = *summary.add_outcomes();
+    outcome.set_rate(rates[index]);
+    outcome.set_variance(sum_blocks(&Sums::variances));
+    outcome.set_priority_row_count(sum_blocks(&Sums::priority_row_counts));
+    outcome.set_ordinary_row_count(sum_blocks(&Sums::row_counts) - outcome.priority_row_count());
+  }
   return summary;
 }
 
@@ -106,16 +127,17 @@ CoresetSelection CoresetSelector::select_rows(const proto::CoresetPlan& plan, co
   Buffer<SelectedRow> candidates(row_count);
   run_parallel_blocks(row_count, kBlockRowCount, [&](std::size_t begin, std::size_t end) {
     for (std::size_t row = begin; row < end; ++row) {
-      const double count = plan.is_complete() ? kPrioritySampleCount : get_sample_count(row, plan.rate());
-      const double weight = base_weights_[row] / std::min(1.0, count);
+      const SampleCount count = plan.is_complete() ? SampleCount{0, kPrioritySampleCount} : get_sample_count(row);
+      const double probability = count.get_probability(plan.rate());
+      const double weight = base_weights_[row] / probability;
       const std::uint16_t dither_seed = reservoir_.dither_seeds[row];
       SelectedRow& candidate =
           candidates[row] = {.reservoir_index = static_cast<std::uint32_t>(row),
                              .precision = quantizer.choose_precision(dither_seed, plan.row_noise_cost() / weight),
-                             .is_priority = count >= kPrioritySampleCount,
+                             .is_priority = count.is_priority(plan.rate()),
                              .weight = weight};
       if (candidate.is_priority) candidate.weight = reservoir_.weights[row];
-      if (count < 1) {
+      if (probability < 1) {
         candidate.weight = std::max(base_weights_[row], round_weight(weight, RandomStream{dither_seed}.draw_uniform()));
       }
     }
@@ -125,23 +147,20 @@ CoresetSelection CoresetSelector::select_rows(const proto::CoresetPlan& plan, co
   };
 
   CoresetSelection selection{.error = {.anchor_cost = cost_}};
-  std::vector<Stratum> strata(mean_costs_.size());
-  for (std::uint32_t row = 0; row < row_count; ++row) {
+  // Of each anchor's ordinary rows.
+  std::vector<double> reservoir_weights(mean_costs_.size());
+  std::vector<double> selected_weights(mean_costs_.size());
+  for (std::size_t row = 0; row < row_count; ++row) {
     const SelectedRow& candidate = candidates[row];
-    const double key = reservoir_.relative_keys[row] / get_probability(candidate);
-    if (key <= 1) selection.rows.push_back(candidate);
+    const bool is_selected = reservoir_.relative_keys[row] <= get_probability(candidate);
+    if (is_selected) selection.rows.push_back(candidate);
     if (candidate.is_priority) continue;
-    Stratum& stratum = strata[assignment_.labels[row]];
-    stratum.reservoir_weight += reservoir_.weights[row];
-    if (key <= 1) stratum.selected_weight += candidate.weight;
-    if (key < stratum.min_key) std::tie(stratum.min_key, stratum.first_row) = std::pair(static_cast<float>(key), row);
+    reservoir_weights[assignment_.labels[row]] += reservoir_.weights[row];
+    if (is_selected) selected_weights[assignment_.labels[row]] += candidate.weight;
   }
-  for (Stratum& stratum : strata) {
-    if (stratum.reservoir_weight > 0 && stratum.selected_weight == 0)
-      stratum.selected_weight = selection.rows.emplace_back(candidates[stratum.first_row]).weight;
+  for (const auto [weight, selected_weight] : std::views::zip(reservoir_weights, selected_weights))
     selection.anchor_factors.push_back(
-        stratum.selected_weight > 0 ? static_cast<float>(stratum.reservoir_weight / stratum.selected_weight) : 1);
-  }
+        selected_weight > 0 ? static_cast<float>(std::min(weight / selected_weight, kMaxAnchorFactor)) : 1);
 
   for (const SelectedRow& row : selection.rows) {
     const std::size_t index = row.reservoir_index;

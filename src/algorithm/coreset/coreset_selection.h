@@ -42,14 +42,16 @@ class CoresetSelector {
   [[nodiscard]] CoresetSelection select_rows(const proto::CoresetPlan& plan, const RowQuantizer& quantizer) const;
 
  private:
+  struct SampleCount;
+
   // Per unit of weight: half the row's cost, and half the mean cost of its anchor.
   [[nodiscard]] double get_sensitivity(std::size_t row) const;
-  // Returns the number of samples that a reservoir row gets. Its probability is the minimum of that and 1.
-  [[nodiscard]] double get_sample_count(std::size_t row, double rate) const;
+  [[nodiscard]] SampleCount get_sample_count(std::size_t row) const;
 
   const Reservoir& reservoir_;
   std::vector<double> base_weights_;
   const Assignment& assignment_;
+  std::vector<double> anchor_weights_;
   std::vector<double> mean_costs_;
   double cost_ = 0;
 };

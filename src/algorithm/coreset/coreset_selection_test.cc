@@ -113,6 +113,21 @@ TEST_F(CoresetSelectionTest, OutlierWithoutItsOwnCellDoesNotRaiseTheEstimate) {
   EXPECT_LE(estimate_error(select_rows()), plan.epsilon);
 }
 
+TEST_F(CoresetSelectionTest, LightRowDoesNotReceiveTheWeightOfItsNeighbors) {
+  for (std::uint32_t cell = kClusterCount; cell < kClusterCount + 40; ++cell) {
+    for (const double weight : {1.0, kRowWeight, kRowWeight})
+      std::ranges::fill(append_row(cell, weight, 1, 1), static_cast<float>(100 * cell));
+  }
+  compute_anchors();
+
+  const std::vector<double> weights = list_weights(select_rows());
+
+  for (std::size_t row = weights.size() - 120; row < weights.size(); row += 3) {
+    EXPECT_LE(weights[row], 8.1);
+    EXPECT_NEAR(weights[row] + weights[row + 1] + weights[row + 2], 2 * kRowWeight, 1.01);
+  }
+}
+
 TEST_F(CoresetSelectionTest, CostlyRowThatWasSampledByChanceRaisesTheEstimate) {
   std::ranges::fill(append_row(0, kRowWeight, 1, 1), 100);
   compute_anchors();

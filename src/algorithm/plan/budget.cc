@@ -31,7 +31,7 @@ constexpr double kBudgetExplainedShare = 0.8;
 constexpr double kTypicalExplainedShare = 0.3;
 
 std::uint64_t count_coreset_rows(const JobPlan& plan, double explained_share) {
-  return std::max(plan.reservoir_row_count / 4,
+  return std::max(plan.reservoir_row_count / 6,
                   static_cast<std::uint64_t>(plan.error_budget.get_effective_row_count(explained_share)));
 }
 
