@@ -1,0 +1,74 @@
+#include <gtest/gtest.h>
+
+#include "algorithm/clusters/center_arithmetic.h"
+#include "algorithm/solver/refinement_messages.h"
+#include "algorithm/solver/test_job.h"
+#include "algorithm/solver/test_population.h"
+
+namespace coreset {
+namespace {
+
+// Returns k-means++ seeds, measured by one iteration.
+CoresetSolution make_rough_solution(const WeightedPoints& rows, std::size_t k) {
+  RandomStream random{1};
+  Solution seeds{.clusters = {.means = seed_centers_greedily(rows, k, /*trial_count=*/4, random)}};
+  return {LocalSearch(rows, std::move(seeds), random).get_solution()};
+}
+
+TEST(RefinementTest, WeakTopicsReachThePlantedCostWithinTheByteBound) {
+  constexpr std::size_t kTopicCount = 60;
+  constexpr std::size_t kDimension = 192;
+  TestPopulation population(kTopicCount, kDimension, 0.05, 0, 0, 1);
+  const WeightedPoints rows = population.draw_rows(1400 * kTopicCount, 1);
+  const WeightedPoints fresh = population.draw_rows(50'000, 2);
+  for (double& value : population.means.get_mutable_view().get_values()) value *= std::sqrt(0.95 / kDimension);
+  const double planted_cost = compute_unweighted_cost(fresh.points, population.means);
+  const CoresetSolution solution = make_rough_solution(rows, kTopicCount);
+  ASSERT_GT(compute_unweighted_cost(fresh.points, solution.solution.clusters.means), 1.02 * planted_cost);
+
+  const TestRefinement refinement = refine_on_regions(rows, solution);
+
+  EXPECT_LE(compute_unweighted_cost(fresh.points, refinement.clusters.centers), 1.004 * planted_cost);
+  EXPECT_LE(refinement.link_bytes, bound_refinement_bytes(kTopicCount, kDimension));
+}
+
+TEST(RefinementTest, SeparatedClustersEndAfterTwoRoundsWithTheirMoments) {
+  const WeightedPoints rows = TestPopulation(20, 48, 0.9, 1, 0, 3).draw_rows(9000, 3);
+
+  const TestRefinement refinement = refine_on_regions(rows, {solve_kmeans(rows, {.k = 8})});
+
+  const RefinedCenters& actual = refinement.clusters;
+  const Float64Moments expected = compute_cluster_moments(
+      rows.points, rows.weights, find_nearest_centers(rows.points, actual.partition_centers), actual.partition_centers);
+  EXPECT_EQ(refinement.updates.size(), 2);
+  EXPECT_EQ(actual.weights, expected.weights);
+  for (std::size_t cluster = 0; cluster < expected.weights.size(); ++cluster) {
+    EXPECT_NEAR(actual.costs[cluster], expected.costs[cluster], 1e-6 * expected.costs[cluster]);
+    EXPECT_LE(expected.weights[cluster] *
+                  compute_float64_cost(actual.means.get_row(cluster), expected.means.get_row(cluster)),
+              3e-4 * expected.costs[cluster]);
+  }
+  EXPECT_NEAR(actual.estimated_cost, compute_unweighted_cost(rows.points, actual.centers),
+              1e-3 * actual.estimated_cost);
+  EXPECT_TRUE(is_float32(actual.centers));
+}
+
+TEST(RefinementTest, FailedOrRepeatedRequestDoesNotApplyAnUpdateTwice) {
+  const WeightedPoints rows = TestPopulation(20, 16, 0.3, 0, 0, 4).draw_rows(3000, 4);
+  const std::deque<proto::CenterUpdate> updates = refine_on_regions(rows, make_rough_solution(rows, 10)).updates;
+  const std::vector log{&updates.at(0), &updates.at(1)};
+  const std::string expected_reply = TestRegion(rows, {}, 10).refinement.compute_reply(log).SerializeAsString();
+  // This update fails after its first differences have been applied.
+  proto::CenterUpdate failing_update = updates[1];
+  failing_update.add_differences("malformed");
+  TestRegion region(rows, {}, 10);
+
+  EXPECT_THROW(std::ignore = region.refinement.compute_reply(std::vector{log[0], &std::as_const(failing_update)}),
+               Error);
+
+  EXPECT_EQ(region.refinement.compute_reply(log).SerializeAsString(), expected_reply);
+  EXPECT_EQ(region.refinement.compute_reply(log).SerializeAsString(), expected_reply);
+}
+
+}  // namespace
+}  // namespace coreset

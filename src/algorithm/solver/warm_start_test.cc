@@ -1,0 +1,141 @@
+#include <gtest/gtest.h>
+
+#include "algorithm/analytics/center_matching.h"
+#include "algorithm/clusters/center_arithmetic.h"
+#include "algorithm/solver/row_solver.h"
+#include "algorithm/solver/test_job.h"
+#include "algorithm/solver/test_population.h"
+
+namespace coreset {
+namespace {
+
+constexpr std::size_t kCenterCount = 40;
+constexpr std::size_t kDimension = 32;
+constexpr std::size_t kWindowDayCount = 28;
+constexpr std::size_t kReservoirRowCount = 1400 * kCenterCount;
+constexpr std::size_t kCoresetRowCount = 600 * kCenterCount;
+
+TestPopulation make_embeddings(std::uint64_t seed) { return {2 * kCenterCount, kDimension, 0.33, 1, 0.4, seed}; }
+
+// Chained jobs on a sliding window.
+class WarmStartTest : public testing::Test {
+ protected:
+  // Returns the share of the rows whose label changes.
+  double run_job() {
+    MemorySampler sampler(
+        {rows_.points.get_view().slice_rows(0, kCoresetRowCount), std::span(rows_.weights).first(kCoresetRowCount)});
+    const Float64Matrix previous = centers_;
+    solution_ = solve_coreset(sampler, options_, {previous});
+    refinement_ = refine_on_regions(rows_, solution_, options_.is_cosine, convert_matrix<float>(previous.get_view()));
+    centers_ = refinement_.clusters.centers;
+    return previous.get_row_count() == 0 ? 1 : measure_changed_share(rows_, previous, centers_);
+  }
+
+  void replace_day(std::size_t day) {
+    days_[day] = population_;
+    const Matrix points = population_.draw_rows(kReservoirRowCount / kWindowDayCount, 100 + day).points;
+    for (std::size_t row = 0; row < points.get_row_count(); ++row)
+      std::ranges::copy(points.get_row(row), rows_.points.get_row(row * kWindowDayCount + day).begin());
+  }
+
+  [[nodiscard]] double measure_cost_ratio() const {
+    const WeightedPoints fresh = draw_window(days_, 100'000, 2);
+    return compute_unweighted_cost(fresh.points, centers_) /
+           compute_unweighted_cost(fresh.points, solve_by_lloyd(draw_window(days_, 150'000, 3), options_.k));
+  }
+
+  SolverOptions options_{.k = kCenterCount};
+  TestPopulation population_ = make_embeddings(1);
+  std::vector<TestPopulation> days_{kWindowDayCount, population_};
+  WeightedPoints rows_ = population_.draw_rows(kReservoirRowCount, 1);
+  Float64Matrix centers_;
+  CoresetSolution solution_;
+  TestRefinement refinement_;
+};
+
+TEST_F(WarmStartTest, IdenticalRowsChangeNoCenterInOneRoundUnderEitherMetric) {
+  for (const bool is_cosine : {false, true}) {
+    options_.is_cosine = is_cosine;
+    centers_ = {};
+    run_job();
+    const Float64Matrix expected_centers = centers_;
+
+    run_job();
+
+    EXPECT_TRUE(centers_ == expected_centers) << "is_cosine=" << is_cosine;
+    EXPECT_EQ(refinement_.updates.size(), 1);
+    EXPECT_LT(refinement_.updates.front().ByteSizeLong(), 32);
+  }
+}
+
+TEST_F(WarmStartTest, NightsWithoutDriftKeepLabelsAndCost) {
+  run_job();
+  double changed_share = 0;
+  for (std::size_t day = 0; day < kWindowDayCount; ++day) {
+    replace_day(day);
+    changed_share += run_job() / kWindowDayCount;
+  }
+  EXPECT_LE(changed_share, 0.005);
+  EXPECT_LE(measure_cost_ratio(), 1.01);
+}
+
+TEST_F(WarmStartTest, NightsWithDriftKeepTheCost) {
+  run_job();
+  for (std::size_t day = 0; day < kWindowDayCount; ++day) {
+    population_.move_segments(0.25 / kWindowDayCount, 4);
+    RandomStream trends{5};
+    for (double& frequency : population_.frequencies) frequency *= 1 + 0.5 * trends.draw_normal() / kWindowDayCount;
+    replace_day(day);
+    run_job();
+    EXPECT_TRUE(solution_.is_warm) << "day=" << day;
+  }
+  EXPECT_LE(measure_cost_ratio(), 1.01);
+}
+
+TEST_F(WarmStartTest, NewSegmentGetsACenterAndMostRowsKeepTheirs) {
+  run_job();
+  const Matrix segment = TestPopulation(1, kDimension, 0.7, 0, 0, 6).draw_rows(kReservoirRowCount / 100, 7).points;
+  for (std::size_t row = 0; row < segment.get_row_count(); ++row)
+    std::ranges::copy(segment.get_row(row), rows_.points.get_row(100 * row).begin());
+
+  EXPECT_LE(run_job(), 0.1);
+
+  EXPECT_LE(compute_unweighted_cost(segment, centers_), 0.4 * static_cast<double>(segment.get_row_count()));
+}
+
+TEST_F(WarmStartTest, UnrelatedCentersAreRefinedLikeAColdStart) {
+  run_job();
+  population_ = make_embeddings(8);
+  for (std::size_t day = 0; day < kWindowDayCount; ++day) replace_day(day);
+
+  run_job();
+
+  EXPECT_EQ(solution_.mobility, Mobility::kAll);
+  EXPECT_LE(measure_cost_ratio(), 1.01);
+}
+
+TEST_F(WarmStartTest, AddedDuplicateAndDistantCentersAllGetRows) {
+  run_job();
+  options_.k += 4;
+  std::ranges::copy(centers_.get_row(1), centers_.get_row(2).begin());
+  std::ranges::fill(centers_.get_row(3), 1e6);
+
+  EXPECT_LE(run_job(), 0.4);
+
+  EXPECT_GT(std::ranges::min(refinement_.clusters.weights), 0);
+  EXPECT_LE(measure_cost_ratio(), 1.01);
+}
+
+TEST_F(WarmStartTest, RowSolverKeepsItsOwnCentersAndRefusesInvalidOnes) {
+  const WeightedPoints rows = population_.draw_rows(5000, 10);
+  Float64Matrix centers = solve_rows(rows, {.k = kCenterCount});
+
+  EXPECT_LE(measure_changed_share(rows, centers, solve_rows(rows, {.k = kCenterCount, .initial_centers = centers})),
+            0.005);
+  EXPECT_THROW(std::ignore = solve_rows(rows, {.k = kCenterCount - 1, .initial_centers = centers}), Error);
+  centers.get_row(0)[0] = NAN;
+  EXPECT_THROW(std::ignore = solve_rows(rows, {.k = kCenterCount, .initial_centers = centers}), Error);
+}
+
+}  // namespace
+}  // namespace coreset
