@@ -12,7 +12,7 @@ namespace {
 
 // A cold start ends on a sample of this size, and a warm start divides it in two. Refinement does the rest.
 constexpr std::size_t kRowsPerCenter = 100;
-constexpr std::size_t kMinRowCount = 131072;
+constexpr std::size_t kMinRowCount = 32768;
 // A row's weights, its tracker's entries and its seeding candidates.
 constexpr std::size_t kRowOverheadBytes = 160;
 // Centers, means and split centers, in float64.
@@ -25,15 +25,6 @@ double choose_final_fraction(std::uint64_t coreset_row_count, std::size_t k) {
 double choose_half_fraction(std::uint64_t coreset_row_count, std::size_t k) {
   return std::ceil(choose_final_fraction(coreset_row_count, k) * CoresetSampler::kSliceCount / 2) /
          CoresetSampler::kSliceCount;
-}
-
-// Once most centers have changed, there are no stable labels to protect, and refinement can converge.
-Mobility choose_mobility(Float64MatrixView initial_centers, Float64MatrixView centers) {
-  const std::size_t count = std::min(initial_centers.row_count, centers.row_count);
-  std::size_t kept_count = 0;
-  for (std::size_t center = 0; center < count; ++center)
-    kept_count += std::ranges::equal(initial_centers.get_row(center), centers.get_row(center)) ? 1 : 0;
-  return 2 * kept_count >= centers.row_count ? Mobility::kSignificant : Mobility::kAll;
 }
 
 // Refinement needs each cluster's weight and cost, to choose the precision of its center.
@@ -53,22 +44,27 @@ CoresetSolution solve_coreset(CoresetSampler& sampler, const SolverOptions& opti
   if (initial.is_final) return measure_final_centers(sampler, initial_centers);
   const std::uint64_t row_count = sampler.get_row_count();
   const double half_fraction = choose_half_fraction(row_count, options.k);
-  double fraction = choose_sample_fraction(row_count, count_search_rows(options.k));
-  if (initial_centers.row_count > 0) fraction = std::min(fraction, half_fraction);
-  Solution cold = solve_kmeans(sampler.read_sample(0, fraction), options);
+  const double fraction =
+      std::min(choose_sample_fraction(row_count, count_search_rows(options.k)),
+               initial_centers.row_count > 0 ? half_fraction : choose_final_fraction(row_count, options.k));
+  Solution cold;
+  const auto solve_cold = [&]() -> Float64MatrixView {
+    if (cold.clusters.weights.empty()) cold = solve_kmeans(sampler.read_sample(0, fraction), options);
+    return cold.clusters.means;
+  };
+  std::optional<WarmSolution> warm;
   if (initial_centers.row_count > 0) {
     const WeightedPoints training = sampler.read_sample(0, half_fraction);
-    std::optional<Solution> warm =
-        try_warm_start(training, sampler.read_sample(half_fraction, 2 * half_fraction), initial_centers, cold, options);
-    if (warm) {
-      const Mobility mobility = choose_mobility(initial_centers, warm->clusters.means);
-      return {std::move(*warm), true, mobility};
-    }
+    warm = try_warm_start(training, sampler.read_sample(half_fraction, 2 * half_fraction), initial_centers, options,
+                          solve_cold);
   }
+  if (warm && warm->keeps_most_centers) return {std::move(warm->solution), true, Mobility::kSignificant};
+  if (!warm) solve_cold();
   // If the sample has no more distinct rows than centers, the centers must be all distinct rows of the coreset.
   const double final_fraction = cold.cost == 0 ? 1 : choose_final_fraction(row_count, options.k);
-  if (final_fraction <= fraction) return {std::move(cold)};
-  return {solve_kmeans(sampler.read_sample(0, final_fraction), options, std::move(cold))};
+  if (!warm && final_fraction <= fraction) return {std::move(cold)};
+  return {solve_kmeans(sampler.read_sample(0, final_fraction), options, std::move(warm ? warm->solution : cold)),
+          warm.has_value()};
 }
 
 double choose_sample_fraction(std::uint64_t coreset_row_count, std::size_t row_count) {

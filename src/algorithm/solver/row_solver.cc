@@ -28,17 +28,22 @@ float find_max_magnitude(MatrixView points) {
 }
 
 // The rows are all there is, so they also judge the warm start.
-Float64Matrix start_warm(WeightedView rows, Float64Matrix initial_centers, const SolverOptions& options,
-                         Solution cold) {
+Float64Matrix start_warm(WeightedView rows, Float64Matrix initial_centers, const SolverOptions& options) {
   for (std::size_t center = 0; options.is_cosine && center < initial_centers.get_row_count(); ++center)
     normalize_center(initial_centers.get_row(center));
-  if (std::optional<Solution> warm = try_warm_start(rows, rows, initial_centers, cold, options)) {
+  Float64Matrix centers;
+  const auto solve_cold = [&]() -> Float64MatrixView {
+    if (centers.get_row_count() == 0) centers = solve_kmeans(rows, options).clusters.means;
+    return centers;
+  };
+  if (std::optional<WarmSolution> warm = try_warm_start(rows, rows, initial_centers, options, solve_cold)) {
     const auto visit_rows = [&](const RowVisitor& visit) { visit(rows); };
-    return refine_locally(visit_rows, std::move(warm->clusters.means), Mobility::kSignificant, options.is_cosine)
-        .centers;
+    if (warm->keeps_most_centers)
+      return refine_locally(visit_rows, warm->solution.clusters.means, Mobility::kSignificant, options.is_cosine)
+          .centers;
+    centers = solve_kmeans(rows, options, std::move(warm->solution)).clusters.means;
   }
-  const Float64Matrix& centers = cold.clusters.means;
-  initial_centers.resize_rows(std::min(initial_centers.get_row_count(), centers.get_row_count()));
+  initial_centers.resize_rows(std::min(initial_centers.get_row_count(), solve_cold().row_count));
   return gather_rows<double>(centers, match_centers(initial_centers, centers).order);
 }
 
@@ -66,10 +71,9 @@ Float64Matrix solve_rows(WeightedPoints rows, const RowSolverOptions& options) {
   if (list_distinct_rows(rows.points, k + 1).get_row_count() <= k) throw_underflow_error(max_magnitude, k);
 
   const SolverOptions solver_options{k, options.seed, max_magnitude, options.is_cosine};
-  Solution cold = solve_kmeans(rows, solver_options);
-  Float64Matrix centers = initial_centers.row_count == 0 ? std::move(cold.clusters.means)
-                                                         : start_warm(rows, scale_centers(initial_centers, scale),
-                                                                      solver_options, std::move(cold));
+  Float64Matrix centers = initial_centers.row_count == 0
+                              ? solve_kmeans(rows, solver_options).clusters.means
+                              : start_warm(rows, scale_centers(initial_centers, scale), solver_options);
   scale_values(centers.get_mutable_view(), 1 / scale);
   return centers;
 }

@@ -1,6 +1,8 @@
 #include "algorithm/solver/warm_start.h"
 
 #include <algorithm>
+#include <limits>
+#include <utility>
 #include <vector>
 
 #include "algorithm/clusters/center_arithmetic.h"
@@ -17,9 +19,12 @@ constexpr double kMinChangeGain = 0.03;
 constexpr double kMinNoiseMultiple = 4;
 // Relocations wait until the moves of an iteration gain less than this fraction of the cost.
 constexpr double kMaxSettledGain = 0.01;
+// No relocations follow a round of them that gains less than this fraction of the cost, unless a cluster is empty.
+constexpr double kMinRoundGain = 5e-4;
 constexpr std::uint32_t kMaxIterationCount = 24;
 // The fraction by which a solution from scratch must be better to replace a warm start.
 constexpr double kMinRestartGain = 0.005;
+constexpr std::size_t kChangedCenterDivisor = 8;
 
 class WarmSearch {
  public:
@@ -28,11 +33,14 @@ class WarmSearch {
 
   Solution find_solution() {
     Solution solution;
+    double previous_cost = std::numeric_limits<double>::infinity();
     for (bool has_changed = true; has_changed;) {
       training_.update(centers_);
       held_out_.update(centers_);
       if (++solution.iteration_count == kMaxIterationCount) break;
       if (move_centers() > kMaxSettledGain * training_.get_cost()) continue;
+      const double gain = std::exchange(previous_cost, held_out_.get_cost()) - held_out_.get_cost();
+      if (gain < kMinRoundGain * previous_cost && !has_empty_cluster()) break;
       const std::size_t relocation_count = relocate_centers(options_.seed + solution.iteration_count);
       solution.relocation_count += relocation_count;
       has_changed = relocation_count > 0;
@@ -45,6 +53,11 @@ class WarmSearch {
 
  private:
   [[nodiscard]] double get_min_gain() const { return kMinChangeGain * training_.get_mean_cluster_cost(); }
+
+  [[nodiscard]] bool has_empty_cluster() const {
+    return !std::ranges::equal(training_.get_clusters().weights, held_out_.get_clusters().weights,
+                               [](double weight, double held_out_weight) { return weight + held_out_weight > 0; });
+  }
 
   void replace_center(std::size_t cluster, std::span<const double> mean) {
     const std::span<double> center = centers_.get_row(cluster);
@@ -109,13 +122,22 @@ double measure_cluster_cost(WeightedView rows, Float64MatrixView centers, bool i
 
 }  // namespace
 
-std::optional<Solution> try_warm_start(WeightedView training, WeightedView held_out, Float64MatrixView initial_centers,
-                                       const Solution& cold, const SolverOptions& options) {
-  if (cold.cost == 0 || held_out.weights.empty()) return std::nullopt;
+std::optional<WarmSolution> try_warm_start(WeightedView training, WeightedView held_out,
+                                           Float64MatrixView initial_centers, const SolverOptions& options,
+                                           const std::function<Float64MatrixView()>& solve_cold) {
+  const std::size_t k = options.k;
+  if (held_out.weights.empty() || list_distinct_rows(training.points, k + 1).get_row_count() <= k) return std::nullopt;
   Solution warm = WarmSearch(training, held_out, initial_centers, options).find_solution();
-  const double cold_cost = measure_cluster_cost(held_out, cold.clusters.means, options.is_cosine);
-  if (warm.cost > (1 + kMinRestartGain) * cold_cost || !are_centers_distinct(warm.clusters.means)) return std::nullopt;
-  return warm;
+  if (!are_centers_distinct(warm.clusters.means)) return std::nullopt;
+  std::size_t changed_count = k;
+  for (std::size_t center = 0; center < std::min(k, initial_centers.row_count); ++center)
+    changed_count -= std::ranges::equal(initial_centers.get_row(center), warm.clusters.means.get_row(center)) ? 1 : 0;
+  // With many centers a cold start has no other move than these centers have just survived, and fewer rows.
+  const bool needs_comparison = k <= kMaxThoroughK || changed_count > k / kChangedCenterDivisor;
+  if (needs_comparison &&
+      warm.cost > (1 + kMinRestartGain) * measure_cluster_cost(held_out, solve_cold(), options.is_cosine))
+    return std::nullopt;
+  return WarmSolution{std::move(warm), 2 * changed_count <= k};
 }
 
 }  // namespace coreset

@@ -1,17 +1,25 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "algorithm/solver/solver.h"
 
 namespace coreset {
 
+struct WarmSolution {
+  Solution solution;
+  // If not, there are no stable labels to protect, and the centers should converge like those of a cold start.
+  bool keeps_most_centers = false;
+};
+
 // Adapts `initial_centers` to new rows with as few changes as possible, so that rows keep their labels: a center moves
 // or is relocated only for a gain that both samples show. The others stay bit for bit.
 //
-// Returns nothing if `cold`, a solution from scratch, is clearly better on `held_out`. On the rows that it was fitted
-// to, it would often seem so.
-std::optional<Solution> try_warm_start(WeightedView training, WeightedView held_out, Float64MatrixView initial_centers,
-                                       const Solution& cold, const SolverOptions& options);
+// Returns nothing if the samples have too few distinct rows, or if the centers from solve_cold() are clearly better on
+// `held_out`. On the rows that they were fitted to, they would often seem so.
+std::optional<WarmSolution> try_warm_start(WeightedView training, WeightedView held_out,
+                                           Float64MatrixView initial_centers, const SolverOptions& options,
+                                           const std::function<Float64MatrixView()>& solve_cold);
 
 }  // namespace coreset

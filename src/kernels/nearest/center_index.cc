@@ -89,21 +89,39 @@ class BlockSearch {
   RowList filter_in_subspace(const RowList& rows, const CenterTables::SubspaceTable& table) {
     Matrix buffer = table.subspace->make_buffer();
     Int8Rows reduced(kTileRowCount, table.subspace->get_reduced_dimension(), CodeRole::kRow, 0);
+    BasicMatrix<ShortEstimate> bounds(kTileRowCount, pad_to_multiple(center_count_, kPanelSize) + kPanelSize / 2);
+    std::array<std::uint32_t, kTileRowCount> leading_centers{};
     std::size_t finished_count = 0;
     std::size_t failed_count = 0;
     bool is_skipped = false;
     const auto estimate_tile = [&](Tile tile) {
       // Where this filter fails for most rows, as on unclustered ones, it takes more time than it saves.
-      is_skipped = failed_count > finished_count + kTileRowCount;
+      is_skipped = failed_count > finished_count + kTileRowCount / 2;
       if (is_skipped) return;
       quantize_rows(tile);
       table.subspace->reduce_rows(translated_.get_view().slice_rows(0, tile.size()), buffer, reduced, 0);
-      estimate_int8_costs(reduced, tile.size(), table.panels, estimates_.get_mutable_view(), minima_);
+      estimate_int8_costs(reduced, tile.size(), table.panels, bounds.get_mutable_view(), minima_);
+      for (std::size_t slot = 0; slot < tile.size(); ++slot) {
+        const Estimates leading = estimate_listed(slot, list_lane_minima(slot));
+        leading_centers[slot] = leading.get_center(find_lane_minima(leading.values).find_lowest_index());
+        prefetch_values(tables_.centers.get_origins().get_row(leading_centers[slot]));
+      }
+    };
+    // The lowest bounds give a radius, and the centers whose bound is within it get estimates in all dimensions.
+    const auto resolve_row = [&](std::uint32_t row, std::size_t slot) {
+      NearestSoFar nearest;
+      evaluate_center(row, leading_centers[slot], nearest);
+      float radius = nearest.get_radius(dimension_) + reduced.get_terms(slot).margin;
+      radius += table.bound_margins(1.001F * (std::sqrt(reduced.get_terms(slot).squared_norm) + radius));
+      std::size_t count = request_.needs_alternatives ? list_lane_minima(slot).size() : 0;
+      count +=
+          list_close_estimates(bounds.get_row(slot).first(center_count_), radius * radius, &listed_centers_[count]);
+      if (count > center_count_ / kMinSelectivity) return false;
+      search_listed_centers(row, slot, count, nearest);
+      return true;
     };
     return filter_tiles(rows, estimate_tile, [&](std::uint32_t row, std::size_t slot) {
-      const bool is_finished =
-          !is_skipped &&
-          resolve_lower_bounds(row, slot, get_estimates(slot, table.panels.margins, reduced.get_terms(slot).margin));
+      const bool is_finished = !is_skipped && resolve_row(row, slot);
       ++(is_finished ? finished_count : failed_count);
       return is_finished;
     });
@@ -171,10 +189,9 @@ class BlockSearch {
     return {estimates_.get_row(slot).first(center_count_), margins.data(), row_margin};
   }
 
-  // The first `known_count` of `centers` are those of the previous call.
-  Estimates estimate_listed(std::size_t slot, std::span<const std::uint32_t> centers, std::size_t known_count = 0) {
-    estimate_listed_costs(codes_, slot, tables_.int8.value().rows, centers.subspan(known_count),
-                          &listed_estimates_[known_count], &listed_margins_[known_count]);
+  Estimates estimate_listed(std::size_t slot, std::span<const std::uint32_t> centers) {
+    estimate_listed_costs(codes_, slot, tables_.int8.value().rows, centers, listed_estimates_.data(),
+                          listed_margins_.data());
     return {std::span(listed_estimates_).first(centers.size()), listed_margins_.data(), codes_.get_terms(slot).margin,
             centers.data()};
   }
@@ -213,28 +230,21 @@ class BlockSearch {
     sink_(row, nearest.get_result());
   }
 
-  // The lowest bounds give a radius, and the centers whose bound is within it get int8 estimates in all dimensions.
-  bool resolve_lower_bounds(std::uint32_t row, std::size_t slot, const Estimates& bounds) {
-    constexpr std::size_t kLeadingCount = LaneMinima::kCount;
-    for (std::size_t lane = 0; lane < kLeadingCount; ++lane)
-      listed_centers_[lane] = std::min<std::size_t>(minima_[slot].get_index(lane), center_count_ - 1);
-    const Estimates leading = estimate_listed(slot, std::span(listed_centers_).first(kLeadingCount));
-    NearestSoFar nearest;
-    evaluate_center(row, leading.get_center(find_lane_minima(leading.values).find_lowest_index()), nearest);
-    const std::size_t count = kLeadingCount + list_close_estimates(bounds.values, bounds.margins,
-                                                                   nearest.get_radius(dimension_) + bounds.row_margin,
-                                                                   0, &listed_centers_[kLeadingCount]);
-    if (count > center_count_ / kMinSelectivity) return false;
+  std::span<const std::uint32_t> list_lane_minima(std::size_t slot) {
+    for (std::size_t lane = 0; lane < LaneMinima::kCount; ++lane)
+      listed_centers_[lane] = std::min<std::uint32_t>(minima_[slot].get_index(lane), center_count_ - 1);
+    return std::span(listed_centers_).first(LaneMinima::kCount);
+  }
 
-    std::fill_n(&listed_centers_[count], 3, 0);
-    Estimates estimates =
-        estimate_listed(slot, std::span(listed_centers_).first(pad_to_multiple(count, 4)), kLeadingCount);
+  void search_listed_centers(std::uint32_t row, std::size_t slot, std::size_t count, NearestSoFar& nearest) {
+    std::fill_n(&listed_centers_[count], 4, nearest.get_label());
+    count = std::max<std::size_t>(count, 1);
+    Estimates estimates = estimate_listed(slot, std::span(listed_centers_).first(pad_to_multiple(count, 4)));
     estimates.values = estimates.values.first(count);
     std::fill_n(&listed_estimates_[count], LaneMinima::kCount, std::numeric_limits<float>::infinity());
     const LaneMinima minima =
         find_lane_minima(std::span(listed_estimates_).first(pad_to_multiple(count, LaneMinima::kCount)));
     finish_row(row, estimates, list_close_centers(row, estimates, minima, nearest), nearest);
-    return true;
   }
 
   const CenterTables& tables_;
@@ -260,7 +270,7 @@ void search_blocks(const CenterTables& tables, const SearchRequest& request, flo
   const NeighborLists* lists = radius_factor > 0 ? &tables.get_neighbor_lists() : nullptr;
   const std::size_t row_count = request.row_indexes.empty() ? request.rows.row_count : request.row_indexes.size();
   // Enough rows to amortize a block's buffers, and few enough to occupy every thread.
-  const std::size_t block_size = std::clamp<std::size_t>(row_count / (32 * kTileRowCount), 8, 64) * kTileRowCount;
+  const std::size_t block_size = std::clamp<std::size_t>(row_count / (32 * kTileRowCount), 4, 32) * kTileRowCount;
   run_parallel_blocks(row_count, block_size, [&](std::size_t begin, std::size_t end) {
     RowList rows(end - begin);
     for (std::size_t index = begin; index < end; ++index)

@@ -5,9 +5,11 @@
 #include <bit>
 #include <cmath>
 #include <limits>
+#include <numeric>
 #include <utility>
 
 #include "base/parallel.h"
+#include "kernels/distance_lanes.h"
 
 namespace coreset {
 namespace {
@@ -23,7 +25,7 @@ constexpr std::size_t kMaxReducedDimension = 256;
 // A listed center takes about five times as long as a scanned one.
 constexpr std::size_t kCentersPerNeighbor = 12;
 constexpr std::size_t kMaxNeighborCount = 1024;
-constexpr std::size_t kBlockRowCount = 16 * kTileRowCount;
+constexpr std::size_t kBlockRowCount = 8 * kTileRowCount;
 
 // The coordinate-wise median of a sample, which outliers cannot move.
 std::vector<float> choose_origin(MatrixView centers) {
@@ -39,6 +41,8 @@ std::vector<float> choose_origin(MatrixView centers) {
   return origin;
 }
 
+std::size_t get_norm_class(float norm) { return std::bit_cast<std::uint32_t>(norm > 0 ? norm : 0) >> 21; }
+
 CenterTables::SubspaceTable reduce_centers(MatrixView translated, std::shared_ptr<const PrincipalSubspace> subspace) {
   Int8Rows reduced(translated.row_count, subspace->get_reduced_dimension(), CodeRole::kCenter, 0);
   run_parallel_blocks(translated.row_count, kBlockRowCount, [&](std::size_t begin, std::size_t end) {
@@ -46,33 +50,51 @@ CenterTables::SubspaceTable reduce_centers(MatrixView translated, std::shared_pt
     for (std::size_t first = begin; first < end; first += kTileRowCount)
       subspace->reduce_rows(translated.slice_rows(first, std::min(kTileRowCount, end - first)), buffer, reduced, first);
   });
-  return {std::move(subspace), Int8Panels(reduced)};
+  std::vector<float> max_margins(get_norm_class(std::numeric_limits<float>::infinity()) + 1);
+  for (std::size_t center = 0; center < translated.row_count; ++center) {
+    const Int8Terms& terms = reduced.get_terms(center);
+    float& max_margin = max_margins[get_norm_class(std::sqrt(terms.squared_norm) - terms.margin)];
+    max_margin = std::max(max_margin, terms.margin);
+  }
+  std::partial_sum(max_margins.begin(), max_margins.end(), max_margins.begin(), std::ranges::max);
+  return {std::move(subspace), Int8Panels(reduced), std::move(max_margins)};
 }
 
-// `distances` has a lower bound for each center. The keys are a buffer.
-void store_neighbors(std::span<const float> distances, std::size_t center, std::vector<std::uint64_t>& keys,
-                     NeighborLists& lists) {
+// `distances` has a lower bound for each center. Sorts them by counting, in steps of a fraction of a typical one.
+void store_neighbors(std::span<const float> distances, std::size_t center, NeighborLists& lists) {
+  constexpr std::size_t kStepCount = 256;
+  std::array<float, 32> sample{};
+  for (std::size_t index = 0; index < sample.size(); ++index)
+    sample[index] = distances[index * distances.size() / sample.size()];
+  std::ranges::nth_element(sample, sample.begin() + sample.size() / 2);
+  const float step = std::max(sample[sample.size() / 2] / kStepCount, 1e-18F);
+  Buffer<std::uint8_t> ranks(distances.size());
+  std::ranges::transform(distances, ranks.begin(), [factor = 0.999F / step](float distance) {
+    return static_cast<std::uint8_t>(
+        static_cast<int>(distance * factor < kStepCount - 1 ? distance * factor : kStepCount - 1));
+  });
+  // Most centers are in the last step, and only fill a list that the others leave short.
+  Buffer<std::uint32_t> near_centers(distances.size());
+  std::size_t near_count = 0;
+  for (std::uint32_t other = 0; other < ranks.size(); ++other) {
+    near_centers[near_count] = other;
+    near_count += ranks[other] < kStepCount - 1 ? 1 : 0;
+  }
   const std::span<std::uint32_t> neighbors = lists.neighbors.get_row(center);
-  // Bisection on the bits, which order like the values, leaves few more centers to sort than the list holds.
-  std::int32_t limit = 0;
-  for (std::int32_t bit = 1 << 30; bit >= 1 << 14; bit /= 2) {
-    std::uint32_t count = 0;
-    for (const float distance : distances) count += std::bit_cast<std::int32_t>(distance) < (limit | bit) ? 1 : 0;
-    if (count <= neighbors.size()) limit |= bit;
+  for (std::uint32_t other = 0; near_count <= neighbors.size(); ++other) {
+    if (ranks[other] == kStepCount - 1) near_centers[near_count++] = other;
   }
-  keys.resize(distances.size());
-  std::size_t count = 0;
-  for (std::size_t index = 0; index < distances.size(); ++index) {
-    const auto bits = std::bit_cast<std::int32_t>(distances[index]);
-    keys[count] = static_cast<std::uint64_t>(bits) << 32 | index;
-    count += bits >> 14 <= limit >> 14 ? 1 : 0;
-  }
-  std::ranges::sort(std::span(keys).first(count));
-  for (std::size_t index = 0; index < neighbors.size(); ++index) {
-    neighbors[index] = static_cast<std::uint32_t>(keys[index]);
-    lists.outer_distances.get_row(center)[index / NeighborLists::kGroupSize] =
-        std::bit_cast<float>(static_cast<std::uint32_t>(keys[index + 1] >> 32));
-  }
+  near_centers.resize(near_count);
+  std::array<std::uint32_t, kStepCount + 1> positions{};
+  for (const std::uint32_t other : near_centers) ++positions[ranks[other] + 1];
+  std::partial_sum(positions.begin(), positions.end(), positions.begin());
+  Buffer<std::uint32_t> sorted(near_count);
+  for (const std::uint32_t other : near_centers) sorted[positions[ranks[other]]++] = other;
+
+  std::copy_n(sorted.begin(), neighbors.size(), neighbors.begin());
+  const std::span<float> outer_distances = lists.outer_distances.get_row(center);
+  for (std::size_t group = 0; group < outer_distances.size(); ++group)
+    outer_distances[group] = step * static_cast<float>(ranks[sorted[(group + 1) * NeighborLists::kGroupSize]]);
 }
 
 NeighborLists build_neighbor_lists(const CenterSet& centers, const CenterTables::Int8Table& int8) {
@@ -84,7 +106,6 @@ NeighborLists build_neighbor_lists(const CenterSet& centers, const CenterTables:
     std::vector<float> translated(pad_to_multiple(centers.get_dimension(), kChunkSize));
     Matrix estimates(kTileRowCount, pad_to_multiple(k, kPanelSize));
     std::array<LaneMinima, kTileRowCount> minima{};
-    std::vector<std::uint64_t> keys;
     for (std::size_t first = begin; first < end; first += kTileRowCount) {
       const std::size_t row_count = std::min(kTileRowCount, end - first);
       for (std::size_t row = 0; row < row_count; ++row) {
@@ -94,12 +115,13 @@ NeighborLists build_neighbor_lists(const CenterSet& centers, const CenterTables:
       estimate_int8_costs(rows, row_count, int8.panels, estimates.get_mutable_view(), minima);
       for (std::size_t row = 0; row < row_count; ++row) {
         const std::span<float> distances = estimates.get_row(row).first(k);
-        const float row_margin = rows.get_terms(row).margin;
-        std::ranges::transform(distances, int8.panels.margins, distances.begin(), [&](float estimate, float margin) {
-          const float distance = std::sqrt(estimate > 0 ? estimate : 0) - row_margin - margin;
-          return distance > 0 ? distance : 0;
-        });
-        store_neighbors(distances, first + row, keys, lists);
+        const __m256 zeros = _mm256_setzero_ps();
+        for (std::size_t index = 0; index < k; index += kLaneCount) {
+          const __m256 margins = _mm256_load_ps(&int8.panels.margins[index]) + rows.get_terms(row).margin;
+          const __m256 roots = _mm256_sqrt_ps(_mm256_max_ps(_mm256_load_ps(&distances[index]), zeros));
+          _mm256_store_ps(&distances[index], _mm256_max_ps(roots - margins, zeros));
+        }
+        store_neighbors(distances, first + row, lists);
       }
     }
   });
@@ -114,6 +136,8 @@ std::span<const std::uint32_t> NeighborLists::list_neighbors(std::size_t center,
   const auto inner_count = std::ranges::count_if(distances, [&](float distance) { return distance <= radius; });
   return neighbors.get_row(center).first((inner_count + 1) * kGroupSize);
 }
+
+float CenterTables::SubspaceTable::bound_margins(float max_norm) const { return max_margins[get_norm_class(max_norm)]; }
 
 CenterTables::CenterTables(CenterSet center_set, SearchAccuracy search_accuracy, const CenterTables* similar_tables)
     : centers(std::move(center_set)),

@@ -38,6 +38,10 @@ class CenterTables {
   struct SubspaceTable {
     std::shared_ptr<const PrincipalSubspace> subspace;
     Int8Panels panels;
+    std::vector<float> max_margins;  // Indexed by the leading bits of a norm.
+
+    // Returns an upper bound on the margins of the centers that are within `max_norm` of the origin.
+    [[nodiscard]] float bound_margins(float max_norm) const;
   };
 
   CenterTables(CenterSet center_set, SearchAccuracy search_accuracy, const CenterTables* similar_tables);

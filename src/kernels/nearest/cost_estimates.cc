@@ -6,6 +6,7 @@
 #include <bit>
 #include <cstring>
 #include <limits>
+#include <type_traits>
 
 #include "base/parallel.h"
 #include "kernels/instruction_set.h"
@@ -23,6 +24,7 @@ namespace hn = hwy::HWY_NAMESPACE;
 
 constexpr hn::ScalableTag<float> kFloats;
 constexpr hn::ScalableTag<std::int32_t> kIntegers;
+constexpr hn::ScalableTag<ShortEstimate> kShorts;
 constexpr hn::ScalableTag<std::uint8_t> kBytes;
 using FloatVector = hn::Vec<decltype(kFloats)>;
 using IntegerVector = hn::Vec<decltype(kIntegers)>;
@@ -124,8 +126,9 @@ HWY_INLINE void lower_minima(IntegerVector keys, std::size_t first, LaneMinima& 
   hn::Store(hn::Min(hn::Load(kIntegers, lanes), keys), kIntegers, lanes);
 }
 
+template <typename Estimate>
 HWY_INLINE void estimate_int8_block(const Int8Rows& rows, std::size_t first_row, const Int8Panels& panels,
-                                    std::size_t first_center, MutableMatrixView output, LaneMinima* minima) {
+                                    std::size_t first_center, BasicMatrixView<Estimate> output, LaneMinima* minima) {
   BlockCodes row_codes;
 #pragma GCC unroll 8
   for (std::size_t row = 0; row < kBlockRowCount; ++row) row_codes[row] = rows.get_codes(first_row + row).data();
@@ -134,21 +137,32 @@ HWY_INLINE void estimate_int8_block(const Int8Rows& rows, std::size_t first_row,
   const Int8Terms* terms = &rows.get_terms(first_row);
   const float* scales = &panels.scales[first_center];
   const float* squared_norms = &panels.squared_norms[first_center];
+  [[maybe_unused]] const float* row_remainders = &rows.get_remainders()[first_row];
+  [[maybe_unused]] const float* remainders = &panels.remainders[first_center];
   const IntegerVector index_mask = hn::Set(kIntegers, minima->index_mask);
   constexpr std::size_t kKeyVectorCount = LaneMinima::kCount / kLanes;
 #pragma GCC unroll 8
   for (std::size_t row = 0; row < kBlockRowCount; ++row) {
     const FloatVector factor = hn::Set(kFloats, -2 * terms[row].scale);
     const FloatVector row_norm = hn::Set(kFloats, terms[row].squared_norm);
-    float* row_output = output.get_row(first_row + row).data() + first_center;
+    [[maybe_unused]] FloatVector previous = hn::Zero(kFloats);
+    Estimate* row_output = output.get_row(first_row + row).data() + first_center;
     IntegerVector lowest_keys[kKeyVectorCount];
 #pragma GCC unroll 8
     for (std::size_t vector = 0; vector < kBlockVectorCount; ++vector) {
       const std::size_t lane = vector * kLanes;
       const FloatVector products = hn::Mul(hn::ConvertTo(kFloats, sums[row][vector]), hn::Load(kFloats, scales + lane));
-      const FloatVector estimates =
-          hn::MulAdd(products, factor, hn::Add(hn::Load(kFloats, squared_norms + lane), row_norm));
-      hn::Store(estimates, kFloats, row_output + lane);
+      FloatVector estimates = hn::MulAdd(products, factor, hn::Add(hn::Load(kFloats, squared_norms + lane), row_norm));
+      if constexpr (std::is_same_v<Estimate, float>) {
+        hn::Store(estimates, kFloats, row_output + lane);
+      } else {
+        if (vector % 2 == 1) {
+          hn::Store(hn::ConcatOdd(kShorts, hn::BitCast(kShorts, estimates), hn::BitCast(kShorts, previous)), kShorts,
+                    row_output + lane - kLanes);
+        }
+        previous = estimates;
+        estimates = hn::MulAdd(hn::Set(kFloats, row_remainders[row]), hn::Load(kFloats, remainders + lane), estimates);
+      }
       const IntegerVector keys = make_keys(estimates, first_center + lane, index_mask);
       IntegerVector& lowest = lowest_keys[vector % kKeyVectorCount];
       lowest = vector < kKeyVectorCount ? keys : hn::Min(lowest, keys);
@@ -159,14 +173,25 @@ HWY_INLINE void estimate_int8_block(const Int8Rows& rows, std::size_t first_row,
   }
 }
 
-void estimate_int8_tile(const Int8Rows& rows, std::size_t row_count, const Int8Panels& panels, MutableMatrixView output,
-                        LaneMinima* minima) {
+template <typename Estimate>
+HWY_INLINE void estimate_int8_blocks(const Int8Rows& rows, std::size_t row_count, const Int8Panels& panels,
+                                     BasicMatrixView<Estimate> output, LaneMinima* minima) {
   const std::size_t center_count = panels.scales.size();
   for (std::size_t row = 0; row < kTileRowCount; ++row) reset_minima(center_count, minima[row]);
   for (std::size_t center = 0; center < center_count; center += kBlockCenterCount) {
     for (std::size_t row = 0; row < row_count; row += kBlockRowCount)
       estimate_int8_block(rows, row, panels, center, output, minima);
   }
+}
+
+void estimate_int8_tile(const Int8Rows& rows, std::size_t row_count, const Int8Panels& panels, MutableMatrixView output,
+                        LaneMinima* minima) {
+  estimate_int8_blocks(rows, row_count, panels, output, minima);
+}
+
+void estimate_short_tile(const Int8Rows& rows, std::size_t row_count, const Int8Panels& panels,
+                         BasicMatrixView<ShortEstimate> output, LaneMinima* minima) {
+  estimate_int8_blocks(rows, row_count, panels, output, minima);
 }
 
 template <bool kIsDistance, std::size_t kVectorCount>
@@ -316,22 +341,47 @@ HWY_INLINE void write_set_bits(std::uint64_t mask, std::uint32_t first, std::uin
   } while (mask != 0);
 }
 
-std::size_t list_close_indexes(std::span<const float> estimates, const float* margins, float radius, float max_estimate,
-                               std::uint32_t* indexes) {
+// compare(index) returns the bits of the kStep indexes from `index` on.
+template <std::size_t kStep, typename Compare>
+HWY_INLINE std::size_t list_indexes(std::size_t index_count, const Compare& compare, std::uint32_t* indexes) {
   std::size_t count = 0;
-  for (std::size_t first = 0; first < estimates.size(); first += kPanelSize) {
-    std::uint64_t mask = 0;
+  std::array<std::uint64_t, 64> masks;
+  for (std::size_t begin = 0; begin < index_count; begin += masks.size() * kPanelSize) {
+    std::uint64_t occupied_panels = 0;
+    for (std::size_t panel = 0, first = begin; panel < masks.size() && first < index_count;
+         ++panel, first += kPanelSize) {
+      std::uint64_t mask = 0;
 #pragma GCC unroll 8
-    for (std::size_t lane = 0; lane < kPanelSize; lane += kLanes) {
-      const FloatVector radii = hn::Add(hn::Set(kFloats, radius), hn::LoadU(kFloats, margins + first + lane));
-      const FloatVector limits = hn::Max(hn::Mul(radii, radii), hn::Set(kFloats, max_estimate));
-      mask |= hn::BitsFromMask(kFloats, hn::Le(hn::LoadU(kFloats, estimates.data() + first + lane), limits)) << lane;
+      for (std::size_t lane = 0; lane < kPanelSize; lane += kStep) mask |= compare(first + lane) << lane;
+      masks[panel] = mask;
+      occupied_panels |= static_cast<std::uint64_t>(mask != 0) << panel;
     }
-    mask = _bzhi_u64(mask, std::min(estimates.size() - first, kPanelSize));
-    write_set_bits(mask, static_cast<std::uint32_t>(first), indexes + count);
-    count += std::popcount(mask);
+    for (; occupied_panels != 0; occupied_panels &= occupied_panels - 1) {
+      const std::size_t panel = std::countr_zero(occupied_panels);
+      const std::size_t first = begin + panel * kPanelSize;
+      const std::uint64_t mask = _bzhi_u64(masks[panel], std::min(index_count - first, kPanelSize));
+      write_set_bits(mask, static_cast<std::uint32_t>(first), indexes + count);
+      count += std::popcount(mask);
+    }
   }
   return count;
+}
+
+std::size_t list_close_indexes(std::span<const float> estimates, const float* margins, float radius, float max_estimate,
+                               std::uint32_t* indexes) {
+  const auto compare = [&](std::size_t index) HWY_ATTR {
+    const FloatVector radii = hn::Add(hn::Set(kFloats, radius), hn::LoadU(kFloats, margins + index));
+    const FloatVector limits = hn::Max(hn::Mul(radii, radii), hn::Set(kFloats, max_estimate));
+    return hn::BitsFromMask(kFloats, hn::Le(hn::LoadU(kFloats, estimates.data() + index), limits));
+  };
+  return list_indexes<kLanes>(estimates.size(), compare, indexes);
+}
+
+std::size_t list_short_indexes(std::span<const ShortEstimate> estimates, ShortEstimate limit, std::uint32_t* indexes) {
+  const auto compare = [&](std::size_t index) HWY_ATTR {
+    return hn::BitsFromMask(kShorts, hn::Le(hn::LoadU(kShorts, estimates.data() + index), hn::Set(kShorts, limit)));
+  };
+  return list_indexes<2 * kLanes>(estimates.size(), compare, indexes);
 }
 
 }  // namespace
@@ -348,6 +398,8 @@ HWY_EXPORT(multiply_tile);
 HWY_EXPORT(estimate_listed_centers);
 HWY_EXPORT(find_minima);
 HWY_EXPORT(list_close_indexes);
+HWY_EXPORT(estimate_short_tile);
+HWY_EXPORT(list_short_indexes);
 
 void store_initial_chunk_sums(const std::uint8_t* chunk, std::int16_t* initial_sums) {
   const __m256i pairs = _mm256_maddubs_epi16(_mm256_set1_epi8(static_cast<char>(kRowCodeOffset)),
@@ -400,8 +452,10 @@ Int8Panels::Int8Panels(const Int8Rows& centers)
       squared_norms(scales.size(), std::numeric_limits<float>::infinity()),
       margins(scales.size(), 0),
       initial_sums(scales.size(), 0),
+      remainders(scales.size(), 0),
       codes(scales.size() * column_count, 0) {
   const std::size_t chunk_count = pad_to_multiple(column_count, kChunkSize) / kChunkSize;
+  std::ranges::copy(centers.get_remainders(), remainders.begin());
   initial_chunk_sums.assign(2 * scales.size() * chunk_count, 0);
   run_parallel_blocks(centers.get_row_count(), 4 * kPanelSize, [&](std::size_t begin, std::size_t end) {
     for (std::size_t center = begin; center < end; ++center) {
@@ -441,6 +495,11 @@ void estimate_int8_costs(const Int8Rows& rows, std::size_t row_count, const Int8
   HWY_DYNAMIC_DISPATCH(estimate_int8_tile)(rows, row_count, panels, output, minima.data());
 }
 
+void estimate_int8_costs(const Int8Rows& rows, std::size_t row_count, const Int8Panels& panels,
+                         BasicMatrixView<ShortEstimate> output, std::span<LaneMinima, kTileRowCount> minima) {
+  HWY_DYNAMIC_DISPATCH(estimate_short_tile)(rows, row_count, panels, output, minima.data());
+}
+
 void estimate_float32_costs(std::span<const float* const> rows, const Float32Panels& panels, MutableMatrixView output) {
   HWY_DYNAMIC_DISPATCH(estimate_float32_tile)(rows, panels, output);
 }
@@ -459,6 +518,11 @@ LaneMinima find_lane_minima(std::span<const float> estimates) { return HWY_DYNAM
 std::size_t list_close_estimates(std::span<const float> estimates, const float* margins, float radius,
                                  float max_estimate, std::uint32_t* indexes) {
   return HWY_DYNAMIC_DISPATCH(list_close_indexes)(estimates, margins, radius, max_estimate, indexes);
+}
+
+std::size_t list_close_estimates(std::span<const ShortEstimate> estimates, float max_estimate, std::uint32_t* indexes) {
+  const auto limit = static_cast<ShortEstimate>(std::bit_cast<std::int32_t>(max_estimate) >> 16);
+  return HWY_DYNAMIC_DISPATCH(list_short_indexes)(estimates, limit, indexes);
 }
 
 }  // namespace coreset

@@ -16,7 +16,10 @@ namespace coreset {
 // The centers of one pass over a row's codes. Arrays of estimates and margins are padded to a multiple of this.
 inline constexpr std::size_t kPanelSize = 64;
 // The most rows of one kernel call: their estimates for 5,000 centers fit the L2 cache beside the panels.
-inline constexpr std::size_t kTileRowCount = 12;
+inline constexpr std::size_t kTileRowCount = 24;
+
+// The upper half of a float32 estimate, which is a lower bound on it or negative.
+using ShortEstimate = std::int16_t;
 
 // The lowest estimate of each residue class of indexes, to a precision of about 2^-10.
 struct LaneMinima {
@@ -42,6 +45,7 @@ struct Int8Panels {
   Buffer<float> squared_norms;
   Buffer<float> margins;
   Buffer<std::int32_t> initial_sums;
+  Buffer<float> remainders;
   Buffer<std::uint8_t> codes;               // Indexed by [panel][column / 4][center][column % 4].
   Buffer<std::int16_t> initial_chunk_sums;  // Indexed by [panel][chunk][center][half], modulo 2^16.
 };
@@ -58,11 +62,15 @@ struct Float32Panels {
   Buffer<float> values;  // Indexed by [panel][column][vector].
 };
 
-// In these three, `output` has kTileRowCount rows of a padded size, and those beyond the input's are unspecified.
+// In these four, `output` has kTileRowCount rows of a padded size, and those beyond the input's are unspecified.
 
 // Computes the estimates of Int8Terms for the first `row_count` of the kTileRowCount `rows`.
 void estimate_int8_costs(const Int8Rows& rows, std::size_t row_count, const Int8Panels& panels,
                          MutableMatrixView output, std::span<LaneMinima, kTileRowCount> minima);
+// The same for reduced vectors, with half the cache footprint. The estimates take a row's and a center's remainders as
+// parallel. The minima take their cosine as 1/2, which predicts the nearest center far better.
+void estimate_int8_costs(const Int8Rows& rows, std::size_t row_count, const Int8Panels& panels,
+                         BasicMatrixView<ShortEstimate> output, std::span<LaneMinima, kTileRowCount> minima);
 // Computes squared distances from differences. Eight times slower.
 void estimate_float32_costs(std::span<const float* const> rows, const Float32Panels& panels, MutableMatrixView output);
 // Computes dot products.
@@ -79,5 +87,7 @@ LaneMinima find_lane_minima(std::span<const float> estimates);
 // and returns their count. Reads padded arrays, and may write kPanelSize more indexes.
 std::size_t list_close_estimates(std::span<const float> estimates, const float* margins, float radius,
                                  float max_estimate, std::uint32_t* indexes);
+// The same, by `max_estimate` alone.
+std::size_t list_close_estimates(std::span<const ShortEstimate> estimates, float max_estimate, std::uint32_t* indexes);
 
 }  // namespace coreset

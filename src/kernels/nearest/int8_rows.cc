@@ -100,7 +100,8 @@ Int8Rows::Int8Rows(std::size_t row_count, std::size_t dimension, CodeRole role, 
       role_(role),
       probable_margin_(probable_margin),
       codes_(row_count * stride_, get_code_range(role).offset),
-      terms_(row_count, Int8Terms{}) {}
+      terms_(row_count, Int8Terms{}),
+      remainders_(row_count, 0) {}
 
 void Int8Rows::quantize_row(std::size_t row, std::span<const float> values, float error) {
   const CodeRange range = get_code_range(role_);

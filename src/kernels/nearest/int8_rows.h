@@ -44,6 +44,8 @@ class Int8Rows {
   // `values` is padded with zeros to a multiple of kChunkSize, and within `error` of the vector that it stands for.
   // Concurrent calls for different rows are safe.
   void quantize_row(std::size_t row, std::span<const float> values, float error = 0);
+  // For a reduced vector: the norm of its part outside the PrincipalSubspace.
+  void set_remainder(std::size_t row, float remainder) { remainders_[row] = remainder; }
 
   [[nodiscard]] std::size_t get_row_count() const { return terms_.size(); }
   [[nodiscard]] std::size_t get_dimension() const { return dimension_; }
@@ -52,6 +54,7 @@ class Int8Rows {
     return {codes_.data() + row * stride_, stride_};
   }
   [[nodiscard]] const Int8Terms& get_terms(std::size_t row) const { return terms_[row]; }
+  [[nodiscard]] std::span<const float> get_remainders() const { return remainders_; }
 
  private:
   std::size_t dimension_;
@@ -60,6 +63,7 @@ class Int8Rows {
   float probable_margin_;
   Buffer<std::uint8_t> codes_;
   Buffer<Int8Terms> terms_;
+  Buffer<float> remainders_;
 };
 
 }  // namespace coreset

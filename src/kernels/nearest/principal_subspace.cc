@@ -7,12 +7,13 @@
 
 #include "base/matrix_operations.h"
 #include "base/parallel.h"
+#include "base/random.h"
 #include "kernels/distance.h"
 
 namespace coreset {
 namespace {
 
-constexpr std::size_t kMaxSampleSize = 2048;
+constexpr std::size_t kMaxSampleSize = 6144;
 constexpr std::size_t kIterationCount = 4;
 
 void multiply_tile(MatrixView rows, const Float32Panels& panels, MutableMatrixView output) {
@@ -82,10 +83,24 @@ Matrix find_principal_directions(MatrixView vectors, std::size_t direction_count
   return basis;
 }
 
+// Returns a random basis of the same space. Its coordinates have equal variances, which doubles their precision as
+// int8.
+Matrix mix_directions(MatrixView basis) {
+  Matrix mixed(basis.row_count, basis.dimension, 0);
+  RandomStream random{basis.row_count};
+  for (std::size_t pair = 0; pair < basis.row_count * basis.row_count; ++pair) {
+    const auto factor = static_cast<float>(random.draw_uniform() - 0.5);
+    const std::span<float> sums = mixed.get_row(pair / basis.row_count);
+    const std::span<const float> direction = basis.get_row(pair % basis.row_count);
+    for (std::size_t column = 0; column < sums.size(); ++column) sums[column] += factor * direction[column];
+  }
+  return orthonormalize_rows(mixed);
+}
+
 }  // namespace
 
 PrincipalSubspace::PrincipalSubspace(MatrixView vectors, std::size_t reduced_dimension)
-    : basis_(find_principal_directions(vectors, reduced_dimension - kRemainderColumnCount), 0) {}
+    : basis_(mix_directions(find_principal_directions(vectors, reduced_dimension - kRemainderColumnCount)), 0) {}
 
 Matrix PrincipalSubspace::make_buffer() const {
   return {kTileRowCount, pad_to_multiple(get_reduced_dimension(), kChunkSize), 0};
@@ -105,6 +120,7 @@ void PrincipalSubspace::reduce_rows(MatrixView rows, Matrix& buffer, Int8Rows& r
     // The remainder's square is a difference, and its root magnifies the error where it is small.
     const float square_error = 3 * relative_error * squared_norm + 1e-36F;
     const float remainder_error = square_error / std::max(remainder, std::sqrt(square_error));
+    reduced.set_remainder(first_row + row, remainder);
     reduced.quantize_row(first_row + row, values, relative_error * std::sqrt(squared_norm) + remainder_error);
   }
 }
