@@ -38,41 +38,49 @@ void MergedClusters::add_part(const Float64Moments& part, std::span<const double
   });
 }
 
-CenterMoves move_centers(const MergedClusters& clusters, Float64MatrixView partition_centers, Mobility mobility,
-                         bool is_cosine, Float64Matrix& centers) {
-  const std::size_t k = centers.get_row_count();
+MovingCenters::MovingCenters(Float64Matrix centers, Mobility mobility, bool is_cosine)
+    : centers_(std::move(centers)),
+      mobility_(mobility),
+      is_cosine_(is_cosine),
+      is_free_(centers_.get_row_count(), mobility == Mobility::kAll ? 1 : 0) {}
+
+double MovingCenters::compute_free_share() const {
+  return static_cast<double>(std::ranges::count(is_free_, 1)) / static_cast<double>(is_free_.size());
+}
+
+CenterMoves MovingCenters::move_centers(const MergedClusters& clusters, Float64MatrixView partition_centers) {
+  const std::size_t k = centers_.get_row_count();
   const double mean_cost = sum_values(clusters.moments.costs) / static_cast<double>(k);
-  CenterMoves moves{.has_moved = std::vector<std::uint8_t>(k)};
+  if (compute_free_share() > 0.5) std::ranges::fill(is_free_, 1);
   std::vector<double> gains(k);
   std::vector<double> costs(k);
   run_parallel(k, [&](std::size_t cluster) {
     const double weight = clusters.moments.weights[cluster];
     if (weight == 0) return;
     const std::span<const double> mean = clusters.moments.means.get_row(cluster);
-    const std::span<double> center = centers.get_row(cluster);
-    const double gain = weight * compute_mean_offset(mean, center, is_cosine);
+    const std::span<double> center = centers_.get_row(cluster);
+    const double gain = weight * compute_mean_offset(mean, center, is_cosine_);
     const double min_gain =
         std::min(kMinNoiseMultiple * clusters.variances[cluster] / weight, kSufficientMoveGain * mean_cost);
-    if (mobility == Mobility::kAll || (mobility == Mobility::kSignificant && gain > min_gain)) {
-      moves.has_moved[cluster] = 1;
+    if (mobility_ == Mobility::kSignificant && gain > min_gain) is_free_[cluster] = 1;
+    if (is_free(cluster)) {
       gains[cluster] = gain;
       std::ranges::copy(mean, center.begin());
-      if (is_cosine) normalize_center(center);
+      if (is_cosine_) normalize_center(center);
     }
-    if (mobility != Mobility::kNone) round_center(center, kMaxRoundingCost * mean_cost / weight);
+    if (mobility_ != Mobility::kNone) round_center(center, kMaxRoundingCost * mean_cost / weight);
     const double scatter =
         clusters.moments.costs[cluster] - weight * compute_float64_cost(mean, partition_centers.get_row(cluster));
     costs[cluster] = std::max(0.0, scatter) + weight * compute_float64_cost(mean, center);
   });
-  moves.gain = sum_values(gains);
-  moves.cost = sum_values(costs);
-  return moves;
+  return {sum_values(gains), sum_values(costs)};
 }
 
-RefinedCenters refine_locally(const std::function<void(const RowVisitor&)>& visit_rows, Float64Matrix centers,
+RefinedCenters refine_locally(const std::function<void(const RowVisitor&)>& visit_rows, Float64Matrix initial_centers,
                               Mobility mobility, bool is_cosine) {
+  MovingCenters moving(std::move(initial_centers), mobility, is_cosine);
   for (std::size_t step = 1;; ++step) {
-    Float64Matrix partition_centers = centers;
+    Float64Matrix centers = moving.get_centers();
     const CenterIndex index(centers, SearchAccuracy::kApproximate);
     MergedClusters clusters(centers);
     visit_rows([&](WeightedView part) {
@@ -81,11 +89,11 @@ RefinedCenters refine_locally(const std::function<void(const RowVisitor&)>& visi
       clusters.add_part(compute_cluster_moments(part.points, part.weights, assignment, centers),
                         sum_sampling_variances(part.weights, assignment, centers.get_row_count()));
     });
-    const CenterMoves moves = move_centers(clusters, partition_centers, mobility, is_cosine, centers);
+    const CenterMoves moves = moving.move_centers(clusters, centers);
     if (!moves.is_negligible() && step < kMaxLocalStepCount) continue;
     auto& [weights, means, costs] = clusters.moments;
-    return {std::move(centers), moves.cost,       std::move(partition_centers),
-            std::move(weights), std::move(means), std::move(costs)};
+    return {moving.get_centers(), moves.cost,       std::move(centers),
+            std::move(weights),   std::move(means), std::move(costs)};
   }
 }
 

@@ -31,7 +31,6 @@ struct MergedClusters {
 };
 
 struct CenterMoves {
-  std::vector<std::uint8_t> has_moved;  // Per center.
   double gain = 0;
   double cost = 0;  // Of the clusters around the new centers.
 
@@ -39,15 +38,29 @@ struct CenterMoves {
   [[nodiscard]] bool is_negligible() const { return gain <= 5e-4 * cost; }
 };
 
-// Moves those of `centers` that `mobility` permits to their clusters' means, or under cosine distance to the means'
-// directions.
-CenterMoves move_centers(const MergedClusters& clusters, Float64MatrixView partition_centers, Mobility mobility,
-                         bool is_cosine, Float64Matrix& centers);
+// Centers that move to their clusters' means, or under cosine distance to the means' directions.
+class MovingCenters {
+ public:
+  MovingCenters(Float64Matrix centers, Mobility mobility, bool is_cosine);
+
+  // Moves the free centers, after freeing those whose move is significant. Once most are free, all are.
+  CenterMoves move_centers(const MergedClusters& clusters, Float64MatrixView partition_centers);
+
+  [[nodiscard]] const Float64Matrix& get_centers() const { return centers_; }
+  [[nodiscard]] bool is_free(std::size_t center) const { return is_free_[center] != 0; }
+  [[nodiscard]] double compute_free_share() const;
+
+ private:
+  Float64Matrix centers_;
+  Mobility mobility_;
+  bool is_cosine_;
+  std::vector<std::uint8_t> is_free_;
+};
 
 using RowVisitor = std::function<void(WeightedView part)>;
 
 // Runs a few steps on rows of this process. visit_rows(visit) calls `visit` for each part of them.
-RefinedCenters refine_locally(const std::function<void(const RowVisitor&)>& visit_rows, Float64Matrix centers,
+RefinedCenters refine_locally(const std::function<void(const RowVisitor&)>& visit_rows, Float64Matrix initial_centers,
                               Mobility mobility, bool is_cosine);
 
 }  // namespace coreset

@@ -20,8 +20,10 @@ constexpr double kMeanDistortionFactor = 0.08;
 // Nor may the errors exceed this fraction of a round's gain, or they would hide its moves.
 constexpr double kRelativeDistortion = 0.2;
 
-// The assignments have converged when a round's changes gain less than this fraction of the cost.
+// The assignments have converged when a round's changes gain less than this fraction of the cost, times the
+// share of the centers that are free, which counts as at least the second value.
 constexpr double kMinReassignmentGain = 3e-4;
+constexpr double kMinFreeShare = 0.25;
 // Lloyd's step is too short where clusters overlap, because rows change sides as the centers move.
 constexpr double kStepFactor = 1.7;
 // Each step also repeats this fraction of the last one. Weak structure then emerges in half as many rounds.
@@ -61,21 +63,22 @@ proto::CenterSolution encode_solution(const CoresetSolution& solution) {
 }
 
 CenterRefinement::CenterRefinement(const proto::CenterSolution& solution, const RefinementOptions& options)
-    : is_cosine_(options.is_cosine),
-      max_mean_distortion_(std::min(kMaxMeanDistortion, kMeanDistortionFactor * options.epsilon * options.epsilon)),
-      mobility_(static_cast<Mobility>(solution.mobility())),
-      centers_(parse_matrix<double>(solution.centers(), options.dimension, "solution")) {
-  const std::size_t k = centers_.get_row_count();
+    : max_mean_distortion_(std::min(kMaxMeanDistortion, kMeanDistortionFactor * options.epsilon * options.epsilon)),
+      centers_(parse_matrix<double>(solution.centers(), options.dimension, "solution"),
+               static_cast<Mobility>(solution.mobility()), options.is_cosine) {
+  const auto mobility = static_cast<Mobility>(solution.mobility());
+  const Float64Matrix& centers = centers_.get_centers();
+  const std::size_t k = centers.get_row_count();
   update_.set_center_count(k);
-  update_.set_starts_from_shared_centers(mobility_ != Mobility::kAll && options.shared_centers.row_count > 0);
+  update_.set_starts_from_shared_centers(mobility != Mobility::kAll && options.shared_centers.row_count > 0);
   update_.set_mean_distortion(max_mean_distortion_);
-  update_.set_needs_noise(mobility_ == Mobility::kSignificant);
+  update_.set_needs_noise(mobility == Mobility::kSignificant);
   partition_centers_ = update_.starts_from_shared_centers()
                            ? resize_centers(convert_matrix<double>(options.shared_centers), k)
                            : Float64Matrix(k, options.dimension, 0);
   const std::vector<float> tolerances = compute_tolerances(solution.weights(), solution.costs(), kCenterDistortion);
-  add_differences(centers_, tolerances, kFirstCenterBitCount);
-  if (!is_float32(centers_)) add_differences(centers_, tolerances, kDifferenceBitCount);
+  add_differences(centers, tolerances, kFirstCenterBitCount);
+  if (!is_float32(centers)) add_differences(centers, tolerances, kDifferenceBitCount);
   regions_.assign(options.region_count, MergedClusters(partition_centers_));
 }
 
@@ -92,15 +95,10 @@ std::optional<RefinedCenters> CenterRefinement::finish_round(std::span<const pro
   link_bytes_ += update_.ByteSizeLong() + max_reply_size;
   ++round_count_;
 
-  const std::size_t k = centers_.get_row_count();
-  const CenterMoves moves = move_centers(clusters, partition_centers_, mobility_, is_cosine_, centers_);
-  const bool has_converged =
-      moves.gain == 0 ||
-      (mobility_ == Mobility::kAll ? round_count_ > 1 && reassignment_gain <= kMinReassignmentGain * moves.cost
-                                   : moves.is_negligible());
-  if (has_converged || round_count_ == kMaxRefinementRoundCount ||
-      link_bytes_ >= get_refinement_byte_limit(k, centers_.get_dimension())) {
-    return RefinedCenters{.centers = std::move(centers_),
+  const CenterMoves moves = centers_.move_centers(clusters, partition_centers_);
+  if (has_converged(moves, reassignment_gain) || round_count_ == kMaxRefinementRoundCount ||
+      link_bytes_ >= get_refinement_byte_limit(update_.center_count(), partition_centers_.get_dimension())) {
+    return RefinedCenters{.centers = centers_.get_centers(),
                           .estimated_cost = moves.cost,
                           .partition_centers = std::move(partition_centers_),
                           .weights = std::move(clusters.moments.weights),
@@ -118,24 +116,30 @@ void CenterRefinement::add_differences(Float64MatrixView targets, std::span<cons
   apply_center_changes(bytes, partition_centers_);
 }
 
+bool CenterRefinement::has_converged(const CenterMoves& moves, double reassignment_gain) const {
+  const double free_share = centers_.compute_free_share();
+  if (moves.gain == 0) return true;
+  if (round_count_ == 1) return free_share < 1 && moves.is_negligible();
+  return reassignment_gain <= kMinReassignmentGain * std::max(free_share, kMinFreeShare) * moves.cost;
+}
+
 void CenterRefinement::prepare_update(const Float64Moments& moments, const CenterMoves& moves) {
-  const bool is_cold = mobility_ == Mobility::kAll;
   // The first step removes the solver's sampling error, which needs no overshoot.
-  const double step_factor = is_cold && round_count_ > 1 ? kStepFactor : 1;
-  const double momentum = is_cold && round_count_ > 2 ? kMomentum : 0;
+  const double step_factor = round_count_ > 1 ? kStepFactor : 1;
+  const double momentum = round_count_ > 2 ? kMomentum : 0;
   Float64Matrix targets = partition_centers_;
   if (round_count_ == 1) previous_partition_centers_ = targets;
   run_parallel(targets.get_row_count(), [&](std::size_t cluster) {
     const std::span<double> target = targets.get_row(cluster);
     const std::span<double> previous = previous_partition_centers_.get_row(cluster);
-    const std::span<const double> center = centers_.get_row(cluster);
+    const std::span<const double> center = centers_.get_centers().get_row(cluster);
     for (std::size_t column = 0; column < target.size(); ++column) {
       const double last_step = target[column] - std::exchange(previous[column], target[column]);
-      if (moves.has_moved[cluster] != 0)
+      if (centers_.is_free(cluster))
         target[column] += step_factor * (center[column] - target[column]) + momentum * last_step;
     }
   });
-  const double max_distortion = is_cold ? kRelativeDistortion * moves.gain / (moves.cost + moves.gain) : 1;
+  const double max_distortion = kRelativeDistortion * moves.gain / (moves.cost + moves.gain);
   update_.clear_differences();
   update_.set_mean_distortion(std::min(max_mean_distortion_, max_distortion));
   add_differences(targets,

@@ -37,12 +37,11 @@ class CenterRefinement {
  private:
   // Sets the bytes that move partition_centers_ to `targets`.
   void add_differences(Float64MatrixView targets, std::span<const float> tolerances, int max_bit_count);
+  [[nodiscard]] bool has_converged(const CenterMoves& moves, double reassignment_gain) const;
   void prepare_update(const Float64Moments& moments, const CenterMoves& moves);
 
-  bool is_cosine_;
   double max_mean_distortion_;
-  Mobility mobility_;
-  Float64Matrix centers_;            // The result so far.
+  MovingCenters centers_;            // The result so far.
   Float64Matrix partition_centers_;  // As the relays decode them.
   Float64Matrix previous_partition_centers_;
   std::vector<MergedClusters> regions_;  // As last decoded.

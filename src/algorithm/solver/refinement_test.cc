@@ -23,13 +23,17 @@ TEST(RefinementTest, WeakTopicsReachThePlantedCostWithinTheByteBound) {
   const WeightedPoints fresh = population.draw_rows(50'000, 2);
   for (double& value : population.means.get_mutable_view().get_values()) value *= std::sqrt(0.95 / kDimension);
   const double planted_cost = compute_unweighted_cost(fresh.points, population.means);
-  const CoresetSolution solution = make_rough_solution(rows, kTopicCount);
+  CoresetSolution solution = make_rough_solution(rows, kTopicCount);
   ASSERT_GT(compute_unweighted_cost(fresh.points, solution.solution.clusters.means), 1.02 * planted_cost);
 
-  const TestRefinement refinement = refine_on_regions(rows, solution);
+  // A warm start meets such centers after the embedding is retrained.
+  for (const Mobility mobility : {Mobility::kAll, Mobility::kSignificant}) {
+    solution.mobility = mobility;
+    const TestRefinement refinement = refine_on_regions(rows, solution);
 
-  EXPECT_LE(compute_unweighted_cost(fresh.points, refinement.clusters.centers), 1.004 * planted_cost);
-  EXPECT_LE(refinement.link_bytes, bound_refinement_bytes(kTopicCount, kDimension));
+    EXPECT_LE(compute_unweighted_cost(fresh.points, refinement.clusters.centers), 1.004 * planted_cost);
+    EXPECT_LE(refinement.link_bytes, bound_refinement_bytes(kTopicCount, kDimension));
+  }
 }
 
 TEST(RefinementTest, SeparatedClustersEndAfterTwoRoundsWithTheirMoments) {

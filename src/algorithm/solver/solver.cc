@@ -38,6 +38,9 @@ constexpr std::size_t kSampleGrowthFactor = 8;
 constexpr float kBoundaryCostRatio = 1.5F;
 // Clusters are unseparated if such rows have more than this share of the cost. They then have many poor local optima.
 constexpr double kMaxSeparatedBoundaryShare = 0.7;
+// With more centers only relocations run. The solver is then much of a job's time, the other moves gain about 0.1%, and
+// Lloyd's iteration on all rows misses the same optima.
+constexpr std::size_t kMaxThoroughK = 2048;
 
 // Small problems are solved several times, up to about 0.2 s of CPU time.
 constexpr std::size_t kRestartWork = 2'500'000;

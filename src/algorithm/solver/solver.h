@@ -10,10 +10,6 @@
 // on the compute threads, and no result depends on their number or on the instruction set.
 namespace coreset {
 
-// With more centers only relocations run. The solver is then much of a job's time, the other moves gain about 0.1%, and
-// Lloyd's iteration on all rows misses the same optima.
-inline constexpr std::size_t kMaxThoroughK = 2048;
-
 struct SolverOptions {
   std::size_t k = 0;
   std::uint64_t seed = 0;

@@ -18,6 +18,7 @@ constexpr std::size_t kSummaryRowCount = 256;
 constexpr std::size_t kGrowthDivisor = 3;
 constexpr std::size_t kGrowthRowsPerCenter = 300;
 constexpr std::size_t kGrowthIterationCount = 6;
+constexpr std::size_t kUpperLevelCenterCount = 16;
 // The distance of a split's centers from the mean, over a row's. It is small, so that other clusters keep their rows.
 constexpr double kSplitOffset = 0.01;
 
@@ -76,7 +77,7 @@ Solution grow_centers(WeightedView rows, std::size_t k, RandomStream& random) {
     const WeightedView prefix(sample.points.get_view().slice_rows(0, row_count),
                               std::span(sample.weights).first(row_count));
     // Later steps cannot repair the upper levels of the hierarchy, whose steps have few rows.
-    const std::size_t iteration_count = kGrowthIterationCount * (4 * cluster_count < k ? 3 : 1);
+    const std::size_t iteration_count = kGrowthIterationCount * (cluster_count < kUpperLevelCenterCount ? 3 : 1);
     solution = LocalSearch(prefix, std::move(solution), random).anneal_centers(iteration_count).get_solution();
     if (cluster_count == k) return solution;
     const std::size_t split_count = std::clamp<std::size_t>(cluster_count / kGrowthDivisor, 1, k - cluster_count);

@@ -24,6 +24,9 @@ constexpr double kMinRoundGain = 5e-4;
 constexpr std::uint32_t kMaxIterationCount = 24;
 // The fraction by which a solution from scratch must be better to replace a warm start.
 constexpr double kMinRestartGain = 0.005;
+// With more centers the losses of local optima average out, so centers that no move or relocation improves are as good
+// as a cold start's. That is then computed only if more than one center in so many has changed.
+constexpr std::size_t kMaxAlwaysComparedK = 128;
 constexpr std::size_t kChangedCenterDivisor = 8;
 
 class WarmSearch {
@@ -132,8 +135,7 @@ std::optional<WarmSolution> try_warm_start(WeightedView training, WeightedView h
   std::size_t changed_count = k;
   for (std::size_t center = 0; center < std::min(k, initial_centers.row_count); ++center)
     changed_count -= std::ranges::equal(initial_centers.get_row(center), warm.clusters.means.get_row(center)) ? 1 : 0;
-  // With many centers a cold start has no other move than these centers have just survived, and fewer rows.
-  const bool needs_comparison = k <= kMaxThoroughK || changed_count > k / kChangedCenterDivisor;
+  const bool needs_comparison = k <= kMaxAlwaysComparedK || changed_count > k / kChangedCenterDivisor;
   if (needs_comparison &&
       warm.cost > (1 + kMinRestartGain) * measure_cluster_cost(held_out, solve_cold(), options.is_cosine))
     return std::nullopt;
