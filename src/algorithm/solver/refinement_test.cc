@@ -23,12 +23,13 @@ TEST(RefinementTest, WeakTopicsReachThePlantedCostWithinTheByteBound) {
   const WeightedPoints fresh = population.draw_rows(50'000, 2);
   for (double& value : population.means.get_mutable_view().get_values()) value *= std::sqrt(0.95 / kDimension);
   const double planted_cost = compute_unweighted_cost(fresh.points, population.means);
-  CoresetSolution solution = make_rough_solution(rows, kTopicCount);
-  ASSERT_GT(compute_unweighted_cost(fresh.points, solution.solution.clusters.means), 1.02 * planted_cost);
+  // A warm start has the centers of other topics after the embedding is retrained.
+  CoresetSolution warm{
+      solve_kmeans(TestPopulation(kTopicCount, kDimension, 0.05, 0, 0, 2).draw_rows(6000, 3), {.k = kTopicCount})};
+  warm.mobility = Mobility::kSignificant;
 
-  // A warm start meets such centers after the embedding is retrained.
-  for (const Mobility mobility : {Mobility::kAll, Mobility::kSignificant}) {
-    solution.mobility = mobility;
+  for (const CoresetSolution& solution : {make_rough_solution(rows, kTopicCount), warm}) {
+    ASSERT_GT(compute_unweighted_cost(fresh.points, solution.solution.clusters.means), 1.02 * planted_cost);
     const TestRefinement refinement = refine_on_regions(rows, solution);
 
     EXPECT_LE(compute_unweighted_cost(fresh.points, refinement.clusters.centers), 1.004 * planted_cost);

@@ -44,13 +44,13 @@ constexpr std::size_t kMaxThoroughK = 2048;
 
 // Small problems are solved several times, up to about 0.2 s of CPU time.
 constexpr std::size_t kRestartWork = 2'500'000;
-constexpr std::size_t kMaxRestartCount = 8;
+constexpr std::size_t kMaxRestartCount = 4;
 
 // Seeding without greedy selection and many rounds make the starts on a summary differ more.
 constexpr std::size_t kSummaryRoundCount = 24;
 constexpr std::size_t kMaxSummaryStartCount = 64;
 // Keeps the time of those starts proportional to the row count.
-constexpr std::size_t kRowsPerSummaryStart = 32;
+constexpr std::size_t kRowsPerSummaryCenter = 24;
 
 // Collects rows without duplicates. 0 and -0 are equal.
 template <typename T>
@@ -191,7 +191,8 @@ Solution search_from_summary(WeightedView rows, std::size_t k, RandomStream rand
         .perturb_centers(kSummaryRoundCount)
         .get_solution();
   };
-  const std::size_t start_count = std::min(kMaxSummaryStartCount, rows.weights.size() / kRowsPerSummaryStart + 1);
+  const std::size_t start_count =
+      std::min(kMaxSummaryStartCount, rows.weights.size() / (kRowsPerSummaryCenter * k) + 1);
   Solution best = search_summary(rows, start_count, solve, random);
   return LocalSearch(rows, std::move(best), random)
       .relocate_centers()
