@@ -21,6 +21,7 @@ constexpr std::size_t kMaxConcurrentCallCount = 256;
 // A blockage report crosses the thin link, so only its first sites carry a reason.
 constexpr int kMaxReasonCount = 4;
 constexpr std::size_t kMaxReasonSize = 600;
+constexpr std::uint64_t kMinReducedReplyBytes = 256 << 10;
 
 struct TaskOutcome {
   std::optional<std::string> failure;
@@ -106,24 +107,33 @@ std::string SiteClient::exchange_bytes(const HolderCall& call, const std::string
   }
 }
 
-std::string SiteClient::call_holder(const HolderCall& call, proto::SiteRequest request) {
-  // A site that restarts between two calls can lack the log twice in a row.
-  for (int attempt = 0; attempt < 2; ++attempt) {
+std::string SiteClient::call_holder(HolderCall call, proto::SiteRequest request) {
+  const std::uint64_t max_reply_bytes = call.options.max_reply_bytes;
+  // A reply may ask for the log, and the next for more bytes. A site that restarts in between asks again.
+  for (int attempt = 0; attempt < 3; ++attempt) {
     auto state = state_.lock();
-    std::optional<std::size_t>& log_size = state->sites[call.site].holders[call.holder].log_size;
+    HolderState& holder = state->sites[call.site].holders[call.holder];
+    std::optional<std::size_t>& log_size = holder.log_size;
     if (request.has_setup()) {
       // A relay that has just started assumes that the sites are current; a site that is not says so.
       *request.mutable_log() =
           state->seed_log.make_suffix(call.access.seed_log_size, log_size.value_or(call.access.seed_log_size));
     }
+    // A large bound is rarely reached, so a call for which it does not fit tries a fraction of it.
+    const bool is_reduced = request.has_setup() && max_reply_bytes >= kMinReducedReplyBytes &&
+                            state->committed_bytes + compute_call_byte_bound(request.ByteSizeLong() + max_reply_bytes) >
+                                call.access.byte_limit;
+    request.set_max_payload_bytes(is_reduced ? std::max(max_reply_bytes / 4, holder.withheld_bytes) : 0);
+    call.options.max_reply_bytes = is_reduced ? request.max_payload_bytes() + kEnvelopeSizeBytes : max_reply_bytes;
     state.unlock();
     auto reply = parse_message<proto::SiteReply>(exchange_bytes(call, request.SerializeAsString()));
     state.lock();
+    holder.withheld_bytes = std::min(reply.payload_size_bytes(), max_reply_bytes);
     if (reply.has_payload()) {
       log_size = std::max(log_size.value_or(0), call.access.seed_log_size);
       return std::move(*reply.mutable_payload());
     }
-    log_size = reply.log_size();
+    log_size = reply.has_payload_size_bytes() ? call.access.seed_log_size : reply.log_size();
   }
   throw Error(ErrorCode::kUnavailable, "the site lost the seeds of job_id={} twice", job_id_);
 }

@@ -77,6 +77,7 @@ class SiteClient {
   // One site at one of its holders.
   struct HolderState {
     std::optional<std::size_t> log_size;  // As far as known.
+    std::uint64_t withheld_bytes = 0;     // The payload_size_bytes of the last reply.
     // Set from a failed call to the next that succeeds.
     std::optional<Milliseconds> first_failure_time;
     std::string failure;
@@ -113,7 +114,7 @@ class SiteClient {
                       const std::function<std::string(std::size_t)>& get_site_name,
                       const std::function<void(std::size_t)>& run_task);
   [[nodiscard]] std::vector<std::string> list_holders(const std::string& site, const proto::SiteRequest& request);
-  std::string call_holder(const HolderCall& call, proto::SiteRequest request);
+  std::string call_holder(HolderCall call, proto::SiteRequest request);
   std::string exchange_bytes(const HolderCall& call, const std::string& request);
 
   std::string job_id_;

@@ -5,19 +5,23 @@
 #include <atomic>
 #include <future>
 
-#include "base/error.h"
+#include "base/message.h"
 
 namespace coreset {
 namespace {
 
-// Answers every call with an empty payload.
-class EmptyReplyTransport final : public Transport {
-  std::string call(const std::string& /*node*/, std::string_view /*request*/, const CallOptions& /*options*/,
+// Answers every call with an empty payload, unless the test sets `handle_call`.
+class ScriptedTransport final : public Transport {
+ public:
+  std::string call(const std::string& node, std::string_view request, const CallOptions& /*options*/,
                    ByteCount& /*byte_count*/) override {
     proto::SiteReply reply;
     reply.set_payload("");
+    if (handle_call) handle_call(node, parse_message<proto::SiteRequest>(request), reply);
     return reply.SerializeAsString();
   }
+
+  std::function<void(const std::string& node, const proto::SiteRequest&, proto::SiteReply&)> handle_call;
 };
 
 class SiteClientTest : public testing::Test {
@@ -27,7 +31,7 @@ class SiteClientTest : public testing::Test {
     client_.fill_slots({}, slots_, [](std::size_t index) { return std::to_string(index); }, fetch_slot);
   }
 
-  EmptyReplyTransport transport_;
+  ScriptedTransport transport_;
   SiteClient client_{"job", transport_, get_system_runtime()};
   std::vector<std::optional<int>> slots_ = {std::nullopt, std::nullopt};
 };
@@ -77,6 +81,41 @@ TEST_F(SiteClientTest, BlockageReportsAnAnswerOfABlockingSiteOnce) {
   call_site("1");
   EXPECT_TRUE(has_reached_site());
   EXPECT_FALSE(has_reached_site());
+}
+
+TEST_F(SiteClientTest, DamagedHolderEndsTheJobOnlyIfNoOtherCanAnswer) {
+  const auto call_holders = [&](std::optional<ErrorCode> replica_error) -> std::optional<ErrorCode> {
+    transport_.handle_call = [&](const std::string& node, const auto&, auto&) {
+      if (node == "primary") throw Error(ErrorCode::kDataLoss, "checksum mismatch");
+      if (replica_error) throw Error(*replica_error, "injected failure");
+    };
+    SiteAccess access{.byte_limit = 1 << 20};
+    proto::SiteRequest request;
+    for (const char* holder : {"primary", "replica"}) request.mutable_version()->add_holders(holder);
+    try {
+      std::ignore = client_.call_site(access, "count", "primary", request, 0);
+      return std::nullopt;
+    } catch (const Error& error) {
+      return error.get_code();
+    }
+  };
+
+  EXPECT_EQ(call_holders(ErrorCode::kDataLoss), ErrorCode::kDataLoss);
+  EXPECT_EQ(call_holders(ErrorCode::kUnavailable), ErrorCode::kUnavailable);
+  EXPECT_EQ(call_holders(std::nullopt), std::nullopt);
+}
+
+TEST_F(SiteClientTest, PayloadThatFitsTheLimitArrivesAlthoughItsBoundDoesNot) {
+  constexpr std::size_t kPayloadBytes = 900'000;
+  transport_.handle_call = [&](const auto&, const proto::SiteRequest& request, proto::SiteReply& reply) {
+    reply.set_payload(std::string(kPayloadBytes, 'a'));
+    if (request.max_payload_bytes() < kPayloadBytes) reply.set_payload_size_bytes(kPayloadBytes);
+  };
+  SiteAccess access{.byte_limit = 1'000'000};
+  proto::SiteRequest request;
+  request.mutable_setup();
+
+  EXPECT_EQ(client_.call_site(access, "sample", "site", request, 2'000'000).size(), kPayloadBytes);
 }
 
 }  // namespace

@@ -71,6 +71,9 @@ proto::SiteReply SiteSession::handle_request(const proto::SiteRequest& request) 
     reply.set_log_size(static_cast<std::uint32_t>(log_.get_size()));
   } else {
     reply.set_payload(compute_payload(request));
+    const std::uint64_t size_bytes = reply.payload().size();
+    if (request.max_payload_bytes() != 0 && size_bytes > request.max_payload_bytes())
+      reply.set_payload_size_bytes(size_bytes);
   }
   return reply;
 }

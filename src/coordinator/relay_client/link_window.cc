@@ -46,13 +46,18 @@ void LinkWindow::State::record_rate(double bytes_per_ms) {
 
 std::uint64_t LinkWindow::get_inline_limit() const {
   const auto state = state_.lock();
+  // On a busy link, one connection gets only its share.
+  if (state->open_call_count > 0) return kMinInlineBytes;
   return std::clamp(static_cast<std::uint64_t>(state->connection_rate * state->get_target_latency_ms()),
                     kMinInlineBytes, kMaxRangeBytes);
 }
 
+std::uint64_t LinkWindow::get_first_range_bytes() const { return std::max(kMinInlineBytes, get_inline_limit() / 8); }
+
 void LinkWindow::record_inline_call(std::uint64_t size_bytes, Milliseconds duration) {
   const auto state = state_.lock();
-  if (size_bytes >= kMinInlineBytes && state->min_round_trip && duration >= *state->min_round_trip) {
+  if (size_bytes >= kMinInlineBytes && state->open_call_count == 0 && state->min_round_trip &&
+      duration >= *state->min_round_trip) {
     const double rate = compute_rate(size_bytes, duration - *state->min_round_trip);
     // A message that fits the congestion window says little about a much larger one.
     const double max_rate = 4 * static_cast<double>(size_bytes) / state->get_target_latency_ms();
@@ -112,7 +117,10 @@ void LinkWindow::transfer_ranges(std::uint64_t rank, std::size_t max_connection_
         state->delivered_bytes += outcome.size_bytes;
         state->has_delivered_since_interruption = true;
         state->record_round_trip(outcome.duration);
-        state->record_rate(compute_rate(state->delivered_bytes - initial_delivered_bytes, outcome.duration));
+        // Ranges tend to end together, so a quick one sees more bytes arrive than the link carried meanwhile.
+        state->mean_range_duration += (outcome.duration - state->mean_range_duration) / 4;
+        state->record_rate(compute_rate(state->delivered_bytes - initial_delivered_bytes,
+                                        std::max(outcome.duration, state->mean_range_duration)));
       }
       state_changed_.notify_all();
     });

@@ -36,6 +36,8 @@ class LinkWindow {
 
   // Returns the size up to which a message is faster within one call than in ranges, which cost a round trip.
   [[nodiscard]] std::uint64_t get_inline_limit() const;
+  // Returns the first range of one of several concurrent payloads. Together they fill the link until the reads arrive.
+  [[nodiscard]] std::uint64_t get_first_range_bytes() const;
   // Records a call that carried `size_bytes` outside the window. `duration` excludes the handler.
   void record_inline_call(std::uint64_t size_bytes, Milliseconds duration);
   // Records that a connection broke during a call. Calls shrink until they fit between such failures.
@@ -58,6 +60,7 @@ class LinkWindow {
     double connection_rate = 2500;
     std::deque<double> link_rates{2500};  // The latest samples.
     std::optional<Milliseconds> min_round_trip;
+    Milliseconds mean_range_duration{};
     std::uint64_t delivered_bytes = 0;
     std::uint64_t open_bytes = 0;
     std::size_t open_call_count = 0;

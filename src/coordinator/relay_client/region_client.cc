@@ -69,6 +69,7 @@ struct RegionClient::Request {
   const std::string& step;
   const proto::RelayRequest operation;
   const std::size_t log_size;
+  const CallPriority priority;
   const std::uint64_t rank;
   Transfer upload;  // Of `operation`, if it is large.
   Transfer payload;
@@ -186,6 +187,9 @@ RelayExchange RegionClient::exchange_call(Request& request, proto::RelayCall cal
 
 bool RegionClient::upload_ranges(Request& request, Transfer& upload) {
   std::atomic<bool> is_lost = false;
+  const boost::scope::scope_exit discard_lost_upload([&] {
+    if (is_lost) upload = {};
+  });
   request.transfer_ranges(upload_window_, upload, [&](ByteRange range) {
     proto::RelayCall call;
     call.set_transfer_id(upload.id);
@@ -193,11 +197,14 @@ bool RegionClient::upload_ranges(Request& request, Transfer& upload) {
     call.mutable_write()->set_range(upload.bytes.substr(range.offset, range.size_bytes));
     call.mutable_write()->set_total_size_bytes(upload.bytes.size());
     const RelayExchange exchange = exchange_call(request, std::move(call), {.link_bytes = kRangeEnvelopeBytes});
-    if (exchange.reply.has_payload()) return RangeOutcome{range.size_bytes, exchange.duration};
+    std::uint64_t session_id = 0;
+    const bool is_first =
+        std::atomic_ref(upload.session_id).compare_exchange_strong(session_id, exchange.reply.session_id());
+    if (exchange.reply.has_payload() && (is_first || session_id == exchange.reply.session_id()))
+      return RangeOutcome{range.size_bytes, exchange.duration};
     is_lost = true;
     return RangeOutcome{};
   });
-  if (is_lost) upload = {};
   return !is_lost;
 }
 
@@ -269,22 +276,26 @@ void RegionClient::prepare_payload(Request& request) {
     std::size_t& relay_log_size = state->relay_log_sizes[request.relay.index];
     relay_log_size = std::max(relay_log_size, request.log_size);
   };
+  const bool is_bulk = request.priority == CallPriority::kBulk;
+  const std::uint64_t range_bytes =
+      is_bulk ? download_window_.get_first_range_bytes() : download_window_.get_inline_limit();
   const std::uint64_t call_bytes = call.ByteSizeLong();
   // Also after a failure: the entries may have arrived, and asking costs less than sending them again.
   boost::scope::scope_exit assume_delivery(record_log_delivery);
-  RelayExchange exchange =
-      exchange_call(request, std::move(call),
-                    {.link_bytes = max_report_bytes_,
-                     .payload_bytes = request.payload_checksum ? 0 : download_window_.get_inline_limit(),
-                     .site_bytes = estimate_site_bytes(request),
-                     .min_site_bytes = request.blockage.max_denied_bytes(),
-                     .may_start_session = request.operation.has_pin(),
-                     .is_payload_optional = true});
+  RelayExchange exchange = exchange_call(request, std::move(call),
+                                         {.link_bytes = max_report_bytes_,
+                                          .payload_bytes = request.payload_checksum ? 0 : range_bytes,
+                                          .site_bytes = estimate_site_bytes(request),
+                                          .min_site_bytes = request.blockage.max_denied_bytes(),
+                                          .may_start_session = request.operation.has_pin(),
+                                          .is_payload_optional = true});
   proto::RelayReply& reply = exchange.reply;
   assume_delivery.set_active(!reply.has_log_size());
-  const std::uint64_t inline_bytes = call_bytes + reply.payload().size();
-  upload_window_.record_inline_call(inline_bytes, exchange.duration);
-  download_window_.record_inline_call(inline_bytes, exchange.duration);
+  // Only an interactive call measures a rate, that of its busier direction. Bulk calls compete with each other.
+  const std::uint64_t inline_bytes = is_bulk ? 0 : call_bytes + reply.payload().size();
+  const bool is_upload = call_bytes > reply.payload().size();
+  upload_window_.record_inline_call(is_upload ? inline_bytes : 0, exchange.duration);
+  download_window_.record_inline_call(is_upload ? 0 : inline_bytes, exchange.duration);
 
   request.blockage = reply.blockage();
   request.denied_bytes =
@@ -330,6 +341,7 @@ std::string RegionClient::call_relay(const std::string& step, proto::RelayReques
   Request request{.step = step,
                   .operation = std::move(operation),
                   .log_size = log_size,
+                  .priority = priority,
                   .rank = (std::uint64_t{std::to_underlying(priority)} << 32) + state_.lock()->request_count++,
                   .payload = {.id = runtime_.generate_identifier()}};
   channel_.open_request(step);

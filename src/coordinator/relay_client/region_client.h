@@ -47,7 +47,8 @@ class RegionClient {
     std::uint64_t id = 0;
     std::string bytes;
     std::vector<ByteRange> missing;
-    int relay_index = -1;  // Of the relay that holds the other end.
+    int relay_index = -1;          // Of the relay that holds the other end.
+    std::uint64_t session_id = 0;  // That holds an upload's ranges.
   };
 
   struct LogUpload {

@@ -143,9 +143,15 @@ RelayExchange RelayChannel::run_call(const RelayChoice& relay, const std::string
     if (is_retryable(*failure)) throw RelayFailure(failure->what(), bytes);
     if (failure->get_code() != ErrorCode::kCancelled || !relay.stop_token.stop_requested()) throw Error(*failure);
     operation_.check_running();
-    throw RelayFailure("the relay did not answer while another relay did", bytes);
+    throw RelayFailure("it has restarted, or did not answer while another relay did", bytes);
   }
+  const std::uint64_t session_id = operation_.ledger.get_session_id(reservation.relay);
   operation_.ledger.settle_call(reservation, step, {.bytes = bytes, .reply = &exchange.reply});
+  // After a power loss, the open calls to the previous process would end only by their timeout.
+  if (session_id != 0 && session_id != operation_.ledger.get_session_id(reservation.relay) &&
+      !relay.stop_token.stop_requested()) {
+    std::exchange(state->relay_stop_source, {}).request_stop();
+  }
   first_failure_time.reset();
   if (relay.index == state->relay_index) state->reply_time = now;
   if (exchange.reply.has_payload()) state->payload_time = now;

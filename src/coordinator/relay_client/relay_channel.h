@@ -17,7 +17,7 @@ namespace coreset {
 // A relay of the region, for as long as the job uses it.
 struct RelayChoice {
   int index = 0;
-  // Signaled when the job stops, or abandons the relay because it does not answer.
+  // Signaled when the job stops, or abandons the open calls because the relay has restarted or does not answer.
   std::stop_token stop_token;
 };
 

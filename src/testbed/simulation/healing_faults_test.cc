@@ -70,12 +70,6 @@ class HealingFaultsTest : public testing::Test {
     EXPECT_GE(progress.bytes().total(), outcome.carried_bytes.total);
     EXPECT_GE(progress.bytes().cross_region(), outcome.carried_bytes.cross_region);
     outcome.duration -= expected.duration;
-    fmt::print(
-        "added_ms={} total={} (carried {}, without faults {}, budget {}) cross_region={} (carried {}, without faults "
-        "{})\n",
-        outcome.duration.count(), progress.bytes().total(), outcome.carried_bytes.total, expected.carried_bytes.total,
-        progress.budget().total(), progress.bytes().cross_region(), outcome.carried_bytes.cross_region,
-        expected.carried_bytes.cross_region);
     return outcome;
   }
 

@@ -69,12 +69,9 @@ std::uint64_t InvariantChecker::check_result(const proto::JobRecord& job, std::u
   check_condition(download_log_sizes_.contains(job_id), "job_id={} is done without a download", job_id);
   const Workload& workload = cluster_.get_workload();
   const proto::AccuracyCheck& accuracy = job.result().accuracy();
-  check_condition(accuracy.probe_count() == 0 || workload.moment_fault != MomentFault::kWrongAnchorCost,
-                  "job_id={} is done with max_probe_error={}, expected a failed check", job_id,
-                  accuracy.max_probe_error());
-  check_condition(!accuracy.is_calibrated() || workload.moment_fault != MomentFault::kWrongSpread,
-                  "job_id={} has is_calibrated=true with max_probe_error={}, expected false", job_id,
-                  accuracy.max_probe_error());
+  check_condition(accuracy.estimated_error() <= workload.parameters.epsilon(),
+                  "job_id={} is done with estimated_error={}, expected at most {}", job_id, accuracy.estimated_error(),
+                  workload.parameters.epsilon());
   check_condition(std::cmp_equal(job.versions().versions_size(), workload.row_counts.size()),
                   "job_id={} has version_count={}, expected {}", job_id, job.versions().versions_size(),
                   workload.row_counts.size());
@@ -111,9 +108,14 @@ std::uint64_t InvariantChecker::check_labels(const proto::JobRecord& job) {
 
 void InvariantChecker::check_outcome(const proto::JobRecord& job) {
   const std::string& lost_site = faults_.get_lost_site();
-  const bool is_failure_justified = cluster_.get_workload().moment_fault == MomentFault::kWrongAnchorCost &&
-                                    job.state() == proto::JOB_STATE_FAILED &&
-                                    job.error_message().contains("failed its accuracy check");
+  // An altered cost also makes rounding errors look large, and a negligible one calls for exact rows.
+  const MomentFault moment_fault = cluster_.get_workload().moment_fault;
+  const std::string& message = job.error_message();
+  const bool is_failure_justified =
+      moment_fault != MomentFault::kNone && job.state() == proto::JOB_STATE_REFUSED &&
+      (message.contains("cannot hold epsilon") || message.contains("cannot cluster accurately") ||
+       (moment_fault == MomentFault::kNegligibleCost && message.contains("byte budget")));
+  if (is_failure_justified) ++report_.events["path: refused for an altered cost"];
   const bool is_refusal_justified = !lost_site.empty() && job.state() == proto::JOB_STATE_REFUSED &&
                                     job.error_code() == std::to_underlying(ErrorCode::kDeadlineExceeded) &&
                                     job.error_message().contains(lost_site);

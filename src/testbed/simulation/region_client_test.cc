@@ -6,6 +6,7 @@
 #include "base/message.h"
 #include "coordinator/testing/memory_job_context.h"
 #include "job_store/testing/error_matchers.h"
+#include "relay/relay_service.h"
 #include "testbed/simulation/process.h"
 
 namespace coreset {
@@ -14,7 +15,7 @@ namespace {
 using std::chrono::seconds;
 
 // A region with the relays "first" and "second", whose behavior each test scripts. The clock is virtual.
-class RegionClientTest : public testing::Test, private Transport {
+class RegionClientTest : public testing::Test, protected Transport {
  protected:
   using Handler = std::function<proto::RelayReply(const std::string& relay, const proto::RelayCall&)>;
 
@@ -29,10 +30,12 @@ class RegionClientTest : public testing::Test, private Transport {
     std::string payload;
     const std::shared_future<void> task = runtime_.start_task([&] {
       ByteLedger ledger(specification, context_, runtime_);
-      ledger.set_budget({.total = 10'000'000, .cross_region = cross_region_budget_}, {});
+      ledger.set_budget({.total = 10 * cross_region_budget_, .cross_region = cross_region_budget_}, {});
       ProgressTracker progress("job", runtime_);
       JobOperation operation(specification, dependencies, ledger, progress);
-      payload = RegionClient(operation, region).call_relay("count", {}, 0);
+      RegionClient client(operation, region);
+      for (const proto::RelayLogEntry& entry : log_) client.append_entry(entry);
+      payload = client.call_relay("count", request_, log_.size());
     });
     EXPECT_TRUE(scheduler_.run_tasks(1'000'000));
     task.get();
@@ -64,6 +67,8 @@ class RegionClientTest : public testing::Test, private Transport {
   NodeConfig node_;
   std::shared_ptr<Process> process_ = std::make_shared<Process>(scheduler_, node_, nullptr);
   Runtime& runtime_ = *process_;
+  std::vector<proto::RelayLogEntry> log_;
+  proto::RelayRequest request_;
   std::uint64_t cross_region_budget_ = 1'000'000;
   std::map<std::string, Milliseconds> latencies_;  // By relay.
   int call_count_ = 0;                             // Without pings.
@@ -77,7 +82,9 @@ class RegionClientTest : public testing::Test, private Transport {
     if (parsed.has_ping()) return {};
     ++call_count_;
     byte_count.sent += 1000;
-    return handler_(node, parsed).SerializeAsString();
+    std::string reply = handler_(node, parsed).SerializeAsString();
+    byte_count.received += reply.size();
+    return reply;
   }
 
   MemoryJobContext context_;
@@ -242,6 +249,33 @@ TEST_F(RegionClientTest, DownloadResumesAtAnotherRelayOnlyIfThePayloadIsEqual) {
     EXPECT_EQ(call_region(send_range), second_payload);
     EXPECT_EQ(sent_bytes == kPayloadBytes, second_payload == first_payload) << "sent_bytes=" << sent_bytes;
   }
+}
+
+TEST_F(RegionClientTest, LargeLogAndRequestResumeAfterFailuresAndRestartWithTheRelay) {
+  constexpr std::size_t kEntryBytes = 10'000'000;
+  constexpr std::size_t kRequestBytes = 2'000'000;
+  cross_region_budget_ = 100'000'000;
+  latencies_ = {{"first", Milliseconds(150)}};
+  std::string& entry = *log_.emplace_back().mutable_center_chunk();
+  for (RandomStream random{0}; entry.size() < kEntryBytes;) entry.push_back(static_cast<char>(random.draw_bits()));
+  request_.mutable_pin()->set_dataset(std::string(kRequestBytes, 'a'));
+  std::optional<RelayService> service(std::in_place, static_cast<Transport&>(*this), runtime_);
+  std::size_t written_bytes = 0;
+  std::size_t lost_bytes = 0;
+
+  call_region([&](const auto&, const proto::RelayCall& call) {
+    if (call_count_ % 50 == 0) throw Error(ErrorCode::kUnavailable, "connection reset");
+    if (lost_bytes == 0 && written_bytes > kEntryBytes / 2) {
+      service.emplace(static_cast<Transport&>(*this), runtime_);
+      lost_bytes = written_bytes;
+    }
+    auto reply = parse_message<proto::RelayReply>(service->handle_request(call.SerializeAsString()));
+    if (reply.has_payload()) written_bytes += call.write().range().size();
+    return reply;
+  });
+
+  EXPECT_GE(written_bytes - lost_bytes, kEntryBytes + kRequestBytes);
+  EXPECT_LT(written_bytes - lost_bytes, 1.1 * (kEntryBytes + kRequestBytes));
 }
 
 }  // namespace

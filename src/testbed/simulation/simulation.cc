@@ -25,18 +25,13 @@ struct FaultPointCounts {
   EventCounts deletion;
 };
 
-// Keeps the message's size, and the total cost on the centers.
+// Keeps the message's size. Requires that the payload is in one range.
 void alter_moments(MomentFault fault, const CallRecord& call, bool is_request, std::string& bytes) {
   if (fault == MomentFault::kNone || is_request || call.operation != "refine") return;
   auto reply = parse_message<proto::RelayReply>(bytes);
   auto moments = parse_message<proto::RegionMoments>(reply.payload());
-  if (moments.probe_costs().empty()) return;
-  if (fault == MomentFault::kWrongSpread) {
-    for (double& weight : *moments.mutable_weights()) weight *= 4;
-    for (float& mean_cost : *moments.mutable_mean_costs()) mean_cost /= 4;
-  } else {
-    moments.set_anchor_cost(16 * moments.anchor_cost());
-  }
+  if (!reply.has_payload()) return;
+  for (float& mean_cost : *moments.mutable_mean_costs()) mean_cost /= fault == MomentFault::kLowCost ? 16.0F : 1e12F;
   reply.set_payload(moments.SerializeAsString());
   bytes = reply.SerializeAsString();
 }
@@ -234,12 +229,12 @@ class Run {
       done_jobs_.push_back({submission.job_id, kind, version == 3, checker_.check_labels(job)});
       return;
     }
-    ++report_.events[job.result().accuracy().probe_count() == 0 ? "path: exact coreset"
-                     : job.result().accuracy().is_calibrated()  ? "path: calibrated coreset"
-                                                                : "path: uncalibrated coreset"];
+    const proto::AccuracyCheck& accuracy = job.result().accuracy();
+    ++report_.events[accuracy.is_calibrated() ? "path: calibrated coreset" : "path: exact coreset"];
+    if (accuracy.attempt_count() > 1) ++report_.events["path: enlarged coreset"];
     if (job.result().has_float64_centers()) {
-      ++report_.events[job.result().accuracy().probe_count() == 0 ? "path: float64 centers of an exact coreset"
-                                                                  : "path: refined float64 centers"];
+      ++report_.events[accuracy.is_calibrated() ? "path: refined float64 centers"
+                                                : "path: float64 centers of an exact coreset"];
     }
     if (!job.progress().bytes_are_upper_bound()) ++report_.events["path: exact byte report"];
     std::uint64_t row_count = version == 3 ? workload_.get_added_row_count(workload_.ingest_site, 3) : 0;

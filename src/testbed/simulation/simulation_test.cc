@@ -66,18 +66,17 @@ TEST_P(SeedRangeTest, SeedsKeepEveryInvariantAndReachEveryFaultAndPath) {
   }
 }
 
-TEST(SimulationTest, MissOfTheCalibratedCoresetGivesTheSameUncalibratedOneUnderFaults) {
-  EventCounts events = run_seeds(0, 2 * kWorkloadCount, MomentFault::kWrongSpread, "--moment-fault wrong-spread");
+TEST(SimulationTest, EstimateAboveEpsilonGivesTheSameEnlargedCoresetUnderFaults) {
+  EventCounts events = run_seeds(0, 2 * kWorkloadCount, MomentFault::kLowCost, "--moment-fault low-cost");
 
-  EXPECT_GT(events["path: uncalibrated coreset"], 0);
+  EXPECT_GT(events["path: enlarged coreset"], 0);
   EXPECT_GT(events["fault: coordinator crash"], 0);
 }
 
-TEST(SimulationTest, MissOfBothCoresetsFailsTheJobUnderFaults) {
-  EventCounts events =
-      run_seeds(0, 2 * kWorkloadCount, MomentFault::kWrongAnchorCost, "--moment-fault wrong-anchor-cost");
+TEST(SimulationTest, EstimateThatNoCoresetMeetsRefusesTheJobUnderFaults) {
+  EventCounts events = run_seeds(0, 2 * kWorkloadCount, MomentFault::kNegligibleCost, "--moment-fault negligible-cost");
 
-  EXPECT_GT(events["job: failed"], 0);
+  EXPECT_GT(events["path: refused for an altered cost"], 0);
   EXPECT_GT(events["fault: coordinator crash"], 0);
 }
 

@@ -65,7 +65,7 @@ Workload make_workload(std::uint32_t index, MomentFault moment_fault) {
     std::uint32_t dimension;
     std::uint64_t row_count;
   };
-  constexpr Shape kShapes[] = {{5, 600}, {24, 3000}, {128, 5000}};
+  constexpr Shape kShapes[] = {{5, 600}, {24, 3000}, {128, 12'000}, {5, 600}, {24, 3000}, {128, 3000}};
   const Shape shape = kShapes[index % std::size(kShapes)];
   RandomStream random{index};
   Workload workload{.dimension = shape.dimension, .index = index, .moment_fault = moment_fault};

@@ -15,11 +15,11 @@ namespace coreset {
 // Few enough that the fault-free results can be cached.
 inline constexpr std::uint32_t kWorkloadCount = 30;
 
-// How every relay's reply in the final refinement round is altered, to make the accuracy check miss.
+// How every relay's reported cost is altered in refinement, so that the estimated error exceeds epsilon.
 enum class MomentFault : std::uint8_t {
   kNone,
-  kWrongSpread,      // Each cluster's mean cost is too low. Only a calibrated coreset misses.
-  kWrongAnchorCost,  // Every coreset misses.
+  kLowCost,         // A larger coreset holds epsilon.
+  kNegligibleCost,  // No coreset of sampled rows does.
 };
 
 // A cluster, its rows and a job.
@@ -43,8 +43,8 @@ struct Workload {
 };
 
 // One workload in three is small enough to travel exactly. The others need a residual-coded coreset, refinement and
-// calibration, and half of those a modulo-coded reservoir. Some standardize or normalize their rows, and the last six
-// have an offset at which centers need float64.
+// calibration, and a quarter of those a modulo-coded reservoir. Some standardize or normalize their rows, and the last
+// six have an offset at which centers need float64.
 [[nodiscard]] Workload make_workload(std::uint32_t index, MomentFault moment_fault = MomentFault::kNone);
 
 // A RowSourceFactory: uniform clusters, with duplicates and far outliers.

@@ -14,10 +14,9 @@ int main(int argument_count, char** arguments) {
   app.add_option("--seed-count", seed_count, "The number of consecutive seeds")->capture_default_str();
   app.add_flag("--nights", runs_nights, "Run sequences of nights instead of single jobs");
   app.add_flag("--trace", prints_trace, "Print every call and fault with its virtual time");
-  app.add_option("--moment-fault", moment_fault, "Alter the relays' final moments, so that the accuracy check misses")
-      ->transform(CLI::CheckedTransformer(
-          std::map<std::string, coreset::MomentFault>{{"wrong-spread", coreset::MomentFault::kWrongSpread},
-                                                      {"wrong-anchor-cost", coreset::MomentFault::kWrongAnchorCost}}));
+  app.add_option("--moment-fault", moment_fault, "Alter the relays' costs, so that the estimated error exceeds epsilon")
+      ->transform(CLI::CheckedTransformer(std::map<std::string, coreset::MomentFault>{
+          {"low-cost", coreset::MomentFault::kLowCost}, {"negligible-cost", coreset::MomentFault::kNegligibleCost}}));
   CLI11_PARSE(app, argument_count, arguments);
 
   coreset::EventCounts events;
