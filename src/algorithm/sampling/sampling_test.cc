@@ -8,6 +8,7 @@
 #include "algorithm/sampling/memory_regions.h"
 #include "algorithm/sampling/rounding_check.h"
 #include "base/matrix_operations.h"
+#include "base/message.h"
 #include "kernels/distance.h"
 #include "sample_index/memory_segment_source.h"
 
@@ -164,12 +165,11 @@ TEST(SamplingTest, OutlierSiteWithFortyPercentOfTheCost) {
     for (std::size_t row = 0; row < outlier_count; ++row) {
       data.add_noise(7 * row, std::sqrt(0.4 / 0.6 * kRowCount / static_cast<double>(outlier_count)));
     }
-    const auto sites = make_sites(data);
-    std::ignore = TestRun(sites, data.parameters);
-    if (outlier_count == 1500) {
-      EXPECT_LT(sites[0].get_read_row_count(), sites[2].get_read_row_count() * 5 / 4);
-    }
-    expect_accurate_sample(data);
+    const TestRun run = expect_accurate_sample(data);
+    if (outlier_count > 1500) continue;
+    // Outliers in the moments would divert the depth to their segment.
+    const auto expected_count = static_cast<double>(4 * SamplingPlan(run.job).reservoir_row_count + outlier_count);
+    EXPECT_NEAR(run.outcome.seeding.index_row_count(), expected_count, 0.01 * expected_count);
   }
 }
 
@@ -332,6 +332,41 @@ TEST(SamplingTest, ResultDependsOnTheSeedButNotOnIndexSizeOrThreadCount) {
   data.parameters.set_seed(1);
   EXPECT_NE(TestRun(make_sites(data), data.parameters).reservoirs[0].relative_keys,
             expected.reservoirs[0].relative_keys);
+}
+
+TEST(SamplingTest, DepthCheckPredictsTheVarianceOfADeeperRead) {
+  const TestData data(3);
+  const auto sites = make_sites(data);
+  const TestRun run(sites, data.parameters);
+  MemoryRegions regions(std::array<const SegmentSource*, 1>{&sites[0]}, 1, run.job);
+  proto::SamplingEntry entry;
+  *entry.mutable_index_plan() = run.measured.index_plan;
+  regions.append_entry(entry);
+  entry.set_first_seed(encode_exact_sketch({}));
+  regions.append_entry(entry);
+  // The site has a sixth of the depth, and 60% of the sample follows costs.
+  const auto check_depth = [&](double depth) {
+    entry.set_depth(depth);
+    regions.append_entry(entry);
+    std::array<proto::SamplingRequest, 1> requests;
+    requests[0].set_count(true);
+    CellCountSums counts(1);
+    counts.add_counts(parse_message<proto::CellCounts>(regions.call_regions(requests)[0]));
+    *entry.mutable_rates() = compute_sampling_rates(counts, run.measured.index_plan, 50'000);
+    regions.append_entry(entry);
+    requests[0].set_check_depth(true);
+    return parse_message<proto::DepthCheck>(regions.call_regions(requests)[0]);
+  };
+
+  const proto::DepthCheck first = check_depth(30'000);
+  const proto::DepthCheck second = check_depth(120'000);
+
+  // Rounding a probability down to a rate loses 8% on average.
+  const double expected_variance = 30'000 * (30'000 / (0.92 * 5000) - 1);
+  EXPECT_NEAR(first.variances(0), expected_variance, 0.1 * expected_variance);
+  EXPECT_NEAR(first.variances(2), second.variances(0), 0.1 * second.variances(0));
+  EXPECT_EQ(first.variances(5), 0);
+  EXPECT_NEAR(first.sample_size(), 0.92 * 5000, 300);
 }
 
 TEST(SamplingTest, SlidingWindowKeepsMostOfTheReservoir) {
