@@ -2,16 +2,47 @@
 
 #include <sys/mman.h>
 
+#include <array>
+#include <atomic>
+#include <cstdint>
+
 namespace coreset {
 namespace {
 
 constexpr std::size_t kMappedSizeBytes = std::size_t{4} << 20;
 constexpr std::align_val_t kAlignment{64};
 
+// Faulting in a mapping takes longer than filling it, and iterations allocate the same sizes again and again. So the
+// last few small mappings are kept. Their sizes are multiples of a unit, and a slot holds the address plus the unit
+// count.
+constexpr std::size_t kUnitSizeBytes = std::size_t{1} << 20;
+constexpr std::size_t kMaxCachedUnitCount = 15;
+std::array<std::atomic<char*>, 8> cached_mappings{};
+std::atomic<std::size_t> eviction_count = 0;
+
+std::size_t count_units(std::size_t size_bytes) { return (size_bytes - 1) / kUnitSizeBytes + 1; }
+
+std::size_t get_unit_count(const char* entry) { return reinterpret_cast<std::uintptr_t>(entry) & kMaxCachedUnitCount; }
+
+void cache_mapping(char* entry) {
+  for (std::atomic<char*>& slot : cached_mappings) {
+    char* empty = nullptr;
+    if (slot.compare_exchange_strong(empty, entry)) return;
+  }
+  if (char* evicted = cached_mappings[eviction_count++ % cached_mappings.size()].exchange(entry))
+    munmap(evicted - get_unit_count(evicted), get_unit_count(evicted) * kUnitSizeBytes);
+}
+
 }  // namespace
 
 void* allocate_buffer(std::size_t size_bytes) {
   if (size_bytes < kMappedSizeBytes) return ::operator new(size_bytes, kAlignment);
+  const std::size_t unit_count = count_units(size_bytes);
+  for (std::atomic<char*>& slot : cached_mappings) {
+    char* entry = slot;
+    if (get_unit_count(entry) == unit_count && slot.compare_exchange_strong(entry, nullptr)) return entry - unit_count;
+  }
+  size_bytes = unit_count * kUnitSizeBytes;
   void* buffer = mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (buffer == MAP_FAILED) throw std::bad_alloc();
   madvise(buffer, size_bytes, MADV_HUGEPAGE);
@@ -21,8 +52,10 @@ void* allocate_buffer(std::size_t size_bytes) {
 void free_buffer(void* buffer, std::size_t size_bytes) noexcept {
   if (size_bytes < kMappedSizeBytes) {
     ::operator delete(buffer, kAlignment);
+  } else if (count_units(size_bytes) <= kMaxCachedUnitCount) {
+    cache_mapping(static_cast<char*>(buffer) + count_units(size_bytes));
   } else {
-    munmap(buffer, size_bytes);
+    munmap(buffer, count_units(size_bytes) * kUnitSizeBytes);
   }
 }
 

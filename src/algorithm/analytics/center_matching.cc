@@ -65,22 +65,44 @@ CenterMatching match_centers(Float64MatrixView previous, Float64MatrixView cente
   std::ranges::iota(open_ids, 0);
   std::ranges::iota(open_centers, 0);
 
-  for (std::size_t round = 0; round < kMaxRoundCount && !open_ids.empty(); ++round) {
-    const Float64Matrix previous_rows = gather_rows<double>(previous, open_ids);
-    const Float64Matrix center_rows = gather_rows<double>(centers, open_centers);
-    const std::vector<std::uint32_t> forward = find_labels(previous_rows, center_rows);
-    const std::vector<std::uint32_t> backward = find_labels(center_rows, previous_rows);
-    for (std::size_t index = 0; index < open_ids.size(); ++index) {
-      if (backward[forward[index]] == index) {
-        matching.order[open_ids[index]] = open_centers[forward[index]];
-        is_taken[open_centers[forward[index]]] = true;
-      } else if (round == 0) {
-        matching.relocated_ids.push_back(static_cast<std::uint32_t>(index));
-      }
-    }
+  const auto pair_center = [&](std::size_t id, std::size_t center) {
+    matching.order[id] = center;
+    is_taken[center] = true;
+  };
+  const auto close_pairs = [&] {
     std::erase_if(open_ids, [&](std::size_t id) { return matching.order[id] != unmatched; });
     std::erase_if(open_centers, [&](std::size_t center) { return is_taken[center]; });
+  };
+  // Pairs the open IDs and centers that are each other's nearest among `ids` and `candidates`.
+  const auto pair_nearest = [&](const std::vector<std::size_t>& ids, const std::vector<std::size_t>& candidates) {
+    if (open_ids.empty()) return;
+    const auto forward = find_labels(gather_rows<double>(previous, open_ids), gather_rows<double>(centers, candidates));
+    const auto backward = find_labels(gather_rows<double>(centers, open_centers), gather_rows<double>(previous, ids));
+    std::vector<std::size_t> nearest_ids(centers.row_count, unmatched);
+    for (std::size_t index = 0; index < open_centers.size(); ++index)
+      nearest_ids[open_centers[index]] = ids[backward[index]];
+    for (std::size_t index = 0; index < open_ids.size(); ++index) {
+      if (nearest_ids[candidates[forward[index]]] == open_ids[index])
+        pair_center(open_ids[index], candidates[forward[index]]);
+    }
+    close_pairs();
+  };
+
+  const std::vector<std::size_t> all_ids = open_ids;
+  const std::vector<std::size_t> all_centers = open_centers;
+  for (const std::size_t id : all_ids) {
+    if (std::ranges::equal(previous.get_row(id), centers.get_row(id))) pair_center(id, id);
   }
+  close_pairs();
+  // Then the centers are in their previous order, and a relocated one has the index of the center that it replaces.
+  const bool is_ordered = 2 * open_ids.size() <= all_ids.size();
+  pair_nearest(all_ids, all_centers);
+  matching.relocated_ids.assign(open_ids.begin(), open_ids.end());
+  for (const std::size_t id : open_ids) {
+    if (is_ordered && !is_taken[id]) pair_center(id, id);
+  }
+  close_pairs();
+  for (std::size_t round = 1; round < kMaxRoundCount; ++round) pair_nearest(open_ids, open_centers);
   auto next_center = open_centers.begin();
   for (std::size_t& center : matching.order) {
     if (center == unmatched) center = *next_center++;

@@ -20,6 +20,8 @@ constexpr double kMeanDistortionFactor = 0.08;
 // Nor may the errors exceed this fraction of a round's gain, or they would hide its moves.
 constexpr double kRelativeDistortion = 0.2;
 
+// If the first round of a warm start gains at most this fraction of the cost, the centers only follow a drift.
+constexpr double kMaxDriftGain = 0.01;
 // The assignments have converged when a round's changes gain less than this fraction of the cost, times the
 // share of the centers that are free, which counts as at least the second value.
 constexpr double kMinReassignmentGain = 3e-4;
@@ -96,6 +98,8 @@ std::optional<RefinedCenters> CenterRefinement::finish_round(std::span<const pro
   ++round_count_;
 
   const CenterMoves moves = centers_.move_centers(clusters, partition_centers_);
+  if (round_count_ == 1)
+    should_converge_ = centers_.compute_free_share() == 1 || moves.gain > kMaxDriftGain * moves.cost;
   if (has_converged(moves, reassignment_gain) || round_count_ == kMaxRefinementRoundCount ||
       link_bytes_ >= get_refinement_byte_limit(update_.center_count(), partition_centers_.get_dimension())) {
     return RefinedCenters{.centers = centers_.get_centers(),
@@ -119,14 +123,15 @@ void CenterRefinement::add_differences(Float64MatrixView targets, std::span<cons
 bool CenterRefinement::has_converged(const CenterMoves& moves, double reassignment_gain) const {
   const double free_share = centers_.compute_free_share();
   if (moves.gain == 0) return true;
-  if (round_count_ == 1) return free_share < 1 && moves.is_negligible();
-  return reassignment_gain <= kMinReassignmentGain * std::max(free_share, kMinFreeShare) * moves.cost;
+  if (!should_converge_) return moves.is_negligible();
+  return round_count_ > 1 &&
+         reassignment_gain <= kMinReassignmentGain * std::max(free_share, kMinFreeShare) * moves.cost;
 }
 
 void CenterRefinement::prepare_update(const Float64Moments& moments, const CenterMoves& moves) {
   // The first step removes the solver's sampling error, which needs no overshoot.
-  const double step_factor = round_count_ > 1 ? kStepFactor : 1;
-  const double momentum = round_count_ > 2 ? kMomentum : 0;
+  const double step_factor = should_converge_ && round_count_ > 1 ? kStepFactor : 1;
+  const double momentum = should_converge_ && round_count_ > 2 ? kMomentum : 0;
   Float64Matrix targets = partition_centers_;
   if (round_count_ == 1) previous_partition_centers_ = targets;
   run_parallel(targets.get_row_count(), [&](std::size_t cluster) {

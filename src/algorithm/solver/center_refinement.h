@@ -46,6 +46,7 @@ class CenterRefinement {
   Float64Matrix previous_partition_centers_;
   std::vector<MergedClusters> regions_;  // As last decoded.
   proto::CenterUpdate update_;
+  bool should_converge_ = false;
   std::uint32_t round_count_ = 0;
   std::uint64_t link_bytes_ = 0;  // At most, on any region's link.
 };

@@ -18,20 +18,23 @@ void Clustering::measure_clusters(const Assignment& assignment, Float64MatrixVie
   const std::size_t k = centers.row_count;
   if (k != get_cluster_count()) {
     members_.reset();
+    has_changed_.resize(k);
     clusters_ = {std::vector<double>(k), Float64Matrix(k, centers.dimension), std::vector<double>(k)};
   }
   const std::optional<ClusterRows> previous = std::exchange(members_, group_rows_by_label(assignment.labels, k));
   run_parallel(k, [&](std::size_t cluster) {
     const bool is_unchanged = previous && clusters_.weights[cluster] > 0 &&
                               std::ranges::equal(previous->get_items(cluster), get_members(cluster));
+    has_changed_[cluster] = is_unchanged ? 0 : 1;
     if (!is_unchanged) measure_cluster(cluster, assignment, centers.get_row(cluster));
   });
+  mean_weight_ = sum_values(clusters_.weights) / static_cast<double>(k);
   cost_ = sum_values(clusters_.costs);
 }
 
 void Clustering::round_cluster_center(std::size_t cluster, std::span<double> center) const {
-  if (clusters_.weights[cluster] > 0)
-    round_center(center, kMaxRoundingCost * get_mean_cluster_cost() / clusters_.weights[cluster]);
+  const double weight = clusters_.weights[cluster] > 0 ? clusters_.weights[cluster] : mean_weight_;
+  round_center(center, kMaxRoundingCost * get_mean_cluster_cost() / weight);
 }
 
 void Clustering::measure_cluster(std::size_t cluster, const Assignment& assignment, std::span<const double> center) {

@@ -45,6 +45,8 @@ class Clustering {
   [[nodiscard]] std::span<const std::size_t> get_members(std::size_t cluster) const {
     return members_.value().get_items(cluster);
   }
+  // Returns whether the last update changed the rows of `cluster`, or left it empty.
+  [[nodiscard]] bool has_changed(std::size_t cluster) const { return has_changed_[cluster] != 0; }
   // The costs are around the means.
   [[nodiscard]] const Float64Moments& get_clusters() const { return clusters_; }
   [[nodiscard]] double get_cost() const { return cost_; }
@@ -59,7 +61,9 @@ class Clustering {
   WeightedView rows_;
   NearestCenterTracker tracker_;
   std::optional<ClusterRows> members_;
+  std::vector<std::uint8_t> has_changed_;
   Float64Moments clusters_;
+  double mean_weight_ = 0;
   double cost_ = 0;
 };
 

@@ -89,7 +89,7 @@ LocalSearch& LocalSearch::move_boundaries() {
 
 bool LocalSearch::run_round(double loss_factor) {
   const std::vector<RelocationEstimate> estimates = estimate_relocations(clustering_, random_.draw_bits());
-  const std::size_t relocation_count = apply_relocations(estimates, {.loss_factor = loss_factor}, centers_);
+  const std::size_t relocation_count = apply_relocations(estimates, {.loss_factor = loss_factor}, centers_).size();
   best_.relocation_count += relocation_count;
   const double max_gain = std::ranges::max_element(estimates, {}, &RelocationEstimate::split_gain)->split_gain;
   has_large_split_ = relocation_count > 0 && max_gain > kLargeSplitGain * clustering_.get_mean_cluster_cost();

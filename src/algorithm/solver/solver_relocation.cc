@@ -227,22 +227,30 @@ void estimate_merge(const Float64Moments& clusters, std::size_t cluster, const A
   }
 }
 
-// Calls visit(cluster, analysis, estimate) for each non-empty cluster, with the estimate of its removal.
-template <typename Visit>
-void analyze_clusters(const Clustering& clustering, std::uint64_t seed, const Visit& visit) {
-  if (clustering.get_cluster_count() == 1) return;
-  const Float64Moments& clusters = clustering.get_clusters();
-  const CenterSet means(clusters.means);
-  NearestCenterTracker mean_tracker(means.get_origins());
-  mean_tracker.assign(means);
-  run_parallel(means.get_count(), [&](std::size_t cluster) {
-    if (clusters.weights[cluster] == 0) return;
-    ClusterAnalysis analysis(clustering, cluster, {seed, cluster});
-    RelocationEstimate estimate;
-    analysis.estimate_removal(estimate);
-    estimate_merge(clusters, cluster, mean_tracker.get_alternatives(cluster), estimate);
-    visit(cluster, analysis, std::move(estimate));
-  });
+// Returns the other clusters whose means are nearest to each cluster's.
+std::vector<Alternatives> list_partners(const Clustering& clustering) {
+  const CenterSet means(clustering.get_clusters().means);
+  std::vector<Alternatives> partners(means.get_count());
+  CenterIndex(means, SearchAccuracy::kApproximate, {.row_count = partners.size()})
+      .search_rows({means.get_origins()},
+                   [&](std::size_t cluster, const NearCenters& near) { partners[cluster] = near.alternatives; });
+  return partners;
+}
+
+// If `proposal` is not null, measures its split instead of searching for one.
+RelocationEstimate estimate_relocation(const Clustering& clustering, std::size_t cluster, const Alternatives& partners,
+                                       std::uint64_t seed, const RelocationEstimate* proposal = nullptr) {
+  RelocationEstimate estimate;
+  if (clustering.get_cluster_count() == 1 || clustering.get_clusters().weights[cluster] == 0) return estimate;
+  ClusterAnalysis analysis(clustering, cluster, {seed, cluster});
+  analysis.estimate_removal(estimate);
+  estimate_merge(clustering.get_clusters(), cluster, partners, estimate);
+  if (proposal == nullptr) {
+    analysis.estimate_split(estimate);
+  } else if (proposal->split_gain > 0) {
+    estimate.split_gain = analysis.measure_split(proposal->split_centers);
+  }
+  return estimate;
 }
 
 template <typename Key>
@@ -257,27 +265,34 @@ std::vector<std::uint32_t> sort_clusters(std::span<const RelocationEstimate> est
 
 std::vector<RelocationEstimate> estimate_relocations(const Clustering& clustering, std::uint64_t seed) {
   std::vector<RelocationEstimate> estimates(clustering.get_cluster_count());
-  analyze_clusters(clustering, seed, [&](std::size_t cluster, ClusterAnalysis& analysis, RelocationEstimate estimate) {
-    analysis.estimate_split(estimate);
-    estimates[cluster] = std::move(estimate);
+  const std::vector<Alternatives> partners = list_partners(clustering);
+  run_parallel(estimates.size(), [&](std::size_t cluster) {
+    estimates[cluster] = estimate_relocation(clustering, cluster, partners[cluster], seed);
   });
   return estimates;
 }
 
-void confirm_estimates(const Clustering& other, std::uint64_t seed, std::span<RelocationEstimate> estimates) {
-  analyze_clusters(other, seed, [&](std::size_t cluster, ClusterAnalysis& analysis, RelocationEstimate removal) {
+void update_confirmed_estimates(const Clustering& training, const Clustering& held_out, std::uint64_t seed,
+                                std::span<RelocationEstimate> estimates) {
+  const auto has_changed = [&](std::size_t cluster) {
+    return cluster == kNoCenter || training.has_changed(cluster) || held_out.has_changed(cluster);
+  };
+  const std::vector<Alternatives> partners = list_partners(training);
+  run_parallel(estimates.size(), [&](std::size_t cluster) {
     RelocationEstimate& estimate = estimates[cluster];
-    if (estimate.split_gain > 0)
-      estimate.split_gain = std::min(estimate.split_gain, analysis.measure_split(estimate.split_centers));
-    if (removal.removal_loss < estimate.removal_loss) return;
-    estimate.removal_loss = removal.removal_loss;
-    estimate.receiver = removal.receiver;
-    estimate.merged_mean = std::move(removal.merged_mean);
+    if (!has_changed(cluster) && !has_changed(estimate.receiver)) return;
+    estimate = estimate_relocation(training, cluster, partners[cluster], seed);
+    RelocationEstimate other = estimate_relocation(held_out, cluster, partners[cluster], seed, &estimate);
+    estimate.split_gain = std::min(estimate.split_gain, other.split_gain);
+    if (other.receiver == kNoCenter || other.removal_loss < estimate.removal_loss) return;
+    estimate.removal_loss = other.removal_loss;
+    estimate.receiver = other.receiver;
+    estimate.merged_mean = std::move(other.merged_mean);
   });
 }
 
-std::size_t apply_relocations(std::span<const RelocationEstimate> estimates, RelocationRule rule,
-                              Float64Matrix& centers) {
+std::vector<std::uint32_t> apply_relocations(std::span<const RelocationEstimate> estimates, RelocationRule rule,
+                                             Float64Matrix& centers) {
   // The estimates assume that nothing else changes, so a cluster has at most one role.
   enum class Role : std::uint8_t { kNone, kSplit, kRemoved, kReceiver };
   std::vector<Role> roles(estimates.size(), Role::kNone);
@@ -285,7 +300,7 @@ std::size_t apply_relocations(std::span<const RelocationEstimate> estimates, Rel
     return removal.receiver == kNoCenter ? 0 : rule.loss_factor * removal.removal_loss + rule.min_gain;
   };
   const auto splits = sort_clusters(estimates, [](const RelocationEstimate& entry) { return -entry.split_gain; });
-  std::size_t relocation_count = 0;
+  std::vector<std::uint32_t> removed_centers;
   auto split = splits.begin();
   for (const std::uint32_t removed : sort_clusters(estimates, get_min_gain)) {
     const std::uint32_t receiver = estimates[removed].receiver;
@@ -303,9 +318,9 @@ std::size_t apply_relocations(std::span<const RelocationEstimate> estimates, Rel
     roles[*split] = Role::kSplit;
     std::ranges::copy(estimates[*split].split_centers.get_row(0), centers.get_row(*split).begin());
     std::ranges::copy(estimates[*split].split_centers.get_row(1), centers.get_row(removed).begin());
-    ++relocation_count;
+    removed_centers.push_back(removed);
   }
-  return relocation_count;
+  return removed_centers;
 }
 
 }  // namespace coreset

@@ -28,9 +28,11 @@ struct RelocationEstimate {
 // Returns one estimate per cluster. Parallel.
 std::vector<RelocationEstimate> estimate_relocations(const Clustering& clustering, std::uint64_t seed);
 
-// Lowers each gain and raises each loss to what `other` measures, a clustering of other rows by the same centers. A
-// split fits the noise of the rows that chose it.
-void confirm_estimates(const Clustering& other, std::uint64_t seed, std::span<RelocationEstimate> estimates);
+// Like estimate_relocations(), with the lower gain and the higher loss of two clusterings by the same centers, since a
+// split fits the noise of the rows that chose it. Replaces only the estimates that the clusterings' last update
+// outdated.
+void update_confirmed_estimates(const Clustering& training, const Clustering& held_out, std::uint64_t seed,
+                                std::span<RelocationEstimate> estimates);
 
 // A relocation needs split_gain > loss_factor * removal_loss + min_gain. That of an empty cluster needs any gain.
 struct RelocationRule {
@@ -38,8 +40,8 @@ struct RelocationRule {
   double min_gain = 0;
 };
 
-// Pairs the most profitable splits with the cheapest removals, and overwrites those centers. Returns the pair count.
-std::size_t apply_relocations(std::span<const RelocationEstimate> estimates, RelocationRule rule,
-                              Float64Matrix& centers);
+// Pairs the most profitable splits with the cheapest removals, and overwrites those centers. Returns the removed ones.
+std::vector<std::uint32_t> apply_relocations(std::span<const RelocationEstimate> estimates, RelocationRule rule,
+                                             Float64Matrix& centers);
 
 }  // namespace coreset

@@ -41,7 +41,10 @@ class WarmSearch {
       training_.update(centers_);
       held_out_.update(centers_);
       if (++solution.iteration_count == kMaxIterationCount) break;
-      if (move_centers() > kMaxSettledGain * training_.get_cost()) continue;
+      if (move_centers() > kMaxSettledGain * training_.get_cost()) {
+        estimates_.clear();
+        continue;
+      }
       const double gain = std::exchange(previous_cost, held_out_.get_cost()) - held_out_.get_cost();
       if (gain < kMinRoundGain * previous_cost && !has_empty_cluster()) break;
       const std::size_t relocation_count = relocate_centers(options_.seed + solution.iteration_count);
@@ -69,16 +72,16 @@ class WarmSearch {
     training_.round_cluster_center(cluster, center);
   }
 
-  // Returns, per cluster, the gain of moving its center to its mean, or 0 if that is too small to tell from noise.
-  [[nodiscard]] std::vector<double> measure_gains(const Clustering& clustering) const {
-    const Float64Moments& clusters = clustering.get_clusters();
+  // Returns, per cluster, the gain of moving its center to a mean at its row of `means`, or 0 if that is too small to
+  // tell from noise.
+  [[nodiscard]] std::vector<double> measure_gains(const Clustering& clustering, Float64MatrixView means) const {
     const std::vector<double> variances =
         sum_sampling_variances(clustering.get_rows().weights, clustering.get_tracker().get_assignment(), options_.k);
     std::vector<double> gains(options_.k);
     run_parallel(options_.k, [&](std::size_t cluster) {
-      const double weight = clusters.weights[cluster];
+      const double weight = clustering.get_clusters().weights[cluster];
       const double gain =
-          weight * compute_mean_offset(clusters.means.get_row(cluster), centers_.get_row(cluster), options_.is_cosine);
+          weight * compute_mean_offset(means.get_row(cluster), centers_.get_row(cluster), options_.is_cosine);
       if (weight * (gain - get_min_gain()) > kMinNoiseMultiple * variances[cluster]) gains[cluster] = gain;
     });
     return gains;
@@ -86,8 +89,8 @@ class WarmSearch {
 
   // Returns the gain.
   double move_centers() {
-    const std::vector<double> gains = measure_gains(training_);
-    const std::vector<double> held_out_gains = measure_gains(held_out_);
+    const std::vector<double> gains = measure_gains(training_, training_.get_clusters().means);
+    const std::vector<double> held_out_gains = measure_gains(held_out_, held_out_.get_clusters().means);
     double total_gain = 0;
     for (std::size_t cluster = 0; cluster < options_.k; ++cluster) {
       if (gains[cluster] == 0 || held_out_gains[cluster] == 0) continue;
@@ -98,21 +101,25 @@ class WarmSearch {
   }
 
   std::size_t relocate_centers(std::uint64_t seed) {
-    std::vector<RelocationEstimate> estimates = estimate_relocations(training_, seed);
-    confirm_estimates(held_out_, seed, estimates);
+    estimates_.resize(options_.k);
+    update_confirmed_estimates(training_, held_out_, seed, estimates_);
     Float64Matrix means = centers_;
-    const std::size_t relocation_count = apply_relocations(estimates, {.min_gain = get_min_gain()}, means);
+    const std::vector<std::uint32_t> removed_centers =
+        apply_relocations(estimates_, {.min_gain = get_min_gain()}, means);
+    // A cluster that only loses an outlier, or gains one, keeps its center.
+    const std::vector<double> gains = measure_gains(training_, means);
     for (std::size_t cluster = 0; cluster < options_.k; ++cluster) {
-      if (!std::ranges::equal(means.get_row(cluster), centers_.get_row(cluster)))
-        replace_center(cluster, means.get_row(cluster));
+      if (gains[cluster] > 0) replace_center(cluster, means.get_row(cluster));
     }
-    return relocation_count;
+    for (const std::uint32_t cluster : removed_centers) replace_center(cluster, means.get_row(cluster));
+    return removed_centers.size();
   }
 
   SolverOptions options_;
   Clustering training_;
   Clustering held_out_;
   Float64Matrix centers_;
+  std::vector<RelocationEstimate> estimates_;
 };
 
 // Returns the cost after one iteration. Unlike the centers' own cost, it excludes their sampling error and their drift,

@@ -18,8 +18,8 @@
 namespace coreset {
 namespace {
 
-// So many rows estimate a changed share of 0.1% to within a sixth.
-constexpr std::size_t kDriftRowCount = 50'000;
+// So many rows estimate a changed share of 0.1% to within a fifth.
+constexpr std::size_t kDriftRowCount = 30'000;
 // The values of a stored coreset that are in memory at once, if it has enough slices.
 constexpr std::size_t kMaxPartValueCount = std::size_t{128} << 20;
 
@@ -78,7 +78,15 @@ Float64Matrix convert_centers(const SourceJob& source, const proto::RowTransform
 
 double estimate_changed_share(ScaledCoreset& coreset, Float64MatrixView previous, Float64MatrixView centers) {
   if (std::ranges::equal(previous.get_values(), centers.get_values())) return 0;
-  const WeightedPoints rows = coreset.read_sample(0, choose_sample_fraction(coreset.get_row_count(), kDriftRowCount));
+  WeightedPoints rows = coreset.read_sample(0, choose_sample_fraction(coreset.get_row_count(), kDriftRowCount));
+  const std::size_t stride = std::max<std::size_t>(1, rows.weights.size() / kDriftRowCount);
+  const std::size_t row_count = rows.weights.size() / stride;
+  for (std::size_t row = 1; stride > 1 && row < row_count; ++row) {
+    std::ranges::copy(rows.points.get_row(row * stride), rows.points.get_row(row).begin());
+    rows.weights[row] = rows.weights[row * stride];
+  }
+  rows.points.resize_rows(row_count);
+  rows.weights.resize(row_count);
   return measure_changed_share(rows, scale_centers(previous, coreset.get_value_scale()),
                                scale_centers(centers, coreset.get_value_scale()));
 }

@@ -324,13 +324,14 @@ std::vector<std::uint32_t> sort_by_label(std::span<const std::uint32_t> rows, st
   return sorted_rows;
 }
 
-CenterIndex::CenterIndex(CenterSet centers, SearchAccuracy accuracy, const CenterIndex* similar_index) {
+CenterIndex::CenterIndex(CenterSet centers, SearchAccuracy accuracy, IndexOptions options) {
   check_argument(centers.get_count() > 0 && centers.get_count() < std::size_t{1} << 26 && centers.get_dimension() > 0,
                  "cannot find nearest centers: center_count={} and dimension={}, expected 1 to 2^26 - 1 centers of a "
                  "positive dimension",
                  centers.get_count(), centers.get_dimension());
-  tables_ = std::make_shared<CenterTables>(std::move(centers), accuracy,
-                                           similar_index == nullptr ? nullptr : similar_index->tables_.get());
+  tables_ = std::make_shared<CenterTables>(
+      std::move(centers), accuracy, options.similar_index == nullptr ? nullptr : options.similar_index->tables_.get(),
+      options.row_count);
 }
 
 const CenterSet& CenterIndex::get_centers() const { return tables_->centers; }

@@ -56,14 +56,21 @@ using NearCentersSink = std::function<void(std::size_t row, const NearCenters& n
 std::vector<std::uint32_t> sort_by_label(std::span<const std::uint32_t> rows, std::span<const std::uint32_t> labels,
                                          std::size_t center_count);
 
+class CenterIndex;
 class CenterTables;
+
+struct IndexOptions {
+  // If not null, has centers of a similar distribution, which saves analyzing the new ones.
+  const CenterIndex* similar_index = nullptr;
+  // How many rows will be searched. For few rows that analysis takes more time than it saves.
+  std::size_t row_count = std::numeric_limits<std::size_t>::max();
+};
 
 // Labels any number of batches of rows with one set of centers. Thread-safe.
 class CenterIndex {
  public:
-  // `similar_index`, if not null, has centers of a similar distribution, which saves analyzing these. Throws
-  // kInvalidArgument if there is no center.
-  CenterIndex(CenterSet centers, SearchAccuracy accuracy, const CenterIndex* similar_index = nullptr);
+  // Throws kInvalidArgument if there is no center.
+  CenterIndex(CenterSet centers, SearchAccuracy accuracy, IndexOptions options = {});
 
   [[nodiscard]] const CenterSet& get_centers() const;
 

@@ -20,6 +20,7 @@ constexpr std::size_t kMinInt8Dimension = 7;
 constexpr std::size_t kMaxInt8Dimension = 65536;
 // With fewer centers, reducing a row or listing the neighbors takes more time than it saves.
 constexpr std::size_t kMinPrunedCenterCount = 1536;
+constexpr std::size_t kMinPrunedRowCount = 8000;
 constexpr std::size_t kMinReducibleDimension = 128;
 constexpr std::size_t kMaxReducedDimension = 256;
 // A listed center takes about five times as long as a scanned one.
@@ -139,7 +140,8 @@ std::span<const std::uint32_t> NeighborLists::list_neighbors(std::size_t center,
 
 float CenterTables::SubspaceTable::bound_margins(float max_norm) const { return max_margins[get_norm_class(max_norm)]; }
 
-CenterTables::CenterTables(CenterSet center_set, SearchAccuracy search_accuracy, const CenterTables* similar_tables)
+CenterTables::CenterTables(CenterSet center_set, SearchAccuracy search_accuracy, const CenterTables* similar_tables,
+                           std::size_t row_count)
     : centers(std::move(center_set)),
       accuracy(search_accuracy),
       float32_margins(pad_to_multiple(centers.get_count(), kPanelSize), 0) {
@@ -163,7 +165,7 @@ CenterTables::CenterTables(CenterSet center_set, SearchAccuracy search_accuracy,
   });
   Int8Panels panels(rows);
   int8.emplace(std::move(origin), probable_margin, std::move(rows), std::move(panels));
-  if (k < kMinPrunedCenterCount || dimension < kMinReducibleDimension) return;
+  if (k < kMinPrunedCenterCount || dimension < kMinReducibleDimension || row_count < kMinPrunedRowCount) return;
 
   const std::size_t reduced_dimension = std::min(kMaxReducedDimension, 3 * dimension / 128 * 16);
   reduced = reduce_centers(translated, similar_tables != nullptr && similar_tables->reduced

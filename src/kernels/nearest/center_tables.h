@@ -44,7 +44,8 @@ class CenterTables {
     [[nodiscard]] float bound_margins(float max_norm) const;
   };
 
-  CenterTables(CenterSet center_set, SearchAccuracy search_accuracy, const CenterTables* similar_tables);
+  CenterTables(CenterSet center_set, SearchAccuracy search_accuracy, const CenterTables* similar_tables,
+               std::size_t row_count);
 
   [[nodiscard]] bool has_neighbor_lists() const;
   // Most searches need neither of these, so the first call builds them.

@@ -26,12 +26,12 @@ constexpr std::size_t kPrefetchRowCount = 3;
 
 Assignment find_nearest_centers(MatrixView points, CenterSet centers) {
   if (points.row_count == 0) return {};
-  return CenterIndex(std::move(centers), SearchAccuracy::kExact).find_nearest(points);
+  return CenterIndex(std::move(centers), SearchAccuracy::kExact, {.row_count = points.row_count}).find_nearest(points);
 }
 
 const Assignment& NearestCenterTracker::assign(CenterSet centers, std::span<const std::uint32_t> hints) {
   if (points_.row_count == 0) return assignment_;
-  index_ = CenterIndex(std::move(centers), SearchAccuracy::kApproximate);
+  index_ = CenterIndex(std::move(centers), SearchAccuracy::kApproximate, {.row_count = points_.row_count});
   update_count_ = 0;
   assignment_.labels.resize(points_.row_count);
   assignment_.costs.resize(points_.row_count);
@@ -43,7 +43,7 @@ const Assignment& NearestCenterTracker::assign(CenterSet centers, std::span<cons
 const Assignment& NearestCenterTracker::reassign(CenterSet centers) {
   if (!index_) return assign(std::move(centers));
   const CenterIndex previous = *index_;
-  index_ = CenterIndex(std::move(centers), SearchAccuracy::kApproximate, &previous);
+  index_ = CenterIndex(std::move(centers), SearchAccuracy::kApproximate, {&previous, points_.row_count});
   const Assignment successors = index_->find_nearest(previous.get_centers().get_origins());
   for (std::uint32_t& label : assignment_.labels) label = successors.labels[label];
   search_rows({}, assignment_.labels);
@@ -66,7 +66,7 @@ const Assignment& NearestCenterTracker::update(CenterSet centers) {
   if (!have_few_moved) scanned_centers = list_centers(Movement::kFar);
   if (2 * scanned_centers.size() >= k) return reassign(std::move(centers));
 
-  index_ = CenterIndex(std::move(centers), SearchAccuracy::kApproximate, &*index_);
+  index_ = CenterIndex(std::move(centers), SearchAccuracy::kApproximate, {&*index_, points_.row_count});
   const std::size_t period = k / kScannedCenterCount + 1;
   std::size_t next_searched_row = have_few_moved ? points_.row_count : update_count_++ % period;
   std::vector<std::uint32_t> searched_rows;
@@ -160,7 +160,8 @@ void NearestCenterTracker::compare_alternatives(std::span<const std::uint32_t> r
 void NearestCenterTracker::compare_centers(std::span<const std::uint32_t> rows,
                                            std::span<const std::uint32_t> center_indexes) {
   const CenterSet& centers = index_.value().get_centers();
-  const CenterIndex subset(centers.gather_centers(center_indexes), SearchAccuracy::kApproximate, &index_.value());
+  const CenterIndex subset(centers.gather_centers(center_indexes), SearchAccuracy::kApproximate,
+                           {&index_.value(), points_.row_count});
   subset.search_rows({.rows = points_, .row_indexes = rows, .needs_alternatives = false},
                      [&](std::size_t row, const NearCenters& nearest) {
                        std::uint32_t center = center_indexes[nearest.label];

@@ -89,7 +89,7 @@ TEST_P(NearestCenterKindTest, ExactSearchMatchesExhaustiveSearch) {
     const Matrix centers = make_points(GetParam(), k, dimension, 2);
     const Assignment expected = search_exhaustively(points, centers);
     run_in_each_configuration([&] {
-      const Assignment actual = find_nearest_centers(points, centers);
+      const Assignment actual = CenterIndex(centers, SearchAccuracy::kExact).find_nearest(points);
       EXPECT_EQ(actual.labels, expected.labels);
       EXPECT_EQ(actual.costs, expected.costs);
     });
