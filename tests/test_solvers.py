@@ -8,7 +8,7 @@ from sklearn.cluster import KMeans
 
 from harness.baseline import fit_centers
 from harness.data_kinds import generate_dataset
-from harness.datasets import Shape
+from harness.datasets import Shape, split_unevenly
 from harness.evaluation import MAX_COST_RATIO
 from harness.oracle import compute_cost
 from harness.product import DEFAULT_EPSILON, CommandError, run_command
@@ -76,3 +76,13 @@ def test_scikit_learn_on_the_coreset_is_within_epsilon_of_itself_on_all_rows(run
 
     expected_cost = compute_median_cost(dataset.points, None)
     assert compute_median_cost(output.points, output.weights) <= (1 + DEFAULT_EPSILON) * expected_cost
+
+
+def test_centers_of_a_small_job_are_the_means_of_their_rows(run_dataset):
+    labels = np.arange(300) % 2
+    rows = (np.random.default_rng(0).standard_normal((len(labels), 64)) + 5 * labels[:, None]).astype(np.float32)
+
+    centers = run_dataset(split_unevenly(rows, 2)).centers
+
+    expected_centers = [rows[labels == label].mean(axis=0, dtype=np.float64) for label in (0, 1)]
+    np.testing.assert_allclose(centers[centers[:, 0].argsort()], expected_centers, atol=1e-6)

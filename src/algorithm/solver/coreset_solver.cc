@@ -18,10 +18,6 @@ constexpr std::size_t kRowOverheadBytes = 160;
 // Centers, means and split centers, in float64.
 constexpr std::size_t kCenterCopyCount = 12;
 
-double choose_final_fraction(std::uint64_t coreset_row_count, std::size_t k) {
-  return choose_sample_fraction(coreset_row_count, std::max(kMinRowCount, kRowsPerCenter * k));
-}
-
 double choose_half_fraction(std::uint64_t coreset_row_count, std::size_t k) {
   return std::ceil(choose_final_fraction(coreset_row_count, k) * CoresetSampler::kSliceCount / 2) /
          CoresetSampler::kSliceCount;
@@ -70,6 +66,10 @@ CoresetSolution solve_coreset(CoresetSampler& sampler, const SolverOptions& opti
 double choose_sample_fraction(std::uint64_t coreset_row_count, std::size_t row_count) {
   const double fraction = static_cast<double>(row_count) / static_cast<double>(std::max(row_count, coreset_row_count));
   return std::ceil(fraction * CoresetSampler::kSliceCount) / CoresetSampler::kSliceCount;
+}
+
+double choose_final_fraction(std::uint64_t coreset_row_count, std::size_t k) {
+  return choose_sample_fraction(coreset_row_count, std::max(kMinRowCount, kRowsPerCenter * k));
 }
 
 std::uint64_t estimate_solver_bytes(std::uint64_t coreset_row_count, std::size_t k, std::size_t dimension) {

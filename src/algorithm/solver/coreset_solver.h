@@ -30,6 +30,9 @@ CoresetSolution solve_coreset(CoresetSampler& sampler, const SolverOptions& opti
 // Returns the smallest end_fraction of a sample that has `row_count` rows, or 1.
 double choose_sample_fraction(std::uint64_t coreset_row_count, std::size_t row_count);
 
+// Returns the end_fraction of the last sample of a cold start.
+double choose_final_fraction(std::uint64_t coreset_row_count, std::size_t k);
+
 // Returns about the most memory that solve_coreset() needs.
 std::uint64_t estimate_solver_bytes(std::uint64_t coreset_row_count, std::size_t k, std::size_t dimension);
 

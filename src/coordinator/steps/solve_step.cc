@@ -16,15 +16,18 @@ SolverOptions make_solver_options(const JobOperation& operation, const proto::Jo
 }
 
 proto::CenterSolution run_solve_step(JobOperation& operation, const proto::JobSetup& job, CoresetSampler& sampler,
-                                     const InitialCenters& initial) {
+                                     const InitialCenters& initial, bool is_complete) {
   JobContext& context = operation.dependencies.context;
   if (const auto stored = context.load_blob(kSolutionKey)) {
     operation.progress.finish_step("solve");
     return parse_message<proto::CenterSolution>(*stored);
   }
   operation.progress.start_step("solve");
-  proto::CenterSolution solution =
-      encode_solution(solve_coreset(sampler, make_solver_options(operation, job), initial));
+  CoresetSolution found = solve_coreset(sampler, make_solver_options(operation, job), initial);
+  // Refinement would see the same rows, and only add quantization errors to their means.
+  if (is_complete && found.mobility == Mobility::kAll && choose_final_fraction(sampler.get_row_count(), job.k()) == 1)
+    found.mobility = Mobility::kNone;
+  proto::CenterSolution solution = encode_solution(found);
   context.store_blob(kSolutionKey, solution.SerializeAsString());
   operation.progress.finish_step("solve");
   return solution;

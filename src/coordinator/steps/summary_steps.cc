@@ -67,7 +67,7 @@ proto::JobResult summarize_reservoirs(JobOperation& operation, RegionClients& re
   request.plans = is_complete ? plan_complete_coreset(plan, row_counts) : plan_coreset(plan, summaries, planned_cost);
   std::optional<CoresetTransfer> transfer(std::in_place, operation, regions, request);
   const RefineOutcome refined =
-      run_refine_step(operation, regions, job, run_solve_step(operation, job, *transfer, initial_centers),
+      run_refine_step(operation, regions, job, run_solve_step(operation, job, *transfer, initial_centers, is_complete),
                       decode_anchors(request.initial_centers, plan.dimension));
   const RefinedCenters& clusters = refined.clusters;
 
