@@ -15,6 +15,16 @@ own counts. `docs/protocol.md` has the rules.
 | The link's rate over the best single connection's rate | Not built. One message that fits the congestion window makes a connection look as fast as the link, and the estimate never recovers |
 | A window of twice the bandwidth-delay product, over up to 24 connections | Chosen. One rule serves loss, cuts and slow links. Its ranges of about 30 kB cost about 0.8% in headers |
 
+On four virtual machines of 8 cores, with 20 Mbit/s, 150 ms, 0.5% loss and a 1,500-byte MTU, a job with k = 1,000 on 4 million
+rows took 12.5, 13.5 and 14.5 s with CUBIC, and 11.2, 12.3 and 12.5 s with BBR. Three connections had taken 2.6 times as long
+with CUBIC. A trace without loss showed 2.1 MB/s from the first byte of the coreset to the last, of a possible 2.4.
+
+| Observation, with BBR and no loss | Response |
+|---|---|
+| Sending everything above 32 KiB in ranges took 12.2 and 13.7 s, against 10.1 and 10.2 s | The limit follows the rate of one connection |
+| Ranges took 500 ms instead of the intended 300 | Rate samples use the mean duration. No gain in job time showed above the noise |
+| `seed` took 0.9 s on new connections, and up to 2.3 s on those of an earlier download | Ranges have their own connections. The gain was not measured |
+
 ## What a relay may spend without an estimate
 
 A grant costs a round trip if it is too small, and is lost with the relay if it is too large. Steps no longer say what they

@@ -82,7 +82,7 @@ def start_cluster(directory: Path, **options: Any) -> Iterator[Cluster]:
     command = build_command("cluster", "up", "--json", directory=directory, sites=4, regions=2, threads=2, **options)
     with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
         try:
-            assert process.stdout is not None and process.stdout.readline()
+            assert process.stdout.readline()
             yield Cluster(directory)
         finally:
             process.terminate()

@@ -30,7 +30,8 @@ ConnectionPool::~ConnectionPool() = default;
 void ConnectionPool::run_exchange(const NodeConfig& server, const ExchangeOptions& options, ByteCount& byte_count,
                                   const std::function<void(HttpConnection&)>& exchange) {
   const std::string description = describe_server(server);
-  for (auto connection = options.opens_connection ? nullptr : take_idle_connection(description);
+  const Key key(description, options.is_bulk);
+  for (auto connection = options.opens_connection ? nullptr : take_idle_connection(key);
        !options.stop_token.stop_requested(); connection.reset()) {
     const bool is_reused = connection != nullptr;
     const ByteCount initial_count = is_reused ? connection->socket.get_byte_count() : ByteCount{};
@@ -72,13 +73,13 @@ void ConnectionPool::run_exchange(const NodeConfig& server, const ExchangeOption
       throw;
     }
     record_bytes();
-    if (connection->http.is_persistent()) store_idle_connection(description, std::move(connection));
+    if (connection->http.is_persistent()) store_idle_connection(key, std::move(connection));
     return;
   }
   throw Error(ErrorCode::kCancelled, "the call to {} was cancelled", description);
 }
 
-std::unique_ptr<ConnectionPool::Connection> ConnectionPool::take_idle_connection(const std::string& key) {
+std::unique_ptr<ConnectionPool::Connection> ConnectionPool::take_idle_connection(const Key& key) {
   const std::scoped_lock lock(mutex_);
   auto& connections = idle_connections_[key];
   while (!connections.empty()) {
@@ -92,20 +93,20 @@ std::unique_ptr<ConnectionPool::Connection> ConnectionPool::take_idle_connection
 
 std::size_t ConnectionPool::count_idle_connections(const NodeConfig& server) {
   const std::scoped_lock lock(mutex_);
-  auto& connections = idle_connections_[describe_server(server)];
+  auto& connections = idle_connections_[{describe_server(server), true}];
   std::erase_if(connections, [](const auto& connection) { return connection->socket.is_readable(); });
   return connections.size();
 }
 
-void ConnectionPool::store_idle_connection(const std::string& key, std::unique_ptr<Connection> connection) {
+void ConnectionPool::store_idle_connection(const Key& key, std::unique_ptr<Connection> connection) {
   const std::scoped_lock lock(mutex_);
   auto& connections = idle_connections_[key];
   if (connections.size() < kMaxIdleConnectionsPerServer) connections.push_back(std::move(connection));
 }
 
-void ConnectionPool::close_idle_connections(const std::string& key) {
+void ConnectionPool::close_idle_connections(const std::string& description) {
   const std::scoped_lock lock(mutex_);
-  idle_connections_.erase(key);
+  for (const bool is_bulk : {false, true}) idle_connections_.erase({description, is_bulk});
 }
 
 }  // namespace coreset

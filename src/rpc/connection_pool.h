@@ -6,6 +6,7 @@
 #include <mutex>
 #include <stop_token>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "rpc/http_connection.h"
@@ -21,6 +22,7 @@ struct ExchangeOptions {
   bool may_repeat = false;
   // See CallOptions.
   bool opens_connection = false;
+  bool is_bulk = false;
 };
 
 // Persistent client connections to the nodes of a cluster. Thread-safe.
@@ -41,20 +43,21 @@ class ConnectionPool {
   void run_exchange(const NodeConfig& server, const ExchangeOptions& options, ByteCount& byte_count,
                     const std::function<void(HttpConnection&)>& exchange);
 
-  // Excludes those that the server has closed.
+  // Counts bulk connections, except those that the server has closed.
   [[nodiscard]] std::size_t count_idle_connections(const NodeConfig& server);
 
  private:
   struct Connection;
+  using Key = std::pair<std::string, bool>;  // The server's name and address, and is_bulk.
 
-  std::unique_ptr<Connection> take_idle_connection(const std::string& key);
-  void store_idle_connection(const std::string& key, std::unique_ptr<Connection> connection);
-  void close_idle_connections(const std::string& key);
+  std::unique_ptr<Connection> take_idle_connection(const Key& key);
+  void store_idle_connection(const Key& key, std::unique_ptr<Connection> connection);
+  void close_idle_connections(const std::string& description);
 
   const TlsContext context_;
   std::mutex mutex_;
-  // By server name and address, most recently used last.
-  std::map<std::string, std::vector<std::unique_ptr<Connection>>> idle_connections_;
+  // Most recently used last.
+  std::map<Key, std::vector<std::unique_ptr<Connection>>> idle_connections_;
 };
 
 }  // namespace coreset

@@ -83,7 +83,8 @@ std::string TlsTransport::call(const std::string& node, std::string_view request
   pool_.run_exchange(server->second,
                      {.progress_timeout = progress_timeout_,
                       .stop_token = options.stop_token,
-                      .opens_connection = options.opens_connection},
+                      .opens_connection = options.opens_connection,
+                      .is_bulk = options.is_bulk},
                      byte_count, [&](HttpConnection& connection) {
                        byte_count.request_state = RequestState::kSent;
                        connection.write_request({.method = "POST", .target = request_target_}, request);

@@ -36,6 +36,9 @@ struct CallOptions {
   std::stop_token stop_token;
   // Uses a new connection even if one is idle, and keeps it for later calls.
   bool opens_connection = false;
+  // Bulk calls have their own connections. TCP learns a small share of the link on those, and would pace a later
+  // single message at that rate.
+  bool is_bulk = false;
 };
 
 // Returns an upper bound on the bytes of a call in both directions, given the sum of its request and reply sizes.
@@ -58,7 +61,7 @@ class Transport {
   virtual std::string call(const std::string& node, std::string_view request, const CallOptions& options,
                            ByteCount& byte_count) = 0;
 
-  // Returns how many concurrent calls to `node` would need no handshake.
+  // Returns how many concurrent bulk calls to `node` would need no handshake.
   [[nodiscard]] virtual std::size_t count_idle_connections(const std::string& /*node*/) {
     return std::numeric_limits<std::size_t>::max();
   }

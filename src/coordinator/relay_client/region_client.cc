@@ -179,7 +179,8 @@ void RegionClient::handle_site_blockage(Request& request, const proto::SiteBlock
 }
 
 RelayExchange RegionClient::exchange_call(Request& request, proto::RelayCall call, const ByteDemand& demand) {
-  RelayExchange exchange = channel_.exchange_call(request.relay, request.step, std::move(call), demand);
+  const bool is_bulk = !call.has_prepare() || request.priority == CallPriority::kBulk;
+  RelayExchange exchange = channel_.exchange_call(request.relay, request.step, std::move(call), demand, is_bulk);
   if (request.failure_count.exchange(0) > 0) operation_.progress.set_blocking_nodes(region_.name(), request.step, {});
   if (exchange.reply.has_log_size()) state_.lock()->relay_log_sizes[request.relay.index] = exchange.reply.log_size();
   return exchange;

@@ -161,7 +161,7 @@ RelayExchange RelayChannel::run_call(const RelayChoice& relay, const std::string
 }
 
 RelayExchange RelayChannel::exchange_call(const RelayChoice& relay, const std::string& step, proto::RelayCall call,
-                                          ByteDemand demand) {
+                                          ByteDemand demand, bool is_bulk) {
   call.set_job_id(operation_.specification.job_id());
   call.set_epoch(operation_.dependencies.epoch);
   const std::uint64_t envelope_bytes = demand.link_bytes;
@@ -177,7 +177,8 @@ RelayExchange RelayChannel::exchange_call(const RelayChoice& relay, const std::s
     call.mutable_prepare()->set_site_byte_limit(reservation.site_byte_limit);
     call.mutable_prepare()->set_known_site_bytes(reservation.reported_site_bytes);
   }
-  return run_call(relay, step, call, reservation, {.max_reply_bytes = envelope_bytes + reservation.payload_bytes});
+  return run_call(relay, step, call, reservation,
+                  {.max_reply_bytes = envelope_bytes + reservation.payload_bytes, .is_bulk = is_bulk});
 }
 
 bool RelayChannel::ping_relay(const RelayChoice& relay, bool opens_connection) {
@@ -188,7 +189,7 @@ bool RelayChannel::ping_relay(const RelayChoice& relay, bool opens_connection) {
   try {
     const ByteReservation reservation =
         wait_for_reservation(region_.relays(relay.index), {.link_bytes = compute_call_byte_bound(0)});
-    run_call(relay, step, call, reservation, {.opens_connection = opens_connection});
+    run_call(relay, step, call, reservation, {.opens_connection = opens_connection, .is_bulk = true});
     return true;
   } catch (const std::exception&) {  // An error that ends the job also reaches the open requests.
     return false;

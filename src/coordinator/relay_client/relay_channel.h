@@ -55,7 +55,7 @@ class RelayChannel {
   // Makes one attempt. Completes the envelope of `call`, with limits from `demand`, whose link_bytes bound the reply
   // apart from its payload. Throws RelayFailure, or as JobRunner's methods do.
   [[nodiscard]] RelayExchange exchange_call(const RelayChoice& relay, const std::string& step, proto::RelayCall call,
-                                            ByteDemand demand);
+                                            ByteDemand demand, bool is_bulk);
 
  private:
   class Ping;
