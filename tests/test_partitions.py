@@ -259,3 +259,27 @@ def test_assign_rewrites_labels_that_a_restore_removed_while_it_waited(service, 
     blocking_file.unlink()
     coreset.export_labels(service.wait_for_job(job), tmp_path / "labels.parquet", **service.site_options)
     assert pq.read_table(tmp_path / "labels.parquet")["id"] == pq.read_table(paths[0])["id"]
+
+
+@pytest.mark.parametrize(
+    ("value_type", "null_row_index", "writer_options"),
+    [
+        (pa.float32(), None, {}),
+        (pa.float32(), 100, {}),
+        (pa.float64(), None, {"data_page_version": "2.0", "compression": "zstd"}),
+        (pa.float32(), 19_999, {"use_dictionary": False, "use_byte_stream_split": True, "row_group_size": 3333}),
+        (pa.int16(), None, {}),
+    ],
+)
+def test_rows_of_any_parquet_layout_equal_the_copy(service, tmp_path, value_type, null_row_index, writer_options):
+    vectors = np.rint(1000 * make_rows(1, 20_000, 67)).astype(int).tolist()
+    if null_row_index is not None:
+        vectors[null_row_index] = None
+    path = tmp_path / "rows.parquet"
+    table = pa.table({"vector": pa.array(vectors, pa.list_(value_type))})
+    pq.write_table(table, path, data_page_size=1000, write_batch_size=100, **writer_options)
+    digests = set()
+    for dataset, register in (("copied", False), ("registered", True)):
+        service.ingest_rows(path, dataset=dataset, register=register, id_column=None, skip_invalid_rows=True)
+        digests.add(service.client.fetch_report(service.run_job(dataset=dataset))["digest"])
+    assert len(digests) == 1

@@ -103,6 +103,12 @@ class RowReader {
                 row_count, first_row_index);
   }
 
+  // Writes the file's row `row_indexes[i]` to row i of `output` without validation, or returns false if the format has
+  // no faster way than select_rows. The indexes ascend within one row group, and no row up to the last may be invalid.
+  virtual bool try_read_valid_rows(std::span<const std::uint64_t> /*row_indexes*/, MutableMatrixView /*output*/) {
+    return false;
+  }
+
   // Set if the file can be registered without a copy, which is never so under skip_invalid_rows. The values have not
   // been validated until read_batch has returned them.
   [[nodiscard]] virtual std::optional<FlatLayout> get_flat_layout() const { return std::nullopt; }

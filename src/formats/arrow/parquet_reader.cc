@@ -9,6 +9,7 @@
 #include <parquet/file_reader.h>
 
 #include "formats/arrow/arrow_status.h"
+#include "formats/arrow/parquet_value_cursor.h"
 #include "formats/table/record_batch_reader.h"
 
 namespace coreset {
@@ -32,6 +33,7 @@ class ParquetReader final : public RecordBatchReader {
     for (const std::size_t index : select_fields(schema, /*omits_unused_fields=*/true)) {
       add_leaf_columns(file_->manifest().schema_fields[index]);
     }
+    find_value_leaf();
     index_row_groups();
     find_dimension();
   }
@@ -43,7 +45,34 @@ class ParquetReader final : public RecordBatchReader {
     return sizes;
   }
 
+  bool try_read_valid_rows(std::span<const std::uint64_t> row_indexes, MutableMatrixView output) override {
+    if (!value_leaf_index_) return false;
+    const auto group_start = std::ranges::upper_bound(group_offsets_, row_indexes.front()) - 1;
+    const auto group_index = static_cast<int>(group_start - group_offsets_.begin());
+    const auto get_value_index = [&](std::size_t row) { return (row_indexes[row] - *group_start) * get_dimension(); };
+    try {
+      if (!value_cursor_ || !value_cursor_->can_reach(group_index, get_value_index(0))) {
+        value_cursor_ = std::make_unique<ParquetValueCursor>(*file_->parquet_reader(), group_index, *value_leaf_index_);
+      }
+      for (std::size_t row = 0; row < row_indexes.size(); ++row)
+        value_cursor_->read_values(get_value_index(row), output.get_row(row));
+    } catch (const parquet::ParquetException& error) {
+      value_cursor_.reset();
+      refuse_file("the file is truncated or damaged: {}", error.what());
+    }
+    return true;
+  }
+
  private:
+  void find_value_leaf() {
+    if (!has_vector_column()) return;
+    const auto& members = file_->manifest().schema_fields[get_file_features().front().column_index].children;
+    if (members.size() == 1 && members.front().is_leaf() &&
+        ParquetValueCursor::supports_column(*file_->manifest().descr->Column(members.front().column_index))) {
+      value_leaf_index_ = members.front().column_index;
+    }
+  }
+
   // Returns the file's schema.
   std::shared_ptr<arrow::Schema> open_file() {
     parquet::ReaderProperties properties;
@@ -130,6 +159,8 @@ class ParquetReader final : public RecordBatchReader {
   std::vector<int> leaf_indexes_;
   std::vector<std::uint64_t> group_offsets_ = {0};  // The index of each row group's first row, then the row count.
   std::unique_ptr<arrow::RecordBatchReader> group_reader_;
+  std::optional<int> value_leaf_index_;  // Set if the vectors are lists of FLOAT or DOUBLE.
+  std::unique_ptr<ParquetValueCursor> value_cursor_;
   int open_group_index_ = -1;
   std::uint64_t group_row_index_ = 0;  // The index in the file of the next row of group_reader_.
 };

@@ -70,6 +70,33 @@ class ParquetTest : public ReaderTestFixture {
   }
 };
 
+TEST_F(ParquetTest, ValidRowsAreReadAcrossSkippedPagesInAnyOrderOfCalls) {
+  constexpr std::size_t kGroupRowCount = 1000;
+  std::string json;
+  for (std::size_t row = 0; row < 2 * kGroupRowCount; ++row) json += fmt::format(",[{0}, {0}.5, -{0}]", row);
+  for (const auto& type : {arrow::float32(), arrow::float64()}) {
+    for (const auto version : {parquet::ParquetDataPageVersion::V1, parquet::ParquetDataPageVersion::V2}) {
+      parquet::WriterProperties::Builder properties;
+      properties.data_page_version(version)->data_pagesize(200)->write_batch_size(20)->dictionary_pagesize_limit(2000);
+      ASSERT_TRUE(parquet::arrow::WriteTable(*make_table({{"vector", arrow::list(type), "[" + json.substr(1) + "]"}}),
+                                             arrow::default_memory_pool(),
+                                             *arrow::io::FileOutputStream::Open(get_file_path()), kGroupRowCount,
+                                             properties.compression(parquet::Compression::SNAPPY)->build())
+                      .ok());
+      const auto reader = open_row_reader(get_file_path(), {});
+      for (const std::vector<std::uint64_t>& row_indexes : std::vector<std::vector<std::uint64_t>>{
+               {0, 1, 5, 300, 301, 330}, {331, 700, 999}, {1999}, {1000, 1500}, {1500}, {2}}) {
+        Matrix rows(row_indexes.size(), 3);
+        ASSERT_TRUE(reader->try_read_valid_rows(row_indexes, rows.get_mutable_view()));
+        for (std::size_t row = 0; row < row_indexes.size(); ++row) {
+          const auto value = static_cast<float>(row_indexes[row]);
+          EXPECT_THAT(rows.get_row(row), ElementsAre(value, value + 0.5F, -value));
+        }
+      }
+    }
+  }
+}
+
 TEST_F(ParquetTest, OnlyListColumnIsSelectedWhateverItsType) {
   for (const auto& type : {arrow::list(arrow::float32()), arrow::large_list(arrow::int64()),
                            arrow::fixed_size_list(arrow::float64(), 2), arrow::list(arrow::float16())}) {

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/parallel.h"
+#include "base/task_context.h"
 
 namespace coreset {
 namespace {
@@ -97,11 +98,31 @@ void DecodedFileReader::select_rows(std::uint64_t first_file_row, std::uint64_t 
 }
 
 bool DecodedFileReader::read_batch(RowBatch& batch) {
+  report_progress();
   try {
     return reader_->read_batch(batch);
   } catch (const Error& error) {
     report_failure(error);
   }
+}
+
+void DecodedFileReader::read_rows(std::span<const std::uint64_t> file_rows, bool has_skipped_rows,
+                                  MutableMatrixView output) {
+  position_ = file_rows.back() + 1;
+  try {
+    if (!has_skipped_rows && reader_->try_read_valid_rows(file_rows, output)) return;
+  } catch (const Error& error) {
+    report_failure(error);
+  }
+  select_rows(file_rows.front(), position_ - file_rows.front());
+  std::size_t row_count = 0;
+  for (RowBatch batch; read_batch(batch);) {
+    for (std::size_t row = 0; row < batch.rows.get_row_count() && row_count < file_rows.size(); ++row) {
+      if (batch.file_row_indexes[row] != file_rows[row_count]) continue;
+      std::ranges::copy(batch.rows.get_row(row), output.get_row(row_count++).begin());
+    }
+  }
+  if (row_count < file_rows.size()) report_changed_file(file_, fmt::format("row {} is invalid", file_rows[row_count]));
 }
 
 std::unique_ptr<DecodedFileReader> DecodedFilePool::acquire_reader(const proto::PartitionLayout& layout,
@@ -127,8 +148,9 @@ void DecodedFilePool::release_reader(std::unique_ptr<DecodedFileReader> reader) 
   if (idle_readers_.size() > get_thread_count() + kSpareReaderCount) idle_readers_.pop_back();
 }
 
-void DecodedFilePool::read_rows(const proto::PartitionLayout& layout, const proto::SourceFile& file,
+void DecodedFilePool::read_rows(const proto::PartitionLayout& layout, const proto::Extent& extent,
                                 std::span<const std::uint64_t> file_rows, MutableMatrixView output) {
+  const proto::SourceFile& file = extent.registered();
   std::vector<std::span<const std::uint64_t>> groups;
   for (const auto group : file_rows | std::views::chunk_by([&](std::uint64_t left, std::uint64_t right) {
                             return find_row_group(file, left) == find_row_group(file, right);
@@ -136,18 +158,10 @@ void DecodedFilePool::read_rows(const proto::PartitionLayout& layout, const prot
     groups.emplace_back(group);
   }
   run_parallel(groups.size(), [&](std::size_t group_index) {
-    std::span<const std::uint64_t> remaining = groups[group_index];
-    auto output_row = static_cast<std::size_t>(remaining.data() - file_rows.data());
-    std::unique_ptr<DecodedFileReader> reader = acquire_reader(layout, file, remaining.front());
-    reader->select_rows(remaining.front(), remaining.back() - remaining.front() + 1);
-    for (RowBatch batch; reader->read_batch(batch);) {
-      for (std::size_t row = 0; row < batch.rows.get_row_count() && !remaining.empty(); ++row) {
-        if (batch.file_row_indexes[row] != remaining.front()) continue;
-        std::ranges::copy(batch.rows.get_row(row), output.get_row(output_row++).begin());
-        remaining = remaining.subspan(1);
-      }
-    }
-    if (!remaining.empty()) report_changed_file(file, fmt::format("row {} is invalid", remaining.front()));
+    const std::span<const std::uint64_t> group = groups[group_index];
+    std::unique_ptr<DecodedFileReader> reader = acquire_reader(layout, file, group.front());
+    reader->read_rows(group, extent.displaced_row_count() > 0,
+                      output.slice_rows(group.data() - file_rows.data(), group.size()));
     release_reader(std::move(reader));
   });
 }

@@ -35,6 +35,8 @@ class DecodedFileReader {
   // Both are like RowReader's.
   void select_rows(std::uint64_t first_file_row, std::uint64_t row_count);
   bool read_batch(RowBatch& batch);
+  // Like DecodedFilePool's, for the rows of one row group.
+  void read_rows(std::span<const std::uint64_t> file_rows, bool has_skipped_rows, MutableMatrixView output);
 
   [[nodiscard]] const proto::SourceFile& get_file() const { return file_; }
   // Returns the end of the last selection.
@@ -49,14 +51,15 @@ class DecodedFileReader {
   std::uint64_t position_ = 0;
 };
 
-// Keeps a few readers open between calls, so that ascending reads decode each row group once. Thread-safe.
+// Keeps about one reader per thread open between calls, so that ascending reads decode each row group once.
+// Thread-safe.
 class DecodedFilePool {
  public:
   // `context` must outlive the pool, and so must the layouts and files that it is given.
   explicit DecodedFilePool(const StoreContext& context) : context_(context) {}
 
   // Writes the file's row `file_rows[i]` to row i of `output`, with the row groups in parallel. The indexes ascend.
-  void read_rows(const proto::PartitionLayout& layout, const proto::SourceFile& file,
+  void read_rows(const proto::PartitionLayout& layout, const proto::Extent& extent,
                  std::span<const std::uint64_t> file_rows, MutableMatrixView output);
 
  private:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/task_context.h"
 #include "storage/partitions/row_checksum.h"
 
 namespace coreset {
@@ -21,6 +22,7 @@ bool ExtentScan::read_batch(RowBatch& batch) {
   const std::uint64_t remaining_row_count = extent_.row_count() - row_count_;
   if (remaining_row_count == 0) return false;
   if (flat_reader_) {
+    report_progress();
     if (batch.rows.get_dimension() != dimension_) batch.rows = Matrix(0, dimension_);
     batch.rows.resize_rows(std::min(remaining_row_count, get_chunk_row_count(dimension_)));
     flat_reader_->read_range(row_count_, batch.rows.get_mutable_view());

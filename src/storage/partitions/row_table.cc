@@ -106,7 +106,7 @@ void RowTable::read_extent_rows(std::size_t extent_index, std::vector<std::uint6
     const auto positions = read_file_row_indexes({extent_index, group.front(), group.back() - group.front() + 1});
     for (const std::uint64_t row : group) file_rows.push_back(positions[row - group.front()]);
   }
-  decoded_files_.read_rows(entry_.layout(), extent.registered(), file_rows, output);
+  decoded_files_.read_rows(entry_.layout(), extent, file_rows, output);
 }
 
 void RowTable::read_rows(std::span<const std::uint64_t> row_indexes, MutableMatrixView output) const {

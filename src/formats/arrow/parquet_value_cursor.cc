@@ -1,0 +1,66 @@
+#include "formats/arrow/parquet_value_cursor.h"
+
+#include <parquet/exception.h>
+#include <parquet/metadata.h>
+
+#include <algorithm>
+#include <array>
+
+namespace coreset {
+namespace {
+
+constexpr std::size_t kBufferValueCount = 2048;
+
+}  // namespace
+
+ParquetValueCursor::ParquetValueCursor(parquet::ParquetFileReader& file, int group_index, int leaf_index)
+    : group_index_(group_index), group_(file.RowGroup(group_index)) {
+  std::unique_ptr<parquet::PageReader> pages = group_->GetColumnPageReader(leaf_index);
+  pages->set_data_page_filter([this](const parquet::DataPageStats& page) {
+    page_begin_ = page_end_;
+    page_end_ += static_cast<std::uint64_t>(page.num_values);
+    return page_end_ <= target_;
+  });
+  column_ = parquet::ColumnReader::Make(file.metadata()->schema()->Column(leaf_index), std::move(pages));
+}
+
+bool ParquetValueCursor::supports_column(const parquet::ColumnDescriptor& column) {
+  return column.physical_type() == parquet::Type::FLOAT || column.physical_type() == parquet::Type::DOUBLE;
+}
+
+void ParquetValueCursor::read_next_values(std::span<float> output) {
+  while (!output.empty()) {
+    std::int64_t count = 0;
+    if (column_->type() == parquet::Type::FLOAT) {
+      static_cast<parquet::FloatReader&>(*column_).ReadBatch(std::ssize(output), nullptr, nullptr, output.data(),
+                                                             &count);
+    } else {
+      std::array<double, kBufferValueCount> buffer;
+      static_cast<parquet::DoubleReader&>(*column_).ReadBatch(std::min(std::ssize(output), std::ssize(buffer)), nullptr,
+                                                              nullptr, buffer.data(), &count);
+      std::transform(buffer.begin(), buffer.begin() + count, output.begin(),
+                     [](double value) { return static_cast<float>(value); });
+    }
+    if (count == 0) throw parquet::ParquetException("row group ", group_index_, " ends at value_index=", position_);
+    position_ += static_cast<std::uint64_t>(count);
+    output = output.subspan(count);
+  }
+}
+
+void ParquetValueCursor::read_values(std::uint64_t first_value_index, std::span<float> output) {
+  target_ = first_value_index;
+  if (target_ >= page_end_) {
+    if (position_ < page_end_) {
+      const auto count = static_cast<std::int64_t>(page_end_ - position_);
+      column_->type() == parquet::Type::FLOAT ? static_cast<parquet::FloatReader&>(*column_).Skip(count)
+                                              : static_cast<parquet::DoubleReader&>(*column_).Skip(count);
+    }
+    // Loads the page of the target.
+    position_ = column_->HasNext() ? page_begin_ : page_end_;
+  }
+  std::array<float, kBufferValueCount> buffer;
+  while (position_ < target_) read_next_values(std::span(buffer).first(std::min(buffer.size(), target_ - position_)));
+  read_next_values(output);
+}
+
+}  // namespace coreset
