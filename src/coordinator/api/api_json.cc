@@ -143,6 +143,20 @@ Json encode_common_members(const proto::JobRecord& record) {
   return job;
 }
 
+Json encode_accuracy(const proto::AccuracyCheck& accuracy) {
+  // Results before algorithm version 4 have probes instead of an estimate.
+  if (accuracy.attempt_count() == 0) {
+    return {{"max_probe_error", accuracy.max_probe_error()},
+            {"probe_count", accuracy.probe_count()},
+            {"is_calibrated", accuracy.is_calibrated()}};
+  }
+  return {{"estimated_error", accuracy.estimated_error()}, {"sampling_error", accuracy.sampling_error()},
+          {"noise_error", accuracy.noise_error()},         {"tie_error", accuracy.tie_error()},
+          {"explained_share", accuracy.explained_share()}, {"rows_per_center", accuracy.rows_per_center()},
+          {"distortion", accuracy.distortion()},           {"attempt_count", accuracy.attempt_count()},
+          {"is_calibrated", accuracy.is_calibrated()}};
+}
+
 Json encode_result(const proto::JobResult& result) {
   return {
       {"point_count", result.point_count()},
@@ -167,18 +181,7 @@ Json encode_result(const proto::JobResult& result) {
         {"relocation_count", result.solver().relocation_count()},
         {"refinement_round_count", result.solver().refinement_round_count()},
         {"is_warm_start_kept", result.solver().is_warm_start_kept()}}},
-      {"accuracy",
-       {{"estimated_error", result.accuracy().estimated_error()},
-        {"sampling_error", result.accuracy().sampling_error()},
-        {"noise_error", result.accuracy().noise_error()},
-        {"tie_error", result.accuracy().tie_error()},
-        {"explained_share", result.accuracy().explained_share()},
-        {"rows_per_center", result.accuracy().rows_per_center()},
-        {"distortion", result.accuracy().distortion()},
-        {"attempt_count", result.accuracy().attempt_count()},
-        {"max_probe_error", result.accuracy().max_probe_error()},
-        {"probe_count", result.accuracy().probe_count()},
-        {"is_calibrated", result.accuracy().is_calibrated()}}}};
+      {"accuracy", encode_accuracy(result.accuracy())}};
 }
 
 }  // namespace

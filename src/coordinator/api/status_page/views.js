@@ -165,7 +165,7 @@ export function renderJob(job, report, nowUnixMs) {
     job.blocking_nodes.length > 0 && renderBlockingNodes(job),
     job.steps.length > 0 && renderSteps(job, nowUnixMs),
     job.budget.total > 0 && renderBytes(job),
-    report && report.accuracy.attempt_count + report.accuracy.probe_count > 0 && renderAccuracy(report),
+    report && (report.accuracy.attempt_count ?? report.accuracy.probe_count) > 0 && renderAccuracy(report),
     report && renderVersions(report),
     report?.cluster_sizes.length > 0 && renderClusterSizes(report.cluster_sizes),
   ].filter(Boolean);
