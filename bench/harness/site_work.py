@@ -54,7 +54,7 @@ def measure_job(workload: Workload, directory: Path, repeat_count: int) -> tuple
                     time.sleep(POLL_INTERVAL_SECONDS)
                     samples.append(sample_cpu_time())
             job = json.loads(submission.result())
-            count_end_seconds = next(step["end_seconds"] for step in job["steps"] if step["step"] == "count")
+            count_end_seconds = max(step["end_seconds"] for step in job["steps"] if step["step"] == "count")
             unix_times, cpu_times = np.transpose(samples)
             cpu_times -= cpu_times[0]
             scan_times.append(float(np.interp(job["submit_unix_ms"] / 1000 + count_end_seconds, unix_times, cpu_times)))
