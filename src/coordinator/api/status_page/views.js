@@ -72,7 +72,7 @@ function renderAccuracy({ accuracy, parameters }) {
     "accuracy",
     "Accuracy",
     accuracy.probe_count > 0 && createMeter("Largest error on probes", accuracy.max_probe_error),
-    ...(accuracy.attempt_count === 0 ? [] : [
+    ...(accuracy.attempt_count === undefined ? [] : [
       createMeter("Estimated cost error", accuracy.estimated_error),
       createMeter("From sampling", accuracy.sampling_error),
       createMeter("From quantization", accuracy.noise_error),
