@@ -428,6 +428,7 @@ TEST(SamplingTest, FewFarRowsAmongABillionAreFoundInTheIndexAlone) {
   auto sites = make_sites(data);
   sites[0].add_partition("last", last_day.rows);
   std::vector<RepeatedSource> repeated_sites;
+  repeated_sites.reserve(sites.size());
   for (const SegmentSource& site : sites) repeated_sites.emplace_back(site, kCopyCount);
   data.parameters.set_k(1);
 
