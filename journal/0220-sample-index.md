@@ -8,11 +8,15 @@ On 30 billion rows with cold disks, 81 of 112 s went to scanning a sketch of eve
 Times below are CPU times on an overloaded 32-core virtual machine, and vary by up to 2x between runs. Unless stated, the
 sampling steps ran in one process on generated rows of d = 256.
 
-| Rows, k | Job | Bytes read | CPU time |
-|---|---|---|---|
-| 10M `embeddings`, 32 | Plain | 189 MB | 0.33 s |
-| 80M `embeddings`, 32 | Plain | 198 MB | 0.17 s |
-| 20M `nightly`, 64, at a depth of 16 | Plain; standardized | 1.94 GB each | 0.89 s; 1.28 s |
+One site process with one thread, on `embeddings` with k = 32, reads 179,000 rows: more than the largest site of `full`.
+Its files were dropped from the page cache before each job. Times are medians of three whole jobs.
+
+| Rows | Disk bytes read | Plain | Standardized | Cosine |
+|---|---|---|---|---|
+| 10M | 191 MB | 0.44 s | 0.57 s | 0.49 s |
+| 80M | 205 MB | 0.49 s | 0.76 s | 0.63 s |
+
+A relay with 200 sites and 1.75M reservoir rows peaked at 1,920 MiB in the sample step, of which the rows are 1,709.
 
 ## What each part protects
 
