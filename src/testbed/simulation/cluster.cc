@@ -75,8 +75,16 @@ void SimulatedCluster::call_leader(const std::function<void(CoordinatorProcess&)
   while (true) {
     scheduler_.wait_until([this] { return coordinators_.back()->is_serving(); });
     CoordinatorProcess& leader = *coordinators_.back();
-    if (leader.is_serving() &&
-        try_operation(leader, {ErrorCode::kUnavailable, ErrorCode::kFenced}, [&] { operation(leader); })) {
+    const auto run_operation = [&] {
+      try {
+        operation(leader);
+      } catch (const Error& error) {
+        // In production, the next renewal of the lease ends the term.
+        if (error.get_code() == ErrorCode::kFenced) leader.get_lifecycle().stop();
+        throw;
+      }
+    };
+    if (leader.is_serving() && try_operation(leader, {ErrorCode::kUnavailable, ErrorCode::kFenced}, run_operation)) {
       return;
     }
     scheduler_.sleep_for(kClientRetryDelay);

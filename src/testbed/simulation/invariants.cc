@@ -92,6 +92,7 @@ std::uint64_t InvariantChecker::check_labels(const proto::JobRecord& job) {
   const std::string& job_id = job.specification().job_id();
   proto::JobResult result = job.result();
   result.clear_coreset_job_id();
+  result.clear_reuse();
   std::uint64_t checksum = compute_checksum(result.SerializeAsString());
   for (const proto::SiteVersion& version : job.versions().versions()) {
     if (version.row_count() == 0) continue;

@@ -144,6 +144,13 @@ class Run {
     std::string job_id;
     cluster_.call_leader(
         [&](CoordinatorProcess& leader) { job_id = submit(leader.get_lifecycle()).specification().job_id(); });
+    // A key submits again after a refusal, and the refused job is still checked.
+    if (!submission.job_id.empty() && submission.job_id != job_id &&
+        checker_.load_job(submission.job_id).state() == proto::JOB_STATE_REFUSED) {
+      Submission& successor = submissions_[job_id];
+      successor.job_id = job_id;
+      return successor;
+    }
     checker_.check_condition(submission.job_id.empty() || submission.job_id == job_id,
                              "idempotency_key={} gave job_id={}, expected {}", key, job_id, submission.job_id);
     submission.job_id = job_id;
