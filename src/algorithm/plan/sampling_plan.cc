@@ -53,7 +53,8 @@ SamplingPlan::SamplingPlan(const JobShape& shape)
   seeding.candidate_count = 4 * get_max_cell_count() + 8192;
   const std::size_t float_row_size_bytes = dimension * sizeof(float);
   const std::uint64_t size_bytes = reservoir_row_count * row_size_bytes;
-  is_exact = std::min(shape.row_count, reservoir_row_count) * float_row_size_bytes <= size_bytes;
+  const std::uint64_t coded_size_bytes = reservoir_row_count * ModuloCodec::get_row_size_bytes(dimension, bit_count);
+  is_exact = dimension <= kMaxExactDimension || shape.row_count <= coded_size_bytes / float_row_size_bytes;
   max_resend_count = (size_bytes / 3 + kMinResendBytes) / float_row_size_bytes;
 }
 

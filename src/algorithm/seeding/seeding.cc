@@ -160,7 +160,9 @@ std::string LazySeeding::finish_round(std::span<const proto::SiteCandidates> rep
   }
   ++round_;
   if (!is_done()) {
-    draw_count_ = choose_draw_count(static_cast<double>(seeds_.get_size() - first_seed) / std::max(1.0, draw_count_));
+    // After the cost has collapsed, a round only refreshes the totals, and says nothing about the acceptance rate.
+    const auto accepted_count = static_cast<double>(seeds_.get_size() - first_seed);
+    draw_count_ = choose_draw_count(draws.empty() ? 1 : accepted_count / std::max(1.0, draw_count_));
     draw_rate_ = draw_count_ / std::accumulate(stale_costs_.begin(), stale_costs_.end(), 0.0);
   }
   return encoded;
