@@ -13,6 +13,7 @@ import pytest
 from history.accuracy import check_accuracy, measure_accuracy
 from history.analytics import RowTransform, check_assignment, check_drift
 from history.api import ApiClient, Response, wait_until
+from history.byte_rules import check_encodings
 from history.faults import DiskFaultDriver
 from history.ingest_client import IngestClient, try_ingest
 from history.job_client import JobClient
@@ -137,6 +138,21 @@ def test_checker_finds_inaccurate_result(weight_factor, center_offset, estimate_
     arrays = (rows, np.full(4, weight_factor), centers + center_offset)
     accuracy = measure_accuracy(job, {"estimated_cost": 4 * estimate_factor}, rows, centers, arrays)
     assert {violation.rule for violation in check_accuracy(job, accuracy)} == expected_rules
+
+
+@pytest.mark.parametrize(
+    ("step", "is_site_link"), [("sample", True), ("seed", True), ("coreset", False), ("seed", False), ("reuse", False)]
+)
+def test_checker_finds_one_byte_above_the_encodings_limit_in_any_step(step: str, is_site_link: bool) -> None:
+    links = [
+        {"step": "sample", "is_site_link": True, "upstream_bytes": 2000},
+        {"step": "coreset", "is_site_link": False, "upstream_bytes": 1000},
+    ]
+    report = {"dimension": 10, "reservoir_row_count": 100, "coreset_row_count": 50, "links": links}
+    assert list(check_encodings(report | {"reuse": {"size_bytes": 0}})) == []
+    links.append({"step": step, "is_site_link": is_site_link, "upstream_bytes": int(step != "reuse")})
+    violations = check_encodings(report | {"reuse": {"size_bytes": int(step == "reuse")}})
+    assert [violation.rule for violation in violations] == ["encodings"]
 
 
 def test_rerun_of_a_version_that_site_accept_gave_up_is_refused(scenario):
@@ -315,6 +331,11 @@ def swap_last_sequences(model):
     first["sequence"], second["sequence"] = second["sequence"], first["sequence"]
 
 
+def reuse_key_of_done_job(model: Model) -> None:
+    first, second = (job.submit.arguments["body"] for job in list(model.jobs.values())[-2:])
+    second["idempotency_key"] = first["idempotency_key"]
+
+
 def overlap_all_jobs(model):
     for status in model.get_operations("status"):
         status.result["body"].update(start_unix_ms=1, finish_unix_ms=2)
@@ -341,6 +362,7 @@ def refuse_last_job(model):
         (lambda model: miscount_metered_bytes(model, "total", -1), "byte_count"),
         (lambda model: miscount_metered_bytes(model, "total", 1), "byte_count"),
         (lambda model: miscount_metered_bytes(model, "cross_region", -2049, is_read_late=True), "byte_count"),
+        (reuse_key_of_done_job, "submit_once"),
         (swap_last_sequences, "job_order"),
         (overlap_all_jobs, "job_limit"),
         (lambda model: get_last_result(model, "request_after_delete").update(status=200), "deleted"),

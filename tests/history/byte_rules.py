@@ -1,5 +1,6 @@
 """The rules for a job's reported bytes."""
 
+from collections import Counter
 from collections.abc import Iterator
 
 from history.model import Model
@@ -8,6 +9,7 @@ from history.operations import Json, Violation
 BYTE_COUNTERS = ("total", "cross_region")
 RELEASE_DELAY_SECONDS = 2
 RELEASE_BYTES_PER_CONNECTION = 2048  # A TLS handshake and one call.
+MAX_ENCODED_BITS_PER_VALUE = 16  # Half of float32, including every message that is not a row.
 
 
 def check_reported_bytes(report: Json) -> Iterator[Violation]:
@@ -22,6 +24,21 @@ def check_reported_bytes(report: Json) -> Iterator[Violation]:
             link_sums[key] += link["downstream_bytes"] + link["upstream_bytes"]
     if link_sums != report["bytes"]:
         yield Violation("byte_count", f"bytes={report['bytes']}, but the links sum to {link_sums}")
+
+
+def check_encodings(report: Json) -> Iterator[Violation]:
+    """Divides all that the sites and the relays sent in a job without faults by the reservoir's and coreset's sizes.
+
+    No step is left out. Cached rows count as sent, so that the row cache cannot hide a wasteful encoding.
+    """
+    for is_site_link, key in ((True, "reservoir_row_count"), (False, "coreset_row_count")):
+        step_sizes = Counter({"reuse": 0 if is_site_link else report["reuse"]["size_bytes"]})
+        for link in report["links"]:
+            step_sizes[link["step"]] += link["upstream_bytes"] if link["is_site_link"] == is_site_link else 0
+        bits_per_value = 8 * step_sizes.total() / (report[key] * report["dimension"])
+        if bits_per_value > MAX_ENCODED_BITS_PER_VALUE:
+            sizes = f"{key}={report[key]} took bits_per_value={bits_per_value:.1f} with step_sizes={dict(step_sizes)}"
+            yield Violation("encodings", f"{sizes}, expected at most {MAX_ENCODED_BITS_PER_VALUE}")
 
 
 def check_metered_bytes(model: Model) -> Iterator[Violation]:

@@ -18,7 +18,7 @@ from history.postgresql import PostgresqlServer
 
 MAX_FAULT_SECONDS = 4.0
 ROWS_HEADER_BYTES = 4096
-SHORT_STEPS = ("count", "sample", "check", "assign")
+SHORT_STEPS = ("measure", "count", "sample", "anchors", "assign")
 THROTTLE_PERIOD_SECONDS = 0.1
 
 

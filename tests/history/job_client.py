@@ -45,7 +45,7 @@ class JobClient:
         self._key_count = 0
         self._done_jobs: list[Json] = []
         self._parent_job: Json | None = None  # The done job on which the last random job builds.
-        self._submissions: dict[str, tuple[str, Json]] = {}  # Path and body, by job ID.
+        self._submissions: dict[str, tuple[str, Json, Json]] = {}  # Path, body and arguments, by job ID.
 
     def run_random_job(self) -> None:
         random = self._random
@@ -110,7 +110,7 @@ class JobClient:
             "dataset": dataset,
             "k": DATASETS[dataset].k - int(random.integers(3)),
             "epsilon": float(random.choice(DATASETS[dataset].epsilons)),
-            "seed": int(random.integers(2**31)),
+            "seed": max(0, int(random.integers(-(2**31), 2**31))),  # Jobs with equal seeds share cached rows.
             "excluded_sites": [str(random.choice(self._workload.sites))] if random.random() < 0.15 else [],
             "site_timeout_seconds": int(random.choice(timeouts, p=[0.88, 0.12])),
             "standardize": random.random() < 0.2,
@@ -139,12 +139,19 @@ class JobClient:
         body = parameters | {"idempotency_key": f"{self._name}-{self._key_count}"}
         job_id: str | None = self._call("submit", "POST", path, body, **arguments).get("job_id")
         if job_id:
-            self._submissions[job_id] = (path, body)
+            self._submissions[job_id] = (path, body, arguments)
         if job_id and should_repeat:
-            self._call("submit", "POST", path, body, **arguments)
+            self._repeat_key("submit", path, body, arguments)
             changed_key = "seed" if "seed" in body else "site_timeout_seconds"
-            self._call("conflicting_submit", "POST", path, body | {changed_key: body[changed_key] + 1})
+            self._repeat_key("conflicting_submit", path, body | {changed_key: body[changed_key] + 1}, arguments)
         return job_id
+
+    def _repeat_key(self, kind: str, path: str, body: Json, arguments: Json) -> None:
+        """The key of a refused or failed job starts another one, which this finishes."""
+        job_id = self._call(kind, "POST", path, body, **arguments).get("job_id")
+        if job_id and job_id not in self._submissions:
+            self._submissions[job_id] = (path, body, arguments)
+            self.finish_job(job_id)
 
     def finish_job(self, job_id: str) -> None:
         try:
@@ -166,7 +173,7 @@ class JobClient:
         self._call("delete", "DELETE", path, job_id=job_id)
         for method, suffix in (("GET", ""), ("GET", "/report.json"), ("POST", "/rerun"), ("POST", "/assign")):
             self._call("request_after_delete", method, path + suffix, job_id=job_id)
-        self._call("conflicting_submit", "POST", *self._submissions[job_id])
+        self._repeat_key("conflicting_submit", *self._submissions[job_id])
 
     def fetch_result(self, job_id: str) -> None:
         with self._history.record_operation("fetch", job_id=job_id) as result:

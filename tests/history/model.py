@@ -3,7 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from http import HTTPStatus
 
 from history.api import FINAL_STATES
@@ -11,13 +11,15 @@ from history.operations import Json, Operation, Violation
 from history.workload import Batch, Workload
 
 ENVIRONMENT_EXIT_STATUSES = (None, -9, 5)  # The client was killed, the command was killed, or `unavailable`.
+EMPTY_DIGEST = "99aa06d3014798d86001c324468d497f"  # Of a version without partitions: the XXH3-128 of no bytes.
 
 
 @dataclass(frozen=True)
 class SiteVersion:
     """The version became the site's newest at some time between `start` and `end`."""
 
-    number: int
+    number: int  # The catalog's, which jobs report. It never repeats.
+    disk_number: int  # The one that the site's commands print. It falls when an older disk is accepted.
     digest: str
     batches: tuple[Batch, ...]
     start: float
@@ -29,6 +31,11 @@ class SiteVersion:
 
     def matches_record(self, record: Json) -> bool:
         return (self.number, self.digest, self.row_count) == (record["version"], record["digest"], record["row_count"])
+
+    def matches_disk_record(self, record: Json) -> bool:
+        return replace(self, number=self.disk_number, digest=self.digest if self.disk_number else "").matches_record(
+            record
+        )
 
 
 @dataclass
@@ -67,7 +74,7 @@ class Model:
         self.jobs: dict[str, Job] = {}
         # Keyed by (dataset, site), in order of time.
         self.versions: defaultdict[tuple[str, str], list[SiteVersion]] = defaultdict(
-            lambda: [SiteVersion(0, "", (), -math.inf, -math.inf)]
+            lambda: [SiteVersion(0, 0, EMPTY_DIGEST, (), -math.inf, -math.inf)]
         )
         self._add_versions()
         self._add_jobs()
@@ -120,21 +127,20 @@ class Model:
             if batch not in acknowledged:
                 acknowledged.add(batch)
                 batches = (batch,) if operation.arguments["is_replace"] else (*versions[-1].batches, batch)
-                versions.append(SiteVersion(versions[-1].number + 1, record["digest"], batches, start, operation.end))
-            if not versions[-1].matches_record(record):
-                expected = f"version={versions[-1].number}, row_count={versions[-1].row_count}"
+                numbers = (versions[-1].number + 1, versions[-1].disk_number + 1)
+                versions.append(SiteVersion(*numbers, record["digest"], batches, start, operation.end))
+            if not versions[-1].matches_disk_record(record):
+                expected = f"version={versions[-1].disk_number}, row_count={versions[-1].row_count}"
                 self._add_violation("ingest_once", f"{batch} returned {record}, expected {expected}")
 
     def _add_accepted_version(self, operation: Operation) -> None:
         record = operation.result["output"]["accepted"]
         versions = self.versions[operation.arguments["dataset"], operation.arguments["site"]]
-        version = next((version for version in versions if version.matches_record(record)), None)
+        version = next((version for version in versions if version.matches_disk_record(record)), None)
         if version is None:
             self._add_violation("known_version", f"site-accept returned {record}, which no ingest created")
         else:
-            versions.append(
-                SiteVersion(version.number, version.digest, version.batches, operation.start, operation.end)
-            )
+            versions.append(replace(version, number=versions[-1].number + 1, start=operation.start, end=operation.end))
 
     def _make_job(self, job_id: str, submit: Operation, request: Json) -> Job:
         if original_job_id := submit.arguments["original_job_id"]:
@@ -148,18 +154,26 @@ class Model:
 
     def _add_jobs(self) -> None:
         job_ids_by_key: dict[str, str] = {}
-        for operation in self.get_operations("submit", "status", "cancel", "fetch"):
+        key_transfers: list[tuple[str, Json]] = []  # The earlier job's ID, and the status of the one that took its key.
+        for operation in self.get_operations("submit", "conflicting_submit", "status", "cancel", "fetch"):
             if not operation.result:
                 continue
             body, status = operation.result.get("body", {}), operation.result["status"]
-            if operation.kind == "submit":
+            if operation.kind == "conflicting_submit" and (
+                status != HTTPStatus.OK or body.get("job_id") in (None, *self.jobs)
+            ):
+                if status != HTTPStatus.CONFLICT:
+                    self._add_violation("submit_once", f"{operation.arguments}: status={status}, expected a conflict")
+                continue
+            if operation.kind in ("submit", "conflicting_submit"):
                 if status != HTTPStatus.OK:
                     self._add_violation("submit_refused", f"{operation.arguments}: status={status}, {body}")
                     continue
                 job_id, request = body["job_id"], dict(operation.arguments["body"])
                 key = request.pop("idempotency_key")
                 if job_ids_by_key.setdefault(key, job_id) != job_id:
-                    self._add_violation("submit_once", f"key={key} returned jobs {job_ids_by_key[key]} and {job_id}")
+                    key_transfers.append((job_ids_by_key[key], body))
+                    job_ids_by_key[key] = job_id
                 self.jobs.setdefault(job_id, self._make_job(job_id, operation, request))
             else:
                 job_id = operation.arguments["job_id"]
@@ -171,3 +185,10 @@ class Model:
                 self.jobs[job_id].fetches.append(operation)
             elif status == HTTPStatus.OK:
                 self.jobs[job_id].observations.append(operation)
+        for job_id, successor in key_transfers:
+            final = self.jobs[job_id].get_final_observation()
+            earlier = final.result["body"] if final else {"state": "unknown"}
+            latest_finish_ms = successor["submit_unix_ms"] + 1000 * self.workload.clock_tolerance_seconds
+            if earlier["state"] not in ("refused", "failed") or earlier["finish_unix_ms"] > latest_finish_ms:
+                transfer = f"job_id={successor['job_id']} took the key of job_id={job_id}"
+                self._add_violation("submit_once", f"{transfer}, which was neither refused nor failed by then")

@@ -12,6 +12,7 @@ import numpy as np
 from history.accuracy import Accuracy, check_accuracy, measure_accuracy
 from history.analytics import Matrix, RowTransform, check_assignment, check_drift, check_transform, is_float32
 from history.api import ARRAY_NAMES, FINAL_STATES, ApiClient, wait_until
+from history.byte_rules import check_encodings
 from history.ingest_client import try_ingest
 from history.job_client import compute_digests
 from history.labels import Labels, try_export_labels
@@ -19,9 +20,7 @@ from history.local_cluster import LocalCluster
 from history.model import Job, Model
 from history.operations import Json, Violation
 from history.rules import DETERMINISTIC_REPORT_KEYS
-from history.workload import DATASETS, Batch, Dataset, Workload, list_row_ids
-
-MAX_ENCODED_BITS_PER_VALUE = 16  # Half of float32, including every message that is not a row.
+from history.workload import DATASETS, Batch, Workload, list_row_ids
 
 SiteBatches = Mapping[str, tuple[Batch, ...]]
 
@@ -85,6 +84,7 @@ class ReferenceCluster:
             list(executor.map(partial(self._load_site, dataset), batches.keys(), batches.values()))
         request = parameters | {
             "dataset": dataset,
+            "allow_empty_sites": not all(batches.values()),
             "site_timeout_seconds": self._workload.site_timeout_seconds,
             # `check_history` reports a version list that omits a site.
             "excluded_sites": [site for site in self._workload.sites if site not in batches],
@@ -105,21 +105,6 @@ class ReferenceCluster:
 
 def load_matrix(content: bytes) -> Matrix:
     return np.asarray(np.load(io.BytesIO(content)), dtype=np.float64)
-
-
-def measure_bits_per_value(report: Json, dataset: Dataset) -> tuple[float, float]:
-    """Divides all that the sites and the relays sent in a job without faults by the reservoir's and coreset's sizes."""
-    # The cost of times collapses once each start time has a seed, so seeding draws its largest batches of candidates.
-    links = [link for link in report["links"] if not (dataset.has_times and link["step"] == "seed")]
-
-    def divide_upstream_bits(is_site_link: bool, row_count: int) -> float:
-        size_bytes = sum(link["upstream_bytes"] for link in links if link["is_site_link"] == is_site_link)
-        return float(8 * size_bytes / (row_count * report["dimension"]))
-
-    return (
-        divide_upstream_bits(True, report["reservoir_row_count"]),
-        divide_upstream_bits(False, report["coreset_row_count"]),
-    )
 
 
 def check_against_reference(model: Model, directory: Path, measurements: Measurements) -> Iterator[Violation]:
@@ -164,10 +149,10 @@ def check_job(model: Model, reference: ReferenceCluster, job: Job, measurements:
             yield Violation("byte_budget", f"budget={report['budget']}, expected {expected_report['budget']}")
         dataset = DATASETS[job.parameters["dataset"]]
         if job.kind == "cluster" and dataset.is_encoded:
-            if max(bit_counts := measure_bits_per_value(expected_report, dataset)) <= MAX_ENCODED_BITS_PER_VALUE:
+            if not (violations := list(check_encodings(expected_report))):
                 measurements.encoded_job_ids.add(job.job_id)
             elif report["point_count"] >= dataset.row_count / 2:  # A much smaller version may travel exactly.
-                yield Violation("encodings", f"the reservoir and the coreset took bits_per_value={bit_counts}")
+                yield from violations
     labels = {site: reference.export_labels(job.job_id, site) for site in batches if job.kind == "assign"}
     for site, export in model.get_label_exports(job).items():
         if site in labels and "digest" in export and export["digest"] != labels[site].compute_digest():

@@ -11,7 +11,7 @@ from history.job_client import SHORT_SITE_TIMEOUT_SECONDS
 from history.model import ENVIRONMENT_EXIT_STATUSES, Job, Model
 from history.operations import Json, Operation, Violation
 from history.site_rules import check_inventories, check_label_exports
-from history.workload import list_zero_vector_indexes
+from history.workload import DATASETS, list_zero_vector_indexes
 
 STATE_RANKS = {"pinning": 0, "queued": 1, "running": 1} | dict.fromkeys(FINAL_STATES, 2)
 DETERMINISTIC_REPORT_KEYS = ("digest", "cluster_sizes", "exact_cost", "feature_mean", "feature_scale", "drift")
@@ -22,7 +22,6 @@ RECOVERY_SECONDS = 10  # A fault's effects, such as a retry backoff, may outlast
 MIN_FAULT_COUNT_OVER_BUDGET = 3
 # The rule and the only valid response, by kind of operation.
 EXPECTED_STATUSES = {
-    "conflicting_submit": ("submit_once", HTTPStatus.CONFLICT),
     "submit_without_source": ("source_inherited", HTTPStatus.CONFLICT),
     "delete": ("deleted", HTTPStatus.OK),
     "request_after_delete": ("deleted", HTTPStatus.NOT_FOUND),
@@ -156,6 +155,9 @@ def is_failure_justified(model: Model, job: Job, final: Operation) -> bool:
         return any(cancel.arguments["job_id"] == job.job_id for cancel in model.get_operations("cancel"))
     if job.kind == "recluster":
         return False  # It contacts no relay or site.
+    if code == "invalid_argument" and "float32 rounds column_index=0 " in message:
+        # Beside a Unix time, the directions of all rows differ by less than float32 resolves.
+        return needs_nonzero_rows(job) and DATASETS[job.parameters["dataset"]].has_times
     if code == "invalid_argument":
         return (
             needs_nonzero_rows(job)

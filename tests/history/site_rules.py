@@ -52,7 +52,7 @@ def check_inventories(model: Model) -> Iterator[Violation]:
             for job in model.jobs.values()
             if not (job.deletion and is_purged(model, job, inventory.start))
             for result in job.get_results()[:1]
-            if any(record["site"] == site and record["version"] for record in result["report"]["versions"])
+            if any(record["site"] == site and record["row_count"] for record in result["report"]["versions"])
         ]
         # A release is not synced, and reaches only the disk that the site has at that time.
         may_miss_release = bool(list_site_faults(model, site, (*DISK_SWAP_ACTIONS, "power_loss")))
