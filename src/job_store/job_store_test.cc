@@ -246,6 +246,20 @@ TEST_P(PostgresqlJobStoreTest, CorruptionIsDataLossAndNotAnOutage) {
               throws_error(ErrorCode::kDataLoss, "invalid page"));
 }
 
+TEST_P(PostgresqlJobStoreTest, OnlyAnUpdateMayUseTheReservedSpace) {
+  store->insert_job(make_record("job"));
+  database->reserve_space();
+  run_statement(
+      "CREATE FUNCTION check_space() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN"
+      " IF to_regclass('space_reserve') IS NOT NULL THEN RAISE disk_full; END IF; RETURN NEW; END $$");
+  run_statement("CREATE TRIGGER full_disk BEFORE INSERT OR UPDATE ON jobs FOR EACH ROW EXECUTE FUNCTION check_space()");
+  EXPECT_THAT([&] { store->insert_job(make_record("other")); }, throws_error(ErrorCode::kResourceExhausted));
+  store->update_job("job", [](proto::JobRecord& record) { record.set_state(proto::JOB_STATE_CANCELLED); });
+  EXPECT_EQ(store->get_job("job").state(), proto::JOB_STATE_CANCELLED);
+  database->reserve_space();
+  run_statement("SELECT 1 FROM space_reserve");
+}
+
 TEST_P(PostgresqlJobStoreTest, ReconnectsAfterServerCrash) {
   store->insert_job(make_record("job"));
   EXPECT_EQ(store->list_unreleased_jobs().size(), 1);

@@ -7,7 +7,7 @@ import signal
 import sqlite3
 import subprocess
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 import numpy as np
@@ -151,6 +151,33 @@ def test_dump_restores_results_and_later_jobs_leave_no_table(
         np.testing.assert_array_equal(client.fetch_output(job_id).coreset_points, points)
         client.delete_job(job_id)
         wait_until(lambda: not server.run_statement("SELECT 1 FROM pg_tables WHERE tablename LIKE 'coreset_chunks%'"))
+
+
+def test_full_table_disk_is_reported_and_lets_a_job_be_deleted(tmp_path: Path, server: PostgresqlServer) -> None:
+    disk = server.directory / "disk"
+    disk.mkdir()
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=48m", "none", disk], capture_output=True).returncode:
+        pytest.skip("mounting a small tmpfs needs CAP_SYS_ADMIN")
+    with ExitStack() as stack:
+        stack.callback(subprocess.run, ["umount", "--lazy", disk], check=True)
+        shutil.chown(disk, server.directory.stat().st_uid)
+        server.run_statement(f"CREATE TABLESPACE small LOCATION '{disk}'")
+        server.set_parameter("default_tablespace", "small")
+        deployment = stack.enter_context(Deployment(tmp_path, format_job_store(server.directory)))
+        deployment.start_nodes(np.random.default_rng(0).normal(size=(8000, 8)).astype(np.float32))
+        client = deployment.create_client()
+        job_id = run_job(client)["job_id"]
+        wait_until(lambda: client.get_job(job_id)["is_released"])
+
+        (disk / "filler").write_bytes(bytes(shutil.disk_usage(disk).free))
+        with pytest.raises(coreset.ResourceExhaustedError):
+            client.submit_job(4)
+        wait_until(lambda: deployment.send_request("/v1/ready")[0] == 503)
+        client.delete_job(job_id)
+        wait_until(lambda: not server.run_statement("SELECT 1 FROM pg_tables WHERE tablename LIKE 'coreset_chunks%'"))
+        (disk / "filler").unlink()
+        wait_until(lambda: deployment.send_request("/v1/ready")[0] == 200)
+        assert deployment.count_clustered_rows() == 8000
 
 
 def test_damaged_records_affect_only_their_jobs_and_can_be_deleted(tmp_path: Path, rows: np.ndarray) -> None:
