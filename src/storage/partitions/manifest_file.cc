@@ -45,6 +45,7 @@ bool is_valid_extent(const proto::Extent& extent, std::uint64_t row_size_bytes) 
   if (extent.row_count() > kMaxRowCount || extent.displaced_row_count() > extent.row_count()) return false;
   if (extent.has_registered()) {
     const proto::SourceFile& file = extent.registered();
+    if (extent.row_count() == 0 || !file.path().starts_with('/')) return false;
     if (file.row_stride_bytes() == 0) return std::ranges::is_sorted(file.row_group_ends());
     return file.offset_bytes() <= kMaxOffsetBytes && file.row_stride_bytes() >= row_size_bytes &&
            file.row_stride_bytes() <= kMaxStrideBytes;
