@@ -6,7 +6,7 @@ ENVIRONMENT_STAMP := $(ENVIRONMENT_DIRECTORY)/environment.yml
 export PATH := $(ENVIRONMENT_DIRECTORY)/bin:$(PATH)
 export CCACHE_BASEDIR := $(CURDIR)
 
-.PHONY: build build-tests configure demo environment format lint package stage-wheel test test-asan test-sanitizers test-tsan wheel
+.PHONY: build build-tests configure demo environment format golden-digests lint package stage-wheel test test-asan test-sanitizers test-tsan wheel
 
 # Tests and benchmarks run the programs of this build.
 export CORESET_BINARY_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/bin
@@ -23,6 +23,9 @@ build-tests: configure
 test: build-tests
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(CORE_COUNT) --output-on-failure
 	python -m pytest --numprocesses $(TEST_WORKER_COUNT) --dist worksteal $(PYTEST_FLAGS)
+
+golden-digests: build
+	PYTHONPATH=bench:python python tests/golden/golden_jobs.py
 
 test-sanitizers: test-asan test-tsan
 
