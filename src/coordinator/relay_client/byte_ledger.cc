@@ -219,7 +219,7 @@ std::optional<ByteReservation> ByteLedger::reserve_bytes(const std::string& rela
   const std::uint64_t site_bytes =
       std::max(min_site_bytes, std::min(demand.site_bytes, granted_bytes + spare_bytes / 2));
   const std::uint64_t call_number = ++state->last_call_number;
-  const ByteReservation reservation{
+  ByteReservation reservation{
       .relay = relay,
       .session_id = account.stored.session_id(),
       .call_number = call_number,
