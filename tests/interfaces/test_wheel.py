@@ -18,7 +18,7 @@ print([coreset.CoresetKMeans(4, thread_count=2).fit(source).cluster_sizes_.tolis
 def test_wheel_runs_without_the_checkout_and_carries_licenses(tmp_path, rows):
     pip = [sys.executable, "-m", "pip"]
     options = ["--no-index", "--no-build-isolation", "--no-deps"]
-    variables = {"BUILD_DIRECTORY": str(BINARY_DIRECTORY.parent), "ENVIRONMENT_DIRECTORY": sys.prefix}
+    variables = {"BUILD_DIRECTORY": str(BINARY_DIRECTORY.parent)}
     subprocess.run([*pip, "wheel", *options, REPOSITORY], cwd=tmp_path, env=os.environ | variables, check=True)
     subprocess.run([*pip, "install", *options, "--target=site", *tmp_path.glob("*.whl")], cwd=tmp_path, check=True)
 
