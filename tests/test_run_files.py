@@ -58,6 +58,8 @@ def test_next_job_removes_the_files_of_the_previous_one(tmp_path):
     run_command("run", directory, k=2, output_directory=output_directory)
     assert "centers.parquet" not in list_names(output_directory)
     assert pq.read_table(output_directory / "labels.parquet") == TABLE
+    with pytest.raises(CommandError, match="it is an input file"):
+        run_command("run", output_directory / "coreset_points.npy", k=2, output_directory=output_directory)
 
 
 def test_concurrent_runs_leave_the_files_of_one_job(tmp_path):

@@ -80,8 +80,9 @@ def test_predict_refuses_bad_input_and_keeps_earlier_output(rows, table, tmp_pat
     np.save(tmp_path / "narrow.npy", rows[:, :5])
     with pytest.raises(CommandError, match=r"narrow\.npy: the rows have dimension=5, expected 6"):
         run_command("predict", tmp_path / "narrow.npy", model=model_path, output=output_path)
-    with pytest.raises(CommandError, match="it is an input file"):
-        run_command("predict", output_path, model=model_path, output=output_path)
+    for path in (output_path, model_path):
+        with pytest.raises(CommandError, match="it is an input file"):
+            run_command("predict", output_path, model=tmp_path, output=path)
     assert pq.read_table(output_path) == table
 
     contents = model_path.read_bytes()

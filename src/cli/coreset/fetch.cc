@@ -123,14 +123,17 @@ Model make_model(Float64Matrix centers, const Json& report) {
 std::vector<std::filesystem::path> list_obsolete_files(const std::filesystem::path& directory, const Json& report) {
   std::vector<std::filesystem::path> paths;
   const Json old_report = Json::parse(std::ifstream(directory / kReportFile), nullptr, /*allow_exceptions=*/false);
-  if (!old_report.contains("job_id") || old_report["job_id"] != report.at("job_id")) {
-    for (const char* name : {kPointsFile, kWeightsFile, kCentersFile, kCoresetParquetFile, kCentersParquetFile}) {
+  if (old_report.contains("job_id") && old_report["job_id"] != report.at("job_id")) {
+    for (const char* name : {kPointsFile, kWeightsFile, kCentersFile}) {
       if (std::filesystem::is_regular_file(directory / name)) paths.push_back(directory / name);
     }
   }
-  // A file of this name may also be the user's own, or hold this job's exported labels.
-  const std::optional<std::string> labeled_job_id = find_parquet_metadata(directory / kLabelsFile, "source_job_id");
-  if (labeled_job_id && report.at("job_id") != *labeled_job_id) paths.push_back(directory / kLabelsFile);
+  // A file of one of these names may also be the user's own, or hold this job's exported labels.
+  for (const auto& [name, key] :
+       {std::pair{kCoresetParquetFile, "job_id"}, {kCentersParquetFile, "job_id"}, {kLabelsFile, "source_job_id"}}) {
+    const std::optional<std::string> job_id = find_parquet_metadata(directory / name, key);
+    if (job_id && report.at("job_id") != *job_id) paths.push_back(directory / name);
+  }
   return paths;
 }
 

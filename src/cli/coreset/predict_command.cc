@@ -3,6 +3,7 @@
 
 #include "base/parallel.h"
 #include "cli/coreset/commands.h"
+#include "cli/coreset/fetch.h"
 #include "cli/coreset/interrupt.h"
 #include "cli/coreset/label_export.h"
 #include "cli/coreset/progress.h"
@@ -117,7 +118,10 @@ class FileLabeler {
   double cost_ = 0;
 };
 
-void run_predict(const PredictOptions& options) {
+void run_predict(PredictOptions options) {
+  if (std::error_code ignored; std::filesystem::is_directory(options.model_path, ignored))
+    options.model_path /= kModelFile;
+  check_output_is_not_input(options.output_path, options.model_path);
   check_labels_path(options.output_path);
   set_thread_count(options.thread_count);
   FileLabeler labeler(options);
@@ -126,9 +130,7 @@ void run_predict(const PredictOptions& options) {
   std::vector<std::pair<std::string, std::filesystem::path>> files;
   for (const SiteInput& site : input.sites) {
     for (const std::filesystem::path& path : site.files) {
-      std::error_code ignored;
-      check_argument(!std::filesystem::equivalent(path, options.output_path, ignored),
-                     "cannot write output={}: it is an input file; choose another path", options.output_path.string());
+      check_output_is_not_input(options.output_path, path);
       files.emplace_back(site.site, path);
     }
   }
@@ -155,7 +157,7 @@ const CommandRegistration kPredict("predict", [](CLI::App& command) {
   command
       .add_option("INPUT", options->input_paths, "Files and directories, or - for an Arrow stream on standard input")
       ->required();
-  command.add_option("--model", options->model_path, "The model.cbor of run or fetch, or a model saved from Python")
+  command.add_option("--model", options->model_path, "A saved model, or the output directory of run or fetch")
       ->required();
   command.add_option("--output", options->output_path, "Parquet file for the labels")->required();
   command.add_option("--threads", options->thread_count, "Compute threads; by default one per core")

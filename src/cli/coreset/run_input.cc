@@ -13,12 +13,11 @@ namespace {
 
 using Path = std::filesystem::path;
 
-bool has_output_name(const Path& path) {
-  constexpr auto kOutputNames =
-      std::to_array<std::string_view>({kPointsFile, kWeightsFile, kCentersFile, kCoresetParquetFile,
-                                       kCentersParquetFile, kModelFile, kLabelsFile, kReportFile});
-  return std::ranges::contains(kOutputNames, path.filename().string());
-}
+constexpr auto kOutputNames =
+    std::to_array<std::string_view>({kPointsFile, kWeightsFile, kCentersFile, kCoresetParquetFile, kCentersParquetFile,
+                                     kModelFile, kLabelsFile, kReportFile});
+
+bool has_output_name(const Path& path) { return std::ranges::contains(kOutputNames, path.filename().string()); }
 
 // An output directory inside the input directory is skipped, which must not leave out a region, a site or rows.
 void check_holds_no_input(const Path& output_directory, const Path& input_directory) {
@@ -77,6 +76,10 @@ RunInput scan_single_site(const std::vector<Path>& paths, const Path& output_dir
                    "another output_directory",
                    output_directory.string());
   }
+  for (const std::string_view name : kOutputNames) {
+    if (output_directory.empty() || !std::filesystem::exists(output_directory / name)) continue;
+    for (const Path& path : paths) check_output_is_not_input(output_directory / name, path);
+  }
   const std::string site = make_local_site_name("local", "local");
   return {.regions = {{"local", {site}}}, .sites = {{site, list_input_files(paths, output_directory)}}};
 }
@@ -104,6 +107,12 @@ RunInput scan_run_input(const std::vector<Path>& paths, const Path& output_direc
     throw Error(ErrorCode::kInvalidArgument, "cannot read input_directory={}: {}", paths.front().string(),
                 error.what());
   }
+}
+
+void check_output_is_not_input(const Path& output_path, const Path& input_path) {
+  std::error_code ignored;
+  check_argument(!std::filesystem::equivalent(output_path, input_path, ignored),
+                 "cannot write output={}: it is an input file; choose another path", output_path.string());
 }
 
 void print_ignored_files(const RunInput& input) {

@@ -27,6 +27,9 @@ struct RunInput {
 [[nodiscard]] RunInput scan_run_input(const std::vector<std::filesystem::path>& paths,
                                       const std::filesystem::path& output_directory);
 
+// Throws kInvalidArgument if both paths reach one file.
+void check_output_is_not_input(const std::filesystem::path& output_path, const std::filesystem::path& input_path);
+
 // Prints a warning to standard error if there are ignored files.
 void print_ignored_files(const RunInput& input);
 

@@ -113,8 +113,10 @@ ColumnSelection select_columns(const std::vector<ColumnDescription>& columns, co
   selection.id_index = selector.claim_file_column("--id-column", options.id_column);
   selection.weight_index = selector.claim_file_column("--weight-column", options.weight_column);
   for (const std::string& name : options.ignored_columns) selector.claim_column("--ignore-columns", name);
+  const char* option =
+      options.feature_columns == options.default_feature_columns ? "the model's feature" : "--feature-columns";
   for (const std::string& name : options.feature_columns) {
-    if (name != "*") selection.feature_indexes.push_back(selector.claim_column("--feature-columns", name));
+    if (name != "*") selection.feature_indexes.push_back(selector.claim_column(option, name));
   }
   const auto wildcard = std::ranges::find(options.feature_columns, "*");
   const bool selects_all = wildcard != options.feature_columns.end();
