@@ -76,7 +76,7 @@ def test_fetch_and_rerun_give_the_result_of_run(cluster, input_directory, tmp_pa
     rerun_id = cluster.run_json("list")["jobs"][0]["job_id"]
     cluster.run_command("fetch", rerun_id, output_directory=tmp_path / "fetched")
     run_job(input_directory, tmp_path / "run", k=4, seed=2**64 - 1)
-    assert sorted(os.listdir(tmp_path / "fetched")) == sorted([*ARRAY_FILE_NAMES, "report.json"])
+    assert sorted(os.listdir(tmp_path / "fetched")) == sorted([*ARRAY_FILE_NAMES, "model.cbor", "report.json"])
     for name in ARRAY_FILE_NAMES:
         assert (tmp_path / "fetched" / name).read_bytes() == (tmp_path / "run" / name).read_bytes()
 
