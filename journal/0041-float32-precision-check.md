@@ -27,3 +27,10 @@ float64 with the check, and 0.04 s as float32.
 
 The check sees one file. A file with one hour of timestamps is refused even if the dataset spans months;
 `--allow-precision-loss` is the remedy.
+
+## Replaced
+
+These rules passed 1.8e9 + 18·i for 600 rows, which spans 84 float32 values, although at k = 50 a cluster spans two. No
+rule on one file can know that. Readers now only measure each column's error (`rounding_meter.h`), and the job compares it
+with its cost (`column_rounding.h`). The counterexamples above remain as tests, except that a column of 1e-200 beside an
+ordinary one is accepted, since it cannot change the cost.
