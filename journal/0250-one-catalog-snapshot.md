@@ -35,3 +35,8 @@ cost 800 times all records a night, so an index of the jobs' versions is in memo
 
 The release recorded the sites' newer versions by itself after a restore. That needs an operator now, because it is also how
 swapped columns and reattached disks entered a dataset unchecked.
+
+With 800 sites of 28 partitions, all processes on four shared cores, and 20 Mbit/s and 150 ms between regions: the first step
+started 42 to 61 ms after the job's start in three jobs, and sent 25 KB to each region. Pinning took 0.52 to 0.54 s, three round
+trips with the handshakes, and 1.85 s in the first job, in which the relays also connect to every site. 800 simultaneous ingests took 27 s
+and 8.5 CPU seconds at the coordinator. The report, with 22,400 partitions, has 4.8 MB and took 0.3 s.

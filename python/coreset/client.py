@@ -268,3 +268,6 @@ class Dataset:
     name: str = "default"
     excluded_sites: Sequence[str] = ()
     site_timeout_seconds: int = 300
+    first_partition: str | None = None
+    last_partition: str | None = None
+    allow_empty_sites: bool = False

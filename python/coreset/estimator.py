@@ -228,6 +228,9 @@ class CoresetKMeans(ClassNamePrefixFeaturesOutMixin, TransformerMixin, ClusterMi
         job_id = dataset.client.submit_job(
             dataset=dataset.name,
             excluded_sites=dataset.excluded_sites,
+            first_partition=dataset.first_partition,
+            last_partition=dataset.last_partition,
+            allow_empty_sites=dataset.allow_empty_sites,
             site_timeout_seconds=dataset.site_timeout_seconds,
             warm_start_job_id=self.warm_start_job_id,
             initial_centers=self._get_initial_centers(),

@@ -24,7 +24,6 @@ std::string handle_pin(StepContext& context) {
         const proto::SiteVersion& required = get_required(index);
         proto::SiteRequest site_request;
         site_request.mutable_pin()->set_dataset(request.dataset());
-        site_request.mutable_pin()->set_is_rerun(true);
         *site_request.mutable_pin()->add_required() = required;
         return parse_message<proto::SiteVersion>(context.client.call_site(
             context.access, "pin", required.site(), site_request, required.ByteSizeLong() + kSiteEntrySizeBytes));

@@ -40,7 +40,8 @@ class Fleet(ExitStack):
         layout = self.directory.parent / f"layout-{len(sites)}"
         for site in sites:
             (layout / site).mkdir(parents=True, exist_ok=True)
-        self.config_path.unlink(missing_ok=True)
+        if sites != self.SITES:
+            self.config_path.unlink()
         cluster = coreset.LocalCluster(self.directory, layout_directory=layout, thread_count=2)
         self.client = self.enter_context(cluster).client
 

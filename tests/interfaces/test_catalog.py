@@ -185,7 +185,8 @@ def test_node_without_selected_rows_does_not_delay_a_job(fleet):
     for site, row_count in ((A, 20), (B, 20), (C, 0)):
         fleet.ingest_rows(site, make_rows(row_count), partition="day2")
     fleet.set_node_state(C, "cut")
-    assert fleet.run_job(first_partition="day2")["point_count"] == 40
+    model = coreset.CoresetKMeans(2).fit(coreset.Dataset(fleet.client, first_partition="day2"))
+    assert model.report_["point_count"] == 40
 
 
 def test_purge_refuses_jobs_and_reruns_of_its_partition_and_lists_the_done_ones(fleet):

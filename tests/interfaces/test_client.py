@@ -80,7 +80,7 @@ def test_ids_are_stored_only_at_their_site(cluster, rows):
     table = pa.table({"user": [f"private-{index}" for index in range(len(rows))], "vector": list(rows)})
     options = {"site": cluster.site_names[1], "config_path": cluster.config_path}
     coreset.ingest_rows(table, dataset="users", id_column="user", **options)
-    job_id = run_job(cluster.client, dataset="users")["job_id"]
+    job_id = run_job(cluster.client, dataset="users", allow_empty_sites=True)["job_id"]
     cluster.client.wait_for_job(cluster.client.assign_labels(job_id)["job_id"])
     site_directory = next(node["directory"] for node in list_nodes(cluster) if node["name"] == options["site"])
     files = filter(Path.is_file, cluster.config_path.parent.rglob("*"))
@@ -256,7 +256,7 @@ def test_local_cluster_stops_after_an_exception_and_reopens(rows, tmp_path):
     with pytest.raises(coreset.InvalidArgumentError, match="lacks"):
         coreset.LocalCluster(tmp_path, site_count=1).__enter__()
     with coreset.LocalCluster(tmp_path, thread_count=1) as cluster:
-        assert run_job(cluster.client)["result"]["point_count"] == 1200
+        assert run_job(cluster.client, allow_empty_sites=True)["result"]["point_count"] == 1200
 
 
 def test_local_cluster_stops_when_python_is_killed(tmp_path):

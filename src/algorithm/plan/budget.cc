@@ -35,6 +35,12 @@ std::uint64_t count_coreset_rows(const JobPlan& plan, double explained_share) {
                   static_cast<std::uint64_t>(plan.error_budget.get_effective_row_count(explained_share)));
 }
 
+// No row's probability exceeds its reservoir rate, which leaves a coreset somewhat smaller than planned.
+double estimate_coreset_rows(const JobShape& shape, const JobPlan& plan) {
+  return std::min(static_cast<double>(shape.row_count),
+                  0.92 * static_cast<double>(count_coreset_rows(plan, kTypicalExplainedShare)));
+}
+
 std::uint64_t get_coded_row_size(const JobPlan& plan, double explained_share) {
   return get_max_coded_row_size(plan.dimension, plan.error_budget.get_distortion(explained_share));
 }
@@ -67,38 +73,66 @@ ByteBudget compute_byte_budget(const JobShape& shape) {
   return {.total = cross_region + bound_site_link_bytes(shape, plan), .cross_region = cross_region};
 }
 
-ByteBudget estimate_bytes(const JobShape& shape) {
+// The factors of the three estimates are fitted to the measurements in journal 0251.
+
+RegionEstimate estimate_region(const JobShape& shape, double region_share, const SampleHistory& history) {
   const JobPlan plan(shape);
+  const auto dimension = static_cast<double>(plan.dimension);
+  const auto k = static_cast<double>(plan.k);
   const std::uint64_t reservoir_row_count = std::min(shape.row_count, plan.reservoir_row_count);
-  const std::uint64_t coreset_row_count =
-      std::min(reservoir_row_count, count_coreset_rows(plan, kTypicalExplainedShare));
-  const std::uint64_t row_size_bytes = plan.is_reservoir_sent_whole(reservoir_row_count, shape.region_count)
-                                           ? get_max_coded_row_size(plan.dimension, 0)
-                                           : get_coded_row_size(plan, kTypicalExplainedShare);
-  // Anchors, centers and all refinement rounds take about three bytes per coordinate of a center.
-  const std::uint64_t coreset_bytes =
-      coreset_row_count * row_size_bytes + 3 * plan.k * plan.dimension * shape.region_count;
+  const bool is_whole = plan.is_reservoir_sent_whole(reservoir_row_count, shape.region_count);
+  const double coreset_fraction = is_whole ? 1 : history.coreset_fraction;
+  const double row_count =
+      region_share * (coreset_fraction > 0 ? coreset_fraction * static_cast<double>(reservoir_row_count)
+                                           : estimate_coreset_rows(shape, plan));
+  // Slightly under the rate-distortion function of a Gaussian, and the row's anchor and weight.
+  const double value_bits = is_whole ? 32 : -0.48 * std::log2(plan.error_budget.get_distortion(kTypicalExplainedShare));
+  const double coreset_bytes = row_count * (dimension * value_bits / 8 + 8);
+  const double round_count = is_whole ? 0 : std::min(2 + k / 100, 14.0);
+  const double refinement_bytes = round_count * k * (0.55 * dimension + 14);
+  const double fetched_bytes = SamplingPlan(shape).is_exact ? 0
+                               : is_whole                   ? coreset_bytes
+                                                            : row_count * (0.26 * dimension + 13);
   const SamplingBytes sampling = estimate_sampling_bytes(shape);
-  const std::uint64_t relay_link_bytes =
-      coreset_bytes + shape.site_count * kSiteCrossRegionBytes / 8 + sampling.relay_links;
-  const std::uint64_t site_link_bytes =
-      sampling.site_links + coreset_row_count * get_fetched_row_size(plan) + shape.site_count * kSiteOverheadBytes / 8;
-  return {.total = relay_link_bytes + site_link_bytes,
-          .cross_region = relay_link_bytes * (shape.region_count - 1) / shape.region_count};
+  const std::uint64_t relay_overhead_bytes = sampling.relay_links + shape.site_count * kSiteCrossRegionBytes / 8;
+  const std::uint64_t site_overhead_bytes = shape.site_count * kSiteOverheadBytes / 8;
+  return {
+      .relay_link_bytes = static_cast<std::uint64_t>((1 - history.reused_fraction) * coreset_bytes + refinement_bytes) +
+                          relay_overhead_bytes / shape.region_count,
+      .site_link_bytes =
+          static_cast<std::uint64_t>(region_share * static_cast<double>(sampling.site_links) + fetched_bytes) +
+          site_overhead_bytes / shape.region_count,
+      .reused_row_count = static_cast<std::uint64_t>(history.reused_fraction * row_count),
+      .reused_bytes = static_cast<std::uint64_t>(history.reused_fraction * coreset_bytes)};
+}
+
+ComputationEstimate estimate_computation(const JobShape& shape, double largest_region_share) {
+  constexpr double kCoreCount = 8;
+  const JobPlan plan(shape);
+  const auto dimension = static_cast<double>(plan.dimension);
+  const auto k = static_cast<double>(plan.k);
+  const double site_share = std::min(1.0, largest_region_share * shape.region_count / shape.site_count);
+  const auto index_row_count = static_cast<double>(std::min(shape.row_count, 4 * plan.reservoir_row_count));
+  const auto reservoir_row_count = static_cast<double>(std::min(shape.row_count, plan.reservoir_row_count));
+  const double relay_row_seconds = 30e-9 * dimension + k * (6e-9 + 4e-11 * dimension);
+  return {.site = site_share * index_row_count * (10e-9 * dimension + 4e-10 * k),
+          .relay = largest_region_share * reservoir_row_count * relay_row_seconds / kCoreCount,
+          .coordinator = estimate_coreset_rows(shape, plan) * 2e-7 * dimension / kCoreCount};
 }
 
 MemoryEstimate estimate_memory(const JobShape& shape, double largest_region_share) {
   const JobPlan plan(shape);
-  const auto dimension = static_cast<double>(shape.dimension);
-  const auto reservoir_row_count = static_cast<double>(std::min(shape.row_count, plan.reservoir_row_count));
+  const auto relay_row_count = static_cast<std::uint64_t>(
+      largest_region_share * static_cast<double>(std::min(shape.row_count, plan.reservoir_row_count)));
   const std::uint64_t coreset_row_count = std::min(shape.row_count, count_coreset_rows(plan, kTypicalExplainedShare));
   // float32 rows, the quantized coreset rows, and per-row tables.
-  const double row_size_bytes = 4.5 * dimension + 160;
-  const double center_bytes = static_cast<double>(SamplingPlan(shape).get_max_cell_count()) * dimension * 16;
-  return {.relay_bytes =
-              static_cast<std::uint64_t>(reservoir_row_count * largest_region_share * row_size_bytes + center_bytes),
-          .coordinator_bytes = estimate_solver_bytes(coreset_row_count, plan.k, plan.dimension) +
-                               coreset_row_count * plan.dimension / 2};
+  const std::uint64_t relay_bytes = relay_row_count * (6 * plan.dimension + 340);
+  // The solver's rows and their copies, and the compact coreset.
+  const std::uint64_t coordinator_bytes = estimate_solver_bytes(coreset_row_count, plan.k, plan.dimension) * 7 / 4 +
+                                          coreset_row_count * (plan.dimension + 80);
+  // Each also has buffers for messages and for the codec, which grow with the rows up to a limit.
+  return {.relay_bytes = relay_bytes + std::min(2 * relay_bytes, (64UL << 20) + (128UL << 10) * plan.dimension),
+          .coordinator_bytes = coordinator_bytes + std::min(2 * coordinator_bytes, 160UL << 20)};
 }
 
 }  // namespace coreset

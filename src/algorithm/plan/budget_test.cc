@@ -39,13 +39,15 @@ TEST(BudgetTest, BytesPerAdditionalSiteGrowWithDimensionOnlyByColumnMoments) {
 TEST(BudgetTest, EstimateCountsFloat32RowsWhenReservoirIsSentExactly) {
   const JobShape shape{.row_count = 160'000, .dimension = 1024, .k = 20'000, .site_count = 100, .region_count = 4};
   const std::uint64_t remote_size_bytes = shape.row_count * shape.dimension * sizeof(float) * 3 / 4;
-  EXPECT_GE(estimate_bytes(shape).cross_region, remote_size_bytes);
-  EXPECT_LE(estimate_bytes(shape).cross_region, remote_size_bytes * 5 / 4 + 3 * 3 * shape.k * shape.dimension);
+  EXPECT_GE(3 * estimate_region(shape, 0.25).relay_link_bytes, remote_size_bytes);
+  EXPECT_LE(3 * estimate_region(shape, 0.25).relay_link_bytes,
+            remote_size_bytes * 5 / 4 + 3 * 3 * shape.k * shape.dimension);
 }
 
 TEST(BudgetTest, MediumJobIsNotEstimatedAboveLargeJob) {
   for (JobShape shape = kFullShape; shape.row_count > 0; shape.row_count /= 2)
-    EXPECT_LE(estimate_bytes(shape).cross_region, estimate_bytes(kFullShape).cross_region) << shape.row_count;
+    EXPECT_LE(3 * estimate_region(shape, 0.25).relay_link_bytes, 3 * estimate_region(kFullShape, 0.25).relay_link_bytes)
+        << shape.row_count;
 }
 
 TEST(BudgetTest, ParametersOutOfRangeAreRefused) {

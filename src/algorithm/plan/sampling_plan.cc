@@ -105,7 +105,8 @@ SamplingBytes estimate_sampling_bytes(const JobShape& shape) {
   const std::uint64_t float_row_size_bytes = plan.dimension * sizeof(float);
   const std::uint64_t reservoir_bytes =
       std::min(shape.row_count, plan.reservoir_row_count) *
-          (kRowOverheadBytes + (plan.is_exact ? float_row_size_bytes : plan.row_size_bytes)) +
+          (kRowOverheadBytes +
+           (plan.is_exact ? float_row_size_bytes : plan.dimension * plan.bit_count / 8 + kSampleHeaderSizeBytes)) +
       (plan.is_exact ? 0 : shape.region_count * seed_count * float_row_size_bytes);
   return {.relay_links = shape.region_count * (plan_bytes + seed_count * kRelayCellSizeBytes) + candidate_bytes +
                          shape.site_count * (3 * kSiteRoundSizeBytes),

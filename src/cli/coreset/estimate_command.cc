@@ -31,12 +31,14 @@ void print_estimate(const Json& estimate, const EstimateOptions& options) {
                format_size(link.at("relay_link_bytes")), link.at("is_cross_region") == true ? "" : " (local)",
                format_size(link.at("site_link_bytes")));
   }
+  fmt::print("{:<20} {} rows, {}\n", "reused", estimate.at("reuse").at("row_count").dump(),
+             format_size(estimate.at("reuse").at("size_bytes")));
   fmt::print("{:<20} {} allowed, {} of them between regions\n", "a later assign",
              format_size(estimate.at("assign_budget").at("total")),
              format_size(estimate.at("assign_budget").at("cross_region")));
   print_size("relay memory", "memory_bytes", "memory_limit_bytes", "relay");
   print_size("coordinator memory", "memory_bytes", "memory_limit_bytes", "coordinator");
-  fmt::print("{:<20} about {:.1f} s at {} Mbit/s and {} ms, plus solver time that the transfer does not hide\n", "time",
+  fmt::print("{:<20} about {:.1f} s at {} Mbit/s and {} ms, with 8 cores per relay and coordinator\n", "time",
              estimate.at("seconds").at("total").get<double>(), options.link_mbit, options.link_rtt_ms);
 }
 

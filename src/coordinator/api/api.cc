@@ -13,7 +13,6 @@
 #include "coordinator/api/result_download.h"
 #include "coordinator/lifecycle/job_admission.h"
 #include "coordinator/lifecycle/job_estimate.h"
-#include "coordinator/lifecycle/version_selection.h"
 
 namespace coreset {
 namespace {
@@ -181,13 +180,7 @@ HttpResponse get_estimate(const Call& call) {
   options.link_rtt_ms = body.get_number("link_rtt_ms", options.link_rtt_ms);
   if (body.has_member("row_count")) options.row_count = body.get_uint64("row_count");
   if (body.has_member("dimension")) options.dimension = body.get_uint32("dimension");
-  const ClusterConfig& config = call.context.config;
-  const proto::JobParameters parameters = decode_parameters(body);
-  validate_name("dataset", parameters.dataset());
-  const CatalogSnapshot catalog = call.get_store().get_catalog().get_snapshot(parameters.dataset());
-  const proto::JobSpecification specification = make_specification(config, catalog, parameters);
-  return make_json_response(
-      estimate_job(specification, select_versions(config, catalog, specification).versions, config.limits, options));
+  return make_json_response(estimate_job(call.context.config, call.get_lifecycle(), decode_parameters(body), options));
 }
 
 struct Route {

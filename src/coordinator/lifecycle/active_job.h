@@ -48,6 +48,8 @@ struct JobLifecycle::ActiveJob {
   // JobLifecycle::mutex_ guards these fields.
   proto::JobRecord record;
   MemoryEstimate memory;
+  // Set once the job has reserved the memory of its reservoirs. See JobRecord.
+  std::vector<double> region_shares;
   // Whether a call of advance_job is working on the job.
   bool is_advancing = false;
   // Whether the job counts against the limits: from leaving the queue to the end of its first release attempt.

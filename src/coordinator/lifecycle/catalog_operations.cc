@@ -30,16 +30,9 @@ proto::SiteVersion find_needed_version(const proto::JobRecord& record, const std
 
 std::vector<std::string> JobLifecycle::record_version(const std::string& dataset, const proto::SiteRecord& record) {
   const std::string& site = record.version().site();
-  const auto previous = get_catalog().find_site(dataset, site);
   get_catalog().record_version(dataset, record);
   std::vector<std::string> job_ids = enforce_revocations(dataset, site);
-  if (!previous || record.purged().empty()) return job_ids;
-  // A record lists every purge of its holder. One that repeats a version may be the retry of the latest.
-  const auto current = get_catalog().find_site(dataset, site);
-  if (current->revocations_size() > previous->revocations_size() ||
-      current->version().version() == previous->version().version()) {
-    store_.delete_cached_blobs(dataset);
-  }
+  if (record.is_purge() || !record.purged().empty()) store_.delete_cached_blobs(dataset);
   return job_ids;
 }
 
@@ -104,6 +97,12 @@ const PinIndex& JobLifecycle::load_pin_index() {
     pin_index_ = std::move(index);
   }
   return *pin_index_;
+}
+
+std::optional<proto::JobRecord> JobLifecycle::find_similar_job(const proto::JobRecord& record) {
+  const std::scoped_lock lock(write_mutex_);
+  const std::string job_id = load_pin_index().find_similar_job(record);
+  return job_id.empty() ? std::nullopt : std::optional(get_record(job_id));
 }
 
 proto::SiteRetention JobLifecycle::get_retention(const std::string& dataset, const std::string& site_name) {

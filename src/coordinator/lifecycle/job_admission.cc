@@ -23,10 +23,10 @@ MemoryEstimate estimate_job_memory(const proto::JobSpecification& specification,
             .coordinator_bytes = (3 + shape.region_count) * center_bytes};
   }
   if (specification.parameters().kind() == proto::JOB_KIND_CLUSTER) {
-    return estimate_memory(shape, size.largest_region_share);
+    return estimate_memory(shape, std::ranges::max(size.region_shares));
   }
   shape.k = specification.coreset_k();
-  return {.coordinator_bytes = estimate_memory(shape, size.largest_region_share).coordinator_bytes};
+  return {.coordinator_bytes = estimate_memory(shape, std::ranges::max(size.region_shares)).coordinator_bytes};
 }
 
 }  // namespace
@@ -79,10 +79,10 @@ std::map<std::string_view, const proto::SiteVersion*> index_versions(const proto
   return index;
 }
 
-JobSize compute_job_size(const proto::JobSpecification& specification, const proto::VersionList& versions) {
+JobSize compute_job_size(const proto::JobSpecification& specification, const proto::VersionList& versions,
+                         std::span<const double> region_shares) {
   const auto index = index_versions(versions);
   JobSize size{.shape = {.k = specification.parameters().k(), .epsilon = specification.parameters().epsilon()}};
-  std::uint64_t max_region_row_count = 0;
   for (const proto::Region& region : specification.regions()) {
     std::uint64_t region_row_count = 0;
     for (const std::string& site : region.sites()) {
@@ -94,13 +94,23 @@ JobSize compute_job_size(const proto::JobSpecification& specification, const pro
     }
     ++size.shape.region_count;
     size.shape.row_count += region_row_count;
-    max_region_row_count = std::max(max_region_row_count, region_row_count);
+    size.region_shares.push_back(static_cast<double>(region_row_count));
   }
-  if (size.shape.row_count > 0) {
-    size.largest_region_share = static_cast<double>(max_region_row_count) / static_cast<double>(size.shape.row_count);
-    size.memory = estimate_job_memory(specification, size);
-  }
+  if (size.shape.row_count == 0) return size;
+  for (double& share : size.region_shares) share /= static_cast<double>(size.shape.row_count);
+  if (!region_shares.empty()) size.region_shares.assign_range(region_shares);
+  size.memory = estimate_job_memory(specification, size);
   return size;
+}
+
+JobSize compute_job_size(const proto::JobRecord& record) {
+  return compute_job_size(record.specification(), record.versions(), record.region_shares());
+}
+
+std::uint64_t count_rows(const proto::VersionList& versions) {
+  std::uint64_t row_count = 0;
+  for (const proto::SiteVersion& version : versions.versions()) row_count += version.row_count();
+  return row_count;
 }
 
 void check_row_count(const proto::JobSpecification& specification, const JobShape& shape) {

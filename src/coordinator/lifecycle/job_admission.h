@@ -2,11 +2,13 @@
 
 #include <cstdint>
 #include <map>
+#include <span>
 #include <string_view>
+#include <vector>
 
 #include "algorithm/plan/budget.h"
 #include "job_store/catalog.h"
-#include "proto/job.pb.h"
+#include "proto/job_record.pb.h"
 #include "rpc/cluster_config.h"
 
 namespace coreset {
@@ -30,14 +32,18 @@ void validate_transform(const proto::JobParameters& parameters);
 
 struct JobSize {
   JobShape shape;
-  double largest_region_share = 1;
+  // As in JobRecord. The shares of the rows stand in for unknown ones.
+  std::vector<double> region_shares;
   // Zero if there are no rows.
   MemoryEstimate memory;
 };
 
 // A site that is missing from `versions` counts as empty.
-[[nodiscard]] JobSize compute_job_size(const proto::JobSpecification& specification,
-                                       const proto::VersionList& versions);
+[[nodiscard]] JobSize compute_job_size(const proto::JobSpecification& specification, const proto::VersionList& versions,
+                                       std::span<const double> region_shares = {});
+[[nodiscard]] JobSize compute_job_size(const proto::JobRecord& record);
+
+[[nodiscard]] std::uint64_t count_rows(const proto::VersionList& versions);
 
 // Throws kInvalidArgument if the job has too few rows.
 void check_row_count(const proto::JobSpecification& specification, const JobShape& shape);

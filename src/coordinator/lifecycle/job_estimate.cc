@@ -1,19 +1,17 @@
 #include "coordinator/lifecycle/job_estimate.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "algorithm/plan/scan_budget.h"
 #include "coordinator/lifecycle/job_admission.h"
+#include "coordinator/lifecycle/version_selection.h"
 
 namespace coreset {
 namespace {
 
-// Planning figures: the sequential round trips of a job, and one core's time for each row of a site.
+// The sequential round trips of a job, handshakes and refinement included.
 constexpr double kRoundTripCount = 30;
-constexpr double kSiteRowSeconds = 1.2e-7;
-constexpr double kSiteRowSecondsPerCenter = 5e-11;
-// Of one core in a pass that measures or sketches all rows.
-constexpr double kScanValuesPerSecond = 5e8;
 constexpr std::uint32_t kMaxDimension = 1U << 20U;
 
 proto::VersionList apply_overrides(const proto::JobSpecification& specification, proto::VersionList versions,
@@ -38,67 +36,105 @@ proto::VersionList apply_overrides(const proto::JobSpecification& specification,
   return versions;
 }
 
+// Returns the share of the larger of two selections that is in the same partitions as the other.
+double compute_shared_fraction(const Catalog& catalog, const std::string& dataset, const proto::VersionList& versions,
+                               const proto::VersionList& earlier_versions) {
+  auto earlier_partitions = catalog.load_partitions(dataset, earlier_versions);
+  std::uint64_t shared_row_count = 0;
+  for (const auto& [site, partitions] : catalog.load_partitions(dataset, versions)) {
+    const std::vector<proto::Partition>& earlier = earlier_partitions[site];
+    for (const proto::Partition& partition : partitions) {
+      const auto same_name = std::ranges::equal_range(earlier, partition.name(), {}, &proto::Partition::name);
+      if (!same_name.empty() && same_name.front().digest() == partition.digest()) {
+        shared_row_count += partition.row_count();
+      }
+    }
+  }
+  return static_cast<double>(shared_row_count) /
+         static_cast<double>(std::max(count_rows(versions), count_rows(earlier_versions)));
+}
+
 Json encode_bytes(const ByteBudget& bytes) { return {{"total", bytes.total}, {"cross_region", bytes.cross_region}}; }
+
+// Returns the members of the estimate that follow from each region's share of the sample.
+Json estimate_regions(const proto::JobSpecification& specification, const JobSize& size, const SampleHistory& history,
+                      const EstimateOptions& options) {
+  ByteBudget bytes;
+  RegionEstimate reuse;
+  std::uint64_t max_thin_link_bytes = 0;
+  Json links = Json::array();
+  for (const auto& [region, share] : std::views::zip(specification.regions(), size.region_shares)) {
+    const RegionEstimate estimate = estimate_region(size.shape, share, history);
+    bytes.total += estimate.relay_link_bytes + estimate.site_link_bytes;
+    reuse.reused_row_count += estimate.reused_row_count;
+    reuse.reused_bytes += estimate.reused_bytes;
+    links.push_back({{"region", region.name()},
+                     {"is_cross_region", !region.is_local()},
+                     {"relay_link_bytes", estimate.relay_link_bytes},
+                     {"site_link_bytes", estimate.site_link_bytes}});
+    if (region.is_local()) continue;
+    bytes.cross_region += estimate.relay_link_bytes;
+    max_thin_link_bytes = std::max(max_thin_link_bytes, estimate.relay_link_bytes);
+  }
+  const double transfer_seconds = static_cast<double>(max_thin_link_bytes) * 8e-6 / options.link_mbit;
+  const double round_trip_seconds = max_thin_link_bytes > 0 ? kRoundTripCount * options.link_rtt_ms / 1000 : 0;
+  const ComputationEstimate seconds = estimate_computation(size.shape, std::ranges::max(size.region_shares));
+  // The coordinator decodes and solves during the transfer.
+  const double computation_seconds = seconds.relay + std::max(0.0, seconds.coordinator - transfer_seconds);
+  return {{"bytes", encode_bytes(bytes)},
+          {"reuse", {{"row_count", reuse.reused_row_count}, {"size_bytes", reuse.reused_bytes}}},
+          {"links", links},
+          {"seconds",
+           {{"transfer", transfer_seconds},
+            {"round_trips", round_trip_seconds},
+            {"largest_site", seconds.site},
+            {"computation", computation_seconds},
+            {"total", transfer_seconds + round_trip_seconds + seconds.site + computation_seconds}}}};
+}
 
 }  // namespace
 
-Json estimate_job(const proto::JobSpecification& specification, const proto::VersionList& recorded_versions,
-                  const ClusterLimits& limits, const EstimateOptions& options) {
+Json estimate_job(const ClusterConfig& config, JobLifecycle& lifecycle, const proto::JobParameters& parameters,
+                  const EstimateOptions& options) {
   check_argument(options.link_mbit > 0, "link_mbit={}, expected a positive value", options.link_mbit);
   check_argument(options.link_rtt_ms >= 0, "link_rtt_ms={}, expected at least 0", options.link_rtt_ms);
-  const proto::VersionList versions = apply_overrides(specification, recorded_versions, options);
-  const JobSize size = compute_job_size(specification, versions);
-  const JobShape& shape = size.shape;
-  check_row_count(specification, shape);
-
-  // estimate_bytes assumes equal shares and exactly one local region, whose relay link is counted with the site links.
-  ByteBudget bytes = estimate_bytes(shape);
-  JobShape remote_shape = shape;
-  remote_shape.region_count = std::max(2U, shape.region_count);
-  const proto::JobParameters& parameters = specification.parameters();
-  const std::uint64_t transform_bytes =
-      parameters.should_standardize() ? 2 * bound_feature_table_bytes(shape.dimension) : 0;
-  bytes.total += (shape.site_count + shape.region_count) * transform_bytes;
-  const std::uint64_t relay_link_bytes = transform_bytes + estimate_bytes(remote_shape).cross_region /
-                                                               (remote_shape.region_count - 1) *
-                                                               remote_shape.region_count / shape.region_count;
-  const std::uint64_t site_link_bytes =
-      bytes.total / shape.region_count - std::min(relay_link_bytes, bytes.total / shape.region_count);
-  bytes.cross_region = 0;
-  Json links = Json::array();
-  for (const proto::Region& region : specification.regions()) {
-    if (!region.is_local()) bytes.cross_region += relay_link_bytes;
-    links.push_back({{"region", region.name()},
-                     {"is_cross_region", !region.is_local()},
-                     {"relay_link_bytes", relay_link_bytes},
-                     {"site_link_bytes", site_link_bytes}});
+  validate_name("dataset", parameters.dataset());
+  const CatalogSnapshot catalog = lifecycle.get_catalog().get_snapshot(parameters.dataset());
+  proto::JobRecord job;
+  const proto::JobSpecification& specification = *job.mutable_specification() =
+      make_specification(config, catalog, parameters);
+  *job.mutable_versions() =
+      apply_overrides(specification, select_versions(config, catalog, specification).versions, options);
+  SampleHistory history;
+  if (const auto earlier = options.row_count || options.dimension ? std::nullopt : lifecycle.find_similar_job(job)) {
+    *job.mutable_region_shares() = earlier->region_shares();
+    history.coreset_fraction = static_cast<double>(earlier->result().coreset_row_count()) /
+                               static_cast<double>(earlier->result().reservoir_row_count());
+    history.reused_fraction =
+        compute_shared_fraction(lifecycle.get_catalog(), parameters.dataset(), job.versions(), earlier->versions());
+    // Standardization changes every row whenever any row changes.
+    if (earlier->specification().parameters().seed() != parameters.seed() ||
+        (parameters.should_standardize() && history.reused_fraction < 1)) {
+      history.reused_fraction = 0;
+    }
   }
+  const JobSize size = compute_job_size(job);
+  check_row_count(specification, size.shape);
 
-  const bool has_thin_link = bytes.cross_region > 0;
-  const double transfer_seconds = has_thin_link ? static_cast<double>(relay_link_bytes) * 8e-6 / options.link_mbit : 0;
-  const double round_trip_seconds = has_thin_link ? kRoundTripCount * options.link_rtt_ms / 1000 : 0;
-  const int scan_count = parameters.should_standardize() ? 2 : static_cast<int>(parameters.is_cosine());
-  const double site_seconds =
-      static_cast<double>(std::ranges::max(versions.versions(), {}, &proto::SiteVersion::row_count).row_count()) *
-      (kSiteRowSeconds + kSiteRowSecondsPerCenter * shape.k + scan_count * (shape.dimension / kScanValuesPerSecond));
   proto::JobParameters assign_parameters;
   assign_parameters.set_kind(proto::JOB_KIND_ASSIGN);
-  return {
+  const ClusterLimits& limits = config.limits;
+  Json estimate = {
       {"parameters", encode_parameters(specification.parameters())},
-      {"point_count", shape.row_count},
-      {"dimension", shape.dimension},
-      {"site_count", shape.site_count},
-      {"bytes", encode_bytes(bytes)},
-      {"budget", encode_bytes(compute_job_budget(parameters, shape))},
-      {"assign_budget", encode_bytes(compute_job_budget(assign_parameters, shape))},
-      {"links", links},
+      {"point_count", size.shape.row_count},
+      {"dimension", size.shape.dimension},
+      {"site_count", size.shape.site_count},
+      {"budget", encode_bytes(compute_job_budget(parameters, size.shape))},
+      {"assign_budget", encode_bytes(compute_job_budget(assign_parameters, size.shape))},
       {"memory_bytes", {{"relay", size.memory.relay_bytes}, {"coordinator", size.memory.coordinator_bytes}}},
-      {"memory_limit_bytes", {{"relay", limits.relay_memory_bytes}, {"coordinator", limits.coordinator_memory_bytes}}},
-      {"seconds",
-       {{"transfer", transfer_seconds},
-        {"round_trips", round_trip_seconds},
-        {"largest_site", site_seconds},
-        {"total", transfer_seconds + round_trip_seconds + site_seconds}}}};
+      {"memory_limit_bytes", {{"relay", limits.relay_memory_bytes}, {"coordinator", limits.coordinator_memory_bytes}}}};
+  estimate.update(estimate_regions(specification, size, history, options));
+  return estimate;
 }
 
 }  // namespace coreset

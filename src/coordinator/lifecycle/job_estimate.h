@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "coordinator/api/api_json.h"
+#include "coordinator/lifecycle/job_lifecycle.h"
 #include "rpc/cluster_config.h"
 
 namespace coreset {
@@ -17,10 +18,9 @@ struct EstimateOptions {
   std::optional<std::uint32_t> dimension;
 };
 
-// Returns the expected bytes, memory and time of a job on `recorded_versions`, in the API's form. Contacts no node.
+// Returns the expected bytes, memory and time of a job on the recorded versions, in the API's form. Contacts no node.
 // Throws kInvalidArgument if there are fewer than k rows or an option is out of range.
-[[nodiscard]] Json estimate_job(const proto::JobSpecification& specification,
-                                const proto::VersionList& recorded_versions, const ClusterLimits& limits,
-                                const EstimateOptions& options);
+[[nodiscard]] Json estimate_job(const ClusterConfig& config, JobLifecycle& lifecycle,
+                                const proto::JobParameters& parameters, const EstimateOptions& options);
 
 }  // namespace coreset

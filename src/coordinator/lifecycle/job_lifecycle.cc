@@ -82,7 +82,7 @@ proto::JobRecord JobLifecycle::write_record(const std::function<proto::JobRecord
 
 void JobLifecycle::cache_record(const proto::JobRecord& record) {
   const std::string& job_id = record.specification().job_id();
-  const MemoryEstimate memory = compute_job_size(record.specification(), record.versions()).memory;
+  const MemoryEstimate memory = compute_job_size(record).memory;
   if (pin_index_) pin_index_->update_job(record);
   std::shared_ptr<ActiveJob> job;
   {
@@ -103,7 +103,7 @@ void JobLifecycle::cache_record(const proto::JobRecord& record) {
       }
     }
     job->record = record;
-    job->memory = memory;
+    if (job->region_shares.empty()) job->memory = memory;
     if (record.is_released()) jobs_.erase(entry);
   }
   if (is_final_state(record.state())) job->stop_source.request_stop();

@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -96,6 +97,8 @@ class JobLifecycle {
   // Returns at most `limit` such records whose sequence is below `before_sequence`, newest first.
   [[nodiscard]] std::vector<proto::JobRecord> list_jobs(std::int64_t before_sequence, std::int64_t limit,
                                                         const std::string& search_text = "");
+  // See PinIndex::find_similar_job.
+  [[nodiscard]] std::optional<proto::JobRecord> find_similar_job(const proto::JobRecord& record);
   [[nodiscard]] LifecycleStatistics get_statistics() const;
   [[nodiscard]] bool has_unreleased_jobs() const;
 
@@ -146,6 +149,9 @@ class JobLifecycle {
   // Sleeps briefly. Throws kDeadlineExceeded once the job's site_timeout_seconds have passed since its submission.
   void wait_for_nodes(ActiveJob& job, const proto::JobRecord& record, std::vector<proto::BlockingNode> nodes);
   void compute_job(ActiveJob& job, const proto::JobRecord& record);
+  // Admits the job again, with the true row count of each region that has rows. Waits while other jobs' reservoirs fill
+  // the relays. Throws kResourceExhausted if the job alone exceeds the limit.
+  void reserve_reservoirs(ActiveJob& job, std::span<const double> row_counts);
   void fail_job(ActiveJob& job, const Error& error);
   void release_job(ActiveJob& job, const proto::JobRecord& record);
 

@@ -12,6 +12,7 @@
 namespace coreset {
 namespace {
 
+constexpr Milliseconds kMemoryPollInterval{100};
 constexpr Milliseconds kMaxReleaseDelay = std::chrono::minutes(1);
 // A node that never returns must not keep a job in memory. Its pins expire with the retention period.
 constexpr Milliseconds kReleaseTimeout = std::chrono::days(1);
@@ -76,13 +77,15 @@ void JobLifecycle::run_stage(ActiveJob& job, const proto::JobRecord& record) {
   const auto create_runner = [&] {
     if (job.get_runner()) return;
     job.set_runner(std::make_shared<JobRunner>(
-        record.specification(), JobDependencies{.transport = transport_,
-                                                .runtime = runtime_,
-                                                .context = job.context,
-                                                .epoch = store_.get_epoch(),
-                                                .stop_token = job.stop_source.get_token(),
-                                                .max_message_row_count = config_.limits.max_message_row_count,
-                                                .submit_unix_time = Milliseconds(record.submit_unix_ms())}));
+        record.specification(),
+        JobDependencies{.transport = transport_,
+                        .runtime = runtime_,
+                        .context = job.context,
+                        .epoch = store_.get_epoch(),
+                        .stop_token = job.stop_source.get_token(),
+                        .reserve_reservoirs = std::bind_front(&JobLifecycle::reserve_reservoirs, this, std::ref(job)),
+                        .max_message_row_count = config_.limits.max_message_row_count,
+                        .submit_unix_time = Milliseconds(record.submit_unix_ms())}));
   };
   if (is_final_state(record.state())) {
     store_.delete_checkpoints(job.job_id);
@@ -140,7 +143,40 @@ void JobLifecycle::compute_job(ActiveJob& job, const proto::JobRecord& record) {
   update_active_job(job, [&](proto::JobRecord& stored) {
     set_final_state(stored, proto::JOB_STATE_DONE, progress);
     *stored.mutable_result() = result;
+    stored.mutable_region_shares()->Assign(job.region_shares.begin(), job.region_shares.end());
   });
+}
+
+void JobLifecycle::reserve_reservoirs(ActiveJob& job, std::span<const double> row_counts) {
+  std::unique_lock lock(mutex_);
+  const proto::JobRecord& record = job.record;
+  JobSize size = compute_job_size(record);
+  const auto planned_row_count =
+      static_cast<double>(std::min(size.shape.row_count, JobPlan(size.shape).reservoir_row_count));
+  for (auto row_count = row_counts.begin(); double& share : size.region_shares) {
+    if (share > 0) share = *row_count++ / planned_row_count;
+  }
+  size = compute_job_size(record.specification(), record.versions(), size.region_shares);
+  check_memory(size, config_.limits);
+  // Only jobs that have their memory count, so no two jobs wait for each other.
+  const auto count_reserved_bytes = [&] {
+    std::uint64_t size_bytes = 0;
+    for (const auto& [job_id, other] : jobs_) {
+      if (other.get() != &job && other->is_admitted && !other->region_shares.empty())
+        size_bytes += other->memory.relay_bytes;
+    }
+    return size_bytes;
+  };
+  while (count_reserved_bytes() + size.memory.relay_bytes > config_.limits.relay_memory_bytes) {
+    lock.unlock();
+    runtime_.sleep_for(kMemoryPollInterval, job.stop_source.get_token());
+    if (job.stop_source.stop_requested()) {
+      throw Error(ErrorCode::kCancelled, "job_id={} stopped while it waited for relay memory", job.job_id);
+    }
+    lock.lock();
+  }
+  job.memory = size.memory;
+  job.region_shares = size.region_shares;
 }
 
 void JobLifecycle::set_error(proto::JobRecord& record, const Error& error, const proto::JobProgress& progress) {

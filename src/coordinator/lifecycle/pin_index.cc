@@ -1,8 +1,24 @@
 #include "coordinator/lifecycle/pin_index.h"
 
+#include <fmt/format.h>
+
+#include <algorithm>
 #include <set>
 
+#include "coordinator/lifecycle/job_admission.h"
+
 namespace coreset {
+namespace {
+
+std::string make_similarity_key(const proto::JobSpecification& specification) {
+  const proto::JobParameters& parameters = specification.parameters();
+  std::string key = fmt::format("{} {} {} {}", parameters.k(), parameters.epsilon(), parameters.should_standardize(),
+                                parameters.is_cosine());
+  for (const proto::Region& region : specification.regions()) key += "\n" + region.name();
+  return key;
+}
+
+}  // namespace
 
 void PinIndex::update_job(const proto::JobRecord& record) {
   std::map<std::string, Entry>& jobs = jobs_[record.specification().parameters().dataset()];
@@ -13,8 +29,26 @@ void PinIndex::update_job(const proto::JobRecord& record) {
   for (const proto::SiteVersion& version : record.versions().versions()) {
     if (version.row_count() > 0) entry.versions[version.site()] = version;
   }
+  entry.row_count = count_rows(record.versions());
+  if (record.state() == proto::JOB_STATE_DONE && !record.region_shares().empty()) {
+    entry.similarity_key = make_similarity_key(record.specification());
+  }
   // A recluster job reads no rows, so it retains none.
   if (record.specification().parameters().kind() == proto::JOB_KIND_RECLUSTER) entry.finish_unix_time = Milliseconds(1);
+}
+
+std::string PinIndex::find_similar_job(const proto::JobRecord& record) const {
+  const auto jobs = jobs_.find(record.specification().parameters().dataset());
+  if (jobs == jobs_.end()) return {};
+  const std::string key = make_similarity_key(record.specification());
+  const std::uint64_t row_count = count_rows(record.versions());
+  std::pair<Milliseconds, std::string> newest;
+  for (const auto& [job_id, entry] : jobs->second) {
+    if (entry.similarity_key == key && entry.row_count <= 2 * row_count && row_count <= 2 * entry.row_count) {
+      newest = std::max(newest, {entry.finish_unix_time, job_id});
+    }
+  }
+  return newest.second;
 }
 
 proto::SiteRetention PinIndex::get_retention(const std::string& dataset, const std::string& site,

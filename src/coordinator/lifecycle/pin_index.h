@@ -25,11 +25,18 @@ class PinIndex {
   [[nodiscard]] std::vector<std::string> list_jobs_with_purged_rows(const std::string& dataset,
                                                                     const proto::CatalogSite& site) const;
 
+  // Returns the ID of the newest done job that sampled about as many rows of the same regions with the same k, epsilon
+  // and transform, or the empty string.
+  [[nodiscard]] std::string find_similar_job(const proto::JobRecord& record) const;
+
  private:
   struct Entry {
     // 0 while the job is unfinished.
     Milliseconds finish_unix_time{};
     std::map<std::string, proto::SiteVersion> versions;
+    std::uint64_t row_count = 0;
+    // Equal for similar jobs. Empty unless the job is done and has region shares.
+    std::string similarity_key;
   };
 
   // By dataset and job ID.

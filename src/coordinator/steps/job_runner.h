@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
+#include <span>
 #include <stop_token>
 #include <vector>
 
@@ -23,6 +25,8 @@ struct JobDependencies {
   // Relays and sites reject requests whose epoch is below the highest that they have seen.
   std::uint64_t epoch = 0;
   std::stop_token stop_token;
+  // See RegionChannel.
+  std::function<void(std::span<const double> row_counts)> reserve_reservoirs = [](std::span<const double>) {};
   // See ClusterLimits.
   std::uint32_t max_message_row_count = 0;
   // The origin of the steps' times.

@@ -18,6 +18,9 @@ class ReservoirSteps final : public RegionChannel {
   ReservoirSteps(JobOperation& operation, const RegionClients& regions, std::span<const proto::RegionSetup> setups);
 
   [[nodiscard]] std::vector<std::size_t> list_site_counts() const override { return site_counts_; }
+  void reserve_reservoirs(std::span<const double> row_counts) override {
+    operation_.dependencies.reserve_reservoirs(row_counts);
+  }
   void append_entry(const proto::SamplingEntry& entry) override;
   [[nodiscard]] std::vector<std::string> call_regions(std::span<const proto::SamplingRequest> requests) override;
 

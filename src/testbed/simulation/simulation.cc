@@ -141,6 +141,10 @@ class Run {
   Submission& record_submission(const std::string& key, const std::function<proto::JobRecord(JobLifecycle&)>& submit) {
     Submission& submission =
         submissions_.try_emplace(key, Submission{.min_version = is_ingested_ ? 3U : 2U}).first->second;
+    // The key of a job that was refused or has failed would start another.
+    const proto::JobState state =
+        submission.job_id.empty() ? proto::JOB_STATE_PINNING : checker_.load_job(submission.job_id).state();
+    if (state == proto::JOB_STATE_REFUSED || state == proto::JOB_STATE_FAILED) return submission;
     std::string job_id;
     cluster_.call_leader(
         [&](CoordinatorProcess& leader) { job_id = submit(leader.get_lifecycle()).specification().job_id(); });
