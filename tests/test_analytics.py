@@ -150,7 +150,7 @@ def test_sites_with_other_feature_columns_are_refused(cluster, tmp_path):
     cluster.run_command("ingest", tmp_path / "csv" / SITES[0] / "rows.csv", site=SITES[0], dataset="named")
     cluster.expect_failure(
         8,
-        'west/c.*east/a.*"income", "age"',
+        'west/c.*"income", "age".*east/a',
         "ingest",
         tmp_path / "csv" / SITES[2] / "rows.csv",
         site=SITES[2],

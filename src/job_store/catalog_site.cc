@@ -1,5 +1,7 @@
 #include "job_store/catalog_site.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <map>
 #include <set>
@@ -168,7 +170,9 @@ std::string describe_schema_difference(const proto::DatasetSchema& schema, const
   }
   if (schema.feature_name_checksum() != 0 && expected.feature_name_checksum() != 0 &&
       schema.feature_name_checksum() != expected.feature_name_checksum()) {
-    return "the feature columns differ in name or order; use --feature-columns to list the same ones";
+    return fmt::format(
+        "the feature columns differ in name or order; instead of {:.300}, use --feature-columns to list the same ones",
+        fmt::format("{::?}", schema.feature_names()));
   }
   if (schema.has_id_type() && expected.has_id_type() && schema.id_type() != expected.id_type()) {
     return fmt::format("--id-column gives id_type={}, expected {}", get_id_type_name(schema.id_type()),

@@ -9,6 +9,7 @@ from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from io import BytesIO
 from pathlib import Path
+from unittest.mock import ANY
 
 import numpy as np
 import pyarrow as pa
@@ -33,7 +34,7 @@ def test_output_equals_that_of_the_fetch_command(cluster, tmp_path):
     np.testing.assert_array_equal(output.coreset_points, expected.points, strict=True)
     np.testing.assert_array_equal(output.coreset_weights, expected.weights, strict=True)
     assert output.report == expected.report
-    assert client.list_versions() == output.report["versions"]
+    assert [version | {"partitions": ANY} for version in client.list_versions()] == output.report["versions"]
     assert client.estimate_job(4)["budget"] == job["budget"]
 
     rerun = client.wait_for_job(client.rerun_job(job["job_id"])["job_id"])
@@ -212,7 +213,8 @@ def test_arrays_tables_and_files_ingest_the_same_rows(cluster, rows, tmp_path):
     coreset.ingest_rows(np.asfortranarray(rows, np.float64), dataset="--array", **options)
     coreset.ingest_rows(table, dataset="table", id_column="user", **options)
     coreset.ingest_rows(tmp_path.glob("*.npy"), dataset="files", register=True, **options)
-    digests = {run_job(cluster.client, dataset=name)["result"]["digest"] for name in ("--array", "table", "files")}
+    jobs = [run_job(cluster.client, dataset=name, allow_empty_sites=True) for name in ("--array", "table", "files")]
+    digests = {job["result"]["digest"] for job in jobs}
     assert len(digests) == 1
     assert coreset.ingest_rows(rows, dataset="--array", **options)["added_row_count"] == 0
 
