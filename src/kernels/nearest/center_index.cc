@@ -25,10 +25,11 @@ namespace {
 // A filter passes a row on if it leaves more than one in this many centers.
 constexpr std::size_t kMinSelectivity = 6;
 // A nearer center than the hint lies within twice the row's distance of the hint. In many dimensions it nearly always
-// lies within sqrt(2) times, because it would otherwise form an obtuse angle with the hint at the row.
+// lies within sqrt(2) times, because it would otherwise form an obtuse angle with the hint at the row. If clusters are
+// separated, the row's residual is orthogonal to both centers, and once that distance is enough.
 constexpr float kStrictRadiusFactor = 2;
-constexpr float kProbableRadiusFactor = std::numbers::sqrt2_v<float>;
-// The probable radius is used if it adds at most this fraction to the cost of so many rows.
+constexpr std::array kProbableRadiusFactors = {1.0F, std::numbers::sqrt2_v<float>};
+// A probable radius is used if it adds at most this fraction to the cost of so many rows.
 constexpr double kMaxProbableRadiusLoss = 2e-5;
 constexpr std::size_t kRadiusSampleSize = 768;
 
@@ -290,6 +291,13 @@ float choose_radius_factor(const CenterTables& tables, const SearchRequest& requ
   RowList sample(kRadiusSampleSize);
   for (std::size_t index = 0; index < sample.size(); ++index)
     sample[index] = request.row_indexes[index * request.row_indexes.size() / sample.size()];
+  // A row whose list is too short at every factor loses nothing.
+  const NeighborLists& lists = tables.get_neighbor_lists();
+  std::erase_if(sample, [&](std::uint32_t row) {
+    const float distance = std::sqrt(tables.centers.compute_cost(request.rows.get_row(row), request.hints[row]));
+    return lists.list_neighbors(request.hints[row], kProbableRadiusFactors.front() * distance).empty();
+  });
+  if (sample.empty()) return kStrictRadiusFactor;
   std::ranges::sort(sample);
   const auto measure_cost = [&](float radius_factor) {
     std::vector<double> costs(sample.size());
@@ -299,13 +307,16 @@ float choose_radius_factor(const CenterTables& tables, const SearchRequest& requ
                   });
     return costs;
   };
-  // Each row counts equally, so that an outlier's cost hides no loss.
-  const std::vector<double> costs = measure_cost(kProbableRadiusFactor);
   const std::vector<double> strict_costs = measure_cost(kStrictRadiusFactor);
-  double loss = 0;
-  for (std::size_t index = 0; index < sample.size(); ++index)
-    loss += costs[index] > strict_costs[index] ? 1 - strict_costs[index] / costs[index] : 0;
-  return loss <= kMaxProbableRadiusLoss * kRadiusSampleSize ? kProbableRadiusFactor : kStrictRadiusFactor;
+  for (const float radius_factor : kProbableRadiusFactors) {
+    const std::vector<double> costs = measure_cost(radius_factor);
+    // Each row counts equally, so that an outlier's cost hides no loss.
+    double loss = 0;
+    for (std::size_t index = 0; index < sample.size(); ++index)
+      loss += costs[index] > strict_costs[index] ? 1 - strict_costs[index] / costs[index] : 0;
+    if (loss <= kMaxProbableRadiusLoss * kRadiusSampleSize) return radius_factor;
+  }
+  return kStrictRadiusFactor;
 }
 
 }  // namespace

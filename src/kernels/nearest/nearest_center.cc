@@ -18,7 +18,7 @@ constexpr std::size_t kScannedCenterCount = 512;
 // distance to a neighbor.
 constexpr double kFarMovement = 0.25;
 // With fewer rows, hints save less time than listing the neighbors of the centers takes.
-constexpr std::size_t kMinHintedRowsPerCenter = 48;
+constexpr std::size_t kMinHintedRowsPerCenter = 24;
 constexpr std::size_t kBlockRowCount = 1024;
 constexpr std::size_t kPrefetchRowCount = 3;
 
