@@ -22,7 +22,8 @@ survivors. The first guess was the quantization margin: mixing the directions cu
 larger sample for the directions, that share only to 11.0%. The cause was the radius. The lowest bounds belong to centers with a
 large remainder, not to the nearest. Ranking by a cosine of 1/2 between the remainders gives 1.9% in the model.
 
-In the quietest alternating pair, the exact search took 3.5 µs on `embeddings` and 3.3 on `nightly`, against 5.0 before. The
+In the quietest alternating pair, the exact search took 3.5 µs on `embeddings` and 3.3 on `nightly`, against 5.0 before.
+In three pairs that shared one core of the busy host, it was 1.2 to 1.4 and 1.0 to 1.3 times as fast. The
 plan was 2.5; the products alone need 1.3. Storing bounds in 16 bits was not measured by itself. With k ≤ 32 the shared code is
 slower than the special case that it replaced: 60 ns instead of 23 at d = 16 and k = 10.
 
