@@ -6,6 +6,7 @@
 #include "algorithm/sampling/region_totals.h"
 #include "algorithm/sampling/reservoir_collector.h"
 #include "base/error.h"
+#include "base/prefaulted_memory.h"
 #include "relay/step_handlers.h"
 
 namespace coreset {
@@ -35,7 +36,21 @@ class RelaySiteChannel final : public SiteChannel {
 
 }  // namespace
 
+struct SharedSampleState {
+  std::weak_ptr<PrefaultedMemory> latest_memory;  // Expires when its job is released.
+};
+
 struct SampleState {
+  // The relay only waits while the sites read and seed, so it faults in the reservoir's memory then. It does not while
+  // the previous job has its reservoir, which may be released before this job needs one.
+  void prepare_memory(StepContext& context, bool is_required) {
+    if (memory) return;
+    const auto shared = context.shared_states.sample.lock();
+    if (!is_required && !shared->latest_memory.expired()) return;
+    shared->latest_memory = memory = std::make_shared<PrefaultedMemory>(
+        is_required ? 0 : estimate_reservoir_size_bytes(context.get_sites().get_setup()));
+  }
+
   // Starts or continues a request. A late copy of an earlier one is refused, since it would make the sites start over.
   void advance_position(const StepContext& context, const proto::SamplingRequest& request) {
     const std::tuple position(context.access.epoch, context.access.seed_log_size, request.operation_case(),
@@ -50,6 +65,7 @@ struct SampleState {
 
   std::tuple<std::uint64_t, std::size_t, proto::SamplingRequest::OperationCase, std::uint32_t> latest_position;
   SiteSlots replies;
+  std::shared_ptr<PrefaultedMemory> memory;
   std::unique_ptr<ReservoirCollector> collector;
   std::optional<RegionSample> sample;
 };
@@ -62,10 +78,12 @@ RegionSample& collect_sample(StepContext& context) {
   proto::SamplingRequest request;
   request.set_collect(true);
   state->advance_position(context, request);
+  state->prepare_memory(context, /*is_required=*/true);
   if (!state->collector)
     state->collector = std::make_unique<ReservoirCollector>(context.get_sites().get_setup(), entry.rates());
   RelaySiteChannel sites(context);
-  return state->sample.emplace(state->collector->collect_reservoir(sites), state->collector->get_cell_count());
+  return state->sample.emplace(state->collector->collect_reservoir(sites, *state->memory),
+                               state->collector->get_cell_count());
 }
 
 std::string handle_sampling(StepContext& context) {
@@ -77,6 +95,7 @@ std::string handle_sampling(StepContext& context) {
   RelaySiteChannel sites(context);
   const auto state = context.states.sample.lock();
   state->advance_position(context, request);
+  if (!request.has_measure()) state->prepare_memory(context, /*is_required=*/false);
   return fetch_region_total(SamplingPlan(context.get_sites().get_setup().job()), request, sites, state->replies);
 }
 

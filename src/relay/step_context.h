@@ -41,6 +41,7 @@ struct JobStates {
 
 // The states that all jobs of a relay process share.
 struct SharedStates {
+  StepState<struct SharedSampleState> sample;
   StepState<class SentParts> sent_parts;
 };
 

@@ -82,8 +82,9 @@ class MemoryRegions final : public RegionChannel {
         continue;
       }
       setup_.set_region_index(replies.size());
+      PrefaultedMemory memory(estimate_reservoir_size_bytes(setup_));
       ReservoirCollector collector(setup_, rates_);
-      region.reservoir = collector.collect_reservoir(region);
+      region.reservoir = collector.collect_reservoir(region, memory);
       replies.push_back(collector.get_summary().SerializeAsString());
     }
     return replies;

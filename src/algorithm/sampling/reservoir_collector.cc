@@ -18,6 +18,15 @@ constexpr float kUndecodedNoiseCost = -1;
 
 }  // namespace
 
+std::size_t estimate_reservoir_size_bytes(const proto::RegionSetup& setup) {
+  const SamplingPlan plan(setup.job());
+  double row_count = 0;
+  for (const proto::SiteVersion& version : setup.versions()) row_count += static_cast<double>(version.row_count());
+  const auto sample_size = static_cast<double>(plan.reservoir_row_count);
+  const double rate = sample_size / std::max({sample_size, row_count, static_cast<double>(setup.job().row_count())});
+  return static_cast<std::size_t>(rate * row_count) * plan.dimension * sizeof(float);
+}
+
 ReservoirCollector::ReservoirCollector(const proto::RegionSetup& setup, const proto::SamplingRates& rates)
     : plan_(setup.job()),
       seed_(setup.job().seed()),
@@ -28,7 +37,7 @@ ReservoirCollector::ReservoirCollector(const proto::RegionSetup& setup, const pr
   }
 }
 
-void ReservoirCollector::fetch_headers(SiteChannel& sites) {
+void ReservoirCollector::fetch_headers(SiteChannel& sites, PrefaultedMemory& memory) {
   headers_.resize(sites.get_site_count());
   sites.fill_slots(header_slots_, [&](std::size_t site) {
     proto::SamplingRequest request;
@@ -44,12 +53,17 @@ void ReservoirCollector::fetch_headers(SiteChannel& sites) {
   assembly_ = assemble_reservoir(headers_, cell_count_, RandomStream{seed_, kChooseRepresentatives, region_index_});
   Reservoir& reservoir = assembly_.reservoir;
   reservoir.points = Matrix(reservoir.cells.size(), plan_.dimension);
+  memory.move_pages_to(std::as_writable_bytes(reservoir.points.get_mutable_view().get_values()));
   exact_rows_ = coded_rows_ = PendingRows(sites.get_site_count());
   for (std::uint32_t row = 0; row < reservoir.cells.size(); ++row) {
     const bool is_exact = plan_.is_exact || row == assembly_.reference_rows[reservoir.cells[row]] ||
                           reservoir.sample_counts[row] >= kHeavySampleCount;
     (is_exact ? exact_rows_ : coded_rows_)[reservoir.origins[row].site_index].push_back(row);
   }
+  // A site then reads each page's rows sequentially.
+  run_parallel(coded_rows_.size(), [&](std::size_t site) {
+    std::ranges::sort(coded_rows_[site], {}, [&](std::uint32_t row) { return reservoir.origins[row].sample_index; });
+  });
   headers_.clear();
   is_assembled_ = true;
 }
@@ -141,8 +155,8 @@ double ReservoirCollector::estimate_sketch_rounding_cost() const {
   return cost * 0x1p-106 * static_cast<double>(plan_.dimension);
 }
 
-Reservoir ReservoirCollector::collect_reservoir(SiteChannel& sites) {
-  if (!is_assembled_) fetch_headers(sites);
+Reservoir ReservoirCollector::collect_reservoir(SiteChannel& sites, PrefaultedMemory& memory) {
+  if (!is_assembled_) fetch_headers(sites, memory);
   fetch_exact_rows(sites, reference_slots_);
   if (!plan_.is_exact) {
     fetch_coded_rows(sites);

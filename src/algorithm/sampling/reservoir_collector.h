@@ -8,9 +8,13 @@
 #include "algorithm/plan/sampling_plan.h"
 #include "algorithm/sampling/reservoir_assembly.h"
 #include "algorithm/sampling/site_channel.h"
+#include "base/prefaulted_memory.h"
 #include "proto/setup.pb.h"
 
 namespace coreset {
+
+// Returns the size of a region's reservoir rows if its share of the sample is its share of the rows.
+[[nodiscard]] std::size_t estimate_reservoir_size_bytes(const proto::RegionSetup& setup);
 
 // Fetches a region's reservoir from its sites: first all headers, which give each distinct row its index, then each
 // cell's reference row exactly, then the other rows' codes, and last the rows that failed to decode. Not thread-safe.
@@ -20,7 +24,7 @@ class ReservoirCollector {
 
   // If `sites` throws, the next call continues from the rows received. May succeed only once.
   // Throws kInvalidArgument if too many rows cannot be decoded.
-  [[nodiscard]] Reservoir collect_reservoir(SiteChannel& sites);
+  [[nodiscard]] Reservoir collect_reservoir(SiteChannel& sites, PrefaultedMemory& memory);
 
   [[nodiscard]] std::size_t get_cell_count() const { return cell_count_; }
   // Requires a collected reservoir.
@@ -30,7 +34,7 @@ class ReservoirCollector {
   // Per site, the indexes of the reservoir rows that it has yet to send.
   using PendingRows = std::vector<std::vector<std::uint32_t>>;
 
-  void fetch_headers(SiteChannel& sites);
+  void fetch_headers(SiteChannel& sites, PrefaultedMemory& memory);
   // Requests the last page of `rows`, and calls store_row(row, bytes) for each, in parallel. Returns their number.
   template <typename StoreRow>
   std::size_t fetch_page(SiteChannel& sites, std::size_t site, std::span<const std::uint32_t> rows, bool is_exact,
