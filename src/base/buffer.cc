@@ -1,10 +1,13 @@
 #include "base/buffer.h"
 
+#include <malloc.h>
 #include <sys/mman.h>
 
 #include <array>
 #include <atomic>
 #include <cstdint>
+
+#include "base/free_memory.h"
 
 namespace coreset {
 namespace {
@@ -24,13 +27,16 @@ std::size_t count_units(std::size_t size_bytes) { return (size_bytes - 1) / kUni
 
 std::size_t get_unit_count(const char* entry) { return reinterpret_cast<std::uintptr_t>(entry) & kMaxCachedUnitCount; }
 
+void unmap_entry(char* entry) {
+  if (entry != nullptr) munmap(entry - get_unit_count(entry), get_unit_count(entry) * kUnitSizeBytes);
+}
+
 void cache_mapping(char* entry) {
   for (std::atomic<char*>& slot : cached_mappings) {
     char* empty = nullptr;
     if (slot.compare_exchange_strong(empty, entry)) return;
   }
-  if (char* evicted = cached_mappings[eviction_count++ % cached_mappings.size()].exchange(entry))
-    munmap(evicted - get_unit_count(evicted), get_unit_count(evicted) * kUnitSizeBytes);
+  unmap_entry(cached_mappings[eviction_count++ % cached_mappings.size()].exchange(entry));
 }
 
 }  // namespace
@@ -57,6 +63,11 @@ void free_buffer(void* buffer, std::size_t size_bytes) noexcept {
   } else {
     munmap(buffer, count_units(size_bytes) * kUnitSizeBytes);
   }
+}
+
+void release_free_memory() noexcept {
+  for (std::atomic<char*>& slot : cached_mappings) unmap_entry(slot.exchange(nullptr));
+  malloc_trim(0);
 }
 
 }  // namespace coreset

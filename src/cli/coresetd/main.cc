@@ -3,8 +3,10 @@
 
 #include <CLI/CLI.hpp>
 #include <csignal>
+#include <ctime>
 #include <thread>
 
+#include "base/free_memory.h"
 #include "base/parallel.h"
 #include "cli/coreset/interrupt.h"
 #include "cli/coresetd/json_log.h"
@@ -24,8 +26,10 @@ namespace coreset {
 namespace {
 
 constexpr std::chrono::seconds kShutdownTimeout{3};
-constexpr std::chrono::minutes kExpiryInterval{5};
-constexpr int kRelayArenaCount = 8;
+constexpr std::chrono::seconds kMaintenanceInterval{5};
+// A process that used less CPU time in one interval is idle.
+constexpr std::clock_t kMaxIdleCpuTime = CLOCKS_PER_SEC / 10;
+constexpr int kMmapThresholdBytes = 4 << 20;
 
 struct DaemonOptions {
   NodeRole role = NodeRole::kSite;
@@ -39,8 +43,10 @@ void wait_for_shutdown(const NodeConfig& node, const std::function<void()>& expi
   spdlog::info("listening on {} with protocol_version={}", format_address(resolve_listen_address(node.listen_address)),
                kProtocolVersion);
   for (const std::stop_token stop_token = watch_interrupts(); !stop_token.stop_requested();) {
-    get_system_runtime().sleep_for(kExpiryInterval, stop_token);
+    const std::clock_t start_cpu_time = std::clock();
+    get_system_runtime().sleep_for(kMaintenanceInterval, stop_token);
     expire_sessions();
+    if (std::clock() - start_cpu_time < kMaxIdleCpuTime) release_free_memory();
   }
   spdlog::info("stopping");
   std::thread([] {
@@ -62,13 +68,11 @@ void run_site(ClusterConfig config, const std::filesystem::path& config_path, co
       config, node, add_probe_handler(config, node, nullptr, std::bind_front(&SiteService::handle_request, &service)));
   // Parsing a large cluster's configuration takes more memory than the rest of an idle site.
   config = {};
-  ::malloc_trim(0);
+  release_free_memory();
   wait_for_shutdown(node, [&] { service.expire_sessions(); });
 }
 
 void run_relay(const ClusterConfig& config, const NodeConfig& node) {
-  // Hundreds of threads receive sample pages. With an arena each, the freed pages could not be returned.
-  ::mallopt(M_ARENA_MAX, kRelayArenaCount);
   TlsTransport transport(config, node);
   RelayService service(transport, get_system_runtime());
   const RpcServer server(
@@ -88,6 +92,13 @@ void run_coordinator(const ClusterConfig& config, const NodeConfig& node) {
   coordinator.stop();
 }
 
+// By default malloc gives each connection's thread an arena, and lets each arena keep up to 64 MiB of free memory.
+void configure_allocator() {
+  ::mallopt(M_ARENA_MAX, static_cast<int>(get_thread_count()));
+  ::mallopt(M_MMAP_THRESHOLD, kMmapThresholdBytes);
+  ::mallopt(M_TRIM_THRESHOLD, 2 * kMmapThresholdBytes);
+}
+
 void run_node(const DaemonOptions& options) {
   std::ignore = watch_interrupts();
   // A closed log pipe must not end the node.
@@ -97,6 +108,7 @@ void run_node(const DaemonOptions& options) {
   ClusterConfig config = load_cluster_config(options.config_path);
   const NodeConfig node = config.get_node(options.role, options.node_name);
   set_thread_count(node.thread_count);
+  configure_allocator();
   switch (node.role) {
     case NodeRole::kSite:
       run_site(std::move(config), options.config_path, node);
