@@ -34,7 +34,8 @@ RegionCoreset::RegionCoreset(const RegionSites& sites, const AnchoredReservoir& 
       part_indexes_(group_selection(
           selection_, get_part_count(layout_),
           [&](const SelectedRow& row) { return get_part_index(layout_, row.is_priority, row.precision.dither_seed); })),
-      site_rows_(sites.get_site_count()),
+      page_row_count_(std::min(sites.get_plan().part_row_count, kPageValueCount / sites.get_plan().dimension + 1)),
+      site_pages_(sites.get_site_count()),
       site_row_indexes_(selection_.rows.size()) {}
 
 std::vector<RowPrecision> RegionCoreset::list_precisions(std::span<const std::size_t> selected_indexes) const {
@@ -101,8 +102,9 @@ void RegionCoreset::fetch_whole_rows(SiteAccess& access, std::size_t site,
 // The reservoir already has each row up to a known noise, so the site sends only what that leaves open.
 void RegionCoreset::fetch_page(SiteAccess& access, std::size_t site) {
   const JobPlan& plan = sites_.get_plan();
-  std::span<const std::size_t> indexes = site_indexes_.get_items(site).subspan(site_rows_[site].get_row_count());
-  indexes = indexes.first(std::min({indexes.size(), plan.part_row_count, kPageValueCount / plan.dimension + 1}));
+  std::span<const std::size_t> indexes =
+      site_indexes_.get_items(site).subspan(site_pages_[site].size() * page_row_count_);
+  indexes = indexes.first(std::min(indexes.size(), page_row_count_));
   std::vector<std::size_t> known_indexes;
   std::vector<std::size_t> estimated_indexes;
   std::vector<std::size_t> unknown_indexes;
@@ -123,17 +125,17 @@ void RegionCoreset::fetch_page(SiteAccess& access, std::size_t site) {
   unknown_indexes.append_range(fetch_low_bits(access, site, estimated_indexes, bit_counts, page));
   fetch_whole_rows(access, site, unknown_indexes, page);
   quantize_known_rows(known_indexes, page);
-  for (auto row = static_cast<std::uint32_t>(site_rows_[site].get_row_count());
+  for (auto row = static_cast<std::uint32_t>(site_pages_[site].size() * page_row_count_);
        const std::size_t index : page.selected_indexes) {
     site_row_indexes_[index] = row++;
   }
-  site_rows_[site].append_rows(page.rows);
+  site_pages_[site].push_back(page.rows);  // A copy has no spare capacity.
 }
 
 void RegionCoreset::fetch_rows(SiteAccess& access) {
   if (codec_) return;
   sites_.fill_slots(access, has_site_rows_, [&](std::size_t site) {
-    while (site_rows_[site].get_row_count() < site_indexes_.get_items(site).size()) fetch_page(access, site);
+    while (site_pages_[site].size() * page_row_count_ < site_indexes_.get_items(site).size()) fetch_page(access, site);
     return true;
   });
   codec_.emplace(make_header());
@@ -143,8 +145,8 @@ PartRows RegionCoreset::gather_rows(std::span<const std::size_t> selected_indexe
   PartRows part;
   for (const std::size_t index : selected_indexes) {
     const SelectedRow& row = selection_.rows[index];
-    part.rows.append_row(site_rows_[anchored_.reservoir.origins[row.reservoir_index].site_index],
-                         site_row_indexes_[index]);
+    const auto& pages = site_pages_[anchored_.reservoir.origins[row.reservoir_index].site_index];
+    part.rows.append_row(pages[site_row_indexes_[index] / page_row_count_], site_row_indexes_[index] % page_row_count_);
     part.attributes.labels.push_back(anchored_.anchors.assignment.labels[row.reservoir_index]);
     part.attributes.weights.push_back(row.weight);
   }

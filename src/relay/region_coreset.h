@@ -56,8 +56,9 @@ class RegionCoreset {
   ClusterRows site_indexes_;
   ClusterRows part_indexes_;
 
-  std::vector<QuantizedRows> site_rows_;
-  std::vector<std::uint32_t> site_row_indexes_;  // Of each selected row, in site_rows_.
+  std::size_t page_row_count_;
+  std::vector<std::vector<QuantizedRows>> site_pages_;
+  std::vector<std::uint32_t> site_row_indexes_;  // Of each selected row, over all pages of its site.
   std::vector<std::optional<bool>> has_site_rows_;
   std::optional<PartCodec> codec_;
 };
