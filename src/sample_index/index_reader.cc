@@ -217,7 +217,7 @@ std::uint64_t IndexReader::read_priority_range(std::size_t first_segment, std::s
   return size_bytes;
 }
 
-void IndexReader::read_rows(std::span<const RowLocation> locations, MutableMatrixView output) const {
+void IndexReader::read_rows(std::span<const RowLocation> locations, const RowVisitor& visit_row) const {
   std::vector<std::size_t> order(locations.size());
   std::ranges::iota(order, 0);
   std::ranges::sort(order, {}, [&](std::size_t row) {
@@ -239,7 +239,7 @@ void IndexReader::read_rows(std::span<const RowLocation> locations, MutableMatri
       report_progress();
       source_.read_rows(row_indexes, buffer.get_mutable_view().slice_rows(0, batch.size()));
       for (std::size_t index = 0; index < batch.size(); ++index) {
-        std::ranges::copy(buffer.get_row(index), output.get_row(batch[index]).begin());
+        visit_row(batch[index], buffer.get_row(index));
       }
     }
   });
@@ -256,10 +256,12 @@ void IndexReader::read_rows(std::span<const RowLocation> locations, MutableMatri
     ranges.push_back({first.segment_index, first.index * record_size_bytes,
                       (locations[group.back()].index + 1 - first.index) * record_size_bytes});
   }
+  Buffer<float> values(dimension_);
   read_ranges(source_, ranges, [&](std::size_t range_index, const std::string& bytes) {
     for (const std::size_t row : groups[range_index]) {
       const std::size_t offset = locations[row].index * record_size_bytes - ranges[range_index].offset;
-      std::memcpy(output.get_row(row).data(), &bytes[offset + sizeof(RecordHeader)], dimension_ * sizeof(float));
+      std::memcpy(values.data(), &bytes[offset + sizeof(RecordHeader)], dimension_ * sizeof(float));
+      visit_row(row, values);
     }
   });
 }

@@ -30,6 +30,8 @@ class IndexReader {
  public:
   // May change `values`, which has one row per entry of `rows`.
   using BatchVisitor = std::function<void(std::span<const IndexedRow> rows, MutableMatrixView values)>;
+  // May change `values`.
+  using RowVisitor = std::function<void(std::size_t index, std::span<float> values)>;
 
   // `source` must outlive the reader. Throws kInvalidArgument if a segment has another dimension.
   IndexReader(const SegmentSource& source, std::size_t dimension);
@@ -44,8 +46,8 @@ class IndexReader {
   std::uint64_t read_priority_range(std::size_t first_segment, std::span<const double> scales, double lower,
                                     double upper, const BatchVisitor& visit_batch) const;
 
-  // Writes the row at `locations[i]` to row i of `output`.
-  void read_rows(std::span<const RowLocation> locations, MutableMatrixView output) const;
+  // Calls visit_row(i, values) with the row at `locations[i]`, concurrently and in any order.
+  void read_rows(std::span<const RowLocation> locations, const RowVisitor& visit_row) const;
 
  private:
   const SegmentSource& source_;

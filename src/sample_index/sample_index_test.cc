@@ -56,7 +56,9 @@ std::vector<ReadRow> read_range(const SegmentSource& source, std::size_t dimensi
         }
       });
   Matrix values(rows.size(), dimension);
-  reader.read_rows(locations, values.get_mutable_view());
+  reader.read_rows(locations, [&](std::size_t index, std::span<float> row) {
+    std::ranges::copy(row, values.get_row(index).begin());
+  });
   for (std::size_t row = 0; row < rows.size(); ++row)
     EXPECT_EQ(compute_checksum(values.get_row(row)), rows[row].value_hash);
   return rows;

@@ -34,9 +34,11 @@ RowSelection select_row(const IndexSample& rows, const RateTable& rates, const I
   return {rate_code, rows.get_key(row) / std::min(1.0, decode_rate(rate_code))};
 }
 
-void clear_negative_zeros(Matrix& rows) {
-  for (float& value : rows.get_mutable_view().get_values()) value += 0.0F;
+void clear_negative_zeros(std::span<float> values) {
+  for (float& value : values) value += 0.0F;
 }
+
+MutableMatrixView view_as_matrix(std::span<float> row) { return {row.data(), 1, row.size()}; }
 
 }  // namespace
 
@@ -154,32 +156,54 @@ proto::DepthCheck SiteSampler::check_depth() {
   return reply;
 }
 
-Matrix SiteSampler::read_stored_rows(const Sample& sample, std::span<const std::uint32_t> sample_indexes) const {
-  if (sample.values) {
-    return gather_rows({reinterpret_cast<const float*>(sample.values.get()), sample.headers.size(), plan_.dimension},
-                       sample_indexes);
+void SiteSampler::keep_stored_rows(Sample& sample) const {
+  const bool is_generated = reader_.get_source().is_generated();
+  const auto is_stored = [&](RowLocation location) { return location.is_record != 0 || !is_generated; };
+  const std::vector locations(std::from_range, sample.locations | std::views::filter(is_stored));
+  sample.values.resize(sample.locations.size());
+  if (locations.empty()) return;
+  const std::size_t size_bytes = locations.size() * plan_.dimension * sizeof(float);
+  sample.memory = allocate_scratch_(size_bytes, size_bytes);
+  const MutableMatrixView rows{reinterpret_cast<float*>(sample.memory.get()), locations.size(), plan_.dimension};
+  reader_.read_rows(locations, [&](std::size_t row, std::span<float> values) {
+    std::ranges::copy(values, rows.get_row(row).begin());
+  });
+  for (std::size_t index = 0, row = 0; index < sample.values.size(); ++index) {
+    if (is_stored(sample.locations[index])) sample.values[index] = rows.get_row(row++).data();
   }
-  const auto get_location = [&](std::uint32_t index) { return sample.locations[index]; };
-  Matrix rows(sample_indexes.size(), plan_.dimension);
-  reader_.read_rows(std::vector(std::from_range, sample_indexes | std::views::transform(get_location)),
-                    rows.get_mutable_view());
-  return rows;
+}
+
+void SiteSampler::visit_stored_rows(const Sample& sample, std::span<const std::uint32_t> sample_indexes,
+                                    const IndexReader::RowVisitor& visit_row) const {
+  std::vector<std::size_t> generated_indexes;
+  std::vector<RowLocation> locations;
+  for (std::size_t index = 0; index < sample_indexes.size(); ++index) {
+    if (sample.values[sample_indexes[index]] != nullptr) continue;
+    generated_indexes.push_back(index);
+    locations.push_back(sample.locations[sample_indexes[index]]);
+  }
+  reader_.read_rows(locations,
+                    [&](std::size_t row, std::span<float> values) { visit_row(generated_indexes[row], values); });
+  run_parallel_blocks(sample_indexes.size(), kBlockRowCount, [&](std::size_t begin, std::size_t end) {
+    Buffer<float> values(plan_.dimension);
+    for (std::size_t index = begin; index < end; ++index) {
+      if (sample.values[sample_indexes[index]] == nullptr) continue;
+      std::copy_n(sample.values[sample_indexes[index]], values.size(), values.begin());
+      visit_row(index, values);
+    }
+  });
 }
 
 // Only normalization makes different rows equal. Those that standardization rounds to equal values must stay distinct,
 // or the job would report a cost of 0.
 void SiteSampler::hash_values(Sample& sample) {
   const IndexSample& rows = get_rows();
-  const auto all_indexes = std::views::iota(0U, static_cast<std::uint32_t>(sample.headers.size()));
-  for (const auto page : all_indexes | std::views::chunk(plan_.page_row_count)) {
-    const std::vector<std::uint32_t> indexes(std::from_range, page);
-    Matrix values = read_stored_rows(sample, indexes);
-    if (rows.get_transform().should_normalize()) rows.get_transformer().transform_rows(values.get_mutable_view());
+  const std::vector indexes(std::from_range, std::views::iota(0U, static_cast<std::uint32_t>(sample.headers.size())));
+  visit_stored_rows(sample, indexes, [&](std::size_t index, std::span<float> values) {
+    if (rows.get_transform().should_normalize()) rows.get_transformer().transform_rows(view_as_matrix(values));
     clear_negative_zeros(values);
-    for (std::size_t row = 0; row < indexes.size(); ++row) {
-      sample.headers[indexes[row]].value_hash = static_cast<std::uint32_t>(compute_checksum(values.get_row(row)));
-    }
-  }
+    sample.headers[index].value_hash = static_cast<std::uint32_t>(compute_checksum(values));
+  });
 }
 
 const SiteSampler::Sample& SiteSampler::get_sample() {
@@ -207,15 +231,7 @@ const SiteSampler::Sample& SiteSampler::get_sample() {
     sample.weights.push_back(row->weight);
     sample.locations.push_back(row->location);
   }
-  const std::size_t record_count =
-      std::ranges::count_if(sample.locations, [](RowLocation location) { return location.is_record != 0; });
-  if (!sample.locations.empty() &&
-      (2 * record_count > sample.locations.size() || !reader_.get_source().is_generated())) {
-    const std::size_t size_bytes = sample.locations.size() * plan_.dimension * sizeof(float);
-    sample.values = allocate_scratch_(size_bytes, size_bytes);
-    reader_.read_rows(sample.locations,
-                      {reinterpret_cast<float*>(sample.values.get()), sample.locations.size(), plan_.dimension});
-  }
+  keep_stored_rows(sample);
   hash_values(sample);
   return sample_.emplace(std::move(sample));
 }
@@ -227,12 +243,23 @@ const SampleHeader& SiteSampler::get_header(std::uint32_t sample_index) {
   return headers[sample_index];
 }
 
-Matrix SiteSampler::read_sampled_rows(std::span<const std::uint32_t> sample_indexes) {
+void SiteSampler::visit_sampled_rows(std::span<const std::uint32_t> sample_indexes,
+                                     const IndexReader::RowVisitor& visit_row) {
   if (!sample_indexes.empty()) std::ignore = get_header(std::ranges::max(sample_indexes));
-  Matrix rows = read_stored_rows(get_sample(), sample_indexes);
-  get_rows().get_transformer().transform_rows(rows.get_mutable_view());
-  scale_values(rows.get_mutable_view(), value_scale_);
-  clear_negative_zeros(rows);
+  const RowTransformer& transformer = get_rows().get_transformer();
+  visit_stored_rows(get_sample(), sample_indexes, [&](std::size_t index, std::span<float> values) {
+    transformer.transform_rows(view_as_matrix(values));
+    scale_values(view_as_matrix(values), value_scale_);
+    clear_negative_zeros(values);
+    visit_row(index, values);
+  });
+}
+
+Matrix SiteSampler::read_sampled_rows(std::span<const std::uint32_t> sample_indexes) {
+  Matrix rows(sample_indexes.size(), plan_.dimension);
+  visit_sampled_rows(sample_indexes, [&](std::size_t index, std::span<float> values) {
+    std::ranges::copy(values, rows.get_row(index).begin());
+  });
   return rows;
 }
 
@@ -250,17 +277,14 @@ proto::SamplePage SiteSampler::read_page(std::uint32_t first_sample_index) {
 }
 
 std::string SiteSampler::encode_rows(std::span<const std::uint32_t> sample_indexes) {
-  const Matrix rows = read_sampled_rows(sample_indexes);
   const ModuloCodec codec(plan_.dimension, plan_.bit_count, seed_);
   const std::size_t row_size_bytes = ModuloCodec::get_row_size_bytes(plan_.dimension, plan_.bit_count);
   std::string bytes(sample_indexes.size() * row_size_bytes, 0);
-  run_parallel_blocks(sample_indexes.size(), kBlockRowCount, [&](std::size_t begin, std::size_t end) {
-    for (std::size_t index = begin; index < end; ++index) {
-      const SampleHeader& header = get_header(sample_indexes[index]);
-      const double cost = kReferenceCostFactor * (widen_bfloat16(header.cost) + get_rates().get_mean_cost(header.cell));
-      codec.encode_row(rows.get_row(index), cost, get_modulo_key(header),
-                       std::span(bytes).subspan(index * row_size_bytes, row_size_bytes));
-    }
+  visit_sampled_rows(sample_indexes, [&](std::size_t index, std::span<float> values) {
+    const SampleHeader& header = get_header(sample_indexes[index]);
+    const double cost = kReferenceCostFactor * (widen_bfloat16(header.cost) + get_rates().get_mean_cost(header.cell));
+    codec.encode_row(values, cost, get_modulo_key(header),
+                     std::span(bytes).subspan(index * row_size_bytes, row_size_bytes));
   });
   return bytes;
 }

@@ -40,8 +40,9 @@ class SiteSampler {
     std::vector<SampleHeader> headers;
     std::vector<double> weights;
     std::vector<RowLocation> locations;
-    // The stored values of all rows, or null if reading them again is cheaper than keeping them.
-    std::shared_ptr<char> values;
+    // The stored values of the rows that come from disk. Generating a row again is cheaper than keeping it.
+    std::shared_ptr<char> memory;
+    std::vector<float*> values;  // Null for a generated row.
   };
 
   [[nodiscard]] IndexSample& get_rows();
@@ -53,7 +54,12 @@ class SiteSampler {
   [[nodiscard]] proto::CellCounts count_cells();
   [[nodiscard]] proto::DepthCheck check_depth();
   [[nodiscard]] const Sample& get_sample();
-  [[nodiscard]] Matrix read_stored_rows(const Sample& sample, std::span<const std::uint32_t> sample_indexes) const;
+  void keep_stored_rows(Sample& sample) const;
+  // Both call visit_row(i, values) with the row at `sample_indexes[i]`, concurrently. The second passes the values of
+  // read_sampled_rows.
+  void visit_stored_rows(const Sample& sample, std::span<const std::uint32_t> sample_indexes,
+                         const IndexReader::RowVisitor& visit_row) const;
+  void visit_sampled_rows(std::span<const std::uint32_t> sample_indexes, const IndexReader::RowVisitor& visit_row);
   void hash_values(Sample& sample);
   [[nodiscard]] proto::SamplePage read_page(std::uint32_t first_sample_index);
   [[nodiscard]] std::string encode_rows(std::span<const std::uint32_t> sample_indexes);
