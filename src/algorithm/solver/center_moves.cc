@@ -73,6 +73,12 @@ CenterMoves MovingCenters::move_centers(const MergedClusters& clusters, Float64M
         clusters.moments.costs[cluster] - weight * compute_float64_cost(mean, partition_centers.get_row(cluster));
     costs[cluster] = std::max(0.0, scatter) + weight * compute_float64_cost(mean, center);
   });
+  // If some centers need float64, rounding the others saves no bytes, and they keep their exact length instead.
+  if (is_cosine_ && !is_float32(centers_)) {
+    for (std::size_t cluster = 0; cluster < k; ++cluster) {
+      if (is_free(cluster)) normalize_center(centers_.get_row(cluster));
+    }
+  }
   return {sum_values(gains), sum_values(costs)};
 }
 
