@@ -1,8 +1,11 @@
 #include "site/row_labeling.h"
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <cmath>
 #include <limits>
+#include <numeric>
 #include <optional>
 
 #include "algorithm/analytics/label_summary.h"
@@ -47,11 +50,13 @@ class Labeler {
     return costs;
   }
 
-  // Fills the labels and distances of `output`, and adds the rows to `summary`.
-  void label_batch(RowBatch& batch, LabelBatch& output, proto::LabelSummary& summary) const {
+  // Fills the labels and distances of `output`, and adds the rows to `summary`. Batch sizes depend on the holder's
+  // files, so `summary` must not depend on them.
+  void label_batch(RowBatch& batch, std::uint64_t first_row_index, LabelBatch& output,
+                   proto::LabelSummary& summary) const {
     const std::vector<double> costs = label_rows(batch.rows.get_mutable_view(), output.labels);
     output.distances.assign(costs.size(), std::numeric_limits<float>::quiet_NaN());
-    double batch_cost = 0;
+    std::uint64_t digest = summary.digest();
     for (std::size_t row = 0; row < costs.size(); ++row) {
       const std::int32_t label = output.labels[row];
       if (label == kNoLabel) continue;
@@ -60,11 +65,11 @@ class Labeler {
       ++(*summary.mutable_cluster_sizes())[label];
       (*summary.mutable_cluster_weights())[label] += weight;
       (*summary.mutable_cluster_costs())[label] += weight * costs[row];
-      batch_cost += weight * costs[row];
+      digest += compute_checksum(std::array{label, std::bit_cast<std::int32_t>(output.distances[row])},
+                                 first_row_index + row);
     }
-    summary.set_cost(summary.cost() + batch_cost);
     summary.set_zero_vector_count(summary.zero_vector_count() + std::ranges::count(output.labels, kNoLabel));
-    summary.set_digest(compute_checksum(output.distances, compute_checksum(output.labels, summary.digest())));
+    summary.set_digest(digest);
   }
 
  private:
@@ -134,9 +139,9 @@ proto::LabelSummary label_rows(const Snapshot& snapshot, const LabelingTask& tas
     FileSplitter splitter(snapshot.list_files(), append_batch);
     LabelBatch output;
     std::vector<std::int32_t> previous_labels;
-    scan_rows(*reader, min_batch_row_count, stop_token, [&](RowBatch& batch, std::uint64_t /*first_row_index*/) {
+    scan_rows(*reader, min_batch_row_count, stop_token, [&](RowBatch& batch, std::uint64_t first_row_index) {
       if (previous_labeler) previous_labeler->label_rows(Matrix(batch.rows).get_mutable_view(), previous_labels);
-      labeler.label_batch(batch, output, summary);
+      labeler.label_batch(batch, first_row_index, output, summary);
       if (previous_labeler) moves.add_rows(previous_labels, output.labels);
       splitter.append_rows(batch, output);
     });
@@ -146,6 +151,7 @@ proto::LabelSummary label_rows(const Snapshot& snapshot, const LabelingTask& tas
     directory.remove_labels(task.job_id);
     throw Error(ErrorCode::kCancelled, "job_id={} was cancelled", task.job_id);
   }
+  summary.set_cost(std::accumulate(summary.cluster_costs().begin(), summary.cluster_costs().end(), 0.0));
   if (previous_labeler) *summary.mutable_moves() = moves.get_moves();
   return summary;
 }
