@@ -4,6 +4,7 @@
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
+from scipy.spatial.distance import cdist
 
 from harness.baseline import fit_centers
 from harness.data_kinds import generate_dataset
@@ -76,6 +77,22 @@ def test_cosine_centers_match_the_float64_baseline(run_dataset):
     np.testing.assert_allclose(np.linalg.norm(centers, axis=1), 1, rtol=1e-12)
     baseline_cost = compute_cost(unit_rows, normalize(fit_centers(unit_rows, None, shape.k, random)))
     assert compute_cost(unit_rows, centers) <= MAX_COST_RATIO * baseline_cost
+
+
+def test_cosine_beside_a_dominant_column_meets_the_floor_in_float64(run_dataset):
+    shape, random = Shape(50_000, 40, 24), np.random.default_rng(0)
+    rows = make_time_rows(shape, [1.7e9])
+    unit_rows = normalize(rows.astype(np.float64))
+
+    output = run_dataset(split_unevenly(rows, shape.k), metric="cosine")
+
+    def compute_costs(points, centers):
+        return cdist(points, centers, "sqeuclidean").min(axis=1)
+
+    cost = compute_costs(unit_rows, output.centers).sum()
+    assert output.weights @ compute_costs(output.points, output.centers) == pytest.approx(cost, rel=0.02, abs=0)
+    baseline_centers = normalize(fit_centers(unit_rows.astype(np.float32), None, shape.k, random))
+    assert cost <= MAX_COST_RATIO * compute_costs(unit_rows, baseline_centers).sum()
 
 
 @pytest.mark.parametrize("seed", [6, 10, 14, 19])

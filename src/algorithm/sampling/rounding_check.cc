@@ -1,6 +1,8 @@
 #include "algorithm/sampling/rounding_check.h"
 
+#include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <vector>
 
 #include "algorithm/sampling/measurement.h"
@@ -16,6 +18,24 @@ constexpr double kFloat32Distortion = 0x1p-50;
 // Sketches only steer the sampling, so their errors may be this share of the cost.
 constexpr double kMaxSketchRoundingShare = 0.5;
 constexpr std::size_t kMaxNameSizeBytes = 48;
+
+// Returns each column's squared error from rounding transformed rows, in the units of its sum of squares.
+std::vector<double> estimate_transform_errors(const std::vector<double>& square_sums, const ColumnMoments& moments,
+                                              const proto::RowTransform& transform) {
+  std::vector<double> errors = square_sums;
+  for (double& error : errors) error *= kFloat32Distortion;
+  if (!transform.should_normalize() || !transform.means().empty()) return errors;
+  const auto largest = std::ranges::max_element(square_sums);
+  const auto index = static_cast<std::size_t>(largest - square_sums.begin());
+  // The sums describe typical rows only if the largest comes from the column's mean, and not from a few rows.
+  if (moments.scatters[index] > *largest / 4) return errors;
+  // 1 is a float32 value, so a unit vector's component u has an error of at most 1 - |u|, and of at most 2^-25. The
+  // former is at most the sum of the other components' squares.
+  const double other_sum =
+      std::accumulate(square_sums.begin(), largest, 0.0) + std::accumulate(largest + 1, square_sums.end(), 0.0);
+  errors[index] = std::min(errors[index], 0x1p-25 * other_sum);
+  return errors;
+}
 
 }  // namespace
 
@@ -49,14 +69,17 @@ void check_rounding_errors(const proto::JobSetup& job, const MeasureOutcome& mea
   const proto::RowTransform& transform = measured.index_plan.transform();
   std::vector<double> units(std::from_range, transform.scales());
   units.resize(job.dimension(), 1);
-  double mean_squared_norm = 0;
+  std::vector<double> square_sums;  // In standardized units.
   for (int index = 0; job.has_transform() && std::cmp_less(index, job.dimension()); ++index) {
     const double offset = moments.means[index] - (transform.means().empty() ? 0 : transform.means(index));
-    const double square_sum = moments.scatters[index] + moments.weight * offset * offset;
-    rounding[index] += {.squared_error_sum = kFloat32Distortion * square_sum,
-                        .has_merged_values = sampled.has_shared_cell && moments.scatters[index] > 0};
-    mean_squared_norm += square_sum / moments.weight / (units[index] * units[index]);
+    square_sums.push_back((moments.scatters[index] + moments.weight * offset * offset) / (units[index] * units[index]));
   }
+  const std::vector<double> errors = estimate_transform_errors(square_sums, moments, transform);
+  for (std::size_t index = 0; index < errors.size(); ++index) {
+    rounding[index] += {.squared_error_sum = errors[index] * units[index] * units[index],
+                        .has_merged_values = sampled.has_shared_cell && moments.scatters[index] > 0};
+  }
+  const double mean_squared_norm = std::accumulate(square_sums.begin(), square_sums.end(), 0.0) / moments.weight;
   for (double& unit : units) unit *= transform.should_normalize() ? std::sqrt(mean_squared_norm) : 1;
 
   const auto index = find_unresolved_column(rounding, moments.weight, units, cost, kRoundingShare * job.epsilon());
