@@ -67,9 +67,12 @@ class Service:
         except FileNotFoundError:  # The site is collecting.
             return self.has_stored_bytes(pattern, site)
 
-    def has_loaded_arrow(self):
+    def get_node(self, name):
         nodes = json.loads(run_command("cluster", "status", directory=self.directory, json=True))["nodes"]
-        process_id = next(node["process_id"] for node in nodes if node["name"] == self.site)
+        return next(node for node in nodes if node["name"] == name)
+
+    def has_loaded_arrow(self):
+        process_id = self.get_node(self.site)["process_id"]
         return "libarrow" in Path(f"/proc/{process_id}/maps").read_text()
 
     def set_node_state(self, node, state):
@@ -208,6 +211,70 @@ def test_replica_gives_the_same_result_and_labels_while_the_site_is_down(service
     other_job_id = service.run_job()
     assert service.client.fetch_report(other_job_id)["digest"] == service.client.fetch_report(job_id)["digest"]
     assert service.read_labels(other_job_id, **replica_options) == expected_labels
+
+
+def test_site_reads_parquet_after_the_connection_that_loaded_arrow_has_closed(service, tmp_path):
+    service.ingest_rows(write_table(tmp_path / "rows.parquet", make_rows(1), "shopper"), register=True)
+    for _ in range(8):
+        service.read_labels(service.run_job())
+        for state in ("cut", "up"):
+            service.set_node_state(service.site, state)
+    assert service.get_node(service.site)["restart_count"] == 0
+
+
+def test_rerun_of_assign_is_identical_at_a_holder_with_other_files(service, tmp_path):
+    rows = make_rows(1, 3000)
+    service.ingest_rows(write_table(tmp_path / "copied.parquet", rows, "shopper"), partition="1")
+    path = write_table(tmp_path / "registered.parquet", rows, "shopper", row_group_size=700)
+    service.ingest_rows(path, partition="1", register=True, site=service.other_site, replica_of=service.site)
+    job_id = service.wait_for_job(service.client.assign_labels(service.run_job()))
+    service.set_node_state(service.site, "cut")
+    report = service.client.fetch_report(service.wait_for_job(service.client.rerun_job(job_id)))
+    assert report["exact_cost"] == service.client.fetch_report(job_id)["exact_cost"]
+
+
+def test_stale_holder_replaces_a_partition_with_the_contents_that_it_has(service, tmp_path):
+    replica_options = {"site": service.other_site, "replica_of": service.site}
+    path = write_table(tmp_path / "first.parquet", make_rows(1, 100), "first")
+    service.ingest_rows(path, partition="1")
+    other_path = write_table(tmp_path / "second.parquet", make_rows(2, 70), "second")
+    service.ingest_rows(other_path, partition="1", **replica_options)
+    service.ingest_rows(path, partition="1")
+    assert service.client.fetch_report(service.run_job())["point_count"] == 100
+
+
+def test_purge_at_a_holder_without_the_partition_can_be_repeated(service, tmp_path):
+    replica_options = {"site": service.other_site, "replica_of": service.site}
+    path = write_table(tmp_path / "1.parquet", make_rows(1), "kept")
+    service.ingest_rows(path, partition="1")
+    service.ingest_rows(path, partition="1", **replica_options)
+    service.ingest_rows(write_table(tmp_path / "2.parquet", make_rows(2), "erased"), partition="2")
+    job_id = service.run_job()
+    for _ in range(2):
+        assert service.drop_partitions("2", purge=True, **replica_options)["affected_job_ids"] == [job_id]
+    wait_until(lambda: not service.has_stored_bytes(b"erased-"))
+
+
+def test_accepting_a_disk_from_before_a_purge_erases_the_rows_again(service, tmp_path):
+    service.ingest_rows(write_table(tmp_path / "1.parquet", make_rows(1, 100), "erased"), partition="1")
+    service.ingest_rows(write_table(tmp_path / "2.parquet", make_rows(2, 50), "kept"), partition="2")
+    service.read_labels(service.run_job())
+    shutil.copytree(store := service.get_store(), tmp_path / "backup")
+    service.drop_partitions("1", purge=True)
+    shutil.rmtree(store)
+    (tmp_path / "backup").rename(store)
+    run_command("site-accept", site=service.site, dataset="default", config=service.site_options["config_path"])
+    assert not service.has_stored_bytes(b"erased-")
+    assert service.client.fetch_report(service.run_job())["point_count"] == 50
+
+
+def test_recluster_of_labels_on_newer_rows_counts_the_rows_of_its_coreset(service, tmp_path):
+    service.ingest_rows(write_table(tmp_path / "1.parquet", make_rows(1, 100), "first"), partition="1")
+    job_id = service.run_job()
+    service.ingest_rows(write_table(tmp_path / "2.parquet", make_rows(2, 50), "second"), partition="2")
+    assign_job_id = service.wait_for_job(service.client.assign_labels(job_id, newest=True))
+    report = service.client.fetch_report(service.wait_for_job(service.client.recluster_job(assign_job_id, 2)))
+    assert (report["point_count"], report["total_weight"]) == (100, 100)
 
 
 def test_rows_of_a_job_outlive_a_pin_that_a_restore_lost(service, tmp_path):

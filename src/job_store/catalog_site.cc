@@ -206,7 +206,9 @@ proto::CatalogSite apply_record(const proto::CatalogSite& site, const proto::Sit
   }
   for (const proto::Partition& partition : record.partitions()) {
     // What the holder had before is either current, or has since been replaced or dropped at another holder.
-    if (contains_partition(holder.partitions(), partition) && !record.is_replacement()) continue;
+    const bool is_requested =
+        record.is_replacement() || std::ranges::contains(record.dropped_partitions(), partition.name());
+    if (contains_partition(holder.partitions(), partition) && !is_requested) continue;
     if (site.is_retired()) {
       throw Error(ErrorCode::kConflict, "the site is retired; `coreset site-accept` returns it to the dataset");
     }

@@ -52,7 +52,10 @@ LoadedSources::LoadedSources(JobStore& store, Runtime& runtime, StoredJobContext
   if (parameters.kind() != proto::JOB_KIND_CLUSTER) {
     const proto::JobRecord source = load_record(parameters.source_job_id());
     check_same_features("use the centers of", record, source);
-    sources_.source = load_job(source);
+    // The counts of an assign job may be those of other rows than the coreset's.
+    const bool needs_coreset_job = parameters.kind() == proto::JOB_KIND_RECLUSTER &&
+                                   source.specification().parameters().kind() == proto::JOB_KIND_ASSIGN;
+    sources_.source = load_job(needs_coreset_job ? load_record(source.result().coreset_job_id()) : source);
   }
   if (const std::string& job_id = get_start_job_id(record); !job_id.empty()) {
     const proto::JobRecord start = load_record(job_id);

@@ -24,6 +24,13 @@ bool has_files(const StoreContext& context, const proto::Manifest& manifest, con
   }
 }
 
+PartitionFilter make_purge_filter(const proto::SiteRetention& retention) {
+  std::set<PartitionKey> keys = collect_partition_keys(retention.purged());
+  for (const proto::Partition& partition : retention.current()) keys.erase(make_partition_key(partition));
+  return
+      [keys = std::move(keys)](const proto::PartitionEntry& entry) { return keys.contains(make_partition_key(entry)); };
+}
+
 }  // namespace
 
 VersionDraft::VersionDraft(proto::Manifest parent, bool follows_catalog)
@@ -96,13 +103,9 @@ void DatasetWriter::synchronize_with_catalog() {
   if (is_format_1) record_version({});
 
   const proto::SiteRetention retention = registry_.get_retention();
-  std::set<PartitionKey> purged = collect_partition_keys(retention.purged());
   std::set<std::string_view> current_names;
-  for (const proto::Partition& partition : retention.current()) {
-    current_names.insert(partition.name());
-    purged.erase(make_partition_key(partition));
-  }
-  const auto is_purged = [&](const proto::PartitionEntry& entry) { return purged.contains(make_partition_key(entry)); };
+  for (const proto::Partition& partition : retention.current()) current_names.insert(partition.name());
+  const PartitionFilter is_purged = make_purge_filter(retention);
   VersionDraft draft(manifest_, true);
   draft.drop_partitions([&](const proto::PartitionEntry& entry) {
     // Until a version is recorded, the catalog's list lacks its partitions.
@@ -245,8 +248,12 @@ void DatasetWriter::try_collect_garbage() {
 }
 
 proto::SiteVersion DatasetWriter::accept_state() {
+  // The disk may be older than a purge.
+  const PartitionFilter is_purged = make_purge_filter(registry_.get_retention());
   VersionDraft draft(manifest_);
-  draft.drop_partitions([&](const proto::PartitionEntry& entry) { return !has_files(context_, manifest_, entry); });
+  draft.drop_partitions(
+      [&](const proto::PartitionEntry& entry) { return is_purged(entry) || !has_files(context_, manifest_, entry); });
+  draft.purge_partitions(is_purged);
   if (draft.has_changes()) {
     complete_manifest(draft.get_manifest());
     write_manifest(std::move(draft.get_manifest()));
@@ -255,6 +262,7 @@ proto::SiteVersion DatasetWriter::accept_state() {
   const proto::SiteRecord record = make_record(manifest_, {});
   registry_.accept_version(record);
   mark_acknowledged();
+  if (CollectionReport report; std::ranges::any_of(manifest_.partitions(), is_purged)) collect_garbage(report);
   return record.version();
 }
 

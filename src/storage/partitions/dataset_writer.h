@@ -44,6 +44,7 @@ class VersionDraft {
 
 // What a command asked for, which the catalog also applies to partitions that only other holders have.
 struct CommandIntent {
+  // The site keeps only this holder's contents of these names, if it has any.
   std::vector<std::string> dropped_partitions;
   std::vector<std::string> purged_partitions;
   bool is_replacement = false;
@@ -58,6 +59,7 @@ class DatasetWriter {
 
   [[nodiscard]] const StoreContext& get_context() const { return context_; }
   [[nodiscard]] const proto::Manifest& get_manifest() const { return manifest_; }
+  [[nodiscard]] std::uint64_t get_recorded_version() const { return recorded_version_; }
 
   // Applies the drops and purges that other holders of the site have recorded. Throws kDataLoss if the manifest lacks
   // the recorded version. Call before any method below, except accept_state.

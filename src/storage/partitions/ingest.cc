@@ -123,6 +123,7 @@ class Ingest {
       intent.is_replacement &= duplicate->version == get_newest_version(writer_.get_manifest());
     } else {
       add_partitions();
+      intent.dropped_partitions = list_repeated_partitions();
       draft_.get_version().set_key(options_.key);
       if (!options_.key.empty()) draft_.get_version().set_input_digest(compute_input_digest(partitions));
     }
@@ -212,6 +213,19 @@ class Ingest {
     PartitionList partitions;
     for (const PartitionTask& task : tasks_) partitions.push_back(&task.staged.entry);
     return partitions;
+  }
+
+  // Returns the partitions that were read with the contents that this holder has recorded. Its record then shows no
+  // change, although another holder may have replaced those contents.
+  [[nodiscard]] std::vector<std::string> list_repeated_partitions() const {
+    std::vector<std::string> names;
+    for (const PartitionTask& task : tasks_) {
+      if (task.stored != nullptr && !task.is_skipped && task.stored->digest() == task.staged.entry.digest() &&
+          task.stored->added_version() <= writer_.get_recorded_version()) {
+        names.push_back(task.input->name);
+      }
+    }
+    return names;
   }
 
   // Keeps the stored files of a partition whose contents have not changed, unless they are damaged.

@@ -224,7 +224,8 @@ CommitReport SegmentStore::drop_partitions(const std::string& dataset, const std
   const proto::SiteRetention retention = registry.get_retention();
   for (const std::string& name : names) {
     if (std::ranges::contains(writer.get_manifest().partitions(), name, &proto::PartitionEntry::name) ||
-        std::ranges::contains(retention.current(), name, &proto::Partition::name)) {
+        std::ranges::contains(retention.current(), name, &proto::Partition::name) ||
+        std::ranges::contains(retention.purged(), name, &proto::Partition::name)) {
       continue;
     }
     throw Error(ErrorCode::kNotFound, "site={} has never had partition={:?} in dataset={:?}; nothing was dropped",
