@@ -38,8 +38,9 @@ PARAMETERS = {"dataset": "tiny", "k": 4, "epsilon": 0.05, "seed": 0, "excluded_s
         RunOptions(seed=1, job_count=15, site_count=5),
         RunOptions(seed=2, job_count=15, site_count=5, job_store="postgresql"),
         RunOptions(seed=3, job_count=3, site_count=5, client_count=1),
+        RunOptions(seed=4, workload="nights", job_count=15, site_count=5),
     ],
-    ids=["sqlite", "postgresql", "metered"],
+    ids=["sqlite", "postgresql", "metered", "nights"],
 )
 def test_history_under_faults_keeps_every_promise(tmp_path, options):
     record_local_run(options, tmp_path / "run")
@@ -71,7 +72,7 @@ class Scenario:
     def find_violated_rules(self, api_type=ApiClient):
         self.make_job_client(api_type).audit_jobs()
         for site in SITES:
-            audit_site(self.cluster.config_path, site, self.history)
+            audit_site(self.workload, self.cluster.config_path, site, self.history)
         return {violation.rule for violation in check_directory(self.directory).violations}
 
 

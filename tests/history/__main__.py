@@ -8,10 +8,11 @@ from pathlib import Path
 
 from history.api import ApiClient
 from history.ingest_client import IngestClient
-from history.job_client import JobClient
 from history.local_run import RunOptions, record_local_run
+from history.night_client import get_job_client_type
 from history.operations import HistoryWriter
-from history.site_audit import audit_site
+from history.partition_client import PartitionClient
+from history.site_audit import audit_site, erase_affected_jobs
 from history.verdict import check_directory
 from history.workload import read_workload
 
@@ -25,7 +26,7 @@ def parse_arguments() -> argparse.Namespace:
             "--" + option.name.replace("_", "-"),
             type=type(option.default),
             default=option.default,
-            choices=("sqlite", "postgresql") if option.name == "job_store" else None,
+            choices={"job_store": ("sqlite", "postgresql"), "workload": ("appends", "nights")}.get(option.name),
             help="default: %(default)s",
         )
     ingest = commands.add_parser("ingest", help="load one site of a running cluster, then keep changing its data")
@@ -34,10 +35,11 @@ def parse_arguments() -> argparse.Namespace:
     jobs.add_argument("--name", required=True, help="unique among the job clients of a run")
     audit = commands.add_parser("audit", help="read every job again, after the clients and the faults have ended")
     audit.add_argument("--site", help="audit this site's labels and pins instead; run it on the site's host")
+    erase = commands.add_parser("erase", help="delete the jobs that this host's purges listed, after every audit")
     check = commands.add_parser("check", help="check the histories in and below a directory")
-    for command in (ingest, jobs, audit):
+    for command in (ingest, jobs, audit, erase):
         command.add_argument("--config", type=Path, required=True, help="the cluster's TOML file")
-    for command in (run, ingest, jobs, audit, check):
+    for command in (run, ingest, jobs, audit, erase, check):
         command.add_argument("directory", type=Path, help="holds workload.json and the histories")
     return parser.parse_args()
 
@@ -48,17 +50,21 @@ def run_client(arguments: argparse.Namespace) -> None:
     should_stop = (arguments.directory / "stop").exists
     if arguments.command == "ingest":
         history = HistoryWriter(arguments.directory / f"site-{workload.sites.index(arguments.site)}.history")
-        ingest_client = IngestClient(workload, arguments.config, arguments.site, history)
+        client_type = PartitionClient if workload.has_nights else IngestClient
+        ingest_client = client_type(workload, arguments.config, arguments.site, history)
         ingest_client.load_datasets()
         ingest_client.run(should_stop)
         return
     if arguments.command == "audit" and arguments.site:
         history = HistoryWriter(arguments.directory / f"labels-{workload.sites.index(arguments.site)}.history")
-        audit_site(arguments.config, arguments.site, history)
+        audit_site(workload, arguments.config, arguments.site, history)
+        return
+    if arguments.command == "erase":
+        erase_affected_jobs(arguments.config, arguments.directory, HistoryWriter(arguments.directory / "erase.history"))
         return
     name = arguments.name if arguments.command == "jobs" else "audit"
     history = HistoryWriter(arguments.directory / f"{name}.history")
-    job_client = JobClient(workload, ApiClient(arguments.config), name, history)
+    job_client = get_job_client_type(workload)(workload, ApiClient(arguments.config), name, history)
     if arguments.command == "audit":
         job_client.audit_jobs()
         return

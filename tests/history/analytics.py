@@ -33,6 +33,11 @@ class RowTransform:
             return cls(rows.mean(axis=0), np.where(deviations > 0, deviations, 1), is_cosine)
         return cls(None, None, is_cosine)
 
+    @classmethod
+    def from_report(cls, report: Json) -> Self:
+        mean, scale = (report[key] and np.array(report[key]) for key in ("feature_mean", "feature_scale"))
+        return cls(mean, scale, report["parameters"]["metric"] == "cosine")
+
     def standardize_rows(self, rows: Matrix) -> Matrix:
         return rows if self.mean is None or self.scale is None else (rows - self.mean) / self.scale
 

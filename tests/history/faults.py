@@ -5,7 +5,7 @@ import shutil
 import signal
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from pathlib import Path
 
 import numpy as np
@@ -14,6 +14,7 @@ from history.api import ApiClient, wait_until
 from history.ingest_client import IngestClient
 from history.local_cluster import LocalCluster
 from history.operations import HistoryWriter, Json
+from history.partition_client import PartitionClient
 from history.postgresql import PostgresqlServer
 
 MAX_FAULT_SECONDS = 4.0
@@ -128,7 +129,7 @@ class ProcessFaultDriver:
 class DiskFaultDriver:
     """Damages one site's directory. It runs between that site's ingests, in the thread of their client."""
 
-    def __init__(self, cluster: LocalCluster, client: IngestClient, probability: float) -> None:
+    def __init__(self, cluster: LocalCluster, client: IngestClient | PartitionClient, probability: float) -> None:
         self._cluster = cluster
         self._client = client
         self._probability = probability
@@ -148,7 +149,8 @@ class DiskFaultDriver:
         elif action == "damage_rows":
             self._damage_rows()
         else:
-            self._replace_disk(action, should_accept)
+            with self._client.prepare_acceptance() if should_accept else nullcontext(False) as is_accepted:
+                self._replace_disk(action, is_accepted)
 
     @contextmanager
     def _record_fault(self, action: str, **arguments: object) -> Iterator[Json]:
@@ -160,28 +162,33 @@ class DiskFaultDriver:
 
     def _damage_indexes(self) -> None:
         with self._record_fault("damage_indexes"):
-            for path in sorted(self._store.glob("dataset-*/*.index")):
-                content = bytearray(path.read_bytes())
-                offset = int(self._random.random() * len(content))
-                mode = self._random.choice(["delete", "truncate", "flip"])
-                if mode == "delete" or not content:  # An earlier fault may have left the file empty.
-                    path.unlink()
-                    continue
-                content[offset] ^= 0x40
-                is_in_place = self._random.random() < 0.5
-                damaged_path = path if is_in_place else self._store.with_name("damaged.index")
-                damaged_path.write_bytes(content[:offset] if mode == "truncate" else content)
-                if not is_in_place:
-                    damaged_path.replace(path)
+            for path in sorted(self._store.glob("**/dataset-*/*.index")):
+                with suppress(FileNotFoundError):  # The daemon applies another holder's drops.
+                    self._damage_index(path)
+
+    def _damage_index(self, path: Path) -> None:
+        content = bytearray(path.read_bytes())
+        offset = int(self._random.random() * len(content))
+        mode = self._random.choice(["delete", "truncate", "flip"])
+        if mode == "delete" or not content:  # An earlier fault may have left the file empty.
+            path.unlink()
+            return
+        content[offset] ^= 0x40
+        is_in_place = self._random.random() < 0.5
+        damaged_path = path if is_in_place else self._store.with_name("damaged.index")
+        damaged_path.write_bytes(content[:offset] if mode == "truncate" else content)
+        if not is_in_place:
+            damaged_path.replace(path)
 
     def _damage_rows(self) -> None:
         def flip_values(paths: list[Path]) -> None:
             for path in paths:
-                values = np.memmap(path, np.uint32, "r+", offset=ROWS_HEADER_BYTES)
-                values[::1009] ^= 1 << 22  # The top mantissa bit, so the values stay finite.
+                with suppress(FileNotFoundError):
+                    values = np.memmap(path, np.uint32, "r+", offset=ROWS_HEADER_BYTES)
+                    values[::1009] ^= 1 << 22  # The top mantissa bit, so the values stay finite.
 
         with self._record_fault("damage_rows"):
-            paths = list(self._store.glob("dataset-*/*.rows"))
+            paths = list(self._store.glob("**/dataset-*/*.rows"))
             flip_values(paths)
             time.sleep(self._random.uniform(0, MAX_FAULT_SECONDS / 2))
             flip_values(paths)
@@ -196,8 +203,7 @@ class DiskFaultDriver:
                 self._stop_site()
                 shutil.copytree(self._store, spare_directory, dirs_exist_ok=True)
                 self._cluster.send_signal(self._client.site, signal.SIGCONT)
-        for dataset in datasets:  # The spare disk now lacks the recorded version of every dataset.
-            self._client.ingest_new_batch(dataset, is_replace=False)
+        self._client.advance_versions()  # The spare disk now lacks the recorded version of every dataset.
         with self._record_fault(action, is_accepted=should_accept):
             self._swap_store(spare_directory)
             self._client.probe_stale_disk(str(self._random.choice(datasets)))

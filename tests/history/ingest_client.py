@@ -3,6 +3,7 @@
 import tempfile
 import time
 from collections.abc import Callable
+from contextlib import AbstractContextManager, nullcontext
 from dataclasses import asdict, replace
 from pathlib import Path
 
@@ -20,7 +21,7 @@ MAX_REGISTERED_ROW_COUNT = 4000  # Registered files stay on the disk for the who
 
 def write_batch(workload: Workload, batch: Batch, directory: Path) -> tuple[object, ...]:
     """Writes the batch's file unless it exists. Returns its path, and then the options that it needs."""
-    ids = batch.generate_ids()
+    ids = workload.generate_ids(batch)
     path = directory / f"{batch.index}-{batch.row_count}.{'npy' if ids is None else 'parquet'}"
     if not path.exists():
         rows, temporary_path = workload.generate_rows(batch), path.with_stem("temporary")
@@ -49,7 +50,11 @@ def try_ingest(
 
 
 def should_register(batch: Batch) -> bool:
-    return batch.index % 2 == 1 and batch.row_count <= MAX_REGISTERED_ROW_COUNT and batch.generate_ids() is None
+    return (
+        batch.index % 2 == 1
+        and batch.row_count <= MAX_REGISTERED_ROW_COUNT
+        and not DATASETS[batch.dataset].is_irregular
+    )
 
 
 def get_ingest_key(batch: Batch) -> str | None:
@@ -106,6 +111,13 @@ class IngestClient:
             self._replacement_indexes[dataset] = batch.index
         if get_ingest_key(batch):
             self._acknowledged.append((batch, is_replace))
+
+    def prepare_acceptance(self) -> AbstractContextManager[bool]:
+        return nullcontext(True)
+
+    def advance_versions(self) -> None:
+        for dataset in self.workload.datasets:
+            self.ingest_new_batch(dataset, is_replace=False)
 
     def probe_stale_disk(self, dataset: str) -> None:
         """Attempts an ingest that the site must refuse, because its disk lacks the recorded version."""

@@ -5,8 +5,9 @@ import io
 import math
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from http import HTTPStatus
+from typing import ClassVar
 
 import numpy as np
 
@@ -16,7 +17,6 @@ from history.workload import DATASETS, Workload
 
 SHORT_SITE_TIMEOUT_SECONDS = 1
 TRANSFORM_KEYS = ("standardize", "metric", "skip_zero_vectors")
-ACTION_PROBABILITIES = {"cluster": 0.35, "warm_start": 0.18, "assign": 0.25, "recluster": 0.07, "rerun": 0.15}
 
 
 def compute_digests(files: dict[str, bytes]) -> dict[str, str]:
@@ -35,6 +35,14 @@ def count_connections(cluster_status: Json) -> dict[str, int]:
 
 class JobClient:
     """Not thread-safe. `name` must be unique in a run, because it is the prefix of the idempotency keys."""
+
+    ACTION_PROBABILITIES: ClassVar[Mapping[str, float]] = {
+        "cluster": 0.35,
+        "warm_start": 0.18,
+        "assign": 0.25,
+        "recluster": 0.07,
+        "rerun": 0.15,
+    }
 
     def __init__(self, workload: Workload, api: ApiClient, name: str, history: HistoryWriter) -> None:
         self._workload = workload
@@ -82,11 +90,11 @@ class JobClient:
     def _submit_random_job(self, should_repeat: bool) -> str | None:
         """Any done job may be the source of the new one, whatever its kind."""
         random = self._random
-        action = random.choice(list(ACTION_PROBABILITIES), p=list(ACTION_PROBABILITIES.values()))
+        action = random.choice(list(self.ACTION_PROBABILITIES), p=list(self.ACTION_PROBABILITIES.values()))
         self._parent_job = None
         if action == "cluster" or not self._done_jobs:
             return self.submit_job(self.draw_parameters(), should_repeat=should_repeat)
-        source = self._parent_job = self._done_jobs[random.integers(len(self._done_jobs))]
+        source = self._parent_job = self._draw_source_job()
         source_k = source["parameters"]["k"]
         parameters = self.draw_parameters(source["parameters"]["dataset"])
         if action == "rerun":
@@ -100,6 +108,9 @@ class JobClient:
         else:
             body = {"k": int(random.integers((source_k + 1) // 2, source_k + 1)), "seed": parameters["seed"]}
         return self.submit_derived_job(str(action), source["job_id"], body, should_repeat)
+
+    def _draw_source_job(self) -> Json:
+        return self._done_jobs[self._random.integers(len(self._done_jobs))]
 
     def draw_parameters(self, dataset: str | None = None) -> Json:
         random = self._random

@@ -29,11 +29,12 @@ class Labels:
         return hashlib.sha256(self.ids.tobytes() + self.labels.tobytes() + self.distances.tobytes()).hexdigest()
 
 
-def try_export_labels(config_path: Path, job_id: str, site: str) -> tuple[Json, Labels | None]:
+def try_export_labels(config_path: Path, job_id: str, site: str, holder: str) -> tuple[Json, Labels | None]:
     """Returns the result of `export-labels` and, if it succeeded, the file's columns."""
     with tempfile.TemporaryDirectory() as directory:
         path = Path(directory, "labels.parquet")
-        result = try_command("export-labels", job_id, "--config", config_path, "--site", site, "--output", path)
+        options = ["--site", holder, *([] if holder == site else ["--replica-of", site])]
+        result = try_command("export-labels", job_id, "--config", config_path, *options, "--output", path)
         if result["exit_status"] != 0:
             return result, None
         table = pq.ParquetFile(path).read(use_threads=False)

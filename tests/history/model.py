@@ -8,7 +8,8 @@ from http import HTTPStatus
 
 from history.api import FINAL_STATES
 from history.operations import Json, Operation, Violation
-from history.workload import Batch, Workload
+from history.partitions import list_revisions, make_partition, parse_partition, select_partitions
+from history.workload import DAILY_DATASET, Batch, Workload
 
 ENVIRONMENT_EXIT_STATUSES = (None, -9, 5)  # The client was killed, the command was killed, or `unavailable`.
 EMPTY_DIGEST = "99aa06d3014798d86001c324468d497f"  # Of a version without partitions: the XXH3-128 of no bytes.
@@ -38,6 +39,14 @@ class SiteVersion:
         )
 
 
+@dataclass(frozen=True)
+class Purge:
+    batches: list[Batch]  # Revisions of one partition.
+    affected_job_ids: list[str]
+    start: float
+    end: float
+
+
 @dataclass
 class Job:
     job_id: str
@@ -60,6 +69,10 @@ class Job:
         finals = [status for status in self.observations if status.result["body"]["state"] in FINAL_STATES]
         return min(finals, key=lambda status: status.end, default=None)
 
+    def get_pinning_end(self) -> float:
+        ends = (status.end for status in self.observations if status.result["body"]["state"] != "pinning")
+        return min(ends, default=math.inf)
+
     def get_results(self) -> list[Json]:
         return [fetch.result for fetch in self.fetches if fetch.result["status"] == HTTPStatus.OK]
 
@@ -76,7 +89,9 @@ class Model:
         self.versions: defaultdict[tuple[str, str], list[SiteVersion]] = defaultdict(
             lambda: [SiteVersion(0, 0, EMPTY_DIGEST, (), -math.inf, -math.inf)]
         )
+        self.purges: list[Purge] = []
         self._add_versions()
+        self._add_partition_versions()
         self._add_jobs()
         for deletion in self.get_operations("delete"):
             self.jobs[deletion.arguments["job_id"]].deletion = deletion
@@ -90,20 +105,52 @@ class Model:
             job = self.jobs[job_id]
             yield job
 
-    def get_label_exports(self, job: Job) -> dict[str, Json]:
-        """Returns the result of each site's last `export-labels` for the job."""
+    def find_root_job(self, job: Job) -> Job:
+        """Returns the job that selected this one's versions."""
+        while parent_job_id := job.get_parent_job_id():
+            job = self.jobs[parent_job_id]
+        return job
+
+    def list_versions(self, dataset: str, site: str, start: float, end: float) -> list[SiteVersion]:
+        """Returns the versions that may have been the site's newest at some time from `start` to `end`."""
+        versions = self.versions[dataset, site]
+        superseded_times = [*(version.end for version in versions[1:]), math.inf]
+        return [
+            version
+            for version, superseded_time in zip(versions, superseded_times, strict=True)
+            if version.start <= end and start <= superseded_time
+        ]
+
+    def list_purged_batches(self, unix_seconds: float = math.inf) -> set[Batch]:
+        return {batch for purge in self.purges if purge.end <= unix_seconds for batch in purge.batches}
+
+    def list_job_batches(self, job: Job) -> set[Batch]:
+        """Returns the rows of all sites, or nothing unless the job is done."""
+        site_batches = self.find_batches(job, job.get_results()[0]["report"]) if job.get_results() else None
+        return {batch for batches in (site_batches or {}).values() for batch in batches}
+
+    def match_version(self, job: Job, record: Json, versions: list[SiteVersion]) -> tuple[Batch, ...] | None:
+        """Returns the job's rows at a site if `record`, of its version list, describes one of `versions`."""
+        if job.parameters["dataset"] != DAILY_DATASET:
+            return next((version.batches for version in versions if version.matches_record(record)), None)
+        # Each holder counts its own versions, so clients cannot predict the catalog's numbers.
+        batches = tuple(parse_partition(self.workload, record["site"], entry) for entry in record["partitions"])
+        is_known = any(select_partitions(version.batches, job.parameters) == batches for version in versions)
+        return batches if is_known and record["row_count"] == sum(batch.row_count for batch in batches) else None
+
+    def get_label_exports(self, job: Job) -> dict[tuple[str, str], Json]:
+        """Returns the result of the job's last `export-labels`, by site and holder."""
         exports = [export for export in self.get_operations("export") if export.arguments["job_id"] == job.job_id]
-        return {export.arguments["site"]: export.result for export in exports}
+        return {(export.arguments["site"], export.arguments["holder"]): export.result for export in exports}
 
     def find_batches(self, job: Job, report: Json) -> dict[str, tuple[Batch, ...]] | None:
         """Returns each site's rows according to the report's version list, or None if a version is unknown."""
         batches = {}
         for record in report["versions"]:
             versions = self.versions[job.parameters["dataset"], record["site"]]
-            version = next((version for version in versions if version.matches_record(record)), None)
-            if version is None:
+            if (site_batches := self.match_version(job, record, versions)) is None:
                 return None
-            batches[record["site"]] = version.batches
+            batches[record["site"]] = site_batches
         return batches
 
     def _add_violation(self, rule: str, message: str) -> None:
@@ -132,6 +179,24 @@ class Model:
             if not versions[-1].matches_disk_record(record):
                 expected = f"version={versions[-1].disk_number}, row_count={versions[-1].row_count}"
                 self._add_violation("ingest_once", f"{batch} returned {record}, expected {expected}")
+
+    def _add_partition_versions(self) -> None:
+        first_attempt_starts: dict[tuple[Batch, bool], float] = {}
+        for change in self.get_operations("change"):
+            batch, is_drop = Batch(**change.arguments["batch"]), change.arguments["is_drop"]
+            start = first_attempt_starts.setdefault((batch, is_drop), change.start)
+            if (exit_status := change.result.get("exit_status")) != 0:
+                if exit_status not in ENVIRONMENT_EXIT_STATUSES:
+                    self._add_violation("ingest_refused", f"{change.arguments}: {change.result}")
+                continue
+            versions = self.versions[batch.dataset, batch.site]
+            batches = [other for other in versions[-1].batches if other.day != batch.day] + ([] if is_drop else [batch])
+            batches.sort(key=lambda other: other.day)
+            versions.append(replace(versions[-1], batches=tuple(batches), start=start, end=change.end))
+            if change.arguments["is_purge"]:
+                removed = batch if is_drop else make_partition(self.workload, batch.site, batch.day, batch.revision - 1)
+                job_ids = change.result["output"]["affected_job_ids"]
+                self.purges.append(Purge(list_revisions(self.workload, removed), job_ids, start, change.end))
 
     def _add_accepted_version(self, operation: Operation) -> None:
         record = operation.result["output"]["accepted"]

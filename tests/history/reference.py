@@ -19,8 +19,9 @@ from history.labels import Labels, try_export_labels
 from history.local_cluster import LocalCluster
 from history.model import Job, Model
 from history.operations import Json, Violation
+from history.purge_rules import check_erasure, find_sampled_batches
 from history.rules import DETERMINISTIC_REPORT_KEYS
-from history.workload import DATASETS, Batch, Workload, list_row_ids
+from history.workload import DATASETS, Batch, Workload
 
 SiteBatches = Mapping[str, tuple[Batch, ...]]
 
@@ -32,6 +33,7 @@ class Measurements:
     accuracies: list[Accuracy] = field(default_factory=list)
     encoded_job_ids: set[str] = field(default_factory=set)
     float64_job_ids: set[str] = field(default_factory=set)  # Their centers lie between float32 values.
+    purged_batches: dict[str, list[Batch]] = field(default_factory=dict)  # By job ID, those found in its arrays.
 
 
 class ReferenceCluster:
@@ -53,24 +55,37 @@ class ReferenceCluster:
             path = f"/v1/jobs/{self.job_ids[job.source_job_id]}/{job.kind}"
         else:
             request, path = self._load_job_input(job.parameters, batches), "/v1/jobs"
-        self.job_ids[job.job_id] = self._api.call("POST", path, request).parse_json()["job_id"]
-        path = f"/v1/jobs/{self.job_ids[job.job_id]}"
+            if start_job_id := job.get_results()[0]["report"]["start_job_id"]:
+                request["warm_start_job_id"] = self.job_ids[start_job_id]
+        status = self._finish_job(path, request)
+        if job.kind == "cluster" and status["start_job_id"] != request.get("warm_start_job_id"):
+            # The history had deleted the earlier jobs of the chain. An `assign` job has the centers without a chain.
+            request["warm_start_job_id"] = self._finish_job(f"/v1/jobs/{request['warm_start_job_id']}/assign", {})[
+                "job_id"
+            ]
+            status = self._finish_job(path, request)
+        if job.kind == "cluster" and status["state"] == "done" and status["result"]["reuse"]["row_count"]:
+            status = self._finish_job(f"/v1/jobs/{status['job_id']}/rerun", {})  # A rerun uses no cached rows.
+        self.job_ids[job.job_id] = status["job_id"]
+        if status["state"] != "done":
+            return status, {}
+        report = self._api.call("GET", f"/v1/jobs/{status['job_id']}/report.json").parse_json()
+        return report, {name: self.fetch_file(job.job_id, name) for name in ARRAY_NAMES}
+
+    def _finish_job(self, submit_path: str, request: Json) -> Json:
+        path = f"/v1/jobs/{self._api.call('POST', submit_path, request).parse_json()['job_id']}"
 
         def poll_job() -> Json | None:
             status = self._api.call("GET", f"{path}?wait_seconds=2").parse_json()
             return status if status["state"] in FINAL_STATES else None
 
-        status = wait_until(poll_job, f"the reference job {path}")
-        if status["state"] != "done":
-            return status, {}
-        report = self._api.call("GET", f"{path}/report.json").parse_json()
-        return report, {name: self.fetch_file(job.job_id, name) for name in ARRAY_NAMES}
+        return wait_until(poll_job, f"the reference job {path}")
 
     def fetch_file(self, job_id: str, name: str) -> bytes:
         return self._api.call("GET", f"/v1/jobs/{self.job_ids[job_id]}/{name}").body
 
     def export_labels(self, job_id: str, site: str) -> Labels:
-        result, labels = try_export_labels(self._config_path, self.job_ids[job_id], site)
+        result, labels = try_export_labels(self._config_path, self.job_ids[job_id], site, site)
         if labels is None:
             raise RuntimeError(f"the reference export of job_id={job_id} at site={site} failed: {result}")
         return labels
@@ -82,25 +97,30 @@ class ReferenceCluster:
         self._contents.setdefault(dataset, {})
         with ThreadPoolExecutor(4) as executor:
             list(executor.map(partial(self._load_site, dataset), batches.keys(), batches.values()))
-        request = parameters | {
+        return parameters | {
             "dataset": dataset,
             "allow_empty_sites": not all(batches.values()),
             "site_timeout_seconds": self._workload.site_timeout_seconds,
             # `check_history` reports a version list that omits a site.
             "excluded_sites": [site for site in self._workload.sites if site not in batches],
         }
-        if earlier_job_id := parameters.get("warm_start_job_id"):
-            request["warm_start_job_id"] = self.job_ids[earlier_job_id]
-        return request
 
     def _load_site(self, dataset: str, site: str, batches: tuple[Batch, ...]) -> None:
         stored = self._contents[dataset].get(site, ())
+        if self._workload.has_nights:
+            for batch in set(batches) - set(stored):
+                self._ingest_batch(dataset, batch, "--partition", batch.partition)
+            self._contents[dataset][site] = tuple({batch.day: batch for batch in (*stored, *batches)}.values())
+            return
         first_index = len(stored) if batches[: len(stored)] == stored else 0
         for index, batch in enumerate(batches[first_index:], first_index):
-            options = ["--dataset", dataset, *(["--replace"] if index == 0 else [])]
-            if (result := try_ingest(self._workload, self._config_path, batch, *options))["exit_status"] != 0:
-                raise RuntimeError(f"the reference ingest of {batch} failed: {result}")
+            self._ingest_batch(dataset, batch, *(["--replace"] if index == 0 else []))
         self._contents[dataset][site] = batches
+
+    def _ingest_batch(self, dataset: str, batch: Batch, *options: str) -> None:
+        result = try_ingest(self._workload, self._config_path, batch, "--dataset", dataset, *options)
+        if result["exit_status"] != 0:
+            raise RuntimeError(f"the reference ingest of {batch} failed: {result}")
 
 
 def load_matrix(content: bytes) -> Matrix:
@@ -125,7 +145,7 @@ def check_job(model: Model, reference: ReferenceCluster, job: Job, measurements:
         return
     result = job.get_results()[0]
     report = result["report"]
-    earlier_job_id = job.parameters.get("warm_start_job_id")
+    earlier_job_id = report["start_job_id"]
     input_job_id = job.get_parent_job_id() or earlier_job_id
     # `check_history` reports an unknown version, and so explains every job that is skipped here.
     if (batches := model.find_batches(job, report)) is None or (input_job_id and input_job_id not in reference.job_ids):
@@ -136,6 +156,7 @@ def check_job(model: Model, reference: ReferenceCluster, job: Job, measurements:
         for job_ids in (measurements.encoded_job_ids, measurements.float64_job_ids):
             if job.submit.arguments["original_job_id"] in job_ids:
                 job_ids.add(job.job_id)
+        purged_batches = measurements.purged_batches[job.submit.arguments["original_job_id"]]
     else:
         expected_report, files = reference.run_job(job, batches)
         if compute_digests(files) != result["digests"]:
@@ -143,6 +164,10 @@ def check_job(model: Model, reference: ReferenceCluster, job: Job, measurements:
             yield Violation("fault_free_identical", f"the arrays differ from a fault-free run's ({outcome})")
             del reference.job_ids[job.job_id]
             return
+        if report["drift"]:  # `check_drift` verifies these, which differ if the reference started from an `assign` job.
+            expected_report["drift"]["previous_cluster_sizes"] = report["drift"]["previous_cluster_sizes"]
+        if job.kind == "cluster" and expected_report["reuse"]["row_count"]:
+            yield Violation("row_cache", f"the reference's rerun has reuse={expected_report['reuse']}, expected none")
         if keys := [key for key in DETERMINISTIC_REPORT_KEYS if report[key] != expected_report[key]]:
             yield Violation("fault_free_identical", f"the report differs from a fault-free run's in {keys}")
         if report["budget"] != expected_report["budget"]:
@@ -153,8 +178,12 @@ def check_job(model: Model, reference: ReferenceCluster, job: Job, measurements:
                 measurements.encoded_job_ids.add(job.job_id)
             elif report["point_count"] >= dataset.row_count / 2:  # A much smaller version may travel exactly.
                 yield from violations
+        points = np.concatenate([load_matrix(files[name]) for name in ("coreset_points.npy", "centers.npy")])
+        purged_batches = find_sampled_batches(model, RowTransform.from_report(report), points)
+    measurements.purged_batches[job.job_id] = purged_batches
+    yield from check_erasure(model, job, purged_batches)
     labels = {site: reference.export_labels(job.job_id, site) for site in batches if job.kind == "assign"}
-    for site, export in model.get_label_exports(job).items():
+    for (site, _), export in model.get_label_exports(job).items():
         if site in labels and "digest" in export and export["digest"] != labels[site].compute_digest():
             yield Violation("labels_identical", f"the labels of site={site} differ from a fault-free run's")
     if is_rerun:
@@ -171,7 +200,7 @@ def check_job(model: Model, reference: ReferenceCluster, job: Job, measurements:
     elif DATASETS[job.parameters["dataset"]].has_times and transform.mean is None and not transform.is_cosine:
         yield Violation("float64_centers", f"center times={centers[:, 0]}, expected some between float32 values")
     if job.kind == "assign":
-        ids = np.concatenate([list_row_ids(site_batches) for site_batches in batches.values()])
+        ids = np.concatenate([workload.list_row_ids(site_batches) for site_batches in batches.values()])
         yield from check_assignment(transform, report, rows, ids, centers, Labels.concatenate(labels.values()))
         return
     if earlier_job_id:

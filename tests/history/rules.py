@@ -1,6 +1,7 @@
 """The rules that need only the history. docs/testing.md maps each rule to its promise."""
 
 import math
+import re
 from collections.abc import Iterator
 from http import HTTPStatus
 from itertools import combinations
@@ -10,8 +11,11 @@ from history.byte_rules import BYTE_COUNTERS, check_metered_bytes, check_reporte
 from history.job_client import SHORT_SITE_TIMEOUT_SECONDS
 from history.model import ENVIRONMENT_EXIT_STATUSES, Job, Model
 from history.operations import Json, Operation, Violation
+from history.partition_rules import check_catalog, check_serving_holders, is_lateness_justified, may_lack_holders
+from history.partitions import WINDOW_DAY_COUNT
+from history.purge_rules import check_purges, is_purge_refusal_justified
 from history.site_rules import check_inventories, check_label_exports
-from history.workload import DATASETS, list_zero_vector_indexes
+from history.workload import DAILY_DATASET, list_zero_vector_indexes
 
 STATE_RANKS = {"pinning": 0, "queued": 1, "running": 1} | dict.fromkeys(FINAL_STATES, 2)
 DETERMINISTIC_REPORT_KEYS = ("digest", "cluster_sizes", "exact_cost", "feature_mean", "feature_scale", "drift")
@@ -35,8 +39,17 @@ def check_history(model: Model) -> Iterator[Violation]:
     yield from check_queue(model)
     yield from check_inventories(model)
     yield from check_metered_bytes(model)
+    yield from check_catalog(model)
+    yield from check_purges(model)
     for job in model.jobs.values():
-        for check in (check_states, check_outcome, check_results, check_label_exports):
+        for check in (
+            check_states,
+            check_outcome,
+            check_results,
+            check_label_exports,
+            check_serving_holders,
+            check_start_job,
+        ):
             for violation in check(model, job):
                 yield Violation(violation.rule, f"job_id={job.job_id}: {violation.message}")
 
@@ -151,13 +164,21 @@ def needs_nonzero_rows(job: Job) -> bool:
 def is_failure_justified(model: Model, job: Job, final: Operation) -> bool:
     status = final.result["body"]
     code, message = status["error"]["code"], status["error"]["message"]
+    timeout_seconds = job.parameters["site_timeout_seconds"]
+    has_waited = final.end - job.submit.start >= timeout_seconds
     if status["state"] == "cancelled":
         return any(cancel.arguments["job_id"] == job.job_id for cancel in model.get_operations("cancel"))
     if job.kind == "recluster":
         return False  # It contacts no relay or site.
-    if code == "invalid_argument" and "float32 rounds column_index=0 " in message:
-        # Beside a Unix time, the directions of all rows differ by less than float32 resolves.
-        return needs_nonzero_rows(job) and DATASETS[job.parameters["dataset"]].has_times
+    if model.workload.has_nights:
+        if code == "not_found" and "was purged" in message:
+            return is_purge_refusal_justified(model, job, final)
+        has_timed_out = code == "deadline_exceeded" and has_waited
+        if has_timed_out and "lacks partition=" in message:
+            return is_lateness_justified(model, final)
+        if code in ("data_loss", "not_found") or (has_timed_out and timeout_seconds != SHORT_SITE_TIMEOUT_SECONDS):
+            sites = [site for site in model.workload.sites if re.search(rf"(site=|: |, ){site}(:| [(hw])", message)]
+            return any(may_lack_holders(model, job, final, site) for site in sites)
     if code == "invalid_argument":
         return (
             needs_nonzero_rows(job)
@@ -171,10 +192,7 @@ def is_failure_justified(model: Model, job: Job, final: Operation) -> bool:
         )
     all_faults = [fault for fault in model.get_operations("fault") if fault.start < final.end]
     faults = [fault for fault in all_faults if fault.end + RECOVERY_SECONDS > job.submit.start]
-    root_job = job
-    while parent_job_id := root_job.get_parent_job_id():
-        root_job = model.jobs[parent_job_id]
-    first_submit = root_job.submit
+    first_submit = model.find_root_job(job).submit
     if code in ("data_loss", "not_found", "deadline_exceeded") and any(
         fault.arguments.get("is_accepted") and fault.end > first_submit.start and fault.arguments["target"] in message
         for fault in all_faults
@@ -185,10 +203,8 @@ def is_failure_justified(model: Model, job: Job, final: Operation) -> bool:
             fault.arguments["action"] == "damage_rows" and fault.arguments["target"] in message for fault in faults
         )
     if code == "deadline_exceeded":
-        timeout_seconds = job.parameters["site_timeout_seconds"]
         regions = {site.split("/")[0] for site in model.workload.sites}
         names_node = any(region in message for region in regions)
-        has_waited = final.end - job.submit.start >= timeout_seconds
         return bool(faults) and names_node and has_waited and timeout_seconds == SHORT_SITE_TIMEOUT_SECONDS
     return code == "resource_exhausted" and "budget" in message and len(faults) >= MIN_FAULT_COUNT_OVER_BUDGET
 
@@ -240,18 +256,29 @@ def check_results(model: Model, job: Job) -> Iterator[Violation]:
 def check_pinned_version(model: Model, job: Job, record: Json) -> Iterator[Violation]:
     """The version must have been the site's newest at some time between submit and the end of pinning."""
     tolerance = model.workload.clock_tolerance_seconds
-    pinning_end = min(
-        (status.end for status in job.observations if status.result["body"]["state"] != "pinning"), default=math.inf
-    )
-    versions = model.versions[job.parameters["dataset"], record["site"]]
-    superseded_times = [*(version.end for version in versions[1:]), math.inf]
-    intervals = [
-        (version.start, superseded_time)
-        for version, superseded_time in zip(versions, superseded_times, strict=True)
-        if version.matches_record(record)
-    ]
-    if not intervals:
+    dataset, site = job.parameters["dataset"], record["site"]
+    versions = model.list_versions(dataset, site, job.submit.start - tolerance, job.get_pinning_end() + tolerance)
+    if model.match_version(job, record, model.versions[dataset, site]) is None:
         yield Violation("known_version", f"no ingest created {record}")
-    elif not any(start <= pinning_end + tolerance and job.submit.start <= end + tolerance for start, end in intervals):
-        pinning = f"pinning lasted from {job.submit.start} to {pinning_end} at most"
-        yield Violation("pinned_version", f"{record} was the newest version only in {intervals}; {pinning}")
+    elif model.match_version(job, record, versions) is None:
+        pinning = f"pinning lasted from {job.submit.start} to {job.get_pinning_end()} at most"
+        yield Violation("pinned_version", f"{record} is none of the newest versions, {versions}; {pinning}")
+    if dataset == DAILY_DATASET and len(record["partitions"]) != WINDOW_DAY_COUNT:
+        yield Violation("complete_range", f"{record} lacks partitions, expected {WINDOW_DAY_COUNT}")
+
+
+def check_start_job(model: Model, job: Job) -> Iterator[Violation]:
+    """A warm start uses the last stored job of its chain that included all of its sites, or else the named one."""
+    if not (job.get_results() and job.parameters.get("warm_start_job_id")) or job.get_parent_job_id():
+        return
+    expected = named = model.jobs[job.parameters["warm_start_job_id"]]
+    candidate: Job | None = named
+    while candidate and candidate.parameters["k"] == named.parameters["k"]:
+        if candidate.deletion and candidate.deletion.end < job.submit.start:
+            break
+        if set(candidate.parameters["excluded_sites"]) <= set(job.parameters["excluded_sites"]):
+            expected = candidate
+            break
+        candidate = model.jobs.get(candidate.get_results()[0]["report"]["start_job_id"])
+    if (start_job_id := job.get_results()[0]["report"]["start_job_id"]) != expected.job_id:
+        yield Violation("start_job", f"start_job_id={start_job_id}, expected {expected.job_id}")

@@ -4,9 +4,9 @@ from collections.abc import Iterator
 
 from history.model import Job, Model
 from history.operations import Operation, Violation
+from history.site_audit import PURGE_SECONDS
 
 DISK_SWAP_ACTIONS = ("old_disk", "empty_disk")
-PURGE_SECONDS = 90  # Covers the longest interval between retries of a release.
 
 
 def list_site_faults(model: Model, site: str, actions: tuple[str, ...]) -> list[Operation]:
@@ -17,14 +17,18 @@ def list_site_faults(model: Model, site: str, actions: tuple[str, ...]) -> list[
 def is_disk_replaced(model: Model, job: Job, site: str) -> bool:
     """Whether the site's disk was swapped during the job, or was replaced for good afterward."""
     final = job.get_final_observation()
-    return any(
+    return bool(list_site_faults(model, site, ("destroy",))) or any(
         fault.end > job.submit.start and (fault.arguments["is_accepted"] or final is None or fault.start < final.end)
         for fault in list_site_faults(model, site, DISK_SWAP_ACTIONS)
     )
 
 
+def has_purged_rows(model: Model, job: Job, site: str) -> bool:
+    return any(batch.site == site for batch in model.list_job_batches(job) & model.list_purged_batches())
+
+
 def check_label_exports(model: Model, job: Job) -> Iterator[Violation]:
-    """Exactly the done `assign` jobs have labels, at every site whose disk was not replaced."""
+    """Exactly the done `assign` jobs have labels, at every site whose disk was not replaced nor its rows purged."""
     if job.kind != "assign" or job.deletion or (final := job.get_final_observation()) is None:
         return
     exports = model.get_label_exports(job)
@@ -33,8 +37,15 @@ def check_label_exports(model: Model, job: Job) -> Iterator[Violation]:
             yield Violation("labels_durable", f"the job is not done, but sites={sites} exported labels")
         return
     for site in sorted(set(model.workload.sites) - set(job.parameters["excluded_sites"])):
-        if "digest" not in exports.get(site, {}) and not is_disk_replaced(model, job, site):
-            yield Violation("labels_durable", f"site={site} exported no labels: {exports.get(site)}")
+        entries = final.result["body"]["serving_holders"]
+        holders = next((entry["holders"] for entry in entries if entry["site"] == site), [site])
+        exporters = {holder for (name, holder), export in exports.items() if name == site and "digest" in export}
+        if has_purged_rows(model, job, site):
+            if exporters:
+                yield Violation("purge_erases", f"holders={exporters} exported labels of purged rows of site={site}")
+        elif exporters.isdisjoint(holders) and not any(is_disk_replaced(model, job, holder) for holder in holders):
+            results = {holder: exports.get((site, holder)) for holder in holders}
+            yield Violation("labels_durable", f"site={site} exported no labels at its serving holders: {results}")
 
 
 def is_purged(model: Model, job: Job, unix_seconds: float) -> bool:
@@ -58,7 +69,11 @@ def check_inventories(model: Model) -> Iterator[Violation]:
         may_miss_release = bool(list_site_faults(model, site, (*DISK_SWAP_ACTIONS, "power_loss")))
         for key, kinds in (("pin_count", ("cluster", "assign")), ("label_file_count", ("assign",))):
             owners = [job for job in jobs if job.kind in kinds]
-            min_count = sum(not job.deletion and not is_disk_replaced(model, job, site) for job in owners)
+            kept = [job for job in owners if not job.deletion and not is_disk_replaced(model, job, site)]
+            if key == "label_file_count":
+                kept = [job for job in kept if not has_purged_rows(model, job, site)]
+            # Either holder may have served a job; `labels_durable` and reruns cover such sites.
+            min_count = 0 if site in model.workload.replicas else len(kept)
             count = inventory.result[key]
             if count < min_count:
                 yield Violation("done_retained", f"site={site}: {key}={count}, expected at least {min_count}")

@@ -74,8 +74,18 @@ def summarize_history(model: Model, measurements: Measurements) -> Json:
         "done_encoded_count": len(encoded_jobs),
         "done_encoded_with_retries_count": sum(job["bytes_are_upper_bound"] for job in encoded_jobs),
         "done_float64_kinds": Counter(map(classify_job, float64_jobs)),
+        "done_with_cached_rows_count": sum(bool(job["result"]["reuse"]["row_count"]) for job in encoded_jobs),
+        "done_with_replica_count": sum(bool(job["serving_holders"]) for job in done_jobs),
+        "purge_count": len({purge.batches[-1] for purge in model.purges}),
+        "done_with_purged_samples_count": sum(map(bool, measurements.purged_batches.values())),
+        "erased_job_count": len(
+            {job_id for erasure in model.get_operations("erase") for job_id in erasure.result["job_ids"]}
+        ),
+        "max_chain_length": max((len(list(model.list_ancestors(job))) for job in model.jobs.values()), default=0),
         "version_count": sum(len(versions) - 1 for versions in model.versions.values()),
-        "ingest_exit_statuses": Counter(ingest.result.get("exit_status") for ingest in model.get_operations("ingest")),
+        "ingest_exit_statuses": Counter(
+            ingest.result.get("exit_status") for ingest in model.get_operations("ingest", "change", "copy")
+        ),
         "faults": Counter(f"{fault.arguments['action']} {fault.arguments['role']}" for fault in faults),
         "faults_by_step_of_done_jobs": count_faults_by_step(done_jobs, faults),
         "faults_by_step_of_encoded_jobs": count_faults_by_step(encoded_jobs, faults),

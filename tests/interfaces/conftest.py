@@ -1,8 +1,8 @@
 import numpy as np
 import pytest
+from fleet import Fleet
 
 import coreset
-from fleet import Fleet
 from harness.product import BINARY_DIRECTORY
 
 

@@ -4,9 +4,9 @@ import shutil
 
 import numpy as np
 import pytest
+from fleet import Fleet, make_rows, write_table
 
 import coreset
-from fleet import Fleet, make_rows, write_table
 from harness.product import CommandError
 from polling import wait_until
 

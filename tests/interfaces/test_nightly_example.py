@@ -6,9 +6,9 @@ import subprocess
 import sys
 
 import pyarrow.parquet as pq
-
 from fleet import Fleet, write_table
 from interface_support import REPOSITORY
+
 from polling import wait_until
 
 A, B, C = Fleet.SITES

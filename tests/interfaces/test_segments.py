@@ -5,11 +5,11 @@ from collections import Counter
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
+from fleet import Fleet, make_rows, write_table
+from interface_support import compute_squared_distances
 
 import coreset
-from fleet import Fleet, make_rows, write_table
 from harness.product import CommandError
-from interface_support import compute_squared_distances
 
 A, B, C = Fleet.SITES
 
