@@ -1,1 +1,1 @@
-add_coreset_library(sample_index LIBRARIES coreset_base)
+add_coreset_library(sample_index LIBRARIES coreset_kernels)

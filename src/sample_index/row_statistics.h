@@ -9,8 +9,8 @@
 #include "sample_index/column_moments.h"
 #include "sample_index/index_format.h"
 
-// The two passes over a segment's rows. They compute in float64, which holds the square of any float32, and with AVX2
-// on every CPU, which fixes the summation order.
+// The two passes over a segment's rows. They compute in float64, which holds the square of any float32, and give the
+// same bits on every instruction set.
 namespace coreset {
 
 // Sums differences from an origin near the rows, so that a large common offset cancels before anything is squared.
@@ -24,9 +24,6 @@ class MomentAccumulator {
   [[nodiscard]] ColumnMoments get_moments() const;
 
  private:
-  template <std::size_t kRowCount>
-  void add_tile(const float* rows, std::span<const double> weights, double* distances);
-
   std::size_t dimension_;
   double weight_ = 0;
   // Padded with zeros to whole vectors.
