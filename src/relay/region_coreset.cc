@@ -19,6 +19,13 @@ ClusterRows group_selection(const CoresetSelection& selection, std::size_t group
   return group_rows_by_label(groups, group_count);
 }
 
+std::vector<RowOrigin> list_origins(const CoresetSelection& selection, const Reservoir& reservoir) {
+  std::vector<RowOrigin> origins(selection.rows.size());
+  std::ranges::transform(selection.rows, origins.begin(),
+                         [&](const SelectedRow& row) { return reservoir.origins[row.reservoir_index]; });
+  return origins;
+}
+
 }  // namespace
 
 RegionCoreset::RegionCoreset(const RegionSites& sites, const AnchoredReservoir& anchored,
@@ -28,15 +35,13 @@ RegionCoreset::RegionCoreset(const RegionSites& sites, const AnchoredReservoir& 
       layout_(plan.layout()),
       quantizer_(sites.get_plan().dimension, sites.get_setup().job().seed()),
       selection_(anchored.selector.select_rows(plan, quantizer_)),
-      site_indexes_(group_selection(
-          selection_, sites.get_site_count(),
-          [&](const SelectedRow& row) { return anchored.reservoir.origins[row.reservoir_index].site_index; })),
+      page_row_count_(std::min(sites.get_plan().part_row_count, kPageValueCount / sites.get_plan().dimension + 1)),
+      streams_(plan_row_streams(list_origins(selection_, anchored.reservoir), page_row_count_)),
       part_indexes_(group_selection(
           selection_, get_part_count(layout_),
           [&](const SelectedRow& row) { return get_part_index(layout_, row.is_priority, row.precision.dither_seed); })),
-      page_row_count_(std::min(sites.get_plan().part_row_count, kPageValueCount / sites.get_plan().dimension + 1)),
-      site_pages_(sites.get_site_count()),
-      site_row_indexes_(selection_.rows.size()) {}
+      stream_pages_(streams_.size()),
+      positions_(selection_.rows.size()) {}
 
 std::vector<RowPrecision> RegionCoreset::list_precisions(std::span<const std::size_t> selected_indexes) const {
   std::vector<RowPrecision> precisions(selected_indexes.size());
@@ -100,11 +105,10 @@ void RegionCoreset::fetch_whole_rows(SiteAccess& access, std::size_t site,
 }
 
 // The reservoir already has each row up to a known noise, so the site sends only what that leaves open.
-void RegionCoreset::fetch_page(SiteAccess& access, std::size_t site) {
-  const JobPlan& plan = sites_.get_plan();
-  std::span<const std::size_t> indexes =
-      site_indexes_.get_items(site).subspan(site_pages_[site].size() * page_row_count_);
-  indexes = indexes.first(std::min(indexes.size(), page_row_count_));
+void RegionCoreset::fetch_page(SiteAccess& access, std::size_t stream_index) {
+  const auto& [site, rows] = streams_[stream_index];
+  const std::size_t first_row = stream_pages_[stream_index].size() * page_row_count_;
+  const auto indexes = std::span(rows).subspan(first_row, std::min(rows.size() - first_row, page_row_count_));
   std::vector<std::size_t> known_indexes;
   std::vector<std::size_t> estimated_indexes;
   std::vector<std::size_t> unknown_indexes;
@@ -121,22 +125,20 @@ void RegionCoreset::fetch_page(SiteAccess& access, std::size_t site) {
       unknown_indexes.push_back(index);
     }
   }
-  Page page{QuantizedRows(plan.dimension, quantizer_.get_seed())};
+  Page page{QuantizedRows(quantizer_.get_dimension(), quantizer_.get_seed())};
   unknown_indexes.append_range(fetch_low_bits(access, site, estimated_indexes, bit_counts, page));
   fetch_whole_rows(access, site, unknown_indexes, page);
   quantize_known_rows(known_indexes, page);
-  for (auto row = static_cast<std::uint32_t>(site_pages_[site].size() * page_row_count_);
-       const std::size_t index : page.selected_indexes) {
-    site_row_indexes_[index] = row++;
+  for (auto row = static_cast<std::uint32_t>(first_row); const std::size_t index : page.selected_indexes) {
+    positions_[index] = {static_cast<std::uint32_t>(stream_index), row++};
   }
-  site_pages_[site].push_back(page.rows);  // A copy has no spare capacity.
+  stream_pages_[stream_index].push_back(page.rows);  // A copy has no spare capacity.
 }
 
 void RegionCoreset::fetch_rows(SiteAccess& access) {
   if (codec_) return;
-  sites_.fill_slots(access, has_site_rows_, [&](std::size_t site) {
-    while (site_pages_[site].size() * page_row_count_ < site_indexes_.get_items(site).size()) fetch_page(access, site);
-    return true;
+  sites_.run_streams(access, streams_, [&](std::size_t index) {
+    while (stream_pages_[index].size() * page_row_count_ < streams_[index].rows.size()) fetch_page(access, index);
   });
   codec_.emplace(make_header());
 }
@@ -145,8 +147,8 @@ PartRows RegionCoreset::gather_rows(std::span<const std::size_t> selected_indexe
   PartRows part;
   for (const std::size_t index : selected_indexes) {
     const SelectedRow& row = selection_.rows[index];
-    const auto& pages = site_pages_[anchored_.reservoir.origins[row.reservoir_index].site_index];
-    part.rows.append_row(pages[site_row_indexes_[index] / page_row_count_], site_row_indexes_[index] % page_row_count_);
+    const auto [stream_index, row_index] = positions_[index];
+    part.rows.append_row(stream_pages_[stream_index][row_index / page_row_count_], row_index % page_row_count_);
     part.attributes.labels.push_back(anchored_.anchors.assignment.labels[row.reservoir_index]);
     part.attributes.weights.push_back(row.weight);
   }

@@ -33,6 +33,11 @@ class RegionCoreset {
     std::vector<std::size_t> selected_indexes;
   };
 
+  struct StreamPosition {
+    std::uint32_t stream_index;
+    std::uint32_t row_index;  // Over all pages of the stream.
+  };
+
   [[nodiscard]] std::vector<RowPrecision> list_precisions(std::span<const std::size_t> selected_indexes) const;
   [[nodiscard]] proto::SiteRequest make_request(std::span<const std::size_t> selected_indexes) const;
   void quantize_known_rows(std::span<const std::size_t> selected_indexes, Page& page) const;
@@ -42,7 +47,7 @@ class RegionCoreset {
                                           std::span<const std::uint8_t> bit_counts, Page& page) const;
   void fetch_whole_rows(SiteAccess& access, std::size_t site, std::span<const std::size_t> selected_indexes,
                         Page& page) const;
-  void fetch_page(SiteAccess& access, std::size_t site);
+  void fetch_page(SiteAccess& access, std::size_t stream_index);
   [[nodiscard]] PartRows gather_rows(std::span<const std::size_t> selected_indexes) const;
   [[nodiscard]] std::vector<float> choose_anchor_tolerances() const;
   [[nodiscard]] proto::RegionHeader make_header() const;
@@ -52,14 +57,13 @@ class RegionCoreset {
   proto::PartLayout layout_;
   RowQuantizer quantizer_;
   CoresetSelection selection_;
+  std::size_t page_row_count_;
   // Indexes into selection_.rows.
-  ClusterRows site_indexes_;
+  std::vector<RowStream> streams_;
   ClusterRows part_indexes_;
 
-  std::size_t page_row_count_;
-  std::vector<std::vector<QuantizedRows>> site_pages_;
-  std::vector<std::uint32_t> site_row_indexes_;  // Of each selected row, over all pages of its site.
-  std::vector<std::optional<bool>> has_site_rows_;
+  std::vector<std::vector<QuantizedRows>> stream_pages_;
+  std::vector<StreamPosition> positions_;  // Of each selected row.
   std::optional<PartCodec> codec_;
 };
 

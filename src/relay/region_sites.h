@@ -1,9 +1,12 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
+#include <span>
 #include <string>
 
 #include "algorithm/plan/job_plan.h"
+#include "algorithm/sampling/row_streams.h"
 #include "proto/protocol.pb.h"
 #include "relay/site_client.h"
 
@@ -36,6 +39,17 @@ class RegionSites {
   void fill_slots(const SiteAccess& access, std::vector<std::optional<T>>& slots, const Fetch& fetch_slot) const {
     slots.resize(get_site_count());
     client_.fill_slots(access, slots, [&](std::size_t site) { return get_version(site).site(); }, fetch_slot);
+  }
+
+  // Calls fetch_stream(index) for each of `streams`, with the retries and exceptions of fill_slots.
+  void run_streams(const SiteAccess& access, std::span<const RowStream> streams,
+                   const std::function<void(std::size_t)>& fetch_stream) const {
+    std::vector<std::optional<bool>> slots(streams.size());
+    const auto get_site_name = [&](std::size_t index) { return get_version(streams[index].site_index).site(); };
+    client_.fill_slots(access, slots, get_site_name, [&](std::size_t index) {
+      fetch_stream(index);
+      return true;
+    });
   }
 
  private:

@@ -22,6 +22,10 @@ class RelaySiteChannel final : public SiteChannel {
     sites_.fill_slots(access_, slots, fetch_slot);
   }
 
+  void run_streams(std::span<const RowStream> streams, const std::function<void(std::size_t)>& fetch_stream) override {
+    sites_.run_streams(access_, streams, fetch_stream);
+  }
+
   std::string call_site(std::size_t site, const proto::SamplingRequest& request,
                         std::uint64_t max_reply_bytes) override {
     proto::SiteRequest site_request;

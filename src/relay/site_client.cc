@@ -177,7 +177,10 @@ std::string SiteClient::call_site(SiteAccess& access, const std::string& step, c
   proto::SiteTime& time = state->site_times[step][site];
   time.set_site(site);
   time.set_holder(holder);
-  time.set_seconds(time.seconds() + std::chrono::duration<double>(runtime_.get_monotonic_time() - start_time).count());
+  // Concurrent calls count once.
+  const Milliseconds now = runtime_.get_monotonic_time();
+  const Milliseconds previous_time = std::exchange(state->sites[site].last_reply_time, now);
+  time.set_seconds(time.seconds() + std::chrono::duration<double>(now - std::max(start_time, previous_time)).count());
   return std::move(winner->reply).value();
 }
 
@@ -217,12 +220,13 @@ void SiteClient::complete_tasks(const SiteAccess& access, std::vector<std::size_
 
     proto::SiteBlockage blockage;
     std::vector<std::size_t> remaining;
+    std::set<std::string> failed_sites;
     for (std::size_t index = 0; index < pending.size(); ++index) {
       const TaskOutcome& outcome = outcomes[index];
       if (outcome.failure || outcome.denied_bytes > 0) remaining.push_back(pending[index]);
       blockage.set_denied_bytes(blockage.denied_bytes() + outcome.denied_bytes);
       blockage.set_max_denied_bytes(std::max(blockage.max_denied_bytes(), outcome.denied_bytes));
-      if (!outcome.failure) continue;
+      if (!outcome.failure || !failed_sites.insert(get_site_name(pending[index])).second) continue;
       proto::BlockingNode& node = *blockage.add_sites();
       node.set_node(get_site_name(pending[index]));
       if (blockage.sites_size() <= kMaxReasonCount) node.set_reason(make_reason(*outcome.failure));

@@ -85,6 +85,7 @@ class SiteClient {
   };
 
   struct SiteState {
+    Milliseconds last_reply_time{};
     std::map<std::string, HolderState> holders;
     std::vector<std::string> serving_holders;  // The latest is last, and is asked first.
     bool has_answered = false;                 // Since the last blockage that listed the site.

@@ -30,6 +30,10 @@ class MemoryRegion final : public SiteChannel {
     });
   }
 
+  void run_streams(std::span<const RowStream> streams, const std::function<void(std::size_t)>& fetch_stream) override {
+    for (std::size_t index = 0; index < streams.size(); ++index) fetch_stream(index);
+  }
+
   std::string call_site(std::size_t site, const proto::SamplingRequest& request,
                         std::uint64_t max_reply_bytes) override {
     std::string reply = sites[site].handle_request(request);

@@ -10,11 +10,13 @@
 #include "base/parallel.h"
 #include "base/sketch.h"
 #include "codec/modulo_codec.h"
+#include "kernels/distance_lanes.h"
 
 namespace coreset {
 namespace {
 
 constexpr float kUndecodedNoiseCost = -1;
+constexpr std::size_t kPrefetchDistance = 4;
 
 }  // namespace
 
@@ -51,54 +53,46 @@ void ReservoirCollector::fetch_headers(SiteChannel& sites, PrefaultedMemory& mem
     return std::string();
   });
   assembly_ = assemble_reservoir(headers_, cell_count_, RandomStream{seed_, kChooseRepresentatives, region_index_});
+  headers_.clear();
   Reservoir& reservoir = assembly_.reservoir;
   reservoir.points = Matrix(reservoir.cells.size(), plan_.dimension);
   memory.move_pages_to(std::as_writable_bytes(reservoir.points.get_mutable_view().get_values()));
-  exact_rows_ = coded_rows_ = PendingRows(sites.get_site_count());
-  for (std::uint32_t row = 0; row < reservoir.cells.size(); ++row) {
-    const bool is_exact = plan_.is_exact || row == assembly_.reference_rows[reservoir.cells[row]] ||
-                          reservoir.sample_counts[row] >= kHeavySampleCount;
-    (is_exact ? exact_rows_ : coded_rows_)[reservoir.origins[row].site_index].push_back(row);
-  }
-  // A site then reads each page's rows sequentially.
-  run_parallel(coded_rows_.size(), [&](std::size_t site) {
-    std::ranges::sort(coded_rows_[site], {}, [&](std::uint32_t row) { return reservoir.origins[row].sample_index; });
-  });
-  headers_.clear();
-  is_assembled_ = true;
 }
 
 template <typename StoreRow>
-std::size_t ReservoirCollector::fetch_page(SiteChannel& sites, std::size_t site, std::span<const std::uint32_t> rows,
-                                           bool is_exact, const StoreRow& store_row) const {
-  rows = rows.last(std::min(plan_.page_row_count, rows.size()));
-  proto::SamplingRequest request;
-  request.mutable_rows()->set_is_exact(is_exact);
-  for (const std::uint32_t row : rows)
-    request.mutable_rows()->add_sample_indexes(assembly_.reservoir.origins[row].sample_index);
+void ReservoirCollector::fetch_streams(SiteChannel& sites, bool is_exact, const StoreRow& store_row) {
   const std::size_t row_size_bytes =
       is_exact ? plan_.dimension * sizeof(float) : ModuloCodec::get_row_size_bytes(plan_.dimension, plan_.bit_count);
-  const std::string bytes = sites.call_site(site, request, rows.size() * row_size_bytes);
-  check_argument(bytes.size() == rows.size() * row_size_bytes,
-                 "cannot use the sampled rows of site_index={}: size_bytes={}, expected {} (row_count={})", site,
-                 bytes.size(), rows.size() * row_size_bytes, rows.size());
-  run_parallel_blocks(rows.size(), 512, [&](std::size_t begin, std::size_t end) {
-    for (std::size_t index = begin; index < end; ++index) {
-      store_row(rows[index], std::string_view(bytes).substr(index * row_size_bytes, row_size_bytes));
+  sites.run_streams(streams_, [&](std::size_t stream_index) {
+    auto& [site, pending_rows] = streams_[stream_index];
+    while (!pending_rows.empty()) {
+      const auto rows = std::span(pending_rows).last(std::min(plan_.page_row_count, pending_rows.size()));
+      proto::SamplingRequest request;
+      request.mutable_rows()->set_is_exact(is_exact);
+      for (const std::uint32_t row : rows)
+        request.mutable_rows()->add_sample_indexes(assembly_.reservoir.origins[row].sample_index);
+      const std::string bytes = sites.call_site(site, request, rows.size() * row_size_bytes);
+      check_argument(bytes.size() == rows.size() * row_size_bytes,
+                     "cannot use the sampled rows of site_index={}: size_bytes={}, expected {} (row_count={})", site,
+                     bytes.size(), rows.size() * row_size_bytes, rows.size());
+      for (std::size_t index = 0; index < rows.size(); ++index) {
+        if (index + 1 < rows.size()) prefetch_values<float>(assembly_.reservoir.points.get_row(rows[index + 1]));
+        if (index + kPrefetchDistance < rows.size()) {
+          __builtin_prefetch(&assembly_.reservoir.cells[rows[index + kPrefetchDistance]]);
+          __builtin_prefetch(&assembly_.modulo_keys[rows[index + kPrefetchDistance]]);
+        }
+        store_row(rows[index], std::string_view(bytes).substr(index * row_size_bytes, row_size_bytes));
+      }
+      pending_rows.resize(pending_rows.size() - rows.size());
     }
   });
-  return rows.size();
+  streams_.clear();
 }
 
-void ReservoirCollector::fetch_exact_rows(SiteChannel& sites, SiteSlots& slots) {
-  const auto store_row = [&](std::uint32_t row, std::string_view bytes) {
+void ReservoirCollector::fetch_exact_rows(SiteChannel& sites) {
+  fetch_streams(sites, /*is_exact=*/true, [&](std::uint32_t row, std::string_view bytes) {
     std::memcpy(assembly_.reservoir.points.get_row(row).data(), bytes.data(), bytes.size());
     assembly_.reservoir.noise_costs[row] = 0;
-  };
-  sites.fill_slots(slots, [&](std::size_t site) {
-    std::vector<std::uint32_t>& rows = exact_rows_[site];
-    while (!rows.empty()) rows.resize(rows.size() - fetch_page(sites, site, rows, true, store_row));
-    return std::string();
   });
 }
 
@@ -120,18 +114,8 @@ void ReservoirCollector::fetch_coded_rows(SiteChannel& sites) {
                         prepared_references[cell], reservoir.points.get_row(row))
             .value_or(kUndecodedNoiseCost);
   };
-  sites.fill_slots(code_slots_, [&](std::size_t site) {
-    std::vector<std::uint32_t>& rows = coded_rows_[site];
-    while (!rows.empty()) {
-      for (std::size_t count = fetch_page(sites, site, rows, false, decode_row); count > 0; --count) {
-        if (reservoir.noise_costs[rows.back()] == kUndecodedNoiseCost) exact_rows_[site].push_back(rows.back());
-        rows.pop_back();
-      }
-    }
-    return std::string();
-  });
-  std::size_t failure_count = 0;
-  for (const std::vector<std::uint32_t>& rows : exact_rows_) failure_count += rows.size();
+  fetch_streams(sites, /*is_exact=*/false, decode_row);
+  const std::size_t failure_count = std::ranges::count(reservoir.noise_costs, kUndecodedNoiseCost);
   check_argument(
       failure_count <= plan_.max_resend_count,
       "cannot sample accurately: {} of {} sampled rows differ from their neighbors only in digits that their "
@@ -156,14 +140,28 @@ double ReservoirCollector::estimate_sketch_rounding_cost() const {
 }
 
 Reservoir ReservoirCollector::collect_reservoir(SiteChannel& sites, PrefaultedMemory& memory) {
-  if (!is_assembled_) fetch_headers(sites, memory);
-  fetch_exact_rows(sites, reference_slots_);
-  if (!plan_.is_exact) {
-    fetch_coded_rows(sites);
-    fetch_exact_rows(sites, resend_slots_);
+  const Reservoir& reservoir = assembly_.reservoir;
+  const auto start_phase = [&](Phase phase, const std::function<bool(std::size_t)>& is_requested) {
+    streams_ = plan_row_streams(reservoir.origins, plan_.page_row_count, is_requested);
+    phase_ = phase;
+  };
+  const auto is_exact = [&](std::size_t row) {
+    return plan_.is_exact || row == assembly_.reference_rows[reservoir.cells[row]] ||
+           reservoir.sample_counts[row] >= kHeavySampleCount;
+  };
+  if (phase_ == Phase::kHeaders) {
+    fetch_headers(sites, memory);
+    start_phase(Phase::kExactRows, is_exact);
   }
-  exact_rows_.clear();
-  coded_rows_.clear();
+  if (phase_ == Phase::kExactRows) {
+    fetch_exact_rows(sites);
+    start_phase(Phase::kCodedRows, std::not_fn(is_exact));
+  }
+  if (phase_ == Phase::kCodedRows) {
+    if (!plan_.is_exact) fetch_coded_rows(sites);
+    start_phase(Phase::kResentRows, [&](std::size_t row) { return reservoir.noise_costs[row] == kUndecodedNoiseCost; });
+  }
+  fetch_exact_rows(sites);
   summary_ = summarize_cell_weights(assembly_.reservoir, cell_count_);
   summary_->set_sketch_rounding_cost(estimate_sketch_rounding_cost());
   return std::exchange(assembly_, {}).reservoir;

@@ -31,15 +31,13 @@ class ReservoirCollector {
   [[nodiscard]] const proto::ReservoirSummary& get_summary() const { return summary_.value(); }
 
  private:
-  // Per site, the indexes of the reservoir rows that it has yet to send.
-  using PendingRows = std::vector<std::vector<std::uint32_t>>;
+  enum class Phase : std::uint8_t { kHeaders, kExactRows, kCodedRows, kResentRows };
 
   void fetch_headers(SiteChannel& sites, PrefaultedMemory& memory);
-  // Requests the last page of `rows`, and calls store_row(row, bytes) for each, in parallel. Returns their number.
+  // Requests the rows of `streams_`, and calls store_row(row, bytes) for each, concurrently.
   template <typename StoreRow>
-  std::size_t fetch_page(SiteChannel& sites, std::size_t site, std::span<const std::uint32_t> rows, bool is_exact,
-                         const StoreRow& store_row) const;
-  void fetch_exact_rows(SiteChannel& sites, SiteSlots& slots);
+  void fetch_streams(SiteChannel& sites, bool is_exact, const StoreRow& store_row);
+  void fetch_exact_rows(SiteChannel& sites);
   void fetch_coded_rows(SiteChannel& sites);
   [[nodiscard]] double estimate_sketch_rounding_cost() const;
 
@@ -50,15 +48,10 @@ class ReservoirCollector {
   std::vector<std::uint64_t> max_header_counts_;  // In one page of each site.
 
   std::vector<SiteHeaders> headers_;
-  bool is_assembled_ = false;
-  ReservoirAssembly assembly_;
-  PendingRows exact_rows_;
-  PendingRows coded_rows_;
-  // The sites that have finished each phase.
   SiteSlots header_slots_;
-  SiteSlots reference_slots_;
-  SiteSlots code_slots_;
-  SiteSlots resend_slots_;
+  Phase phase_ = Phase::kHeaders;
+  ReservoirAssembly assembly_;
+  std::vector<RowStream> streams_;  // The reservoir rows that the phase has yet to receive.
   std::optional<proto::ReservoirSummary> summary_;
 };
 

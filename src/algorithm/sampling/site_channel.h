@@ -4,9 +4,11 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
+#include "algorithm/sampling/row_streams.h"
 #include "proto/sampling.pb.h"
 
 namespace coreset {
@@ -25,7 +27,11 @@ class SiteChannel {
   // If it throws, the filled slots remain.
   virtual void fill_slots(SiteSlots& slots, const std::function<std::string(std::size_t site)>& fetch_slot) = 0;
 
-  // Call it only from `fetch_slot`.
+  // Calls fetch_stream(index) for each of `streams`, concurrently. It may repeat a call that has thrown.
+  virtual void run_streams(std::span<const RowStream> streams,
+                           const std::function<void(std::size_t)>& fetch_stream) = 0;
+
+  // Call it only from `fetch_slot` or `fetch_stream`.
   [[nodiscard]] virtual std::string call_site(std::size_t site, const proto::SamplingRequest& request,
                                               std::uint64_t max_reply_bytes) = 0;
 };

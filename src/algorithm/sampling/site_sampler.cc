@@ -156,10 +156,20 @@ proto::DepthCheck SiteSampler::check_depth() {
   return reply;
 }
 
+// Fresh memory costs more than generating a row again, or than reading a contiguous range of records again.
 void SiteSampler::keep_stored_rows(Sample& sample) const {
+  const std::vector<SegmentSummary>& summaries = reader_.get_summaries();
+  const auto is_outlier = [&](RowLocation location) {
+    return location.is_record != 0 && location.index < summaries[location.segment_index].header.outlier_count;
+  };
+  std::int64_t outlier_count = 0;
+  for (const SegmentSummary& summary : summaries) outlier_count += summary.header.outlier_count;
+  const bool has_most_outliers = 2 * std::ranges::count_if(sample.locations, is_outlier) > outlier_count;
   const bool is_generated = reader_.get_source().is_generated();
-  const auto is_stored = [&](RowLocation location) { return location.is_record != 0 || !is_generated; };
-  const std::vector locations(std::from_range, sample.locations | std::views::filter(is_stored));
+  const auto is_kept = [&](RowLocation location) {
+    return is_outlier(location) ? !has_most_outliers : location.is_record != 0 || !is_generated;
+  };
+  const std::vector locations(std::from_range, sample.locations | std::views::filter(is_kept));
   sample.values.resize(sample.locations.size());
   if (locations.empty()) return;
   const std::size_t size_bytes = locations.size() * plan_.dimension * sizeof(float);
@@ -169,21 +179,20 @@ void SiteSampler::keep_stored_rows(Sample& sample) const {
     std::ranges::copy(values, rows.get_row(row).begin());
   });
   for (std::size_t index = 0, row = 0; index < sample.values.size(); ++index) {
-    if (is_stored(sample.locations[index])) sample.values[index] = rows.get_row(row++).data();
+    if (is_kept(sample.locations[index])) sample.values[index] = rows.get_row(row++).data();
   }
 }
 
 void SiteSampler::visit_stored_rows(const Sample& sample, std::span<const std::uint32_t> sample_indexes,
                                     const IndexReader::RowVisitor& visit_row) const {
-  std::vector<std::size_t> generated_indexes;
+  std::vector<std::size_t> read_indexes;
   std::vector<RowLocation> locations;
   for (std::size_t index = 0; index < sample_indexes.size(); ++index) {
     if (sample.values[sample_indexes[index]] != nullptr) continue;
-    generated_indexes.push_back(index);
+    read_indexes.push_back(index);
     locations.push_back(sample.locations[sample_indexes[index]]);
   }
-  reader_.read_rows(locations,
-                    [&](std::size_t row, std::span<float> values) { visit_row(generated_indexes[row], values); });
+  reader_.read_rows(locations, [&](std::size_t row, std::span<float> values) { visit_row(read_indexes[row], values); });
   run_parallel_blocks(sample_indexes.size(), kBlockRowCount, [&](std::size_t begin, std::size_t end) {
     Buffer<float> values(plan_.dimension);
     for (std::size_t index = begin; index < end; ++index) {

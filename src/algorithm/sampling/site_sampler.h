@@ -40,9 +40,8 @@ class SiteSampler {
     std::vector<SampleHeader> headers;
     std::vector<double> weights;
     std::vector<RowLocation> locations;
-    // The stored values of the rows that come from disk. Generating a row again is cheaper than keeping it.
     std::shared_ptr<char> memory;
-    std::vector<float*> values;  // Null for a generated row.
+    std::vector<float*> values;  // In `memory`, or null if reading the row again is cheaper than keeping it.
   };
 
   [[nodiscard]] IndexSample& get_rows();
