@@ -182,6 +182,7 @@ proto::RegionHeader RegionCoreset::make_header() const {
   *header.mutable_anchors() =
       encode_anchors(anchored_.anchors.points, choose_anchor_tolerances(), anchored_.initial_centers);
   header.mutable_anchor_factors()->Assign(selection_.anchor_factors.begin(), selection_.anchor_factors.end());
+  header.mutable_anchor_weights()->Assign(selection_.anchor_weights.begin(), selection_.anchor_weights.end());
   header.set_anchor_cost(selection_.error.anchor_cost);
   header.set_variance(selection_.error.variance);
   header.set_noise_cost(selection_.error.noise_cost);

@@ -30,9 +30,11 @@ proto::RegionHeader check_header(proto::RegionHeader header) {
   check_argument(header.format_version() == kRegionFormatVersion,
                  "cannot read a region's rows: format_version={}, expected {}; upgrade this program",
                  header.format_version(), kRegionFormatVersion);
-  check_argument(std::cmp_equal(header.anchor_factors_size(), header.anchors().anchor_count()),
-                 "cannot read a region's rows: anchor_factor_count={}, expected {}", header.anchor_factors_size(),
-                 header.anchors().anchor_count());
+  for (const int count : {header.anchor_factors_size(), header.anchor_weights_size()}) {
+    check_argument(std::cmp_equal(count, header.anchors().anchor_count()),
+                   "cannot read a region's rows: a table has anchor_count={}, expected {}", count,
+                   header.anchors().anchor_count());
+  }
   return header;
 }
 

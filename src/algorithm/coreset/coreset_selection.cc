@@ -19,7 +19,7 @@ constexpr double kMinReservoirFraction = 0.125;
 // light and costly row from receiving the weight of all its neighbors if none of them is selected.
 constexpr double kMinAnchorSampleCount = 8;
 constexpr double kMaxAnchorFactor = 4;
-constexpr double kPrioritySampleCount = 2;
+constexpr double kPrioritySampleCount = 6;
 // Powers of 2^(1/4).
 constexpr std::array kSteps{1.0, 1.189207115002721, 1.4142135623730951, 1.681792830507429, 2.0};
 // The summary's rates, relative to the reservoir's mean rate, are kMinRelativeRate times those powers.
@@ -158,9 +158,11 @@ CoresetSelection CoresetSelector::select_rows(const proto::CoresetPlan& plan, co
     reservoir_weights[assignment_.labels[row]] += reservoir_.weights[row];
     if (is_selected) selected_weights[assignment_.labels[row]] += candidate.weight;
   }
-  for (const auto [weight, selected_weight] : std::views::zip(reservoir_weights, selected_weights))
+  for (const auto [weight, selected_weight] : std::views::zip(reservoir_weights, selected_weights)) {
     selection.anchor_factors.push_back(
         selected_weight > 0 ? static_cast<float>(std::min(weight / selected_weight, kMaxAnchorFactor)) : 1);
+    selection.anchor_weights.push_back(static_cast<float>(selected_weight * selection.anchor_factors.back()));
+  }
 
   for (const SelectedRow& row : selection.rows) {
     const std::size_t index = row.reservoir_index;

@@ -21,7 +21,9 @@ struct SelectedRow {
 
 struct CoresetSelection {
   std::vector<SelectedRow> rows;
+  // Both concern each anchor's ordinary rows.
   std::vector<float> anchor_factors;
+  std::vector<float> anchor_weights;
   DeliveredError error;
 };
 

@@ -35,7 +35,7 @@ class Version2Reader final : public ResultReader {
   [[nodiscard]] PartVisitor decode_part(std::size_t part_index) const override {
     const proto::CalibratedPart* part = find_part(part_index);
     return [this, clusters = decode_clusters(part_index),
-            rows = part != nullptr ? load_rows(*part) : QuantizedRows()](const auto& visit_rows) {
+            rows = part != nullptr ? load_rows(*part).rows : QuantizedRows()](const auto& visit_rows) {
       const std::size_t max_row_count = kSliceValueCount / stored_.dimension() + 1;
       for (std::size_t first = 0; first < clusters.size(); first += max_row_count) {
         Matrix slice(std::min(max_row_count, clusters.size() - first), stored_.dimension(), 0);
@@ -44,7 +44,8 @@ class Version2Reader final : public ResultReader {
           for (std::size_t row = 0; row < slice.get_row_count(); ++row) quantized.append_row(rows, first + row);
           codecs_.front()->dequantize_rows(quantized, slice.get_mutable_view());
         }
-        calibrate_rows(std::span(clusters).subspan(first), slice);
+        calibration_.transform_rows(std::span(clusters).subspan(first), slice.get_mutable_view());
+        scale_values(slice.get_mutable_view(), 1 / stored_.value_scale());
         visit_rows(slice);
       }
     };
@@ -69,17 +70,20 @@ class Version2Reader final : public ResultReader {
       const PartRange part_range = get_range(stored_.parts(index));
       const PartRange range{part_range.is_priority, first_fraction, end_fraction};
       if (!range.is_priority && !range.overlaps(part_range)) continue;
-      parts.push_back(sample_part(load_rows(stored_.parts(index)), decode_weights(index), range));
+      parts.push_back(sample_part(*codecs_.at(stored_.parts(index).region_index()), load_rows(stored_.parts(index)),
+                                  decode_weights(index), range));
       const std::vector<std::uint32_t> part_clusters = decode_clusters(index);
       for (const std::size_t row : parts.back().row_indexes) clusters.push_back(part_clusters[row]);
     }
-    WeightedPoints sample = dequantize_parts(parts, *codecs_.front());
-    const std::size_t first_appended_value = sample.points.get_view().get_values().size();
-    clusters.append_range(calibration_.appended_clusters);
+    WeightedPoints sample = assemble_sample(parts, stored_.dimension());
+    calibration_.transform_rows(clusters, sample.points.get_mutable_view().slice_rows(0, clusters.size()));
+    scale_values(sample.points.get_mutable_view(), 1 / stored_.value_scale());
     sample.weights.append_range(decode_weights(stored_.parts_size()));
-    sample.points.resize_rows(clusters.size());
-    std::ranges::fill(sample.points.get_mutable_view().get_values().subspan(first_appended_value), 0);
-    calibrate_rows(clusters, sample.points);
+    decode_part(stored_.parts_size())([&](MatrixView rows) {
+      const std::size_t first_row = sample.points.get_row_count();
+      sample.points.resize_rows(first_row + rows.row_count);
+      copy_rows(rows, sample.points.get_mutable_view().slice_rows(first_row, rows.row_count));
+    });
     return sample;
   }
 
@@ -93,19 +97,14 @@ class Version2Reader final : public ResultReader {
     return get_part_range(codecs_.at(part.region_index())->get_header().layout(), part.part_index());
   }
 
-  [[nodiscard]] QuantizedRows load_rows(const proto::CalibratedPart& part) const {
-    return load_part(blobs_, part.key(), *codecs_.at(part.region_index())).rows;
+  [[nodiscard]] PartRows load_rows(const proto::CalibratedPart& part) const {
+    return load_part(blobs_, part.key(), *codecs_.at(part.region_index()));
   }
 
   [[nodiscard]] std::vector<std::uint32_t> decode_clusters(std::size_t part_index) const {
     const proto::CalibratedPart* part = find_part(part_index);
     if (part == nullptr) return calibration_.appended_clusters;
     return decompress_sequence(part->clusters(), part->attributes().row_count(), calibration_.scales.size());
-  }
-
-  void calibrate_rows(std::span<const std::uint32_t> clusters, Matrix& rows) const {
-    calibration_.transform_rows(clusters, rows.get_mutable_view());
-    scale_values(rows.get_mutable_view(), 1 / stored_.value_scale());
   }
 
   BlobReader& blobs_;

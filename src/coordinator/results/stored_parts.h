@@ -30,13 +30,18 @@ PartRows load_part(BlobReader& blobs, const std::string& key, const PartCodec& c
 
 // The rows of one part that belong to a sample of the coreset.
 struct SampledPart {
+  const PartCodec* codec = nullptr;
   QuantizedRows rows;
   std::vector<double> weights;
   std::vector<std::size_t> row_indexes;  // In the part.
+  std::vector<std::uint32_t> ordinary_labels;
 };
 
 // Returns all rows of a priority part. Of another, returns the rows in `range` with their weights divided by its width.
-SampledPart sample_part(const QuantizedRows& rows, std::span<const double> weights, PartRange range);
-WeightedPoints dequantize_parts(std::span<const SampledPart> parts, const PartCodec& codec);
+SampledPart sample_part(const PartCodec& codec, const PartRows& part, std::span<const double> weights, PartRange range);
+
+// Returns the rows of `parts`, then each anchor of their regions that has none of its ordinary rows among them. A small
+// cluster is therefore in every sample.
+WeightedPoints assemble_sample(std::span<const SampledPart> parts, std::size_t dimension);
 
 }  // namespace coreset

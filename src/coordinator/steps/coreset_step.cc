@@ -146,18 +146,21 @@ PartRows CoresetTransfer::read_part(const PartLocation& part) const {
 }
 
 WeightedPoints CoresetTransfer::read_sample(double first_fraction, double end_fraction) {
-  std::vector<SampledPart> samples(parts_.size());
-  run_concurrently(operation_.dependencies.runtime, parts_.size(), kDecoderCount, [&](std::size_t index) {
-    const PartLocation& part = parts_[index];
-    const PartRange range{part.range.is_priority, first_fraction, end_fraction};
-    if (!range.is_priority && !range.overlaps(part.range)) return;
+  std::vector<PartLocation> parts = parts_;
+  std::erase_if(parts, [&](const PartLocation& part) {
+    return !part.range.is_priority && !part.range.overlaps({false, first_fraction, end_fraction});
+  });
+  std::vector<SampledPart> samples(parts.size());
+  run_concurrently(operation_.dependencies.runtime, parts.size(), kDecoderCount, [&](std::size_t index) {
     operation_.run_task([&] {
-      const PartRows rows = read_part(part);
-      samples[index] =
-          sample_part(rows.rows, get_codec(part.region).rescale_weights(rows.attributes, range.is_priority), range);
+      const bool is_priority = parts[index].range.is_priority;
+      const PartCodec& codec = get_codec(parts[index].region);
+      const PartRows rows = read_part(parts[index]);
+      samples[index] = sample_part(codec, rows, codec.rescale_weights(rows.attributes, is_priority),
+                                   {is_priority, first_fraction, end_fraction});
     });
   });
-  return dequantize_parts(samples, get_codec(0));
+  return assemble_sample(samples, request_.dimension);
 }
 
 DeliveredError CoresetTransfer::get_delivered_error() const {
