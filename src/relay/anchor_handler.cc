@@ -16,23 +16,26 @@ struct AnchorState {
   std::optional<AnchoredReservoir> anchored;
 };
 
-AnchoredReservoir::AnchoredReservoir(Reservoir& sample, const proto::AnchorSetup& setup, const JobPlan& plan)
+AnchoredReservoir::AnchoredReservoir(Reservoir& sample, const proto::CellFactors& cell_factors,
+                                     const proto::EncodedAnchors& centers, const JobPlan& plan)
     : reservoir(sample),
-      encoded_centers(setup.initial_centers()),
+      encoded_centers(centers),
       initial_centers(decode_anchors(encoded_centers, plan.dimension)),
       tracker(sample.points),
       anchors(initial_centers.get_row_count() == 0
                   ? compute_cold_anchors(sample, tracker)
                   : compute_warm_anchors(sample, tracker, initial_centers, plan.error_budget)),
-      selector(sample, std::exchange(sample.weights, rescale_weights(sample, setup.cell_factors())), anchors) {}
+      selector(sample, std::exchange(sample.weights, rescale_weights(sample, cell_factors)), anchors) {}
 
 AnchoredReservoir& get_anchored_reservoir(StepContext& context) {
-  const proto::AnchorSetup& setup = context.get_entry(proto::RelayLogEntry::kAnchorSetup).anchor_setup();
+  const auto& cell_factors = context.get_entry(proto::RelayLogEntry::kCellFactors).cell_factors();
+  const proto::RelayLogEntry* entry = context.find_entry(proto::RelayLogEntry::kInitialCenters);
+  const auto& centers = entry != nullptr ? entry->initial_centers() : proto::EncodedAnchors::default_instance();
   const auto state = context.states.anchors.lock();
   if (state->anchored) return *state->anchored;
   Reservoir& reservoir = collect_sample(context).reservoir;
   check_argument(!reservoir.weights.empty(), "cannot compute anchors: the reservoir has row_count=0");
-  return state->anchored.emplace(reservoir, setup, context.get_sites().get_plan());
+  return state->anchored.emplace(reservoir, cell_factors, centers, context.get_sites().get_plan());
 }
 
 std::string handle_anchors(StepContext& context) {

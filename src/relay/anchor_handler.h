@@ -7,8 +7,9 @@ namespace coreset {
 
 // A region's reservoir after the anchor step.
 struct AnchoredReservoir {
-  // Rescales the weights of `sample`. It and `setup` must outlive the object.
-  AnchoredReservoir(Reservoir& sample, const proto::AnchorSetup& setup, const JobPlan& plan);
+  // Rescales the weights of `sample`. It and `centers` must outlive the object.
+  AnchoredReservoir(Reservoir& sample, const proto::CellFactors& cell_factors, const proto::EncodedAnchors& centers,
+                    const JobPlan& plan);
 
   const Reservoir& reservoir;
   const proto::EncodedAnchors& encoded_centers;

@@ -85,7 +85,7 @@ class SamplingDriver {
     count_rows(counts);
     outcome_.mean_cost = counts.compute_cost() / outcome_.total_weight;
     check_underflow();
-    regions_.reserve_reservoirs(sample_sizes_);
+    regions_.reserve_reservoirs(sample_sizes_, outcome_.mean_cost);
     collect_reservoirs(counts);
     return outcome_;
   }

@@ -27,7 +27,7 @@ class RegionChannel {
   [[nodiscard]] virtual std::vector<std::string> call_regions(std::span<const proto::SamplingRequest> requests) = 0;
 
   // Precedes the collection of the reservoirs, with an upper bound on each one's rows. May wait or throw.
-  virtual void reserve_reservoirs(std::span<const double> /*row_counts*/) {}
+  virtual void reserve_reservoirs(std::span<const double> /*row_counts*/, double /*mean_cost*/) {}
 };
 
 struct MeasureOutcome {

@@ -5,11 +5,9 @@
 namespace coreset {
 
 std::vector<proto::AnchorSummary> run_anchor_step(JobOperation& operation, const RegionClients& regions,
-                                                  const proto::CellFactors& cell_factors,
-                                                  const proto::EncodedAnchors& initial_centers) {
+                                                  const proto::CellFactors& cell_factors) {
   proto::RelayLogEntry entry;
-  *entry.mutable_anchor_setup()->mutable_cell_factors() = cell_factors;
-  *entry.mutable_anchor_setup()->mutable_initial_centers() = initial_centers;
+  *entry.mutable_cell_factors() = cell_factors;
   for (const auto& region : regions) region->append_entry(entry);
 
   operation.progress.start_step("anchors");

@@ -60,9 +60,11 @@ proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, s
   const proto::RowTransform& transform = measured.index_plan.transform();
   InitialCenters initial_centers = prepare_initial_centers(sources.warm_start, job, transform);
   initial_centers.is_final = sources.is_warm_start_final;
+  steps.set_initial_centers(initial_centers.centers);
 
   const ReservoirOutcome outcome = sample_reservoirs(steps, job, measured);
-  proto::JobResult result = summarize_reservoirs(operation, regions, job, outcome, initial_centers);
+  proto::JobResult result =
+      summarize_reservoirs(operation, regions, job, outcome, initial_centers, steps.get_shared_centers());
   check_rounding_errors(job, measured, outcome, result.estimated_cost());
   *result.mutable_seeding() = outcome.seeding;
   result.set_reservoir_row_count(outcome.reservoir_row_count);

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <optional>
 
-#include "base/matrix_operations.h"
 #include "coordinator/steps/anchor_step.h"
 #include "coordinator/steps/calibrate_step.h"
 #include "coordinator/steps/coreset_step.h"
@@ -15,15 +14,6 @@
 
 namespace coreset {
 namespace {
-
-// The squared error of a warm start's centers at the relays, over a row's mean cost.
-constexpr double kInitialCenterDistortion = 1e-3;
-
-proto::EncodedAnchors encode_initial_centers(Float64MatrixView centers, double mean_cost) {
-  if (centers.row_count == 0) return {};
-  return encode_anchors(convert_matrix<float>(centers),
-                        std::vector(centers.row_count, static_cast<float>(kInitialCenterDistortion * mean_cost)));
-}
 
 // Returns the row counts of the remaining reservoirs.
 std::vector<std::uint64_t> remove_empty_regions(RegionClients& regions, std::vector<std::uint64_t> row_counts) {
@@ -53,14 +43,13 @@ proto::AccuracyCheck estimate_accuracy(const JobPlan& plan, std::span<const prot
 }  // namespace
 
 proto::JobResult summarize_reservoirs(JobOperation& operation, RegionClients& regions, const proto::JobSetup& job,
-                                      const ReservoirOutcome& reservoirs, const InitialCenters& initial_centers) {
+                                      const ReservoirOutcome& reservoirs, const InitialCenters& initial_centers,
+                                      const proto::EncodedAnchors& shared_centers) {
   const JobPlan plan(job);
   const std::vector<std::uint64_t> row_counts = remove_empty_regions(regions, reservoirs.region_row_counts);
   const bool is_complete = plan.is_reservoir_sent_whole(reservoirs.reservoir_row_count, regions.size());
-  CoresetRequest request{.dimension = plan.dimension,
-                         .initial_centers = encode_initial_centers(initial_centers.centers, reservoirs.mean_cost)};
-  const std::vector<proto::AnchorSummary> summaries =
-      run_anchor_step(operation, regions, reservoirs.cell_factors, request.initial_centers);
+  CoresetRequest request{.dimension = plan.dimension, .initial_centers = shared_centers};
+  const std::vector<proto::AnchorSummary> summaries = run_anchor_step(operation, regions, reservoirs.cell_factors);
 
   // The anchors' cost stands for that of the final centers until those exist.
   double planned_cost = sum_anchor_costs(summaries);

@@ -12,6 +12,7 @@ namespace coreset {
 //
 // Throws kResourceExhausted if no coreset of these reservoirs has an estimated error within ε.
 proto::JobResult summarize_reservoirs(JobOperation& operation, RegionClients& regions, const proto::JobSetup& job,
-                                      const ReservoirOutcome& reservoirs, const InitialCenters& initial_centers);
+                                      const ReservoirOutcome& reservoirs, const InitialCenters& initial_centers,
+                                      const proto::EncodedAnchors& shared_centers);
 
 }  // namespace coreset
