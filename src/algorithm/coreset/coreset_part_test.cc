@@ -18,6 +18,7 @@ proto::RegionHeader make_header(std::size_t anchor_count) {
   *header.mutable_anchors() =
       encode_anchors(Matrix(anchor_count, kDimension, 1.0F / anchor_count), std::vector<float>(anchor_count));
   header.mutable_anchor_factors()->resize(static_cast<int>(anchor_count), 1);
+  header.mutable_anchor_weights()->resize(static_cast<int>(anchor_count), 0);
   return header;
 }
 

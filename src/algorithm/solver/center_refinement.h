@@ -29,6 +29,8 @@ class CenterRefinement {
   CenterRefinement(const proto::CenterSolution& solution, const RefinementOptions& options);
 
   [[nodiscard]] const proto::CenterUpdate& get_update() const { return update_; }
+  // The centers that get_update() encodes.
+  [[nodiscard]] Float64MatrixView get_partition_centers() const { return partition_centers_; }
 
   // Takes every region's reply to get_update(). Returns the result if that round was the last, and otherwise prepares
   // the next update.

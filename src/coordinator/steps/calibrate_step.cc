@@ -1,5 +1,6 @@
 #include "coordinator/steps/calibrate_step.h"
 
+#include "base/task_context.h"
 #include "kernels/nearest/center_index.h"
 
 namespace coreset {
@@ -8,11 +9,7 @@ namespace {
 // Parts that are decoded at once. Their moments are added in order.
 constexpr std::size_t kBatchPartCount = 12;
 
-}  // namespace
-
-LabeledCoreset run_calibrate_step(JobOperation& operation, const CoresetTransfer& transfer,
-                                  Float64MatrixView partition_centers) {
-  operation.progress.start_step("calibrate");
+LabeledCoreset label_coreset(Runtime& runtime, const CoresetTransfer& transfer, Float64MatrixView partition_centers) {
   LabeledCoreset coreset{SampleMoments(partition_centers)};
   const CenterIndex centers(partition_centers, SearchAccuracy::kApproximate);
   std::vector<Assignment> anchor_clusters;
@@ -28,26 +25,24 @@ LabeledCoreset run_calibrate_step(JobOperation& operation, const CoresetTransfer
       proto::CalibratedPart stored;
     };
     std::vector<LabeledPart> batch(std::min(kBatchPartCount, parts.size()));
-    run_concurrently(operation.dependencies.runtime, batch.size(), batch.size(), [&](std::size_t index) {
-      operation.run_task([&] {
-        const PartLocation& location = parts[index];
-        const PartCodec& codec = transfer.get_codec(location.region);
-        const PartRows part = transfer.read_part(location);
-        auto& [rows, assignment, stored] = batch[index];
-        rows = {Matrix(part.hashes.size(), partition_centers.dimension),
-                codec.rescale_weights(part.attributes, location.range.is_priority)};
-        codec.dequantize_rows(part.rows, rows.points.get_mutable_view());
-        std::vector<std::uint32_t> hints = part.attributes.labels;
-        for (std::uint32_t& hint : hints) hint = anchor_clusters[location.region].labels[hint];
-        assignment = centers.find_nearest(rows.points, hints);
+    run_concurrently(runtime, batch.size(), batch.size(), [&](std::size_t index) {
+      const PartLocation& location = parts[index];
+      const PartCodec& codec = transfer.get_codec(location.region);
+      const PartRows part = transfer.read_part(location);
+      auto& [rows, assignment, stored] = batch[index];
+      rows = {Matrix(part.hashes.size(), partition_centers.dimension),
+              codec.rescale_weights(part.attributes, location.range.is_priority)};
+      codec.dequantize_rows(part.rows, rows.points.get_mutable_view());
+      std::vector<std::uint32_t> hints = part.attributes.labels;
+      for (std::uint32_t& hint : hints) hint = anchor_clusters[location.region].labels[hint];
+      assignment = centers.find_nearest(rows.points, hints);
 
-        stored.set_region_index(location.region);
-        stored.set_key(location.key);
-        stored.set_part_index(location.part_index);
-        *stored.mutable_attributes() = encode_attributes(part.attributes);
-        stored.set_clusters(compress_sequence(assignment.labels));
-        stored.set_digest(part.compute_digest());
-      });
+      stored.set_region_index(location.region);
+      stored.set_key(location.key);
+      stored.set_part_index(location.part_index);
+      *stored.mutable_attributes() = encode_attributes(part.attributes);
+      stored.set_clusters(compress_sequence(assignment.labels));
+      stored.set_digest(part.compute_digest());
     });
     for (LabeledPart& part : batch) {
       coreset.moments.add_rows(part.rows, part.assignment);
@@ -55,8 +50,37 @@ LabeledCoreset run_calibrate_step(JobOperation& operation, const CoresetTransfer
     }
     parts = parts.subspan(batch.size());
   }
-  operation.progress.finish_step("calibrate");
   return coreset;
+}
+
+}  // namespace
+
+CalibrateStep::~CalibrateStep() {
+  for (Labeling& labeling : labelings_) labeling.stop_source.request_stop();
+  for (const Labeling& labeling : labelings_) labeling.task.wait();
+}
+
+void CalibrateStep::start_labeling(Float64MatrixView partition_centers) {
+  Float64Matrix centers(partition_centers);
+  if (!labelings_.empty()) {
+    if (labelings_.back().partition_centers == centers) return;
+    labelings_.back().stop_source.request_stop();
+  }
+  operation_.progress.start_step("calibrate");
+  Labeling& labeling = labelings_.emplace_back(std::move(centers));
+  Runtime& runtime = operation_.dependencies.runtime;
+  labeling.task = runtime.start_task([this, &labeling, &runtime] {
+    const std::stop_callback callback(operation_.get_stop_token(), [&] { labeling.stop_source.request_stop(); });
+    const TaskScope scope({.stop_token = labeling.stop_source.get_token()});
+    labeling.coreset = label_coreset(runtime, transfer_, labeling.partition_centers);
+  });
+}
+
+LabeledCoreset CalibrateStep::finish_labeling(Float64MatrixView partition_centers) {
+  start_labeling(partition_centers);
+  operation_.run_task([&] { labelings_.back().task.get(); });
+  operation_.progress.finish_step("calibrate");
+  return std::move(labelings_.back().coreset).value();
 }
 
 }  // namespace coreset

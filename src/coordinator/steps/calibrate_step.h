@@ -1,5 +1,10 @@
 #pragma once
 
+#include <deque>
+#include <future>
+#include <optional>
+#include <stop_token>
+
 #include "algorithm/coreset/calibration.h"
 #include "coordinator/steps/coreset_step.h"
 
@@ -10,8 +15,32 @@ struct LabeledCoreset {
   proto::StoredCoreset stored;  // Only the header keys and the parts are set.
 };
 
-// Assigns every row of the coreset to its nearest partition center, as the parts arrive.
-[[nodiscard]] LabeledCoreset run_calibrate_step(JobOperation& operation, const CoresetTransfer& transfer,
-                                                Float64MatrixView partition_centers);
+// Assigns every row of the coreset to its nearest partition center, in the background and as the parts arrive.
+// Not thread-safe.
+class CalibrateStep {
+ public:
+  // Both arguments must outlive the object.
+  CalibrateStep(JobOperation& operation, const CoresetTransfer& transfer)
+      : operation_(operation), transfer_(transfer) {}
+  // Cancels the tasks and waits for them, which includes the parts that they wait for.
+  ~CalibrateStep();
+
+  // Starts on `partition_centers`, unless it already has, and cancels the work on any others.
+  void start_labeling(Float64MatrixView partition_centers);
+  // May be called once.
+  [[nodiscard]] LabeledCoreset finish_labeling(Float64MatrixView partition_centers);
+
+ private:
+  struct Labeling {
+    Float64Matrix partition_centers;
+    std::stop_source stop_source;
+    std::shared_future<void> task;
+    std::optional<LabeledCoreset> coreset;
+  };
+
+  JobOperation& operation_;
+  const CoresetTransfer& transfer_;
+  std::deque<Labeling> labelings_;
+};
 
 }  // namespace coreset

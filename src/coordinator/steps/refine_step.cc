@@ -4,13 +4,20 @@
 #include "base/message.h"
 
 namespace coreset {
+namespace {
+
+constexpr std::uint32_t kLikelyWarmRoundCount = 2;
+
+}  // namespace
 
 RefineOutcome run_refine_step(JobOperation& operation, const RegionClients& regions, const proto::JobSetup& job,
-                              const proto::CenterSolution& solution, MatrixView shared_centers) {
+                              const proto::CenterSolution& solution, MatrixView shared_centers,
+                              const std::function<void(Float64MatrixView)>& propose_partition) {
   operation.progress.start_step("refine");
   CenterRefinement refinement(solution, {job.dimension(), regions.size(), job.epsilon(),
                                          operation.specification.parameters().is_cosine(), shared_centers});
   for (std::uint32_t round = 0;; ++round) {
+    if (solution.is_warm() && round < kLikelyWarmRoundCount) propose_partition(refinement.get_partition_centers());
     proto::RelayLogEntry entry;
     *entry.mutable_centers() = refinement.get_update();
     for (const auto& region : regions) region->append_entry(entry);

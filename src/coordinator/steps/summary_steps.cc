@@ -55,9 +55,14 @@ proto::JobResult summarize_reservoirs(JobOperation& operation, RegionClients& re
   double planned_cost = sum_anchor_costs(summaries);
   request.plans = is_complete ? plan_complete_coreset(plan, row_counts) : plan_coreset(plan, summaries, planned_cost);
   std::optional<CoresetTransfer> transfer(std::in_place, operation, regions, request);
-  const RefineOutcome refined =
-      run_refine_step(operation, regions, job, run_solve_step(operation, job, *transfer, initial_centers, is_complete),
-                      decode_anchors(request.initial_centers, plan.dimension));
+  std::optional<CalibrateStep> calibration(std::in_place, operation, *transfer);
+  RefineOutcome refined;
+  operation.run_task([&] {
+    refined = run_refine_step(operation, regions, job,
+                              run_solve_step(operation, job, *transfer, initial_centers, is_complete),
+                              decode_anchors(shared_centers, plan.dimension),
+                              [&](Float64MatrixView centers) { calibration->start_labeling(centers); });
+  });
   const RefinedCenters& clusters = refined.clusters;
 
   proto::JobResult result;
@@ -83,14 +88,15 @@ proto::JobResult summarize_reservoirs(JobOperation& operation, RegionClients& re
     const double ratio = plan.error_budget.get_planned_error() / accuracy.estimated_error();
     request.plans = plan_coreset(plan, summaries, planned_cost *= ratio * ratio);
     finish_transfer();
-    transfer.emplace(operation, regions, request);
+    calibration.reset();
+    calibration.emplace(operation, transfer.emplace(operation, regions, request));
     accuracy = estimate_accuracy(plan, summaries, *transfer, clusters.estimated_cost);
   }
   accuracy.set_attempt_count(request.attempt + 1);
   accuracy.set_is_calibrated(!is_complete);
   *result.mutable_accuracy() = accuracy;
 
-  LabeledCoreset coreset = run_calibrate_step(operation, *transfer, clusters.partition_centers);
+  LabeledCoreset coreset = calibration->finish_labeling(clusters.partition_centers);
   finish_transfer();
   const double total_weight = reservoirs.total_weight;
   run_store_step(operation, job, std::move(coreset.stored),
