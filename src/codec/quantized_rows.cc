@@ -8,6 +8,7 @@
 #include "base/random.h"
 #include "codec/bit_packing.h"
 #include "codec/trellis_code.h"
+#include "kernels/distance_lanes.h"
 
 namespace coreset {
 namespace {
@@ -90,6 +91,23 @@ void QuantizedRows::append_blocks(std::span<const QuantizedRows> blocks) {
   records_.reserve(size);
   record_starts_.reserve(row_count);
   for (const QuantizedRows& block : blocks) append_rows(block);
+}
+
+void QuantizedRows::append_scattered_rows(std::span<const RowReference> rows) {
+  constexpr std::size_t kPrefetchRowCount = 8;
+  for (const RowReference& reference : rows) adopt_quantizer(*reference.source);
+  std::vector<std::string_view> records(rows.size());
+  std::size_t size = records_.size();
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    records[index] = rows[index].source->get_record(rows[index].row);
+    size += records[index].size();
+  }
+  records_.reserve(size);
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    prefetch_values<char>(records[std::min(index + kPrefetchRowCount, rows.size() - 1)]);
+    record_starts_.push_back(records_.size());
+    records_.append(records[index]);
+  }
 }
 
 void QuantizedRows::append_integers(RowPrecision precision, std::span<const std::int32_t> points,

@@ -31,6 +31,11 @@ void check_step_exponent(std::int64_t step_exponent);
 // Const methods are thread-safe.
 class QuantizedRows {
  public:
+  struct RowReference {
+    const QuantizedRows* source;
+    std::size_t row;
+  };
+
   // Takes the dimension and the seed of the first rows that are appended.
   QuantizedRows() = default;
   QuantizedRows(std::size_t dimension, std::uint64_t seed) : dimension_(dimension), seed_(seed) {}
@@ -50,6 +55,8 @@ class QuantizedRows {
   void append_rows(const QuantizedRows& source);
   // Like append_rows for each block, but allocates once and no more than needed.
   void append_blocks(std::span<const QuantizedRows> blocks);
+  // Like append_row for each row, but allocates once and overlaps the cache misses.
+  void append_scattered_rows(std::span<const RowReference> rows);
 
   // Fixed-width integers, independent of any anchors. parse throws kInvalidArgument if `bytes` is malformed.
   [[nodiscard]] std::string serialize() const;

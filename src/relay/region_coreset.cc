@@ -109,6 +109,11 @@ void RegionCoreset::fetch_page(SiteAccess& access, std::size_t stream_index) {
   const auto& [site, rows] = streams_[stream_index];
   const std::size_t first_row = stream_pages_[stream_index].size() * page_row_count_;
   const auto indexes = std::span(rows).subspan(first_row, std::min(rows.size() - first_row, page_row_count_));
+  // The rows are scattered, and the cache misses of a short loop overlap.
+  for (const std::size_t index : indexes) {
+    __builtin_prefetch(&anchored_.reservoir.noise_costs[selection_.rows[index].reservoir_index]);
+    __builtin_prefetch(&anchored_.reservoir.origins[selection_.rows[index].reservoir_index]);
+  }
   std::vector<std::size_t> known_indexes;
   std::vector<std::size_t> estimated_indexes;
   std::vector<std::size_t> unknown_indexes;
@@ -145,13 +150,15 @@ void RegionCoreset::fetch_rows(SiteAccess& access) {
 
 PartRows RegionCoreset::gather_rows(std::span<const std::size_t> selected_indexes) const {
   PartRows part;
+  std::vector<QuantizedRows::RowReference> references;
   for (const std::size_t index : selected_indexes) {
     const SelectedRow& row = selection_.rows[index];
     const auto [stream_index, row_index] = positions_[index];
-    part.rows.append_row(stream_pages_[stream_index][row_index / page_row_count_], row_index % page_row_count_);
+    references.push_back({&stream_pages_[stream_index][row_index / page_row_count_], row_index % page_row_count_});
     part.attributes.labels.push_back(anchored_.anchors.assignment.labels[row.reservoir_index]);
     part.attributes.weights.push_back(row.weight);
   }
+  part.rows.append_scattered_rows(references);
   return part;
 }
 

@@ -1,5 +1,6 @@
 #include "testbed/synthetic_model.h"
 
+#include <array>
 #include <cmath>
 #include <numeric>
 
@@ -115,8 +116,9 @@ RowRecipe SyntheticModel::describe_cluster(std::size_t cluster_index) const {
   // Overlapping clusters share a family center and lie within about one radius of it. Others are a family of one.
   const bool is_overlapping = extract_uniform(cluster, 0) < kOverlappingShare;
   const std::uint64_t shared_family = ((mix_bits(cluster) >> 32) * shared_family_count_) >> 32;
-  const std::uint64_t family =
-      family_stream_.get_bits_at(is_overlapping ? shared_family : shared_family_count_ + cluster_index);
+  // An array instead of a branch, which would be mispredicted.
+  const std::array family_indexes{shared_family_count_ + cluster_index, shared_family};
+  const std::uint64_t family = family_stream_.get_bits_at(family_indexes[static_cast<std::size_t>(is_overlapping)]);
   const float family_radius = 0.6F + extract_uniform(family, 0);
   const float radius = family_radius * (0.85F + 0.3F * extract_uniform(cluster, 1));
   const float offset = extract_uniform(cluster, 2);

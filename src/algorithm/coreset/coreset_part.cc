@@ -57,12 +57,14 @@ void PartRows::sort_rows() {
     keys.emplace_back(attributes.labels[row], rows.compute_hash(row), attributes.weights[row], row);
   std::ranges::stable_sort(keys);
   PartRows sorted{.rows = QuantizedRows(rows.get_dimension(), rows.get_seed())};
+  std::vector<QuantizedRows::RowReference> references;
   for (const auto& [label, hash, weight, row] : keys) {
-    sorted.rows.append_row(rows, row);
+    references.push_back({&rows, row});
     sorted.attributes.labels.push_back(label);
     sorted.attributes.weights.push_back(weight);
     sorted.hashes.push_back(hash);
   }
+  sorted.rows.append_scattered_rows(references);
   *this = std::move(sorted);
 }
 

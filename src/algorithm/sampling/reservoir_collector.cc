@@ -1,11 +1,11 @@
 #include "algorithm/sampling/reservoir_collector.h"
 
 #include <algorithm>
-#include <cstring>
 #include <utility>
 
 #include "algorithm/plan/random_step.h"
 #include "algorithm/sampling/cell_factors.h"
+#include "base/bytes.h"
 #include "base/message.h"
 #include "base/parallel.h"
 #include "base/sketch.h"
@@ -16,7 +16,8 @@ namespace coreset {
 namespace {
 
 constexpr float kUndecodedNoiseCost = -1;
-constexpr std::size_t kPrefetchDistance = 4;
+// Outliers and merged duplicates can take the other samples.
+constexpr double kDistinctRowShare = 0.75;
 
 }  // namespace
 
@@ -26,7 +27,7 @@ std::size_t estimate_reservoir_size_bytes(const proto::RegionSetup& setup) {
   for (const proto::SiteVersion& version : setup.versions()) row_count += static_cast<double>(version.row_count());
   const auto sample_size = static_cast<double>(plan.reservoir_row_count);
   const double rate = sample_size / std::max({sample_size, row_count, static_cast<double>(setup.job().row_count())});
-  return static_cast<std::size_t>(rate * row_count) * plan.dimension * sizeof(float);
+  return static_cast<std::size_t>(kDistinctRowShare * rate * row_count) * plan.dimension * sizeof(float);
 }
 
 ReservoirCollector::ReservoirCollector(const proto::RegionSetup& setup, const proto::SamplingRates& rates)
@@ -59,8 +60,8 @@ void ReservoirCollector::fetch_headers(SiteChannel& sites, PrefaultedMemory& mem
   memory.move_pages_to(std::as_writable_bytes(reservoir.points.get_mutable_view().get_values()));
 }
 
-template <typename StoreRow>
-void ReservoirCollector::fetch_streams(SiteChannel& sites, bool is_exact, const StoreRow& store_row) {
+template <typename StorePage>
+void ReservoirCollector::fetch_streams(SiteChannel& sites, bool is_exact, const StorePage& store_page) {
   const std::size_t row_size_bytes =
       is_exact ? plan_.dimension * sizeof(float) : ModuloCodec::get_row_size_bytes(plan_.dimension, plan_.bit_count);
   sites.run_streams(streams_, [&](std::size_t stream_index) {
@@ -75,14 +76,7 @@ void ReservoirCollector::fetch_streams(SiteChannel& sites, bool is_exact, const 
       check_argument(bytes.size() == rows.size() * row_size_bytes,
                      "cannot use the sampled rows of site_index={}: size_bytes={}, expected {} (row_count={})", site,
                      bytes.size(), rows.size() * row_size_bytes, rows.size());
-      for (std::size_t index = 0; index < rows.size(); ++index) {
-        if (index + 1 < rows.size()) prefetch_values<float>(assembly_.reservoir.points.get_row(rows[index + 1]));
-        if (index + kPrefetchDistance < rows.size()) {
-          __builtin_prefetch(&assembly_.reservoir.cells[rows[index + kPrefetchDistance]]);
-          __builtin_prefetch(&assembly_.modulo_keys[rows[index + kPrefetchDistance]]);
-        }
-        store_row(rows[index], std::string_view(bytes).substr(index * row_size_bytes, row_size_bytes));
-      }
+      store_page(rows, bytes);
       pending_rows.resize(pending_rows.size() - rows.size());
     }
   });
@@ -90,9 +84,12 @@ void ReservoirCollector::fetch_streams(SiteChannel& sites, bool is_exact, const 
 }
 
 void ReservoirCollector::fetch_exact_rows(SiteChannel& sites) {
-  fetch_streams(sites, /*is_exact=*/true, [&](std::uint32_t row, std::string_view bytes) {
-    std::memcpy(assembly_.reservoir.points.get_row(row).data(), bytes.data(), bytes.size());
-    assembly_.reservoir.noise_costs[row] = 0;
+  fetch_streams(sites, /*is_exact=*/true, [&](std::span<const std::uint32_t> rows, std::string_view bytes) {
+    ByteReader reader(bytes, "sampled rows");
+    for (const std::uint32_t row : rows) {
+      reader.read_values(assembly_.reservoir.points.get_row(row));
+      assembly_.reservoir.noise_costs[row] = 0;
+    }
   });
 }
 
@@ -106,15 +103,31 @@ void ReservoirCollector::fetch_coded_rows(SiteChannel& sites) {
       prepared_references[cell] = codec.prepare_reference(reservoir.points.get_row(row));
     }
   });
-  const auto decode_row = [&](std::uint32_t row, std::string_view bytes) {
-    const std::uint32_t cell = reservoir.cells[row];
-    reservoir.noise_costs[row] =
-        codec
-            .decode_row(bytes, assembly_.modulo_keys[row], reservoir.points.get_row(assembly_.reference_rows[cell]),
-                        prepared_references[cell], reservoir.points.get_row(row))
-            .value_or(kUndecodedNoiseCost);
-  };
-  fetch_streams(sites, /*is_exact=*/false, decode_row);
+  // A page's rows are scattered over the reservoir, so each load is issued well before its use.
+  fetch_streams(sites, /*is_exact=*/false, [&](std::span<const std::uint32_t> rows, std::string_view bytes) {
+    Buffer<std::uint32_t> cells(rows.size());
+    Buffer<std::uint32_t> keys(rows.size());
+    Buffer<float> noise_costs(rows.size());
+    for (std::size_t index = 0; index < rows.size(); ++index) {
+      cells[index] = reservoir.cells[rows[index]];
+      keys[index] = assembly_.modulo_keys[rows[index]];
+    }
+    const auto get_reference = [&](std::size_t index) {
+      return reservoir.points.get_row(assembly_.reference_rows[cells[index]]);
+    };
+    const std::size_t row_size_bytes = bytes.size() / rows.size();
+    for (std::size_t index = 0; index < rows.size(); ++index) {
+      const std::size_t next_index = std::min(index + 1, rows.size() - 1);
+      prefetch_values<double>(prepared_references[cells[next_index]]);
+      prefetch_values<float>(get_reference(next_index));
+      prefetch_values<float>(reservoir.points.get_row(rows[next_index]));
+      const std::optional<float> noise_cost =
+          codec.decode_row(bytes.substr(index * row_size_bytes, row_size_bytes), keys[index], get_reference(index),
+                           prepared_references[cells[index]], reservoir.points.get_row(rows[index]));
+      noise_costs[index] = noise_cost.value_or(kUndecodedNoiseCost);
+    }
+    for (std::size_t index = 0; index < rows.size(); ++index) reservoir.noise_costs[rows[index]] = noise_costs[index];
+  });
   const std::size_t failure_count = std::ranges::count(reservoir.noise_costs, kUndecodedNoiseCost);
   check_argument(
       failure_count <= plan_.max_resend_count,

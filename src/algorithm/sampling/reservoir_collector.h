@@ -13,7 +13,7 @@
 
 namespace coreset {
 
-// Returns the size of a region's reservoir rows if its share of the sample is its share of the rows.
+// Returns a low estimate of the size of a region's reservoir rows, from its share of all rows.
 [[nodiscard]] std::size_t estimate_reservoir_size_bytes(const proto::RegionSetup& setup);
 
 // Fetches a region's reservoir from its sites: first all headers, which give each distinct row its index, then each
@@ -34,9 +34,9 @@ class ReservoirCollector {
   enum class Phase : std::uint8_t { kHeaders, kExactRows, kCodedRows, kResentRows };
 
   void fetch_headers(SiteChannel& sites, PrefaultedMemory& memory);
-  // Requests the rows of `streams_`, and calls store_row(row, bytes) for each, concurrently.
-  template <typename StoreRow>
-  void fetch_streams(SiteChannel& sites, bool is_exact, const StoreRow& store_row);
+  // Requests the rows of `streams_`, and calls store_page(rows, bytes) for each page, concurrently.
+  template <typename StorePage>
+  void fetch_streams(SiteChannel& sites, bool is_exact, const StorePage& store_page);
   void fetch_exact_rows(SiteChannel& sites);
   void fetch_coded_rows(SiteChannel& sites);
   [[nodiscard]] double estimate_sketch_rounding_cost() const;
