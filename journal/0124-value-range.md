@@ -9,7 +9,7 @@ sample. Sketches, seeds and the solver compare values, not bits, and needed no c
 
 ## Fill values
 
-Five cells of 9.97e36 in unit-variance data gave cost ratios of 1.12 to 1.19. A higher scale target was rejected: 3.4e38
+Five values of 9.97e36 in unit-variance data gave cost ratios of 1.12 to 1.19. A higher scale target was rejected: 3.4e38
 is 2¹²⁸ times the spread, and float32 squares span only 2¹²⁷ in the values, less the sum over columns.
 
 The job is refused when the mean squared difference per column is subnormal after scaling, that is, when the spread is

@@ -8,8 +8,8 @@ from scipy.spatial.distance import cdist
 from sklearn.cluster import KMeans
 
 from harness import accuracy
+from harness.anchor_index import AnchorIndex
 from harness.baseline import fit_centers, run_lloyd
-from harness.cell_index import CellIndex
 from harness.data_kinds import DATA_KINDS, generate_dataset
 from harness.datasets import Shape
 from harness.evaluation import evaluate_output
@@ -21,7 +21,7 @@ SYNTHETIC_KINDS = [kind for kind in DATA_KINDS if kind not in ("fashion_mnist", 
 
 
 @pytest.mark.parametrize("kind", SYNTHETIC_KINDS)
-def test_oracle_and_cell_index_match_direct_distances(kind):
+def test_oracle_and_anchor_index_match_direct_distances(kind):
     points = generate_dataset(kind, SMALL_SHAPE, seed=0).points
     random = np.random.default_rng(0)
     weights = random.uniform(1, 100, len(points))
@@ -29,7 +29,7 @@ def test_oracle_and_cell_index_match_direct_distances(kind):
     expected_costs = cdist(points, centers, "sqeuclidean").min(axis=1)
 
     np.testing.assert_allclose(assign_rows(points, centers)[1], expected_costs, rtol=1e-9)
-    moments = CellIndex(points, weights, fit_centers(points, None, 12, random)).compute_moments(centers)
+    moments = AnchorIndex(points, weights, fit_centers(points, None, 12, random)).compute_moments(centers)
     np.testing.assert_allclose(moments.total_cost, expected_costs @ weights, rtol=1e-12)
     np.testing.assert_allclose(moments.weights.sum(), weights.sum(), rtol=1e-12)
 
@@ -39,7 +39,7 @@ def test_lloyd_iterations_match_scikit_learn():
     seeds = points[:12]
     expected_centers = KMeans(12, init=seeds, n_init=1, max_iter=5, tol=0).fit(points).cluster_centers_
 
-    np.testing.assert_allclose(run_lloyd(CellIndex(points, None, seeds), seeds, 5), expected_centers, atol=1e-4)
+    np.testing.assert_allclose(run_lloyd(AnchorIndex(points, None, seeds), seeds, 5), expected_centers, atol=1e-4)
 
 
 def test_baseline_is_as_good_as_scikit_learn():

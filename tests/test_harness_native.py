@@ -6,8 +6,8 @@ from scipy.spatial.distance import cdist
 from scipy.stats import ks_2samp
 from sklearn.cluster import kmeans_plusplus
 
+from harness.anchor_index import AnchorIndex
 from harness.baseline import seed_centers
-from harness.cell_index import CellIndex
 from harness.data_kinds import generate_dataset
 from harness.datasets import Shape
 from harness.native import find_improvements, find_nearest
@@ -52,7 +52,7 @@ def test_improvements_are_exactly_the_distances_below_each_cost(problem):
 def test_total_cost_matches_direct_distances(problem):
     points, centers, distances = problem
 
-    cost = CellIndex(points, None, points[:20]).compute_moments(centers).total_cost
+    cost = AnchorIndex(points, None, points[:20]).compute_moments(centers).total_cost
 
     np.testing.assert_allclose(cost, distances.min(axis=1).sum(), rtol=1e-12)
 
@@ -64,7 +64,7 @@ def test_moments_of_several_tasks_match_direct_sums():
     distances = cdist(points, centers, "sqeuclidean")
     membership = np.eye(len(centers))[distances.argmin(axis=1)].T * weights
 
-    moments = CellIndex(points, weights, centers[:2]).compute_moments(centers)
+    moments = AnchorIndex(points, weights, centers[:2]).compute_moments(centers)
 
     np.testing.assert_allclose(moments.weights, membership.sum(axis=1), rtol=1e-12)
     np.testing.assert_allclose(moments.costs, membership @ distances.min(axis=1), rtol=1e-12)

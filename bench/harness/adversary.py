@@ -9,9 +9,9 @@ from dataclasses import dataclass
 import numpy as np
 from scipy.spatial.distance import cdist
 
+from harness.anchor_index import AnchorIndex, ClusterMoments
 from harness.arrays import FloatArray, IndexArray, compute_squared_norms
 from harness.baseline import fit_centers
-from harness.cell_index import CellIndex, ClusterMoments
 from harness.oracle import assign_rows, compute_ratio
 from harness.product import JobOutput
 
@@ -84,8 +84,8 @@ class Adversary:
     def __init__(
         self, points: FloatArray, output: JobOutput, anchors: FloatArray, k: int, random: np.random.Generator
     ) -> None:
-        self.data = CellIndex(points, None, anchors)
-        self.coreset = CellIndex(output.points, output.weights, anchors)
+        self.data = AnchorIndex(points, None, anchors)
+        self.coreset = AnchorIndex(output.points, output.weights, anchors)
         self._points, self._output, self._k, self._random = points, output, k, random
 
     def evaluate_centers(self, centers: FloatArray) -> Candidate:

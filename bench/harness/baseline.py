@@ -6,8 +6,8 @@ from itertools import islice
 import numpy as np
 
 from harness import native
+from harness.anchor_index import AnchorIndex
 from harness.arrays import FloatArray, IndexArray
-from harness.cell_index import CellIndex
 
 LLOYD_ITERATION_COUNT = 25
 MAX_PROPOSAL_COUNT = 512
@@ -54,7 +54,7 @@ def seed_centers(points: FloatArray, weights: FloatArray | None, k: int, random:
     return points[center_indexes].astype(np.float64)
 
 
-def run_lloyd(index: CellIndex, centers: FloatArray, iteration_count: int) -> FloatArray:
+def run_lloyd(index: AnchorIndex, centers: FloatArray, iteration_count: int) -> FloatArray:
     """A center without rows keeps its position."""
     centers = centers.astype(np.float64)
     for _ in range(iteration_count):
@@ -66,4 +66,4 @@ def run_lloyd(index: CellIndex, centers: FloatArray, iteration_count: int) -> Fl
 def fit_centers(points: FloatArray, weights: FloatArray | None, k: int, random: np.random.Generator) -> FloatArray:
     """Greedy k-means++, then LLOYD_ITERATION_COUNT Lloyd iterations, all on every row."""
     seeds = seed_centers(points, weights, k, random)
-    return run_lloyd(CellIndex(points, weights, seeds), seeds, LLOYD_ITERATION_COUNT)
+    return run_lloyd(AnchorIndex(points, weights, seeds), seeds, LLOYD_ITERATION_COUNT)

@@ -49,8 +49,10 @@ def sample_site_coresets(dataset: Dataset, sample_size: int, random: Random) -> 
     site_indexes, site_weights = [], []
     for site in sites:
         labels, costs = assign_rows(dataset.points[site], seed_centers(dataset.points[site], None, dataset.k, random))
-        sizes, cell_costs = np.bincount(labels)[labels], np.bincount(labels, costs)[labels]
-        scores = (1 / sizes + costs / cell_costs.clip(1e-300)) / dataset.k + (costs + cell_costs / sizes) / costs.sum()
+        sizes, cluster_costs = np.bincount(labels)[labels], np.bincount(labels, costs)[labels]
+        scores = (1 / sizes + costs / cluster_costs.clip(1e-300)) / dataset.k + (
+            costs + cluster_costs / sizes
+        ) / costs.sum()
         indexes, weights = _draw_rows(scores, sample_size // len(sites), random)
         site_indexes.append(site[indexes])
         site_weights.append(weights)

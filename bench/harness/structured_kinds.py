@@ -35,8 +35,8 @@ def generate_subspaces(rank: int, centers_per_cluster: int, shape: Shape, random
 def generate_equidistant_clusters(clusters_per_center: float, radius: float, shape: Shape, random: Random) -> Dataset:
     """Nearly equidistant clusters of equal size. With radius=0 they are duplicates.
 
-    A good solution gives k - 1 clusters their own center and merges all others into one cell, which looks isotropic.
-    Any other choice of k - 1 clusters is about as good, and exposes the quantization error of that cell's rows.
+    A good solution gives k - 1 clusters their own center and merges all others into one, which looks isotropic.
+    Any other choice of k - 1 clusters is about as good, and exposes the quantization error of the merged rows.
     """
     means = _draw_normal(random, round(clusters_per_center * shape.k), shape.dimension)
     means *= shape.dimension**0.5 / np.linalg.norm(means, axis=1, keepdims=True)

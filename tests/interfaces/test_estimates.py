@@ -4,7 +4,6 @@ import re
 
 import numpy as np
 import pytest
-
 from fleet import Fleet
 
 A, B, C = Fleet.SITES

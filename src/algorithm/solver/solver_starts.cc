@@ -58,10 +58,10 @@ WeightedPoints shuffle_rows(WeightedView rows, std::size_t max_row_count, Random
 }  // namespace
 
 Solution search_summary(WeightedView rows, std::size_t start_count, const SolveFunction& solve, RandomStream& random) {
-  Clustering cells(rows);
-  cells.update(seed_centers_greedily(rows, kSummaryRowCount, /*trial_count=*/1, random));
-  const WeightedPoints summary{convert_matrix<float>(cells.get_clusters().means.get_view()),
-                               cells.get_clusters().weights};
+  Clustering clustering(rows);
+  clustering.update(seed_centers_greedily(rows, kSummaryRowCount, /*trial_count=*/1, random));
+  const WeightedPoints summary{convert_matrix<float>(clustering.get_clusters().means.get_view()),
+                               clustering.get_clusters().weights};
   const std::uint64_t key = random.draw_bits();
   std::vector<Solution> starts(start_count);
   run_parallel(start_count, [&](std::size_t start) { starts[start] = solve(summary, {key, start}); });

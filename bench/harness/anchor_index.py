@@ -25,7 +25,7 @@ class ClusterMoments:
         return float(self.costs.sum())
 
 
-class CellIndex:
+class AnchorIndex:
     """Weighted float32 rows, grouped by nearest anchor. It refers to `points` and does not copy them.
 
     Results are exact up to float64 rounding. The anchors affect only the speed, which is best near them.
@@ -36,8 +36,8 @@ class CellIndex:
         anchors = np.ascontiguousarray(anchors, np.float64)
         labels, costs = native.find_nearest(self._points, anchors)
         order = np.argsort(labels.astype(np.min_scalar_type(len(anchors))), kind="stable")
-        unsorted_cells = np.split(order, np.flatnonzero(np.diff(labels[order])) + 1)
-        cells = map_parallel(lambda cell: cell[np.argsort(costs[cell], kind="stable")], unsorted_cells)
+        unsorted_groups = np.split(order, np.flatnonzero(np.diff(labels[order])) + 1)
+        groups = map_parallel(lambda group: group[np.argsort(costs[group], kind="stable")], unsorted_groups)
 
         def build_block(indexes: IndexArray) -> native.Block:
             row_weights = np.ones(len(indexes)) if weights is None else weights[indexes].astype(np.float64)
@@ -45,8 +45,8 @@ class CellIndex:
 
         blocks = [
             build_block(indexes)
-            for cell in cells
-            for indexes in np.array_split(cell, 1 + len(cell) // MAX_BLOCK_ROW_COUNT)
+            for group in groups
+            for indexes in np.array_split(group, 1 + len(group) // MAX_BLOCK_ROW_COUNT)
         ]
         task_count = min(MAX_TASK_COUNT, 1 + len(points) // MAX_BLOCK_ROW_COUNT)
         self._tasks = [blocks[start::task_count] for start in range(task_count)]
