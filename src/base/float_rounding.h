@@ -27,11 +27,4 @@ inline double compute_rounded_noise(double deviation, double spacing) {
          (kTable[index] + (position - static_cast<double>(index)) * (kTable[index + 1] - kTable[index]));
 }
 
-// Returns whether a mean near `value` is too coarse in float32 to calibrate rows of this `variance` per coordinate:
-// rounding two such means must shift the rows by less than epsilon / 4 of their deviation.
-inline bool is_mean_too_coarse(float value, double variance, double epsilon) {
-  const double spacing = get_float_spacing(value);
-  return spacing * spacing / 6 > variance * epsilon * epsilon / 16;
-}
-
 }  // namespace coreset

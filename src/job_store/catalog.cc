@@ -221,14 +221,6 @@ std::optional<proto::SiteVersion> Catalog::find_holder_version(const std::string
   return found == nullptr ? std::nullopt : std::optional(found->version());
 }
 
-bool Catalog::has_purged_rows(const std::string& dataset, const proto::VersionList& versions) {
-  return std::ranges::any_of(versions.versions(), [&](const proto::SiteVersion& version) {
-    const auto site = find_site(dataset, version.site());
-    const proto::Revocation* revocation = site ? find_revocation(*site, version) : nullptr;
-    return revocation != nullptr && revocation->cause() == proto::Revocation::CAUSE_PURGE;
-  });
-}
-
 std::map<std::string, std::vector<proto::Partition>> Catalog::load_partitions(
     const std::string& dataset, const proto::VersionList& versions) const {
   std::map<std::string_view, const proto::SiteVersion*> selections;

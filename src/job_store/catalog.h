@@ -39,8 +39,6 @@ class Catalog {
   [[nodiscard]] std::optional<proto::SiteVersion> find_holder_version(const std::string& dataset,
                                                                       const std::string& site,
                                                                       const std::string& holder);
-  // Whether a purge has removed any of the rows that `versions` select.
-  [[nodiscard]] bool has_purged_rows(const std::string& dataset, const proto::VersionList& versions);
   // Maps each site to the partitions that its version selects, with their files, in the order of the rows. Leaves out
   // the versions that were recorded without partitions.
   [[nodiscard]] std::map<std::string, std::vector<proto::Partition>> load_partitions(

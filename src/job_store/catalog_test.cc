@@ -38,8 +38,12 @@ class CatalogTest : public JobStoreFixture {
     return names;
   }
 
-  bool is_revoked(const proto::VersionList& versions) {
-    return find_revocation(*get_catalog().find_site("data", "a"), versions.versions(0)) != nullptr;
+  bool is_revoked(const proto::VersionList& versions) { return find_revocation_cause(versions).has_value(); }
+
+  std::optional<proto::Revocation::Cause> find_revocation_cause(const proto::VersionList& versions) {
+    const auto site = get_catalog().find_site("data", "a");
+    const proto::Revocation* revocation = find_revocation(*site, versions.versions(0));
+    return revocation == nullptr ? std::nullopt : std::optional(revocation->cause());
   }
 };
 
@@ -73,7 +77,7 @@ TEST_P(CatalogTest, RecordedVersionRegressesOnlyByAcceptance) {
   EXPECT_THAT(list_files(select_newest()), ElementsAre("1:x"));
   EXPECT_FALSE(is_revoked(kept));
   EXPECT_TRUE(is_revoked(lost));
-  EXPECT_FALSE(get_catalog().has_purged_rows("data", lost));
+  EXPECT_NE(find_revocation_cause(lost), proto::Revocation::CAUSE_PURGE);
 }
 
 TEST_P(CatalogTest, DiskWhoseLossWasAcceptedCannotRecordAgain) {
@@ -175,7 +179,7 @@ TEST_P(CatalogTest, PurgeRevokesEveryEarlierContentOfTheNameAndNoOtherSelection)
   record_version(make_site_record("a", 2, {"1:second", "2:y"}));
   record_version(add_purge(make_site_record("a", 3, {"1:third", "2:y"}), "1:second"));
   restart_leader();
-  EXPECT_TRUE(get_catalog().has_purged_rows("data", first));
+  EXPECT_EQ(find_revocation_cause(first), proto::Revocation::CAUSE_PURGE);
   EXPECT_FALSE(is_revoked(other_range));
   EXPECT_FALSE(is_revoked(select_newest()));
   EXPECT_EQ(get_catalog().find_site("data", "a")->purged_size(), 2);

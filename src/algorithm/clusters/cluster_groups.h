@@ -46,10 +46,6 @@ class Groups {
   [[nodiscard]] std::span<const Item> get_items(std::size_t group) const {
     return std::span(items_).subspan(offsets_[group], offsets_[group + 1] - offsets_[group]);
   }
-  [[nodiscard]] std::span<Item> get_mutable_items(std::size_t group) {
-    return std::span(items_).subspan(offsets_[group], offsets_[group + 1] - offsets_[group]);
-  }
-  [[nodiscard]] std::span<const Item> get_all_items() const { return items_; }
 
  private:
   std::vector<std::size_t> offsets_;

@@ -2,8 +2,8 @@
 
 #include <cstddef>
 
-// Divides ε between sampling and quantization noise. docs/accuracy.md derives every constant. η is the explained share:
-// an estimate from above of the share of the residuals that another k-partition can explain.
+// Divides ε between sampling and quantization noise. docs/error-budget.md derives every constant. η is the explained
+// share: an estimate from above of the share of the residuals that another k-partition can explain.
 namespace coreset {
 
 // The errors of a coreset, in units of cost.

@@ -11,7 +11,6 @@ enum RandomStep : std::uint8_t {
   kSampleReservoir = 4,
   kChooseRepresentatives = 5,
   kDrawResiduals = 6,
-  kChooseProbes = 8,
 };
 
 }  // namespace coreset

@@ -35,7 +35,6 @@ class NearestCenterTracker {
   const Assignment& update(CenterSet centers);
 
   [[nodiscard]] const Assignment& get_assignment() const { return assignment_; }
-  [[nodiscard]] const Alternatives& get_alternatives(std::size_t row) const { return alternatives_[row]; }
   // Returns kNoCenter if there is only one center.
   [[nodiscard]] std::uint32_t get_second_center(std::size_t row) const { return alternatives_[row][0]; }
   [[nodiscard]] float compute_cost(std::size_t row, std::uint32_t center) const {

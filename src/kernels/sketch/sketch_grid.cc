@@ -207,42 +207,6 @@ float quantize(SketchSpan sketches, std::span<const std::uint32_t> indexes, cons
                                                    : quantize_as<std::int16_t>(sketches, indexes, grid, output);
 }
 
-void find_nearest(const QuantizedSketches& quantized_rows, const QuantizedSketches& quantized_centers,
-                  std::span<std::uint32_t> output) {
-  using Coordinate = std::int8_t;
-  using Traits = GridTraits<Coordinate>;
-  const QuantizedArrays<Coordinate> rows(quantized_rows);
-  const QuantizedArrays<Coordinate> centers(quantized_centers);
-  constexpr int kIndexBitCount = 10;
-  static_assert(kMaxQuantizedCenterCount == 1 << kIndexBitCount);
-  for (std::size_t first = 0; first < rows.size; first += Traits::kResidentVectorCount * kLaneCount) {
-    Words<Coordinate> row_words[Traits::kResidentVectorCount];
-    IntVector best_keys[Traits::kResidentVectorCount];
-    for (std::size_t part = 0; part < Traits::kResidentVectorCount; ++part) {
-      row_words[part] = add_row_offset(rows.load_words(first + part * kLaneCount));
-      best_keys[part] = hn::Set(kIntTag, kPaddingBias);
-    }
-    for (std::size_t center = 0; center < centers.size; ++center) {
-      const Words<Coordinate> center_words = centers.broadcast_words(center);
-      const IntVector bias = centers.broadcast_value(QuantizedSketches::kBiasArray, center);
-      for (std::size_t part = 0; part < Traits::kResidentVectorCount; ++part) {
-        const IntVector scores = compute_scores(row_words[part], center_words, bias);
-        best_keys[part] =
-            hn::Max(best_keys[part], hn::Or(hn::ShiftLeft<kIndexBitCount>(scores), hn::Set(kIntTag, center)));
-      }
-    }
-    for (std::size_t part = 0; part < Traits::kResidentVectorCount; ++part) {
-      const std::size_t row = first + part * kLaneCount;
-      const IntVector norms = rows.load_vector(QuantizedSketches::kNormArray, row);
-      const IntVector distances =
-          hn::Max(hn::Sub(norms, hn::ShiftLeft<1>(hn::ShiftRight<kIndexBitCount>(best_keys[part]))), hn::Zero(kIntTag));
-      const IntVector keys = hn::OrAnd(hn::ShiftLeft<kIndexBitCount>(distances), best_keys[part],
-                                       hn::Set(kIntTag, kMaxQuantizedCenterCount - 1));
-      hn::StoreU(keys, kIntTag, reinterpret_cast<std::int32_t*>(output.data() + row));
-    }
-  }
-}
-
 }  // namespace
 }  // namespace coreset::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -253,7 +217,6 @@ namespace coreset {
 HWY_EXPORT(compute_distances);
 HWY_EXPORT(extend);
 HWY_EXPORT(quantize);
-HWY_EXPORT(find_nearest);
 
 void compute_center_distances(SketchSpan sketches, std::span<const std::uint32_t> indexes, const Sketch& center,
                               std::span<double> output) {
@@ -267,11 +230,6 @@ void extend_bounds(SketchSpan sketches, std::span<const std::uint32_t> indexes, 
 float quantize_sketches(SketchSpan sketches, std::span<const std::uint32_t> indexes, const SketchGrid& grid,
                         QuantizedSketches& output) {
   return HWY_DYNAMIC_DISPATCH(quantize)(sketches, indexes, grid, output);
-}
-
-void find_nearest_quantized(const QuantizedSketches& rows, const QuantizedSketches& centers,
-                            std::span<std::uint32_t> output) {
-  HWY_DYNAMIC_DISPATCH(find_nearest)(rows, centers, output);
 }
 
 }  // namespace coreset

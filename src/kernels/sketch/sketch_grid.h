@@ -70,11 +70,4 @@ void extend_bounds(SketchSpan sketches, std::span<const std::uint32_t> indexes, 
 float quantize_sketches(SketchSpan sketches, std::span<const std::uint32_t> indexes, const SketchGrid& grid,
                         QuantizedSketches& output);
 
-inline constexpr std::size_t kMaxQuantizedCenterCount = 1024;
-
-// Sets output[i] to kMaxQuantizedCenterCount * (squared distance, to within 1) + index for the center nearest to
-// row i. The grid must be within kMaxPortableInt8Coordinate, and `output` padded to whole tiles.
-void find_nearest_quantized(const QuantizedSketches& rows, const QuantizedSketches& centers,
-                            std::span<std::uint32_t> output);
-
 }  // namespace coreset

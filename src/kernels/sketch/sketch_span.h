@@ -36,11 +36,6 @@ class SketchSpan {
     return sketch;
   }
 
-  [[nodiscard]] SketchSpan get_slice(std::size_t first, std::size_t count) const {
-    return is_float32() ? SketchSpan(float32_sketches_.subspan(first, count))
-                        : SketchSpan(float64_sketches_.subspan(first, count));
-  }
-
  private:
   // At least one is empty.
   std::span<const Float32Sketch> float32_sketches_;
