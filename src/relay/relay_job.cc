@@ -98,7 +98,7 @@ void RelayJob::prepare_payload(const proto::RelayCall& call, proto::RelayReply& 
     reply.set_payload_checksum(payload->checksum);
     send_range(call, payload->bytes, 0, prepare.max_range_bytes(), reply);
   } catch (const BlockedRequest& blocked) {
-    *reply.mutable_blockage() = blocked.blockage;
+    *reply.mutable_blocked_status() = blocked.blocked_status;
   }
 }
 

@@ -33,7 +33,7 @@ struct RelayService::State {
       });
       reply.set_payload("");
     } catch (const BlockedRequest&) {
-      reply.mutable_blockage();
+      reply.mutable_blocked_status();
     }
     return reply;
   }

@@ -18,7 +18,7 @@ namespace coreset {
 namespace {
 
 constexpr std::size_t kMaxConcurrentCallCount = 256;
-// A blockage report crosses the thin link, so only its first sites carry a reason.
+// A BlockedStatus crosses the thin link, so only its first sites carry a reason.
 constexpr int kMaxReasonCount = 4;
 constexpr std::size_t kMaxReasonSize = 600;
 constexpr std::uint64_t kMinReducedReplyBytes = 256 << 10;
@@ -218,29 +218,29 @@ void SiteClient::complete_tasks(const SiteAccess& access, std::vector<std::size_
       }
     });
 
-    proto::SiteBlockage blockage;
+    proto::BlockedStatus blocked_status;
     std::vector<std::size_t> remaining;
     std::set<std::string> failed_sites;
     for (std::size_t index = 0; index < pending.size(); ++index) {
       const TaskOutcome& outcome = outcomes[index];
       if (outcome.failure || outcome.denied_bytes > 0) remaining.push_back(pending[index]);
-      blockage.set_denied_bytes(blockage.denied_bytes() + outcome.denied_bytes);
-      blockage.set_max_denied_bytes(std::max(blockage.max_denied_bytes(), outcome.denied_bytes));
+      blocked_status.set_denied_bytes(blocked_status.denied_bytes() + outcome.denied_bytes);
+      blocked_status.set_max_denied_bytes(std::max(blocked_status.max_denied_bytes(), outcome.denied_bytes));
       if (!outcome.failure || !failed_sites.insert(get_site_name(pending[index])).second) continue;
-      proto::BlockingNode& node = *blockage.add_sites();
+      proto::BlockingNode& node = *blocked_status.add_sites();
       node.set_node(get_site_name(pending[index]));
-      if (blockage.sites_size() <= kMaxReasonCount) node.set_reason(make_reason(*outcome.failure));
+      if (blocked_status.sites_size() <= kMaxReasonCount) node.set_reason(make_reason(*outcome.failure));
     }
     const bool has_progressed = remaining.size() < pending.size();
     pending = std::move(remaining);
     // Completed calls return the unused part of their reservation, which may now suffice for the denied ones.
-    if (pending.empty() || (blockage.denied_bytes() > 0 && has_progressed)) continue;
-    if (blockage.denied_bytes() > 0 || runtime_.get_monotonic_time() >= deadline) {
+    if (pending.empty() || (blocked_status.denied_bytes() > 0 && has_progressed)) continue;
+    if (blocked_status.denied_bytes() > 0 || runtime_.get_monotonic_time() >= deadline) {
       const auto state = state_.lock();
-      for (const proto::BlockingNode& site : blockage.sites()) {
-        if (std::exchange(state->sites[site.node()].has_answered, false)) blockage.set_has_reached_site(true);
+      for (const proto::BlockingNode& site : blocked_status.sites()) {
+        if (std::exchange(state->sites[site.node()].has_answered, false)) blocked_status.set_has_reached_site(true);
       }
-      throw BlockedRequest(std::move(blockage));
+      throw BlockedRequest(std::move(blocked_status));
     }
     runtime_.sleep_for(compute_backoff(++failure_count), stop_source_.get_token());
     if (stop_source_.stop_requested()) throw Error(ErrorCode::kCancelled, "job_id={} was released", job_id_);

@@ -34,8 +34,8 @@ struct SiteAccess {
 
 // Unwinds a request that sites or the byte limit keep from completing. RelayService turns it into a reply.
 struct BlockedRequest : std::exception {
-  explicit BlockedRequest(proto::SiteBlockage details) : blockage(std::move(details)) {}
-  proto::SiteBlockage blockage;
+  explicit BlockedRequest(proto::BlockedStatus details) : blocked_status(std::move(details)) {}
+  proto::BlockedStatus blocked_status;
 };
 
 // One job's calls from a relay to its sites: seed log, holders, retries and byte counts. Thread-safe.
@@ -88,7 +88,7 @@ class SiteClient {
     Milliseconds last_reply_time{};
     std::map<std::string, HolderState> holders;
     std::vector<std::string> serving_holders;  // The latest is last, and is asked first.
-    bool has_answered = false;                 // Since the last blockage that listed the site.
+    bool has_answered = false;                 // Since the last BlockedStatus that listed the site.
   };
 
   struct State {

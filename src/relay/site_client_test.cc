@@ -62,7 +62,7 @@ TEST_F(SiteClientTest, FailingSitesDoNotKeepEachOtherRetrying) {
   EXPECT_THROW(fill_slots(fail_call), BlockedRequest);
 }
 
-TEST_F(SiteClientTest, BlockageReportsAnAnswerOfABlockingSiteOnce) {
+TEST_F(SiteClientTest, BlockedStatusReportsAnAnswerOfABlockingSiteOnce) {
   const auto call_site = [&](const std::string& site) {
     SiteAccess access{.byte_limit = 1 << 20};
     std::ignore = client_.call_site(access, "count", site, {}, 0);
@@ -71,7 +71,7 @@ TEST_F(SiteClientTest, BlockageReportsAnAnswerOfABlockingSiteOnce) {
     try {
       fill_slots([](std::size_t site) { return site == 0 ? 0 : throw Error(ErrorCode::kUnavailable, "timeout"); });
     } catch (const BlockedRequest& blocked) {
-      return blocked.blockage.has_reached_site();
+      return blocked.blocked_status.has_reached_site();
     }
     throw Error(ErrorCode::kInternal, "fill_slots returned, expected BlockedRequest");
   };

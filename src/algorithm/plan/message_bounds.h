@@ -7,7 +7,7 @@
 // Upper bounds on payload sizes that hold for any data. Callers reserve them, and the budget is their sum.
 namespace coreset {
 
-// One site's entry in a pin, draw or release message, or in a blockage report, apart from its name.
+// One site's entry in a pin, draw or release message, or in a BlockedStatus, apart from its name.
 inline constexpr std::uint64_t kSiteEntrySizeBytes = 256;
 // The fields of a request or reply around its payload.
 inline constexpr std::uint64_t kEnvelopeSizeBytes = 1024;

@@ -13,19 +13,19 @@ using Seconds = std::chrono::duration<double>;
 
 BlockedSites::BlockedSites(const std::string& region, JobContext& context, Runtime& runtime)
     : key_("blockage/" + region), context_(context), runtime_(runtime) {
-  const auto stored = parse_message<proto::SiteBlockage>(context.load_blob(key_).value_or(""));
+  const auto stored = parse_message<proto::BlockedStatus>(context.load_blob(key_).value_or(""));
   for (const proto::BlockingNode& site : stored.sites()) {
     outages_[site.node()].start_time =
         runtime.get_monotonic_time() - std::chrono::round<Milliseconds>(Seconds(site.blocked_seconds()));
   }
 }
 
-Milliseconds BlockedSites::record_blockage(int relay_index, const proto::SiteBlockage& blockage) {
+Milliseconds BlockedSites::record_blocking_sites(int relay_index, const proto::BlockedStatus& blocked_status) {
   const std::lock_guard lock(mutex_);
   const Milliseconds now = runtime_.get_monotonic_time();
   Milliseconds start_time = now;
   std::map<std::string, Outage> previous = std::exchange(outages_, {});
-  for (const proto::BlockingNode& site : blockage.sites()) {
+  for (const proto::BlockingNode& site : blocked_status.sites()) {
     auto node = previous.extract(site.node());
     Outage& outage = outages_[site.node()] = node ? std::move(node.mapped()) : Outage{now};
     outage.reason = site.reason();
@@ -40,21 +40,21 @@ Milliseconds BlockedSites::record_blockage(int relay_index, const proto::SiteBlo
   return now - start_time;
 }
 
-proto::SiteBlockage BlockedSites::describe_outages() const {
-  proto::SiteBlockage blockage;
+proto::BlockedStatus BlockedSites::describe_outages() const {
+  proto::BlockedStatus blocked_status;
   for (const auto& [name, outage] : outages_) {
-    proto::BlockingNode& site = *blockage.add_sites();
+    proto::BlockingNode& site = *blocked_status.add_sites();
     site.set_node(name);
     site.set_reason(outage.reason);
     site.set_blocked_seconds(Seconds(runtime_.get_monotonic_time() - outage.start_time).count());
   }
-  return blockage;
+  return blocked_status;
 }
 
 std::vector<proto::BlockingNode> BlockedSites::list_sites() const {
   const std::lock_guard lock(mutex_);
-  const proto::SiteBlockage blockage = describe_outages();
-  return {blockage.sites().begin(), blockage.sites().end()};
+  const proto::BlockedStatus blocked_status = describe_outages();
+  return {blocked_status.sites().begin(), blocked_status.sites().end()};
 }
 
 void BlockedSites::clear_sites() {

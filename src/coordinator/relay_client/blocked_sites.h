@@ -19,9 +19,9 @@ class BlockedSites {
   // Loads the stored durations. `context` and `runtime` must outlive the object.
   BlockedSites(const std::string& region, JobContext& context, Runtime& runtime);
 
-  // Returns the longest time that a site of `blockage` has blocked. A site that this relay reported earlier and omits
-  // now has answered.
-  Milliseconds record_blockage(int relay_index, const proto::SiteBlockage& blockage);
+  // Returns the longest time that a site of `blocked_status` has blocked. A site that this relay reported earlier and
+  // omits now has answered.
+  Milliseconds record_blocking_sites(int relay_index, const proto::BlockedStatus& blocked_status);
 
   // Includes the sites that only another relay has reported.
   [[nodiscard]] std::vector<proto::BlockingNode> list_sites() const;
@@ -37,7 +37,7 @@ class BlockedSites {
   };
 
   // Requires mutex_.
-  [[nodiscard]] proto::SiteBlockage describe_outages() const;
+  [[nodiscard]] proto::BlockedStatus describe_outages() const;
 
   std::string key_;
   JobContext& context_;

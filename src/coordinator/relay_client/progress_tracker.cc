@@ -103,7 +103,7 @@ void ProgressTracker::set_blocking_nodes(const std::string& region, const std::s
                                          const std::vector<proto::BlockingNode>& nodes) {
   const std::lock_guard lock(mutex_);
   record_intervals(region, step, nodes);
-  blockages_[region] = {nodes, runtime_.get_monotonic_time()};
+  blocking_reports_[region] = {nodes, runtime_.get_monotonic_time()};
 }
 
 void ProgressTracker::fill_progress(proto::JobProgress& progress) const {
@@ -120,11 +120,11 @@ void ProgressTracker::fill_progress(proto::JobProgress& progress) const {
       estimate_progress(kind_, progress, get_seconds_since(start_time_), transfer_fraction_);
   completed_fraction_ = std::max(completed_fraction_, estimate.completed_fraction);
   progress.set_completed_fraction(completed_fraction_);
-  for (const auto& [region, blockage] : blockages_) {
-    for (const proto::BlockingNode& reported : blockage.nodes) {
+  for (const auto& [region, report] : blocking_reports_) {
+    for (const proto::BlockingNode& reported : report.nodes) {
       proto::BlockingNode& node = *progress.add_blocking_nodes() = reported;
       if (node.reason().empty()) node.set_reason("unavailable");
-      node.set_blocked_seconds(node.blocked_seconds() + get_seconds_since(blockage.report_time));
+      node.set_blocked_seconds(node.blocked_seconds() + get_seconds_since(report.report_time));
     }
   }
   if (estimate.remaining_seconds && progress.blocking_nodes().empty())

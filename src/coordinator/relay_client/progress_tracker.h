@@ -35,7 +35,7 @@ class ProgressTracker {
   void fill_progress(proto::JobProgress& progress) const;
 
  private:
-  struct Blockage {
+  struct BlockingReport {
     std::vector<proto::BlockingNode> nodes;
     Milliseconds report_time;
   };
@@ -65,7 +65,7 @@ class ProgressTracker {
   double transfer_fraction_ = 0;
   // The highest that was reported, so that a progress bar never moves back.
   mutable double completed_fraction_ = 0;
-  std::map<std::string, Blockage> blockages_;  // By region.
+  std::map<std::string, BlockingReport> blocking_reports_;  // By region.
 };
 
 }  // namespace coreset

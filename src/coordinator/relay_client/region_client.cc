@@ -24,7 +24,7 @@ constexpr Milliseconds kMaxProbeInterval{20'000};
 constexpr Milliseconds kMinTransferBackoff{100};
 constexpr std::uint32_t kMaxWideAttemptCount = 4;
 
-// Bounds the reply to a PrepareCall apart from its range: blockage, traffic, slowest sites and holders.
+// Bounds the reply to a PrepareCall apart from its range: blocking sites, traffic, slowest sites and holders.
 std::uint64_t bound_report_bytes(const proto::Region& region) {
   constexpr std::uint64_t kMaxStepCount = 12;
   std::uint64_t name_bytes = 0;
@@ -82,9 +82,9 @@ struct RegionClient::Request {
   std::atomic<std::uint32_t> failure_count = 0;
   Milliseconds first_failure_time{};
 
-  bool has_reported_blockage = false;
+  bool has_reported_blocking_nodes = false;
   Milliseconds site_wait = kMinSiteWait;
-  proto::SiteBlockage blockage;  // Of the last reply.
+  proto::BlockedStatus blocked_status;  // Of the last reply.
   // Accumulated while sites fail, because the calls to them may hold all of the previous limit again.
   std::uint64_t denied_bytes = 0;
 };
@@ -114,9 +114,9 @@ void RegionClient::assume_log_delivered() {
   state->relay_log_sizes[channel_.get_relay().index] = state->log.get_size();
 }
 
-void RegionClient::report_blockage(Request& request, const std::vector<proto::BlockingNode>& nodes,
-                                   Milliseconds duration) {
-  request.has_reported_blockage = true;
+void RegionClient::report_blocking_nodes(Request& request, const std::vector<proto::BlockingNode>& nodes,
+                                         Milliseconds duration) {
+  request.has_reported_blocking_nodes = true;
   operation_.progress.set_blocking_nodes(region_.name(), request.step, nodes);
   if (duration < site_timeout_) return;
   proto::JobProgress progress;
@@ -139,7 +139,7 @@ void RegionClient::handle_relay_failure(Request& request, const RelayFailure& fa
   relay.set_node(region_.relays(request.relay.index));
   relay.set_reason(failure.reason);
   relay.set_blocked_seconds(std::chrono::duration<double>(outage_duration).count());
-  report_blockage(request, {relay}, outage_duration);
+  report_blocking_nodes(request, {relay}, outage_duration);
   if (failure.bytes.request_state == RequestState::kSent) {
     upload_window_.record_interruption();
     download_window_.record_interruption();
@@ -153,10 +153,10 @@ void RegionClient::handle_relay_failure(Request& request, const RelayFailure& fa
                      request.relay.stop_token);
 }
 
-void RegionClient::handle_site_blockage(Request& request, const proto::SiteBlockage& blockage) {
+void RegionClient::handle_blocking_sites(Request& request, const proto::BlockedStatus& blocked_status) {
   const Milliseconds now = runtime_.get_monotonic_time();
-  const Milliseconds duration = blocked_sites_.record_blockage(request.relay.index, blockage);
-  report_blockage(request, blocked_sites_.list_sites(), duration);
+  const Milliseconds duration = blocked_sites_.record_blocking_sites(request.relay.index, blocked_status);
+  report_blocking_nodes(request, blocked_sites_.list_sites(), duration);
   request.site_wait = std::min({2 * request.site_wait, std::clamp(duration / 16, kUsualSiteWait, kMaxSiteWait),
                                 std::min(site_timeout_ / 8, site_timeout_ - duration) + kMinSiteWait});
 
@@ -164,10 +164,10 @@ void RegionClient::handle_site_blockage(Request& request, const proto::SiteBlock
   const auto state = state_.lock();
   if (channel_.get_relay().index != request.relay.index || region_.relays_size() == 1) return;
   // A probed relay that reached the site before it failed is the better one to wait at.
-  if (state->probe_origin_index == request.relay.index || blockage.has_reached_site())
+  if (state->probe_origin_index == request.relay.index || blocked_status.has_reached_site())
     state->probe_origin_index.reset();
   // A probed relay whose calls were denied has not tried yet.
-  if (state->probe_origin_index && blockage.denied_bytes() > 0) return;
+  if (state->probe_origin_index && blocked_status.denied_bytes() > 0) return;
   if (!state->probe_origin_index) {
     const Milliseconds interval = std::min(site_timeout_ / 4, kMaxProbeInterval);
     if (duration < interval || now < state->next_probe_time) return;
@@ -243,8 +243,8 @@ std::optional<proto::LogSuffix> RegionClient::upload_log(Request& request) {
 std::uint64_t RegionClient::estimate_site_bytes(const Request& request) const {
   const std::uint64_t allowance = operation_.ledger.get_site_allowance(region_.name());
   // The denied calls reserve their largest possible replies, and use a fraction of that.
-  if (request.blockage.denied_bytes() > 0) {
-    return allowance + std::max(request.blockage.max_denied_bytes(), request.denied_bytes / 4);
+  if (request.blocked_status.denied_bytes() > 0) {
+    return allowance + std::max(request.blocked_status.max_denied_bytes(), request.denied_bytes / 4);
   }
   const std::uint64_t session_id = operation_.ledger.get_session_id(region_.relays(request.relay.index));
   const auto state = state_.lock();
@@ -287,7 +287,7 @@ void RegionClient::prepare_payload(Request& request) {
                                          {.link_bytes = max_report_bytes_,
                                           .payload_bytes = request.payload_checksum ? 0 : range_bytes,
                                           .site_bytes = estimate_site_bytes(request),
-                                          .min_site_bytes = request.blockage.max_denied_bytes(),
+                                          .min_site_bytes = request.blocked_status.max_denied_bytes(),
                                           .may_start_session = request.operation.has_pin(),
                                           .is_payload_optional = true});
   proto::RelayReply& reply = exchange.reply;
@@ -298,13 +298,13 @@ void RegionClient::prepare_payload(Request& request) {
   upload_window_.record_inline_call(is_upload ? inline_bytes : 0, exchange.duration);
   download_window_.record_inline_call(is_upload ? 0 : inline_bytes, exchange.duration);
 
-  request.blockage = reply.blockage();
+  request.blocked_status = reply.blocked_status();
   request.denied_bytes =
-      reply.blockage().denied_bytes() + (reply.blockage().sites().empty() ? 0 : request.denied_bytes);
+      reply.blocked_status().denied_bytes() + (reply.blocked_status().sites().empty() ? 0 : request.denied_bytes);
   if (reply.has_missing_transfer()) request.upload = {};
-  if (reply.blockage().sites_size() > 0) handle_site_blockage(request, reply.blockage());
+  if (reply.blocked_status().sites_size() > 0) handle_blocking_sites(request, reply.blocked_status());
   if (!reply.has_payload()) return;
-  if (request.has_reported_blockage) operation_.progress.set_blocking_nodes(region_.name(), request.step, {});
+  if (request.has_reported_blocking_nodes) operation_.progress.set_blocking_nodes(region_.name(), request.step, {});
   if (!request.operation.has_deliver()) {
     blocked_sites_.clear_sites();
     const auto state = state_.lock();

@@ -79,9 +79,9 @@ class RegionClient {
   [[nodiscard]] proto::LogSuffix make_log_suffix(const Request& request) const;
   [[nodiscard]] std::uint64_t estimate_site_bytes(const Request& request) const;
   void handle_relay_failure(Request& request, const RelayFailure& failure);
-  void handle_site_blockage(Request& request, const proto::SiteBlockage& blockage);
+  void handle_blocking_sites(Request& request, const proto::BlockedStatus& blocked_status);
   // Throws kDeadlineExceeded if `duration` has reached the site timeout.
-  void report_blockage(Request& request, const std::vector<proto::BlockingNode>& nodes, Milliseconds duration);
+  void report_blocking_nodes(Request& request, const std::vector<proto::BlockingNode>& nodes, Milliseconds duration);
 
   JobOperation& operation_;
   Runtime& runtime_;

@@ -28,7 +28,8 @@ constexpr Milliseconds kMinFailoverDelay{1500};
 
 proto::RelayReply parse_reply(const std::string& relay, std::string_view bytes, std::uint64_t max_payload_bytes) {
   auto reply = parse_message<proto::RelayReply>(bytes);
-  const std::uint64_t requested_bytes = std::max(reply.blockage().denied_bytes(), reply.blockage().max_denied_bytes());
+  const std::uint64_t requested_bytes =
+      std::max(reply.blocked_status().denied_bytes(), reply.blocked_status().max_denied_bytes());
   check_argument(reply.session_id() != 0 && reply.outcome_case() != proto::RelayReply::OUTCOME_NOT_SET &&
                      requested_bytes <= kMaxRequestedBytes && reply.payload().size() <= max_payload_bytes,
                  "cannot use the reply of relay={}: session_id={}, outcome={}, requested_bytes={}, range_size_bytes={}",

@@ -59,7 +59,7 @@ class RegionClientTest : public testing::Test, protected Transport {
   proto::RelayReply wait_for_site(const proto::RelayCall& request, const std::string& site) {
     runtime_.sleep_for(Milliseconds(request.prepare().site_wait_ms()), {});
     proto::RelayReply reply = make_reply();
-    reply.mutable_blockage()->add_sites()->set_node(site);
+    reply.mutable_blocked_status()->add_sites()->set_node(site);
     return reply;
   }
 
@@ -120,8 +120,8 @@ TEST_F(RegionClientTest, RelayThatCannotReachItsSiteIsReplaced) {
 
 TEST_F(RegionClientTest, SiteThatNoRelayReachesLeavesTheJobAtItsRelay) {
   const std::string payload = call_region([&](const std::string& relay, const auto& request) {
-    const proto::RelayReply blockage = wait_for_site(request, "site");
-    return runtime_.get_monotonic_time() < seconds(200) ? blockage : make_payload(relay);
+    const proto::RelayReply blocked_status = wait_for_site(request, "site");
+    return runtime_.get_monotonic_time() < seconds(200) ? blocked_status : make_payload(relay);
   });
 
   EXPECT_EQ(payload, "first");
@@ -135,7 +135,7 @@ TEST_F(RegionClientTest, JobWaitsAtTheProbedRelayIfTheSiteAnsweredItBeforeFailin
     if (relay == "second" && runtime_.get_monotonic_time() >= site_return_time) return make_payload(relay);
     proto::RelayReply reply = wait_for_site(request, "site");
     if (relay == "second" && ++second_call_count == 1) {
-      reply.mutable_blockage()->set_has_reached_site(true);
+      reply.mutable_blocked_status()->set_has_reached_site(true);
       site_return_time = runtime_.get_monotonic_time() + seconds(5);
     }
     return reply;
@@ -176,8 +176,8 @@ TEST_F(RegionClientTest, DeniedSiteCallGetsItsBytesOrStopsTheJob) {
     return call_region([=](const auto&, const proto::RelayCall& request) {
       if (request.prepare().site_byte_limit() >= size_bytes) return make_payload("done");
       proto::RelayReply reply = make_reply();
-      reply.mutable_blockage()->set_denied_bytes(size_bytes);
-      reply.mutable_blockage()->set_max_denied_bytes(size_bytes);
+      reply.mutable_blocked_status()->set_denied_bytes(size_bytes);
+      reply.mutable_blocked_status()->set_max_denied_bytes(size_bytes);
       return reply;
     });
   };
@@ -192,7 +192,7 @@ TEST_F(RegionClientTest, ReplyWithoutOutcomeOrWithImpossibleSizeIsRefused) {
   const auto call_once = [&] { call_region([&](const auto&, const auto&) { return reply; }); };
 
   EXPECT_THAT(call_once, throws_error(ErrorCode::kInvalidArgument, "outcome=0"));
-  reply.mutable_blockage()->set_denied_bytes(UINT64_MAX);
+  reply.mutable_blocked_status()->set_denied_bytes(UINT64_MAX);
   EXPECT_THAT(call_once, throws_error(ErrorCode::kInvalidArgument, "requested_bytes=18446744073709551615"));
   reply.set_payload("");
   reply.set_payload_size_bytes(UINT64_MAX);
