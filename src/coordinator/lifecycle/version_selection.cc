@@ -168,22 +168,15 @@ proto::SiteVersion select_partitions(const proto::CatalogSite& site, const std::
   version.set_digest(compute_partition_list_digest(selected));
   version.set_dimension(site.schema().dimension());
   proto::Partition total;
-  double max_rounding_error = 0;
   for (const proto::Partition& partition : selected) {
     total.set_row_count(total.row_count() + partition.row_count());
     total.set_total_weight(total.total_weight() + partition.total_weight());
     total.set_max_magnitude(std::max(total.max_magnitude(), partition.max_magnitude()));
-    total.set_rounding_error(total.rounding_error() + partition.rounding_error());
-    if (partition.rounding_error() <= max_rounding_error) continue;
-    max_rounding_error = partition.rounding_error();
-    total.set_rounding_column(partition.rounding_column());
   }
   version.set_partition_count(static_cast<std::uint32_t>(std::ranges::distance(selected)));
   version.set_row_count(total.row_count());
   version.set_total_weight(total.total_weight());
   version.set_max_magnitude(total.max_magnitude());
-  version.set_rounding_error(total.rounding_error());
-  version.set_rounding_column(total.rounding_column());
   return version;
 }
 

@@ -19,12 +19,6 @@ proto::Partition describe_partition(const proto::PartitionEntry& entry) {
   partition.set_row_count(entry.row_count());
   partition.set_max_magnitude(entry.max_magnitude());
   partition.set_total_weight(entry.total_weight());
-  const auto& rounding = entry.layout().column_rounding();
-  for (const proto::StoredRounding& column : rounding) {
-    partition.set_rounding_error(partition.rounding_error() + column.squared_error_sum());
-  }
-  partition.set_rounding_column(static_cast<std::uint32_t>(
-      std::ranges::max_element(rounding, {}, &proto::StoredRounding::squared_error_sum) - rounding.begin()));
   for (const proto::Extent& extent : entry.layout().extents()) {
     proto::PartitionFile& file = *partition.add_files();
     file.set_name(extent.name());
