@@ -170,10 +170,10 @@ class SystemFileSystem final : public FileSystem {
     return false;
   }
 
+  // A site's directories hold rows, IDs and labels, so other users get no access, whatever the umask.
   void create_directory(const Path& path) override {
-    std::error_code error;
-    std::filesystem::create_directory(path, error);
-    check_error_number(error.value(), "create directory", path);
+    const int error_number = mkdir(path.c_str(), 0770) == 0 ? 0 : errno;
+    if (error_number != EEXIST || !has_directory(path)) check_error_number(error_number, "create directory", path);
   }
 
   std::vector<std::string> list_directory(const Path& path) override {

@@ -1,3 +1,4 @@
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "formats/npy.h"
@@ -16,6 +17,17 @@ class SystemFileSystemTest : public testing::Test {
   FileSystem& file_system_ = get_system_file_system();
   std::filesystem::path directory_ = std::filesystem::path(testing::TempDir()) / fmt::format("storage-{}", getpid());
 };
+
+TEST_F(SystemFileSystemTest, NewDirectoryIsClosedToOtherUsersWhateverTheUmask) {
+  const mode_t previous_mask = umask(0);
+  file_system_.create_directory(directory_ / "dataset");
+  umask(previous_mask);
+  EXPECT_EQ(std::filesystem::status(directory_ / "dataset").permissions() & std::filesystem::perms::all,
+            std::filesystem::perms{0770});
+  EXPECT_NO_THROW(file_system_.create_directory(directory_ / "dataset"));
+  const std::unique_ptr<File> file = file_system_.create_file(directory_ / "file");
+  EXPECT_THROW(file_system_.create_directory(directory_ / "file"), Error);
+}
 
 TEST_F(SystemFileSystemTest, ScatteredReadsReturnAdjacentRepeatedAndDistantRecords) {
   const std::unique_ptr<File> file = file_system_.create_file(directory_ / "file");
