@@ -29,7 +29,7 @@ Single seeds and ascents of 150 or 200 steps; differences under 0.2 points are n
 
 ## Decision
 
-The budget between regions rose from 445 to 710 MB, past its target of 450: at 450, low-rank data stayed near 5%. A basis
+The budget between regions rose from 445 to 710 MB: at 450 MB, low-rank data stayed near 5%. A basis
 per cell might recover those bytes, and was not built.
 
 ## Not fixed

@@ -42,7 +42,7 @@ On one host, faults began during every step, but only once a run in each of `che
 No done job used more than 18% of its budget. The cost rule tries ordinary center sets, not the adversary's.
 
 A standby took over in at most 5.2 s after 43 kills and 6.0 s after 58 pauses (median 5.0 s), on a host with a load average
-of 50 to 80 on 32 cores. The target is 10 s.
+of 50 to 80 on 32 cores.
 
 The 20 machines had one core each: four regions with two relays and two sites, two coordinators, the database and the job
 clients. Links had 3 Mbit/s and 80 or 150 ms, one with 1% loss and one with reordering and duplication. The faults were

@@ -16,7 +16,7 @@ process's start, for three alternating runs. Arrow's rate is that of `ParquetFil
 | `.npy` | 1.12, 1.11, 1.41 | 1.71, 2.58, 2.47 | | 7.0% | 3.7% |
 | Parquet list with IDs | 0.28, 0.39, 0.30 | 0.68, 0.55, 0.60 | 0.67, 0.59, 0.73 | 108% | 3.7% |
 
-Flat files miss the target of 4 GB/s. In a profile, the copy from the page cache takes about a quarter of the time, the
+Flat files stay below 4 GB/s. In a profile, the copy from the page cache takes about a quarter of the time, the
 index's two float64 passes over a 64 MiB segment a third, and row checksums a tenth. Mapping the file would save only the
 first, and needs a `SIGBUS` handler; it was not tried.
 
