@@ -23,7 +23,7 @@ def build_package(binary_directory: Path, environment: Path, output_directory: P
         shutil.copytree(SOURCE_DIRECTORY / "packaging/systemd", root / "systemd")
         shutil.copytree(SOURCE_DIRECTORY / "packaging/prometheus", root / "prometheus")
         shutil.copytree(SOURCE_DIRECTORY / "python", root / "python", ignore=PYTHON_BUILD_OUTPUT)
-        for name in ("README.md", "pyproject.toml"):
+        for name in ("README.md", "CHANGELOG.md", "pyproject.toml"):
             shutil.copy(SOURCE_DIRECTORY / name, root)
         install_bundle(binary_directory, extension, environment, root, root / "python/coreset")
         staged_archive = root.with_name(archive.name)
