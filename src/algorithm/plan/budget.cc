@@ -125,8 +125,8 @@ MemoryEstimate estimate_memory(const JobShape& shape, double largest_region_shar
   const auto relay_row_count = static_cast<std::uint64_t>(
       largest_region_share * static_cast<double>(std::min(shape.row_count, plan.reservoir_row_count)));
   const std::uint64_t coreset_row_count = std::min(shape.row_count, count_coreset_rows(plan, kTypicalExplainedShare));
-  // float32 rows, the quantized coreset rows, and per-row tables.
-  const std::uint64_t relay_bytes = relay_row_count * (6 * plan.dimension + 340);
+  // float32 rows, the quantized coreset rows, per-row tables, and the copies of the anchors and the centers.
+  const std::uint64_t relay_bytes = relay_row_count * (11 * plan.dimension / 2 + 280) + 88 * plan.dimension * plan.k;
   // The solver's rows and their copies, and the compact coreset.
   const std::uint64_t coordinator_bytes = estimate_solver_bytes(coreset_row_count, plan.k, plan.dimension) * 7 / 4 +
                                           coreset_row_count * (plan.dimension + 80);

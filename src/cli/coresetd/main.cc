@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <csignal>
 #include <ctime>
 #include <thread>
@@ -29,6 +30,8 @@ constexpr std::chrono::seconds kShutdownTimeout{3};
 constexpr std::chrono::seconds kMaintenanceInterval{5};
 // A process that used less CPU time in one interval is idle.
 constexpr std::clock_t kMaxIdleCpuTime = CLOCKS_PER_SEC / 10;
+// Hundreds of threads receive sample pages, and each arena fragments separately.
+constexpr std::size_t kMaxRelayArenaCount = 8;
 constexpr int kMmapThresholdBytes = 4 << 20;
 
 struct DaemonOptions {
@@ -93,8 +96,10 @@ void run_coordinator(const ClusterConfig& config, const NodeConfig& node) {
 }
 
 // By default malloc gives each connection's thread an arena, and lets each arena keep up to 64 MiB of free memory.
-void configure_allocator() {
-  ::mallopt(M_ARENA_MAX, static_cast<int>(get_thread_count()));
+void configure_allocator(NodeRole role) {
+  const std::size_t arena_count =
+      role == NodeRole::kRelay ? std::min(get_thread_count(), kMaxRelayArenaCount) : get_thread_count();
+  ::mallopt(M_ARENA_MAX, static_cast<int>(arena_count));
   ::mallopt(M_MMAP_THRESHOLD, kMmapThresholdBytes);
   ::mallopt(M_TRIM_THRESHOLD, 2 * kMmapThresholdBytes);
 }
@@ -108,7 +113,7 @@ void run_node(const DaemonOptions& options) {
   ClusterConfig config = load_cluster_config(options.config_path);
   const NodeConfig node = config.get_node(options.role, options.node_name);
   set_thread_count(node.thread_count);
-  configure_allocator();
+  configure_allocator(node.role);
   switch (node.role) {
     case NodeRole::kSite:
       run_site(std::move(config), options.config_path, node);
