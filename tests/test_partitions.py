@@ -90,6 +90,21 @@ def find_nearest_centers(rows, centers):
     return ((rows[:, None] - centers) ** 2).sum(axis=2).argmin(axis=1).tolist()
 
 
+def test_other_directory_with_the_same_name_replaces_no_rows_unless_requested(service, tmp_path):
+    write_table(tmp_path / "monday/country=DE/part-0.parquet", make_rows(1), "monday")
+    write_table(tmp_path / "tuesday/country=DE/part-0.parquet", make_rows(2, 30), "tuesday")
+    service.ingest_rows(tmp_path / "monday")
+    with pytest.raises(coreset.ConflictError, match="row_count=40 of partition=DE, which came from another directory"):
+        service.ingest_rows(tmp_path / "tuesday")
+
+    moved_directory = (tmp_path / "monday").rename(tmp_path / "moved")
+    assert service.ingest_rows(moved_directory)["added_partitions"] == []
+    (moved_directory / "country=DE/part-0.parquet").unlink()
+    write_table(moved_directory / "country=DE/part-1.parquet", make_rows(3, 20), "rewritten")
+    assert service.ingest_rows(moved_directory)["row_count"] == 20
+    assert service.ingest_rows(tmp_path / "tuesday", partition="DE")["row_count"] == 30
+
+
 def test_directory_of_days_ingests_only_new_and_changed_partitions(service, tmp_path):
     table = tmp_path / "table"
     for day in (1, 2, 3):

@@ -70,7 +70,8 @@ IngestReport ingest_site(const ClusterConfig& config, ApiClient& client, const s
 IngestReport ingest_partitions(const ClusterConfig& config, ApiClient& client, const std::string& site,
                                const std::vector<PartitionFiles>& partitions, const SiteIngestOptions& options) {
   IngestRequest request;
-  for (const auto& [name, files] : partitions) request.partitions.push_back({name, make_inputs(files, options.reader)});
+  for (const auto& [name, files, directory] : partitions)
+    request.partitions.push_back({name, make_inputs(files, options.reader), directory});
   return run_request(config, client, site, std::move(request), options);
 }
 

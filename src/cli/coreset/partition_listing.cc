@@ -56,7 +56,7 @@ std::vector<PartitionFiles> list_partition_directories(std::span<const Path> pat
     check_argument(key == parse_directory_name(directories.front()).key,
                    "cannot ingest {} with {}: their partition keys differ; {}", directory.string(),
                    directories.front().string(), kRemedy);
-    partitions.push_back({std::move(value), list_input_files({&directory, 1})});
+    partitions.push_back({std::move(value), list_input_files({&directory, 1}), directory});
     all_files.append_range(partitions.back().files);
   }
   check_files_are_distinct(all_files);

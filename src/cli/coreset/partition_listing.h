@@ -10,6 +10,8 @@ namespace coreset {
 struct PartitionFiles {
   std::string name;
   std::vector<std::filesystem::path> files;
+  // The KEY=VALUE directory from which `name` comes, if any.
+  std::filesystem::path directory;
 };
 
 // Returns one partition, named VALUE, for each KEY=VALUE directory that is in `paths` or directly inside one of them,

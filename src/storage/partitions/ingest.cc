@@ -251,11 +251,33 @@ class Ingest {
 
   void add_partition(const PartitionTask& task) {
     const proto::PartitionEntry& entry = task.staged.entry;
-    if (task.stored != nullptr)
+    if (task.stored != nullptr) {
       check_keeps_rows("partition=" + entry.name(), task.stored->row_count(), entry.row_count());
+      check_same_directory(task);
+    }
     draft_.add_partition(entry);
     changed_partitions_.push_back(&entry);
     report_.added_partitions.emplace_back(entry.name());
+  }
+
+  void check_same_directory(const PartitionTask& task) const {
+    if (task.input->directory.empty() || task.stored->row_count() == 0 || options_.should_replace ||
+        options_.should_purge)
+      return;
+    const std::string prefix = context_.get_file_system().resolve_path(task.input->directory) / "";
+    // Symbolic links may lead out of the directory.
+    std::set<std::string_view> input_paths;
+    for (const proto::Extent& extent : task.staged.entry.layout().extents())
+      input_paths.insert(get_source_file(extent).path());
+    for (const proto::Extent& extent : task.stored->layout().extents()) {
+      const std::string_view path = get_source_file(extent).path();
+      if (path.starts_with(prefix) || input_paths.contains(path)) return;
+    }
+    throw Error(ErrorCode::kConflict,
+                "cannot ingest {} into dataset={:?}: it would replace the row_count={} of partition={}, which came "
+                "from another directory; "
+                "pass --partition with that name to replace them, or with a new name to keep them",
+                task.input->directory.string(), options_.dataset, task.stored->row_count(), task.input->name);
   }
 
   void check_keeps_rows(std::string_view subject, std::uint64_t old_row_count, std::uint64_t new_row_count) const {

@@ -29,6 +29,9 @@ struct IngestInput {
 struct PartitionInput {
   std::string name;
   std::vector<IngestInput> inputs;
+  // Set if `name` comes from this directory's name. Rows that were read from elsewhere are then replaced only with
+  // should_replace or should_purge, since another export may reuse the name for other rows.
+  std::filesystem::path directory;
 };
 
 struct IngestOptions {
