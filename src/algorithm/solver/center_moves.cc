@@ -48,10 +48,12 @@ double MovingCenters::compute_free_share() const {
   return static_cast<double>(std::ranges::count(is_free_, 1)) / static_cast<double>(is_free_.size());
 }
 
+void MovingCenters::free_all_centers() { std::ranges::fill(is_free_, 1); }
+
 CenterMoves MovingCenters::move_centers(const MergedClusters& clusters, Float64MatrixView partition_centers) {
   const std::size_t k = centers_.get_row_count();
   const double mean_cost = sum_values(clusters.moments.costs) / static_cast<double>(k);
-  if (compute_free_share() > 0.5) std::ranges::fill(is_free_, 1);
+  if (compute_free_share() > 0.5) free_all_centers();
   std::vector<double> gains(k);
   std::vector<double> costs(k);
   run_parallel(k, [&](std::size_t cluster) {
@@ -62,7 +64,7 @@ CenterMoves MovingCenters::move_centers(const MergedClusters& clusters, Float64M
     const double gain = weight * compute_mean_offset(mean, center, is_cosine_);
     const double min_gain =
         std::min(kMinNoiseMultiple * clusters.variances[cluster] / weight, kSufficientMoveGain * mean_cost);
-    if (mobility_ == Mobility::kSignificant && gain > min_gain) is_free_[cluster] = 1;
+    if (is_selective(mobility_) && gain > min_gain) is_free_[cluster] = 1;
     if (is_free(cluster)) {
       gains[cluster] = gain;
       std::ranges::copy(mean, center.begin());

@@ -16,7 +16,12 @@ enum class Mobility : std::uint8_t {
   kAll,
   kSignificant,  // Those that differ from their means by more than sampling noise, so that labels are stable.
   kNone,
+  kProvisional,  // As kSignificant, for centers that may never have converged. CenterRefinement checks that.
 };
+
+constexpr bool is_selective(Mobility mobility) {
+  return mobility == Mobility::kSignificant || mobility == Mobility::kProvisional;
+}
 
 // The clusters of all rows, summed over parts of the rows.
 struct MergedClusters {
@@ -45,8 +50,10 @@ class MovingCenters {
 
   // Moves the free centers, after freeing those whose move is significant. Once most are free, all are.
   CenterMoves move_centers(const MergedClusters& clusters, Float64MatrixView partition_centers);
+  void free_all_centers();
 
   [[nodiscard]] const Float64Matrix& get_centers() const { return centers_; }
+  [[nodiscard]] Mobility get_mobility() const { return mobility_; }
   [[nodiscard]] bool is_free(std::size_t center) const { return is_free_[center] != 0; }
   [[nodiscard]] double compute_free_share() const;
 

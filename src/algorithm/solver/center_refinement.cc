@@ -20,12 +20,17 @@ constexpr double kMeanDistortionFactor = 0.08;
 // Nor may the errors exceed this fraction of a round's gain, or they would hide its moves.
 constexpr double kRelativeDistortion = 0.2;
 
-// If the first round of a warm start gains at most this fraction of the cost, the centers only follow a drift.
-constexpr double kMaxDriftGain = 0.01;
-// The assignments have converged when a round's changes gain less than this fraction of the cost, times the
-// share of the centers that are free, which counts as at least the second value.
+// One round cannot tell converged centers from a plateau of Lloyd's iteration, which may be 2.5% higher. So all centers
+// converge on trial if they are provisional, or if more than this share of them has moved.
+constexpr double kMaxUncheckedFreeShare = 0.125;
+// The trial's centers win if they gain this fraction of the cost. Up to 0.6% may be a fit to the reservoirs' noise.
+constexpr double kMinTrialGain = 0.007;
+// The assignments have converged when a round's changes gain less than this fraction of the cost.
 constexpr double kMinReassignmentGain = 3e-4;
-constexpr double kMinFreeShare = 0.25;
+// They are also close enough if those gains have fallen by kGainDecay per round, from at most kMaxDecayingGain. Further
+// rounds would then gain about 0.25% at most. Where weak structure is emerging, the gains rise instead.
+constexpr double kGainDecay = 0.85;
+constexpr double kMaxDecayingGain = 1.8e-3;
 // Lloyd's step is too short where clusters overlap, because rows change sides as the centers move.
 constexpr double kStepFactor = 1.7;
 // Each step also repeats this fraction of the last one. Weak structure then emerges in half as many rounds.
@@ -74,7 +79,7 @@ CenterRefinement::CenterRefinement(const proto::CenterSolution& solution, const 
   update_.set_center_count(k);
   update_.set_starts_from_shared_centers(mobility != Mobility::kAll && options.shared_centers.row_count > 0);
   update_.set_mean_distortion(max_mean_distortion_);
-  update_.set_needs_noise(mobility == Mobility::kSignificant);
+  update_.set_needs_noise(is_selective(mobility));
   partition_centers_ = update_.starts_from_shared_centers()
                            ? resize_centers(convert_matrix<double>(options.shared_centers), k)
                            : Float64Matrix(k, options.dimension, 0);
@@ -97,17 +102,25 @@ std::optional<RefinedCenters> CenterRefinement::finish_round(std::span<const pro
   link_bytes_ += update_.ByteSizeLong() + max_reply_size;
   ++round_count_;
 
-  const CenterMoves moves = centers_.move_centers(clusters, partition_centers_);
-  if (round_count_ == 1)
-    should_converge_ = centers_.compute_free_share() == 1 || moves.gain > kMaxDriftGain * moves.cost;
-  if (has_converged(moves, reassignment_gain) || round_count_ == kMaxRefinementRoundCount ||
+  CenterMoves moves = centers_.move_centers(clusters, partition_centers_);
+  const auto make_result = [&] {
+    const auto& [weights, means, costs] = clusters.moments;
+    return RefinedCenters{centers_.get_centers(), moves.cost, partition_centers_, weights, means, costs};
+  };
+  if (needs_convergence_check(moves)) {
+    stable_result_ = make_result();
+    centers_.free_all_centers();
+    const CenterMoves other_moves = centers_.move_centers(clusters, partition_centers_);
+    moves = {moves.gain + other_moves.gain, other_moves.cost};
+  }
+  const bool has_converged = stable_result_ || centers_.get_mobility() == Mobility::kAll
+                                 ? update_convergence(moves, reassignment_gain)
+                                 : moves.is_negligible();
+  if (has_converged || round_count_ == kMaxRefinementRoundCount ||
       link_bytes_ >= get_refinement_byte_limit(update_.center_count(), partition_centers_.get_dimension())) {
-    return RefinedCenters{.centers = centers_.get_centers(),
-                          .estimated_cost = moves.cost,
-                          .partition_centers = std::move(partition_centers_),
-                          .weights = std::move(clusters.moments.weights),
-                          .means = std::move(clusters.moments.means),
-                          .costs = std::move(clusters.moments.costs)};
+    if (stable_result_ && stable_result_->estimated_cost <= (1 + kMinTrialGain) * moves.cost)
+      return std::move(stable_result_);
+    return make_result();
   }
   prepare_update(clusters.moments, moves);
   return std::nullopt;
@@ -120,18 +133,26 @@ void CenterRefinement::add_differences(Float64MatrixView targets, std::span<cons
   apply_center_changes(bytes, partition_centers_);
 }
 
-bool CenterRefinement::has_converged(const CenterMoves& moves, double reassignment_gain) const {
+bool CenterRefinement::needs_convergence_check(const CenterMoves& moves) const {
+  if (stable_result_ || !is_selective(centers_.get_mobility())) return false;
   const double free_share = centers_.compute_free_share();
+  if (free_share <= 0.5 && !moves.is_negligible()) return false;
+  return centers_.get_mobility() == Mobility::kProvisional || free_share > kMaxUncheckedFreeShare;
+}
+
+bool CenterRefinement::update_convergence(const CenterMoves& moves, double reassignment_gain) {
   if (moves.gain == 0) return true;
-  if (!should_converge_) return moves.is_negligible();
-  return round_count_ > 1 &&
-         reassignment_gain <= kMinReassignmentGain * std::max(free_share, kMinFreeShare) * moves.cost;
+  if (++converging_round_count_ == 1) return false;
+  decayed_gain_ *= kGainDecay;
+  if (reassignment_gain <= std::max(kMinReassignmentGain * moves.cost, decayed_gain_)) return true;
+  if (converging_round_count_ == 2) decayed_gain_ = std::min(reassignment_gain, kMaxDecayingGain * moves.cost);
+  return false;
 }
 
 void CenterRefinement::prepare_update(const Float64Moments& moments, const CenterMoves& moves) {
   // The first step removes the solver's sampling error, which needs no overshoot.
-  const double step_factor = should_converge_ && round_count_ > 1 ? kStepFactor : 1;
-  const double momentum = should_converge_ && round_count_ > 2 ? kMomentum : 0;
+  const double step_factor = converging_round_count_ > 1 ? kStepFactor : 1;
+  const double momentum = converging_round_count_ > 2 ? kMomentum : 0;
   Float64Matrix targets = partition_centers_;
   if (round_count_ == 1) previous_partition_centers_ = targets;
   run_parallel(targets.get_row_count(), [&](std::size_t cluster) {

@@ -39,7 +39,9 @@ class CenterRefinement {
  private:
   // Sets the bytes that move partition_centers_ to `targets`.
   void add_differences(Float64MatrixView targets, std::span<const float> tolerances, int max_bit_count);
-  [[nodiscard]] bool has_converged(const CenterMoves& moves, double reassignment_gain) const;
+  [[nodiscard]] bool needs_convergence_check(const CenterMoves& moves) const;
+  // Counts a round in which all centers are free, and returns whether they have converged.
+  [[nodiscard]] bool update_convergence(const CenterMoves& moves, double reassignment_gain);
   void prepare_update(const Float64Moments& moments, const CenterMoves& moves);
 
   double max_mean_distortion_;
@@ -48,7 +50,10 @@ class CenterRefinement {
   Float64Matrix previous_partition_centers_;
   std::vector<MergedClusters> regions_;  // As last decoded.
   proto::CenterUpdate update_;
-  bool should_converge_ = false;
+  // The result with stable labels, while a convergence check moves all centers.
+  std::optional<RefinedCenters> stable_result_;
+  std::uint32_t converging_round_count_ = 0;
+  double decayed_gain_ = 0;  // The first reassignment gain, times kGainDecay per round.
   std::uint32_t round_count_ = 0;
   std::uint64_t link_bytes_ = 0;  // At most, on any region's link.
 };

@@ -13,6 +13,8 @@ namespace coreset {
 
 struct InitialCenters {
   Float64Matrix centers;  // Scaled like the job's rows. A cold job has none.
+  // Whether they are a result of CenterRefinement. Others, as from a file, may be far from converged.
+  bool is_refined = false;
   // Whether they come from a job with the same rows and parameters, so that they are the result.
   bool is_final = false;
 };

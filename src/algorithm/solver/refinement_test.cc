@@ -37,6 +37,43 @@ TEST(RefinementTest, WeakTopicsReachThePlantedCostWithinTheByteBound) {
   }
 }
 
+TEST(RefinementTest, InitialCentersOnAPlateauOfWeakTopicsConverge) {
+  constexpr std::size_t kTopicCount = 140;
+  constexpr std::size_t kDimension = 256;
+  TestPopulation population(kTopicCount, kDimension, 0.045, 0, 0, 1);
+  const WeightedPoints rows = population.draw_rows(1400 * kTopicCount, 1);
+  const WeightedPoints fresh = population.draw_rows(50'000, 2);
+  Float64Matrix centers = convert_matrix<double>(rows.points.get_view().slice_rows(0, kTopicCount));
+  Clustering clustering(rows);
+  for (int iteration = 0; iteration < 8; ++iteration) {
+    clustering.update(centers);
+    centers = clustering.get_clusters().means;
+  }
+  scale_values(population.means.get_mutable_view(), std::sqrt(0.955 / kDimension));
+  const double planted_cost = compute_unweighted_cost(fresh.points, population.means);
+  MemorySampler sampler(rows);
+
+  const CoresetSolution solution = solve_coreset(sampler, {.k = kTopicCount}, {centers});
+  const TestRefinement refinement = refine_on_regions(rows, solution);
+
+  ASSERT_EQ(solution.mobility, Mobility::kProvisional);
+  ASSERT_GT(compute_unweighted_cost(fresh.points, solution.solution.clusters.means), 1.012 * planted_cost);
+  EXPECT_LE(compute_unweighted_cost(fresh.points, refinement.clusters.centers), 1.004 * planted_cost);
+  EXPECT_LE(refinement.link_bytes, bound_refinement_bytes(kTopicCount, kDimension));
+}
+
+TEST(RefinementTest, FallingGainsEndAfterThreeRoundsNearTheConvergedCost) {
+  constexpr std::size_t kCenterCount = 100;
+  const WeightedPoints rows = TestPopulation(2 * kCenterCount, 128, 0.33, 1, 0.4, 1).draw_rows(1400 * kCenterCount, 1);
+  const WeightedPoints sample = MemorySampler(rows).read_sample(0, 1.0 / 14);
+
+  const TestRefinement refinement = refine_on_regions(rows, {solve_kmeans(sample, {.k = kCenterCount})});
+
+  LocalSearch search(rows, {.clusters = {.means = refinement.clusters.centers}}, {1});
+  EXPECT_EQ(refinement.updates.size(), 3);
+  EXPECT_LE(refinement.clusters.estimated_cost, 1.004 * search.run_iterations(50).get_solution().cost);
+}
+
 TEST(RefinementTest, SeparatedClustersEndAfterTwoRoundsWithTheirMoments) {
   const WeightedPoints rows = TestPopulation(20, 48, 0.9, 1, 0, 3).draw_rows(9000, 3);
 

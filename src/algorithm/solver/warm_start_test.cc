@@ -25,7 +25,7 @@ class WarmStartTest : public testing::Test {
     MemorySampler sampler(
         {rows_.points.get_view().slice_rows(0, kCoresetRowCount), std::span(rows_.weights).first(kCoresetRowCount)});
     const Float64Matrix previous = centers_;
-    solution_ = solve_coreset(sampler, options_, {previous});
+    solution_ = solve_coreset(sampler, options_, {previous, is_refined_});
     refinement_ = refine_on_regions(rows_, solution_, options_.is_cosine, convert_matrix<float>(previous.get_view()));
     centers_ = refinement_.clusters.centers;
     return previous.get_row_count() == 0 ? 1 : measure_changed_share(rows_, previous, centers_);
@@ -45,6 +45,7 @@ class WarmStartTest : public testing::Test {
   }
 
   SolverOptions options_{.k = kCenterCount};
+  bool is_refined_ = true;
   TestPopulation population_ = make_embeddings(1);
   std::vector<TestPopulation> days_{kWindowDayCount, population_};
   WeightedPoints rows_ = population_.draw_rows(kReservoirRowCount, 1);
@@ -65,6 +66,40 @@ TEST_F(WarmStartTest, IdenticalRowsChangeNoCenterInOneRoundUnderEitherMetric) {
     EXPECT_TRUE(centers_ == expected_centers) << "is_cosine=" << is_cosine;
     EXPECT_EQ(refinement_.updates.size(), 1);
     EXPECT_LT(refinement_.updates.front().ByteSizeLong(), 32);
+  }
+}
+
+TEST_F(WarmStartTest, ConvergedCentersFromAFileKeepLabelsAfterTheConvergenceCheck) {
+  run_job();
+  replace_day(0);
+  is_refined_ = false;
+
+  EXPECT_LE(run_job(), 0.005);
+
+  const RefinedCenters& actual = refinement_.clusters;
+  const Assignment assignment = find_nearest_centers(rows_.points, actual.partition_centers);
+  const Float64Moments expected =
+      compute_cluster_moments(rows_.points, rows_.weights, assignment, actual.partition_centers);
+  EXPECT_GT(refinement_.updates.size(), 1);
+  for (std::size_t cluster = 0; cluster < kCenterCount; ++cluster)
+    EXPECT_NEAR(actual.weights[cluster], expected.weights[cluster], 2);
+}
+
+TEST_F(WarmStartTest, PoorInitialCentersReachTheReferenceCost) {
+  is_refined_ = false;
+  RandomStream random{9};
+  const Float64Matrix random_rows = convert_matrix<double>(rows_.points.get_view().slice_rows(0, kCenterCount));
+  const Float64Matrix local_optimum = LocalSearch(rows_, {.clusters = {.means = random_rows}}, random)
+                                          .run_iterations(100)
+                                          .get_solution()
+                                          .clusters.means;
+  for (const Float64Matrix& centers :
+       {random_rows, local_optimum, seed_centers_greedily(rows_, kCenterCount, /*trial_count=*/1, random)}) {
+    centers_ = centers;
+
+    run_job();
+
+    EXPECT_LE(measure_cost_ratio(), 1.01);
   }
 }
 

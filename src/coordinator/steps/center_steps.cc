@@ -131,7 +131,8 @@ proto::JobResult inherit_result(const SourceJob& source) {
 InitialCenters prepare_initial_centers(const SourceJob* warm_start, const proto::JobSetup& job,
                                        const proto::RowTransform& transform) {
   if (warm_start == nullptr) return {};
-  return {scale_centers(convert_centers(*warm_start, transform), compute_value_scale(job.max_magnitude()))};
+  return {.centers = scale_centers(convert_centers(*warm_start, transform), compute_value_scale(job.max_magnitude())),
+          .is_refined = warm_start->result.solver().refinement_round_count() > 0};
 }
 
 void finish_centers(JobOperation& operation, const proto::JobSetup& job, const SourceJob* warm_start,
