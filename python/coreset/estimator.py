@@ -196,8 +196,8 @@ class CoresetKMeans(ClassNamePrefixFeaturesOutMixin, TransformerMixin, ClusterMi
         return {name: value for name, value in super().__getstate__().items() if name not in omitted_names}
 
     def __setstate__(self, state: dict[str, Any]) -> None:
-        # A pickle of release 0.1.0 holds a predictor that is not usable.
-        super().__setstate__({name: value for name, value in state.items() if name != "_predictor"})
+        # A pickle of release 0.1.0 lacks `init`, and holds a predictor that is not usable.
+        super().__setstate__({"init": None} | {name: value for name, value in state.items() if name != "_predictor"})
 
     def _get_thread_count(self) -> int:
         return check_integer("thread_count", self.thread_count or 0, 0, MAX_THREAD_COUNT)
