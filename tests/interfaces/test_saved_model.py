@@ -32,6 +32,22 @@ def test_saved_and_pickled_models_hold_no_rows(table, rows, tmp_path):
         np.testing.assert_array_equal(restored.predict(table), model.labels_)
 
 
+def test_pickled_state_without_init_can_be_fitted_again(rows):
+    model = coreset.CoresetKMeans(4).fit(rows)
+    del model.init
+    np.testing.assert_array_equal(pickle.loads(pickle.dumps(model)).fit(rows).labels_, model.labels_)
+
+
+@pytest.mark.parametrize("name", ["first", "first/model.cbor"])
+def test_parquet_output_and_saved_model_give_initial_centers(rows, tmp_path, name):
+    np.save(tmp_path / "rows.npy", 100 + 7 * rows)
+    options = {"k": 4, "standardize": True, "format": "parquet", "json": True}
+    run_command("run", tmp_path / "rows.npy", output_directory=tmp_path / "first", **options)
+    options |= {"initial_centers": tmp_path / name, "output_directory": tmp_path / "second"}
+    report = json.loads(run_command("run", tmp_path / "rows.npy", **options))
+    assert max(report["drift"]["distances"]) < 1e-3
+
+
 def test_model_of_a_job_labels_other_files_as_the_job_does(table, tmp_path):
     pq.write_table(table, tmp_path / "rows.parquet")
     options = {"k": 4, "standardize": True, "assign": True, "id_column": "user"}

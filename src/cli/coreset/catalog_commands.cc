@@ -85,7 +85,7 @@ void retire_site(const CatalogCommandOptions& options) {
     fmt::print("{}\n", format_json(response, 2));
     return;
   }
-  fmt::print("retired site {} from {}; `coreset site-collect` on each holder frees its disk\n", options.site,
+  fmt::print("retired site {} from {}; each holder applies that as soon as it is reachable\n", options.site,
              fmt::join(response.at("datasets").get<std::vector<std::string>>(), ", "));
   const auto job_ids = response.at("affected_job_ids").get<std::vector<std::string>>();
   if (!job_ids.empty()) fmt::print("delete these jobs, which may hold purged rows: {}\n", fmt::join(job_ids, " "));

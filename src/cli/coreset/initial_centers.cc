@@ -4,12 +4,20 @@
 
 #include "algorithm/analytics/original_units.h"
 #include "formats/npy.h"
+#include "model/model.h"
 
 namespace coreset {
+namespace {
 
-Json read_initial_centers(std::filesystem::path path) {
+Float64Matrix read_original_centers(std::filesystem::path path) {
   constexpr std::string_view kCentersFile = "centers.npy";
-  if (std::filesystem::is_directory(path)) path /= kCentersFile;
+  if (std::filesystem::is_directory(path))
+    path /= std::filesystem::exists(path / kCentersFile) ? kCentersFile : "model.cbor";
+  if (path.extension() == ".cbor") {
+    Model model = read_model(path);
+    restore_original_units(model.transform.means, model.transform.scales, model.centers);
+    return std::move(model.centers);
+  }
   Float64Matrix centers = read_npy_float64_matrix(path);
   if (std::ifstream file(path.parent_path() / "report.json"); file && path.filename() == kCentersFile) {
     const Json report = Json::parse(file, nullptr, false);
@@ -20,6 +28,13 @@ Json read_initial_centers(std::filesystem::path path) {
                              report.at("feature_scale").get<std::vector<double>>(), centers);
     }
   }
+  return centers;
+}
+
+}  // namespace
+
+Json read_initial_centers(const std::filesystem::path& path) {
+  const Float64Matrix centers = read_original_centers(path);
   Json rows = Json::array();
   for (std::size_t row = 0; row < centers.get_row_count(); ++row) rows.push_back(centers.get_row(row));
   return rows;

@@ -6,8 +6,8 @@
 
 namespace coreset {
 
-// Returns the API's initial_centers, in the rows' original units. `path` is a .npy file or an output directory of
-// `fetch` or `run`. The centers of such a directory are converted from the units that its report gives.
-[[nodiscard]] Json read_initial_centers(std::filesystem::path path);
+// Returns the API's initial_centers, in the rows' original units. `path` is a .npy file, a .cbor model or an output
+// directory of `fetch` or `run`. The centers of such a directory are converted from the units that its report gives.
+[[nodiscard]] Json read_initial_centers(const std::filesystem::path& path);
 
 }  // namespace coreset
