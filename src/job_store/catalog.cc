@@ -297,7 +297,9 @@ void Catalog::reserve_record(const std::string& dataset, const proto::SiteRecord
   for (const proto::Partition& partition : record.partitions()) {
     if (contains_partition(result.partitions(), partition)) *current.add_partitions() = partition;
   }
-  if (!result.is_retired()) state.reserve_record(current);
+  // Rows that job store version 1 accepted may contradict another site's. Refusing their list would prevent the repair.
+  const bool is_first_listing = site && result.version().version() == site->last_unlisted_version();
+  if (!result.is_retired() && !is_first_listing) state.reserve_record(current);
 }
 
 void Catalog::reserve_version(const std::string& dataset, const proto::SiteRecord& record) {

@@ -142,6 +142,15 @@ void apply_purges(proto::CatalogSite& site, const proto::SiteRecord& record, con
   }
 }
 
+// Applies a retirement to the partitions that the catalog did not know at the time.
+proto::CatalogSite list_retired_partitions(proto::CatalogSite site, const proto::SiteRecord& record) {
+  update_holder(site, record);
+  if (std::ranges::contains(site.revocations(), proto::Revocation::CAUSE_PURGE, &proto::Revocation::cause)) {
+    for (const proto::Partition& partition : record.partitions()) add_purged_partition(site, partition);
+  }
+  return site;
+}
+
 std::string_view get_id_type_name(std::uint32_t id_type) {
   return id_type == 0 ? "none" : id_type == 1 ? "integer" : "string";
 }
@@ -151,6 +160,10 @@ std::string_view get_id_type_name(std::uint32_t id_type) {
 const proto::CatalogHolder* find_holder(const proto::CatalogSite& site, std::string_view name) {
   const auto holder = std::ranges::find(site.holders(), name, &proto::CatalogHolder::name);
   return holder == site.holders().end() ? nullptr : &*holder;
+}
+
+bool is_unlisted(const proto::CatalogHolder& holder) {
+  return holder.partitions().empty() && holder.version().row_count() > 0;
 }
 
 bool contains_partition(const google::protobuf::RepeatedPtrField<proto::Partition>& partitions,
@@ -196,6 +209,7 @@ proto::CatalogSite apply_record(const proto::CatalogSite& site, const proto::Sit
                 record.version().version(), record.version().store_id(), holder.version().version(),
                 holder.version().store_id());
   }
+  if (site.is_retired() && is_unlisted(holder)) return list_retired_partitions(site, record);
   PartitionMap partitions;
   for (const proto::Partition& partition : site.partitions()) {
     const bool was_held = contains_partition(holder.partitions(), partition) &&

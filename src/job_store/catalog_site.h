@@ -24,6 +24,9 @@ using HistoryLoader = std::function<std::vector<PartitionLifetime>()>;
 // Returns null if the site has no such holder.
 [[nodiscard]] const proto::CatalogHolder* find_holder(const proto::CatalogSite& site, std::string_view name);
 
+// Whether the holder has rows that job store version 1 recorded, and has not yet listed their partitions.
+[[nodiscard]] bool is_unlisted(const proto::CatalogHolder& holder);
+
 // Whether `partitions`, in ascending order of name, has one with the name and digest of `partition`.
 [[nodiscard]] bool contains_partition(const google::protobuf::RepeatedPtrField<proto::Partition>& partitions,
                                       const proto::Partition& partition);

@@ -4,6 +4,7 @@
 
 #include "base/runtime.h"
 #include "job_store/restore_detector.h"
+#include "job_store/stored_value.h"
 #include "job_store/testing/error_matchers.h"
 #include "job_store/testing/job_store_fixture.h"
 #include "job_store/testing/site_records.h"
@@ -61,6 +62,27 @@ TEST_P(CatalogTest, EveryVersionKeepsItsPartitionsAndFilesAcrossARestart) {
   EXPECT_THAT(list_files(select_newest("2")), ElementsAre("3:y"));
   EXPECT_EQ(get_catalog().count_commits(), 2);
   EXPECT_THAT(get_catalog().list_datasets(), ElementsAre("data"));
+}
+
+TEST_P(CatalogTest, SitesOfVersion1WithDifferentIdTypesAreListedAndRepaired) {
+  proto::SiteRecord with_ids = make_site_record("a", 1, {"1:x"});
+  with_ids.mutable_schema()->set_id_type(1);
+  const std::array records{with_ids, make_site_record("b", 1, {"1:y"})};
+  for (const proto::SiteRecord& record : records) {
+    proto::CatalogSite site;
+    site.set_last_unlisted_version(1);
+    site.add_holders()->set_name(record.holder());
+    *site.mutable_version() = *site.mutable_holders(0)->mutable_version() = record.version();
+    const std::string value = site.SerializeAsString();
+    run_statement("INSERT INTO catalog_sites VALUES ('data', $1, 0, $2, $3)",
+                  {record.holder(), compute_sql_checksum(value), SqlBytes{value}});
+  }
+  for (const proto::SiteRecord& record : records) record_version(record);
+  proto::SiteRecord replacement = make_site_record("b", 2, {"2:z"});
+  expect_conflict(replacement, "id_type=none, expected integer");
+  replacement.mutable_schema()->set_id_type(1);
+  record_version(replacement);
+  EXPECT_EQ(get_catalog().find_site("data", "b")->schema().id_type(), 1);
 }
 
 TEST_P(CatalogTest, RecordedVersionRegressesOnlyByAcceptance) {

@@ -1,6 +1,7 @@
 """Every release must read every fixture. No test compares a recomputed result with a stored one."""
 
 import json
+import os
 import shutil
 from pathlib import Path
 
@@ -10,6 +11,7 @@ from fixture_values import SITE_COUNT, read_job, read_labels
 
 import coreset
 from harness.product import BINARY_DIRECTORY
+from polling import wait_until
 
 
 @pytest.fixture(params=sorted(path.parent.name for path in Path(__file__).parent.glob("*/expected.json")))
@@ -22,9 +24,13 @@ def expected(fixture_directory):
     return json.loads((fixture_directory / "expected.json").read_text())
 
 
-@pytest.fixture
-def cluster(fixture_directory, tmp_path, monkeypatch):
+@pytest.fixture(autouse=True)
+def select_program(monkeypatch):
     monkeypatch.setenv("CORESET_PROGRAM", str(BINARY_DIRECTORY / "coreset"))
+
+
+@pytest.fixture
+def cluster(fixture_directory, tmp_path):
     directory = shutil.copytree(fixture_directory / "cluster", tmp_path / "cluster")
     with coreset.LocalCluster(directory, site_count=SITE_COUNT, thread_count=2) as cluster:
         yield cluster
@@ -66,3 +72,28 @@ def test_stored_versions_hold_the_ingested_rows_and_ids(cluster, expected, datas
     labels = read_labels(cluster, assign_job_id, expected["site"], tmp_path)
     assert labels["id"] == list(ids)
     np.testing.assert_array_equal(client.fetch_centers(job_id)[labels["label"]], rows)
+
+
+def test_catalog_lists_the_stored_partitions_without_a_command(cluster, expected):
+    def list_row_counts():
+        site = next(site for site in cluster.client.list_partitions("strings") if site["site"] == expected["site"])
+        return [partition["row_count"] for partition in site["partitions"]]
+
+    assert wait_until(list_row_counts) == [7, 5]
+
+
+def test_purge_of_a_site_that_is_retired_while_down_erases_its_stored_rows(fixture_directory, expected, tmp_path):
+    directory = shutil.copytree(fixture_directory / "cluster", tmp_path / "cluster")
+    store = next(directory.glob("nodes/region-0_site-0*/store"))
+    detached_store = store.rename(tmp_path / "store")
+    with coreset.LocalCluster(directory, site_count=SITE_COUNT, thread_count=2) as cluster:
+        cluster.client.retire_site(expected["site"], purge=True)
+    shutil.rmtree(store)
+    detached_store.rename(store)
+
+    def is_erased():
+        return not any(name.endswith((".rows", ".ids", ".labels")) for *_, names in os.walk(store) for name in names)
+
+    assert not is_erased()
+    with coreset.LocalCluster(directory, site_count=SITE_COUNT, thread_count=2):
+        wait_until(is_erased)

@@ -117,7 +117,13 @@ proto::SiteRetention JobLifecycle::get_retention(const std::string& dataset, con
   if (!site) return retention;
   *retention.mutable_purged() = site->purged();
   for (const proto::Partition& partition : site->partitions()) (*retention.add_current() = partition).clear_files();
-  if (site->is_retired()) retention.clear_job_ids();
+  if (!site->is_retired()) return retention;
+  retention.clear_job_ids();
+  // `purged` lacks the partitions that were replaced under job store version 1.
+  google::protobuf::erase_if(*retention.mutable_versions(), [&](const proto::SiteVersion& version) {
+    const proto::Revocation* revocation = find_revocation(*site, version);
+    return revocation != nullptr && revocation->cause() == proto::Revocation::CAUSE_PURGE;
+  });
   return retention;
 }
 

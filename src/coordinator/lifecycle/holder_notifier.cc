@@ -23,6 +23,7 @@ constexpr std::size_t kMaxConcurrentCallCount = 16;
 // so that includes every purge.
 std::uint64_t extend_required_digest(std::uint64_t digest, const proto::CatalogSite& site,
                                      const proto::CatalogHolder& holder) {
+  if (is_unlisted(holder)) digest = compute_checksum(holder.version().digest(), digest);
   for (const proto::Partition& partition : holder.partitions()) {
     const bool is_dropped =
         !std::ranges::binary_search(site.partitions(), partition.name(), {}, &proto::Partition::name);
@@ -46,7 +47,7 @@ void HolderNotifier::update_notifications(const std::string& dataset) {
     notification.required_digest = 0;
   }
   for (const auto& [name, site] : state.snapshot) {
-    if (site->holders_size() < 2 && !site->is_retired()) continue;
+    if (site->holders_size() < 2 && !site->is_retired() && std::ranges::none_of(site->holders(), is_unlisted)) continue;
     for (const proto::CatalogHolder& holder : site->holders()) {
       Notification& notification = state.notifications[holder.name()];
       const std::uint64_t digest = extend_required_digest(notification.required_digest, *site, holder);
@@ -75,7 +76,8 @@ bool HolderNotifier::try_notify_node(const std::string& dataset, const std::stri
         spdlog::debug("cannot notify node={} through relay={}: {}", node, relay.name, error.what());
       }
     }
-    spdlog::warn("node={} has not yet applied the drops and purges of dataset={}", node, dataset);
+    spdlog::warn("node={} has not yet listed its partitions of dataset={}, or applied its drops and purges", node,
+                 dataset);
   }
   return false;
 }

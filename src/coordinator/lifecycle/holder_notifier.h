@@ -15,7 +15,7 @@ namespace coreset {
 
 // Makes each storage node apply the drops, purges and retirements that were recorded without it. The catalog is its
 // only state, so a new leader repeats what may be incomplete. A site with one holder causes no call unless it is
-// retired. Not thread-safe.
+// retired, or has yet to list the partitions of an upgraded store. Not thread-safe.
 class HolderNotifier {
  public:
   // The references must outlive the object.
