@@ -23,6 +23,8 @@ constexpr const char* kDataFilePattern = "*.@(npy|fvecs|parquet|pq|[ct]sv?(.gz)|
 // Left by archivers, file managers, and the uncommitted tasks of Hadoop, Hive and Spark.
 constexpr const char* kToolEntryPattern =
     "@(.*|~$*|__MACOSX|__pycache__|Thumbs.db|desktop.ini|lost+found|_temporary|_logs|_tmp.*|_task_tmp.*|__magic*)";
+// The directories in which those tasks write until their job commits.
+constexpr const char* kStagingDirectoryPattern = "@(_temporary|_tmp.*|_task_tmp.*|__magic*|.@(spark|hive)-staging*)";
 // Markers, checksums, documentation and scripts. A file of any other unknown type may hold rows, and its reader refuses
 // it.
 constexpr const char* kCompanionFilePattern =
@@ -73,6 +75,18 @@ DirectoryListing list_entries(const fs::path& directory) {
   return listing;
 }
 
+// An input whose files are all uncommitted must not pass for one without rows, for which no job waits.
+void check_has_no_staging_directory(const fs::path& root) {
+  for (const fs::directory_entry& entry :
+       fs::recursive_directory_iterator(root, fs::directory_options::skip_permission_denied)) {
+    if (!matches_pattern(entry.path(), kStagingDirectoryPattern) || fs::is_empty(entry.path())) continue;
+    throw Error(ErrorCode::kUnavailable,
+                "cannot read directory={}: it has no committed file, and path={} belongs to an unfinished write; retry "
+                "once that is complete, or remove the path",
+                root.string(), entry.path().string());
+  }
+}
+
 // Symbolic links are followed last, so that a file keeps its own path if it has one below `root`.
 std::vector<fs::path> list_directory_tree(const fs::path& root, const fs::path& excluded_directory) {
   std::vector<fs::path> files;
@@ -91,6 +105,7 @@ std::vector<fs::path> list_directory_tree(const fs::path& root, const fs::path& 
     for (const fs::path& entry : listing.files)
       fs::is_symlink(entry) ? pending.push_back(entry) : pending.push_front(entry);
   }
+  if (files.empty()) check_has_no_staging_directory(root);
   std::ranges::sort(files, [](const fs::path& left, const fs::path& right) {
     return std::ranges::lexicographical_compare(left, right, precedes_naturally, &fs::path::native, &fs::path::native);
   });
