@@ -39,6 +39,21 @@ def test_spark_directories_and_links_give_each_committed_row_once(tmp_path):
         run_job(directory, tmp_path / "output", k=2)
 
 
+@pytest.mark.parametrize("name", ["_temporary/0", "dt=1/.spark-staging-1"])
+def test_directory_with_only_uncommitted_files_is_not_an_empty_input(tmp_path, name):
+    directory = write_rows(tmp_path / "input", "east/a/part-0.parquet", f"east/b/{name}/part-0.parquet")
+    with pytest.raises(CommandError, match="unfinished write"):
+        run_job(directory, tmp_path / "output", k=2)
+
+
+def test_site_memory_for_many_parquet_columns_does_not_grow_with_its_threads(tmp_path):
+    columns = np.random.default_rng(0).standard_normal((128, 400_000), np.float32)
+    pq.write_table(pa.table(list(columns), names=[f"x{index}" for index in range(128)]), tmp_path / "rows.parquet")
+    reports = [run_job(tmp_path / "rows.parquet", tmp_path / "output", k=2, threads=count).report for count in (1, 8)]
+    assert reports[0]["digest"] == reports[1]["digest"]
+    assert reports[1]["peak_memory_bytes"]["site"] < 1.5 * reports[0]["peak_memory_bytes"]["site"]
+
+
 def test_overwritten_delta_table_is_refused_by_name(tmp_path):
     directory = tmp_path / "input/east/a"
     for _ in range(2):

@@ -228,7 +228,8 @@ void IndexReader::read_rows(std::span<const RowLocation> locations, const RowVis
 
   // Each thread reads one ascending run, because a compressed file can only be decoded forward.
   const auto source_row_count = static_cast<std::size_t>(first_record - order.begin());
-  const std::size_t run_size = std::max(get_batch_row_count(dimension_), source_row_count / get_thread_count() + 1);
+  const std::size_t run_size =
+      std::max(get_batch_row_count(dimension_), source_row_count / source_.get_max_reader_count() + 1);
   run_parallel_blocks(source_row_count, run_size, [&](std::size_t begin, std::size_t end) {
     Matrix buffer(std::min(end - begin, get_batch_row_count(dimension_)), dimension_);
     for (const auto batch : std::span(order).first(end).subspan(begin) | std::views::chunk(buffer.get_row_count())) {

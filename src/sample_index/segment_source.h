@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/matrix.h"
+#include "base/parallel.h"
 
 namespace coreset {
 
@@ -39,6 +40,9 @@ class SegmentSource {
 
   // Writes row `row_indexes[i]` to row i of `output`. The indexes must not descend.
   virtual void read_rows(std::span<const std::uint64_t> row_indexes, MutableMatrixView output) const = 0;
+
+  // The most calls of read_rows that should run at once.
+  [[nodiscard]] virtual std::size_t get_max_reader_count() const { return get_thread_count(); }
 
   // Whether all rows are computed on read, which is cheaper than keeping them in memory.
   [[nodiscard]] virtual bool is_generated() const = 0;

@@ -164,7 +164,8 @@ void IndexSample::increase_depth(double depth) {
     writers.emplace_back(allocate_scratch_, row_count, row_counts.back(), is_float32);
     first_segments.push_back(end);
   }
-  run_parallel_in_order(writers.size(), writers.size(), [&](std::size_t run, std::size_t /*worker_index*/) {
+  const std::size_t reader_count = reader_.get_source().get_max_reader_count();
+  run_parallel_in_order(writers.size(), reader_count, [&](std::size_t run, std::size_t /*worker_index*/) {
     writers[run].read_size_bytes = reader_.read_priority_range(
         first_segments[run], std::span(share_factors_).first(first_segments[run + 1]).subspan(first_segments[run]),
         depth_, depth,

@@ -8,6 +8,10 @@
 #include <parquet/exception.h>
 #include <parquet/file_reader.h>
 
+#include <array>
+#include <ranges>
+
+#include "base/parallel.h"
 #include "formats/arrow/arrow_status.h"
 #include "formats/arrow/parquet_value_cursor.h"
 #include "formats/table/record_batch_reader.h"
@@ -19,6 +23,8 @@ namespace {
 constexpr std::int64_t kVectorBatchValueCount = std::int64_t{1} << 16;
 constexpr std::int64_t kScalarBatchValueCount = std::int64_t{1} << 23;
 constexpr double kMaxBatchRowCount = 1 << 15;
+// One cache line of a row.
+constexpr std::size_t kColumnsPerTask = 16;
 
 bool contains_duration(const std::shared_ptr<arrow::Field>& field) {
   return field->type()->id() == arrow::Type::DURATION ||
@@ -30,10 +36,14 @@ class ParquetReader final : public RecordBatchReader {
   ParquetReader(const std::filesystem::path& path, const ReaderOptions& options) : RecordBatchReader(path, options) {
     ArrowSchema schema{};
     check_read_status(arrow::ExportSchema(*open_file(), &schema), path);
-    for (const std::size_t index : select_fields(schema, /*omits_unused_fields=*/true)) {
-      add_leaf_columns(file_->manifest().schema_fields[index]);
+    for (const auto indexes :
+         select_fields(schema, /*omits_unused_fields=*/true) | std::views::chunk(kColumnsPerTask)) {
+      column_tasks_.emplace_back();
+      for (const std::size_t index : indexes) add_leaf_columns(file_->manifest().schema_fields[index]);
     }
-    find_value_leaf();
+    // All features may come from directory names.
+    if (column_tasks_.empty()) column_tasks_.emplace_back();
+    find_value_columns();
     index_row_groups();
     find_dimension();
   }
@@ -46,31 +56,74 @@ class ParquetReader final : public RecordBatchReader {
   }
 
   bool try_read_valid_rows(std::span<const std::uint64_t> row_indexes, MutableMatrixView output) override {
-    if (!value_leaf_index_) return false;
+    if (value_columns_.empty()) return false;
     const auto group_start = std::ranges::upper_bound(group_offsets_, row_indexes.front()) - 1;
     const auto group_index = static_cast<int>(group_start - group_offsets_.begin());
-    const auto get_value_index = [&](std::size_t row) { return (row_indexes[row] - *group_start) * get_dimension(); };
     try {
-      if (!value_cursor_ || !value_cursor_->can_reach(group_index, get_value_index(0))) {
-        value_cursor_ = std::make_unique<ParquetValueCursor>(*file_->parquet_reader(), group_index, *value_leaf_index_);
-      }
-      for (std::size_t row = 0; row < row_indexes.size(); ++row)
-        value_cursor_->read_values(get_value_index(row), output.get_row(row));
+      has_vector_column() ? gather_vectors(group_index, row_indexes, output)
+                          : gather_scalars(group_index, row_indexes, output);
     } catch (const parquet::ParquetException& error) {
-      value_cursor_.reset();
+      for (ValueColumn& column : value_columns_) column.cursor.reset();
       refuse_file("the file is truncated or damaged: {}", error.what());
     }
     return true;
   }
 
  private:
-  void find_value_leaf() {
-    if (!has_vector_column()) return;
-    const auto& members = file_->manifest().schema_fields[get_file_features().front().column_index].children;
-    if (members.size() == 1 && members.front().is_leaf() &&
-        ParquetValueCursor::supports_column(*file_->manifest().descr->Column(members.front().column_index))) {
-      value_leaf_index_ = members.front().column_index;
+  // Consecutive fields that one thread decodes.
+  struct ColumnTask {
+    std::vector<int> leaf_indexes;
+    std::unique_ptr<arrow::RecordBatchReader> reader;
+  };
+  struct ValueColumn {
+    int leaf_index = 0;
+    std::unique_ptr<ParquetValueCursor> cursor;
+  };
+
+  void find_value_columns() {
+    if (!has_vector_column() && get_file_features().size() != get_dimension()) return;
+    std::vector<ValueColumn> columns;
+    for (const Feature& feature : get_file_features()) {
+      const parquet::arrow::SchemaField* field = &file_->manifest().schema_fields[feature.column_index];
+      if (field->children.size() == 1) field = field->children.data();
+      if (!field->is_leaf() ||
+          !ParquetValueCursor::supports_column(*file_->manifest().descr->Column(field->column_index))) {
+        return;
+      }
+      columns.push_back({.leaf_index = field->column_index});
     }
+    value_columns_ = std::move(columns);
+  }
+
+  void read_values(ValueColumn& column, int group_index, std::uint64_t value_index, std::span<float> output) {
+    if (!column.cursor || !column.cursor->can_reach(group_index, value_index)) {
+      column.cursor = std::make_unique<ParquetValueCursor>(*file_->parquet_reader(), group_index, column.leaf_index);
+    }
+    column.cursor->read_values(value_index, output);
+  }
+
+  void gather_vectors(int group_index, std::span<const std::uint64_t> row_indexes, MutableMatrixView output) {
+    for (std::size_t row = 0; row < row_indexes.size(); ++row) {
+      const std::uint64_t value_index = (row_indexes[row] - group_offsets_[group_index]) * get_dimension();
+      read_values(value_columns_.front(), group_index, value_index, output.get_row(row));
+    }
+  }
+
+  // One call to a cursor decodes the values of all rows that fit its buffer, since a call costs as much as many values.
+  void gather_scalars(int group_index, std::span<const std::uint64_t> row_indexes, MutableMatrixView output) {
+    run_parallel_blocks(get_dimension(), kColumnsPerTask, [&](std::size_t first_column, std::size_t end_column) {
+      std::array<float, ParquetValueCursor::kBufferValueCount> buffer;
+      for (std::size_t begin = 0, end = 0; begin < row_indexes.size(); begin = end) {
+        const std::uint64_t first_row = row_indexes[begin];
+        while (end < row_indexes.size() && row_indexes[end] - first_row < buffer.size()) ++end;
+        const auto values = std::span(buffer).first(row_indexes[end - 1] - first_row + 1);
+        for (std::size_t column = first_column; column < end_column; ++column) {
+          read_values(value_columns_[column], group_index, first_row - group_offsets_[group_index], values);
+          for (std::size_t row = begin; row < end; ++row)
+            output.get_row(row)[column] = values[row_indexes[row] - first_row];
+        }
+      }
+    });
   }
 
   // Returns the file's schema.
@@ -104,7 +157,7 @@ class ParquetReader final : public RecordBatchReader {
   }
 
   void add_leaf_columns(const parquet::arrow::SchemaField& field) {
-    if (field.is_leaf()) leaf_indexes_.push_back(field.column_index);
+    if (field.is_leaf()) column_tasks_.back().leaf_indexes.push_back(field.column_index);
     for (const parquet::arrow::SchemaField& child : field.children) add_leaf_columns(child);
   }
 
@@ -116,7 +169,7 @@ class ParquetReader final : public RecordBatchReader {
       group_offsets_.push_back(group_offsets_.back() +
                                static_cast<std::uint64_t>(std::max<std::int64_t>(0, group->num_rows())));
       if (has_vector_column()) {
-        for (const int leaf_index : leaf_indexes_)
+        for (const int leaf_index : column_tasks_.front().leaf_indexes)
           value_count += static_cast<double>(group->ColumnChunk(leaf_index)->num_values());
       }
     }
@@ -131,17 +184,35 @@ class ParquetReader final : public RecordBatchReader {
     file_->set_batch_size(static_cast<std::int64_t>(std::clamp(batch_size, 1.0, kMaxBatchRowCount)));
   }
 
+  // Returns null at the end of the row group, and if the columns differ in length.
+  std::shared_ptr<arrow::RecordBatch> decode_next_batch() {
+    arrow::RecordBatchVector parts(column_tasks_.size());
+    run_parallel_in_order(parts.size(), parts.size(), [&](std::size_t index, std::size_t /*worker_index*/) {
+      parts[index] = unwrap_read_result(column_tasks_[index].reader->Next(), get_path());
+    });
+    arrow::FieldVector fields;
+    arrow::ArrayVector columns;
+    for (const std::shared_ptr<arrow::RecordBatch>& part : parts) {
+      if (!part || part->num_rows() != parts.front()->num_rows()) return nullptr;
+      fields.append_range(part->schema()->fields());
+      columns.append_range(part->columns());
+    }
+    return arrow::RecordBatch::Make(arrow::schema(std::move(fields)), parts.front()->num_rows(), std::move(columns));
+  }
+
   bool load_records(std::uint64_t row_index, Records& records) override {
     if (row_index >= group_offsets_.back()) return false;
     const auto group_end = std::ranges::upper_bound(group_offsets_, row_index);
     const int group_index = static_cast<int>(group_end - group_offsets_.begin()) - 1;
     // After an exception no group is open, so that a retry starts it again.
     if (std::exchange(open_group_index_, -1) != group_index || row_index < group_row_index_) {
-      group_reader_.reset();
-      group_reader_ = unwrap_read_result(file_->GetRecordBatchReader({group_index}, leaf_indexes_), get_path());
+      for (ColumnTask& task : column_tasks_) {
+        task.reader.reset();
+        task.reader = unwrap_read_result(file_->GetRecordBatchReader({group_index}, task.leaf_indexes), get_path());
+      }
       group_row_index_ = group_end[-1];
     }
-    const std::shared_ptr<arrow::RecordBatch> batch = unwrap_read_result(group_reader_->Next(), get_path());
+    const std::shared_ptr<arrow::RecordBatch> batch = decode_next_batch();
     records.first_row_index = group_row_index_;
     if (batch) group_row_index_ += static_cast<std::uint64_t>(batch->num_rows());
     // No checksum covers a page's header, and Arrow ends a column chunk without an error if its pages hold too few
@@ -156,13 +227,12 @@ class ParquetReader final : public RecordBatchReader {
   }
 
   std::unique_ptr<parquet::arrow::FileReader> file_;
-  std::vector<int> leaf_indexes_;
+  std::vector<ColumnTask> column_tasks_;
   std::vector<std::uint64_t> group_offsets_ = {0};  // The index of each row group's first row, then the row count.
-  std::unique_ptr<arrow::RecordBatchReader> group_reader_;
-  std::optional<int> value_leaf_index_;  // Set if the vectors are lists of FLOAT or DOUBLE.
-  std::unique_ptr<ParquetValueCursor> value_cursor_;
+  // The vector column, or one per coordinate. Empty unless ParquetValueCursor supports every feature.
+  std::vector<ValueColumn> value_columns_;
   int open_group_index_ = -1;
-  std::uint64_t group_row_index_ = 0;  // The index in the file of the next row of group_reader_.
+  std::uint64_t group_row_index_ = 0;  // The index in the file of the next row of column_tasks_.
 };
 
 }  // namespace

@@ -97,6 +97,35 @@ TEST_F(ParquetTest, ValidRowsAreReadAcrossSkippedPagesInAnyOrderOfCalls) {
   }
 }
 
+TEST_F(ParquetTest, ValidRowsOfScalarColumnsAreGatheredInTheOrderOfTheFeatures) {
+  constexpr std::size_t kGroupRowCount = 5000;
+  std::string json = "[0";
+  for (std::size_t row = 1; row < 2 * kGroupRowCount; ++row) json += fmt::format(",{}", row);
+  std::string negative_json;
+  for (const char character : json += ']') negative_json += character == ',' ? ",-" : std::string(1, character);
+  const auto table = make_table({{"a", arrow::int16(), negative_json},
+                                 {"b", arrow::float64(), json},
+                                 {"c", arrow::int64(), json},
+                                 {"unsigned", arrow::uint32(), json}});
+  ASSERT_TRUE(
+      parquet::arrow::WriteTable(*table, arrow::default_memory_pool(),
+                                 *arrow::io::FileOutputStream::Open(get_file_path()), kGroupRowCount,
+                                 parquet::WriterProperties::Builder().data_pagesize(200)->write_batch_size(20)->build())
+          .ok());
+  const auto reader = open_row_reader(get_file_path(), {.feature_columns = {"c", "a", "b"}});
+  for (const std::vector<std::uint64_t>& row_indexes :
+       std::vector<std::vector<std::uint64_t>>{{0, 1, 2047, 2048, 2049}, {2050, 4999}, {9999}, {5000, 7500}, {2}}) {
+    Matrix rows(row_indexes.size(), 3);
+    ASSERT_TRUE(reader->try_read_valid_rows(row_indexes, rows.get_mutable_view()));
+    for (std::size_t row = 0; row < row_indexes.size(); ++row) {
+      const auto value = static_cast<float>(row_indexes[row]);
+      EXPECT_THAT(rows.get_row(row), ElementsAre(value, -value, value));
+    }
+  }
+  EXPECT_FALSE(open_row_reader(get_file_path(), {.feature_columns = {"a", "unsigned"}})
+                   ->try_read_valid_rows(std::array{1UL}, Matrix(1, 2).get_mutable_view()));
+}
+
 TEST_F(ParquetTest, OnlyListColumnIsSelectedWhateverItsType) {
   for (const auto& type : {arrow::list(arrow::float32()), arrow::large_list(arrow::int64()),
                            arrow::fixed_size_list(arrow::float64(), 2), arrow::list(arrow::float16())}) {

@@ -9,7 +9,19 @@
 namespace coreset {
 namespace {
 
-constexpr std::size_t kBufferValueCount = 2048;
+template <typename Visitor>
+void visit_column(parquet::ColumnReader& column, const Visitor& visit) {
+  switch (column.type()) {
+    case parquet::Type::INT32:
+      return visit(static_cast<parquet::Int32Reader&>(column));
+    case parquet::Type::INT64:
+      return visit(static_cast<parquet::Int64Reader&>(column));
+    case parquet::Type::FLOAT:
+      return visit(static_cast<parquet::FloatReader&>(column));
+    default:
+      return visit(static_cast<parquet::DoubleReader&>(column));
+  }
+}
 
 }  // namespace
 
@@ -25,22 +37,27 @@ ParquetValueCursor::ParquetValueCursor(parquet::ParquetFileReader& file, int gro
 }
 
 bool ParquetValueCursor::supports_column(const parquet::ColumnDescriptor& column) {
-  return column.physical_type() == parquet::Type::FLOAT || column.physical_type() == parquet::Type::DOUBLE;
+  const parquet::Type::type type = column.physical_type();
+  if (type != parquet::Type::INT32 && type != parquet::Type::INT64) {
+    return type == parquet::Type::FLOAT || type == parquet::Type::DOUBLE;
+  }
+  const parquet::LogicalType& logical_type = *column.logical_type();
+  return (logical_type.is_none() || logical_type.is_int()) && column.sort_order() == parquet::SortOrder::SIGNED;
 }
 
 void ParquetValueCursor::read_next_values(std::span<float> output) {
   while (!output.empty()) {
     std::int64_t count = 0;
-    if (column_->type() == parquet::Type::FLOAT) {
-      static_cast<parquet::FloatReader&>(*column_).ReadBatch(std::ssize(output), nullptr, nullptr, output.data(),
-                                                             &count);
-    } else {
-      std::array<double, kBufferValueCount> buffer;
-      static_cast<parquet::DoubleReader&>(*column_).ReadBatch(std::min(std::ssize(output), std::ssize(buffer)), nullptr,
-                                                              nullptr, buffer.data(), &count);
-      std::transform(buffer.begin(), buffer.begin() + count, output.begin(),
-                     [](double value) { return static_cast<float>(value); });
-    }
+    visit_column(*column_, [&]<typename Reader>(Reader& column) {
+      if constexpr (std::is_same_v<typename Reader::T, float>) {
+        column.ReadBatch(std::ssize(output), nullptr, nullptr, output.data(), &count);
+      } else {
+        std::array<typename Reader::T, kBufferValueCount> buffer;
+        column.ReadBatch(std::min(std::ssize(output), std::ssize(buffer)), nullptr, nullptr, buffer.data(), &count);
+        std::transform(buffer.begin(), buffer.begin() + count, output.begin(),
+                       [](auto value) { return static_cast<float>(value); });
+      }
+    });
     if (count == 0) throw parquet::ParquetException("row group ", group_index_, " ends at value_index=", position_);
     position_ += static_cast<std::uint64_t>(count);
     output = output.subspan(count);
@@ -52,8 +69,7 @@ void ParquetValueCursor::read_values(std::uint64_t first_value_index, std::span<
   if (target_ >= page_end_) {
     if (position_ < page_end_) {
       const auto count = static_cast<std::int64_t>(page_end_ - position_);
-      column_->type() == parquet::Type::FLOAT ? static_cast<parquet::FloatReader&>(*column_).Skip(count)
-                                              : static_cast<parquet::DoubleReader&>(*column_).Skip(count);
+      visit_column(*column_, [&](auto& column) { column.Skip(count); });
     }
     // Loads the page of the target.
     position_ = column_->HasNext() ? page_begin_ : page_end_;

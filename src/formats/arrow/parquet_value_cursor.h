@@ -9,12 +9,14 @@
 
 namespace coreset {
 
-// Reads one FLOAT or DOUBLE column chunk by value index, on condition that it has no null and no empty list up to the
-// last value read. It decodes no levels, and decompresses only the pages that it needs. Not thread-safe.
+// Reads one column chunk of floats or signed integers by value index, on condition that it has no null and no empty
+// list up to the last value read. It decodes no levels, and decompresses only the pages that it needs. Not thread-safe.
 //
 // Throws parquet::ParquetException if the chunk is damaged or too short.
 class ParquetValueCursor {
  public:
+  static constexpr std::size_t kBufferValueCount = 2048;
+
   ParquetValueCursor(parquet::ParquetFileReader& file, int group_index, int leaf_index);
   ParquetValueCursor(const ParquetValueCursor&) = delete;
   ParquetValueCursor& operator=(const ParquetValueCursor&) = delete;

@@ -12,8 +12,7 @@
 namespace coreset {
 namespace {
 
-// Idle readers beyond one per thread. Each holds buffers for every column.
-constexpr std::size_t kSpareReaderCount = 3;
+constexpr std::size_t kOpenColumnsPerThread = 16;
 constexpr std::string_view kRemedy = "restore the file, or ingest its rows again with --partition or --replace";
 
 std::ptrdiff_t find_row_group(const proto::SourceFile& file, std::uint64_t file_row) {
@@ -125,6 +124,19 @@ void DecodedFileReader::read_rows(std::span<const std::uint64_t> file_rows, bool
   if (row_count < file_rows.size()) report_changed_file(file_, fmt::format("row {} is invalid", file_rows[row_count]));
 }
 
+DecodedFilePool::DecodedFilePool(const StoreContext& context, const proto::DatasetSchema& schema,
+                                 std::span<const proto::PartitionEntry* const> partitions)
+    : context_(context) {
+  for (const proto::PartitionEntry* entry : partitions) {
+    if (std::ranges::none_of(entry->layout().extents(), is_decoded)) continue;
+    max_column_count_ = std::max<std::size_t>(1, schema.feature_names_size());
+  }
+}
+
+std::size_t DecodedFilePool::get_max_reader_count() const {
+  return std::clamp<std::size_t>(get_thread_count() * kOpenColumnsPerThread / max_column_count_, 1, get_thread_count());
+}
+
 std::unique_ptr<DecodedFileReader> DecodedFilePool::acquire_reader(const proto::PartitionLayout& layout,
                                                                    const proto::SourceFile& file,
                                                                    std::uint64_t file_row) {
@@ -145,7 +157,7 @@ std::unique_ptr<DecodedFileReader> DecodedFilePool::acquire_reader(const proto::
 void DecodedFilePool::release_reader(std::unique_ptr<DecodedFileReader> reader) {
   const std::scoped_lock lock(mutex_);
   idle_readers_.push_front(std::move(reader));
-  if (idle_readers_.size() > get_thread_count() + kSpareReaderCount) idle_readers_.pop_back();
+  if (idle_readers_.size() > get_max_reader_count()) idle_readers_.pop_back();
 }
 
 void DecodedFilePool::read_rows(const proto::PartitionLayout& layout, const proto::Extent& extent,
@@ -157,13 +169,14 @@ void DecodedFilePool::read_rows(const proto::PartitionLayout& layout, const prot
                           })) {
     groups.emplace_back(group);
   }
-  run_parallel(groups.size(), [&](std::size_t group_index) {
-    const std::span<const std::uint64_t> group = groups[group_index];
-    std::unique_ptr<DecodedFileReader> reader = acquire_reader(layout, file, group.front());
-    reader->read_rows(group, extent.displaced_row_count() > 0,
-                      output.slice_rows(group.data() - file_rows.data(), group.size()));
-    release_reader(std::move(reader));
-  });
+  run_parallel_in_order(groups.size(), get_max_reader_count(),
+                        [&](std::size_t group_index, std::size_t /*worker_index*/) {
+                          const std::span<const std::uint64_t> group = groups[group_index];
+                          std::unique_ptr<DecodedFileReader> reader = acquire_reader(layout, file, group.front());
+                          reader->read_rows(group, extent.displaced_row_count() > 0,
+                                            output.slice_rows(group.data() - file_rows.data(), group.size()));
+                          release_reader(std::move(reader));
+                        });
 }
 
 }  // namespace coreset

@@ -51,12 +51,17 @@ class DecodedFileReader {
   std::uint64_t position_ = 0;
 };
 
-// Keeps about one reader per thread open between calls, so that ascending reads decode each row group once.
+// Keeps readers open between calls, so that ascending reads decode each row group once.
 // Thread-safe.
 class DecodedFilePool {
  public:
   // `context` must outlive the pool, and so must the layouts and files that it is given.
-  explicit DecodedFilePool(const StoreContext& context) : context_(context) {}
+  DecodedFilePool(const StoreContext& context, const proto::DatasetSchema& schema,
+                  std::span<const proto::PartitionEntry* const> partitions);
+
+  // One per thread, or fewer for files with many columns, whose readers hold megabytes per column and use several
+  // threads each.
+  [[nodiscard]] std::size_t get_max_reader_count() const;
 
   // Writes the file's row `file_rows[i]` to row i of `output`, with the row groups in parallel. The indexes ascend.
   void read_rows(const proto::PartitionLayout& layout, const proto::Extent& extent,
@@ -68,6 +73,7 @@ class DecodedFilePool {
   void release_reader(std::unique_ptr<DecodedFileReader> reader);
 
   const StoreContext& context_;
+  std::size_t max_column_count_ = 1;
   std::mutex mutex_;
   std::list<std::unique_ptr<DecodedFileReader>> idle_readers_;  // Most recently used first.
 };

@@ -96,7 +96,10 @@ class SnapshotReader final : public RowReader {
 
 Snapshot::Snapshot(StoreContext context, proto::SiteVersion version, proto::DatasetSchema schema,
                    const PartitionList& partitions)
-    : context_(std::move(context)), version_(std::move(version)), schema_(std::move(schema)) {
+    : context_(std::move(context)),
+      version_(std::move(version)),
+      schema_(std::move(schema)),
+      decoded_files_(context_, schema_, partitions) {
   version_.set_site(context_.site);
   version_.set_dimension(schema_.dimension());
   summarize_partitions(partitions, version_);
@@ -225,14 +228,15 @@ void Snapshot::read_rows(std::span<const std::uint64_t> row_indexes, MutableMatr
                  row_indexes.back(), version_.row_count());
   const auto groups =
       split_row_indexes(row_indexes, [&](std::uint64_t row) { return first_rows_[find_partition(row) + 1]; });
-  run_parallel(groups.size(), [&](std::size_t group_index) {
-    const std::span<const std::uint64_t> group = groups[group_index];
-    const std::size_t partition_index = find_partition(group.front());
-    std::vector<std::uint64_t> rows_in_partition(group.begin(), group.end());
-    for (std::uint64_t& row : rows_in_partition) row -= first_rows_[partition_index];
-    partitions_[partition_index]->read_rows(rows_in_partition,
-                                            output.slice_rows(group.data() - row_indexes.data(), group.size()));
-  });
+  run_parallel_in_order(groups.size(), get_max_reader_count(),
+                        [&](std::size_t group_index, std::size_t /*worker_index*/) {
+                          const std::span<const std::uint64_t> group = groups[group_index];
+                          const std::size_t partition_index = find_partition(group.front());
+                          std::vector<std::uint64_t> rows_in_partition(group.begin(), group.end());
+                          for (std::uint64_t& row : rows_in_partition) row -= first_rows_[partition_index];
+                          partitions_[partition_index]->read_rows(
+                              rows_in_partition, output.slice_rows(group.data() - row_indexes.data(), group.size()));
+                        });
 }
 
 std::vector<double> Snapshot::read_weights(std::size_t segment_index) const {

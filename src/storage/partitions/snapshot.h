@@ -49,6 +49,7 @@ class Snapshot final : public SegmentSource {
   [[nodiscard]] std::vector<std::string> read_index(std::span<const IndexRange> ranges) const override;
   void read_rows(std::span<const std::uint64_t> row_indexes, MutableMatrixView output) const override;
   [[nodiscard]] std::vector<double> read_weights(std::size_t segment_index) const override;
+  [[nodiscard]] std::size_t get_max_reader_count() const override { return decoded_files_.get_max_reader_count(); }
   [[nodiscard]] bool is_generated() const override;
 
   // Returns a reader of all rows in order, with their IDs, weights and indexes in their files. No batch spans two
@@ -61,7 +62,7 @@ class Snapshot final : public SegmentSource {
   StoreContext context_;
   proto::SiteVersion version_;
   proto::DatasetSchema schema_;
-  DecodedFilePool decoded_files_{context_};
+  DecodedFilePool decoded_files_;
   std::vector<std::unique_ptr<StoredPartition>> partitions_;  // Those with rows.
   std::vector<std::uint64_t> first_rows_{0};                  // Of each partition, and then the row count.
   mutable std::mutex mutex_;
