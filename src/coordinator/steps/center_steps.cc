@@ -60,11 +60,14 @@ class ScaledCoreset final : public CoresetSampler {
 // Returns the centers of `source` in the units of a job with `transform`.
 Float64Matrix convert_centers(const SourceJob& source, const proto::RowTransform& transform) {
   Float64Matrix centers = source.centers;
-  const proto::RowTransform& previous = source.result.transform();
+  proto::RowTransform previous = source.result.transform();
   // Normalization has discarded the length that the conversion needs, so directions are compared as they are.
   if (previous.should_normalize()) return centers;
-  const bool has_same_units = previous.means().empty() || (std::ranges::equal(previous.means(), transform.means()) &&
-                                                           std::ranges::equal(previous.scales(), transform.scales()));
+  // Centers from a file have no transform, and are in the original units.
+  previous.mutable_means()->resize(transform.means_size(), 0);
+  previous.mutable_scales()->resize(transform.scales_size(), 1);
+  const bool has_same_units = std::ranges::equal(previous.means(), transform.means()) &&
+                              std::ranges::equal(previous.scales(), transform.scales());
   for (std::size_t row = 0; row < centers.get_row_count(); ++row) {
     const std::span<double> center = centers.get_row(row);
     for (int column = 0; !has_same_units && column < transform.means_size(); ++column) {
