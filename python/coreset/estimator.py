@@ -253,7 +253,8 @@ class CoresetKMeans(ClassNamePrefixFeaturesOutMixin, TransformerMixin, ClusterMi
         if assignment := run.assignment:
             self.labels_, self.ids_ = assignment.labels, assignment.ids
             self.inertia_ = assignment.report["exact_cost"] or 0.0
-            self.cluster_sizes_ = np.array(assignment.report["cluster_sizes"], dtype=np.float64)
+            if reader_options.get("weight_column") is None:  # An assign job's sizes count rows.
+                self.cluster_sizes_ = np.array(assignment.report["cluster_sizes"], dtype=np.float64)
 
     def _fit_rows(self, source: MemoryInput, allow_precision_loss: bool | None) -> None:
         parameters = self._make_job_parameters()

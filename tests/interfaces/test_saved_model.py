@@ -32,6 +32,14 @@ def test_saved_and_pickled_models_hold_no_rows(table, rows, tmp_path):
         np.testing.assert_array_equal(restored.predict(table), model.labels_)
 
 
+def test_cluster_sizes_of_a_file_are_weights_as_for_a_table(table, tmp_path):
+    table = table.append_column("visits", [np.full(len(table), 3.0)])
+    pq.write_table(table, tmp_path / "rows.parquet")
+    for source in (table, tmp_path / "rows.parquet"):
+        model = coreset.CoresetKMeans(4).fit(source, id_column="user", weight_column="visits")
+        assert model.cluster_sizes_.sum() == pytest.approx(3 * len(table))
+
+
 def test_pickled_state_without_init_can_be_fitted_again(rows):
     model = coreset.CoresetKMeans(4).fit(rows)
     del model.init
