@@ -80,6 +80,8 @@ def test_catalog_lists_the_stored_partitions_without_a_command(cluster, expected
         return [partition["row_count"] for partition in site["partitions"]]
 
     assert wait_until(list_row_counts) == [7, 5]
+    versions = expected["versions"]["strings"]
+    assert select_members(cluster.client.list_versions("strings"), versions) == versions
 
 
 def test_purge_of_a_site_that_is_retired_while_down_erases_its_stored_rows(fixture_directory, expected, tmp_path):

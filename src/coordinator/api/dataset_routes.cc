@@ -77,6 +77,14 @@ Json encode_site(const std::string& name, const proto::CatalogSite& site, const 
           {"partitions", std::move(partitions)}};
 }
 
+Json encode_newest_version(const proto::CatalogSite& site) {
+  proto::SiteVersion version = select_partitions(site, "", "");
+  // A version from job store version 1 keeps its recorded digest once its partitions are listed.
+  if (version.version() > 0 && version.version() == site.last_unlisted_version())
+    version.set_digest(site.version().digest());
+  return encode_site_version(version);
+}
+
 }  // namespace
 
 HttpResponse list_datasets(const Call& call) {
@@ -86,7 +94,7 @@ HttpResponse list_datasets(const Call& call) {
 HttpResponse get_dataset(const Call& call) {
   Json versions = Json::array();
   for (const auto& [name, site] : get_catalog(call).get_snapshot(call.get_dataset())) {
-    if (!site->is_retired()) versions.push_back(encode_site_version(select_partitions(*site, "", "")));
+    if (!site->is_retired()) versions.push_back(encode_newest_version(*site));
   }
   return make_json_response({{"versions", versions}});
 }
@@ -105,8 +113,7 @@ HttpResponse list_partitions(const Call& call) {
 HttpResponse get_site_version(const Call& call) {
   const auto site = get_catalog(call).find_site(call.get_dataset(), get_site(call));
   if (!site) std::ignore = call.context.config.get_node(NodeRole::kSite, get_site(call));
-  return make_json_response(
-      {{"version", site && !site->is_retired() ? encode_site_version(select_partitions(*site, "", "")) : Json()}});
+  return make_json_response({{"version", site && !site->is_retired() ? encode_newest_version(*site) : Json()}});
 }
 
 HttpResponse retire_site(const Call& call) {
