@@ -112,7 +112,9 @@ ByteLedger::ByteLedger(const proto::JobSpecification& specification, JobContext&
   }
 }
 
-ByteLedger::~ByteLedger() {
+ByteLedger::~ByteLedger() { wait_for_renewal(); }
+
+void ByteLedger::wait_for_renewal() {
   const std::shared_future<void> task = state_.lock()->renewal_task;
   if (task.valid()) task.wait();
 }
@@ -350,8 +352,7 @@ void ByteLedger::store_marks(bool has_headroom) {
 }
 
 void ByteLedger::flush() {
-  const std::shared_future<void> task = state_.lock()->renewal_task;
-  if (task.valid()) task.wait();
+  wait_for_renewal();
   const std::lock_guard store_lock(store_mutex_);
   store_marks(false);
 }

@@ -80,6 +80,8 @@ class ByteLedger {
 
   // Stores the exact counts, if no reservation is open.
   void flush();
+  // Returns once no background write is running.
+  void wait_for_renewal();
 
   // Returns 0 if no session of `relay` has answered.
   [[nodiscard]] std::uint64_t get_session_id(const std::string& relay) const;

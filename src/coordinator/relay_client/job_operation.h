@@ -24,6 +24,8 @@ class JobOperation {
         ledger(job_ledger),
         progress(job_progress),
         stop_callback_(dependencies.stop_token, [this] { stop_tasks(); }) {}
+  // No write to the job store outlives the call, even one that fails.
+  ~JobOperation() { ledger.wait_for_renewal(); }
 
   [[nodiscard]] std::stop_token get_stop_token() const { return stop_source_.get_token(); }
   void stop_tasks() { stop_source_.request_stop(); }
