@@ -43,9 +43,8 @@ CenterSet::CenterSet(Float64MatrixView centers)
   });
 }
 
-float CenterSet::compute_cost(std::span<const float> row, std::size_t center) const {
+float CenterSet::compute_offset_cost(std::span<const float> row, std::size_t center) const {
   const std::span<const float> origin = origins_.get_row(center);
-  if (offset_norms_[center] == 0) return compute_squared_distance(row, origin);
   const std::span<const float> offset = offsets_.get_row(center);
   return sum_terms(row.size(), [&](std::size_t index, std::size_t count, __m256 sums) {
     const __m256 difference =

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/matrix.h"
+#include "kernels/distance.h"
 
 namespace coreset {
 
@@ -28,7 +29,10 @@ class CenterSet {
   [[nodiscard]] float get_offset_norm(std::size_t center) const { return offset_norms_[center]; }
 
   // Returns the squared distance. For a float32 center, that is compute_squared_distance().
-  [[nodiscard]] float compute_cost(std::span<const float> row, std::size_t center) const;
+  [[nodiscard]] float compute_cost(std::span<const float> row, std::size_t center) const {
+    return offset_norms_[center] == 0 ? compute_squared_distance(row, origins_.get_row(center))
+                                      : compute_offset_cost(row, center);
+  }
   // Returns the squared distance between the centers with index `center` here and in `other`.
   [[nodiscard]] float compute_movement(const CenterSet& other, std::size_t center) const;
   // Writes center - origin to the first origin.size() values of `difference`.
@@ -37,6 +41,8 @@ class CenterSet {
   [[nodiscard]] CenterSet gather_centers(std::span<const std::uint32_t> indexes) const;
 
  private:
+  [[nodiscard]] float compute_offset_cost(std::span<const float> row, std::size_t center) const;
+
   Matrix origins_;
   Matrix offsets_;  // Has no rows if all offsets are 0.
   std::vector<float> offset_norms_;

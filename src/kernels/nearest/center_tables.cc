@@ -6,6 +6,7 @@
 #include <cmath>
 #include <limits>
 #include <numeric>
+#include <ranges>
 #include <utility>
 
 #include "base/parallel.h"
@@ -17,10 +18,14 @@ namespace {
 // Below the minimums, float32 is as fast. Above the maximum, int32 sums may overflow.
 constexpr std::size_t kMinInt8CenterCount = 33;
 constexpr std::size_t kMinInt8Dimension = 7;
+constexpr std::size_t kMinInt8ValueCount = 4096;  // Of all centers, in the columns beyond kMinInt8Dimension.
 constexpr std::size_t kMaxInt8Dimension = 65536;
-// With fewer centers, reducing a row or listing the neighbors takes more time than it saves.
+// With fewer centers, listing the neighbors or reducing a row takes more time than it saves.
 constexpr std::size_t kMinPrunedCenterCount = 1536;
-constexpr std::size_t kMinPrunedRowCount = 8000;
+constexpr std::size_t kMinReducibleCenterCount = 2560;
+// With fewer rows, so does reducing the centers, or finding their subspace.
+constexpr std::size_t kMinReducedRowCount = 8000;
+constexpr std::size_t kMinAnalyzedRowsPerColumn = 192;
 constexpr std::size_t kMinReducibleDimension = 128;
 constexpr std::size_t kMaxReducedDimension = 256;
 // A listed center takes about five times as long as a scanned one.
@@ -42,8 +47,6 @@ std::vector<float> choose_origin(MatrixView centers) {
   return origin;
 }
 
-std::size_t get_norm_class(float norm) { return std::bit_cast<std::uint32_t>(norm > 0 ? norm : 0) >> 21; }
-
 CenterTables::SubspaceTable reduce_centers(MatrixView translated, std::shared_ptr<const PrincipalSubspace> subspace) {
   Int8Rows reduced(translated.row_count, subspace->get_reduced_dimension(), CodeRole::kCenter, 0);
   run_parallel_blocks(translated.row_count, kBlockRowCount, [&](std::size_t begin, std::size_t end) {
@@ -51,17 +54,10 @@ CenterTables::SubspaceTable reduce_centers(MatrixView translated, std::shared_pt
     for (std::size_t first = begin; first < end; first += kTileRowCount)
       subspace->reduce_rows(translated.slice_rows(first, std::min(kTileRowCount, end - first)), buffer, reduced, first);
   });
-  std::vector<float> max_margins(get_norm_class(std::numeric_limits<float>::infinity()) + 1);
-  for (std::size_t center = 0; center < translated.row_count; ++center) {
-    const Int8Terms& terms = reduced.get_terms(center);
-    float& max_margin = max_margins[get_norm_class(std::sqrt(terms.squared_norm) - terms.margin)];
-    max_margin = std::max(max_margin, terms.margin);
-  }
-  std::partial_sum(max_margins.begin(), max_margins.end(), max_margins.begin(), std::ranges::max);
-  return {std::move(subspace), Int8Panels(reduced), std::move(max_margins)};
+  return {std::move(subspace), Int8Panels(reduced)};
 }
 
-// `distances` has a lower bound for each center. Sorts them by counting, in steps of a fraction of a typical one.
+// `distances` has a lower bound for each position. Sorts them by counting, in steps of a fraction of a typical one.
 void store_neighbors(std::span<const float> distances, std::size_t center, NeighborLists& lists) {
   constexpr std::size_t kStepCount = 256;
   std::array<float, 32> sample{};
@@ -105,7 +101,7 @@ NeighborLists build_neighbor_lists(const CenterSet& centers, const CenterTables:
   run_parallel_blocks(k, kBlockRowCount, [&](std::size_t begin, std::size_t end) {
     Int8Rows rows(kTileRowCount, centers.get_dimension(), CodeRole::kRow, int8.probable_margin);
     std::vector<float> translated(pad_to_multiple(centers.get_dimension(), kChunkSize));
-    Matrix estimates(kTileRowCount, pad_to_multiple(k, kPanelSize));
+    Matrix estimates(kTileRowCount, int8.panels.get_output_size());
     std::array<LaneMinima, kTileRowCount> minima{};
     for (std::size_t first = begin; first < end; first += kTileRowCount) {
       const std::size_t row_count = std::min(kTileRowCount, end - first);
@@ -113,13 +109,14 @@ NeighborLists build_neighbor_lists(const CenterSet& centers, const CenterTables:
         centers.subtract_origin(first + row, int8.origin, translated);
         rows.quantize_row(row, translated);
       }
-      estimate_int8_costs(rows, row_count, int8.panels, estimates.get_mutable_view(), minima);
+      estimate_int8_costs(rows, row_count, int8.panels, {0, k}, estimates.get_mutable_view(), minima);
       for (std::size_t row = 0; row < row_count; ++row) {
         const std::span<float> distances = estimates.get_row(row).first(k);
         const __m256 zeros = _mm256_setzero_ps();
         for (std::size_t index = 0; index < k; index += kLaneCount) {
           const __m256 margins = _mm256_load_ps(&int8.panels.margins[index]) + rows.get_terms(row).margin;
-          const __m256 roots = _mm256_sqrt_ps(_mm256_max_ps(_mm256_load_ps(&distances[index]), zeros));
+          const __m256 roots = _mm256_sqrt_ps(
+              _mm256_max_ps(_mm256_load_ps(&distances[index]) + rows.get_terms(row).squared_norm, zeros));
           _mm256_store_ps(&distances[index], _mm256_max_ps(roots - margins, zeros));
         }
         store_neighbors(distances, first + row, lists);
@@ -138,8 +135,6 @@ std::span<const std::uint32_t> NeighborLists::list_neighbors(std::size_t center,
   return neighbors.get_row(center).first((inner_count + 1) * kGroupSize);
 }
 
-float CenterTables::SubspaceTable::bound_margins(float max_norm) const { return max_margins[get_norm_class(max_norm)]; }
-
 CenterTables::CenterTables(CenterSet center_set, SearchAccuracy search_accuracy, const CenterTables* similar_tables,
                            std::size_t row_count)
     : centers(std::move(center_set)),
@@ -148,13 +143,24 @@ CenterTables::CenterTables(CenterSet center_set, SearchAccuracy search_accuracy,
   const std::size_t k = centers.get_count();
   const std::size_t dimension = centers.get_dimension();
   for (std::size_t center = 0; center < k; ++center) float32_margins[center] = centers.get_offset_norm(center);
-  if (k < kMinInt8CenterCount || dimension < kMinInt8Dimension || dimension > kMaxInt8Dimension) return;
+  max_float32_margin = std::ranges::max(float32_margins);
+  if (k < kMinInt8CenterCount || dimension < kMinInt8Dimension + kMinInt8ValueCount / k ||
+      dimension > kMaxInt8Dimension)
+    return;
 
   std::vector<float> origin = choose_origin(centers.get_origins());
+  std::vector<float> norms(k);
+  run_parallel_blocks(k, kBlockRowCount, [&](std::size_t begin, std::size_t end) {
+    for (std::size_t center = begin; center < end; ++center)
+      norms[center] = std::sqrt(centers.compute_cost(origin, center));
+  });
+  std::vector<std::uint32_t> order(k);
+  std::ranges::iota(order, 0U);
+  std::ranges::sort(std::views::zip(norms, order));
   Matrix translated(k, pad_to_multiple(dimension, kChunkSize));
   run_parallel_blocks(k, kBlockRowCount, [&](std::size_t begin, std::size_t end) {
     for (std::size_t center = begin; center < end; ++center) {
-      centers.subtract_origin(center, origin, translated.get_row(center));
+      centers.subtract_origin(order[center], origin, translated.get_row(center));
       std::ranges::fill(translated.get_row(center).subspan(dimension), 0.0F);
     }
   });
@@ -164,13 +170,17 @@ CenterTables::CenterTables(CenterSet center_set, SearchAccuracy search_accuracy,
     for (std::size_t center = begin; center < end; ++center) rows.quantize_row(center, translated.get_row(center));
   });
   Int8Panels panels(rows);
-  int8.emplace(std::move(origin), probable_margin, std::move(rows), std::move(panels));
-  if (k < kMinPrunedCenterCount || dimension < kMinReducibleDimension || row_count < kMinPrunedRowCount) return;
+  int8.emplace(std::move(origin), probable_margin, std::move(order), std::move(norms), std::move(rows),
+               std::move(panels));
+  const bool has_subspace = similar_tables != nullptr && similar_tables->reduced;
+  if (k < kMinReducibleCenterCount || dimension < kMinReducibleDimension ||
+      row_count < (has_subspace ? kMinReducedRowCount : kMinAnalyzedRowsPerColumn * dimension))
+    return;
 
   const std::size_t reduced_dimension = std::min(kMaxReducedDimension, 3 * dimension / 128 * 16);
-  reduced = reduce_centers(translated, similar_tables != nullptr && similar_tables->reduced
-                                           ? similar_tables->reduced->subspace
-                                           : std::make_shared<PrincipalSubspace>(translated, reduced_dimension));
+  reduced =
+      reduce_centers(translated, has_subspace ? similar_tables->reduced->subspace
+                                              : std::make_shared<PrincipalSubspace>(translated, reduced_dimension));
 }
 
 bool CenterTables::has_neighbor_lists() const { return int8 && centers.get_count() >= kMinPrunedCenterCount; }

@@ -14,7 +14,8 @@
 
 namespace coreset {
 
-// Each center's nearest centers, in ascending order of a lower bound on their distance.
+// The positions in the Int8Table of each center's nearest centers, in ascending order of a lower bound on their
+// distance.
 struct NeighborLists {
   static constexpr std::size_t kGroupSize = LaneMinima::kCount;
 
@@ -32,16 +33,15 @@ class CenterTables {
   struct Int8Table {
     std::vector<float> origin;  // Is subtracted before quantizing.
     float probable_margin;      // See Int8Rows.
+    // The center at each position of `rows` and of all Int8Panels, and its distance from `origin`, which ascends.
+    std::vector<std::uint32_t> order;
+    std::vector<float> norms;
     Int8Rows rows;
     Int8Panels panels;
   };
   struct SubspaceTable {
     std::shared_ptr<const PrincipalSubspace> subspace;
     Int8Panels panels;
-    std::vector<float> max_margins;  // Indexed by the leading bits of a norm.
-
-    // Returns an upper bound on the margins of the centers that are within `max_norm` of the origin.
-    [[nodiscard]] float bound_margins(float max_norm) const;
   };
 
   CenterTables(CenterSet center_set, SearchAccuracy search_accuracy, const CenterTables* similar_tables,
@@ -55,6 +55,7 @@ class CenterTables {
   CenterSet centers;
   SearchAccuracy accuracy;
   Buffer<float> float32_margins;
+  float max_float32_margin = 0;
   // These are absent where their filter would not save time.
   std::optional<Int8Table> int8;
   std::optional<SubspaceTable> reduced;

@@ -3,7 +3,6 @@
 #include <immintrin.h>
 
 #include <algorithm>
-#include <bit>
 #include <cstring>
 #include <limits>
 #include <type_traits>
@@ -110,11 +109,6 @@ HWY_INLINE void multiply_block(const BlockCodes& row_codes, const Int8Panels& pa
 #endif
 }
 
-void reset_minima(std::size_t estimate_count, LaneMinima& minima) {
-  minima.keys.fill(std::numeric_limits<std::int32_t>::max());
-  minima.index_mask = static_cast<std::int32_t>(std::bit_ceil(estimate_count / LaneMinima::kCount) - 1);
-}
-
 // `estimates` starts at index `first`. A negative estimate has a negative key.
 HWY_INLINE IntegerVector make_keys(FloatVector estimates, std::size_t first, IntegerVector index_mask) {
   return hn::BitwiseIfThenElse(index_mask, hn::Set(kIntegers, static_cast<std::int32_t>(first / LaneMinima::kCount)),
@@ -126,72 +120,117 @@ HWY_INLINE void lower_minima(IntegerVector keys, std::size_t first, LaneMinima& 
   hn::Store(hn::Min(hn::Load(kIntegers, lanes), keys), kIntegers, lanes);
 }
 
-template <typename Estimate>
-HWY_INLINE void estimate_int8_block(const Int8Rows& rows, std::size_t first_row, const Int8Panels& panels,
-                                    std::size_t first_center, BasicMatrixView<Estimate> output, LaneMinima* minima) {
-  BlockCodes row_codes;
+constexpr std::size_t kKeyVectorCount = LaneMinima::kCount / kLanes;
+using BlockScores = FloatVector[kBlockVectorCount];
+
+struct RowTerms {
+  float factor;
+  float squared_norm;
+  float remainder;
+};
+
+HWY_INLINE void store_scores(const BlockScores& scores, const RowTerms& terms, std::size_t first_center, float* output,
+                             std::size_t first_group, IntegerVector index_mask, LaneMinima& minima) {
 #pragma GCC unroll 8
-  for (std::size_t row = 0; row < kBlockRowCount; ++row) row_codes[row] = rows.get_codes(first_row + row).data();
+  for (std::size_t vector = 0; vector < kBlockVectorCount; ++vector)
+    hn::Store(scores[vector], kFloats, output + first_center + vector * kLanes);
+#pragma GCC unroll 8
+  for (std::size_t vector = 0; vector < kKeyVectorCount; ++vector) {
+    FloatVector lowest = scores[vector];
+#pragma GCC unroll 8
+    for (std::size_t other = vector + kKeyVectorCount; other < kBlockVectorCount; other += kKeyVectorCount)
+      lowest = hn::Min(lowest, scores[other]);
+    lowest = hn::Add(lowest, hn::Set(kFloats, terms.squared_norm));
+    float* group_estimates = output + first_group + vector * kLanes;
+    constexpr bool kIsWholePanel = kBlockCenterCount == kPanelSize;
+    if (!kIsWholePanel && first_center % kPanelSize != 0) lowest = hn::Min(lowest, hn::Load(kFloats, group_estimates));
+    hn::Store(lowest, kFloats, group_estimates);
+    const std::size_t end_center = first_center + kBlockCenterCount;
+    if (kIsWholePanel || end_center % kPanelSize == 0)
+      lower_minima(make_keys(lowest, end_center - kPanelSize, index_mask), vector * kLanes, minima);
+  }
+}
+
+HWY_INLINE void store_short_estimates(const BlockScores& scores, const RowTerms terms, std::size_t first_center,
+                                      ShortEstimate* output, const float* remainders, IntegerVector index_mask,
+                                      LaneMinima& minima) {
+  FloatVector previous = hn::Zero(kFloats);
+  IntegerVector lowest_keys[kKeyVectorCount];
+#pragma GCC unroll 8
+  for (std::size_t vector = 0; vector < kBlockVectorCount; ++vector) {
+    const std::size_t first = first_center + vector * kLanes;
+    const FloatVector estimates = hn::Add(scores[vector], hn::Set(kFloats, terms.squared_norm));
+    if (vector % 2 == 1) {
+      hn::Store(hn::ConcatOdd(kShorts, hn::BitCast(kShorts, estimates), hn::BitCast(kShorts, previous)), kShorts,
+                output + first - kLanes);
+    }
+    previous = estimates;
+    const IntegerVector keys =
+        make_keys(hn::MulAdd(hn::Set(kFloats, terms.remainder), hn::Load(kFloats, remainders + first), estimates),
+                  first, index_mask);
+    IntegerVector& lowest = lowest_keys[vector % kKeyVectorCount];
+    lowest = vector < kKeyVectorCount ? keys : hn::Min(lowest, keys);
+  }
+#pragma GCC unroll 8
+  for (std::size_t vector = 0; vector < kKeyVectorCount; ++vector)
+    lower_minima(lowest_keys[vector], vector * kLanes, minima);
+}
+
+template <typename Estimate>
+HWY_INLINE void estimate_int8_block(const BlockCodes& row_codes, const RowTerms* terms, const Int8Panels& panels,
+                                    std::size_t first_center, Estimate* output, std::size_t output_stride,
+                                    LaneMinima* minima) {
   BlockSums sums;
   multiply_block(row_codes, panels, first_center, sums);
-  const Int8Terms* terms = &rows.get_terms(first_row);
   const float* scales = &panels.scales[first_center];
   const float* squared_norms = &panels.squared_norms[first_center];
-  [[maybe_unused]] const float* row_remainders = &rows.get_remainders()[first_row];
-  [[maybe_unused]] const float* remainders = &panels.remainders[first_center];
+  [[maybe_unused]] const float* remainders = panels.remainders.data();
+  [[maybe_unused]] const std::size_t first_group =
+      panels.scales.size() + first_center / kPanelSize * LaneMinima::kCount;
   const IntegerVector index_mask = hn::Set(kIntegers, minima->index_mask);
-  constexpr std::size_t kKeyVectorCount = LaneMinima::kCount / kLanes;
 #pragma GCC unroll 8
-  for (std::size_t row = 0; row < kBlockRowCount; ++row) {
-    const FloatVector factor = hn::Set(kFloats, -2 * terms[row].scale);
-    const FloatVector row_norm = hn::Set(kFloats, terms[row].squared_norm);
-    [[maybe_unused]] FloatVector previous = hn::Zero(kFloats);
-    Estimate* row_output = output.get_row(first_row + row).data() + first_center;
-    IntegerVector lowest_keys[kKeyVectorCount];
+  for (std::size_t row = 0; row < kBlockRowCount; ++row, output += output_stride) {
+    BlockScores scores;
 #pragma GCC unroll 8
     for (std::size_t vector = 0; vector < kBlockVectorCount; ++vector) {
       const std::size_t lane = vector * kLanes;
       const FloatVector products = hn::Mul(hn::ConvertTo(kFloats, sums[row][vector]), hn::Load(kFloats, scales + lane));
-      FloatVector estimates = hn::MulAdd(products, factor, hn::Add(hn::Load(kFloats, squared_norms + lane), row_norm));
-      if constexpr (std::is_same_v<Estimate, float>) {
-        hn::Store(estimates, kFloats, row_output + lane);
-      } else {
-        if (vector % 2 == 1) {
-          hn::Store(hn::ConcatOdd(kShorts, hn::BitCast(kShorts, estimates), hn::BitCast(kShorts, previous)), kShorts,
-                    row_output + lane - kLanes);
-        }
-        previous = estimates;
-        estimates = hn::MulAdd(hn::Set(kFloats, row_remainders[row]), hn::Load(kFloats, remainders + lane), estimates);
-      }
-      const IntegerVector keys = make_keys(estimates, first_center + lane, index_mask);
-      IntegerVector& lowest = lowest_keys[vector % kKeyVectorCount];
-      lowest = vector < kKeyVectorCount ? keys : hn::Min(lowest, keys);
+      scores[vector] =
+          hn::MulAdd(products, hn::Set(kFloats, terms[row].factor), hn::Load(kFloats, squared_norms + lane));
     }
-#pragma GCC unroll 8
-    for (std::size_t vector = 0; vector < kKeyVectorCount; ++vector)
-      lower_minima(lowest_keys[vector], vector * kLanes, minima[first_row + row]);
+    if constexpr (std::is_same_v<Estimate, float>) {
+      store_scores(scores, terms[row], first_center, output, first_group, index_mask, minima[row]);
+    } else {
+      store_short_estimates(scores, terms[row], first_center, output, remainders, index_mask, minima[row]);
+    }
   }
 }
 
 template <typename Estimate>
 HWY_INLINE void estimate_int8_blocks(const Int8Rows& rows, std::size_t row_count, const Int8Panels& panels,
-                                     BasicMatrixView<Estimate> output, LaneMinima* minima) {
-  const std::size_t center_count = panels.scales.size();
-  for (std::size_t row = 0; row < kTileRowCount; ++row) reset_minima(center_count, minima[row]);
-  for (std::size_t center = 0; center < center_count; center += kBlockCenterCount) {
-    for (std::size_t row = 0; row < row_count; row += kBlockRowCount)
-      estimate_int8_block(rows, row, panels, center, output, minima);
+                                     PositionRange range, BasicMatrixView<Estimate> output, LaneMinima* minima) {
+  std::array<RowTerms, kTileRowCount> terms;
+  BlockCodes row_codes[kTileRowCount / kBlockRowCount];
+  for (std::size_t row = 0; row < kTileRowCount; ++row) {
+    terms[row] = {-2 * rows.get_terms(row).scale, rows.get_terms(row).squared_norm, rows.get_remainders()[row]};
+    row_codes[row / kBlockRowCount][row % kBlockRowCount] = rows.get_codes(row).data();
+  }
+  for (std::size_t center = range.begin; center < pad_to_multiple(range.end, kPanelSize); center += kBlockCenterCount) {
+    for (std::size_t block = 0, row = 0; row < row_count; ++block, row += kBlockRowCount) {
+      estimate_int8_block(row_codes[block], &terms[row], panels, center, output.get_row(row).data(), output.dimension,
+                          minima + row);
+    }
   }
 }
 
-void estimate_int8_tile(const Int8Rows& rows, std::size_t row_count, const Int8Panels& panels, MutableMatrixView output,
-                        LaneMinima* minima) {
-  estimate_int8_blocks(rows, row_count, panels, output, minima);
+void estimate_int8_tile(const Int8Rows& rows, std::size_t row_count, const Int8Panels& panels, PositionRange range,
+                        MutableMatrixView output, LaneMinima* minima) {
+  estimate_int8_blocks(rows, row_count, panels, range, output, minima);
 }
 
-void estimate_short_tile(const Int8Rows& rows, std::size_t row_count, const Int8Panels& panels,
+void estimate_short_tile(const Int8Rows& rows, std::size_t row_count, const Int8Panels& panels, PositionRange range,
                          BasicMatrixView<ShortEstimate> output, LaneMinima* minima) {
-  estimate_int8_blocks(rows, row_count, panels, output, minima);
+  estimate_int8_blocks(rows, row_count, panels, range, output, minima);
 }
 
 template <bool kIsDistance, std::size_t kVectorCount>
@@ -318,70 +357,11 @@ void estimate_listed_centers(const Int8Rows& rows, std::size_t row, const Int8Ro
 
 LaneMinima find_minima(std::span<const float> estimates) {
   LaneMinima minima;
-  reset_minima(estimates.size(), minima);
+  minima.reset_keys(estimates.size());
   const IntegerVector index_mask = hn::Set(kIntegers, minima.index_mask);
   for (std::size_t first = 0; first < estimates.size(); first += kLanes)
     lower_minima(make_keys(hn::LoadU(kFloats, &estimates[first]), first, index_mask), first, minima);
   return minima;
-}
-
-// Writes first + i for each set bit i of `mask`. The first few are written without a branch.
-HWY_INLINE void write_set_bits(std::uint64_t mask, std::uint32_t first, std::uint32_t* indexes) {
-#if HWY_TARGET <= HWY_AVX3_DL
-  if (std::popcount(mask) <= 16) {
-    const __m512i lanes = _mm512_maskz_compress_epi8(mask, hn::Iota(kBytes, 0).raw);
-    const IntegerVector widened = hn::PromoteTo(kIntegers, hn::LowerHalf(hn::LowerHalf(ByteVector{lanes})));
-    _mm512_storeu_si512(indexes, hn::Add(widened, hn::Set(kIntegers, static_cast<std::int32_t>(first))).raw);
-    return;
-  }
-#endif
-  do {
-#pragma GCC unroll 4
-    for (std::size_t index = 0; index < 4; ++index, mask &= mask - 1) *indexes++ = first + std::countr_zero(mask);
-  } while (mask != 0);
-}
-
-// compare(index) returns the bits of the kStep indexes from `index` on.
-template <std::size_t kStep, typename Compare>
-HWY_INLINE std::size_t list_indexes(std::size_t index_count, const Compare& compare, std::uint32_t* indexes) {
-  std::size_t count = 0;
-  std::array<std::uint64_t, 64> masks;
-  for (std::size_t begin = 0; begin < index_count; begin += masks.size() * kPanelSize) {
-    std::uint64_t occupied_panels = 0;
-    for (std::size_t panel = 0, first = begin; panel < masks.size() && first < index_count;
-         ++panel, first += kPanelSize) {
-      std::uint64_t mask = 0;
-#pragma GCC unroll 8
-      for (std::size_t lane = 0; lane < kPanelSize; lane += kStep) mask |= compare(first + lane) << lane;
-      masks[panel] = mask;
-      occupied_panels |= static_cast<std::uint64_t>(mask != 0) << panel;
-    }
-    for (; occupied_panels != 0; occupied_panels &= occupied_panels - 1) {
-      const std::size_t panel = std::countr_zero(occupied_panels);
-      const std::size_t first = begin + panel * kPanelSize;
-      const std::uint64_t mask = _bzhi_u64(masks[panel], std::min(index_count - first, kPanelSize));
-      write_set_bits(mask, static_cast<std::uint32_t>(first), indexes + count);
-      count += std::popcount(mask);
-    }
-  }
-  return count;
-}
-
-std::size_t list_close_indexes(std::span<const float> estimates, const float* margins, float radius, float max_estimate,
-                               std::uint32_t* indexes) {
-  const auto compare = [&](std::size_t index) HWY_ATTR {
-    const FloatVector radii = hn::Add(hn::Set(kFloats, radius), hn::LoadU(kFloats, margins + index));
-    const FloatVector limits = hn::Max(hn::Mul(radii, radii), hn::Set(kFloats, max_estimate));
-    return hn::BitsFromMask(kFloats, hn::Le(hn::LoadU(kFloats, estimates.data() + index), limits));
-  };
-  return list_indexes<kLanes>(estimates.size(), compare, indexes);
-}
-
-std::size_t list_short_indexes(std::span<const ShortEstimate> estimates, ShortEstimate limit, std::uint32_t* indexes) {
-  const auto compare = [&](std::size_t index) HWY_ATTR {
-    return hn::BitsFromMask(kShorts, hn::Le(hn::LoadU(kShorts, estimates.data() + index), hn::Set(kShorts, limit)));
-  };
-  return list_indexes<2 * kLanes>(estimates.size(), compare, indexes);
 }
 
 }  // namespace
@@ -397,9 +377,7 @@ HWY_EXPORT(estimate_float32_tile);
 HWY_EXPORT(multiply_tile);
 HWY_EXPORT(estimate_listed_centers);
 HWY_EXPORT(find_minima);
-HWY_EXPORT(list_close_indexes);
 HWY_EXPORT(estimate_short_tile);
-HWY_EXPORT(list_short_indexes);
 
 void store_initial_chunk_sums(const std::uint8_t* chunk, std::int16_t* initial_sums) {
   const __m256i pairs = _mm256_maddubs_epi16(_mm256_set1_epi8(static_cast<char>(kRowCodeOffset)),
@@ -410,41 +388,7 @@ void store_initial_chunk_sums(const std::uint8_t* chunk, std::int16_t* initial_s
   _mm_storeu_si32(initial_sums, _mm_sub_epi16(_mm_setzero_si128(), sums));
 }
 
-__m256i load_keys(const std::int32_t* keys) { return _mm256_load_si256(reinterpret_cast<const __m256i*>(keys)); }
-
-// Returns the lowest of both vectors' lanes in every lane.
-__m256i broadcast_minimum(__m256i first, __m256i second) {
-  __m256i minima = _mm256_min_epi32(first, second);
-  minima = _mm256_min_epi32(minima, _mm256_permute2x128_si256(minima, minima, 1));
-  minima = _mm256_min_epi32(minima, _mm256_shuffle_epi32(minima, 0x4e));
-  return _mm256_min_epi32(minima, _mm256_shuffle_epi32(minima, 0xb1));
-}
-
 }  // namespace
-
-std::uint32_t LaneMinima::find_lowest_index() const {
-  const __m256i low = load_keys(keys.data());
-  const __m256i high = load_keys(&keys[8]);
-  const __m256i minimum = broadcast_minimum(low, high);
-  const auto match_lanes = [&](__m256i lanes) {
-    return static_cast<unsigned>(_mm256_movemask_ps(_mm256_castsi256_ps(_mm256_cmpeq_epi32(lanes, minimum))));
-  };
-  return get_index(std::countr_zero(match_lanes(low) | match_lanes(high) << 8));
-}
-
-float LaneMinima::bound_lowest_estimates() const {
-  // Keeps the keys that at most eight others exceed, and replaces the rest with the largest finite value.
-  const __m256i max_key = _mm256_castps_si256(_mm256_set1_ps(std::numeric_limits<float>::max()));
-  const auto keep_high_keys = [&](__m256i lanes) {
-    __m256i higher_counts = _mm256_setzero_si256();
-    for (const std::int32_t key : keys)
-      higher_counts = _mm256_sub_epi32(higher_counts, _mm256_cmpgt_epi32(_mm256_set1_epi32(key), lanes));
-    return _mm256_blendv_epi8(lanes, max_key, _mm256_cmpgt_epi32(higher_counts, _mm256_set1_epi32(8)));
-  };
-  const std::int32_t key = _mm256_cvtsi256_si32(
-      broadcast_minimum(keep_high_keys(load_keys(keys.data())), keep_high_keys(load_keys(&keys[8]))));
-  return std::bit_cast<float>(std::clamp(key | index_mask, 0, _mm256_cvtsi256_si32(max_key)));
-}
 
 Int8Panels::Int8Panels(const Int8Rows& centers)
     : column_count(pad_to_multiple(centers.get_dimension(), 4)),
@@ -453,16 +397,21 @@ Int8Panels::Int8Panels(const Int8Rows& centers)
       margins(scales.size(), 0),
       initial_sums(scales.size(), 0),
       remainders(scales.size(), 0),
+      group_margins(scales.size() / kEstimateGroupSize + kPanelSize, 0),
+      panel_margins(scales.size() / kPanelSize + kPanelSize, 0),
       codes(scales.size() * column_count, 0) {
   const std::size_t chunk_count = pad_to_multiple(column_count, kChunkSize) / kChunkSize;
-  std::ranges::copy(centers.get_remainders(), remainders.begin());
   initial_chunk_sums.assign(2 * scales.size() * chunk_count, 0);
   run_parallel_blocks(centers.get_row_count(), 4 * kPanelSize, [&](std::size_t begin, std::size_t end) {
     for (std::size_t center = begin; center < end; ++center) {
       const Int8Terms& terms = centers.get_terms(center);
+      remainders[center] = centers.get_remainders()[center];
       scales[center] = terms.scale;
       squared_norms[center] = terms.squared_norm;
       margins[center] = terms.margin;
+      float& group_margin = group_margins[center / kPanelSize * LaneMinima::kCount + center % LaneMinima::kCount];
+      group_margin = std::max(group_margin, terms.margin);
+      panel_margins[center / kPanelSize] = std::max(panel_margins[center / kPanelSize], terms.margin);
       initial_sums[center] = terms.initial_sum;
       const std::size_t lane = center % kPanelSize;
       const std::uint8_t* source = centers.get_codes(center).data();
@@ -490,14 +439,14 @@ Float32Panels::Float32Panels(MatrixView vectors, float padding)
   });
 }
 
-void estimate_int8_costs(const Int8Rows& rows, std::size_t row_count, const Int8Panels& panels,
+void estimate_int8_costs(const Int8Rows& rows, std::size_t row_count, const Int8Panels& panels, PositionRange range,
                          MutableMatrixView output, std::span<LaneMinima, kTileRowCount> minima) {
-  HWY_DYNAMIC_DISPATCH(estimate_int8_tile)(rows, row_count, panels, output, minima.data());
+  HWY_DYNAMIC_DISPATCH(estimate_int8_tile)(rows, row_count, panels, range, output, minima.data());
 }
 
-void estimate_int8_costs(const Int8Rows& rows, std::size_t row_count, const Int8Panels& panels,
+void estimate_int8_costs(const Int8Rows& rows, std::size_t row_count, const Int8Panels& panels, PositionRange range,
                          BasicMatrixView<ShortEstimate> output, std::span<LaneMinima, kTileRowCount> minima) {
-  HWY_DYNAMIC_DISPATCH(estimate_short_tile)(rows, row_count, panels, output, minima.data());
+  HWY_DYNAMIC_DISPATCH(estimate_short_tile)(rows, row_count, panels, range, output, minima.data());
 }
 
 void estimate_float32_costs(std::span<const float* const> rows, const Float32Panels& panels, MutableMatrixView output) {
@@ -514,16 +463,6 @@ void estimate_listed_costs(const Int8Rows& rows, std::size_t row, const Int8Rows
 }
 
 LaneMinima find_lane_minima(std::span<const float> estimates) { return HWY_DYNAMIC_DISPATCH(find_minima)(estimates); }
-
-std::size_t list_close_estimates(std::span<const float> estimates, const float* margins, float radius,
-                                 float max_estimate, std::uint32_t* indexes) {
-  return HWY_DYNAMIC_DISPATCH(list_close_indexes)(estimates, margins, radius, max_estimate, indexes);
-}
-
-std::size_t list_close_estimates(std::span<const ShortEstimate> estimates, float max_estimate, std::uint32_t* indexes) {
-  const auto limit = static_cast<ShortEstimate>(std::bit_cast<std::int32_t>(max_estimate) >> 16);
-  return HWY_DYNAMIC_DISPATCH(list_short_indexes)(estimates, limit, indexes);
-}
 
 }  // namespace coreset
 #endif

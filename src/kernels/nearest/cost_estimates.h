@@ -1,8 +1,10 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <limits>
 #include <span>
 
 #include "base/buffer.h"
@@ -29,15 +31,33 @@ struct LaneMinima {
   alignas(64) std::array<std::int32_t, kCount> keys;
   std::int32_t index_mask;
 
+  // Removes all estimates. Their indexes will be below `estimate_count`, a multiple of kCount.
+  void reset_keys(std::size_t estimate_count) {
+    keys.fill(std::numeric_limits<std::int32_t>::max());
+    index_mask = static_cast<std::int32_t>(std::bit_ceil(estimate_count / kCount) - 1);
+  }
+
   [[nodiscard]] std::uint32_t get_index(std::size_t lane) const { return (keys[lane] & index_mask) * kCount + lane; }
   [[nodiscard]] std::uint32_t find_lowest_index() const;
   // Returns a finite upper bound on the eight lowest finite estimates.
   [[nodiscard]] float bound_lowest_estimates() const;
 };
 
+// A group is the positions of one panel that are congruent modulo LaneMinima::kCount.
+inline constexpr std::size_t kEstimateGroupSize = kPanelSize / LaneMinima::kCount;
+
+// Positions in Int8Panels. `begin` is a multiple of kPanelSize, and so is `end` unless it is the center count.
+struct PositionRange {
+  std::size_t begin;
+  std::size_t end;
+};
+
 // Quantized centers, transposed for estimate_int8_costs().
 struct Int8Panels {
   explicit Int8Panels(const Int8Rows& centers);
+
+  // Returns the row size of a float32 output of estimate_int8_costs().
+  [[nodiscard]] std::size_t get_output_size() const { return scales.size() + group_margins.size(); }
 
   std::size_t column_count;  // A multiple of 4.
   // The centers' Int8Terms. The missing centers of the last panel are infinitely far.
@@ -46,6 +66,9 @@ struct Int8Panels {
   Buffer<float> margins;
   Buffer<std::int32_t> initial_sums;
   Buffer<float> remainders;
+  // The highest margin of each group and of each panel, and kPanelSize values of padding.
+  Buffer<float> group_margins;
+  Buffer<float> panel_margins;
   Buffer<std::uint8_t> codes;               // Indexed by [panel][column / 4][center][column % 4].
   Buffer<std::int16_t> initial_chunk_sums;  // Indexed by [panel][chunk][center][half], modulo 2^16.
 };
@@ -64,12 +87,14 @@ struct Float32Panels {
 
 // In these four, `output` has kTileRowCount rows of a padded size, and those beyond the input's are unspecified.
 
-// Computes the estimates of Int8Terms for the first `row_count` of the kTileRowCount `rows`.
-void estimate_int8_costs(const Int8Rows& rows, std::size_t row_count, const Int8Panels& panels,
+// Computes the estimates of Int8Terms for the first `row_count` of the kTileRowCount `rows` and the positions in
+// `range`, and adds them to `minima`. A row of `output` has the padded scores, which are the estimates minus the
+// row's squared_norm, and then the lowest estimate of each group. The index of a minimum is the first of its group.
+void estimate_int8_costs(const Int8Rows& rows, std::size_t row_count, const Int8Panels& panels, PositionRange range,
                          MutableMatrixView output, std::span<LaneMinima, kTileRowCount> minima);
 // The same for reduced vectors, with half the cache footprint. The estimates take a row's and a center's remainders as
 // parallel. The minima take their cosine as 1/2, which predicts the nearest center far better.
-void estimate_int8_costs(const Int8Rows& rows, std::size_t row_count, const Int8Panels& panels,
+void estimate_int8_costs(const Int8Rows& rows, std::size_t row_count, const Int8Panels& panels, PositionRange range,
                          BasicMatrixView<ShortEstimate> output, std::span<LaneMinima, kTileRowCount> minima);
 // Computes squared distances from differences. Eight times slower.
 void estimate_float32_costs(std::span<const float* const> rows, const Float32Panels& panels, MutableMatrixView output);
@@ -87,7 +112,12 @@ LaneMinima find_lane_minima(std::span<const float> estimates);
 // and returns their count. Reads padded arrays, and may write kPanelSize more indexes.
 std::size_t list_close_estimates(std::span<const float> estimates, const float* margins, float radius,
                                  float max_estimate, std::uint32_t* indexes);
-// The same, by `max_estimate` alone.
-std::size_t list_close_estimates(std::span<const ShortEstimate> estimates, float max_estimate, std::uint32_t* indexes);
+// The same, in any order, for the positions in `range` of one row of estimate_int8_costs(). Adds the
+// row's `squared_norm` to the listed scores.
+std::size_t list_close_estimates(std::span<float> output_row, float squared_norm, const Int8Panels& panels,
+                                 PositionRange range, float radius, float max_estimate, std::uint32_t* indexes);
+// The same for short estimates from position 0 on, with the highest margin of each panel.
+std::size_t list_close_estimates(std::span<const ShortEstimate> estimates, const Int8Panels& panels, float radius,
+                                 std::uint32_t* indexes);
 
 }  // namespace coreset

@@ -83,7 +83,11 @@ TEST_P(NearestCenterKindTest, ExactSearchMatchesExhaustiveSearch) {
                                                                       {100, 1027, 300},
                                                                       {60, 2, 4200},
                                                                       {99, 40, 41},
-                                                                      {150, 130, 1601}}) {
+                                                                      {70, 8, 2},
+                                                                      {70, 23, 10},
+                                                                      {90, 12, 1100},
+                                                                      {30, 9, 17000},
+                                                                      {150, 130, 2601}}) {
     SCOPED_TRACE(dimension);
     const Matrix points = make_points(GetParam(), row_count, dimension, 1);
     const Matrix centers = make_points(GetParam(), k, dimension, 2);
@@ -131,9 +135,9 @@ TEST_P(NearestCenterKindTest, UpdateFollowsMovedCentersIdenticallyInEachConfigur
 }
 
 TEST_P(NearestCenterKindTest, ReassignIsNearExactAndIdenticalInEachConfiguration) {
-  const Matrix points = make_points(GetParam(), 20000, 128, 11);
+  const Matrix points = make_points(GetParam(), 25000, 128, 11);
   const Matrix previous_centers = make_points(GetParam(), 500, 128, 12);
-  const MatrixView centers = points.get_view().slice_rows(0, 1600);
+  const MatrixView centers = points.get_view().slice_rows(0, 2600);
   std::optional<Assignment> expected;
   run_in_each_configuration([&] {
     NearestCenterTracker tracker(points);
@@ -154,16 +158,16 @@ TEST(NearestCenterTest, RowsOnALineFindTheCenterOppositeTheirHint) {
     for (std::size_t row = 0; row < row_count; ++row) std::ranges::fill(points.get_row(row), points.get_row(row)[0]);
     return points;
   };
-  const Matrix points = make_line(20000, 13);
-  const Matrix centers = make_line(1600, 14);
+  const Matrix points = make_line(63000, 13);
+  const Matrix centers = make_line(2600, 14);
   NearestCenterTracker tracker(points);
   tracker.assign(make_line(20, 15));
   expect_near_exact(tracker.reassign(centers), points, centers, 1e-4);
 }
 
 TEST(NearestCenterTest, SeparatedClustersAreNearExactIncludingRowsThatAreFarOnlyInTheLastColumn) {
-  Matrix points = make_points(PointKind::kMixture, 25001, 200, 7);
-  Matrix centers = make_points(PointKind::kMixture, 1600, 200, 8);
+  Matrix points = make_points(PointKind::kMixture, 40001, 200, 7);
+  Matrix centers = make_points(PointKind::kMixture, 2600, 200, 8);
   points.get_row(123).back() = centers.get_row(45).back() = 1000;
   const Assignment expected = NearestCenterTracker(points).assign(centers);
   expect_near_exact(expected, points, centers, 1e-4);
@@ -178,8 +182,8 @@ TEST(NearestCenterTest, RowsOfAnyNormFindFarCentersInEverySearch) {
     }
     return rows;
   };
-  const Matrix points = scale_some_rows(make_points(PointKind::kMixture, 50000, 200, 16), 20);
-  Matrix centers = scale_some_rows(make_points(PointKind::kMixture, 1600, 200, 17), 2);
+  const Matrix points = scale_some_rows(make_points(PointKind::kMixture, 63000, 200, 16), 20);
+  Matrix centers = scale_some_rows(make_points(PointKind::kMixture, 2600, 200, 17), 2);
   NearestCenterTracker tracker(points);
   const auto expect_exact_far_rows = [&](const Assignment& actual) {
     expect_near_exact(actual, points, centers, 1e-4);
@@ -193,6 +197,44 @@ TEST(NearestCenterTest, RowsOfAnyNormFindFarCentersInEverySearch) {
   expect_exact_far_rows(tracker.reassign(centers));
   std::ranges::copy(points.get_row(800), centers.get_row(0).begin());
   EXPECT_EQ(tracker.update(centers).costs[800], 0);
+}
+
+TEST(NearestCenterTest, CentersThatAreSkippedByNormIncludeNeitherTheNearestNorTheSecondNearest) {
+  const auto make_rows_of_three_norms = [](std::size_t row_count, std::uint64_t seed) {
+    Matrix rows = make_points(PointKind::kMixture, row_count, 128, seed);
+    for (std::size_t row = 0; row < row_count; ++row) {
+      for (float& value : rows.get_row(row)) value *= std::array{1.0F, 1.0F, 30.0F, 900.0F}[row % 4];
+    }
+    return rows;
+  };
+  const Matrix points = make_rows_of_three_norms(1001, 23);
+  const Matrix centers = make_rows_of_three_norms(2700, 24);
+  const Assignment expected = search_exhaustively(points, centers);
+  std::vector<float> second_costs(points.get_row_count(), std::numeric_limits<float>::infinity());
+  for (std::size_t row = 0; row < second_costs.size(); ++row) {
+    for (std::size_t center = 0; center < centers.get_row_count(); ++center) {
+      if (center == expected.labels[row]) continue;
+      second_costs[row] =
+          std::min(second_costs[row], compute_squared_distance(points.get_row(row), centers.get_row(center)));
+    }
+  }
+  // An index for few rows has no subspace.
+  for (const std::size_t row_count : {1, 1000000}) {
+    std::optional<std::vector<Alternatives>> expected_alternatives;
+    run_in_each_configuration([&] {
+      const CenterIndex index(centers, SearchAccuracy::kExact, {.row_count = row_count});
+      EXPECT_EQ(index.find_nearest(points).labels, expected.labels);
+      std::vector<Alternatives> alternatives(points.get_row_count());
+      index.search_rows({.rows = points}, [&](std::size_t row, const NearCenters& actual) {
+        EXPECT_EQ(actual.label, expected.labels[row]);
+        EXPECT_LE(index.get_centers().compute_cost(points.get_row(row), actual.alternatives[0]),
+                  1.2F * second_costs[row]);
+        alternatives[row] = actual.alternatives;
+      });
+      if (!expected_alternatives) expected_alternatives = alternatives;
+      EXPECT_EQ(alternatives, *expected_alternatives);
+    });
+  }
 }
 
 TEST(NearestCenterTest, HintsAndSubspacesLoseNothingOnRowsOfLowRank) {
@@ -209,12 +251,12 @@ TEST(NearestCenterTest, HintsAndSubspacesLoseNothingOnRowsOfLowRank) {
       return rows;
     };
     const Matrix points = make_low_rank_rows(8000, 19);
-    const Matrix centers = make_low_rank_rows(1600, 20);
+    const Matrix centers = make_low_rank_rows(2600, 20);
     const Assignment expected = search_exhaustively(points, centers);
     const Buffer<std::uint32_t> hints = find_nearest_centers(points, centers.get_view().slice_rows(0, 800)).labels;
 
     EXPECT_EQ(CenterIndex(centers, SearchAccuracy::kExact).find_nearest(points, hints).labels, expected.labels);
-    EXPECT_EQ(find_nearest_centers(points, centers).labels, expected.labels);
+    EXPECT_EQ(CenterIndex(centers, SearchAccuracy::kExact).find_nearest(points).labels, expected.labels);
     expect_near_exact(CenterIndex(centers, SearchAccuracy::kApproximate).find_nearest(points, hints), points, centers,
                       1e-4);
   }

@@ -16,11 +16,18 @@ namespace coreset {
 // The state of one row's search: its nearest center so far, and the alternatives, sorted in two vectors.
 class NearestSoFar {
  public:
+  // These bound the difference between two summation orders of one distance.
+  static constexpr float kUnderflowMargin = 1e-18F;
+  static float get_rounding_factor(std::size_t dimension) { return 1 + static_cast<float>(dimension + 32) * 0x1p-23F; }
+
+  NearestSoFar() = default;
+  NearestSoFar(std::uint32_t label, float cost) : label_(label), cost_(cost) {}
+
   [[nodiscard]] std::uint32_t get_label() const { return label_; }
 
   // Returns an upper bound on the distance of any center that is as near as the nearest, however its terms are summed.
   [[nodiscard]] float get_radius(std::size_t dimension) const {
-    return std::sqrt(cost_) * (1 + static_cast<float>(dimension + 32) * 0x1p-23F) + 1e-18F;
+    return std::sqrt(cost_) * get_rounding_factor(dimension) + kUnderflowMargin;
   }
 
   [[nodiscard]] bool has_center(std::uint32_t center) const {

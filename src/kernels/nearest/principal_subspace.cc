@@ -77,7 +77,9 @@ Matrix find_principal_directions(MatrixView vectors, std::size_t direction_count
   });
   const Float32Panels sample_panels(sample, 0);
   const Float32Panels column_panels(columns, 0);
-  Matrix basis(sample.get_view().slice_rows(0, direction_count));
+  Matrix basis(direction_count, vectors.dimension);
+  for (std::size_t row = 0; row < direction_count; ++row)
+    std::ranges::copy(sample.get_row(row * sample_size / direction_count), basis.get_row(row).begin());
   for (std::size_t iteration = 0; iteration < kIterationCount; ++iteration)
     basis = orthonormalize_rows(multiply_matrix(multiply_matrix(basis, sample_panels), column_panels));
   return basis;

@@ -1,0 +1,363 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <functional>
+#include <limits>
+#include <span>
+#include <vector>
+
+#include "kernels/distance.h"
+#include "kernels/distance_lanes.h"
+#include "kernels/nearest/center_tables.h"
+#include "kernels/nearest/isolated_centers.h"
+#include "kernels/nearest/nearest_so_far.h"
+
+// A row passes through up to four filters, from the cheapest to the most precise, until one of them leaves few centers:
+//   1. The neighbors of its hint, by the triangle inequality.
+//   2. All centers as int8 in their principal subspace, where no distance is larger than the true one.
+//   3. All centers as int8.
+//   4. All centers as float32, for rows that int8 cannot resolve, as in a tight cluster far from the others.
+// The int8 filters read the centers in order of their norms, and skip those whose norm differs too much from the row's.
+// Each filter computes its estimates first, so that the lowest usually needs the only exact distance.
+namespace coreset {
+
+// A filter passes a row on if it leaves more than one in this many centers.
+inline constexpr std::size_t kMinSelectivity = 6;
+// The int8 filter tests whether the remaining centers are too far after each segment of this many.
+inline constexpr std::size_t kSegmentSize = 4 * kPanelSize;
+
+using RowList = std::vector<std::uint32_t>;
+using RowSpan = std::span<const std::uint32_t>;
+using Tile = RowSpan;
+
+// Estimates of a row's squared distances, with sqrt(values[i]) <= distance + row_margin + margins[i].
+struct Estimates {
+  std::span<const float> values;
+  const float* margins;
+  float row_margin;
+  const std::uint32_t* order = nullptr;      // The center at each position, or null if they are equal.
+  const std::uint32_t* positions = nullptr;  // Of each value, or null if there is one for every position.
+
+  [[nodiscard]] std::uint32_t get_center(std::uint32_t index) const {
+    const std::uint32_t position = positions == nullptr ? index : positions[index];
+    return order == nullptr ? position : order[position];
+  }
+};
+
+// Returns an upper bound on a sum of norms and distances that has rounding and underflow errors.
+inline float bound_norm(float norm) { return 1.01F * norm + 1e-15F; }
+
+// Returns a norm above which a center is farther from a row than the LaneMinima::kCount centers of the lowest norms.
+inline float bound_center_norm(const CenterTables::Int8Table& table, float row_norm) {
+  return bound_norm(2 * row_norm + table.norms[LaneMinima::kCount - 1]);
+}
+
+// Searches one block of rows on one thread.
+class BlockSearch {
+ public:
+  BlockSearch(const CenterTables& tables, const SearchRequest& request, const NearCentersSink& sink)
+      : tables_(tables),
+        request_(request),
+        sink_(sink),
+        center_count_(tables.centers.get_count()),
+        dimension_(request.rows.dimension),
+        translated_(kTileRowCount, pad_to_multiple(dimension_, kChunkSize), 0),
+        codes_(kTileRowCount, dimension_, CodeRole::kRow, tables.int8 ? tables.int8->probable_margin : 0),
+        estimates_(kTileRowCount,
+                   (tables.int8 ? tables.int8->panels.get_output_size() : pad_to_multiple(center_count_, kPanelSize)) |
+                       LaneMinima::kCount),
+        listed_positions_(center_count_ + 2 * kPanelSize),
+        listed_estimates_(listed_positions_.size()),
+        listed_margins_(listed_positions_.size()),
+        close_indexes_(listed_positions_.size()) {}
+
+  // Each filter returns the rows that it passes on.
+  RowList filter_by_neighbors(RowSpan rows, const NeighborLists& lists, float radius_factor) {
+    RowList remaining_rows;
+    for (std::size_t index = 0; index < rows.size(); ++index) {
+      const std::uint32_t row = rows[index];
+      prefetch_values(request_.rows.get_row(rows[std::min(index + 2, rows.size() - 1)]));
+      NearestSoFar nearest;
+      evaluate_center(row, request_.hints[row], nearest);
+      const std::span<const std::uint32_t> neighbors =
+          lists.list_neighbors(nearest.get_label(), radius_factor * nearest.get_radius(dimension_));
+      if (neighbors.empty()) {
+        remaining_rows.push_back(row);
+        continue;
+      }
+      quantize_rows({&row, 1});
+      const Estimates estimates = estimate_listed(0, neighbors);
+      const LaneMinima minima = find_lane_minima(estimates.values);
+      finish_row(row, estimates, list_close_centers(row, estimates, minima, nearest), nearest);
+    }
+    return remaining_rows;
+  }
+
+  RowList filter_in_subspace(RowSpan rows, const CenterTables::SubspaceTable& table) {
+    Matrix buffer = table.subspace->make_buffer();
+    Int8Rows reduced(kTileRowCount, table.subspace->get_reduced_dimension(), CodeRole::kRow, 0);
+    BasicMatrix<ShortEstimate> bounds(kTileRowCount, pad_to_multiple(center_count_, kPanelSize) + kPanelSize / 2);
+    std::size_t finished_count = 0;
+    std::size_t failed_count = 0;
+    bool is_skipped = false;
+    std::size_t end = 0;
+    const auto estimate_tile = [&](Tile tile) {
+      // Where this filter fails for most rows, as on unclustered ones, it takes more time than it saves.
+      is_skipped = failed_count > finished_count + kTileRowCount / 2;
+      if (is_skipped) return;
+      quantize_rows(tile);
+      table.subspace->reduce_rows(translated_.get_view().slice_rows(0, tile.size()), buffer, reduced, 0);
+      end = start_scan(tile);
+      estimate_int8_costs(reduced, tile.size(), table.panels, {0, end}, bounds.get_mutable_view(), minima_);
+      for (std::size_t slot = 0; slot < tile.size(); ++slot) {
+        const Estimates leading = estimate_listed(slot, list_lane_minima(slot));
+        leading_centers_[slot] = leading.get_center(find_lane_minima(leading.values).find_lowest_index());
+        prefetch_values(tables_.centers.get_origins().get_row(leading_centers_[slot]));
+      }
+    };
+    // The lowest bounds give a radius, and the centers whose bound is within it get estimates in all dimensions.
+    const auto resolve_row = [&](std::uint32_t row, std::size_t slot) {
+      NearestSoFar nearest;
+      evaluate_center(row, leading_centers_[slot], nearest);
+      const float radius = nearest.get_radius(dimension_) + reduced.get_terms(slot).margin;
+      const std::size_t first = request_.needs_alternatives ? list_lane_minima(slot).size() : 0;
+      const std::size_t count =
+          list_close_estimates(bounds.get_row(slot).first(end), table.panels, radius, &listed_positions_[first]);
+      if (count > end / kMinSelectivity) return false;
+      search_listed_centers(row, slot, first + count, nearest);
+      return true;
+    };
+    return filter_tiles(rows, estimate_tile, [&](std::uint32_t row, std::size_t slot) {
+      const bool is_finished = !is_skipped && resolve_row(row, slot);
+      ++(is_finished ? finished_count : failed_count);
+      return is_finished;
+    });
+  }
+
+  RowList filter_in_int8(RowSpan rows, const CenterTables::Int8Table& table) {
+    PositionRange range{};
+    std::array<float, kTileRowCount> leading_costs{};
+    const auto estimate_tile = [&](Tile tile) {
+      quantize_rows(tile);
+      range.begin = range.end = start_scan(tile);
+      // The first segment has all centers with over a quarter of a row's norm, which a norm rarely excludes.
+      std::size_t begin =
+          std::ranges::lower_bound(table.norms, std::sqrt(std::abs(codes_.get_terms(0).squared_norm)) / 4) -
+          table.norms.begin();
+      do {
+        begin = std::min(begin, range.begin - 1) / kSegmentSize * kSegmentSize;
+        estimate_int8_costs(codes_, tile.size(), table.panels, {begin, range.begin}, estimates_.get_mutable_view(),
+                            minima_);
+        range.begin = begin;
+      } while (range.begin > 0 && !is_norm_too_low(tile, table.norms[range.begin - 1]));
+      // Separate loops let the processor overlap the latencies of different rows.
+      for (std::size_t slot = 0; slot < tile.size(); ++slot) leading_centers_[slot] = find_lowest_center(slot);
+      for (std::size_t slot = 0; slot < tile.size(); ++slot)
+        leading_costs[slot] = tables_.centers.compute_cost(request_.rows.get_row(tile[slot]), leading_centers_[slot]);
+    };
+    const auto resolve_row = [&](std::uint32_t row, std::size_t slot) {
+      NearestSoFar nearest(leading_centers_[slot], leading_costs[slot]);
+      const Estimates estimates{estimates_.get_row(slot), table.panels.margins.data(), codes_.get_terms(slot).margin,
+                                table.order.data()};
+      const std::size_t count =
+          list_close_estimates(estimates_.get_row(slot), codes_.get_terms(slot).squared_norm, table.panels, range,
+                               nearest.get_radius(dimension_) + estimates.row_margin, bound_alternatives(minima_[slot]),
+                               close_indexes_.data());
+      if (count > 2 * LaneMinima::kCount + center_count_ / kMinSelectivity) return false;
+      finish_row(row, estimates, std::span(close_indexes_).first(count), nearest);
+      return true;
+    };
+    return filter_tiles(rows, estimate_tile, resolve_row);
+  }
+
+  // Finds no alternatives.
+  RowList filter_isolated_centers(RowSpan rows) {
+    // The rounding errors and the offsets of two centers add up.
+    const float factor = NearestSoFar::get_rounding_factor(dimension_);
+    const CenterSet& centers = tables_.centers;
+    IsolatedCenterScan scan(centers.get_origins(), factor * factor,
+                            2 * (tables_.max_float32_margin + NearestSoFar::kUnderflowMargin));
+    std::array<std::uint32_t, kTransposedRowCount> labels{};
+    NearCenters result = NearestSoFar().get_result();
+    const auto resolve_row = [&, values = request_.rows](std::uint32_t row, std::size_t slot) {
+      if (labels[slot] == center_count_) return false;
+      result.label = labels[slot];
+      result.cost = centers.compute_cost(values.get_row(row), result.label);
+      sink_(row, result);
+      return true;
+    };
+    return filter_tiles(
+        rows, [&](Tile tile) { scan.find_centers(request_.rows, tile, labels); }, resolve_row, kTransposedRowCount);
+  }
+
+  void search_in_float32(RowSpan rows) {
+    const Float32Panels& panels = tables_.get_float32_panels();
+    const auto estimate_tile = [&](Tile tile) {
+      std::array<const float*, kTileRowCount> values{};
+      for (std::size_t slot = 0; slot < tile.size(); ++slot) values[slot] = request_.rows.get_row(tile[slot]).data();
+      estimate_float32_costs(std::span(values).first(tile.size()), panels, estimates_.get_mutable_view());
+    };
+    filter_tiles(rows, estimate_tile, [&](std::uint32_t row, std::size_t slot) {
+      NearestSoFar nearest;
+      const Estimates estimates{estimates_.get_row(slot).first(center_count_), tables_.float32_margins.data(), 0};
+      const LaneMinima minima =
+          find_lane_minima(estimates_.get_row(slot).first(pad_to_multiple(center_count_, LaneMinima::kCount)));
+      finish_row(row, estimates, list_close_centers(row, estimates, minima, nearest), nearest);
+      return true;
+    });
+  }
+
+ private:
+  // Calls estimate_tile(tile), then resolve_row(row, slot) for each of its rows, which returns whether it finished.
+  template <typename EstimateTile, typename ResolveRow>
+  RowList filter_tiles(RowSpan rows, const EstimateTile& estimate_tile, const ResolveRow& resolve_row,
+                       std::size_t tile_size = kTileRowCount) {
+    RowList remaining_rows;
+    const MatrixView values = request_.rows;
+    for (std::size_t first = 0; first < rows.size(); first += tile_size) {
+      const Tile tile = rows.subspan(first, std::min(tile_size, rows.size() - first));
+      estimate_tile(tile);
+      for (std::size_t slot = 0; slot < tile.size(); ++slot) {
+        if (first + slot + tile_size < rows.size()) prefetch_values(values.get_row(rows[first + slot + tile_size]));
+        if (!resolve_row(tile[slot], slot)) remaining_rows.push_back(tile[slot]);
+      }
+    }
+    return remaining_rows;
+  }
+
+  void quantize_rows(Tile tile) {
+    const std::vector<float>& origin = tables_.int8.value().origin;
+    for (std::size_t slot = 0; slot < tile.size(); ++slot) {
+      const std::span<const float> row = request_.rows.get_row(tile[slot]);
+      std::transform(row.begin(), row.end(), origin.begin(), translated_.get_row(slot).begin(), std::minus());
+    }
+    for (std::size_t slot = 0; slot < tile.size(); ++slot) codes_.quantize_row(slot, translated_.get_row(slot));
+  }
+
+  [[nodiscard]] float compute_row_norm(std::size_t slot) const {
+    return std::sqrt(compute_squared_norm(translated_.get_row(slot)));
+  }
+
+  // Returns the center with the lowest int8 score.
+  [[nodiscard]] std::uint32_t find_lowest_center(std::size_t slot) const {
+    const std::span<const float> scores = estimates_.get_row(slot);
+    const auto select_lower = [&](std::size_t first, std::size_t second) {
+      return first + (second - first) * static_cast<std::size_t>(scores[second] < scores[first]);
+    };
+    constexpr std::size_t kStride = LaneMinima::kCount;
+    const std::size_t first = minima_[slot].find_lowest_index();
+    const std::size_t position =
+        select_lower(select_lower(first, first + kStride), select_lower(first + 2 * kStride, first + 3 * kStride));
+    return tables_.int8.value().order[std::min(position, center_count_ - 1)];
+  }
+
+  // Returns the highest estimate that may belong to an alternative.
+  [[nodiscard]] float bound_alternatives(const LaneMinima& minima) const {
+    return request_.needs_alternatives ? minima.bound_lowest_estimates() : 0;
+  }
+
+  // Resets the minima of a quantized tile. Returns the position from which the norms are too high for all its rows.
+  std::size_t start_scan(Tile tile) {
+    const CenterTables::Int8Table& table = tables_.int8.value();
+    for (LaneMinima& minima : minima_) minima.reset_keys(table.panels.scales.size());
+    float max_norm = 0;
+    for (std::size_t slot = 0; slot < tile.size(); ++slot) {
+      max_norm = std::max(max_norm, bound_center_norm(table, compute_row_norm(slot)));
+      if (max_norm >= table.norms.back()) return center_count_;
+    }
+    const std::size_t end = std::ranges::upper_bound(table.norms, max_norm) - table.norms.begin();
+    return std::min(pad_to_multiple(end, kPanelSize), center_count_);
+  }
+
+  // Returns whether the minima of each row are nearer than any center with a norm of at most `center_norm`.
+  [[nodiscard]] bool is_norm_too_low(Tile tile, float center_norm) const {
+    for (std::size_t slot = 0; slot < tile.size(); ++slot) {
+      const std::uint32_t center = find_lowest_center(slot);
+      const float cost = tables_.centers.compute_cost(request_.rows.get_row(tile[slot]), center);
+      const float radius =
+          NearestSoFar(center, std::max(cost, bound_alternatives(minima_[slot]))).get_radius(dimension_);
+      if (compute_row_norm(slot) <= (radius + bound_norm(center_norm)) * NearestSoFar::get_rounding_factor(dimension_))
+        return false;
+    }
+    return true;
+  }
+
+  Estimates estimate_listed(std::size_t slot, std::span<const std::uint32_t> positions) {
+    const CenterTables::Int8Table& table = tables_.int8.value();
+    estimate_listed_costs(codes_, slot, table.rows, positions, listed_estimates_.data(), listed_margins_.data());
+    return {std::span(listed_estimates_).first(positions.size()), listed_margins_.data(), codes_.get_terms(slot).margin,
+            table.order.data(), positions.data()};
+  }
+
+  void evaluate_center(std::uint32_t row, std::uint32_t center, NearestSoFar& nearest) const {
+    if (!nearest.has_center(center))
+      nearest.add_center(center, tables_.centers.compute_cost(request_.rows.get_row(row), center));
+  }
+
+  // Evaluates the lowest estimate's center. Returns the estimates that may belong to a nearer one, or to an
+  // alternative.
+  std::span<const std::uint32_t> list_close_centers(std::uint32_t row, const Estimates& estimates,
+                                                    const LaneMinima& minima, NearestSoFar& nearest) {
+    const auto last_index = static_cast<std::uint32_t>(estimates.values.size() - 1);
+    evaluate_center(row, estimates.get_center(std::min(minima.find_lowest_index(), last_index)), nearest);
+    const std::size_t count =
+        list_close_estimates(estimates.values, estimates.margins, nearest.get_radius(dimension_) + estimates.row_margin,
+                             bound_alternatives(minima), close_indexes_.data());
+    return std::span(close_indexes_).first(count);
+  }
+
+  void finish_row(std::uint32_t row, const Estimates& estimates, std::span<const std::uint32_t> close_indexes,
+                  NearestSoFar& nearest) const {
+    float radius = nearest.get_radius(dimension_) + estimates.row_margin;
+    for (const std::uint32_t index : close_indexes) {
+      const std::uint32_t center = estimates.get_center(index);
+      if (nearest.has_center(center)) continue;
+      const float max_distance = radius + estimates.margins[index];
+      if (estimates.values[index] > max_distance * max_distance) {
+        nearest.add_alternative(center, estimates.values[index]);
+      } else {
+        nearest.add_center(center, tables_.centers.compute_cost(request_.rows.get_row(row), center));
+        radius = nearest.get_radius(dimension_) + estimates.row_margin;
+      }
+    }
+    sink_(row, nearest.get_result());
+  }
+
+  std::span<const std::uint32_t> list_lane_minima(std::size_t slot) {
+    for (std::size_t lane = 0; lane < LaneMinima::kCount; ++lane)
+      listed_positions_[lane] = std::min<std::uint32_t>(minima_[slot].get_index(lane), center_count_ - 1);
+    return std::span(listed_positions_).first(LaneMinima::kCount);
+  }
+
+  void search_listed_centers(std::uint32_t row, std::size_t slot, std::size_t count, NearestSoFar& nearest) {
+    std::fill_n(&listed_positions_[count], 4, 0);
+    count = std::max<std::size_t>(count, 1);
+    Estimates estimates = estimate_listed(slot, std::span(listed_positions_).first(pad_to_multiple(count, 4)));
+    estimates.values = estimates.values.first(count);
+    std::fill_n(&listed_estimates_[count], LaneMinima::kCount, std::numeric_limits<float>::infinity());
+    const LaneMinima minima =
+        find_lane_minima(std::span(listed_estimates_).first(pad_to_multiple(count, LaneMinima::kCount)));
+    finish_row(row, estimates, list_close_centers(row, estimates, minima, nearest), nearest);
+  }
+
+  const CenterTables& tables_;
+  const SearchRequest& request_;
+  const NearCentersSink& sink_;
+  std::size_t center_count_;
+  std::size_t dimension_;
+  // These have one slot for each row of a tile.
+  Matrix translated_;
+  Int8Rows codes_;
+  Matrix estimates_;
+  std::array<LaneMinima, kTileRowCount> minima_{};
+  std::array<std::uint32_t, kTileRowCount> leading_centers_{};
+  // These belong to one row.
+  Buffer<std::uint32_t> listed_positions_;
+  Buffer<float> listed_estimates_;
+  Buffer<float> listed_margins_;
+  Buffer<std::uint32_t> close_indexes_;
+};
+
+}  // namespace coreset
