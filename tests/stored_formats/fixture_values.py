@@ -8,7 +8,7 @@ import pyarrow.parquet as pq
 
 import coreset
 
-SITE_COUNT = 2
+CLUSTER_OPTIONS = {"site_count": 3, "region_count": 2, "thread_count": 2}
 REPORT_KEYS = ("kind", "parameters", "versions", "point_count", "dimension", "center_count", "cluster_sizes", "bytes")
 
 
@@ -34,7 +34,7 @@ def read_job(client, job_id):
     return values
 
 
-def read_labels(cluster, job_id, site, scratch_directory):
+def read_labels(cluster, job_id, site, scratch_directory, replica_of=None):
     path = Path(scratch_directory, "labels.parquet")
-    coreset.export_labels(job_id, path, site=site, config_path=cluster.config_path)
+    coreset.export_labels(job_id, path, site=site, replica_of=replica_of, config_path=cluster.config_path)
     return pq.read_table(path).to_pydict()

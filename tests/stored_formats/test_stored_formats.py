@@ -7,14 +7,22 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from fixture_values import SITE_COUNT, read_job, read_labels
+from fixture_values import CLUSTER_OPTIONS, read_job, read_labels, summarize_centers
 
 import coreset
-from harness.product import BINARY_DIRECTORY
+from harness.product import BINARY_DIRECTORY, run_command
 from polling import wait_until
 
 
-@pytest.fixture(params=sorted(path.parent.name for path in Path(__file__).parent.glob("*/expected.json")))
+def list_fixtures(file_name):
+    return sorted(path.parent.name for path in Path(__file__).parent.glob(f"*/{file_name}"))
+
+
+# Fixtures with a saved model also have named partitions, weights, a replica, a profile and initial centers.
+with_partitions = pytest.mark.parametrize("fixture_directory", list_fixtures("model.cbor"), indirect=True)
+
+
+@pytest.fixture(params=list_fixtures("expected.json"))
 def fixture_directory(request):
     return Path(__file__).parent / request.param
 
@@ -32,7 +40,7 @@ def select_program(monkeypatch):
 @pytest.fixture
 def cluster(fixture_directory, tmp_path):
     directory = shutil.copytree(fixture_directory / "cluster", tmp_path / "cluster")
-    with coreset.LocalCluster(directory, site_count=SITE_COUNT, thread_count=2) as cluster:
+    with coreset.LocalCluster(directory, **CLUSTER_OPTIONS) as cluster:
         yield cluster
 
 
@@ -88,14 +96,41 @@ def test_purge_of_a_site_that_is_retired_while_down_erases_its_stored_rows(fixtu
     directory = shutil.copytree(fixture_directory / "cluster", tmp_path / "cluster")
     store = next(directory.glob("nodes/region-0_site-0*/store"))
     detached_store = store.rename(tmp_path / "store")
-    with coreset.LocalCluster(directory, site_count=SITE_COUNT, thread_count=2) as cluster:
+    with coreset.LocalCluster(directory, **CLUSTER_OPTIONS) as cluster:
         cluster.client.retire_site(expected["site"], purge=True)
-    shutil.rmtree(store)
+    shutil.rmtree(store, ignore_errors=True)  # It exists only if the site has received a request.
     detached_store.rename(store)
 
     def is_erased():
         return not any(name.endswith((".rows", ".ids", ".labels")) for *_, names in os.walk(store) for name in names)
 
     assert not is_erased()
-    with coreset.LocalCluster(directory, site_count=SITE_COUNT, thread_count=2):
+    with coreset.LocalCluster(directory, **CLUSTER_OPTIONS):
         wait_until(is_erased)
+
+
+@with_partitions
+def test_stored_replica_holds_the_rows_weights_and_positions(cluster, expected, tmp_path):
+    client, (site, holder, _) = cluster.client, cluster.site_names
+    assert select_members(client.list_partitions("weighted"), expected["partitions"]) == expected["partitions"]
+    run_command("cluster", "link", directory=cluster.config_path.parent, node=site, state="cut")
+    rows = np.array(expected["weighted_rows"])
+    job = client.wait_for_job(client.submit_job(len(rows), dataset="weighted", allow_empty_sites=True)["job_id"])
+    assign_job_id = client.wait_for_job(client.assign_labels(job["job_id"])["job_id"])["job_id"]
+    labels = read_labels(cluster, assign_job_id, holder, tmp_path, replica_of=site)
+    assert labels["file_row"] == [0, 1, 3, 4, 5] * 2
+    profile = client.fetch_profile(assign_job_id)
+    np.testing.assert_array_equal(np.column_stack([profile["centers"], profile["weights"]])[labels["label"]], rows)
+
+
+@with_partitions
+def test_stored_profile_model_and_initial_centers_are_readable(cluster, expected, fixture_directory):
+    client, profile = cluster.client, expected["profile"]
+    assert select_members(client.fetch_profile(profile["job_id"]), profile) == profile
+    model = coreset.CoresetKMeans.load(fixture_directory / "model.cbor")
+    assert model.feature_names_in_.tolist() == ["x", "y"]
+    assert summarize_centers(model.cluster_centers_) == expected["jobs"]["initial-centers"]["values"]["centers"]
+    labels = model.predict(np.array(expected["weighted_rows"])[:, :2])
+    assert labels.tolist() == expected["labels"][profile["job_id"]]["label"]
+    rerun = client.wait_for_job(client.rerun_job(model.job_id_)["job_id"])
+    assert rerun["initial_centers_digest"] == client.get_job(model.job_id_)["initial_centers_digest"]
