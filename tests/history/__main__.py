@@ -13,7 +13,6 @@ from history.night_client import get_job_client_type
 from history.operations import HistoryWriter
 from history.partition_client import PartitionClient
 from history.site_audit import audit_site, erase_affected_jobs
-from history.verdict import check_directory
 from history.workload import read_workload
 
 
@@ -80,6 +79,8 @@ def main() -> int:
     elif arguments.command != "check":
         run_client(arguments)
         return 0
+    from history.verdict import check_directory  # The clients' hosts need neither SciPy nor scikit-learn.
+
     verdict = check_directory(arguments.directory)
     print(json.dumps(verdict.summary, indent=2))
     for violation in verdict.violations:
