@@ -145,6 +145,11 @@ std::vector<std::string> SiteClient::list_holders(const std::string& site, const
   const auto state = state_.lock();
   const std::vector<std::string>& serving = state->sites[site].serving_holders;
   if (!serving.empty()) std::ranges::rotate(holders, std::ranges::find(holders, serving.back()));
+  // The byte limit may allow only the first call, so a failing holder must not stay first.
+  std::ranges::stable_sort(holders, {}, [&](const std::string& name) {
+    const HolderState& holder = state->sites[site].holders[name];
+    return holder.first_failure_time ? holder.next_attempt_time : Milliseconds::min();
+  });
   return holders;
 }
 

@@ -6,6 +6,7 @@
 #include <future>
 
 #include "base/message.h"
+#include "relay/holder_race.h"
 
 namespace coreset {
 namespace {
@@ -103,6 +104,26 @@ TEST_F(SiteClientTest, DamagedHolderEndsTheJobOnlyIfNoOtherCanAnswer) {
   EXPECT_EQ(call_holders(ErrorCode::kDataLoss), ErrorCode::kDataLoss);
   EXPECT_EQ(call_holders(ErrorCode::kUnavailable), ErrorCode::kUnavailable);
   EXPECT_EQ(call_holders(std::nullopt), std::nullopt);
+}
+
+TEST_F(SiteClientTest, ReplicaAnswersAlthoughTheLimitAllowsOneCallAndTheFirstHolderTimesOut) {
+  transport_.handle_call = [&](const std::string& node, const auto&, auto&) {
+    if (node != "primary") return;
+    get_system_runtime().sleep_for(2 * kHedgeDelay, {});
+    throw Error(ErrorCode::kUnavailable, "timeout");
+  };
+  const auto try_call_holders = [&] {
+    SiteAccess access{.byte_limit = 150'000};
+    proto::SiteRequest request;
+    for (const char* holder : {"primary", "replica"}) request.mutable_version()->add_holders(holder);
+    try {
+      return client_.call_site(access, "seed", "primary", request, 100'000).empty();
+    } catch (const std::exception&) {
+      return false;
+    }
+  };
+
+  EXPECT_TRUE(try_call_holders() || try_call_holders());
 }
 
 TEST_F(SiteClientTest, PayloadThatFitsTheLimitArrivesAlthoughItsBoundDoesNot) {
