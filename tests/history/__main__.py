@@ -34,6 +34,7 @@ def parse_arguments() -> argparse.Namespace:
     jobs.add_argument("--name", required=True, help="unique among the job clients of a run")
     audit = commands.add_parser("audit", help="read every job again, after the clients and the faults have ended")
     audit.add_argument("--site", help="audit this site's labels and pins instead; run it on the site's host")
+    audit.add_argument("--lost-node", action="store_true", help="do not wait for releases, since a node is gone")
     erase = commands.add_parser("erase", help="delete the jobs that this host's purges listed, after every audit")
     check = commands.add_parser("check", help="check the histories in and below a directory")
     for command in (ingest, jobs, audit, erase):
@@ -65,7 +66,7 @@ def run_client(arguments: argparse.Namespace) -> None:
     history = HistoryWriter(arguments.directory / f"{name}.history")
     job_client = get_job_client_type(workload)(workload, ApiClient(arguments.config), name, history)
     if arguments.command == "audit":
-        job_client.audit_jobs()
+        job_client.audit_jobs(arguments.lost_node)
         return
     while not should_stop():
         job_client.run_random_job()

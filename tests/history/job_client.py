@@ -202,13 +202,13 @@ class JobClient:
             weights = np.load(io.BytesIO(files["coreset_weights.npy"]))
             result |= {"digests": compute_digests(files), "weight_sum": math.fsum(weights), "min_weight": weights.min()}
 
-    def audit_jobs(self) -> None:
+    def audit_jobs(self, has_lost_node: bool = False) -> None:
         """Lists every job, waits for its release, and fetches its result. Run it after all faults have ended."""
         with self._history.record_operation("list") as result:
             jobs = self._api.list_jobs()
             result["keys"] = {job["job_id"]: job["idempotency_key"] for job in jobs}
         for job in jobs:
-            self._wait_for_job(job["job_id"], lambda job: job["is_released"])
+            self._wait_for_job(job["job_id"], lambda job: job["is_released"] or has_lost_node)
             self.fetch_result(job["job_id"])
 
     def _wait_for_job(self, job_id: str, is_expected: Callable[[Json], bool]) -> Json:

@@ -43,7 +43,8 @@ def make_workload(options: RunOptions) -> Workload:
         return Workload(options.seed, sites, [dataset for dataset in DATASETS if dataset != DAILY_DATASET])
     # The last site of each region has no replica.
     replicas = {site: holder for site, holder in pairwise(sites) if site.split("/")[0] == holder.split("/")[0]}
-    return Workload(options.seed, sites, [DAILY_DATASET], replicas=replicas)
+    # The emulator would meter the requests that carry drops to other holders, which belong to no job.
+    return Workload(options.seed, sites, [DAILY_DATASET], replicas=replicas if options.client_count > 1 else {})
 
 
 def record_local_run(options: RunOptions, output_directory: Path) -> None:
