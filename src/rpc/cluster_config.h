@@ -63,8 +63,8 @@ struct JobStoreConfig {
 struct ClusterLimits {
   std::size_t max_concurrent_jobs = 4;
   std::size_t max_queued_jobs = 64;
-  std::uint64_t relay_memory_bytes = std::uint64_t{16} << 30;
-  std::uint64_t coordinator_memory_bytes = std::uint64_t{16} << 30;
+  std::uint64_t relay_memory_bytes = std::uint64_t{32} << 30;
+  std::uint64_t coordinator_memory_bytes = std::uint64_t{32} << 30;
   // How long a site keeps a superseded version that a job has pinned.
   double retention_days = 30;
   // A call fails after this long without a byte or a heartbeat from its peer.
