@@ -31,7 +31,7 @@ def test_fashion_mnist_on_40_sites_is_accurate(run_dataset):
     output = run_dataset(dataset)
 
     assert len(output.report["versions"]) == 40
-    assert output.report["reservoir_row_count"] < len(dataset.points) / 2
+    assert output.report["reservoir_row_count"] <= 1400 * 32 < len(dataset.points)
     assert_accurate(dataset.points, output, dataset.k)
     assert_bytes_match_emulator(output.report)
 
@@ -108,8 +108,9 @@ def test_bytes_sent_to_sites_grow_with_dimension_only_by_the_mean(run_dataset):
         mean_size_bytes = 8 * dimension * len(report["versions"])
         return sum(link["downstream_bytes"] for link in report["links"] if link["is_site_link"]) - mean_size_bytes
 
+    # Both request their coreset rows, which a job of at most 32 dimensions need not.
     # The number of seeding requests is random. One float32 broadcast of 1,024-dimensional centers is 655 kB.
-    assert measure_bytes_to_sites(1024) < 1.2 * measure_bytes_to_sites(32)
+    assert measure_bytes_to_sites(1024) < 1.2 * measure_bytes_to_sites(64)
 
 
 def test_files_beside_regions_are_ignored_and_a_site_may_have_several_files(tmp_path):
