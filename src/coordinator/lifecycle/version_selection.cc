@@ -84,6 +84,25 @@ void check_sites_covered(const CatalogSnapshot& catalog, const proto::JobSpecifi
   }
 }
 
+// Ingest refuses a file with IDs that another site has, but job store version 1 accepted it.
+void check_upgraded_files_distinct(const CatalogSnapshot& catalog, const proto::VersionList& versions) {
+  std::map<std::uint64_t, std::string_view> owners;
+  for (const proto::SiteVersion& version : versions.versions()) {
+    const proto::CatalogSite* site = find_site(catalog, version.site());
+    if (site == nullptr || site->last_unlisted_version() == 0) continue;
+    for (const proto::Partition& partition : site->partitions()) {
+      if (!is_partition_selected(partition.name(), version.first_partition(), version.last_partition())) continue;
+      for (const proto::PartitionFile& file : partition.files()) {
+        const std::string_view owner = owners.try_emplace(file.id_file_checksum(), version.site()).first->second;
+        check_argument(owner == version.site(),
+                       "partition={} of site={} has a file whose rows and IDs are also at site={}, so they would count "
+                       "twice; replace or drop them at one site",
+                       partition.name(), version.site(), owner);
+      }
+    }
+  }
+}
+
 // A relay calls only the nodes of its region.
 void keep_reachable_holders(const ClusterConfig& config, const CatalogSnapshot& catalog, VersionSelection& selection) {
   const SiteRegions nodes = locate_nodes(config);
@@ -197,6 +216,7 @@ VersionSelection select_versions(const ClusterConfig& config, const CatalogSnaps
       if (!reason.empty()) selection.late_sites.push_back(make_blocking_node(name, reason));
     }
   }
+  check_upgraded_files_distinct(catalog, selection.versions);
   keep_reachable_holders(config, catalog, selection);
   return selection;
 }
