@@ -14,6 +14,9 @@ namespace {
 constexpr double kMinNoiseMultiple = 4;
 // or this fraction of the mean cluster cost, as a center of a few outliers can.
 constexpr double kSufficientMoveGain = 0.005;
+// Per row, it must also gain this fraction of the mean row cost. The mean of a heavy cluster has less sampling noise
+// than quantization error, and moving its center changes many labels.
+constexpr double kMinRowGain = 1e-3;
 constexpr std::size_t kMaxLocalStepCount = 4;
 
 }  // namespace
@@ -53,6 +56,7 @@ void MovingCenters::free_all_centers() { std::ranges::fill(is_free_, 1); }
 CenterMoves MovingCenters::move_centers(const MergedClusters& clusters, Float64MatrixView partition_centers) {
   const std::size_t k = centers_.get_row_count();
   const double mean_cost = sum_values(clusters.moments.costs) / static_cast<double>(k);
+  const double mean_weight = sum_values(clusters.moments.weights) / static_cast<double>(k);
   if (compute_free_share() > 0.5) free_all_centers();
   std::vector<double> gains(k);
   std::vector<double> costs(k);
@@ -63,7 +67,8 @@ CenterMoves MovingCenters::move_centers(const MergedClusters& clusters, Float64M
     const std::span<double> center = centers_.get_row(cluster);
     const double gain = weight * compute_mean_offset(mean, center, is_cosine_);
     const double min_gain =
-        std::min(kMinNoiseMultiple * clusters.variances[cluster] / weight, kSufficientMoveGain * mean_cost);
+        std::max(std::min(kMinNoiseMultiple * clusters.variances[cluster] / weight, kSufficientMoveGain * mean_cost),
+                 kMinRowGain * mean_cost * weight / mean_weight);
     if (is_selective(mobility_) && gain > min_gain) is_free_[cluster] = 1;
     if (is_free(cluster)) {
       gains[cluster] = gain;

@@ -74,6 +74,23 @@ TEST(RefinementTest, FallingGainsEndAfterThreeRoundsNearTheConvergedCost) {
   EXPECT_LE(refinement.clusters.estimated_cost, 1.004 * search.run_iterations(50).get_solution().cost);
 }
 
+TEST(RefinementTest, HeavyClusterKeepsItsCenterUntilTheMoveExceedsQuantizationErrors) {
+  constexpr std::size_t kCenterCount = 100;
+  const Float64Matrix centers(kCenterCount, 1, 0);
+  MergedClusters clusters(centers);
+  std::ranges::fill(clusters.moments.weights, 1000);
+  clusters.moments.weights[0] = clusters.moments.weights[1] = 50'000;
+  clusters.variances = clusters.moments.costs = clusters.moments.weights;
+  clusters.moments.means.get_row(0)[0] = std::sqrt(4e-4);
+  clusters.moments.means.get_row(1)[0] = std::sqrt(2e-3);
+  MovingCenters moving(centers, Mobility::kSignificant, /*is_cosine=*/false);
+
+  moving.move_centers(clusters, centers);
+
+  EXPECT_FALSE(moving.is_free(0));
+  EXPECT_TRUE(moving.is_free(1));
+}
+
 TEST(RefinementTest, SeparatedClustersEndAfterTwoRoundsWithTheirMoments) {
   const WeightedPoints rows = TestPopulation(20, 48, 0.9, 1, 0, 3).draw_rows(9000, 3);
 

@@ -100,12 +100,27 @@ class WarmSearch {
     return total_gain;
   }
 
+  // Returns the estimates with a penalty on the labels that a relocation changes in clusters above the mean weight.
+  [[nodiscard]] std::vector<RelocationEstimate> add_label_penalties() const {
+    const std::vector<double>& weights = training_.get_clusters().weights;
+    const double mean_weight = sum_values(weights) / static_cast<double>(options_.k);
+    std::vector<RelocationEstimate> estimates = estimates_;
+    for (std::size_t cluster = 0; cluster < options_.k; ++cluster) {
+      const double penalty = get_min_gain() * std::max(0.0, weights[cluster] / mean_weight - 1);
+      RelocationEstimate& estimate = estimates[cluster];
+      // A gain stays positive, so that the center of an empty cluster can always be relocated.
+      estimate.split_gain = std::max(estimate.split_gain - penalty, 1e-6 * estimate.split_gain);
+      estimate.removal_loss += penalty;
+    }
+    return estimates;
+  }
+
   std::size_t relocate_centers(std::uint64_t seed) {
     estimates_.resize(options_.k);
     update_confirmed_estimates(training_, held_out_, seed, estimates_);
     Float64Matrix means = centers_;
     const std::vector<std::uint32_t> removed_centers =
-        apply_relocations(estimates_, {.min_gain = get_min_gain()}, means);
+        apply_relocations(add_label_penalties(), {.min_gain = get_min_gain()}, means);
     // A cluster that only loses an outlier, or gains one, keeps its center.
     const std::vector<double> gains = measure_gains(training_, means);
     for (std::size_t cluster = 0; cluster < options_.k; ++cluster) {
