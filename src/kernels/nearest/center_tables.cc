@@ -177,7 +177,10 @@ CenterTables::CenterTables(CenterSet center_set, SearchAccuracy search_accuracy,
       row_count < (has_subspace ? kMinReducedRowCount : kMinAnalyzedRowsPerColumn * dimension))
     return;
 
-  const std::size_t reduced_dimension = std::min(kMaxReducedDimension, 3 * dimension / 128 * 16);
+  // The approximate search also ranks the alternatives in the subspace, which needs more dimensions.
+  const std::size_t reduced_dimension =
+      std::min(kMaxReducedDimension,
+               accuracy == SearchAccuracy::kExact ? pad_to_multiple(5 * dimension / 16, 16) : 3 * dimension / 128 * 16);
   reduced =
       reduce_centers(translated, has_subspace ? similar_tables->reduced->subspace
                                               : std::make_shared<PrincipalSubspace>(translated, reduced_dimension));
