@@ -21,7 +21,7 @@ constexpr double kMeanDistortionFactor = 0.08;
 constexpr double kRelativeDistortion = 0.2;
 
 // One round cannot tell converged centers from a plateau of Lloyd's iteration, which may be 2.5% higher. So all centers
-// converge on trial if they are provisional, or if more than this share of them has moved.
+// converge on trial if they are provisional, or if more than this share of them has moved, by count and by weight.
 constexpr double kMaxUncheckedFreeShare = 0.125;
 // The trial's centers win if they gain this fraction of the cost. Up to 0.6% may be a fit to the reservoirs' noise.
 constexpr double kMinTrialGain = 0.007;
@@ -107,7 +107,7 @@ std::optional<RefinedCenters> CenterRefinement::finish_round(std::span<const pro
     const auto& [weights, means, costs] = clusters.moments;
     return RefinedCenters{centers_.get_centers(), moves.cost, partition_centers_, weights, means, costs};
   };
-  if (needs_convergence_check(moves)) {
+  if (needs_convergence_check(moves, clusters.moments.weights)) {
     stable_result_ = make_result();
     centers_.free_all_centers();
     const CenterMoves other_moves = centers_.move_centers(clusters, partition_centers_);
@@ -133,11 +133,15 @@ void CenterRefinement::add_differences(Float64MatrixView targets, std::span<cons
   apply_center_changes(bytes, partition_centers_);
 }
 
-bool CenterRefinement::needs_convergence_check(const CenterMoves& moves) const {
+bool CenterRefinement::needs_convergence_check(const CenterMoves& moves, std::span<const double> weights) const {
   if (stable_result_ || !is_selective(centers_.get_mobility())) return false;
   const double free_share = centers_.compute_free_share();
   if (free_share <= 0.5 && !moves.is_negligible()) return false;
-  return centers_.get_mobility() == Mobility::kProvisional || free_share > kMaxUncheckedFreeShare;
+  double free_weight = 0;
+  for (std::size_t cluster = 0; cluster < weights.size(); ++cluster)
+    free_weight += centers_.is_free(cluster) ? weights[cluster] : 0;
+  return centers_.get_mobility() == Mobility::kProvisional ||
+         std::min(free_share, free_weight / sum_values(weights)) > kMaxUncheckedFreeShare;
 }
 
 bool CenterRefinement::update_convergence(const CenterMoves& moves, double reassignment_gain) {

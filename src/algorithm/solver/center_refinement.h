@@ -39,7 +39,7 @@ class CenterRefinement {
  private:
   // Sets the bytes that move partition_centers_ to `targets`.
   void add_differences(Float64MatrixView targets, std::span<const float> tolerances, int max_bit_count);
-  [[nodiscard]] bool needs_convergence_check(const CenterMoves& moves) const;
+  [[nodiscard]] bool needs_convergence_check(const CenterMoves& moves, std::span<const double> weights) const;
   // Counts a round in which all centers are free, and returns whether they have converged.
   [[nodiscard]] bool update_convergence(const CenterMoves& moves, double reassignment_gain);
   void prepare_update(const Float64Moments& moments, const CenterMoves& moves);
