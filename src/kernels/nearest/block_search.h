@@ -138,7 +138,6 @@ class BlockSearch {
 
   RowList filter_in_int8(RowSpan rows, const CenterTables::Int8Table& table) {
     PositionRange range{};
-    std::array<float, kTileRowCount> leading_costs{};
     const auto estimate_tile = [&](Tile tile) {
       quantize_rows(tile);
       range.begin = range.end = start_scan(tile);
@@ -152,19 +151,16 @@ class BlockSearch {
                             minima_);
         range.begin = begin;
       } while (range.begin > 0 && !is_norm_too_low(tile, table.norms[range.begin - 1]));
-      // Separate loops let the processor overlap the latencies of different rows.
       for (std::size_t slot = 0; slot < tile.size(); ++slot) leading_centers_[slot] = find_lowest_center(slot);
-      for (std::size_t slot = 0; slot < tile.size(); ++slot)
-        leading_costs[slot] = tables_.centers.compute_cost(request_.rows.get_row(tile[slot]), leading_centers_[slot]);
+      evaluate_leading_centers(tile);
     };
     const auto resolve_row = [&](std::uint32_t row, std::size_t slot) {
-      NearestSoFar nearest(leading_centers_[slot], leading_costs[slot]);
+      NearestSoFar nearest(leading_centers_[slot], leading_costs_[slot]);
       const Estimates estimates{estimates_.get_row(slot), table.panels.margins.data(), codes_.get_terms(slot).margin,
                                 table.order.data()};
-      const std::size_t count =
-          list_close_estimates(estimates_.get_row(slot), codes_.get_terms(slot).squared_norm, table.panels, range,
-                               nearest.get_radius(dimension_) + estimates.row_margin, bound_alternatives(minima_[slot]),
-                               close_indexes_.data());
+      const std::size_t count = list_close_estimates(
+          estimates_.get_row(slot), codes_.get_terms(slot).squared_norm, table.panels, range,
+          nearest.get_radius(dimension_) + estimates.row_margin, alternative_bounds_[slot], close_indexes_.data());
       if (count > 2 * LaneMinima::kCount + center_count_ / kMinSelectivity) return false;
       finish_row(row, estimates, std::span(close_indexes_).first(count), nearest);
       return true;
@@ -198,13 +194,20 @@ class BlockSearch {
       std::array<const float*, kTileRowCount> values{};
       for (std::size_t slot = 0; slot < tile.size(); ++slot) values[slot] = request_.rows.get_row(tile[slot]).data();
       estimate_float32_costs(std::span(values).first(tile.size()), panels, estimates_.get_mutable_view());
+      for (std::size_t slot = 0; slot < tile.size(); ++slot)
+        minima_[slot] =
+            find_lane_minima(estimates_.get_row(slot).first(pad_to_multiple(center_count_, LaneMinima::kCount)));
+      for (std::size_t slot = 0; slot < tile.size(); ++slot)
+        leading_centers_[slot] = std::min<std::uint32_t>(minima_[slot].find_lowest_index(), center_count_ - 1);
+      evaluate_leading_centers(tile);
     };
     filter_tiles(rows, estimate_tile, [&](std::uint32_t row, std::size_t slot) {
-      NearestSoFar nearest;
+      NearestSoFar nearest(leading_centers_[slot], leading_costs_[slot]);
       const Estimates estimates{estimates_.get_row(slot).first(center_count_), tables_.float32_margins.data(), 0};
-      const LaneMinima minima =
-          find_lane_minima(estimates_.get_row(slot).first(pad_to_multiple(center_count_, LaneMinima::kCount)));
-      finish_row(row, estimates, list_close_centers(row, estimates, minima, nearest), nearest);
+      const std::size_t count =
+          list_close_estimates(estimates.values, estimates.margins, nearest.get_radius(dimension_),
+                               alternative_bounds_[slot], close_indexes_.data());
+      finish_row(row, estimates, std::span(close_indexes_).first(count), nearest);
       return true;
     });
   }
@@ -291,6 +294,14 @@ class BlockSearch {
             table.order.data(), positions.data()};
   }
 
+  // Separate loops let the processor overlap the latencies of different rows.
+  void evaluate_leading_centers(Tile tile) {
+    for (std::size_t slot = 0; slot < tile.size(); ++slot)
+      leading_costs_[slot] = tables_.centers.compute_cost(request_.rows.get_row(tile[slot]), leading_centers_[slot]);
+    for (std::size_t slot = 0; slot < tile.size(); ++slot)
+      alternative_bounds_[slot] = bound_alternatives(minima_[slot]);
+  }
+
   void evaluate_center(std::uint32_t row, std::uint32_t center, NearestSoFar& nearest) const {
     if (!nearest.has_center(center))
       nearest.add_center(center, tables_.centers.compute_cost(request_.rows.get_row(row), center));
@@ -353,6 +364,8 @@ class BlockSearch {
   Matrix estimates_;
   std::array<LaneMinima, kTileRowCount> minima_{};
   std::array<std::uint32_t, kTileRowCount> leading_centers_{};
+  std::array<float, kTileRowCount> leading_costs_{};
+  std::array<float, kTileRowCount> alternative_bounds_{};
   // These belong to one row.
   Buffer<std::uint32_t> listed_positions_;
   Buffer<float> listed_estimates_;
