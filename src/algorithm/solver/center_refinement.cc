@@ -27,10 +27,11 @@ constexpr double kMaxUncheckedFreeShare = 0.125;
 constexpr double kMinTrialGain = 0.007;
 // The assignments have converged when a round's changes gain less than this fraction of the cost.
 constexpr double kMinReassignmentGain = 3e-4;
-// They are also close enough if those gains have fallen by kGainDecay per round, from at most kMaxDecayingGain. Further
-// rounds would then gain about 0.25% at most. Where weak structure is emerging, the gains rise instead.
-constexpr double kGainDecay = 0.85;
-constexpr double kMaxDecayingGain = 1.8e-3;
+// Except on trial, they are also close enough if those gains have fallen by kGainDecay per round, from at most
+// kMaxDecayingGain. Further rounds would then gain about 0.3%. Where weak structure is emerging, the gains rise
+// instead.
+constexpr double kGainDecay = 0.95;
+constexpr double kMaxDecayingGain = 2e-3;
 // Lloyd's step is too short where clusters overlap, because rows change sides as the centers move.
 constexpr double kStepFactor = 1.7;
 // Each step also repeats this fraction of the last one. Weak structure then emerges in half as many rounds.
@@ -149,7 +150,8 @@ bool CenterRefinement::update_convergence(const CenterMoves& moves, double reass
   if (++converging_round_count_ == 1) return false;
   decayed_gain_ *= kGainDecay;
   if (reassignment_gain <= std::max(kMinReassignmentGain * moves.cost, decayed_gain_)) return true;
-  if (converging_round_count_ == 2) decayed_gain_ = std::min(reassignment_gain, kMaxDecayingGain * moves.cost);
+  if (converging_round_count_ == 2 && !stable_result_)
+    decayed_gain_ = std::min(reassignment_gain, kMaxDecayingGain * moves.cost);
   return false;
 }
 
