@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "algorithm/clusters/center_arithmetic.h"
 #include "algorithm/clusters/cluster_groups.h"
 #include "algorithm/clusters/cluster_moments.h"
 #include "base/parallel.h"
@@ -10,7 +11,7 @@
 namespace coreset {
 namespace {
 
-// A cluster with very few rows has an unreliable spread, which is not worth matching at any scale.
+// A scatter that needs a larger scale consists of rounding errors.
 constexpr double kMaxScale = 2;
 
 }  // namespace
@@ -54,8 +55,27 @@ Calibration SampleMoments::normalize_weights(double total_weight) const {
           Float64Matrix(weights_.size(), centers_.get_dimension(), 0)};
 }
 
+// A row that is tied between two clusters can have one label in the reservoir and the other after quantization. If it
+// holds much of a cluster's cost, a scale per cluster would distort both. The total scatter does not depend on that.
+double SampleMoments::compute_scale(const RefinedCenters& target) const {
+  double scatter = 0;
+  double target_scatter = 0;
+  for (std::size_t cluster = 0; cluster < weights_.size(); ++cluster) {
+    const double weight = weights_[cluster];
+    const double target_weight = target.weights[cluster];
+    const double mean_offset = compute_float64_cost(target.means.get_row(cluster), centers_.get_row(cluster));
+    target_scatter += std::max(0.0, target.costs[cluster] - target_weight * mean_offset);
+    if (weight == 0) continue;
+    double variance = costs_[cluster] / weight;
+    for (const double sum : sums_.get_row(cluster)) variance -= (sum / weight) * (sum / weight);
+    scatter += target_weight * std::max(0.0, variance);
+  }
+  return scatter > 0 ? std::min(std::sqrt(target_scatter / scatter), kMaxScale) : 1;
+}
+
 Calibration SampleMoments::calibrate_clusters(const RefinedCenters& target, double total_weight) const {
   Calibration calibration = normalize_weights(total_weight);
+  const double scale = compute_scale(target);
   double calibrated_weight = 0;
   for (std::size_t cluster = 0; cluster < weights_.size(); ++cluster) {
     const double weight = weights_[cluster];
@@ -71,14 +91,7 @@ Calibration SampleMoments::calibrate_clusters(const RefinedCenters& target, doub
       calibration.appended_clusters.push_back(cluster);
       continue;
     }
-    double variance = costs_[cluster] / weight;
-    double target_variance = target.costs[cluster] / target_weight;
-    for (std::size_t column = 0; column < center.size(); ++column) {
-      variance -= (sum[column] / weight) * (sum[column] / weight);
-      target_variance -= (offset[column] - center[column]) * (offset[column] - center[column]);
-    }
-    const double scale = calibration.scales[cluster] =
-        variance > 0 ? std::min(std::sqrt(std::max(0.0, target_variance) / variance), kMaxScale) : 1;
+    calibration.scales[cluster] = scale;
     for (std::size_t column = 0; column < center.size(); ++column)
       offset[column] -= scale * (center[column] + sum[column] / weight);
   }

@@ -11,8 +11,8 @@
 
 namespace coreset {
 
-// Maps each final cluster's coreset rows so that their weight, mean and cost equal the reservoirs'. The first three
-// members have one entry per cluster.
+// Maps the coreset's rows so that each final cluster's weight and mean, and the total cost, equal the reservoirs'. The
+// first three members have one entry per cluster.
 struct Calibration {
   // Moves a row of cluster c to scales[c] * row + offsets[c]. Stored results depend on this arithmetic. Parallel.
   void transform_rows(std::span<const std::uint32_t> clusters, MutableMatrixView rows) const;
@@ -37,6 +37,8 @@ class SampleMoments {
   [[nodiscard]] Calibration normalize_weights(double total_weight) const;
 
  private:
+  [[nodiscard]] double compute_scale(const RefinedCenters& target) const;
+
   Float64Matrix centers_;
   std::vector<double> weights_;
   Float64Matrix sums_;  // Of the weighted differences from the centers.

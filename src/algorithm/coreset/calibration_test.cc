@@ -31,5 +31,17 @@ TEST(CalibrationTest, ClustersGetTheTargetWeightMeanAndCost) {
   EXPECT_THAT(calibration.offsets.get_row(1), ElementsAre(101));
 }
 
+TEST(CalibrationTest, CostlyRowWithAnotherLabelInTheReservoirDoesNotChangeTheScale) {
+  const RefinedCenters target{.partition_centers = make_column<double>({0, 1000}),
+                              .weights = {1001, 1000},
+                              .means = make_column<double>({500.0 / 1001, 1000}),
+                              .costs = {1000 + 500 * 500, 1000}};
+  SampleMoments moments(target.partition_centers);
+  moments.add_rows({make_column<float>({-1, 1, 500, 999, 1001}), {500, 500, 1, 500, 500}},
+                   {{0, 0, 1, 1, 1}, {1, 1, 500 * 500, 1, 1}});
+
+  EXPECT_THAT(moments.calibrate_clusters(target, 2001).scales, testing::Each(testing::DoubleNear(1, 1e-3)));
+}
+
 }  // namespace
 }  // namespace coreset
