@@ -37,6 +37,12 @@ constexpr double kStepFactor = 1.7;
 // Each step also repeats this fraction of the last one. Weak structure then emerges in half as many rounds.
 constexpr double kMomentum = 0.6;
 
+// The means' errors are relative to the cost at the partition centers, which after a large move is far above the
+// result's.
+bool are_means_precise(const Float64Moments& moments, const CenterMoves& moves) {
+  return sum_values(moments.costs) <= 2 * moves.cost;
+}
+
 void apply_reply(const proto::RegionMoments& reply, bool has_noise, MergedClusters& region) {
   const int count = reply.cluster_gaps_size();
   check_argument(reply.weights_size() == count && reply.mean_costs_size() == count &&
@@ -78,7 +84,8 @@ CenterRefinement::CenterRefinement(const proto::CenterSolution& solution, const 
   const Float64Matrix& centers = centers_.get_centers();
   const std::size_t k = centers.get_row_count();
   update_.set_center_count(k);
-  update_.set_starts_from_shared_centers(mobility != Mobility::kAll && options.shared_centers.row_count > 0);
+  update_.set_starts_from_shared_centers(solution.is_warm() && mobility != Mobility::kAll &&
+                                         options.shared_centers.row_count > 0);
   update_.set_mean_distortion(max_mean_distortion_);
   update_.set_needs_noise(is_selective(mobility));
   partition_centers_ = update_.starts_from_shared_centers()
@@ -108,7 +115,8 @@ std::optional<RefinedCenters> CenterRefinement::finish_round(std::span<const pro
     const auto& [weights, means, costs] = clusters.moments;
     return RefinedCenters{centers_.get_centers(), moves.cost, partition_centers_, weights, means, costs};
   };
-  if (needs_convergence_check(moves, clusters.moments.weights)) {
+  const bool is_precise = centers_.compute_free_share() == 0 || are_means_precise(clusters.moments, moves);
+  if (is_precise && needs_convergence_check(moves, clusters.moments.weights)) {
     stable_result_ = make_result();
     centers_.free_all_centers();
     const CenterMoves other_moves = centers_.move_centers(clusters, partition_centers_);
@@ -117,7 +125,7 @@ std::optional<RefinedCenters> CenterRefinement::finish_round(std::span<const pro
   const bool has_converged = stable_result_ || centers_.get_mobility() == Mobility::kAll
                                  ? update_convergence(moves, reassignment_gain)
                                  : moves.is_negligible();
-  if (has_converged || round_count_ == kMaxRefinementRoundCount ||
+  if ((is_precise && has_converged) || round_count_ == kMaxRefinementRoundCount ||
       link_bytes_ >= get_refinement_byte_limit(update_.center_count(), partition_centers_.get_dimension())) {
     if (stable_result_ && stable_result_->estimated_cost <= (1 + kMinTrialGain) * moves.cost)
       return std::move(stable_result_);
@@ -157,8 +165,9 @@ bool CenterRefinement::update_convergence(const CenterMoves& moves, double reass
 
 void CenterRefinement::prepare_update(const Float64Moments& moments, const CenterMoves& moves) {
   // The first step removes the solver's sampling error, which needs no overshoot.
-  const double step_factor = converging_round_count_ > 1 ? kStepFactor : 1;
-  const double momentum = converging_round_count_ > 2 ? kMomentum : 0;
+  const bool is_precise = are_means_precise(moments, moves);
+  const double step_factor = is_precise && converging_round_count_ > 1 ? kStepFactor : 1;
+  const double momentum = is_precise && converging_round_count_ > 2 ? kMomentum : 0;
   Float64Matrix targets = partition_centers_;
   if (round_count_ == 1) previous_partition_centers_ = targets;
   run_parallel(targets.get_row_count(), [&](std::size_t cluster) {
