@@ -8,7 +8,7 @@ from harness.accuracy_suites import INDEX_KINDS
 from harness.adversary import Adversary
 from harness.baseline import fit_centers, run_lloyd, seed_centers
 from harness.data_kinds import generate_dataset
-from harness.datasets import Shape
+from harness.datasets import Shape, split_unevenly
 from harness.evaluation import MAX_COST_RATIO, check_output
 from harness.field_kinds import FIELD_KINDS
 from harness.oracle import compute_cost
@@ -34,6 +34,38 @@ def test_centers_on_weak_topics_cost_as_little_as_the_baseline(run_dataset):
     centers = run_dataset(dataset).centers
 
     assert compute_cost(dataset.points, centers) <= MAX_COST_RATIO * compute_cost(dataset.points, baseline_centers)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_calibration_does_not_distort_clusters_with_costly_tied_rows(run_dataset, seed):
+    dataset = generate_dataset("tied_missing_values", Shape(200_000, 24, 20), seed)
+
+    output = run_dataset(dataset)
+
+    adversary = Adversary(dataset.points, output, output.centers, dataset.k, np.random.default_rng(0))
+    assert adversary.anneal(output.centers, -1, 10).error >= -output.report["accuracy"]["estimated_error"]
+
+
+def test_standardized_warm_start_on_fewer_distinct_rows_than_k_has_no_cost(run_dataset, tmp_path):
+    random = np.random.default_rng(0)
+    dataset = split_unevenly(random.random((100_000, 7)) < 0.01, k=100)
+    np.save(tmp_path / "initial.npy", (random.random((100, 7)) < 0.1) + random.normal(0, 0.01, (100, 7)))
+
+    output = run_dataset(dataset, standardize=True, initial_centers=tmp_path / "initial.npy")
+
+    assert output.report["estimated_cost"] == 0
+
+
+def test_warm_start_converges_after_tight_clusters_shift_by_many_radii(run_dataset, tmp_path):
+    random = np.random.default_rng(0)
+    means = random.normal(0, 1, (24, 8))
+    points = np.vstack([np.repeat(means, 2000, axis=0), means + random.normal(0, 0.001, means.shape)])
+    dataset = split_unevenly(points, k=24)
+    np.save(tmp_path / "initial.npy", means + random.normal(0, 0.1, means.shape))
+
+    output = run_dataset(dataset, initial_centers=tmp_path / "initial.npy")
+
+    assert compute_cost(dataset.points, output.centers) <= MAX_COST_RATIO * compute_cost(dataset.points, means)
 
 
 @pytest.mark.parametrize("kind", INDEX_KINDS)

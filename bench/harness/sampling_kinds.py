@@ -6,7 +6,7 @@ from functools import partial
 
 import numpy as np
 
-from harness.datasets import Dataset, Random, Shape, compute_zipf_shares
+from harness.datasets import Dataset, Random, Shape, compute_zipf_shares, split_unevenly
 from harness.field_kinds import build_dataset, draw_directions, draw_noise
 from harness.product_random import compute_sketch_basis
 
@@ -70,6 +70,25 @@ def generate_null_space_outliers(shape: Shape, random: Random) -> Dataset:
     return replace(dataset, job_options={"seed": job_seed})
 
 
+def generate_tied_missing_values(shape: Shape, random: Random) -> Dataset:
+    """Rare missing-value codes in k - 1 columns. A row with two codes is costly, and tied between two clusters."""
+    points = random.standard_normal((shape.row_count, shape.dimension), np.float32)
+    columns = points[:, : shape.k - 1]
+    columns[random.random(columns.shape) < 0.003] = -999
+    return split_unevenly(points, shape.k, region_count=1)
+
+
+def generate_dominant_outliers(shape: Shape, random: Random) -> Dataset:
+    """Unit rows of rank 20, and 40 k outliers with 70% of the cost. Sizing by variance leaves too few unit rows."""
+    rank, count = min(20, shape.dimension), 40 * shape.k
+    basis = np.linalg.qr(draw_noise(random, shape.dimension, rank)).Q
+    points = draw_directions(random, shape.row_count, rank) @ basis.T
+    start = 0.45 * points[: shape.k]
+    distance = (7 / 3 * shape.row_count / count) ** 0.5
+    points[random.choice(shape.row_count, count, replace=False)] = distance * draw_noise(random, count, shape.dimension)
+    return build_dataset(points, shape.k, start)
+
+
 SAMPLING_KINDS: dict[str, Callable[[Shape, Random], Dataset]] = {
     "sorted_clusters": partial(generate_clusters, 2, 0),
     "small_distant_clusters": partial(generate_clusters, 30, 3),
@@ -78,6 +97,8 @@ SAMPLING_KINDS: dict[str, Callable[[Shape, Random], Dataset]] = {
     "corrupt_rows_2000": partial(generate_corrupt_rows, 2000, 30),
     "distant_duplicates_200": partial(generate_templates, 200, 20),
     "distant_duplicates_3": partial(generate_templates, 3, 300),
+    "tied_missing_values": generate_tied_missing_values,
+    "dominant_outliers": generate_dominant_outliers,
     "constant_sites": generate_constant_sites,
     "tiny_column_outliers": generate_tiny_column_outliers,
     "stray_rows": generate_stray_rows,

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <numeric>
 
 #include "algorithm/clusters/cluster_moments.h"
 #include "algorithm/plan/random_step.h"
 #include "algorithm/solver/region_refinement.h"
+#include "algorithm/solver/solver_relocation.h"
 #include "base/matrix_operations.h"
 #include "base/random.h"
 #include "kernels/distance.h"
@@ -14,8 +16,13 @@
 namespace coreset {
 namespace {
 
-constexpr int kIterationCount = 2;
+// Iterations continue while one lowers the cost by this fraction.
+constexpr double kMinIterationGain = 0.01;
+constexpr int kMaxIterationCount = 6;
 constexpr double kRowsPerAnchor = 32;
+// A distant cell without rows in the subsample would lose its anchor. At this many expected rows, 1 cell in 10^7 has
+// none.
+constexpr double kMinRowsPerCell = 16;
 // Of the job's mean cost per center.
 constexpr double kMinAnchorGain = 0.03;
 constexpr std::size_t kNeighborsPerCenter = 4;
@@ -35,26 +42,48 @@ Anchors compute_cell_means(const Reservoir& reservoir) {
   return cells;
 }
 
+// Seeding on sketches gives large clusters several cells and small ones none. Returns a lower bound on the gain.
+double relocate_anchors(const Clustering& clustering, std::uint64_t seed, Float64Matrix& means) {
+  std::vector<RelocationEstimate> estimates = estimate_relocations(clustering, seed);
+  // The reservoir sampled each row for its cost in its cell, and has too few rows for a much higher cost.
+  for (std::size_t anchor = 0; anchor < estimates.size(); ++anchor) {
+    if (estimates[anchor].removal_loss > clustering.get_clusters().costs[anchor] / 2)
+      estimates[anchor].removal_loss = std::numeric_limits<double>::infinity();
+  }
+  // Smaller gains would come from single outliers, which k centers cannot afford.
+  const RelocationRule rule{.min_gain = clustering.get_mean_cluster_cost()};
+  return rule.min_gain * static_cast<double>(apply_relocations(estimates, rule, means).size());
+}
+
 // Uses a subsample by dither seed: a selection by key would make a row's coreset probability depend on its own key.
-void run_lloyd_iterations(const Reservoir& reservoir, Anchors& cells) {
+void improve_cell_means(const Reservoir& reservoir, Anchors& cells) {
   const double fraction = kRowsPerAnchor * static_cast<double>(cells.points.get_row_count()) /
                           static_cast<double>(reservoir.weights.size());
+  std::vector<double> row_counts(cells.points.get_row_count());
+  for (const std::uint32_t cell : cells.assignment.labels) ++row_counts[cell];
   std::vector<std::size_t> rows;
   std::vector<double> weights;
   std::vector<std::uint32_t> hints;
   for (std::size_t row = 0; row < reservoir.weights.size(); ++row) {
-    const double probability = std::min(1.0, fraction * reservoir.sample_counts[row]);
+    const double probability = std::min(1.0, std::max(fraction * reservoir.sample_counts[row],
+                                                      kMinRowsPerCell / row_counts[cells.assignment.labels[row]]));
     if (reservoir.dither_seeds[row] * 0x1p-16 >= probability) continue;
     rows.push_back(row);
     weights.push_back(reservoir.weights[row] / probability);
     hints.push_back(cells.assignment.labels[row]);
   }
   const Matrix points = gather_rows(reservoir.points, rows);
-  NearestCenterTracker tracker(points);
-  for (int iteration = 0; iteration < kIterationCount; ++iteration) {
-    const Assignment& assignment = iteration == 0 ? tracker.assign(cells.points, hints) : tracker.update(cells.points);
-    cells.points = compute_cluster_moments(points, weights, assignment, cells.points).means;
+  Clustering clustering({points, weights});
+  clustering.start_from_hints(convert_matrix<double>(cells.points.get_view()), hints);
+  bool should_relocate = true;
+  for (int iteration = 1; iteration < kMaxIterationCount; ++iteration) {
+    const double cost = clustering.get_cost();
+    Float64Matrix means = clustering.get_clusters().means;
+    should_relocate = should_relocate && relocate_anchors(clustering, iteration, means) > kMinIterationGain * cost;
+    clustering.update(means);
+    if (clustering.get_cost() >= (1 - kMinIterationGain) * cost) break;
   }
+  cells.points = convert_matrix<float>(clustering.get_clusters().means.get_view());
 }
 
 // Returns at most `count` distinct rows in random order, drawn by priority sampling on their weighted cost.
@@ -62,8 +91,8 @@ std::vector<std::size_t> draw_rows_by_cost(const Reservoir& reservoir, const Ass
                                            RandomStream random) {
   std::vector<std::pair<double, std::size_t>> priorities;
   for (std::size_t row = 0; row < reservoir.weights.size(); ++row) {
-    if (assignment.costs[row] > 0)
-      priorities.emplace_back(random.draw_uniform() / (reservoir.weights[row] * assignment.costs[row]), row);
+    const double cost = reservoir.get_sampled_weight(row) * assignment.costs[row];
+    if (cost > 0) priorities.emplace_back(random.draw_uniform() / cost, row);
   }
   std::vector<std::size_t> rows(std::min(count, priorities.size()));
   std::ranges::partial_sort(priorities, priorities.begin() + std::ssize(rows));
@@ -76,7 +105,7 @@ std::vector<std::size_t> draw_rows_by_cost(const Reservoir& reservoir, const Ass
 
 Anchors compute_cold_anchors(const Reservoir& reservoir, NearestCenterTracker& tracker) {
   Anchors anchors = compute_cell_means(reservoir);
-  run_lloyd_iterations(reservoir, anchors);
+  improve_cell_means(reservoir, anchors);
   anchors.assignment = remove_noise(tracker.assign(anchors.points, anchors.assignment.labels), reservoir);
   return anchors;
 }

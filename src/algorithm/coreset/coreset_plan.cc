@@ -79,7 +79,8 @@ std::vector<proto::CoresetPlan> plan_coreset(const JobPlan& plan, std::span<cons
       row_count += outcome.priority_row_count + outcome.ordinary_row_count;
     }
     row_noise_cost = cost * plan.error_budget.get_row_distortion(explained_share, row_count);
-    return variance + row_noise_cost * cost <= max_variance;
+    return variance + row_noise_cost * cost <= max_variance &&
+           rate * cost >= plan.error_budget.get_min_sample_count(explained_share);
   };
   double min_rate = 0;
   double rate = 0;

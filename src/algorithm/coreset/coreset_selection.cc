@@ -57,9 +57,7 @@ CoresetSelector::CoresetSelector(const Reservoir& reservoir, std::vector<double>
   for (std::size_t row = 0; row < reservoir.weights.size(); ++row) {
     cost_ += reservoir.weights[row] * assignment_.costs[row];
     anchor_weights_[assignment_.labels[row]] += base_weights_[row];
-    // A row that is sampled with certainty adds no variance to its neighbors, so it counts as one sample.
-    const double weight =
-        reservoir.weights[row] / (reservoir.relative_variances[row] > 0 ? 1 : reservoir.sample_counts[row]);
+    const double weight = reservoir.get_sampled_weight(row);
     counted_weights[assignment_.labels[row]] += weight;
     mean_costs_[assignment_.labels[row]] += weight * assignment_.costs[row];
   }

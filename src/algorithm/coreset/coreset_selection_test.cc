@@ -110,7 +110,46 @@ TEST_F(CoresetSelectionTest, OutlierWithoutItsOwnCellDoesNotRaiseTheEstimate) {
   std::ranges::fill(append_row(0, 1, 10'000, 0), 4000);
   compute_anchors();
 
+  ASSERT_GT(anchors.assignment.costs.back(), summary.cost() / 5);
   EXPECT_LE(estimate_error(select_rows()), plan.epsilon);
+}
+
+TEST_F(CoresetSelectionTest, CertainOutliersDoNotTakeTheRateOfOtherRows) {
+  const auto row_count = std::ssize(reservoir.weights);
+  for (std::size_t row = 0; row < 40 * kClusterCount; ++row) {
+    for (float& value : append_row(row % kClusterCount, 1, 15, 0))
+      value = static_cast<float>(290 * random.draw_normal());
+  }
+  compute_anchors();
+
+  const std::vector<double> weights = list_weights(select_rows());
+
+  const double cost_share = static_cast<double>(row_count) * kRowWeight * kDimension / summary.cost();
+  EXPECT_NEAR(cost_share, 0.3, 0.02);
+  EXPECT_GT(row_count - std::count(weights.begin(), weights.begin() + row_count, 0),
+            0.55 * cost_share * plan.error_budget.get_effective_row_count(summary.explained_share()));
+}
+
+TEST_F(CoresetSelectionTest, ClustersThatShareACellGetTheirOwnAnchors) {
+  compute_anchors();
+  const double cost = summary.cost();
+  for (std::uint32_t& cell : reservoir.cells) {
+    if (cell == 0) cell = kClusterCount + random.draw_index(16);
+    if (cell == 1 || cell == 3) ++cell;
+  }
+
+  compute_anchors();
+
+  EXPECT_LT(summary.cost(), 1.02 * cost);
+}
+
+TEST_F(CoresetSelectionTest, DistantCellsOfOneSampledRowKeepTheirAnchors) {
+  for (std::uint32_t cell = kClusterCount; cell < kClusterCount + 8; ++cell)
+    std::ranges::fill(append_row(cell, kRowWeight, 1, 1), static_cast<float>(100 * cell));
+
+  compute_anchors();
+
+  for (const float cost : std::span(anchors.assignment.costs).last(8)) EXPECT_EQ(cost, 0);
 }
 
 TEST_F(CoresetSelectionTest, LightRowDoesNotReceiveTheWeightOfItsNeighbors) {

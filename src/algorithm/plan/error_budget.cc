@@ -15,6 +15,9 @@ constexpr double kTieShare = 0.8;
 // Centers fitted to t rows each exploit sampling by f/√t. Searches measured f = 0.85 + 0.55·η.
 constexpr double kSamplingIntercept = 0.85;
 constexpr double kSamplingSlope = 0.55;
+// Centers can abandon the outliers and move away from the other rows, which magnifies the error of those rows' means.
+// However little of the cost those rows have, their rate is therefore at least this fraction of t·k per unit of cost.
+constexpr double kMinRateFraction = 0.6;
 // The reservoir holds the coreset for η = 1, which has 2.7/ε² rows per center, although it is sampled by sketches.
 constexpr double kReservoirRowFactor = 3.5;
 // Refinement needs these rows per center for a cost within 1% of a run on all rows, at any ε.
@@ -44,6 +47,10 @@ std::size_t ErrorBudget::get_reservoir_row_count() const {
 double ErrorBudget::get_effective_row_count(double explained_share) const {
   const double root = get_sampling_factor(explained_share) / (kSamplingShare * epsilon_);
   return root * root * static_cast<double>(center_count_);
+}
+
+double ErrorBudget::get_min_sample_count(double explained_share) const {
+  return kMinRateFraction * get_effective_row_count(explained_share);
 }
 
 // The largest of k projections of the noise is at most √(2·ln k) standard deviations. Rounding k up to a power of two

@@ -35,6 +35,8 @@ class ErrorBudget {
 
   // t·k: a coreset may have the variance of a sensitivity sample of this many rows from unlimited data.
   [[nodiscard]] double get_effective_row_count(double explained_share) const;
+  // Returns the fewest samples that the whole cost may get, counting those of rows that are sampled with certainty.
+  [[nodiscard]] double get_min_sample_count(double explained_share) const;
   // D: the permitted noise cost over the cost.
   [[nodiscard]] double get_distortion(double explained_share) const;
   // Returns the noise cost of each of `row_count` coreset rows, over the cost.

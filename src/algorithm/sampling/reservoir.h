@@ -17,6 +17,12 @@ struct RowOrigin {
 // per row. A row of rate r is sampled if its key is below r. Equal rows are merged, and one of them, chosen
 // independently of the keys, is their representative.
 struct Reservoir {
+  // For statistics that size a sample. A row that is sampled with certainty adds no variance, so it counts as one
+  // sample.
+  [[nodiscard]] double get_sampled_weight(std::size_t row) const {
+    return weights[row] / (relative_variances[row] > 0 ? 1 : sample_counts[row]);
+  }
+
   Matrix points;
   // The sum of the merged rows' own weights over min(1, r), before the cells' rescaling.
   std::vector<double> weights;

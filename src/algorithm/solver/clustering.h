@@ -39,6 +39,11 @@ class Clustering {
   const Assignment& assign_rows(Float64MatrixView centers) { return tracker_.update(centers); }
   void measure_clusters(const Assignment& assignment, Float64MatrixView centers);
 
+  // Like a first update(), with a likely center for each row.
+  void start_from_hints(Float64MatrixView centers, std::span<const std::uint32_t> hints) {
+    measure_clusters(tracker_.assign(centers, hints), centers);
+  }
+
   [[nodiscard]] WeightedView get_rows() const { return rows_; }
   [[nodiscard]] const NearestCenterTracker& get_tracker() const { return tracker_; }
   [[nodiscard]] std::size_t get_cluster_count() const { return clusters_.weights.size(); }
