@@ -1,7 +1,6 @@
 #include "coordinator/steps/center_steps.h"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
 #include <memory>
 #include <utility>
@@ -20,8 +19,8 @@ namespace {
 
 // So many rows estimate a changed share of 0.1% to within a fifth.
 constexpr std::size_t kDriftRowCount = 30'000;
-// The values of a stored coreset that are in memory at once, if it has enough slices.
-constexpr std::size_t kMaxPartValueCount = std::size_t{128} << 20;
+// The values of a stored coreset that are in memory at once.
+constexpr std::size_t kBatchValueCount = std::size_t{128} << 20;
 
 // A stored coreset, scaled for the solver.
 class ScaledCoreset final : public CoresetSampler {
@@ -40,14 +39,25 @@ class ScaledCoreset final : public CoresetSampler {
     return rows;
   }
 
+  // Visits each row once. The union of samples would also have the anchors that stand in for their missing rows.
   void visit_rows(const RowVisitor& visit) {
-    const std::size_t part_count =
-        std::min(std::bit_ceil(get_row_count() * dimension_ / kMaxPartValueCount + 1), kSliceCount);
-    const double share = 1 / static_cast<double>(part_count);
-    for (std::size_t part = 0; part < part_count; ++part) {
-      WeightedPoints rows = read_sample(static_cast<double>(part) * share, static_cast<double>(part + 1) * share);
-      for (double& weight : rows.weights) weight *= share;
-      visit(rows);
+    for (std::size_t end_part = 0; end_part < reader_->get_part_count();) {
+      const std::size_t first_part = end_part;
+      WeightedPoints rows;
+      std::vector<std::size_t> first_rows;
+      while (end_part < reader_->get_part_count() && rows.weights.size() * dimension_ < kBatchValueCount) {
+        first_rows.push_back(rows.weights.size());
+        rows.weights.append_range(reader_->decode_weights(end_part++));
+      }
+      rows.points = Matrix(rows.weights.size(), dimension_);
+      run_parallel(first_rows.size(), [&](std::size_t index) {
+        reader_->decode_part(first_part + index)([&](MatrixView slice) {
+          copy_rows(slice, rows.points.get_mutable_view().slice_rows(first_rows[index], slice.row_count));
+          first_rows[index] += slice.row_count;
+        });
+      });
+      scale_values(rows.points.get_mutable_view(), value_scale_);
+      if (!rows.weights.empty()) visit(rows);
     }
   }
 
