@@ -30,6 +30,7 @@ those of the entry's commit; the [manual](../README.md#documentation) describes 
 | [0124](0124-value-range.md) | Values at the limits of float32 | |
 | [0220](0220-sample-index.md) | Sampling from an index | |
 | [0221](0221-stable-seeds.md) | Seeds that survive a night | |
+| [0320](0320-site-and-relay-speed.md) | Page faults and cache misses at sites and relays | |
 
 ## Encodings
 
@@ -58,6 +59,7 @@ those of the entry's commit; the [manual](../README.md#documentation) describes 
 | [0230](0230-one-center-index.md) | One center index that prunes | |
 | [0231](0231-refinement-to-convergence.md) | Refinement to convergence, and the solver's schedules | |
 | [0232](0232-stable-segments.md) | Stable segments | |
+| [0350](0350-center-search-roofline.md) | The center search against its roofline | |
 
 ## Sites and input files
 
