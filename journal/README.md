@@ -154,4 +154,5 @@ those of the entry's commit; the [manual](../README.md#documentation) describes 
 | [0120](0120-outside-the-checkout.md) | Structure, and runs outside the checkout | |
 | [0146](0146-review-of-version-3.md) | Review of algorithm version 3 | |
 | [0148](0148-audit-of-version-3.md) | The audit of version 3 | [0264](0264-the-encodings-rule.md), in part |
+| [0300](0300-audit-of-partitions-and-replicas.md) | The audit of partitions, purges, replicas and the row cache | |
 | [0330](0330-upgrade-check.md) | The upgrade from 0.1.0, and each feature's time | |
