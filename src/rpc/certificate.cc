@@ -68,6 +68,9 @@ void sign_certificate(X509& certificate, X509& issuer, EVP_PKEY& issuer_key) {
                 X509_sign(&certificate, &issuer_key, EVP_sha256()) > 0);
 }
 
+// Fills OpenSSL's lazy cache of extensions before threads share `certificate`.
+void cache_extensions(X509& certificate) { X509_check_purpose(&certificate, -1, 0); }
+
 bool is_ip_address(const std::string& host) {
   return OpenSslPointer<ASN1_OCTET_STRING, ASN1_OCTET_STRING_free>(a2i_IPADDRESS(host.c_str())) != nullptr;
 }
@@ -128,8 +131,7 @@ bool covers_host(X509& certificate, const std::string& host) {
 
 Certificate parse_certificate(std::string_view pem) {
   Certificate certificate(PEM_read_bio_X509(open_memory(pem).get(), nullptr, nullptr, nullptr));
-  // Fills OpenSSL's lazy cache of extensions before threads share the certificate.
-  if (certificate != nullptr) X509_check_purpose(certificate.get(), -1, 0);
+  if (certificate != nullptr) cache_extensions(*certificate);
   return certificate;
 }
 
@@ -166,6 +168,7 @@ Certificate create_authority_certificate(EVP_PKEY& key, const std::vector<NodeCo
   add_extension(*certificate, *certificate, NID_name_constraints, format_name_constraints(coordinators));
   add_extension(*certificate, *certificate, NID_subject_key_identifier, "hash");
   sign_certificate(*certificate, *certificate, key);
+  cache_extensions(*certificate);
   return certificate;
 }
 
