@@ -50,6 +50,9 @@ SegmentSummary decode_summary(std::string_view bytes) {
   const SummaryHeader& header = summary.header;
   check_argument(header.format_version == kIndexFormatVersion, "cannot decode {}: format_version={}, expected {}",
                  kDescription, header.format_version, kIndexFormatVersion);
+  check_argument(header.row_table_size_bytes >= get_priority_code_count(header),
+                 "cannot decode {}: row_table_size_bytes={}, expected at least {}", kDescription,
+                 header.row_table_size_bytes, get_priority_code_count(header));
   summary.inliers = read_moments(reader, header.dimension);
   summary.outliers = read_moments(reader, header.dimension);
   const std::size_t block_size = get_block_record_count(header.dimension);

@@ -94,6 +94,9 @@ class SegmentMerger {
     for (std::uint32_t index = 0; index < record_bytes.size() / record_size_bytes_; ++index) {
       IndexedRow& record = records_.emplace_back(RecordHeader{}, RowLocation{segment_index, index, 1});
       std::memcpy(&record.header, &record_bytes[index * record_size_bytes_], sizeof(RecordHeader));
+      check_argument(record.header.row_index < summary_.header.row_count,
+                     "cannot read an index record: row_index={}, expected below {}", record.header.row_index,
+                     summary_.header.row_count);
     }
     std::ranges::sort(records_, {}, [](const IndexedRow& record) { return record.header.row_index; });
   }
@@ -148,7 +151,7 @@ class SegmentMerger {
     std::vector<std::uint8_t> is_candidate(summary_.header.row_count, 1);
     std::ranges::transform(codes, is_candidate.begin(),
                            [&](std::uint8_t code) { return code >= min_code && code <= max_code ? 1 : 0; });
-    for (const IndexedRow& record : records_) is_candidate.at(record.header.row_index) = 0;
+    for (const IndexedRow& record : records_) is_candidate[record.header.row_index] = 0;
     Buffer<std::uint64_t> candidates(std::ranges::count(is_candidate, 1) + 1);
     std::size_t count = 0;
     for (std::size_t row = 0; row < is_candidate.size(); ++row) {

@@ -202,6 +202,9 @@ TEST(SampleIndexTest, FormatVersionOneIsUnchangedAndOthersAreRefused) {
   EXPECT_EQ(compute_checksum(summary + body), 7123084129512577881U)
       << "increase kIndexFormatVersion and the algorithm version";
   EXPECT_THROW(std::ignore = decode_summary(summary.substr(0, summary.size() - 1)), Error);
+  SegmentSummary without_row_table = decode_summary(summary);
+  without_row_table.header.row_table_size_bytes = 0;
+  EXPECT_THROW(std::ignore = decode_summary(encode_summary(without_row_table)), Error);
   ++summary[0];
   EXPECT_THROW(std::ignore = decode_summary(summary), Error);
 }
