@@ -12,7 +12,12 @@
 namespace coreset {
 namespace {
 
+#ifdef __SANITIZE_ADDRESS__
+// AddressSanitizer checks only heap blocks. Its operator new aborts on a size that mmap would refuse.
+constexpr std::size_t kMappedSizeBytes = std::size_t{4} << 30;
+#else
 constexpr std::size_t kMappedSizeBytes = std::size_t{4} << 20;
+#endif
 constexpr std::align_val_t kAlignment{64};
 
 // Faulting in a mapping takes longer than filling it, and iterations allocate the same sizes again and again. So the
