@@ -1,7 +1,7 @@
 #include <vector>
 
+#include "base/fuzz_input.h"
 #include "codec/difference_codec.h"
-#include "codec/fuzz/fuzz_input.h"
 #include "codec/test_rows.h"
 
 namespace coreset {

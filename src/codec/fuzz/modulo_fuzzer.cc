@@ -1,4 +1,4 @@
-#include "codec/fuzz/fuzz_input.h"
+#include "base/fuzz_input.h"
 #include "codec/modulo_codec.h"
 #include "codec/test_rows.h"
 

@@ -1,4 +1,4 @@
-#include "codec/fuzz/fuzz_input.h"
+#include "base/fuzz_input.h"
 #include "codec/test_rows.h"
 #include "codec/version1/residual_decoder.h"
 #include "codec/version1/test_message.h"

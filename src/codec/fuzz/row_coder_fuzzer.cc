@@ -1,6 +1,6 @@
 #include <vector>
 
-#include "codec/fuzz/fuzz_input.h"
+#include "base/fuzz_input.h"
 #include "codec/row_coder.h"
 #include "codec/test_rows.h"
 

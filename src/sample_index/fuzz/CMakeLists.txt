@@ -1,0 +1,2 @@
+target_compile_options(coreset_sample_index PRIVATE -fsanitize=fuzzer-no-link)
+add_coreset_fuzzers(coreset_sample_index sample_index)
