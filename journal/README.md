@@ -55,10 +55,11 @@ those of the entry's commit; the [manual](../README.md#documentation) describes 
 | [0130](0130-float64-centers.md) | Centers between float32 values | [0230](0230-one-center-index.md) |
 | [0131](0131-boundary-moves.md) | Tied values on a cluster boundary | |
 | [0135](0135-growth-and-annealing.md) | Growth and annealing in the solver | [0231](0231-refinement-to-convergence.md), in part |
-| [0147](0147-solver-against-e-means.md) | The solver against e-means, and annealing on large problems | |
-| [0230](0230-one-center-index.md) | One center index that prunes | |
-| [0231](0231-refinement-to-convergence.md) | Refinement to convergence, and the solver's schedules | |
-| [0232](0232-stable-segments.md) | Stable segments | |
+| [0147](0147-solver-against-e-means.md) | The solver against e-means, and annealing on large problems | [0340](0340-convergence-checks.md), in part |
+| [0230](0230-one-center-index.md) | One center index that prunes | [0350](0350-center-search-roofline.md), in part |
+| [0231](0231-refinement-to-convergence.md) | Refinement to convergence, and the solver's schedules | [0340](0340-convergence-checks.md), in part |
+| [0232](0232-stable-segments.md) | Stable segments | [0340](0340-convergence-checks.md), in part |
+| [0340](0340-convergence-checks.md) | When centers have converged | |
 | [0350](0350-center-search-roofline.md) | The center search against its roofline | |
 
 ## Sites and input files

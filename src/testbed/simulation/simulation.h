@@ -19,7 +19,7 @@ struct SimulationReport {
 };
 
 // Runs the production coordinator, relays and sites through the jobs and faults that `seed` selects, and checks the
-// invariants of docs/failures.md. A pure function of `seed`. Ends the process, naming the seed, on a deadlock or a
+// invariants of docs/testing.md. A pure function of `seed`. Ends the process, naming the seed, on a deadlock or a
 // livelock. Not thread-safe, and changes the process's thread count and log level.
 [[nodiscard]] SimulationReport run_simulation(std::uint64_t seed, MomentFault moment_fault = MomentFault::kNone,
                                               bool prints_trace = false);
