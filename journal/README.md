@@ -15,7 +15,8 @@ those of the entry's commit; the [manual](../README.md#documentation) describes 
 | [0104](0104-held-out-data.md) | Data and center sets that nothing was tuned on | [0200](0200-error-budget.md), in part |
 | [0125](0125-first-order-quantization-errors.md) | Errors in the first order of the quantizer's noise | [0200](0200-error-budget.md) |
 | [0145](0145-constructed-center-sets.md) | Center sets constructed from each step of the pipeline | [0200](0200-error-budget.md) |
-| [0200](0200-error-budget.md) | One error budget instead of detectors | |
+| [0200](0200-error-budget.md) | One error budget instead of detectors | [0310](0310-independent-accuracy-search.md), in part |
+| [0310](0310-independent-accuracy-search.md) | An independent search against the error budget | |
 | [0201](0201-row-cache.md) | The row cache | |
 
 ## Seeding and sampling
