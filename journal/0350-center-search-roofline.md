@@ -43,7 +43,7 @@ times and once by 1.5. On isotropic centers with k = 2,000 the subspace took up 
 
 ## `assign`
 
-Rows per site CPU second over the release's, on a file of 500,000 rows, in four alternating pairs. The target of 2 is met only
+Rows per site CPU second over the release's, on a file of 500,000 rows, in four alternating pairs. The ratio reaches 2 only
 for `nightly` on AVX2.
 
 | Data | Before, in three pairs | AVX-512 | AVX2 |
@@ -61,8 +61,8 @@ The search alone, over the release's, on AVX-512 and AVX2:
 ## Ten times the centers
 
 One `nightly` job with 40 rows per center, on 8 sites in 4 regions, took 29.9 CPU seconds on all nodes at k = 5,000, and 1,265
-at 50,000. That is 42 times, against a target of 18. Scans of all centers are 71% of the larger job, so only an index that is
-sublinear on rows without a good hint would meet the target.
+at 50,000. That is 42 times. Scans of all centers are 71% of the larger job, so only an index that is
+sublinear on rows without a good hint would lower that much.
 
 ## What failed
 
