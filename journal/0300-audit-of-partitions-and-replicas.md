@@ -50,6 +50,19 @@ registered partitions in the store, which has only their disposable index.
 | The simulation no longer compares a stored part with its payload, and altered costs may end in a refusal | Needed: parts now include cached rows. The decoded result must still equal the reference's |
 | Ledger, double-fault and stale-key tests | They assert the new mechanisms |
 
+## Seeding's bytes on Unix times
+
+The last runs violated `encodings` once, at 16.5 bits a value for k = 18 and ε = 0.1. Seeding took 459 kB of 565 kB, and two of 25
+seeds exceeded the limit on those rows. After a correction the acceptance rate looks low, and thousands of exact candidates follow.
+
+| Limit a round to 16 draws per seed | Most bits in 60 seeds | Seeding tests |
+|---|---|---|
+| Always | 9.9 | The draws' distribution gives z = 6.0 |
+| After a round with a correction | 14.2 | Pass |
+| Once there is any correction | 10.3 | Pass |
+
+None of them is applied yet, since they change results for k below 218.
+
 ## Machines
 
 17 machines with PostgreSQL; two remote regions at 8 Mbit/s, 60 and 100 ms, and 0.5% loss. The run preceded the fix of the hang.
