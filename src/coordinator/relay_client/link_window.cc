@@ -15,6 +15,10 @@ constexpr std::size_t kRateSampleCount = 4 * LinkWindow::kMaxConnectionCount;
 constexpr Milliseconds kInitialRoundTrip{150};
 // Covers the scheduling delays of both hosts.
 constexpr double kLatencySlackMs = 40;
+// Leaves a window just above the bandwidth-delay product.
+constexpr double kMinWindowFactor = 0.62;
+// Ranges start at up to this multiple of the measured rate, since a whole window at once overflows a short queue.
+constexpr double kPacingFactor = 1.5;
 
 double compute_rate(std::uint64_t size_bytes, Milliseconds duration) {
   return static_cast<double>(size_bytes) / static_cast<double>(duration.count() + 1);
@@ -28,7 +32,7 @@ double LinkWindow::State::get_target_latency_ms() const {
 
 std::uint64_t LinkWindow::State::get_window_bytes() const {
   return std::max(2 * kMinRangeBytes,
-                  static_cast<std::uint64_t>(std::ranges::max(link_rates) * get_target_latency_ms()));
+                  static_cast<std::uint64_t>(std::ranges::max(link_rates) * get_target_latency_ms() * window_factor));
 }
 
 std::uint64_t LinkWindow::State::get_range_bytes() const {
@@ -42,6 +46,16 @@ void LinkWindow::State::record_round_trip(Milliseconds duration) {
 void LinkWindow::State::record_rate(double bytes_per_ms) {
   link_rates.push_back(bytes_per_ms);
   if (link_rates.size() > kRateSampleCount) link_rates.pop_front();
+}
+
+// A queue overflows if every range waits in it and some wait for a retransmission. Random loss delays only some.
+void LinkWindow::State::adapt_to_queue(Milliseconds duration) {
+  recent_durations.push_back(duration);
+  if (recent_durations.size() < kMaxConnectionCount) return;
+  const auto [shortest, longest] = std::ranges::minmax(std::exchange(recent_durations, {}));
+  const bool is_overflowing =
+      5 * shortest > 6 * min_round_trip.value() && static_cast<double>(longest.count()) > 2 * get_target_latency_ms();
+  window_factor = std::clamp(window_factor * (is_overflowing ? 0.85 : 1.005), kMinWindowFactor, 1.0);
 }
 
 std::uint64_t LinkWindow::get_inline_limit() const {
@@ -101,6 +115,15 @@ void LinkWindow::transfer_ranges(std::uint64_t rank, std::size_t max_connection_
     if (missing.empty()) state_changed_.notify_all();
     state->open_bytes += range.size_bytes;
     ++state->open_call_count;
+    const auto now_ms = static_cast<double>(runtime_.get_monotonic_time().count());
+    const double start_ms = state->open_call_count > 1 ? std::max(now_ms, state->next_start_ms) : now_ms;
+    state->next_start_ms =
+        start_ms + static_cast<double>(range.size_bytes) / (kPacingFactor * std::ranges::max(state->link_rates));
+    if (const Milliseconds delay(static_cast<std::int64_t>(start_ms - now_ms)); delay.count() > 0) {
+      state.unlock();
+      runtime_.sleep_for(delay, {});
+      state.lock();
+    }
     const std::uint64_t initial_delivered_bytes = state->delivered_bytes;
     state.unlock();
 
@@ -117,6 +140,7 @@ void LinkWindow::transfer_ranges(std::uint64_t rank, std::size_t max_connection_
         state->delivered_bytes += outcome.size_bytes;
         state->has_delivered_since_interruption = true;
         state->record_round_trip(outcome.duration);
+        state->adapt_to_queue(outcome.duration);
         // Ranges tend to end together, so a quick one sees more bytes arrive than the link carried meanwhile.
         state->mean_range_duration += (outcome.duration - state->mean_range_duration) / 4;
         state->record_rate(compute_rate(state->delivered_bytes - initial_delivered_bytes,

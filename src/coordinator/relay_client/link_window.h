@@ -55,12 +55,16 @@ class LinkWindow {
     [[nodiscard]] std::uint64_t get_range_bytes() const;
     void record_round_trip(Milliseconds duration);
     void record_rate(double bytes_per_ms);
+    void adapt_to_queue(Milliseconds duration);
 
     // In bytes per millisecond. The initial values are those of a thin link, and matter only for the first calls.
     double connection_rate = 2500;
     std::deque<double> link_rates{2500};  // The latest samples.
     std::optional<Milliseconds> min_round_trip;
     Milliseconds mean_range_duration{};
+    std::vector<Milliseconds> recent_durations;
+    double window_factor = 1;
+    double next_start_ms = 0;  // On the monotonic clock.
     std::uint64_t delivered_bytes = 0;
     std::uint64_t open_bytes = 0;
     std::size_t open_call_count = 0;
