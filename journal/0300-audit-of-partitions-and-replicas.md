@@ -61,7 +61,7 @@ seeds exceeded the limit on those rows. After a correction the acceptance rate l
 | After a round with a correction | 14.2 | Pass |
 | Once there is any correction | 10.3 | Pass |
 
-None of them is applied yet, since they change results for k below 218.
+Algorithm version 6 uses the last. It changes results only for k below 218.
 
 ## Machines
 

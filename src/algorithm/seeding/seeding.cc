@@ -163,6 +163,10 @@ std::string LazySeeding::finish_round(std::span<const proto::SiteCandidates> rep
     // After the cost has collapsed, a round only refreshes the totals, and says nothing about the acceptance rate.
     const auto accepted_count = static_cast<double>(seeds_.get_size() - first_seed);
     draw_count_ = choose_draw_count(draws.empty() ? 1 : accepted_count / std::max(1.0, draw_count_));
+    // Corrections make the acceptance rate look low, and their candidates are six times as large. This many draws
+    // yield all seeds even at the lowest rate.
+    if (correction_count_ > 0)
+      draw_count_ = std::min(draw_count_, std::max(kMinBatchSize, limits_.seed_count / kMinAcceptanceRate));
     draw_rate_ = draw_count_ / std::accumulate(stale_costs_.begin(), stale_costs_.end(), 0.0);
   }
   return encoded;
