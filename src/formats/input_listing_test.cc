@@ -20,7 +20,9 @@ class InputListingTest : public ReaderTestFixture {
 
   [[nodiscard]] std::vector<std::string> list_names(std::string_view root = "") const {
     std::vector<std::string> names;
-    for (const fs::path& path : list_input_files(std::vector{get_path(root)})) {
+    // GCC 15 leaks an initializer list in a range expression that throws.
+    const std::vector roots{get_path(root)};
+    for (const fs::path& path : list_input_files(roots)) {
       names.push_back(path.lexically_relative(get_path("")));
     }
     return names;

@@ -26,7 +26,8 @@ class HttpTest : public testing::Test, public TestCluster {
   // Returns everything that the server sends until it closes the connection.
   std::string exchange_raw_bytes(std::string_view bytes) {
     Socket socket = Socket::connect(coordinator.address, config.limits.progress_timeout, {});
-    TlsStream stream(TlsContext(config, nullptr), socket);
+    const TlsContext context(config, nullptr);
+    TlsStream stream(context, socket);
     stream.connect(get_identity(coordinator));
     stream.write(bytes, false);
     std::string response;

@@ -22,6 +22,7 @@ class TlsStream {
 
   // `context` and `socket` must outlive the stream.
   TlsStream(const TlsContext& context, Socket& socket);
+  TlsStream(const TlsContext&&, Socket&) = delete;
   TlsStream(const TlsStream&) = delete;
   TlsStream& operator=(const TlsStream&) = delete;
 

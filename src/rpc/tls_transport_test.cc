@@ -34,7 +34,8 @@ class TlsTransportTest : public testing::Test, public TestCluster {
   // Sends `bytes` to the site as its relay, and returns everything that the site sends until it closes the connection.
   std::string exchange_raw_bytes(const NodeConfig* client, std::string_view bytes) {
     Socket socket = Socket::connect(site.address, config.limits.progress_timeout, {});
-    TlsStream stream(TlsContext(config, client), socket);
+    const TlsContext context(config, client);
+    TlsStream stream(context, socket);
     stream.connect(get_identity(site));
     stream.write(bytes, false);
     std::string response;
