@@ -158,3 +158,4 @@ those of the entry's commit; the [manual](../README.md#documentation) describes 
 | [0148](0148-audit-of-version-3.md) | The audit of version 3 | [0264](0264-the-encodings-rule.md), in part |
 | [0300](0300-audit-of-partitions-and-replicas.md) | The audit of partitions, purges, replicas and the row cache | |
 | [0330](0330-upgrade-check.md) | The upgrade from 0.1.0, and each feature's time | |
+| [0360](0360-sanitizers-and-fuzzers.md) | Sanitizers and fuzzers after the redesign | |
