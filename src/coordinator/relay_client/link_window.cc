@@ -39,6 +39,11 @@ std::uint64_t LinkWindow::State::get_range_bytes() const {
   return std::clamp(get_window_bytes() / kMaxConnectionCount, kMinRangeBytes, kMaxRangeBytes);
 }
 
+// Follows the window, which has a minimum, whereas an outage reduces link_rates without bound.
+double LinkWindow::State::get_pacing_rate() const {
+  return kPacingFactor * static_cast<double>(get_window_bytes()) / (get_target_latency_ms() * window_factor);
+}
+
 void LinkWindow::State::record_round_trip(Milliseconds duration) {
   min_round_trip = std::min(min_round_trip.value_or(duration), duration);
 }
@@ -117,8 +122,7 @@ void LinkWindow::transfer_ranges(std::uint64_t rank, std::size_t max_connection_
     ++state->open_call_count;
     const auto now_ms = static_cast<double>(runtime_.get_monotonic_time().count());
     const double start_ms = state->open_call_count > 1 ? std::max(now_ms, state->next_start_ms) : now_ms;
-    state->next_start_ms =
-        start_ms + static_cast<double>(range.size_bytes) / (kPacingFactor * std::ranges::max(state->link_rates));
+    state->next_start_ms = start_ms + static_cast<double>(range.size_bytes) / state->get_pacing_rate();
     if (const Milliseconds delay(static_cast<std::int64_t>(start_ms - now_ms)); delay.count() > 0) {
       state.unlock();
       runtime_.sleep_for(delay, {});

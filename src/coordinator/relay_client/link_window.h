@@ -53,6 +53,7 @@ class LinkWindow {
     [[nodiscard]] double get_target_latency_ms() const;
     [[nodiscard]] std::uint64_t get_window_bytes() const;
     [[nodiscard]] std::uint64_t get_range_bytes() const;
+    [[nodiscard]] double get_pacing_rate() const;
     void record_round_trip(Milliseconds duration);
     void record_rate(double bytes_per_ms);
     void adapt_to_queue(Milliseconds duration);
