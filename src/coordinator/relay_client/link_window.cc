@@ -123,12 +123,7 @@ void LinkWindow::transfer_ranges(std::uint64_t rank, std::size_t max_connection_
     const auto now_ms = static_cast<double>(runtime_.get_monotonic_time().count());
     const double start_ms = state->open_call_count > 1 ? std::max(now_ms, state->next_start_ms) : now_ms;
     state->next_start_ms = start_ms + static_cast<double>(range.size_bytes) / state->get_pacing_rate();
-    if (const Milliseconds delay(static_cast<std::int64_t>(start_ms - now_ms)); delay.count() > 0) {
-      state.unlock();
-      runtime_.sleep_for(delay, {});
-      state.lock();
-    }
-    const std::uint64_t initial_delivered_bytes = state->delivered_bytes;
+    std::uint64_t initial_delivered_bytes = state->delivered_bytes;
     state.unlock();
 
     RangeOutcome outcome;
@@ -152,6 +147,10 @@ void LinkWindow::transfer_ranges(std::uint64_t rank, std::size_t max_connection_
       }
       state_changed_.notify_all();
     });
+    if (const Milliseconds delay(static_cast<std::int64_t>(start_ms - now_ms)); delay.count() > 0) {
+      runtime_.sleep_for(delay, {});
+      initial_delivered_bytes = state_.lock()->delivered_bytes;
+    }
     outcome = move_range(range);
     return true;
   };
