@@ -1,6 +1,7 @@
 #include "coordinator/steps/coreset_step.h"
 
 #include <algorithm>
+#include <boost/scope/scope_exit.hpp>
 
 #include "base/message.h"
 
@@ -38,6 +39,7 @@ CoresetTransfer::CoresetTransfer(JobOperation& operation, const RegionClients& r
   std::ranges::stable_sort(
       parts_, {}, [](const PartLocation& part) { return std::pair(!part.range.is_priority, part.range.end_fraction); });
 
+  boost::scope::scope_exit join_started_tasks([this] { join_tasks(); });
   for (RegionDownload& download : downloads_) {
     download.cache_task = start_task([&download, cache_sources, this] {
       download.cache.emplace(cache_sources, download.client.get_region().name(), request_.dimension);
@@ -46,14 +48,20 @@ CoresetTransfer::CoresetTransfer(JobOperation& operation, const RegionClients& r
   }
   for (const PartLocation& part : parts_)
     downloads_[part.region].part_tasks[part.part_index] = start_task([this, &part] { download_part(part); });
+  join_started_tasks.set_active(false);
 }
 
-CoresetTransfer::~CoresetTransfer() {
+CoresetTransfer::~CoresetTransfer() { join_tasks(); }
+
+void CoresetTransfer::join_tasks() {
+  const auto join_task = [](const std::shared_future<void>& task) {
+    if (task.valid()) task.wait();
+  };
   if (finished_part_count_ < parts_.size()) operation_.stop_tasks();
   for (const RegionDownload& download : downloads_) {
-    download.cache_task.wait();
-    download.header_task.wait();
-    for (const auto& task : download.part_tasks) task.wait();
+    join_task(download.cache_task);
+    join_task(download.header_task);
+    std::ranges::for_each(download.part_tasks, join_task);
   }
 }
 
@@ -124,6 +132,7 @@ void CoresetTransfer::download_part(const PartLocation& part) {
 
 std::vector<std::string> CoresetTransfer::list_header_keys() const {
   std::vector<std::string> keys;
+  keys.reserve(downloads_.size());
   for (const RegionDownload& download : downloads_)
     keys.push_back(get_header_key(request_.attempt, download.client.get_region().name()));
   return keys;

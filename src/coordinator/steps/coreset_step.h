@@ -63,6 +63,7 @@ class CoresetTransfer final : public CoresetSampler {
   };
 
   std::shared_future<void> start_task(std::function<void()> task);
+  void join_tasks();
   void download_header(RegionDownload& download);
   void download_part(const PartLocation& part);
   // Returns nothing if `cached` is damaged.
