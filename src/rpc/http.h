@@ -74,7 +74,8 @@ struct HttpServerOptions {
 class HttpServer {
  public:
   // Listens on `node.listen_address` with the node's certificate before it returns. Port 0 selects a free port.
-  HttpServer(const ClusterConfig& config, const NodeConfig& node, HttpHandler handler, HttpServerOptions options = {});
+  HttpServer(const ClusterConfig& config, const NodeConfig& node, HttpHandler handler,
+             const HttpServerOptions& options = {});
   // Closes every connection and waits for running handlers.
   ~HttpServer();
 

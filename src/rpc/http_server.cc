@@ -72,7 +72,7 @@ struct HttpServer::State : ConnectionServer {
 };
 
 HttpServer::HttpServer(const ClusterConfig& config, const NodeConfig& node, HttpHandler handler,
-                       HttpServerOptions options)
+                       const HttpServerOptions& options)
     : state_(std::make_unique<State>(
           config, node,
           ConnectionServerOptions{.max_connection_count = options.max_connection_count, .timeout = options.timeout},
