@@ -24,6 +24,7 @@ constexpr double kMinRoundGain = 2e-3;
 // cluster may still lack a center.
 constexpr double kLargeSplitGain = 3;
 constexpr double kInitialLossFactor = 0.3;
+constexpr double kMinPerturbationGain = 5e-4;
 constexpr double kInitialRepulsion = 6;
 // Repulsion counts at most this share of a cluster's weight for a row, so that it does not dissolve small clusters.
 constexpr double kMaxRepelledShare = 0.02;
@@ -57,6 +58,15 @@ LocalSearch& LocalSearch::perturb_centers(std::size_t round_count) {
   for (std::size_t round = 1; round <= round_count; ++round) {
     if (!run_round(std::lerp(kInitialLossFactor, 1, static_cast<double>(round) / static_cast<double>(round_count))))
       break;
+  }
+  return *this;
+}
+
+LocalSearch& LocalSearch::repeat_perturbation(std::size_t round_count) {
+  for (std::size_t repetition = 0; repetition < kMaxRoundCount; ++repetition) {
+    const double previous_cost = best_.cost;
+    perturb_centers(round_count);
+    if (best_.cost >= previous_cost * (1 - kMinPerturbationGain)) break;
   }
   return *this;
 }

@@ -35,6 +35,10 @@ class LocalSearch {
   // none. The estimates ignore that the neighbors adapt, so such relocations often gain.
   LocalSearch& perturb_centers(std::size_t round_count);
 
+  // Repeats perturb_centers() until it gains little. Each relocation may gain only a little toward a much better
+  // solution, as when centers move from one categorical field to another.
+  LocalSearch& repeat_perturbation(std::size_t round_count);
+
   // A row attracts its own center, which keeps it in its cluster, and with few rows per center that creates many poor
   // fixed points. These iterations cancel the attraction several times at first, and once at the end, which
   // approximates Hartigan's rule.

@@ -171,7 +171,7 @@ Solution search_from_seeds(WeightedView rows, std::size_t k, bool may_anneal, Ra
   search.relocate_centers();
   if (k > kMaxThoroughK) return search.get_solution();
   const auto finish_search = [](LocalSearch& last_search) {
-    return last_search.perturb_centers(kPerturbationRoundCount)
+    return last_search.repeat_perturbation(kPerturbationRoundCount)
         .run_iterations(kFinalIterationCount)
         .move_boundaries()
         .get_solution();

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <functional>
 #include <numeric>
 #include <optional>
 #include <set>
@@ -148,25 +149,40 @@ TEST(SolverTest, EverySeparatedClusterGetsACenter) {
   }
 }
 
+Matrix make_one_hot_points(std::size_t field_count, std::size_t category_count, std::size_t row_count,
+                           RandomStream random) {
+  Matrix points(row_count, field_count * category_count, 0);
+  for (std::size_t row = 0; row < row_count; ++row) {
+    for (std::size_t field = 0; field < field_count; ++field)
+      points.get_row(row)[field * category_count + random.draw_index(category_count)] = 1;
+  }
+  return points;
+}
+
+TEST(SolverTest, CentersConcentrateOnOneOfSeveralEqualFields) {
+  constexpr std::size_t kFieldCount = 4;
+  constexpr std::size_t kCategoryCount = 32;
+  constexpr std::size_t kRowCount = 8192;
+  const std::vector<double> weights(kRowCount, 1.0 / kRowCount);
+  for (std::uint64_t seed = 0; seed < 6; ++seed) {
+    const Matrix points = make_one_hot_points(kFieldCount, kCategoryCount, kRowCount, {seed});
+    const Matrix centers = solve_centers(points, weights, {.k = kCategoryCount, .seed = seed});
+    EXPECT_LE(compute_cost(points, weights, centers), 1.01 * (kFieldCount - 1) * (1 - 1.0 / kCategoryCount)) << seed;
+  }
+}
+
 TEST(SolverTest, OneHotFieldsGetTheCostOfTheGridOnTwoFields) {
   constexpr std::size_t kFieldCount = 8;
   constexpr std::size_t kCategoryCount = 7;
-  const auto make_one_hot_points = [&](std::size_t row_count, RandomStream random) {
-    Matrix points(row_count, kFieldCount * kCategoryCount, 0);
-    for (std::size_t row = 0; row < row_count; ++row) {
-      for (std::size_t field = 0; field < kFieldCount; ++field)
-        points.get_row(row)[field * kCategoryCount + random.draw_index(kCategoryCount)] = 1;
-    }
-    return points;
-  };
+  const auto make_rows = std::bind_front(make_one_hot_points, kFieldCount, kCategoryCount);
   const double grid_cost = (kFieldCount - 2) * (1 - 1.0 / kCategoryCount);
   // The solver starts on a sample of the larger problem.
   for (const std::size_t row_count : {12000, 70000}) {
     const std::vector<double> weights(row_count, 1.0 / static_cast<double>(row_count));
     for (std::uint64_t seed = 0; seed < 3; ++seed) {
-      const Matrix centers = solve_centers(make_one_hot_points(row_count, {seed, 0}), weights,
+      const Matrix centers = solve_centers(make_rows(row_count, RandomStream{seed, 0}), weights,
                                            {.k = kCategoryCount * kCategoryCount, .seed = seed});
-      EXPECT_LE(compute_cost(make_one_hot_points(row_count, {seed, 1}), weights, centers), 1.01 * grid_cost);
+      EXPECT_LE(compute_cost(make_rows(row_count, RandomStream{seed, 1}), weights, centers), 1.01 * grid_cost);
     }
   }
 }
