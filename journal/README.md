@@ -104,6 +104,7 @@ those of the entry's commit; the [manual](../README.md#documentation) describes 
 | [0123](0123-worst-moments.md) | The worst moment to kill a node | |
 | [0140](0140-relay-memory.md) | A relay under 4 GiB with 55% of the rows | [0230](0230-one-center-index.md), in part |
 | [0141](0141-idle-links.md) | Where the thin links idle | [0200](0200-error-budget.md), [0270](0270-ranged-transfers.md), in part |
+| [0202](0202-thirty-billion-rows.md) | Thirty billion rows, pacing, and the last checks | |
 | [0270](0270-ranged-transfers.md) | Ranged transfers and what a fault is charged | |
 | [0271](0271-failover-and-hedging.md) | Telling a stalled node from a slow one | |
 
