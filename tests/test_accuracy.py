@@ -8,8 +8,8 @@ from harness.application_kinds import APPLICATION_KINDS
 from harness.data_kinds import DATA_KINDS, ZERO_COST_KINDS, generate_dataset
 from harness.datasets import Shape
 from harness.evaluation import ATTACK_STEP_COUNT, check_output, compute_coreset_error, evaluate_output
-from harness.product import DEFAULT_EPSILON
-from harness.structured_kinds import STRUCTURED_KINDS
+from harness.product import DEFAULT_EPSILON, run_dataset
+from harness.structured_kinds import STRUCTURED_KINDS, generate_ulp_clusters
 
 SEEDS = range(20)
 SEPARATELY_TESTED_KINDS = [
@@ -147,6 +147,16 @@ def test_floor_holds_on_larger_data(assert_floor, kind, shape):
 )
 def test_floor_holds_with_structure_inside_clusters(assert_floor, kind, shape, epsilon, attack_step_count):
     assert_floor(kind, shape, seed=100, epsilon=epsilon, attack_step_count=attack_step_count)
+
+
+@pytest.mark.parametrize("ulp_count", [3, 5, 8])
+def test_noise_that_rounding_keeps_stays_within_its_share_of_epsilon(ulp_count):
+    dataset = generate_ulp_clusters(ulp_count, Shape(100_000, 128, 12), np.random.default_rng(1))
+    output = run_dataset(dataset, epsilon=DEFAULT_EPSILON, seed=1)
+
+    error = compute_coreset_error(dataset.points, output, output.centers.astype(np.float64))
+
+    assert abs(error) <= 0.1 * DEFAULT_EPSILON
 
 
 @pytest.mark.parametrize(

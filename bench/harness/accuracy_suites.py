@@ -12,7 +12,7 @@ from harness.field_kinds import FIELD_KINDS
 from harness.sampling_kinds import SAMPLING_KINDS
 from harness.structured_kinds import STRUCTURED_KINDS
 
-DEFAULT_SEED = 8831  # No test uses it, and no constant was chosen on it.
+DEFAULT_SEED = 9043  # No test uses it, and no constant was chosen on it.
 OTHER_KINDS = {*ZERO_COST_KINDS, *STRUCTURED_KINDS, *APPLICATION_KINDS, "fashion_mnist"}
 GENERAL_KINDS = [kind for kind in DATA_KINDS if kind not in OTHER_KINDS]
 SWEEP_KINDS = ("unclustered", "nightly", "sphere_16", "sums_of_3_in_3k")
