@@ -20,7 +20,7 @@ that the power losses spared.
 
 ## Concurrent jobs and a slow site
 
-[docs/performance.md](../docs/performance.md#concurrent-jobs-and-a-slow-site) has the table. Four jobs at once took 22.3 s
+`docs/performance.md` at commit `9131552` has the table. Four jobs at once took 22.3 s
 against 23.5 s in sequence, so concurrency gains almost no throughput on 8 cores, and delays the first result almost
 fourfold. Whether cores or links limit it was not separated: four jobs' bytes need about 10 s on the links.
 
