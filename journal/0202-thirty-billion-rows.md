@@ -29,6 +29,19 @@ The optimum gives all centers to one field, and each relocation toward it gains 
 
 Repeating adds only six rounds on data where they gain nothing. Jobs with k > 2,048 do not perturb, so their results are unchanged.
 
+## The next seed broke ε
+
+With seed 8831, `ulp_3` had an error of 1.003 ε, and +0.44 ε on the job's own centers. Calibration shrinks residuals by about 1%,
+which is 0.03 float32 values there, so rounding undid it. The derivation had assumed that calibration always removes the noise.
+Rows in such clusters are now quantized more finely. Errors on the job's centers in units of ε, on 100,000 × 128 rows with k = 12:
+
+| Cluster deviation, in float32 values | 1 | 2 | 3 | 5 | 8 | 16 | 30 | 50 |
+|---|---|---|---|---|---|---|---|---|
+| Before | 0.02 | 0.15 | 0.30 | 0.34 | 0.21 | 0.02 | −0.01 | −0.02 |
+| After | 0.01 | −0.01 | −0.01 | 0.06 | 0.01 | −0.01 | 0.00 | −0.02 |
+
+They send up to 30% more bytes. Calibrating before the rounding was the other option; it needs decoding in float64.
+
 ## Not fixed
 
 - A relay peaks at 2.2 GiB, above the cap of 2 GiB.
