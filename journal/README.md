@@ -160,3 +160,4 @@ those of the entry's commit; the [manual](../README.md#documentation) describes 
 | [0300](0300-audit-of-partitions-and-replicas.md) | The audit of partitions, purges, replicas and the row cache | |
 | [0330](0330-upgrade-check.md) | The upgrade from 0.1.0, and each feature's time | |
 | [0360](0360-sanitizers-and-fuzzers.md) | Sanitizers and fuzzers after the redesign | |
+| [0370](0370-one-host-measurements.md) | Measurements on one host | |
