@@ -49,3 +49,5 @@ They send up to 30% more bytes. Calibrating before the rounding was the other op
 - A restarted relay fetches its whole reservoir again.
 - The coordinator refused connections above its limit of 512 while 800 sites recorded ingests. They retried and succeeded.
 - The labels of the Parquet run were exported, but the script that was to verify them failed.
+- A job that repeats `pin` after a coordinator's crash can pin a second version, and keeps both until it is released. One of five
+  histories at `2449538` therefore had 12 pins of 10 jobs, and broke the rule `released`. That rule now counts jobs.
