@@ -42,6 +42,11 @@ Rows in such clusters are now quantized more finely. Errors on the job's centers
 
 They send up to 30% more bytes. Calibrating before the rounding was the other option; it needs decoding in float64.
 
+## A report omitted a holder
+
+In one history, `assign` used a replica through one relay and the site's own node through another. The second relay reported no
+holder, so the report named only the replica, which had no labels. Relays now report the holders of every replicated site.
+
 ## Not fixed
 
 - A relay peaks at 2.2 GiB, above the cap of 2 GiB.

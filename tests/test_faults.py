@@ -155,7 +155,8 @@ def test_job_leaves_a_paused_relay_and_a_paused_holder_before_any_call_times_out
         cluster.ingest_rows(SITE, REPLICA_HOLDER)
         report = check_job_under_faults(cluster, pause_nodes)
 
-    assert report["serving_holders"] == [{"site": SITE, "holders": [REPLICA_HOLDER]}]
+    serving_holders = {entry["site"]: set(entry["holders"]) for entry in report["serving_holders"]}
+    assert serving_holders == {SITE: {SITE, REPLICA_HOLDER}}  # Each served another relay.
     assert any(site["site"] == SITE for step in report["steps"] for site in step["slowest_sites"])
     assert (
         report["congestion_control"] in Path("/proc/sys/net/ipv4/tcp_available_congestion_control").read_text().split()

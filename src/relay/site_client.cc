@@ -179,6 +179,7 @@ std::string SiteClient::call_site(SiteAccess& access, const std::string& step, c
   std::vector<std::string>& serving = state->sites[site].serving_holders;
   std::erase(serving, holder);
   serving.push_back(holder);
+  state->sites[site].has_replica |= holders.size() > 1 || holder != site;
   proto::SiteTime& time = state->site_times[step][site];
   time.set_site(site);
   time.set_holder(holder);
@@ -277,7 +278,8 @@ void SiteClient::report_traffic(std::uint64_t known_site_bytes, proto::RelayRepl
     time.mutable_slowest_sites()->Assign(slowest.begin(), slowest.end());
   }
   for (const auto& [name, site] : state->sites) {
-    if (std::ranges::all_of(site.serving_holders, [&](const std::string& holder) { return holder == name; })) continue;
+    // Another session may have used a different holder.
+    if (!site.has_replica) continue;
     proto::SiteHolders& holders = *traffic.add_serving_holders();
     holders.set_site(name);
     holders.mutable_holders()->Assign(site.serving_holders.begin(), site.serving_holders.end());

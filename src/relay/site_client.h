@@ -89,6 +89,7 @@ class SiteClient {
     std::map<std::string, HolderState> holders;
     std::vector<std::string> serving_holders;  // The latest is last, and is asked first.
     bool has_answered = false;                 // Since the last BlockedStatus that listed the site.
+    bool has_replica = false;
   };
 
   struct State {

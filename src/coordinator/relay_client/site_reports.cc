@@ -49,7 +49,10 @@ void fill_site_reports(const proto::SiteTraffic& total, proto::JobProgress& prog
     const auto match = std::ranges::find(total.step_times(), step.step(), &proto::StepTime::step);
     if (match != total.step_times().end()) *step.mutable_slowest_sites() = match->slowest_sites();
   }
-  *progress.mutable_serving_holders() = total.serving_holders();
+  progress.clear_serving_holders();
+  for (const proto::SiteHolders& site : total.serving_holders()) {
+    if (site.holders_size() != 1 || site.holders(0) != site.site()) *progress.add_serving_holders() = site;
+  }
   progress.set_congestion_control(total.congestion_control());
 }
 
