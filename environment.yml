@@ -46,6 +46,7 @@ dependencies:
   - deltalake=1.5
   - pytest=9.1
   - pytest-xdist=3.8
+  - pytest-timeout=2.4
   - ruff=0.16
   - mypy=2.3
   - faiss-cpu=1.10
