@@ -1,4 +1,4 @@
-cmake_minimum_required(VERSION 3.28)
+cmake_minimum_required(VERSION 3.29)
 project(coreset VERSION 0.2.0 LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 23)
@@ -29,6 +29,10 @@ endif()
 find_package(PkgConfig REQUIRED)
 find_package(GTest CONFIG REQUIRED)
 enable_testing()
+# Sanitizers slow the tests several times.
+find_package(Python 3 REQUIRED COMPONENTS Interpreter)
+set(CMAKE_TEST_LAUNCHER
+    ${Python_EXECUTABLE} ${PROJECT_SOURCE_DIR}/tests/process_stacks.py $<IF:$<BOOL:${CORESET_SANITIZERS}>,7200,900>)
 include(cmake/add_coreset_library.cmake)
 
 # Each directory depends only on those before it.

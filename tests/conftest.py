@@ -4,6 +4,8 @@ import pytest
 
 import harness  # noqa: F401 (selects the BLAS kernels before NumPy loads)
 
+pytest_plugins = ["failure_reporting"]
+
 # Workers of pytest-xdist share the cores.
 if worker_count := int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 0)):
     os.environ.setdefault("OMP_NUM_THREADS", str(max(1, len(os.sched_getaffinity(0)) // worker_count)))
