@@ -1,6 +1,6 @@
 """A pytest plugin that ends hanging cases, and prints each failure with its nodes' logs as soon as it occurs.
 
-It replaces pytest-timeout's timer, which leaves child processes running and does not cover the teardown of a failed case.
+It replaces pytest-timeout's timer, which leaves child processes running and omits the teardown of a failed case.
 """
 
 import faulthandler
