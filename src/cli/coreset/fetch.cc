@@ -119,20 +119,28 @@ Model make_model(Float64Matrix centers, const Json& report) {
           .job_id = report.at("job_id")};
 }
 
-// Returns the files in `directory` that an earlier job than that of `report` has left.
-std::vector<std::filesystem::path> list_obsolete_files(const std::filesystem::path& directory, const Json& report) {
+// Returns the files in the output directory that an earlier job than that of `report` has left.
+std::vector<std::filesystem::path> list_obsolete_files(const OutputOptions& options, const Json& report) {
+  const std::filesystem::path& directory = options.directory;
+  const std::string job_id = report.at("job_id");
   std::vector<std::filesystem::path> paths;
   const Json old_report = Json::parse(std::ifstream(directory / kReportFile), nullptr, /*allow_exceptions=*/false);
-  if (old_report.contains("job_id") && old_report["job_id"] != report.at("job_id")) {
-    for (const char* name : {kPointsFile, kWeightsFile, kCentersFile}) {
-      if (std::filesystem::is_regular_file(directory / name)) paths.push_back(directory / name);
-    }
+  for (const char* name : {kPointsFile, kWeightsFile, kCentersFile}) {
+    if (options.format != "parquet" || !std::filesystem::is_regular_file(directory / name)) continue;
+    // An array does not name its job, so without a report it could be an earlier result or the user's own file.
+    check_argument(old_report.contains("job_id"),
+                   "output_directory={} holds {} without a {}, so it would look like a result of job_id={}; remove it, "
+                   "or choose another output_directory",
+                   directory.string(), name, kReportFile, job_id);
+    if (old_report["job_id"] != job_id) paths.push_back(directory / name);
   }
   // A file of one of these names may also be the user's own, or hold this job's exported labels.
   for (const auto& [name, key] :
        {std::pair{kCoresetParquetFile, "job_id"}, {kCentersParquetFile, "job_id"}, {kLabelsFile, "source_job_id"}}) {
-    const std::optional<std::string> job_id = find_parquet_metadata(directory / name, key);
-    if (job_id && report.at("job_id") != *job_id) paths.push_back(directory / name);
+    const std::optional<std::string> file_job_id = find_parquet_metadata(directory / name, key);
+    // Labels belong both to their assign job and to its source.
+    if (file_job_id && *file_job_id != job_id && find_parquet_metadata(directory / name, "job_id") != job_id)
+      paths.push_back(directory / name);
   }
   return paths;
 }
@@ -213,7 +221,7 @@ Json fetch_result(ApiClient& client, const std::string& job_id, const OutputOpti
   }
   const FileDescriptor lock(::open(options.directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   check_system_call(lock.is_open() ? ::flock(lock.get(), LOCK_EX) : -1, "lock", options.directory);
-  publish_file_set(file_system, files, list_obsolete_files(options.directory, report));
+  publish_file_set(file_system, files, list_obsolete_files(options, report));
   for (const std::filesystem::path& path : staging.get_created_ancestors()) {
     file_system.sync_directory(path.parent_path());
   }
