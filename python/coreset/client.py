@@ -36,6 +36,7 @@ from coreset.errors import (
     PermissionDeniedError,
     WaitTimeoutError,
 )
+from coreset.input_files import check_is_not_masked, list_center_columns
 from coreset.progress import ProgressBar
 from coreset.transport import Transport, read_json, read_npy
 
@@ -69,8 +70,11 @@ def make_job_target(job_id: str) -> str:
     return f"/v1/jobs/{quote(job_id, safe='')}"
 
 
-def list_rows(centers: ArrayLike | None) -> Any:
-    return None if centers is None else np.asarray(centers, dtype=np.float64).tolist()
+def encode_initial_centers(centers: ArrayLike | None) -> dict[str, Any]:
+    """Returns the members of a request."""
+    check_is_not_masked("initial_centers", centers)
+    rows = None if centers is None else np.asarray(centers, dtype=np.float64).tolist()
+    return {"initial_centers": rows, "initial_feature_names": list_center_columns(centers)}
 
 
 class Client:
@@ -116,7 +120,7 @@ class Client:
         **options: Unpack[JobOptions],
     ) -> Job:
         """Starts clustering the newest version of a dataset. `initial_centers` are in the rows' original units."""
-        return self._create_job("/v1/jobs", idempotency_key, k=k, initial_centers=list_rows(initial_centers), **options)
+        return self._create_job("/v1/jobs", idempotency_key, k=k, **encode_initial_centers(initial_centers), **options)
 
     def assign_labels(
         self, job_id: str, *, idempotency_key: str | None = None, **options: Unpack[AssignOptions]
@@ -135,7 +139,7 @@ class Client:
         idempotency_key: str | None = None,
     ) -> Job:
         """Starts a job that solves for a smaller `k` on the stored coreset, without contacting a site."""
-        start = {"warm_start_job_id": warm_start_job_id, "initial_centers": list_rows(initial_centers)}
+        start = {"warm_start_job_id": warm_start_job_id, **encode_initial_centers(initial_centers)}
         return self._create_job(f"{make_job_target(job_id)}/recluster", idempotency_key, k=k, seed=seed, **start)
 
     def compute_cost_curve(self, job_id: str, k_values: Iterable[int], *, seed: int | None = None) -> dict[int, float]:

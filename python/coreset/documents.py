@@ -267,6 +267,6 @@ class JobOutput:
     """A done job's centers, weighted coreset and report."""
 
     centers: NDArray[np.float64]
-    coreset_points: NDArray[np.float32]
+    coreset_points: NDArray[np.floating[Any]]
     coreset_weights: NDArray[np.float64]
     report: Report = field(repr=False)

@@ -15,7 +15,7 @@ from coreset import _native
 from coreset.client import Dataset
 from coreset.documents import JobOutput, Metric, ReaderOptions, Report, StrPath
 from coreset.errors import CoresetError, InvalidArgumentError
-from coreset.input_files import RowSource, list_paths
+from coreset.input_files import RowSource, check_is_not_masked, list_center_columns, list_paths
 from coreset.local_run import run_local_job
 from coreset.memory_input import MemoryInput
 from coreset.prediction import Predictor
@@ -89,6 +89,7 @@ class CoresetKMeans(ClassNamePrefixFeaturesOutMixin, TransformerMixin, ClusterMi
     inertia_: float
     labels_: NDArray[np.int64]
     ids_: NDArray[Any]
+    _predictor: Predictor
 
     def __init__(
         self,
@@ -125,20 +126,12 @@ class CoresetKMeans(ClassNamePrefixFeaturesOutMixin, TransformerMixin, ClusterMi
         **reader_options: Unpack[ReaderOptions],
     ) -> Self:
         """Clusters an array, a table with the Arrow stream interface, files, a directory or a Dataset."""
-        for name in [name for name in vars(self) if name.endswith("_") or name == "_predictor"]:
-            delattr(self, name)
-        if isinstance(X, Dataset):
-            check_no_sample_weight(sample_weight)
-            if reader_options:
-                raise InvalidArgumentError(f"{sorted(reader_options)} apply to ingest, not to a Dataset")
-            self._store_output(self._run_cluster_job(X))
-        elif self.warm_start_job_id is not None:
-            raise InvalidArgumentError(f"warm_start_job_id={self.warm_start_job_id} needs a running cluster's Dataset")
-        elif paths := list_paths(X):
-            check_no_sample_weight(sample_weight)
-            self._fit_files(paths, reader_options)
-        else:
-            self._fit_rows(MemoryInput(X, reader_options, sample_weight), reader_options.get("allow_precision_loss"))
+        self._clear_fit()
+        try:
+            self._fit_source(X, sample_weight, reader_options)
+        except BaseException:
+            self._clear_fit()
+            raise
         return self
 
     def fit_predict(
@@ -199,6 +192,28 @@ class CoresetKMeans(ClassNamePrefixFeaturesOutMixin, TransformerMixin, ClusterMi
         # A pickle of release 0.1.0 lacks `init`, and holds a predictor that is not usable.
         super().__setstate__({"init": None} | {name: value for name, value in state.items() if name != "_predictor"})
 
+    @property
+    def _n_features_out(self) -> int:
+        return len(self.cluster_centers_)
+
+    def _clear_fit(self) -> None:
+        for name in [name for name in vars(self) if name.endswith("_") or name == "_predictor"]:
+            delattr(self, name)
+
+    def _fit_source(self, X: RowSource | Dataset, sample_weight: ArrayLike | None, options: ReaderOptions) -> None:
+        if isinstance(X, Dataset):
+            check_no_sample_weight(sample_weight)
+            if options:
+                raise InvalidArgumentError(f"{sorted(options)} apply to ingest, not to a Dataset")
+            self._store_output(self._run_cluster_job(X))
+        elif self.warm_start_job_id is not None:
+            raise InvalidArgumentError(f"warm_start_job_id={self.warm_start_job_id} needs a running cluster's Dataset")
+        elif paths := list_paths(X):
+            check_no_sample_weight(sample_weight)
+            self._fit_files(paths, options)
+        else:
+            self._fit_rows(MemoryInput(X, options, sample_weight), options.get("allow_precision_loss"))
+
     def _get_thread_count(self) -> int:
         return check_integer("thread_count", self.thread_count or 0, 0, MAX_THREAD_COUNT)
 
@@ -219,10 +234,17 @@ class CoresetKMeans(ClassNamePrefixFeaturesOutMixin, TransformerMixin, ClusterMi
             "skip_zero_vectors": check_boolean("skip_zero_vectors", self.skip_zero_vectors),
         }
 
-    def _get_initial_centers(self) -> NDArray[np.float64] | None:
+    def _make_initial_model(self) -> _native.Model | None:
+        """Returns the checked centers and column names of `init`."""
+        if self.init is None:
+            return None
         if isinstance(self.init, str):
             raise InvalidArgumentError(f"init={self.init!r}, expected None or an array of centers")
-        return None if self.init is None else check_array(self.init, dtype=np.float64, order="C", input_name="init")
+        check_is_not_masked("init", self.init)
+        model = _native.Model()
+        model.centers = check_array(self.init, dtype=np.float64, order="C", input_name="init")
+        model.feature_names = list_center_columns(self.init) or []
+        return model
 
     def _run_cluster_job(self, dataset: Dataset) -> JobOutput:
         job_id = dataset.client.submit_job(
@@ -233,7 +255,7 @@ class CoresetKMeans(ClassNamePrefixFeaturesOutMixin, TransformerMixin, ClusterMi
             allow_empty_sites=dataset.allow_empty_sites,
             site_timeout_seconds=dataset.site_timeout_seconds,
             warm_start_job_id=self.warm_start_job_id,
-            initial_centers=self._get_initial_centers(),
+            initial_centers=None if self._make_initial_model() is None else self.init,
             **self._make_job_parameters(),
         )["job_id"]
         try:
@@ -248,7 +270,7 @@ class CoresetKMeans(ClassNamePrefixFeaturesOutMixin, TransformerMixin, ClusterMi
     def _fit_files(self, paths: list[Path], reader_options: ReaderOptions) -> None:
         options = {"assign": check_boolean("compute_labels", self.compute_labels), "threads": self._get_thread_count()}
         flags = format_reader_flags(reader_options) + format_flags(self._make_job_parameters() | options)
-        run = run_local_job(paths, flags, self.show_progress, initial_centers=self._get_initial_centers())
+        run = run_local_job(paths, flags, self.show_progress, initial_model=self._make_initial_model())
         self._store_output(run.output)
         if assignment := run.assignment:
             self.labels_, self.ids_ = assignment.labels, assignment.ids
@@ -260,6 +282,9 @@ class CoresetKMeans(ClassNamePrefixFeaturesOutMixin, TransformerMixin, ClusterMi
         parameters = self._make_job_parameters()
         allow_precision_loss = check_boolean("allow_precision_loss", allow_precision_loss)
         computes_labels = check_boolean("compute_labels", self.compute_labels)
+        initial_model = self._make_initial_model()
+        if initial_model is not None:
+            _native.check_initial_feature_names(initial_model.feature_names, source.feature_names)
         chunk = source.read_all()
         rows, weights = chunk.rows, chunk.weights
         if weights is not None and not weights.all():
@@ -267,14 +292,14 @@ class CoresetKMeans(ClassNamePrefixFeaturesOutMixin, TransformerMixin, ClusterMi
                 raise InvalidArgumentError("every sample_weight is zero, expected a positive weight")
             rows, weights = rows[weights > 0], weights[weights > 0]
         if rows.size <= MAX_IN_PROCESS_VALUE_COUNT or len(rows) <= MAX_IN_PROCESS_ROWS_PER_CENTER * parameters["k"]:
-            output = self._solve_in_process(rows, weights, source.feature_names, parameters, allow_precision_loss)
+            output = self._solve_in_process(
+                rows, weights, initial_model, source.feature_names, parameters, allow_precision_loss
+            )
         else:
             flags = format_flags(
                 parameters | {"allow_precision_loss": allow_precision_loss, "threads": self._get_thread_count()}
             )
-            output = run_local_job(
-                rows, flags, self.show_progress, weights=weights, initial_centers=self._get_initial_centers()
-            ).output
+            output = run_local_job(rows, flags, self.show_progress, weights=weights, initial_model=initial_model).output
         output.report["feature_names"] = source.feature_names
         output.report["vector_column"] = source.vector_column or None
         self._store_output(output)
@@ -293,6 +318,7 @@ class CoresetKMeans(ClassNamePrefixFeaturesOutMixin, TransformerMixin, ClusterMi
         self,
         rows: NDArray[Any],
         weights: NDArray[np.float64] | None,
+        initial_model: _native.Model | None,
         feature_names: list[str],
         parameters: dict[str, Any],
         allow_precision_loss: bool,
@@ -306,11 +332,11 @@ class CoresetKMeans(ClassNamePrefixFeaturesOutMixin, TransformerMixin, ClusterMi
         if not allow_precision_loss:
             options.max_rounding_error = parameters["epsilon"] / 2  # As in a job.
         model, points, point_weights, cluster_sizes, cost = _native.fit_in_memory(
-            rows, weights, self._get_initial_centers(), options, self._get_thread_count()
+            rows, weights, None if initial_model is None else initial_model.centers, options, self._get_thread_count()
         )
         report = describe_model(model) | {
             "parameters": parameters,
-            "point_count": len(rows),
+            "point_count": len(points),
             "dimension": rows.shape[1],
             "center_count": len(cluster_sizes),
             "cluster_sizes": cluster_sizes,
@@ -333,22 +359,24 @@ class CoresetKMeans(ClassNamePrefixFeaturesOutMixin, TransformerMixin, ClusterMi
         self.cluster_centers_ = centers
         self.feature_mean_ = None if report["feature_mean"] is None else np.array(report["feature_mean"])
         self.feature_scale_ = None if report["feature_scale"] is None else np.array(report["feature_scale"])
-        self._n_features_out, self.n_features_in_ = centers.shape
+        self.n_features_in_ = centers.shape[1]
         if feature_names := report.get("feature_names"):
             self.feature_names_in_ = np.array(feature_names, dtype=object)
 
     def _get_predictor(self) -> Predictor:
-        if not hasattr(self, "_predictor"):
+        """Follows the fitted attributes, which a caller may have replaced or changed in place."""
+        if not self.__sklearn_is_fitted__():
             check_is_fitted(self)
-            model = _native.Model()
-            model.centers = self.cluster_centers_
-            model.transform.means = self.report_["feature_mean"] or []
-            model.transform.scales = self.report_["feature_scale"] or []
-            model.transform.is_cosine = self.report_["parameters"]["metric"] == "cosine"
-            model.transform.skips_zero_vectors = self.report_["parameters"]["skip_zero_vectors"]
-            model.feature_names = list(getattr(self, "feature_names_in_", []))
-            model.vector_column = self.report_.get("vector_column") or ""
-            model.job_id = self.job_id_ or ""
+        model = _native.Model()
+        model.centers = np.ascontiguousarray(self.cluster_centers_, dtype=np.float64)
+        model.transform.means = [] if self.feature_mean_ is None else np.asarray(self.feature_mean_).tolist()
+        model.transform.scales = [] if self.feature_scale_ is None else np.asarray(self.feature_scale_).tolist()
+        model.transform.is_cosine = self.report_["parameters"]["metric"] == "cosine"
+        model.transform.skips_zero_vectors = self.report_["parameters"]["skip_zero_vectors"]
+        model.feature_names = list(getattr(self, "feature_names_in_", []))
+        model.vector_column = self.report_.get("vector_column") or ""
+        model.job_id = self.job_id_ or ""
+        if not hasattr(self, "_predictor") or not self._predictor.has_model(model):
             self._predictor = Predictor(model)
         return self._predictor
 

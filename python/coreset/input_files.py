@@ -37,6 +37,21 @@ def is_table(source: object) -> bool:
     return hasattr(source, "__arrow_c_stream__")
 
 
+def check_is_not_masked(name: str, values: Any) -> None:
+    """A conversion to an ordinary array would drop the mask, and keep the values under it."""
+    if np.ma.is_masked(values):
+        raise InvalidArgumentError(f"{name} has masked_count={np.sum(values.mask)}, expected 0")
+
+
+def list_center_columns(centers: Any) -> list[str] | None:
+    """Returns the column names of a table of centers. An array has none, and pandas' default names are positions."""
+    if not is_table(centers):
+        return None
+    # Looked up on the type, since a frame's attributes include its columns.
+    names = list(centers.column_names if hasattr(type(centers), "column_names") else centers.columns)
+    return None if names == list(range(len(names))) else [str(name) for name in names]
+
+
 def export_arrow_stream(source: Any, default_column_name: str = "vector") -> object:
     """Returns the stream of `source` as a capsule. A single column, such as a Series of vectors, becomes a table."""
     import pyarrow as pa
@@ -85,8 +100,7 @@ def write_rows(rows: Any, directory: Path) -> Path:
     """Keeps the data types, so that the program can check that float32 resolves the values."""
     if is_table(rows):
         return write_table(rows, directory / "table.arrows")
-    if np.ma.is_masked(rows):
-        raise InvalidArgumentError(f"the array has masked_count={np.sum(rows.mask)}, expected 0")
+    check_is_not_masked("the array", rows)
     array = np.asarray(rows)
     if array.ndim != 2 or array.dtype.kind not in "biuf":
         raise InvalidArgumentError(

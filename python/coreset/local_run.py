@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from coreset import _native
 from coreset.documents import JobOutput, Report
 from coreset.errors import NotFoundError
 from coreset.input_files import write_rows
@@ -56,7 +57,7 @@ def run_local_job(
     show_progress: bool | None,
     *,
     weights: NDArray[np.float64] | None = None,
-    initial_centers: NDArray[np.float64] | None = None,
+    initial_model: _native.Model | None = None,
 ) -> LocalRun:
     """`weights` belong to an array as `source`."""
     with tempfile.TemporaryDirectory(prefix="coreset-") as directory:
@@ -69,9 +70,9 @@ def run_local_job(
         else:
             source = [write_weighted_rows(source, weights, Path(directory))]
             flags.append("--weight-column=weight")
-        if initial_centers is not None:
-            np.save(Path(directory, "initial_centers.npy"), initial_centers)
-            flags.append(f"--initial-centers={directory}/initial_centers.npy")
+        if initial_model is not None:
+            _native.write_model(Path(directory, "initial_model.cbor"), initial_model)
+            flags.append(f"--initial-centers={directory}/initial_model.cbor")
         run_program("run", flags, source, show_progress)
         report = json.loads((output_directory / "report.json").read_bytes())
         output = JobOutput(

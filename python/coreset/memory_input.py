@@ -11,7 +11,7 @@ from sklearn.utils import check_array
 from coreset import _native
 from coreset.documents import ReaderOptions
 from coreset.errors import InvalidArgumentError
-from coreset.input_files import export_arrow_stream, is_table
+from coreset.input_files import check_is_not_masked, export_arrow_stream, is_table
 from coreset.program import check_boolean, check_reader_options
 
 CHUNK_VALUE_COUNT = 1 << 22
@@ -37,13 +37,13 @@ def list_column_names(columns: str | Iterable[object] | None) -> list[str]:
 
 def convert_array(source: Any) -> NDArray[Any]:
     """The values are not checked: the native functions do that on all their threads."""
-    if np.ma.is_masked(source):
-        raise InvalidArgumentError(f"X has masked_count={np.sum(source.mask)}, expected 0")
+    check_is_not_masked("X", source)
     rows = check_array(source, dtype=[np.float64, np.float32], ensure_all_finite=False, input_name="X")
     return np.require(rows, requirements=["C", "A"])
 
 
 def convert_sample_weight(sample_weight: ArrayLike) -> NDArray[np.float64]:
+    check_is_not_masked("sample_weight", sample_weight)
     weights = np.asarray(sample_weight, dtype=np.float64, order="C")
     limits = np.finfo(np.float32)
     is_valid = (weights == 0) | ((weights >= limits.tiny) & (weights <= limits.max))

@@ -25,6 +25,9 @@ class Predictor:
         self._dimension = model.centers.shape[1]
         self._feature_columns = model.list_feature_columns()
 
+    def has_model(self, model: _native.Model) -> bool:
+        return self._native.model == model
+
     def save_model(self, path: Path) -> None:
         _native.write_model(path, self._native.model)
 

@@ -10,6 +10,8 @@ from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import IO, Any
 
+import numpy as np
+
 from coreset.documents import ReaderOptions
 from coreset.errors import ERROR_CLASSES_BY_EXIT_CODE, CoresetError, InvalidArgumentError, ProgramNotFoundError
 from coreset.progress import ProgressBar
@@ -18,6 +20,7 @@ BUNDLED_PROGRAM = Path(__file__).parent / "bin" / "coreset"
 STOP_TIMEOUT_SECONDS = 15
 WARNING_PREFIX = "warning: "
 PROGRESS_PREFIX = '{"completed_fraction":'
+BOOLEAN_READER_OPTIONS = ("decimal_comma", "header", "skip_invalid_rows", "allow_precision_loss")
 
 
 def find_program() -> str:
@@ -64,7 +67,12 @@ def check_reader_options(options: ReaderOptions) -> None:
 
 def format_reader_flags(options: ReaderOptions) -> list[str]:
     check_reader_options(options)
-    return format_flags({**options, "no_header": options.get("header") is False})
+    header = options.get("header")
+    # In pandas, header=0 means that the first line is the header.
+    if header is not None and not isinstance(header, bool | np.bool_):
+        raise InvalidArgumentError(f"header={header!r}, expected True if the first line holds column names, or False")
+    booleans = {name: check_boolean(name, options.get(name)) for name in BOOLEAN_READER_OPTIONS}
+    return format_flags({**options, **booleans, "no_header": header is not None and not header})
 
 
 def start_program(arguments: Sequence[str], stdout: IO[Any] | int, stderr: IO[Any] | int) -> subprocess.Popen[str]:

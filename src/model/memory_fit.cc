@@ -70,10 +70,11 @@ Matrix round_rows(BasicMatrixView<const T> rows, std::span<const double> weights
   return rounded;
 }
 
-// Sets the centers and the points of `fit`, which has its transform and weights. `rows` is transformed.
+// Sets the centers, the cluster weights and the cost of `fit`, which has its transform and weights. `rows` is
+// transformed.
 template <typename T>
 void solve_transformed_rows(BasicMatrixView<const T> rows, const FitOptions& options, Fit& fit) {
-  const std::vector<double>& weights = fit.rows.weights;
+  const std::vector<double>& weights = fit.weights;
   check_argument(options.k <= rows.row_count, "k={} exceeds row_count={}", options.k, rows.row_count);
   const std::vector<double> origin = options.is_cosine ? std::vector<double>(rows.dimension) : choose_origin(rows);
   std::vector<double> center_weights(options.initial_centers.row_count);
@@ -108,7 +109,6 @@ void solve_transformed_rows(BasicMatrixView<const T> rows, const FitOptions& opt
         options.k,
         options.feature_names.empty() ? fmt::to_string(*column) : fmt::format("{:?}", options.feature_names[*column]));
   }
-  fit.rows.points = convert_matrix<float>(rows);
 }
 
 }  // namespace
@@ -123,12 +123,15 @@ Fit fit_in_memory(BasicMatrixView<const T> rows, std::span<const double> weights
   check_rows_are_finite(rows, 0);
   Fit fit{.model = {.transform = {.is_cosine = options.is_cosine, .skips_zero_vectors = options.skips_zero_vectors},
                     .feature_names = options.feature_names}};
-  fit.rows.weights = weights.empty() ? std::vector(rows.row_count, 1.0) : std::vector(std::from_range, weights);
+  fit.weights = weights.empty() ? std::vector(rows.row_count, 1.0) : std::vector(std::from_range, weights);
   if (options.should_standardize) fit_standardization(rows, weights, fit.model.transform);
   if (fit.model.transform.is_identity()) {
     solve_transformed_rows(rows, options, fit);
+    fit.points = BasicMatrix<T>(rows);
   } else {
-    solve_transformed_rows(transform_rows(rows, fit.model.transform, fit.rows.weights).get_view(), options, fit);
+    Float64Matrix transformed_rows = transform_rows(rows, fit.model.transform, fit.weights);
+    solve_transformed_rows(transformed_rows.get_view(), options, fit);
+    fit.points = std::move(transformed_rows);
   }
   return fit;
 }

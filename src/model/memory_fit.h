@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <variant>
 #include <vector>
 
 #include "model/model.h"
@@ -27,8 +28,9 @@ struct FitOptions {
 
 struct Fit {
   Model model;
-  // The rows that were clustered, in the units of the centers.
-  WeightedPoints rows;
+  // The rows that were clustered, in the units of the centers, and their weights. They are never rounded.
+  std::variant<Matrix, Float64Matrix> points;
+  std::vector<double> weights;
   std::vector<double> cluster_weights;
   double cost = 0;  // As in Predictor::find_labels.
 };

@@ -13,6 +13,7 @@
 #include <future>
 #include <map>
 
+#include "base/feature_names.h"
 #include "base/task_context.h"
 #include "formats/input_listing.h"
 #include "formats/source_rows.h"
@@ -50,6 +51,10 @@ nb::object make_array(T* data, std::initializer_list<std::size_t> shape, Owner& 
 template <typename T>
 nb::object make_array(BasicMatrix<T> matrix) {
   return make_array(matrix.get_mutable_view().data, {matrix.get_row_count(), matrix.get_dimension()}, matrix);
+}
+
+nb::object make_array(std::variant<Matrix, Float64Matrix> matrix) {
+  return std::visit([](auto& rows) { return make_array(std::move(rows)); }, matrix);
 }
 
 template <typename T, typename Allocator>
@@ -151,8 +156,7 @@ void bind_reader(nb::module_& module) {
       .def("describe_skipped_row", &RowReader::describe_skipped_row)
       .def("read_rows", [](RowReader& reader, std::size_t min_value_count) {
         SourceRows source = run_computation(0, [&] { return read_source_rows(reader, min_value_count); });
-        return nb::make_tuple(std::visit([](auto& rows) { return make_array(std::move(rows)); }, source.rows),
-                              convert_ids(source.ids, reader.get_id_type()),
+        return nb::make_tuple(make_array(std::move(source.rows)), convert_ids(source.ids, reader.get_id_type()),
                               reader.has_weights() ? make_array(std::move(source.weights)) : nb::none(),
                               make_array(std::move(source.file_row_indexes)));
       });
@@ -183,7 +187,9 @@ void bind_model(nb::module_& module) {
       .def_rw("feature_names", &Model::feature_names)
       .def_rw("vector_column", &Model::vector_column)
       .def_rw("job_id", &Model::job_id)
-      .def("list_feature_columns", &Model::list_feature_columns);
+      .def("list_feature_columns", &Model::list_feature_columns)
+      .def("__eq__", &Model::operator==, nb::is_operator());
+  module.def("check_initial_feature_names", &check_initial_feature_names);
   module.def("read_model", &read_model);
   module.def("write_model", &write_model);
   nb::class_<FitOptions>(module, "FitOptions")
@@ -230,8 +236,8 @@ void bind_row_functions(nb::module_& module, nb::class_<Predictor>& predictor_cl
         if (initial_centers) options.initial_centers = view_matrix(*initial_centers);
         Fit fit = run_interruptibly(thread_count,
                                     [&] { return fit_in_memory(view_matrix(rows), view_vector(weights), options); });
-        return nb::make_tuple(std::move(fit.model), make_array(std::move(fit.rows.points)),
-                              make_array(std::move(fit.rows.weights)), fit.cluster_weights, fit.cost);
+        return nb::make_tuple(std::move(fit.model), make_array(std::move(fit.points)),
+                              make_array(std::move(fit.weights)), fit.cluster_weights, fit.cost);
       },
       "rows"_a.noconvert(), "weights"_a.none(), "initial_centers"_a.none(), "options"_a, "thread_count"_a);
 }

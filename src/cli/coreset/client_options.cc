@@ -45,7 +45,7 @@ Json JobOptions::encode_parameters() const {
   validate_transform(parameters);
   parameters.set_source_job_id(warm_start_job_id);
   Json body = coreset::encode_parameters(parameters);
-  if (!initial_centers_path.empty()) body["initial_centers"] = read_initial_centers(initial_centers_path);
+  if (!initial_centers_path.empty()) body.update(read_initial_centers(initial_centers_path));
   return body;
 }
 

@@ -9,35 +9,38 @@
 namespace coreset {
 namespace {
 
-Float64Matrix read_original_centers(std::filesystem::path path) {
+// Sets the centers and the feature names.
+Model read_original_centers(std::filesystem::path path) {
   constexpr std::string_view kCentersFile = "centers.npy";
   if (std::filesystem::is_directory(path))
     path /= std::filesystem::exists(path / kCentersFile) ? kCentersFile : "model.cbor";
   if (path.extension() == ".cbor") {
     Model model = read_model(path);
     restore_original_units(model.transform.means, model.transform.scales, model.centers);
-    return std::move(model.centers);
+    return {.centers = std::move(model.centers), .feature_names = std::move(model.feature_names)};
   }
-  Float64Matrix centers = read_npy_float64_matrix(path);
+  Model model{.centers = read_npy_float64_matrix(path)};
   if (std::ifstream file(path.parent_path() / "report.json"); file && path.filename() == kCentersFile) {
     const Json report = Json::parse(file, nullptr, false);
     check_argument(report.is_object(), "cannot read the units of {}: report.json beside it is not a JSON object",
                    path.string());
     if (report.value("feature_mean", Json()).is_array()) {
       restore_original_units(report.at("feature_mean").get<std::vector<double>>(),
-                             report.at("feature_scale").get<std::vector<double>>(), centers);
+                             report.at("feature_scale").get<std::vector<double>>(), model.centers);
     }
+    if (report.value("feature_names", Json()).is_array()) model.feature_names = report.at("feature_names");
   }
-  return centers;
+  return model;
 }
 
 }  // namespace
 
 Json read_initial_centers(const std::filesystem::path& path) {
-  const Float64Matrix centers = read_original_centers(path);
+  const Model model = read_original_centers(path);
+  const Float64Matrix& centers = model.centers;
   Json rows = Json::array();
   for (std::size_t row = 0; row < centers.get_row_count(); ++row) rows.push_back(centers.get_row(row));
-  return rows;
+  return {{"initial_centers", std::move(rows)}, {"initial_feature_names", model.feature_names}};
 }
 
 }  // namespace coreset

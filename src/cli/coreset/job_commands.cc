@@ -159,7 +159,7 @@ const CommandRegistration kRecluster("recluster", [](CLI::App& command) {
   command.callback([options] {
     const JobOptions& job = options->job;
     Json body = {{"k", job.k}, {"seed", job.seed}, {"warm_start_job_id", encode_name(job.warm_start_job_id)}};
-    if (!job.initial_centers_path.empty()) body["initial_centers"] = read_initial_centers(job.initial_centers_path);
+    if (!job.initial_centers_path.empty()) body.update(read_initial_centers(job.initial_centers_path));
     create_job(make_job_target(options->job_id) + "/recluster", std::move(body), *options);
   });
 });

@@ -83,10 +83,11 @@ HttpResponse submit_job(const Call& call) {
   const JsonRequest body(call.request.body,
                          {"dataset", "k", "epsilon", "seed", "excluded_sites", "site_timeout_seconds", "standardize",
                           "metric", "skip_zero_vectors", "warm_start_job_id", "allow_empty_sites", "first_partition",
-                          "last_partition", "initial_centers", "idempotency_key"});
+                          "last_partition", "initial_centers", "initial_feature_names", "idempotency_key"});
   const std::unique_ptr<Float64Matrix> centers = body.get_matrix("initial_centers");
-  return make_json_response(encode_job(
-      call.get_lifecycle().submit_job(decode_parameters(body), body.get_string("idempotency_key", ""), centers.get())));
+  return make_json_response(
+      encode_job(call.get_lifecycle().submit_job(decode_parameters(body), body.get_string("idempotency_key", ""),
+                                                 centers.get(), body.get_strings("initial_feature_names"))));
 }
 
 HttpResponse list_jobs(const Call& call) {
@@ -142,12 +143,14 @@ HttpResponse submit_assign_job(const Call& call) {
 }
 
 HttpResponse submit_recluster_job(const Call& call) {
-  const JsonRequest body(call.request.body, {"k", "seed", "warm_start_job_id", "initial_centers", "idempotency_key"});
+  const JsonRequest body(call.request.body, {"k", "seed", "warm_start_job_id", "initial_centers",
+                                             "initial_feature_names", "idempotency_key"});
   const ReclusterOptions options{.k = body.get_uint32("k"),
                                  .seed = body.get_uint64("seed", 0),
                                  .warm_start_job_id = body.get_name("warm_start_job_id")};
   return make_json_response(encode_job(call.get_lifecycle().submit_recluster_job(
-      call.get_job_id(), options, body.get_string("idempotency_key", ""), body.get_matrix("initial_centers").get())));
+      call.get_job_id(), options, body.get_string("idempotency_key", ""), body.get_matrix("initial_centers").get(),
+      body.get_strings("initial_feature_names"))));
 }
 
 HttpResponse get_report(const Call& call) {

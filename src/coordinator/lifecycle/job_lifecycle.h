@@ -63,7 +63,8 @@ class JobLifecycle {
   // `initial_centers` may be null. Throws kInvalidArgument for bad parameters, and kResourceExhausted if the queue is
   // full or the job cannot fit in memory.
   proto::JobRecord submit_job(const proto::JobParameters& parameters, const std::string& idempotency_key,
-                              const Float64Matrix* initial_centers = nullptr);
+                              const Float64Matrix* initial_centers = nullptr,
+                              const std::vector<std::string>& initial_feature_names = {});
   // Submits a job that recomputes a done job on its version list. Throws kConflict if the original is not done.
   proto::JobRecord rerun_job(const std::string& original_job_id, const std::string& idempotency_key);
   // Both submit a job that builds on a done job, and throw as the functions of derived_jobs.h do.
@@ -71,7 +72,8 @@ class JobLifecycle {
                                      const std::string& idempotency_key);
   proto::JobRecord submit_recluster_job(const std::string& source_job_id, const ReclusterOptions& options,
                                         const std::string& idempotency_key,
-                                        const Float64Matrix* initial_centers = nullptr);
+                                        const Float64Matrix* initial_centers = nullptr,
+                                        const std::vector<std::string>& initial_feature_names = {});
   // Idempotent. Throws kConflict if the job has ended in another state.
   proto::JobRecord cancel_job(const std::string& job_id);
   // Makes a job unknown to every other method, and purges each deleted job on which no remaining job depends: its next

@@ -1,6 +1,7 @@
 // JobLifecycle's operations that create a job.
 #include <algorithm>
 
+#include "base/feature_names.h"
 #include "base/partition_digest.h"
 #include "coordinator/lifecycle/active_job.h"
 #include "coordinator/lifecycle/job_admission.h"
@@ -32,7 +33,8 @@ std::string attach_initial_centers(const Float64Matrix* centers, proto::JobRecor
 }  // namespace
 
 proto::JobRecord JobLifecycle::submit_job(const proto::JobParameters& parameters, const std::string& idempotency_key,
-                                          const Float64Matrix* initial_centers) {
+                                          const Float64Matrix* initial_centers,
+                                          const std::vector<std::string>& initial_feature_names) {
   validate_name("dataset", parameters.dataset());
   const CatalogSnapshot catalog = get_catalog().get_snapshot(parameters.dataset());
   proto::JobRecord record;
@@ -44,6 +46,7 @@ proto::JobRecord JobLifecycle::submit_job(const proto::JobParameters& parameters
     const VersionSelection selection = select_versions(config_, catalog, job.specification());
     *pinned.mutable_versions() = selection.versions;
     *pinned.mutable_schema() = select_schema(catalog, selection.versions);
+    check_initial_feature_names(initial_feature_names, {std::from_range, pinned.schema().feature_names()});
     const JobSize size = compute_job_size(job.specification(), selection.versions);
     if (selection.late_sites.empty()) check_row_count(job.specification(), size.shape);
     check_memory(size, config_.limits);
@@ -71,7 +74,8 @@ proto::JobRecord JobLifecycle::submit_assign_job(const std::string& source_job_i
 
 proto::JobRecord JobLifecycle::submit_recluster_job(const std::string& source_job_id, const ReclusterOptions& options,
                                                     const std::string& idempotency_key,
-                                                    const Float64Matrix* initial_centers) {
+                                                    const Float64Matrix* initial_centers,
+                                                    const std::vector<std::string>& initial_feature_names) {
   const proto::JobRecord source = get_parent_job(source_job_id);
   proto::JobRecord record = make_recluster_record(source, options);
   // An assign job may have labeled other rows than those of the coreset.
@@ -80,6 +84,7 @@ proto::JobRecord JobLifecycle::submit_recluster_job(const std::string& source_jo
     record.mutable_specification()->mutable_parameters()->set_source_job_id(source_job_id);
   }
   const std::string blob = attach_initial_centers(initial_centers, record);
+  check_initial_feature_names(initial_feature_names, {std::from_range, record.schema().feature_names()});
   return insert_derived_job(source_job_id, std::move(record), idempotency_key, blob);
 }
 
