@@ -27,6 +27,15 @@ def test_ascents_from_an_uncalibrated_field_stay_within_epsilon(run_dataset, kin
     assert max(map(abs, measure_planted_errors(dataset, output, step_count=15).values())) <= DEFAULT_EPSILON
 
 
+def test_centers_that_abandon_the_outliers_stay_within_the_estimated_error(run_dataset):
+    dataset = generate_dataset("fields_and_outliers", Shape(100_000, 256, 32), seed=0)
+
+    output = run_dataset(dataset)
+
+    error = max(map(abs, measure_planted_errors(dataset, output, step_count=20).values()))
+    assert error <= min(0.85 * DEFAULT_EPSILON, output.report["accuracy"]["estimated_error"])
+
+
 def test_centers_on_weak_topics_cost_as_little_as_the_baseline(run_dataset):
     dataset = generate_dataset("weak_topics", Shape(130_000, 256, 32), seed=0)
     baseline_centers = fit_centers(dataset.points, None, dataset.k, np.random.default_rng(0))

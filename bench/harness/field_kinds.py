@@ -36,6 +36,14 @@ def generate_fields(field_count: int, amplitude: float, shape: Shape, random: Ra
     return build_dataset(points, shape.k, *fields[:2])
 
 
+def generate_fields_and_outliers(shape: Shape, random: Random) -> Dataset:
+    """Two fields of norm 1, and 40 k isotropic outliers with 42% of the cost. An attack abandons the outliers."""
+    dataset, count = generate_fields(2, 1, shape, random), 40 * shape.k
+    distance = (2 * 0.42 / 0.58 * shape.row_count / count) ** 0.5
+    dataset.points[-count:] = distance * draw_noise(random, count, shape.dimension)
+    return dataset
+
+
 def generate_uneven_fields(shape: Shape, random: Random) -> Dataset:
     """Two fields of norms 1.5 and 1, each vector scaled by a log-normal factor, and noise of norm 0.2."""
     points, fields = 0.2 * draw_noise(random, shape.row_count, shape.dimension), []
@@ -109,6 +117,7 @@ FIELD_KINDS: dict[str, Callable[[Shape, Random], Dataset]] = {
         f"fields_{count}_norm_{amplitude}": partial(generate_fields, count, amplitude)
         for count, amplitude in ((2, 0.5), (2, 0.7), (2, 3), (4, 3))
     },
+    "fields_and_outliers": generate_fields_and_outliers,
     "uneven_fields": generate_uneven_fields,
     "weak_one_hot": generate_weak_one_hot,
     "weak_field_on_fixed_axes": generate_weak_field_on_fixed_axes,

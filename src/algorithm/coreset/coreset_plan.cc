@@ -17,7 +17,10 @@ constexpr double kPreferredPartCount = 4;
 constexpr double kMinPartValueCount = 1 << 20;
 
 struct Outcome {
+  [[nodiscard]] double get_sample_cost() const { return variance > 0 ? weighted_sample_cost / variance : 0; }
+
   double variance = 0;
+  double weighted_sample_cost = 0;
   double priority_row_count = 0;
   double ordinary_row_count = 0;
 };
@@ -30,8 +33,21 @@ Outcome interpolate_outcome(const proto::AnchorSummary& summary, double rate) {
   const proto::RateOutcome& upper = next == outcomes.end() ? lower : *next;
   const double position = next == outcomes.end() ? 0 : (rate - lower.rate()) / (upper.rate() - lower.rate());
   return {std::lerp(lower.variance(), upper.variance(), position),
+          std::lerp(lower.weighted_sample_cost(), upper.weighted_sample_cost(), position),
           std::lerp(lower.priority_row_count(), upper.priority_row_count(), position),
           std::lerp(lower.ordinary_row_count(), upper.ordinary_row_count(), position)};
+}
+
+Outcome sum_outcomes(std::span<const proto::AnchorSummary> summaries, double rate) {
+  Outcome sum;
+  for (const proto::AnchorSummary& summary : summaries) {
+    const Outcome outcome = interpolate_outcome(summary, rate);
+    sum.variance += outcome.variance;
+    sum.weighted_sample_cost += outcome.weighted_sample_cost;
+    sum.priority_row_count += outcome.priority_row_count;
+    sum.ordinary_row_count += outcome.ordinary_row_count;
+  }
+  return sum;
 }
 
 std::uint32_t count_parts(const JobPlan& plan, double row_count) {
@@ -67,20 +83,17 @@ double merge_explained_shares(std::span<const proto::AnchorSummary> summaries) {
 std::vector<proto::CoresetPlan> plan_coreset(const JobPlan& plan, std::span<const proto::AnchorSummary> summaries,
                                              double cost) {
   const double explained_share = merge_explained_shares(summaries);
-  const double max_variance =
-      sum_anchor_costs(summaries) * cost / plan.error_budget.get_effective_row_count(explained_share);
+  const double anchor_cost = sum_anchor_costs(summaries);
+  const ErrorBudget& budget = plan.error_budget;
   double row_noise_cost = 0;
   const auto is_sufficient = [&](double rate) {
-    double variance = 0;
-    double row_count = 0;
-    for (const proto::AnchorSummary& summary : summaries) {
-      const Outcome outcome = interpolate_outcome(summary, rate);
-      variance += outcome.variance;
-      row_count += outcome.priority_row_count + outcome.ordinary_row_count;
-    }
-    row_noise_cost = cost * plan.error_budget.get_row_distortion(explained_share, row_count);
-    return variance + row_noise_cost * cost <= max_variance &&
-           rate * cost >= plan.error_budget.get_min_sample_count(explained_share);
+    const Outcome outcome = sum_outcomes(summaries, rate);
+    row_noise_cost =
+        cost * budget.get_row_distortion(explained_share, outcome.priority_row_count + outcome.ordinary_row_count);
+    const DeliveredError expected{.anchor_cost = anchor_cost,
+                                  .variance = outcome.variance + row_noise_cost * anchor_cost,
+                                  .sample_cost = outcome.get_sample_cost() + row_noise_cost};
+    return budget.estimate_error(explained_share, expected, cost).sampling_error <= budget.get_planned_sampling_error();
   };
   double min_rate = 0;
   double rate = 0;
@@ -101,6 +114,10 @@ std::vector<proto::CoresetPlan> plan_coreset(const JobPlan& plan, std::span<cons
     plans.back().set_row_noise_cost(row_noise_cost);
   }
   return plans;
+}
+
+double compute_sample_cost(std::span<const proto::AnchorSummary> summaries, const proto::CoresetPlan& plan) {
+  return plan.is_complete() ? 0 : sum_outcomes(summaries, plan.rate()).get_sample_cost() + plan.row_noise_cost();
 }
 
 std::vector<proto::CoresetPlan> plan_complete_coreset(const JobPlan& plan, std::span<const std::uint64_t> row_counts) {

@@ -18,6 +18,9 @@ double merge_explained_shares(std::span<const proto::AnchorSummary> summaries);
 std::vector<proto::CoresetPlan> plan_coreset(const JobPlan& plan, std::span<const proto::AnchorSummary> summaries,
                                              double cost);
 
+// Returns DeliveredError::sample_cost. `plan` is that of any region.
+double compute_sample_cost(std::span<const proto::AnchorSummary> summaries, const proto::CoresetPlan& plan);
+
 // Returns the plans that send reservoirs of `row_counts` rows exactly.
 std::vector<proto::CoresetPlan> plan_complete_coreset(const JobPlan& plan, std::span<const std::uint64_t> row_counts);
 

@@ -109,8 +109,11 @@ proto::AnchorSummary CoresetSelector::summarize_rates() const {
   Values rates{};
   for (int index = 1; cost_ > 0 && index < kRateCount; ++index)
     rates[index] = kMinRelativeRate * sample_count / cost_ * std::ldexp(kSteps[index % 4], index / 4);
+  Values inverse_rates{};
+  std::ranges::transform(rates, inverse_rates.begin(), [](double rate) { return 1 / rate; });
   struct Sums {
     Values variances;
+    Values weighted_sample_costs;
     Values row_counts;
     Values priority_row_counts;
   };
@@ -123,7 +126,9 @@ proto::AnchorSummary CoresetSelector::summarize_rates() const {
       const double relative_variance = reservoir_.relative_variances[row];
       for (int index = 0; index < kRateCount; ++index) {
         const double probability = count.get_probability(rates[index]);
-        sums.variances[index] += term * term * (relative_variance + (1 / probability - 1));
+        const double sample_cost = term * (relative_variance + (1 / probability - 1));
+        sums.variances[index] += term * sample_cost;
+        sums.weighted_sample_costs[index] += term * sample_cost * std::min(sample_cost, inverse_rates[index]);
         sums.row_counts[index] += probability;
         sums.priority_row_counts[index] += count.is_priority(rates[index]) ? 1 : 0;
       }
@@ -140,6 +145,7 @@ proto::AnchorSummary CoresetSelector::summarize_rates() const {
     proto::RateOutcome& outcome = *summary.add_outcomes();
     outcome.set_rate(rates[index]);
     outcome.set_variance(sum_blocks(&Sums::variances));
+    outcome.set_weighted_sample_cost(sum_blocks(&Sums::weighted_sample_costs));
     outcome.set_priority_row_count(sum_blocks(&Sums::priority_row_counts));
     outcome.set_ordinary_row_count(sum_blocks(&Sums::row_counts) - outcome.priority_row_count());
   }

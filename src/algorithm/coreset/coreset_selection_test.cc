@@ -48,8 +48,10 @@ class CoresetSelectionTest : public testing::Test {
   }
 
   CoresetSelection select_rows(double cost_factor = 1) {
-    return selector->select_rows(plan_coreset(plan, {&summary, 1}, cost_factor * summary.cost()).front(),
-                                 RowQuantizer(kDimension, 0));
+    const proto::CoresetPlan coreset_plan = plan_coreset(plan, {&summary, 1}, cost_factor * summary.cost()).front();
+    CoresetSelection selection = selector->select_rows(coreset_plan, RowQuantizer(kDimension, 0));
+    selection.error.sample_cost = compute_sample_cost({&summary, 1}, coreset_plan);
+    return selection;
   }
 
   double estimate_error(const CoresetSelection& selection) {
@@ -127,7 +129,8 @@ TEST_F(CoresetSelectionTest, CertainOutliersDoNotTakeTheRateOfOtherRows) {
   const double cost_share = static_cast<double>(row_count) * kRowWeight * kDimension / summary.cost();
   EXPECT_NEAR(cost_share, 0.3, 0.02);
   EXPECT_GT(row_count - std::count(weights.begin(), weights.begin() + row_count, 0),
-            0.55 * cost_share * plan.error_budget.get_effective_row_count(summary.explained_share()));
+            0.85 * cost_share * plan.error_budget.get_effective_row_count(summary.explained_share()));
+  EXPECT_NEAR(estimate_error(select_rows()), plan.error_budget.get_planned_error(), 0.002);
 }
 
 TEST_F(CoresetSelectionTest, ClustersThatShareACellGetTheirOwnAnchors) {

@@ -8,23 +8,18 @@
 namespace coreset {
 namespace {
 
-// Shares of ε. The first two add, and leave 5% for a sample that is worse than its expectation.
-constexpr double kSamplingShare = 0.85;
+// Shares of ε. The first two add, and leave 6% for a sample that is worse than its expectation.
+constexpr double kSamplingShare = 0.84;
 constexpr double kNoiseShare = 0.1;
 constexpr double kTieShare = 0.8;
-// Centers fitted to t rows each exploit sampling by f/√t. Searches measured f = 0.85 + 0.55·η.
-constexpr double kSamplingIntercept = 0.85;
-constexpr double kSamplingSlope = 0.55;
-// Centers can abandon the outliers and move away from the other rows, which magnifies the error of those rows' means.
-// However little of the cost those rows have, their rate is therefore at least this fraction of t·k per unit of cost.
-constexpr double kMinRateFraction = 0.6;
-// The reservoir holds the coreset for η = 1, which has 2.7/ε² rows per center, although it is sampled by sketches.
+// Centers fitted to t rows each exploit sampling by f/√t. Searches measured f at η = 0 and unlimited k, and at η = 1.
+constexpr double kMinSamplingFactor = 0.836;
+constexpr double kMaxSamplingFactor = 1.4;
+// The reservoir holds the coreset for η = 1, which has 2.8/ε² rows per center, although it is sampled by sketches.
 constexpr double kReservoirRowFactor = 3.5;
 // Refinement needs these rows per center for a cost within 1% of a run on all rows, at any ε.
 constexpr double kMinReservoirRowsPerCenter = 1400;
 constexpr std::size_t kMinSizingCenterCount = 32;
-
-double get_sampling_factor(double explained_share) { return kSamplingIntercept + kSamplingSlope * explained_share; }
 
 // g: calibration shrinks residuals by D/2 to remove the noise cost, which changes the cost of centers that explain η of
 // the residuals by up to g·D.
@@ -39,18 +34,21 @@ double ErrorEstimate::get_total() const { return std::max(sampling_error + noise
 ErrorBudget::ErrorBudget(std::size_t k, std::size_t dimension, double epsilon)
     : center_count_(std::max(k, kMinSizingCenterCount)), dimension_(dimension), epsilon_(epsilon) {}
 
+// The largest error over all center sets varies between samples by about the standard deviation of one set's error,
+// 1/√(t·K). kMaxSamplingFactor was measured at the smallest K, and so includes that.
+double ErrorBudget::get_sampling_factor(double explained_share) const {
+  const double min_factor = kMinSamplingFactor + 1 / std::sqrt(static_cast<double>(center_count_));
+  return min_factor + (kMaxSamplingFactor - min_factor) * explained_share;
+}
+
 std::size_t ErrorBudget::get_reservoir_row_count() const {
   return center_count_ *
          std::llround(std::max(kMinReservoirRowsPerCenter, kReservoirRowFactor / (epsilon_ * epsilon_)));
 }
 
 double ErrorBudget::get_effective_row_count(double explained_share) const {
-  const double root = get_sampling_factor(explained_share) / (kSamplingShare * epsilon_);
+  const double root = get_sampling_factor(explained_share) / get_planned_sampling_error();
   return root * root * static_cast<double>(center_count_);
-}
-
-double ErrorBudget::get_min_sample_count(double explained_share) const {
-  return kMinRateFraction * get_effective_row_count(explained_share);
 }
 
 // The largest of k projections of the noise is at most √(2·ln k) standard deviations. Rounding k up to a power of two
@@ -74,6 +72,8 @@ double ErrorBudget::get_row_distortion(double explained_share, double row_count)
 
 double ErrorBudget::get_planned_error() const { return (kSamplingShare + kNoiseShare) * epsilon_; }
 
+double ErrorBudget::get_planned_sampling_error() const { return kSamplingShare * epsilon_; }
+
 ErrorEstimate ErrorBudget::estimate_error(double explained_share, const DeliveredError& delivered, double cost) const {
   const double distortion = delivered.noise_cost > 0 ? delivered.noise_cost / cost : 0;
   double relative_variance = 0;
@@ -85,6 +85,9 @@ ErrorEstimate ErrorBudget::estimate_error(double explained_share, const Delivere
     relative_variance =
         cost_ratio * anchor_variance +
         std::max(0.0, 1 - cost_ratio) * std::min(anchor_variance, 1 / static_cast<double>(get_reservoir_row_count()));
+    // Centers can abandon the rows that add no variance and move away from the others, which then err as if they had
+    // all of the cost.
+    relative_variance = std::max(relative_variance, delivered.sample_cost / cost);
   }
   return {.sampling_error =
               get_sampling_factor(explained_share) * std::sqrt(static_cast<double>(center_count_) * relative_variance),

@@ -13,6 +13,8 @@ struct DeliveredError {
   double variance = 0;
   // The sum of weight times squared quantization error.
   double noise_cost = 0;
+  // u: the cost that one sample stands for, averaged by variance. Rows that are sampled with certainty do not lower it.
+  double sample_cost = 0;
 };
 
 // Relative errors of the cost of centers that were fitted to the coreset.
@@ -35,8 +37,6 @@ class ErrorBudget {
 
   // t·k: a coreset may have the variance of a sensitivity sample of this many rows from unlimited data.
   [[nodiscard]] double get_effective_row_count(double explained_share) const;
-  // Returns the fewest samples that the whole cost may get, counting those of rows that are sampled with certainty.
-  [[nodiscard]] double get_min_sample_count(double explained_share) const;
   // D: the permitted noise cost over the cost.
   [[nodiscard]] double get_distortion(double explained_share) const;
   // Returns the noise cost of each of `row_count` coreset rows, over the cost.
@@ -44,11 +44,14 @@ class ErrorBudget {
 
   // Returns the estimate for a coreset that has exactly those sizes.
   [[nodiscard]] double get_planned_error() const;
+  [[nodiscard]] double get_planned_sampling_error() const;
   // `cost` is that of the best known k centers.
   [[nodiscard]] ErrorEstimate estimate_error(double explained_share, const DeliveredError& delivered,
                                              double cost) const;
 
  private:
+  // f: centers that are fitted to t rows each exploit sampling by f/√t.
+  [[nodiscard]] double get_sampling_factor(double explained_share) const;
   // Returns the squared error on tied centers per unit of distortion.
   [[nodiscard]] double get_tie_factor() const;
 

@@ -26,8 +26,9 @@ std::vector<std::uint64_t> remove_empty_regions(RegionClients& regions, std::vec
 }
 
 proto::AccuracyCheck estimate_accuracy(const JobPlan& plan, std::span<const proto::AnchorSummary> summaries,
-                                       const CoresetTransfer& transfer, double cost) {
-  const DeliveredError delivered = transfer.get_delivered_error();
+                                       const CoresetRequest& request, const CoresetTransfer& transfer, double cost) {
+  DeliveredError delivered = transfer.get_delivered_error();
+  delivered.sample_cost = compute_sample_cost(summaries, request.plans.front());
   proto::AccuracyCheck accuracy;
   accuracy.set_explained_share(merge_explained_shares(summaries));
   const ErrorEstimate estimate = plan.error_budget.estimate_error(accuracy.explained_share(), delivered, cost);
@@ -72,7 +73,7 @@ proto::JobResult summarize_reservoirs(JobOperation& operation, RegionClients& re
     const proto::Reuse reuse = transfer->wait_for_parts();
     if (!result.has_reuse()) *result.mutable_reuse() = reuse;
   };
-  proto::AccuracyCheck accuracy = estimate_accuracy(plan, summaries, *transfer, clusters.estimated_cost);
+  proto::AccuracyCheck accuracy = estimate_accuracy(plan, summaries, request, *transfer, clusters.estimated_cost);
   while (!(accuracy.estimated_error() <= plan.epsilon)) {
     if (is_complete || ++request.attempt == kMaxAttemptCount) {
       throw Error(ErrorCode::kResourceExhausted,
@@ -90,7 +91,7 @@ proto::JobResult summarize_reservoirs(JobOperation& operation, RegionClients& re
     finish_transfer();
     calibration.reset();
     calibration.emplace(operation, transfer.emplace(operation, regions, request));
-    accuracy = estimate_accuracy(plan, summaries, *transfer, clusters.estimated_cost);
+    accuracy = estimate_accuracy(plan, summaries, request, *transfer, clusters.estimated_cost);
   }
   accuracy.set_attempt_count(request.attempt + 1);
   accuracy.set_is_calibrated(!is_complete);
