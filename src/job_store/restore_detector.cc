@@ -1,11 +1,17 @@
 #include "job_store/restore_detector.h"
 
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
 #include <fstream>
 #include <limits>
-#include <mutex>
 #include <optional>
 
 #include "base/error.h"
+#include "base/file_descriptor.h"
 
 namespace coreset {
 namespace {
@@ -13,90 +19,159 @@ namespace {
 class SqliteRestoreDetector final : public RestoreDetector {
  public:
   SqliteRestoreDetector(const Catalog& catalog, const std::filesystem::path& database_path)
-      : catalog_(catalog), path_(database_path.string() + ".commits") {}
-
-  bool is_restored() override {
-    const std::scoped_lock lock(mutex_);
-    const std::int64_t count = read_count();
-    if (count <= catalog_.count_commits()) return false;
-    // Later ingests must not catch up with the count.
-    if (count != kRestoredCount) write_count(kRestoredCount);
-    return true;
-  }
-
-  void confirm_catalog() override {
-    const std::scoped_lock lock(mutex_);
-    write_count(catalog_.count_commits());
-  }
+      : RestoreDetector(catalog.get_database()),
+        catalog_(catalog),
+        path_(std::filesystem::absolute(database_path) += ".commits") {}
 
   void record_commit() override {
     const std::scoped_lock lock(mutex_);
-    if (const std::int64_t count = catalog_.count_commits(); count > read_count()) write_count(count);
+    if (const std::int64_t count = catalog_.count_commits(); count > read_count().value_or(0)) write_count(count);
   }
 
  private:
-  static constexpr std::int64_t kRestoredCount = std::numeric_limits<std::int64_t>::max();
+  // Exceeds the count of every catalog.
+  static constexpr std::int64_t kCopiedCount = std::numeric_limits<std::int64_t>::max();
+  // The next line has the count and the file's own creation time. Format 1 has only the count.
+  static constexpr std::string_view kHeader = "coreset commits 2";
 
-  // A missing file counts as 0.
-  [[nodiscard]] std::int64_t read_count() const {
-    std::int64_t count = 0;
-    std::ifstream(path_) >> count;
-    return count;
+  bool has_evidence() override {
+    const std::optional<std::int64_t> recorded_count = read_count();
+    const std::int64_t count = catalog_.count_commits();
+    // The file exists before the first commit, so a catalog with commits and without the file is a copy.
+    if (recorded_count ? *recorded_count > count : count > 0) return true;
+    if (!recorded_count) write_count(count);
+    return false;
   }
 
-  // Not synced: after a power loss the count is lower than the database's, which reports no restore.
+  void reset_evidence() override { write_count(catalog_.count_commits()); }
+
+  // Returns 0 if the file system does not record it. No program can set it, so a copy of the file has another.
+  [[nodiscard]] std::int64_t get_creation_unix_ns() const {
+    struct statx status{};
+    if (statx(AT_FDCWD, path_.c_str(), 0, STATX_BTIME, &status) != 0 || (status.stx_mask & STATX_BTIME) == 0) return 0;
+    return status.stx_btime.tv_sec * 1'000'000'000 + status.stx_btime.tv_nsec;
+  }
+
+  // Returns nothing for a missing or empty file, and kCopiedCount for a copy. An unknown format counts as a copy: a
+  // later release wrote that, and this one can open the store only after a restore.
+  [[nodiscard]] std::optional<std::int64_t> read_count() const {
+    std::ifstream file(path_);
+    std::int64_t count = 0;
+    if (file.peek() != kHeader.front()) return file >> count ? std::optional(count) : std::nullopt;
+    std::string header;
+    std::int64_t creation_unix_ns = 0;
+    std::getline(file, header) >> count >> creation_unix_ns;
+    return header == kHeader && creation_unix_ns == get_creation_unix_ns() ? count : kCopiedCount;
+  }
+
   void write_count(std::int64_t count) const {
-    std::ofstream file(path_);
-    if (file << count << '\n' << std::flush) return;
-    throw Error(ErrorCode::kUnavailable, "cannot write commit_count={} to path={}", count, path_.string());
+    const FileDescriptor file(
+        check_system_call(open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR), "open", path_));
+    const bool is_new = lseek(file.get(), 0, SEEK_END) == 0;
+    // With a fixed size, one write replaces the contents, and a crash cannot leave the file empty.
+    write_file_range(file, 0, fmt::format("{}\n{:019} {:019}\n", kHeader, count, get_creation_unix_ns()), path_);
+    check_system_call(fdatasync(file.get()), "sync", path_);
+    if (!is_new) return;
+    const std::filesystem::path directory_path = path_.parent_path();
+    const FileDescriptor directory(
+        check_system_call(open(directory_path.c_str(), O_RDONLY | O_CLOEXEC), "open", directory_path));
+    check_system_call(fsync(directory.get()), "sync", directory_path);
   }
 
   const Catalog& catalog_;
   std::filesystem::path path_;
-  // Guards the file.
-  std::mutex mutex_;
 };
 
 class PostgresqlRestoreDetector final : public RestoreDetector {
  public:
-  explicit PostgresqlRestoreDetector(const Catalog& catalog) : database_(catalog.get_database()) {}
-
-  bool is_restored() override {
-    const std::scoped_lock lock(mutex_);
-    if (!is_restored_) {
-      const std::vector<SqlRow> rows =
-          database_.run_query(fmt::format("SELECT identity, ({}) FROM catalog_identity", kSelectIdentity));
-      if (rows.empty()) write_identity();
-      is_restored_ = !rows.empty() && rows[0].get_integer(0) != rows[0].get_integer(1);
-    }
-    return *is_restored_;
-  }
-
-  void confirm_catalog() override {
-    const std::scoped_lock lock(mutex_);
-    write_identity();
-    is_restored_ = false;
-  }
+  using RestoreDetector::RestoreDetector;
 
  private:
-  static constexpr std::string_view kSelectIdentity =
-      "SELECT (oid::BIGINT << 32) | 'catalog_sites'::regclass::oid::BIGINT FROM pg_database"
-      " WHERE datname = current_database()";
+  struct Identities {
+    std::int64_t recorded = 0;  // 0 in a new store.
+    std::int64_t objects = 0;   // From the object IDs.
+    std::int64_t timeline = 0;  // From those and the server's timeline.
+    bool has_synchronous_replicas = false;
+  };
 
-  void write_identity() const {
-    database_.run_write_transaction([](Transaction& transaction) {
-      transaction.execute("DELETE FROM catalog_identity");
-      transaction.execute(fmt::format("INSERT INTO catalog_identity {}", kSelectIdentity));
-    });
+  bool has_evidence() override {
+    const Identities identities = read_identities();
+    if (first_timeline_.value_or(identities.timeline) != identities.timeline) {
+      throw Error(ErrorCode::kFenced, "the job store's server was replaced during epoch={}", database_.get_epoch());
+    }
+    first_timeline_ = identities.timeline;
+    if (!std::ranges::contains(std::array{std::int64_t{0}, identities.objects, identities.timeline},
+                               identities.recorded)) {
+      return true;
+    }
+    record_identity(identities);
+    return false;
   }
 
-  FencedDatabase database_;
-  // Guards is_restored_.
-  std::mutex mutex_;
-  std::optional<bool> is_restored_;
+  void reset_evidence() override { record_identity(read_identities()); }
+
+  [[nodiscard]] Identities read_identities() const {
+    // A WAL file's name starts with the timeline, as 8 hexadecimal digits.
+    const std::vector<SqlRow> rows = database_.run_query(
+        "SELECT (SELECT COALESCE(MAX(identity), 0) FROM catalog_identity),"
+        " (oid::BIGINT << 32) | 'catalog_sites'::regclass::oid::BIGINT,"
+        " ('x' || left(pg_walfile_name('1/1'), 8))::BIT(32)::BIGINT << 32,"
+        " (current_setting('synchronous_standby_names') <> '')::INT::BIGINT"
+        " FROM pg_database WHERE datname = current_database()");
+    const SqlRow& row = rows.at(0);
+    return {row.get_integer(0), row.get_integer(1), row.get_integer(1) ^ ~row.get_integer(2), row.get_integer(3) != 0};
+  }
+
+  // Promoting a synchronous replica starts a timeline too, but loses nothing.
+  void record_identity(const Identities& identities) const {
+    const std::int64_t identity = identities.has_synchronous_replicas ? identities.objects : identities.timeline;
+    if (identity == identities.recorded) return;
+    database_.run_write_transaction(
+        [&](Transaction& transaction) {
+          transaction.execute("DELETE FROM catalog_identity");
+          transaction.execute("INSERT INTO catalog_identity VALUES ($1)", {identity});
+        },
+        Access::kReservedWrite);
+  }
+
+  std::optional<std::int64_t> first_timeline_;
 };
 
 }  // namespace
+
+bool RestoreDetector::is_restored() {
+  const std::scoped_lock lock(mutex_);
+  if (database_.run_query("SELECT is_restored FROM restore_state").at(0).get_integer(0) != 0) return true;
+  if (!has_evidence()) return false;
+  mark_restored("it is a copy, or older than its last commit");
+  return true;
+}
+
+void RestoreDetector::report_lost_write(std::uint64_t write_time, std::string_view description) {
+  const std::scoped_lock lock(mutex_);
+  if (write_time >= get_confirmed_epoch()) mark_restored(description);
+}
+
+void RestoreDetector::mark_restored(std::string_view description) const {
+  spdlog::warn("the job store was restored, and new jobs wait for `coreset confirm-restore`: {}", description);
+  database_.run_write_transaction(
+      [](Transaction& transaction) { transaction.execute("UPDATE restore_state SET is_restored = 1"); },
+      Access::kReservedWrite);
+}
+
+void RestoreDetector::confirm_catalog() {
+  const std::scoped_lock lock(mutex_);
+  database_.run_write_transaction([&](Transaction& transaction) {
+    transaction.execute("UPDATE restore_state SET is_restored = 0, confirmed_epoch = $1",
+                        {static_cast<std::int64_t>(database_.get_epoch())});
+  });
+  // Only after that write, which a former leader fails.
+  reset_evidence();
+}
+
+std::uint64_t RestoreDetector::get_confirmed_epoch() const {
+  return database_.run_query("SELECT confirmed_epoch FROM restore_state").at(0).get_integer(0);
+}
 
 std::unique_ptr<RestoreDetector> create_sqlite_restore_detector(const Catalog& catalog,
                                                                 const std::filesystem::path& database_path) {
@@ -104,7 +179,7 @@ std::unique_ptr<RestoreDetector> create_sqlite_restore_detector(const Catalog& c
 }
 
 std::unique_ptr<RestoreDetector> create_postgresql_restore_detector(const Catalog& catalog) {
-  return std::make_unique<PostgresqlRestoreDetector>(catalog);
+  return std::make_unique<PostgresqlRestoreDetector>(catalog.get_database());
 }
 
 }  // namespace coreset

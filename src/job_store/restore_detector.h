@@ -1,32 +1,56 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <mutex>
+#include <string_view>
 
 #include "job_store/catalog.h"
 
 namespace coreset {
 
-// Tells whether the job store was restored from a backup, so that its catalog may lack acknowledged ingests. The
-// evidence must lie outside the backup, and therefore depends on the back end. Thread-safe. This base class is for a
-// store that cannot be restored.
+// Tells whether the job store was rolled back, so that it may lack acknowledged ingests and jobs. The evidence must lie
+// outside the backup: a subclass has that of its back end, and report_lost_write takes that of other nodes.
+// Thread-safe. Errors are those of JobStore.
 class RestoreDetector {
  public:
+  explicit RestoreDetector(const FencedDatabase& database) : database_(database) {}
   virtual ~RestoreDetector() = default;
 
   // Stays true, also across restarts, until confirm_catalog. Call it before a leader's first write to the catalog.
-  [[nodiscard]] virtual bool is_restored() { return false; }
-  virtual void confirm_catalog() {}
+  [[nodiscard]] bool is_restored();
+  // Reports that a node has seen a write that the store lacks. `write_time` is its epoch or its Unix time in
+  // milliseconds. Has no effect if a later epoch has confirmed the catalog.
+  void report_lost_write(std::uint64_t write_time, std::string_view description);
+  void confirm_catalog();
+  // Returns the epoch of the last confirm_catalog, or 0.
+  [[nodiscard]] std::uint64_t get_confirmed_epoch() const;
   // Call it after each write to the catalog, before the write is acknowledged.
   virtual void record_commit() {}
+
+ protected:
+  // Both are called with mutex_ locked. The second makes the first return false.
+  [[nodiscard]] virtual bool has_evidence() { return false; }
+  virtual void reset_evidence() {}
+
+  FencedDatabase database_;
+  // Orders each read of the evidence and the write that depends on it.
+  std::mutex mutex_;
+
+ private:
+  void mark_restored(std::string_view description) const;
 };
 
-// Keeps the catalog's commit count in a file beside the database. `catalog` must outlive the detector.
+// Keeps the catalog's commit count in a file beside the database, and recognizes a copy of that file. `catalog` must
+// outlive the detector.
 std::unique_ptr<RestoreDetector> create_sqlite_restore_detector(const Catalog& catalog,
                                                                 const std::filesystem::path& database_path);
 
-// Compares the object IDs of the database and the catalog's table with the recorded ones. pg_restore changes them, and
-// streaming replication does not.
+// Records the object IDs of the database and the catalog's table, which pg_restore changes. Without synchronous
+// replicas it also records the timeline, which point-in-time recovery and the promotion of a replica change. If the
+// timeline changes during this object's life, is_restored throws kFenced, since the leader's memory may be newer than
+// the store.
 std::unique_ptr<RestoreDetector> create_postgresql_restore_detector(const Catalog& catalog);
 
 }  // namespace coreset

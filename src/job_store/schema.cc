@@ -37,8 +37,14 @@ void migrate_to_version_2(const SqlDialect& dialect, Transaction& transaction) {
   migrate_catalog_to_version_2(transaction);
 }
 
+void migrate_to_version_3(const SqlDialect& /*dialect*/, Transaction& transaction) {
+  // See RestoreDetector.
+  transaction.execute("CREATE TABLE restore_state (is_restored BIGINT NOT NULL, confirmed_epoch BIGINT NOT NULL)");
+  transaction.execute("INSERT INTO restore_state VALUES (0, 0)");
+}
+
 // Element i converts version i to version i + 1. A released migration never changes.
-constexpr std::array kMigrations = {create_version_1, migrate_to_version_2};
+constexpr std::array kMigrations = {create_version_1, migrate_to_version_2, migrate_to_version_3};
 static_assert(kMigrations.size() == kSchemaVersion);
 
 }  // namespace

@@ -37,10 +37,17 @@ def select_program(monkeypatch):
     monkeypatch.setenv("CORESET_PROGRAM", str(BINARY_DIRECTORY / "coreset"))
 
 
+def confirm_copy(cluster, fixture_directory):
+    """A fixture is a backup without `FILE.commits`. Release 0.1.0 had no such file, so its stores need no command."""
+    if fixture_directory.name in list_fixtures("model.cbor"):
+        cluster.client.confirm_restore()
+
+
 @pytest.fixture
 def cluster(fixture_directory, tmp_path):
     directory = shutil.copytree(fixture_directory / "cluster", tmp_path / "cluster")
     with coreset.LocalCluster(directory, **CLUSTER_OPTIONS) as cluster:
+        confirm_copy(cluster, fixture_directory)
         yield cluster
 
 
@@ -97,6 +104,7 @@ def test_purge_of_a_site_that_is_retired_while_down_erases_its_stored_rows(fixtu
     store = next(directory.glob("nodes/region-0_site-0*/store"))
     detached_store = store.rename(tmp_path / "store")
     with coreset.LocalCluster(directory, **CLUSTER_OPTIONS) as cluster:
+        confirm_copy(cluster, fixture_directory)
         cluster.client.retire_site(expected["site"], purge=True)
     shutil.rmtree(store, ignore_errors=True)  # It exists only if the site has received a request.
     detached_store.rename(store)

@@ -26,7 +26,7 @@ LeaderTerm::LeaderTerm(const ClusterConfig& config, Database& database, std::uin
   lifecycle_.load_jobs();
   scheduler_ = std::jthread([this] { run_scheduler(); });
   notifier_ = std::jthread([this, &config, &transport](const std::stop_token& stop_token) {
-    HolderNotifier(config, store_, transport, runtime_).notify_holders(stop_token);
+    HolderNotifier(config, store_, lifecycle_, transport, runtime_).notify_holders(stop_token);
   });
 }
 

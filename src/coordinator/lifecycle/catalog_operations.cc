@@ -53,10 +53,16 @@ std::vector<std::string> JobLifecycle::retire_site(const std::string& dataset, c
   return job_ids;
 }
 
-void JobLifecycle::confirm_restore() {
-  store_.get_catalog().check_current();
-  restore_detector_->confirm_catalog();
+bool JobLifecycle::is_restore_unconfirmed() {
+  try {
+    return restore_detector_->is_restored();
+  } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::kFenced) stop();
+    throw;
+  }
 }
+
+void JobLifecycle::confirm_restore() { restore_detector_->confirm_catalog(); }
 
 std::vector<std::string> JobLifecycle::enforce_revocations(const std::string& dataset, const std::string& site_name,
                                                            const proto::CatalogSite* acknowledged) {
@@ -114,10 +120,11 @@ proto::SiteRetention JobLifecycle::get_retention(const std::string& dataset, con
   const auto site = store_.get_catalog().find_site(dataset, site_name);
   lock.unlock();
   store_.get_catalog().check_current();
+  retention.set_is_restore_unconfirmed(is_restore_unconfirmed());
   if (!site) return retention;
   *retention.mutable_purged() = site->purged();
   for (const proto::Partition& partition : site->partitions()) (*retention.add_current() = partition).clear_files();
-  if (!site->is_retired()) return retention;
+  if (!site->is_retired() || retention.is_restore_unconfirmed()) return retention;
   retention.clear_job_ids();
   // `purged` lacks the partitions that were replaced under job store version 1.
   google::protobuf::erase_if(*retention.mutable_versions(), [&](const proto::SiteVersion& version) {

@@ -91,11 +91,12 @@ void HolderNotifier::send_notifications(const std::string& dataset, const std::s
       due.push_back(&entry);
     }
   }
-  if (due.empty()) return;
+  if (due.empty() || lifecycle_.is_restore_unconfirmed()) return;
   run_concurrently(runtime_, due.size(), kMaxConcurrentCallCount, [&](std::size_t index) {
     auto& [node, notification] = *due[index];
     if (stop_token.stop_requested()) return;
-    if (try_notify_node(dataset, node, notification.sites, stop_token)) {
+    // A node applies nothing if a restore was detected during the call.
+    if (try_notify_node(dataset, node, notification.sites, stop_token) && !lifecycle_.is_restore_unconfirmed()) {
       notification.confirmed_digest = notification.required_digest;
       notification.retry_delay = {};
       return;

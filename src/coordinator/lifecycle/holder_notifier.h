@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/runtime.h"
+#include "coordinator/lifecycle/job_lifecycle.h"
 #include "job_store/job_store.h"
 #include "rpc/cluster_config.h"
 #include "rpc/transport.h"
@@ -15,12 +16,14 @@ namespace coreset {
 
 // Makes each storage node apply the drops, purges and retirements that were recorded without it. The catalog is its
 // only state, so a new leader repeats what may be incomplete. A site with one holder causes no call unless it is
-// retired, or has yet to list the partitions of an upgraded store. Not thread-safe.
+// retired, or has yet to list the partitions of an upgraded store. Calls no node while a restore is unconfirmed. Not
+// thread-safe.
 class HolderNotifier {
  public:
   // The references must outlive the object.
-  HolderNotifier(const ClusterConfig& config, JobStore& store, Transport& transport, Runtime& runtime)
-      : config_(config), store_(store), transport_(transport), runtime_(runtime) {}
+  HolderNotifier(const ClusterConfig& config, JobStore& store, JobLifecycle& lifecycle, Transport& transport,
+                 Runtime& runtime)
+      : config_(config), store_(store), lifecycle_(lifecycle), transport_(transport), runtime_(runtime) {}
 
   // Calls each node that is behind until it confirms. Returns once `stop_token` is signaled.
   void notify_holders(const std::stop_token& stop_token);
@@ -48,6 +51,7 @@ class HolderNotifier {
 
   const ClusterConfig& config_;
   JobStore& store_;
+  JobLifecycle& lifecycle_;
   Transport& transport_;
   Runtime& runtime_;
   std::map<std::string, DatasetState> datasets_;

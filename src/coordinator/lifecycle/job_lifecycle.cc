@@ -20,7 +20,7 @@ constexpr std::size_t kMaxConcurrentReleases = 8;
 std::unique_ptr<RestoreDetector> create_restore_detector(const JobStoreConfig& config, const Catalog& catalog) {
   if (!config.postgresql_url.empty()) return create_postgresql_restore_detector(catalog);
   if (!config.sqlite_path.empty()) return create_sqlite_restore_detector(catalog, config.sqlite_path);
-  return std::make_unique<RestoreDetector>();
+  return std::make_unique<RestoreDetector>(catalog.get_database());
 }
 
 // The jobs that count against the limits.
@@ -63,7 +63,7 @@ void JobLifecycle::load_jobs() {
 
 void JobLifecycle::load_jobs_locked() {
   if (!needs_reload_) return;
-  std::ignore = restore_detector_->is_restored();
+  std::ignore = is_restore_unconfirmed();
   for (const proto::JobRecord& record : store_.list_unreleased_jobs()) cache_record(record);
   needs_reload_ = false;
 }

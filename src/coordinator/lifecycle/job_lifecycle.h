@@ -90,7 +90,8 @@ class JobLifecycle {
   std::vector<std::string> retire_site(const std::string& dataset, const std::string& site, bool should_purge);
   // Returns what the site's holders must keep of what they had recorded before this call.
   [[nodiscard]] proto::SiteRetention get_retention(const std::string& dataset, const std::string& site_name);
-  // Lets jobs use the catalog of a restored job store.
+  // While this is true, no new job uses the catalog, and no holder follows its drops, purges and retirements.
+  [[nodiscard]] bool is_restore_unconfirmed();
   void confirm_restore();
 
   // Returns the record with the job's current progress. Does not use the store for an unreleased job. Throws kNotFound

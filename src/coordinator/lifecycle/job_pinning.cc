@@ -18,7 +18,8 @@ proto::BlockingNode describe_restore() {
   proto::BlockingNode node;
   node.set_node("job store");
   node.set_reason(
-      "was restored from a backup and may lack acknowledged ingests; repeat the ingests since the backup, check "
+      "was restored from a backup and may lack acknowledged ingests; run `coreset site-accept --dataset NAME` at each "
+      "holder for each dataset that has changed since the backup, check "
       "`coreset partitions`, and run `coreset confirm-restore`");
   return node;
 }
@@ -34,7 +35,7 @@ Error make_timeout_error(const proto::JobParameters& parameters, const std::vect
 
 VersionSelection JobLifecycle::store_versions(const proto::JobRecord& record) {
   const proto::JobSpecification& specification = record.specification();
-  if (!record.has_fixed_versions() && restore_detector_->is_restored()) return {.late_sites = {describe_restore()}};
+  if (!record.has_fixed_versions() && is_restore_unconfirmed()) return {.late_sites = {describe_restore()}};
   // See get_retention and enforce_revocations, which rely on this lock.
   const std::scoped_lock lock(write_mutex_);
   const CatalogSnapshot catalog = store_.get_catalog().get_snapshot(specification.parameters().dataset());

@@ -103,6 +103,7 @@ void DatasetWriter::synchronize_with_catalog() {
   if (is_format_1) record_version({});
 
   const proto::SiteRetention retention = registry_.get_retention();
+  if (retention.is_restore_unconfirmed()) return;
   std::set<std::string_view> current_names;
   for (const proto::Partition& partition : retention.current()) current_names.insert(partition.name());
   const PartitionFilter is_purged = make_purge_filter(retention);

@@ -67,7 +67,7 @@ void CoordinatorProcess::run_term() {
         store_.emplace(static_cast<Database&>(*this), *acquire_lease(*this, get_node().name, {}).epoch);
         lifecycle_.emplace(config_, *store_, transport_, *this, [this] { has_changed_ = true; });
         std::ignore = start_task([this, stop_token = notifier_stop_source.get_token()] {
-          HolderNotifier(config_, *store_, transport_, *this).notify_holders(stop_token);
+          HolderNotifier(config_, *store_, *lifecycle_, transport_, *this).notify_holders(stop_token);
         });
       }
       lifecycle_->load_jobs();
