@@ -49,7 +49,7 @@ std::uint64_t get_coded_row_size(const JobPlan& plan, double explained_share) {
 std::uint64_t get_fetched_row_size(const JobPlan& plan) { return plan.dimension * 6 / 8 + 20; }
 
 std::uint64_t bound_cross_region_bytes(const JobShape& shape, const JobPlan& plan) {
-  const std::uint64_t refinement_bytes = bound_refinement_bytes(plan.k, plan.dimension);
+  const std::uint64_t refinement_bytes = bound_comparison_bytes(plan.k, plan.dimension);
   const std::uint64_t region_bytes = 2 * bound_cell_table_bytes(SamplingPlan(shape).get_max_cell_count()) +
                                      get_max_difference_size(2 * plan.k, plan.dimension, kExactBitCount) +
                                      get_max_row_model_size(plan.dimension) + refinement_bytes + kRegionOverheadBytes;

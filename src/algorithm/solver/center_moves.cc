@@ -51,14 +51,13 @@ double MovingCenters::compute_free_share() const {
   return static_cast<double>(std::ranges::count(is_free_, 1)) / static_cast<double>(is_free_.size());
 }
 
-void MovingCenters::free_all_centers() { std::ranges::fill(is_free_, 1); }
-
 CenterMoves MovingCenters::move_centers(const MergedClusters& clusters, Float64MatrixView partition_centers) {
   const std::size_t k = centers_.get_row_count();
   const double mean_cost = sum_values(clusters.moments.costs) / static_cast<double>(k);
   const double mean_weight = sum_values(clusters.moments.weights) / static_cast<double>(k);
-  if (compute_free_share() > 0.5) free_all_centers();
+  if (compute_free_share() > kMaxSelectiveShare) std::ranges::fill(is_free_, 1);
   std::vector<double> gains(k);
+  std::vector<double> remaining_gains(k);
   std::vector<double> costs(k);
   run_parallel(k, [&](std::size_t cluster) {
     const double weight = clusters.moments.weights[cluster];
@@ -69,9 +68,9 @@ CenterMoves MovingCenters::move_centers(const MergedClusters& clusters, Float64M
     const double min_gain =
         std::max(std::min(kMinNoiseMultiple * clusters.variances[cluster] / weight, kSufficientMoveGain * mean_cost),
                  kMinRowGain * mean_cost * weight / mean_weight);
-    if (is_selective(mobility_) && gain > min_gain) is_free_[cluster] = 1;
+    if (mobility_ == Mobility::kSignificant && gain > min_gain) is_free_[cluster] = 1;
+    (is_free(cluster) ? gains : remaining_gains)[cluster] = gain;
     if (is_free(cluster)) {
-      gains[cluster] = gain;
       std::ranges::copy(mean, center.begin());
       if (is_cosine_) normalize_center(center);
     }
@@ -86,7 +85,7 @@ CenterMoves MovingCenters::move_centers(const MergedClusters& clusters, Float64M
       if (is_free(cluster)) normalize_center(centers_.get_row(cluster));
     }
   }
-  return {sum_values(gains), sum_values(costs)};
+  return {sum_values(gains), sum_values(costs), sum_values(remaining_gains)};
 }
 
 RefinedCenters refine_locally(const std::function<void(const RowVisitor&)>& visit_rows, Float64Matrix initial_centers,

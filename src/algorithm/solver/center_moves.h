@@ -16,12 +16,7 @@ enum class Mobility : std::uint8_t {
   kAll,
   kSignificant,  // Those that differ from their means by more than sampling noise, so that labels are stable.
   kNone,
-  kProvisional,  // As kSignificant, for centers that may never have converged. CenterRefinement checks that.
 };
-
-constexpr bool is_selective(Mobility mobility) {
-  return mobility == Mobility::kSignificant || mobility == Mobility::kProvisional;
-}
 
 // The clusters of all rows, summed over parts of the rows.
 struct MergedClusters {
@@ -37,11 +32,15 @@ struct MergedClusters {
 
 struct CenterMoves {
   double gain = 0;
-  double cost = 0;  // Of the clusters around the new centers.
+  double cost = 0;            // Of the clusters around the new centers.
+  double remaining_gain = 0;  // Of moving the other centers too.
 
   // Whether a further step would gain too little for a warm start.
   [[nodiscard]] bool is_negligible() const { return gain <= 5e-4 * cost; }
 };
+
+// If more than this share of the centers is free, no labels are stable, and all centers become free.
+inline constexpr double kMaxSelectiveShare = 0.5;
 
 // Centers that move to their clusters' means, or under cosine distance to the means' directions.
 class MovingCenters {
@@ -50,10 +49,8 @@ class MovingCenters {
 
   // Moves the free centers, after freeing those whose move is significant. Once most are free, all are.
   CenterMoves move_centers(const MergedClusters& clusters, Float64MatrixView partition_centers);
-  void free_all_centers();
 
   [[nodiscard]] const Float64Matrix& get_centers() const { return centers_; }
-  [[nodiscard]] Mobility get_mobility() const { return mobility_; }
   [[nodiscard]] bool is_free(std::size_t center) const { return is_free_[center] != 0; }
   [[nodiscard]] double compute_free_share() const;
 

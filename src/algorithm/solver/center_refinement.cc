@@ -20,16 +20,10 @@ constexpr double kMeanDistortionFactor = 0.08;
 // Nor may the errors exceed this fraction of a round's gain, or they would hide its moves.
 constexpr double kRelativeDistortion = 0.2;
 
-// One round cannot tell converged centers from a plateau of Lloyd's iteration, which may be 2.5% higher. So all centers
-// converge on trial if they are provisional, or if more than this share of them has moved, by count and by weight.
-constexpr double kMaxUncheckedFreeShare = 0.125;
-// The trial's centers win if they gain this fraction of the cost. Up to 0.6% may be a fit to the reservoirs' noise.
-constexpr double kMinTrialGain = 0.007;
 // The assignments have converged when a round's changes gain less than this fraction of the cost.
 constexpr double kMinReassignmentGain = 3e-4;
-// Except on trial, they are also close enough if those gains have fallen by kGainDecay per round, from at most
-// kMaxDecayingGain. Further rounds would then gain about 0.3%. Where weak structure is emerging, the gains rise
-// instead.
+// They are also close enough if those gains have fallen by kGainDecay per round, from at most kMaxDecayingGain. Further
+// rounds would then gain about 0.3%. Where weak structure is emerging, the gains rise instead.
 constexpr double kGainDecay = 0.95;
 constexpr double kMaxDecayingGain = 2e-3;
 // Lloyd's step is too short where clusters overlap, because rows change sides as the centers move.
@@ -76,18 +70,22 @@ proto::CenterSolution encode_solution(const CoresetSolution& solution) {
   return encoded;
 }
 
-CenterRefinement::CenterRefinement(const proto::CenterSolution& solution, const RefinementOptions& options)
-    : max_mean_distortion_(std::min(kMaxMeanDistortion, kMeanDistortionFactor * options.epsilon * options.epsilon)),
+CenterRefinement::CenterRefinement(const proto::CenterSolution& solution, const RefinementOptions& options,
+                                   std::uint64_t byte_limit)
+    : is_warm_(solution.is_warm()),
+      byte_limit_(byte_limit),
+      max_mean_distortion_(std::min(kMaxMeanDistortion, kMeanDistortionFactor * options.epsilon * options.epsilon)),
       centers_(parse_matrix<double>(solution.centers(), options.dimension, "solution"),
                static_cast<Mobility>(solution.mobility()), options.is_cosine) {
   const auto mobility = static_cast<Mobility>(solution.mobility());
   const Float64Matrix& centers = centers_.get_centers();
   const std::size_t k = centers.get_row_count();
   update_.set_center_count(k);
+  update_.set_is_first(true);
   update_.set_starts_from_shared_centers(solution.is_warm() && mobility != Mobility::kAll &&
                                          options.shared_centers.row_count > 0);
   update_.set_mean_distortion(max_mean_distortion_);
-  update_.set_needs_noise(is_selective(mobility));
+  update_.set_needs_noise(mobility == Mobility::kSignificant);
   partition_centers_ = update_.starts_from_shared_centers()
                            ? resize_centers(convert_matrix<double>(options.shared_centers), k)
                            : Float64Matrix(k, options.dimension, 0);
@@ -110,26 +108,22 @@ std::optional<RefinedCenters> CenterRefinement::finish_round(std::span<const pro
   link_bytes_ += update_.ByteSizeLong() + max_reply_size;
   ++round_count_;
 
-  CenterMoves moves = centers_.move_centers(clusters, partition_centers_);
-  const auto make_result = [&] {
-    const auto& [weights, means, costs] = clusters.moments;
-    return RefinedCenters{centers_.get_centers(), moves.cost, partition_centers_, weights, means, costs};
-  };
-  const bool is_precise = centers_.compute_free_share() == 0 || are_means_precise(clusters.moments, moves);
-  if (is_precise && needs_convergence_check(moves, clusters.moments.weights)) {
-    stable_result_ = make_result();
-    centers_.free_all_centers();
-    const CenterMoves other_moves = centers_.move_centers(clusters, partition_centers_);
-    moves = {moves.gain + other_moves.gain, other_moves.cost};
-  }
-  const bool has_converged = stable_result_ || centers_.get_mobility() == Mobility::kAll
-                                 ? update_convergence(moves, reassignment_gain)
-                                 : moves.is_negligible();
-  if ((is_precise && has_converged) || round_count_ == kMaxRefinementRoundCount ||
-      link_bytes_ >= get_refinement_byte_limit(update_.center_count(), partition_centers_.get_dimension())) {
-    if (stable_result_ && stable_result_->estimated_cost <= (1 + kMinTrialGain) * moves.cost)
-      return std::move(stable_result_);
-    return make_result();
+  const CenterMoves moves = centers_.move_centers(clusters, partition_centers_);
+  if (round_count_ == 1) first_moves_ = moves;
+  const double free_share = centers_.compute_free_share();
+  const bool is_precise = free_share == 0 || are_means_precise(clusters.moments, moves);
+  const bool has_converged =
+      free_share > kMaxSelectiveShare ? update_convergence(moves, reassignment_gain) : moves.is_negligible();
+  if ((is_precise && has_converged) || round_count_ == kMaxRefinementRoundCount || link_bytes_ >= byte_limit_) {
+    auto& [weights, means, costs] = clusters.moments;
+    return RefinedCenters{.centers = centers_.get_centers(),
+                          .estimated_cost = moves.cost,
+                          .partition_centers = partition_centers_,
+                          .weights = std::move(weights),
+                          .means = std::move(means),
+                          .costs = std::move(costs),
+                          .first_round_cost = first_moves_.cost,
+                          .first_round_gain = first_moves_.gain + first_moves_.remaining_gain};
   }
   prepare_update(clusters.moments, moves);
   return std::nullopt;
@@ -142,24 +136,12 @@ void CenterRefinement::add_differences(Float64MatrixView targets, std::span<cons
   apply_center_changes(bytes, partition_centers_);
 }
 
-bool CenterRefinement::needs_convergence_check(const CenterMoves& moves, std::span<const double> weights) const {
-  if (stable_result_ || !is_selective(centers_.get_mobility())) return false;
-  const double free_share = centers_.compute_free_share();
-  if (free_share <= 0.5 && !moves.is_negligible()) return false;
-  double free_weight = 0;
-  for (std::size_t cluster = 0; cluster < weights.size(); ++cluster)
-    free_weight += centers_.is_free(cluster) ? weights[cluster] : 0;
-  return centers_.get_mobility() == Mobility::kProvisional ||
-         std::min(free_share, free_weight / sum_values(weights)) > kMaxUncheckedFreeShare;
-}
-
 bool CenterRefinement::update_convergence(const CenterMoves& moves, double reassignment_gain) {
   if (moves.gain == 0) return true;
   if (++converging_round_count_ == 1) return false;
   decayed_gain_ *= kGainDecay;
   if (reassignment_gain <= std::max(kMinReassignmentGain * moves.cost, decayed_gain_)) return true;
-  if (converging_round_count_ == 2 && !stable_result_)
-    decayed_gain_ = std::min(reassignment_gain, kMaxDecayingGain * moves.cost);
+  if (converging_round_count_ == 2) decayed_gain_ = std::min(reassignment_gain, kMaxDecayingGain * moves.cost);
   return false;
 }
 
@@ -182,6 +164,7 @@ void CenterRefinement::prepare_update(const Float64Moments& moments, const Cente
   });
   const double max_distortion = kRelativeDistortion * moves.gain / (moves.cost + moves.gain);
   update_.clear_differences();
+  update_.clear_is_first();
   update_.set_mean_distortion(std::min(max_mean_distortion_, max_distortion));
   add_differences(targets,
                   compute_tolerances(moments.weights, moments.costs, std::min(kCenterDistortion / 4, max_distortion)),

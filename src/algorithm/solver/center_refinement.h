@@ -26,8 +26,11 @@ struct RefinementOptions {
 // after it has thrown.
 class CenterRefinement {
  public:
-  CenterRefinement(const proto::CenterSolution& solution, const RefinementOptions& options);
+  // No round but the first starts after `byte_limit` bytes on a region's link.
+  CenterRefinement(const proto::CenterSolution& solution, const RefinementOptions& options, std::uint64_t byte_limit);
 
+  [[nodiscard]] std::uint64_t get_link_bytes() const { return link_bytes_; }
+  [[nodiscard]] bool is_warm() const { return is_warm_; }
   [[nodiscard]] const proto::CenterUpdate& get_update() const { return update_; }
   // The centers that get_update() encodes.
   [[nodiscard]] Float64MatrixView get_partition_centers() const { return partition_centers_; }
@@ -39,19 +42,19 @@ class CenterRefinement {
  private:
   // Sets the bytes that move partition_centers_ to `targets`.
   void add_differences(Float64MatrixView targets, std::span<const float> tolerances, int max_bit_count);
-  [[nodiscard]] bool needs_convergence_check(const CenterMoves& moves, std::span<const double> weights) const;
   // Counts a round in which all centers are free, and returns whether they have converged.
   [[nodiscard]] bool update_convergence(const CenterMoves& moves, double reassignment_gain);
   void prepare_update(const Float64Moments& moments, const CenterMoves& moves);
 
+  bool is_warm_;
+  std::uint64_t byte_limit_;
   double max_mean_distortion_;
   MovingCenters centers_;            // The result so far.
   Float64Matrix partition_centers_;  // As the relays decode them.
   Float64Matrix previous_partition_centers_;
   std::vector<MergedClusters> regions_;  // As last decoded.
   proto::CenterUpdate update_;
-  // The result with stable labels, while a convergence check moves all centers.
-  std::optional<RefinedCenters> stable_result_;
+  CenterMoves first_moves_;
   std::uint32_t converging_round_count_ = 0;
   double decayed_gain_ = 0;  // The first reassignment gain, times kGainDecay per round.
   std::uint32_t round_count_ = 0;

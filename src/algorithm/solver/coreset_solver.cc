@@ -37,7 +37,7 @@ CoresetSolution measure_final_centers(CoresetSampler& sampler, Float64MatrixView
 
 CoresetSolution solve_coreset(CoresetSampler& sampler, const SolverOptions& options, const InitialCenters& initial) {
   const Float64MatrixView initial_centers = initial.centers;
-  if (initial.is_final && initial.is_refined) return measure_final_centers(sampler, initial_centers);
+  if (initial.is_final) return measure_final_centers(sampler, initial_centers);
   const std::uint64_t row_count = sampler.get_row_count();
   const double half_fraction = choose_half_fraction(row_count, options.k);
   const double fraction =
@@ -52,10 +52,9 @@ CoresetSolution solve_coreset(CoresetSampler& sampler, const SolverOptions& opti
   if (initial_centers.row_count > 0) {
     const WeightedPoints training = sampler.read_sample(0, half_fraction);
     warm = try_warm_start(training, sampler.read_sample(half_fraction, 2 * half_fraction), initial_centers, options,
-                          initial.is_refined, solve_cold);
+                          initial.needs_comparison, solve_cold);
   }
-  if (warm && warm->keeps_most_centers)
-    return {std::move(warm->solution), true, initial.is_refined ? Mobility::kSignificant : Mobility::kProvisional};
+  if (warm && warm->keeps_most_centers) return {std::move(warm->solution), true, Mobility::kSignificant};
   if (!warm) solve_cold();
   // If the sample has no more distinct rows than centers, the centers must be all distinct rows of the coreset.
   const double final_fraction = cold.cost == 0 ? 1 : choose_final_fraction(row_count, options.k);

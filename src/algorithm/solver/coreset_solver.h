@@ -13,8 +13,8 @@ namespace coreset {
 
 struct InitialCenters {
   Float64Matrix centers;  // Scaled like the job's rows. A cold job has none.
-  // Whether they are a result of CenterRefinement. Others, as from a file, may be far from converged.
-  bool is_refined = false;
+  // Whether a solution from scratch replaces them if it is clearly better on rows that it has not seen.
+  bool needs_comparison = false;
   // Whether they come from a job with the same rows and parameters, so that they are the result.
   bool is_final = false;
 };
@@ -26,7 +26,7 @@ struct CoresetSolution {
   Mobility mobility = Mobility::kAll;  // For refinement.
 };
 
-// Adapts the initial centers, unless a solution from scratch is clearly better on rows that it has not seen.
+// Adapts the initial centers, or else solves from scratch.
 CoresetSolution solve_coreset(CoresetSampler& sampler, const SolverOptions& options, const InitialCenters& initial);
 
 // Returns the smallest end_fraction of a sample that has `row_count` rows, or 1.

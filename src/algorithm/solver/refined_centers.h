@@ -18,6 +18,9 @@ struct RefinedCenters {
   std::vector<double> weights;  // Also the estimated cluster sizes.
   Float64Matrix means;          // The mean of an empty cluster is its partition center.
   std::vector<double> costs;    // Around the partition centers, without quantization noise.
+
+  double first_round_cost = 0;  // The estimated_cost after one round of CenterRefinement.
+  double first_round_gain = 0;  // Of moving all centers to their means in that round.
 };
 
 }  // namespace coreset

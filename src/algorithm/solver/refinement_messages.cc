@@ -35,19 +35,40 @@ void apply_changes(std::string_view bytes, bool should_round, Float64Matrix& vec
   });
 }
 
+std::uint64_t bound_round_bytes(std::size_t k, std::size_t dimension) {
+  return 2 * get_max_difference_size(k, dimension, kDifferenceBitCount) + kClusterSizeBytes * k + kRoundOverheadBytes;
+}
+
+// Of a solution's first `round_count` rounds.
+std::uint64_t bound_first_round_bytes(std::size_t k, std::size_t dimension, std::uint64_t round_count) {
+  return get_max_difference_size(k, dimension, kFirstCenterBitCount) + round_count * bound_round_bytes(k, dimension);
+}
+
 }  // namespace
 
 std::uint64_t get_refinement_byte_limit(std::size_t k, std::size_t dimension) {
   return kMinByteLimit + kBytesPerValue * k * dimension;
 }
 
+std::uint64_t get_warm_byte_limit(std::size_t k, std::size_t dimension) {
+  return get_refinement_byte_limit(k, dimension) / 8;
+}
+
 // The first centers take less than the limit, and the last round starts below it.
 std::uint64_t bound_refinement_bytes(std::size_t k, std::size_t dimension) {
   static_assert(kFirstCenterBitCount + kDifferenceBitCount < 8 * kBytesPerValue);
-  const std::uint64_t difference_bytes = get_max_difference_size(k, dimension, kDifferenceBitCount);
-  const std::uint64_t round_bytes = 2 * difference_bytes + kClusterSizeBytes * k + kRoundOverheadBytes;
-  return std::min(get_refinement_byte_limit(k, dimension) + round_bytes,
-                  get_max_difference_size(k, dimension, kFirstCenterBitCount) + kMaxRefinementRoundCount * round_bytes);
+  return std::min(get_refinement_byte_limit(k, dimension) + bound_round_bytes(k, dimension),
+                  bound_first_round_bytes(k, dimension, kMaxRefinementRoundCount));
+}
+
+// Each solution's first round runs whatever the limit.
+std::uint64_t bound_comparison_bytes(std::size_t k, std::size_t dimension) {
+  const std::uint64_t first_round_bytes = bound_first_round_bytes(k, dimension, 1);
+  const std::uint64_t warm_bytes =
+      std::max(get_warm_byte_limit(k, dimension) + bound_round_bytes(k, dimension), first_round_bytes);
+  return std::min(std::max(get_refinement_byte_limit(k, dimension) + bound_round_bytes(k, dimension),
+                           warm_bytes + first_round_bytes),
+                  2 * bound_refinement_bytes(k, dimension));
 }
 
 std::vector<float> compute_tolerances(std::span<const double> weights, std::span<const double> costs,

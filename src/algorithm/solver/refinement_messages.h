@@ -13,6 +13,7 @@
 // decoded value, so one round's quantization error is corrected in the next, and a vector at rest takes no bytes.
 namespace coreset {
 
+// Of one solution.
 inline constexpr std::uint32_t kMaxRefinementRoundCount = 100;
 // Bit limits per value of the first centers, and of all other differences.
 inline constexpr int kFirstCenterBitCount = 32;
@@ -21,8 +22,13 @@ inline constexpr int kDifferenceBitCount = 6;
 // Returns the bytes on one region's link after which no further round starts.
 std::uint64_t get_refinement_byte_limit(std::size_t k, std::size_t dimension);
 
-// Returns an upper bound on the payloads of all rounds on one region's link, in both directions.
+// Returns the part of that limit for a warm solution that a cold one follows. The cold one gets what remains.
+std::uint64_t get_warm_byte_limit(std::size_t k, std::size_t dimension);
+
+// Returns an upper bound on the payloads of one solution's rounds on one region's link, in both directions.
 std::uint64_t bound_refinement_bytes(std::size_t k, std::size_t dimension);
+// The same for a warm and a cold solution together.
+std::uint64_t bound_comparison_bytes(std::size_t k, std::size_t dimension);
 
 // Returns each cluster's permitted squared error, such that errors of that size in all centers raise the total cost by
 // the fraction `distortion`.

@@ -53,13 +53,17 @@ TEST(RefinementTest, InitialCentersOnAPlateauOfWeakTopicsConverge) {
   const double planted_cost = compute_unweighted_cost(fresh.points, population.means);
   MemorySampler sampler(rows);
 
-  const CoresetSolution solution = solve_coreset(sampler, {.k = kTopicCount}, {centers});
-  const TestRefinement refinement = refine_on_regions(rows, solution);
-
-  ASSERT_EQ(solution.mobility, Mobility::kProvisional);
+  CoresetSolution solution = solve_coreset(sampler, {.k = kTopicCount}, {centers});
+  ASSERT_EQ(solution.mobility, Mobility::kSignificant);
   ASSERT_GT(compute_unweighted_cost(fresh.points, solution.solution.clusters.means), 1.012 * planted_cost);
-  EXPECT_LE(compute_unweighted_cost(fresh.points, refinement.clusters.centers), 1.004 * planted_cost);
-  EXPECT_LE(refinement.link_bytes, bound_refinement_bytes(kTopicCount, kDimension));
+  solution.mobility = Mobility::kAll;
+
+  // The plateau's own centers, without a cold solution, and then a whole job.
+  for (const TestRefinement& refinement :
+       {refine_on_regions(rows, solution), run_test_job(rows, rows.weights.size(), {.k = kTopicCount}, {centers})}) {
+    EXPECT_LE(compute_unweighted_cost(fresh.points, refinement.clusters.centers), 1.004 * planted_cost);
+    EXPECT_LE(refinement.link_bytes, bound_refinement_bytes(kTopicCount, kDimension));
+  }
 }
 
 TEST(RefinementTest, FallingGainsEndAfterThreeRoundsNearTheConvergedCost) {

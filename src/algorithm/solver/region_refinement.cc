@@ -48,7 +48,7 @@ const proto::RegionMoments& RegionRefinement::compute_reply(std::span<const prot
 
 void RegionRefinement::run_round(const proto::CenterUpdate& update, State& state) const {
   const std::size_t center_count = update.center_count();
-  const bool is_first = state.replies.empty();
+  const bool is_first = state.replies.empty() || update.is_first();
   const std::size_t max_count = is_first ? k_ : state.centers.get_row_count();
   const std::size_t min_count = is_first ? 1 : max_count;
   check_argument(center_count >= min_count && center_count <= max_count,

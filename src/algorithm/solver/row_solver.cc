@@ -37,7 +37,7 @@ Float64Matrix start_warm(WeightedView rows, Float64Matrix initial_centers, const
     return centers;
   };
   if (std::optional<WarmSolution> warm =
-          try_warm_start(rows, rows, initial_centers, options, /*is_refined=*/false, solve_cold)) {
+          try_warm_start(rows, rows, initial_centers, options, /*needs_comparison=*/true, solve_cold)) {
     const auto visit_rows = [&](const RowVisitor& visit) { visit(rows); };
     if (warm->keeps_most_centers)
       return refine_locally(visit_rows, warm->solution.clusters.means, Mobility::kSignificant, options.is_cosine)

@@ -24,10 +24,6 @@ constexpr double kMinRoundGain = 5e-4;
 constexpr std::uint32_t kMaxIterationCount = 24;
 // The fraction by which a solution from scratch must be better to replace a warm start.
 constexpr double kMinRestartGain = 0.005;
-// With more centers the losses of local optima average out, so refined centers that no move or relocation improves are
-// as good as a cold start's. That is then computed only if more than one center in so many has changed.
-constexpr std::size_t kMaxAlwaysComparedK = 128;
-constexpr std::size_t kChangedCenterDivisor = 8;
 
 class WarmSearch {
  public:
@@ -106,7 +102,9 @@ class WarmSearch {
     const double mean_weight = sum_values(weights) / static_cast<double>(options_.k);
     std::vector<RelocationEstimate> estimates = estimates_;
     for (std::size_t cluster = 0; cluster < options_.k; ++cluster) {
-      const double penalty = get_min_gain() * std::max(0.0, weights[cluster] / mean_weight - 1);
+      // A tight cluster with most of the weight would otherwise forgo several percent of the total cost.
+      const double penalty = std::min(get_min_gain() * std::max(0.0, weights[cluster] / mean_weight - 1),
+                                      kMinChangeGain * training_.get_clusters().costs[cluster]);
       RelocationEstimate& estimate = estimates[cluster];
       // A gain stays positive, so that the center of an empty cluster can always be relocated.
       estimate.split_gain = std::max(estimate.split_gain - penalty, 1e-6 * estimate.split_gain);
@@ -149,7 +147,8 @@ double measure_cluster_cost(WeightedView rows, Float64MatrixView centers, bool i
 
 std::optional<WarmSolution> try_warm_start(WeightedView training, WeightedView held_out,
                                            Float64MatrixView initial_centers, const SolverOptions& options,
-                                           bool is_refined, const std::function<Float64MatrixView()>& solve_cold) {
+                                           bool needs_comparison,
+                                           const std::function<Float64MatrixView()>& solve_cold) {
   const std::size_t k = options.k;
   if (held_out.weights.empty() || list_distinct_rows(training.points, k + 1).get_row_count() <= k) return std::nullopt;
   Solution warm = WarmSearch(training, held_out, initial_centers, options).find_solution();
@@ -157,7 +156,6 @@ std::optional<WarmSolution> try_warm_start(WeightedView training, WeightedView h
   std::size_t changed_count = k;
   for (std::size_t center = 0; center < std::min(k, initial_centers.row_count); ++center)
     changed_count -= std::ranges::equal(initial_centers.get_row(center), warm.clusters.means.get_row(center)) ? 1 : 0;
-  const bool needs_comparison = !is_refined || k <= kMaxAlwaysComparedK || changed_count > k / kChangedCenterDivisor;
   if (needs_comparison &&
       warm.cost > (1 + kMinRestartGain) * measure_cluster_cost(held_out, solve_cold(), options.is_cosine))
     return std::nullopt;

@@ -22,11 +22,8 @@ class WarmStartTest : public testing::Test {
  protected:
   // Returns the share of the rows whose label changes.
   double run_job() {
-    MemorySampler sampler(
-        {rows_.points.get_view().slice_rows(0, kCoresetRowCount), std::span(rows_.weights).first(kCoresetRowCount)});
     const Float64Matrix previous = centers_;
-    solution_ = solve_coreset(sampler, options_, {previous, is_refined_});
-    refinement_ = refine_on_regions(rows_, solution_, options_.is_cosine, convert_matrix<float>(previous.get_view()));
+    refinement_ = run_test_job(rows_, kCoresetRowCount, options_, {.centers = previous});
     centers_ = refinement_.clusters.centers;
     return previous.get_row_count() == 0 ? 1 : measure_changed_share(rows_, previous, centers_);
   }
@@ -45,12 +42,10 @@ class WarmStartTest : public testing::Test {
   }
 
   SolverOptions options_{.k = kCenterCount};
-  bool is_refined_ = true;
   TestPopulation population_ = make_embeddings(1);
   std::vector<TestPopulation> days_{kWindowDayCount, population_};
   WeightedPoints rows_ = population_.draw_rows(kReservoirRowCount, 1);
   Float64Matrix centers_;
-  CoresetSolution solution_;
   TestRefinement refinement_;
 };
 
@@ -64,7 +59,7 @@ TEST_F(WarmStartTest, IdenticalRowsChangeNoCenterInOneRoundUnderEitherMetric) {
     run_job();
 
     EXPECT_TRUE(centers_ == expected_centers) << "is_cosine=" << is_cosine;
-    EXPECT_EQ(refinement_.updates.size(), 1);
+    EXPECT_TRUE(refinement_.updates.at(1).is_first());
     EXPECT_LT(refinement_.updates.front().ByteSizeLong(), 32);
   }
 }
@@ -72,7 +67,6 @@ TEST_F(WarmStartTest, IdenticalRowsChangeNoCenterInOneRoundUnderEitherMetric) {
 TEST_F(WarmStartTest, ConvergedCentersFromAFileKeepLabelsAfterTheConvergenceCheck) {
   run_job();
   replace_day(0);
-  is_refined_ = false;
 
   EXPECT_LE(run_job(), 0.005);
 
@@ -86,7 +80,6 @@ TEST_F(WarmStartTest, ConvergedCentersFromAFileKeepLabelsAfterTheConvergenceChec
 }
 
 TEST_F(WarmStartTest, PoorInitialCentersReachTheReferenceCost) {
-  is_refined_ = false;
   RandomStream random{9};
   const Float64Matrix random_rows = convert_matrix<double>(rows_.points.get_view().slice_rows(0, kCenterCount));
   const Float64Matrix local_optimum = LocalSearch(rows_, {.clusters = {.means = random_rows}}, random)
@@ -114,6 +107,19 @@ TEST_F(WarmStartTest, NightsWithoutDriftKeepLabelsAndCost) {
   EXPECT_LE(measure_cost_ratio(), 1.01);
 }
 
+TEST_F(WarmStartTest, ColdSolutionThatOnlyOverfitsTheReservoirLoses) {
+  for (const std::size_t dimension : {8, 32}) {
+    const TestPopulation noise(1, dimension, 0, 0, 0, 1);
+    centers_ = {};
+    rows_ = noise.draw_rows(kReservoirRowCount, 1);
+    run_job();
+    rows_ = noise.draw_rows(kReservoirRowCount, 2);
+
+    EXPECT_LE(run_job(), 0.02) << "dimension=" << dimension;
+    EXPECT_TRUE(refinement_.statistics.is_warm_start_kept());
+  }
+}
+
 TEST_F(WarmStartTest, NightsWithDriftKeepTheCost) {
   run_job();
   for (std::size_t day = 0; day < kWindowDayCount; ++day) {
@@ -122,7 +128,7 @@ TEST_F(WarmStartTest, NightsWithDriftKeepTheCost) {
     for (double& frequency : population_.frequencies) frequency *= 1 + 0.5 * trends.draw_normal() / kWindowDayCount;
     replace_day(day);
     run_job();
-    EXPECT_TRUE(solution_.is_warm) << "day=" << day;
+    EXPECT_TRUE(refinement_.statistics.is_warm_start_kept()) << "day=" << day;
   }
   EXPECT_LE(measure_cost_ratio(), 1.01);
 }
@@ -138,6 +144,25 @@ TEST_F(WarmStartTest, NewSegmentGetsACenterAndMostRowsKeepTheirs) {
   EXPECT_LE(compute_unweighted_cost(segment, centers_), 0.4 * static_cast<double>(segment.get_row_count()));
 }
 
+TEST_F(WarmStartTest, TightClusterWithMostRowsSplitsForTwoPercentOfTheCost) {
+  const auto set_dormant_rows = [&](float offset) {
+    for (std::size_t row = 0; row < kReservoirRowCount; ++row) {
+      if (row % 5 == 0) continue;
+      std::ranges::fill(rows_.points.get_row(row), 1.0F);
+      rows_.points.get_row(row)[0] += row % 2 == 0 ? offset : -offset;
+    }
+  };
+  set_dormant_rows(0);
+  run_job();
+  const double previous_cost = refinement_.clusters.estimated_cost;
+  set_dormant_rows(static_cast<float>(std::sqrt(0.02 * previous_cost / (0.8 * kReservoirRowCount))));
+
+  run_job();
+
+  EXPECT_TRUE(refinement_.statistics.is_warm_start_kept());
+  EXPECT_LE(compute_unweighted_cost(rows_.points, centers_), 1.01 * previous_cost);
+}
+
 TEST_F(WarmStartTest, UnrelatedCentersAreRefinedLikeAColdStart) {
   run_job();
   population_ = make_embeddings(8);
@@ -145,7 +170,7 @@ TEST_F(WarmStartTest, UnrelatedCentersAreRefinedLikeAColdStart) {
 
   run_job();
 
-  EXPECT_EQ(solution_.mobility, Mobility::kAll);
+  EXPECT_FALSE(refinement_.updates.front().needs_noise());
   EXPECT_LE(measure_cost_ratio(), 1.01);
 }
 

@@ -144,8 +144,7 @@ proto::JobResult inherit_result(const SourceJob& source) {
 InitialCenters prepare_initial_centers(const SourceJob* warm_start, const proto::JobSetup& job,
                                        const proto::RowTransform& transform) {
   if (warm_start == nullptr) return {};
-  return {.centers = scale_centers(convert_centers(*warm_start, transform), compute_value_scale(job.max_magnitude())),
-          .is_refined = warm_start->result.solver().refinement_round_count() > 0};
+  return {.centers = scale_centers(convert_centers(*warm_start, transform), compute_value_scale(job.max_magnitude()))};
 }
 
 void finish_centers(JobOperation& operation, const proto::JobSetup& job, const SourceJob* warm_start,
@@ -166,7 +165,9 @@ proto::JobResult recluster_coreset(JobOperation& operation, const proto::JobSetu
   proto::JobResult result = inherit_result(source);
   ScaledCoreset coreset(source.coreset_blobs, job);
   const SolverOptions options = make_solver_options(operation, job);
-  CoresetSolution start = solve_coreset(coreset, options, prepare_initial_centers(warm_start, job, result.transform()));
+  InitialCenters initial = prepare_initial_centers(warm_start, job, result.transform());
+  initial.needs_comparison = true;
+  CoresetSolution start = solve_coreset(coreset, options, initial);
   RefinedCenters refined = refine_locally([&](const RowVisitor& visit) { coreset.visit_rows(visit); },
                                           std::move(start.solution.clusters.means), start.mobility, options.is_cosine);
 

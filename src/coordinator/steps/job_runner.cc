@@ -59,7 +59,9 @@ proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, s
   const MeasureOutcome measured = measure_rows(steps, job, operation.specification.parameters());
   const proto::RowTransform& transform = measured.index_plan.transform();
   InitialCenters initial_centers = prepare_initial_centers(sources.warm_start, job, transform);
-  initial_centers.is_final = sources.is_warm_start_final;
+  // Centers that no job has refined, as those of a recluster job, may be far from converged.
+  initial_centers.is_final =
+      sources.is_warm_start_final && sources.warm_start->result.solver().refinement_round_count() > 0;
   steps.set_initial_centers(initial_centers.centers);
 
   const ReservoirOutcome outcome = sample_reservoirs(steps, job, measured);

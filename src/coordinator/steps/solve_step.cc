@@ -1,6 +1,6 @@
 #include "coordinator/steps/solve_step.h"
 
-#include "algorithm/solver/center_refinement.h"
+#include "algorithm/solver/center_choice.h"
 #include "base/bytes.h"
 #include "base/message.h"
 
@@ -15,22 +15,24 @@ SolverOptions make_solver_options(const JobOperation& operation, const proto::Jo
   return {job.k(), job.seed(), job.max_magnitude(), operation.specification.parameters().is_cosine()};
 }
 
-proto::CenterSolution run_solve_step(JobOperation& operation, const proto::JobSetup& job, CoresetSampler& sampler,
-                                     const InitialCenters& initial, bool is_complete) {
+proto::CenterCandidates run_solve_step(JobOperation& operation, const proto::JobSetup& job, CoresetSampler& sampler,
+                                       const InitialCenters& initial, bool is_complete) {
   JobContext& context = operation.dependencies.context;
   if (const auto stored = context.load_blob(kSolutionKey)) {
     operation.progress.finish_step("solve");
-    return parse_message<proto::CenterSolution>(*stored);
+    return parse_message<proto::CenterCandidates>(*stored);
   }
   operation.progress.start_step("solve");
-  CoresetSolution found = solve_coreset(sampler, make_solver_options(operation, job), initial);
-  // Refinement would see the same rows, and only add quantization errors to their means.
-  if (is_complete && found.mobility == Mobility::kAll && choose_final_fraction(sampler.get_row_count(), job.k()) == 1)
-    found.mobility = Mobility::kNone;
-  proto::CenterSolution solution = encode_solution(found);
-  context.store_blob(kSolutionKey, solution.SerializeAsString());
+  proto::CenterCandidates candidates;
+  for (CoresetSolution& found : solve_candidates(sampler, make_solver_options(operation, job), initial)) {
+    // Refinement would see the same rows, and only add quantization errors to their means.
+    if (is_complete && found.mobility == Mobility::kAll && choose_final_fraction(sampler.get_row_count(), job.k()) == 1)
+      found.mobility = Mobility::kNone;
+    *candidates.add_solutions() = encode_solution(found);
+  }
+  context.store_blob(kSolutionKey, candidates.SerializeAsString());
   operation.progress.finish_step("solve");
-  return solution;
+  return candidates;
 }
 
 }  // namespace coreset

@@ -11,8 +11,8 @@ namespace coreset {
 
 // Solves k-means on the first rows of the coreset, and returns the input of run_refine_step(). A job that resumes takes
 // it from a checkpoint, and reads no rows. `is_complete` says that the coreset consists of all reservoir rows.
-[[nodiscard]] proto::CenterSolution run_solve_step(JobOperation& operation, const proto::JobSetup& job,
-                                                   CoresetSampler& sampler, const InitialCenters& initial,
-                                                   bool is_complete);
+[[nodiscard]] proto::CenterCandidates run_solve_step(JobOperation& operation, const proto::JobSetup& job,
+                                                     CoresetSampler& sampler, const InitialCenters& initial,
+                                                     bool is_complete);
 
 }  // namespace coreset
