@@ -4,6 +4,7 @@ It replaces pytest-timeout's timer, which leaves child processes running and omi
 """
 
 import faulthandler
+import gc
 import signal
 import sys
 import threading
@@ -49,8 +50,10 @@ def pytest_timeout_cancel_timer():
     return True
 
 
-@pytest.hookimpl(wrapper=True)
+@pytest.hookimpl(wrapper=True, tryfirst=True)
 def pytest_runtest_protocol(item):
+    if item.get_closest_marker("filterwarnings"):
+        gc.collect()  # The finalizers of an earlier case's objects must not warn in this one.
     item.stash[START_TIME] = time.time() - 1  # File times come from a coarser clock.
     try:
         return (yield)

@@ -32,6 +32,30 @@ def test_hangs(child):
 def test_fails_and_hangs_in_teardown(child):
     raise ValueError("first failure")
 """
+LEAKING_CASES = """
+import gc
+import socket
+
+import pytest
+
+
+def test_leaks():
+    gc.disable()
+    cycle = [socket.socket()]
+    cycle.append(cycle)
+
+
+@pytest.mark.filterwarnings("error")
+def test_collects():
+    gc.collect()
+"""
+
+
+def run_cases(directory, source, *options):
+    (directory / "test_cases.py").write_text(source)
+    command = [sys.executable, "-m", "pytest", "-p", "failure_reporting", f"--basetemp={directory}/cases", *options]
+    environment = os.environ | {"PYTHONPATH": str(TEST_DIRECTORY)}
+    return subprocess.run(command, cwd=directory, env=environment, capture_output=True, text=True)
 
 
 def has_ended(process_id):
@@ -42,10 +66,7 @@ def has_ended(process_id):
 
 
 def test_hanging_case_and_teardown_fail_by_name_with_stacks_and_logs(tmp_path):
-    (tmp_path / "test_cases.py").write_text(HANGING_CASES)
-    command = [sys.executable, "-m", "pytest", "-p", "failure_reporting", "--timeout=3", f"--basetemp={tmp_path}/cases"]
-    environment = os.environ | {"PYTHONPATH": str(TEST_DIRECTORY)}
-    process = subprocess.run(command, cwd=tmp_path, env=environment, capture_output=True, text=True)
+    process = run_cases(tmp_path, HANGING_CASES, "--timeout=3")
 
     assert process.returncode == 1
     output = process.stdout.partition("= ERRORS =")[0]  # What precedes the summary.
@@ -54,6 +75,11 @@ def test_hanging_case_and_teardown_fail_by_name_with_stacks_and_logs(tmp_path):
     assert "FAILED in teardown: test_cases.py::test_fails_and_hangs_in_teardown" in output
     wait_until(lambda: has_ended(int((tmp_path / "process_id").read_text())))
     assert "last log line" in output
+
+
+def test_garbage_of_one_case_does_not_fail_the_next(tmp_path):
+    process = run_cases(tmp_path, LEAKING_CASES)
+    assert process.returncode == 0, process.stdout
 
 
 def test_launcher_returns_the_exit_status_and_ends_a_program_that_hangs():

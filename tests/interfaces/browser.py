@@ -88,4 +88,7 @@ def open_page(chromium_path, profile_directory):
     if os.geteuid() == 0:
         command.append("--no-sandbox")
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as process:
-        yield Page(process)
+        try:
+            yield Page(process)
+        finally:
+            process.kill()
