@@ -16,8 +16,12 @@ std::string describe_server(const NodeConfig& server) {
 
 struct ConnectionPool::Connection {
   Connection(const TlsContext& context, Socket connected_socket)
-      : socket(std::move(connected_socket)), stream(context, socket), http(stream) {}
+      : credentials(context.get_credentials()),
+        socket(std::move(connected_socket)),
+        stream(context, socket),
+        http(stream) {}
 
+  std::shared_ptr<const TlsCredentials> credentials;  // As of the handshake.
   Socket socket;
   TlsStream stream;
   HttpConnection http;
@@ -85,6 +89,8 @@ std::unique_ptr<ConnectionPool::Connection> ConnectionPool::take_idle_connection
   while (!connections.empty()) {
     std::unique_ptr<Connection> connection = std::move(connections.back());
     connections.pop_back();
+    // After a reload, either certificate of the handshake may have been revoked.
+    if (connection->credentials != context_.get_credentials()) continue;
     // A server sends nothing between exchanges, so input means that the connection was closed or interrupted.
     if (!connection->socket.is_readable()) return connection;
   }

@@ -120,6 +120,18 @@ TEST_F(TlsTransportTest, RestartedServerIsReachedWithoutAnError) {
   EXPECT_THAT([&] { call_site(transport, ""); }, throws_error(ErrorCode::kUnavailable, "Connection refused"));
 }
 
+TEST_F(TlsTransportTest, ServerIsReachedWithoutAnErrorAfterARotation) {
+  start_server(site);
+  TlsTransport transport(config, relay);
+  call_site(transport, "");
+  issue_credentials(config, {.renew_certificates = true});
+  issue_credentials(config, {.finish_rotation = true});
+  // A node uses changed files within this time.
+  std::this_thread::sleep_for(std::chrono::seconds(1));
+
+  EXPECT_EQ(call_site(transport, "request"), "request");
+}
+
 TEST_F(TlsTransportTest, HeartbeatsKeepASlowHandlerAlive) {
   config.limits.progress_timeout = Milliseconds(500);
   start_server(site, [](std::string_view request) {
