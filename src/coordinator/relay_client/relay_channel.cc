@@ -104,7 +104,9 @@ RelayChoice RelayChannel::get_relay() const {
 
 void RelayChannel::select_next_relay(const RelayChoice& relay) {
   const auto state = state_.lock();
-  if (state->relay_index == relay.index) state->relay_index = (relay.index + 1) % region_.relays_size();
+  if (state->relay_index != relay.index || region_.relays_size() == 1) return;
+  state->relay_index = (relay.index + 1) % region_.relays_size();
+  std::exchange(state->relay_stop_source, {}).request_stop();
 }
 
 ByteReservation RelayChannel::wait_for_reservation(const std::string& relay, const ByteDemand& demand) {

@@ -49,7 +49,7 @@ class RelayChannel {
   void close_request();
 
   [[nodiscard]] RelayChoice get_relay() const;
-  // Makes the relay after `relay` the current one, unless another call has changed it. Open calls continue.
+  // Makes the relay after `relay` the current one, unless another call has changed it. Cancels open calls.
   void select_next_relay(const RelayChoice& relay);
 
   // Makes one attempt. Completes the envelope of `call`, with limits from `demand`, whose link_bytes bound the reply

@@ -35,7 +35,8 @@ class RegionClientTest : public testing::Test, protected Transport {
       JobOperation operation(specification, dependencies, ledger, progress);
       RegionClient client(operation, region);
       for (const proto::RelayLogEntry& entry : log_) client.append_entry(entry);
-      payload = client.call_relay("count", request_, log_.size());
+      run_concurrently(runtime_, request_count_, request_count_,
+                       [&](std::size_t /*index*/) { payload = client.call_relay("count", request_, log_.size()); });
     });
     EXPECT_TRUE(scheduler_.run_tasks(1'000'000));
     task.get();
@@ -69,6 +70,8 @@ class RegionClientTest : public testing::Test, protected Transport {
   Runtime& runtime_ = *process_;
   std::vector<proto::RelayLogEntry> log_;
   proto::RelayRequest request_;
+  std::size_t request_count_ = 1;
+  std::stop_token call_stop_token_;  // Of the latest call.
   std::uint64_t cross_region_budget_ = 1'000'000;
   std::map<std::string, Milliseconds> latencies_;  // By relay.
   int call_count_ = 0;                             // Without pings.
@@ -81,6 +84,7 @@ class RegionClientTest : public testing::Test, protected Transport {
     const auto parsed = parse_message<proto::RelayCall>(request);
     if (parsed.has_ping()) return {};
     ++call_count_;
+    call_stop_token_ = options.stop_token;
     byte_count.sent += 1000;
     std::string reply = handler_(node, parsed).SerializeAsString();
     byte_count.received += reply.size();
@@ -116,6 +120,21 @@ TEST_F(RegionClientTest, RelayThatCannotReachItsSiteIsReplaced) {
   });
 
   EXPECT_EQ(payload, "second");
+}
+
+TEST_F(RegionClientTest, CallThatIsOpenAtAReplacedRelayMovesWithTheJob) {
+  request_count_ = 2;
+  const std::string payload = call_region([&](const std::string& relay, const auto& request) {
+    if (relay == "second") return make_payload(relay);
+    if (call_count_ != 2) return wait_for_site(request, "site");
+    const std::stop_token stop_token = call_stop_token_;
+    runtime_.sleep_for(seconds(400), stop_token);
+    if (stop_token.stop_requested()) throw Error(ErrorCode::kCancelled, "the call was cancelled");
+    return wait_for_site(request, "site");
+  });
+
+  EXPECT_EQ(payload, "second");
+  EXPECT_LT(runtime_.get_monotonic_time(), seconds(300));
 }
 
 TEST_F(RegionClientTest, SiteThatNoRelayReachesLeavesTheJobAtItsRelay) {
