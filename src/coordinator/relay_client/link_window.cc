@@ -15,8 +15,6 @@ constexpr std::size_t kRateSampleCount = 4 * LinkWindow::kMaxConnectionCount;
 constexpr Milliseconds kInitialRoundTrip{150};
 // Covers the scheduling delays of both hosts.
 constexpr double kLatencySlackMs = 40;
-// Leaves a window just above the bandwidth-delay product.
-constexpr double kMinWindowFactor = 0.62;
 // Ranges start at up to this multiple of the measured rate, since a whole window at once overflows a short queue.
 constexpr double kPacingFactor = 1.5;
 
@@ -31,8 +29,8 @@ double LinkWindow::State::get_target_latency_ms() const {
 }
 
 std::uint64_t LinkWindow::State::get_window_bytes() const {
-  return std::max(2 * kMinRangeBytes,
-                  static_cast<std::uint64_t>(std::ranges::max(link_rates) * get_target_latency_ms() * window_factor));
+  return std::max(2 * kMinRangeBytes, static_cast<std::uint64_t>(std::ranges::max(link_rates) *
+                                                                 get_target_latency_ms() * window_factor.get_value()));
 }
 
 std::uint64_t LinkWindow::State::get_range_bytes() const {
@@ -41,7 +39,8 @@ std::uint64_t LinkWindow::State::get_range_bytes() const {
 
 // Follows the window, which has a minimum, whereas an outage reduces link_rates without bound.
 double LinkWindow::State::get_pacing_rate() const {
-  return kPacingFactor * static_cast<double>(get_window_bytes()) / (get_target_latency_ms() * window_factor);
+  return kPacingFactor * static_cast<double>(get_window_bytes()) /
+         (get_target_latency_ms() * window_factor.get_value());
 }
 
 void LinkWindow::State::record_round_trip(Milliseconds duration) {
@@ -51,16 +50,6 @@ void LinkWindow::State::record_round_trip(Milliseconds duration) {
 void LinkWindow::State::record_rate(double bytes_per_ms) {
   link_rates.push_back(bytes_per_ms);
   if (link_rates.size() > kRateSampleCount) link_rates.pop_front();
-}
-
-// A queue overflows if every range waits in it and some wait for a retransmission. Random loss delays only some.
-void LinkWindow::State::adapt_to_queue(Milliseconds duration) {
-  recent_durations.push_back(duration);
-  if (recent_durations.size() < kMaxConnectionCount) return;
-  const auto [shortest, longest] = std::ranges::minmax(std::exchange(recent_durations, {}));
-  const bool is_overflowing =
-      5 * shortest > 6 * min_round_trip.value() && static_cast<double>(longest.count()) > 2 * get_target_latency_ms();
-  window_factor = std::clamp(window_factor * (is_overflowing ? 0.85 : 1.005), kMinWindowFactor, 1.0);
 }
 
 std::uint64_t LinkWindow::get_inline_limit() const {
@@ -81,7 +70,9 @@ void LinkWindow::record_inline_call(std::uint64_t size_bytes, Milliseconds durat
     // A message that fits the congestion window says little about a much larger one.
     const double max_rate = 4 * static_cast<double>(size_bytes) / state->get_target_latency_ms();
     state->connection_rate = std::min(rate, std::max(state->connection_rate, max_rate));
-    state->record_rate(std::min(rate, max_rate * kMaxConnectionCount / 4));
+    // A link may pass one message as a burst, so this rate serves only until ranges have measured it.
+    if (state->link_rates.size() < kRateSampleCount)
+      state->record_rate(std::min(rate, max_rate * kMaxConnectionCount / 4));
   }
   state->record_round_trip(duration);
 }
@@ -139,11 +130,12 @@ void LinkWindow::transfer_ranges(std::uint64_t rank, std::size_t max_connection_
         state->delivered_bytes += outcome.size_bytes;
         state->has_delivered_since_interruption = true;
         state->record_round_trip(outcome.duration);
-        state->adapt_to_queue(outcome.duration);
         // Ranges tend to end together, so a quick one sees more bytes arrive than the link carried meanwhile.
         state->mean_range_duration += (outcome.duration - state->mean_range_duration) / 4;
         state->record_rate(compute_rate(state->delivered_bytes - initial_delivered_bytes,
                                         std::max(outcome.duration, state->mean_range_duration)));
+        state->window_factor.record_range(outcome.duration, state->link_rates.back(), state->min_round_trip.value(),
+                                          state->get_target_latency_ms());
       }
       state_changed_.notify_all();
     });

@@ -11,6 +11,7 @@
 
 #include "base/guarded.h"
 #include "base/runtime.h"
+#include "coordinator/relay_client/window_factor.h"
 
 namespace coreset {
 
@@ -56,15 +57,13 @@ class LinkWindow {
     [[nodiscard]] double get_pacing_rate() const;
     void record_round_trip(Milliseconds duration);
     void record_rate(double bytes_per_ms);
-    void adapt_to_queue(Milliseconds duration);
 
     // In bytes per millisecond. The initial values are those of a thin link, and matter only for the first calls.
     double connection_rate = 2500;
     std::deque<double> link_rates{2500};  // The latest samples.
     std::optional<Milliseconds> min_round_trip;
     Milliseconds mean_range_duration{};
-    std::vector<Milliseconds> recent_durations;
-    double window_factor = 1;
+    WindowFactor window_factor{kMaxConnectionCount};
     double next_start_ms = 0;  // On the monotonic clock.
     std::uint64_t delivered_bytes = 0;
     std::uint64_t open_bytes = 0;
