@@ -4,6 +4,11 @@
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
+#include <algorithm>
+#include <map>
+#include <ranges>
+#include <utility>
+
 #include "base/error.h"
 
 namespace coreset {
@@ -50,15 +55,32 @@ void ConnectionServer::accept_connections(const std::stop_token& stop_token) {
   }
 }
 
+bool ConnectionServer::reserve_session(const std::string& host) {
+  if (sessions_.size() < options_.max_connection_count) return true;
+  auto open_sessions = sessions_ | std::views::filter([](const Session& session) { return !session.is_evicted; });
+  if (std::cmp_less(std::ranges::distance(open_sessions), options_.max_connection_count)) return true;
+  std::map<std::string_view, std::size_t> session_counts;  // By host.
+  for (const Session& session : open_sessions) ++session_counts[session.host];
+  const auto oldest =
+      std::ranges::max_element(open_sessions, {}, [&](const Session& session) { return session_counts[session.host]; });
+  if (oldest == open_sessions.end() || session_counts[oldest->host] < session_counts[host] + 2) return false;
+  spdlog::warn("closing a connection from host={} for one from host={}: max_connection_count={} reached", oldest->host,
+               host, options_.max_connection_count);
+  oldest->is_evicted = true;
+  oldest->socket.interrupt();
+  return true;
+}
+
 void ConnectionServer::start_session(FileDescriptor descriptor) {
   Socket socket(std::move(descriptor), options_.timeout);
+  std::string host = socket.get_peer_address().host;
   const std::scoped_lock lock(mutex_);
-  if (sessions_.size() >= options_.max_connection_count) {
+  if (!reserve_session(host)) {
     spdlog::warn("refused a connection from {}: max_connection_count={} reached", socket.describe_peer(),
                  options_.max_connection_count);
     return;
   }
-  const auto session = sessions_.emplace(sessions_.end(), std::move(socket));
+  const auto session = sessions_.emplace(sessions_.end(), std::move(socket), std::move(host));
   try {
     session->thread = std::jthread([this, session] {
       serve_connection(session->socket);

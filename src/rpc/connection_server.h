@@ -7,6 +7,7 @@
 #include <mutex>
 #include <optional>
 #include <set>
+#include <string>
 #include <thread>
 
 #include "rpc/http_connection.h"
@@ -18,7 +19,8 @@ namespace coreset {
 struct ConnectionServerOptions {
   // If set, a client must present the certificate of one of these nodes.
   std::optional<std::set<NodeIdentity>> allowed_clients;
-  // Further connections are closed at once.
+  // A further connection replaces the oldest one of the host that has the most, unless its own host would then have
+  // more than that one. Otherwise it is closed at once.
   std::size_t max_connection_count = 0;
   // The time limit of a handshake, and the initial progress timeout of each socket.
   Milliseconds timeout{};
@@ -42,10 +44,14 @@ class ConnectionServer {
  private:
   struct Session {
     Socket socket;
+    std::string host;
+    bool is_evicted = false;
     std::jthread thread;
   };
 
   void accept_connections(const std::stop_token& stop_token);
+  // Returns whether `host` may have another session. Requires `mutex_`.
+  [[nodiscard]] bool reserve_session(const std::string& host);
   void start_session(FileDescriptor descriptor);
   void serve_connection(Socket& socket) const;
 

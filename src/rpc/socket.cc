@@ -178,7 +178,7 @@ bool Socket::is_readable() const {
   return ::poll(&request, 1, 0) != 0;
 }
 
-std::string Socket::describe_peer() const { return format_address(get_endpoint(descriptor_, &::getpeername)); }
+Address Socket::get_peer_address() const { return get_endpoint(descriptor_, &::getpeername); }
 
 void Socket::wait_until_ready(short events) {
   // Counts checks rather than elapsed time, so that a pause of this process is not taken for a failure of the peer.

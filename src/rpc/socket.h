@@ -62,7 +62,8 @@ class Socket {
   [[nodiscard]] bool has_timed_out() const { return has_timed_out_; }
   [[nodiscard]] const ByteCount& get_byte_count() const { return byte_count_; }
   [[nodiscard]] const FileDescriptor& get_descriptor() const { return descriptor_; }
-  [[nodiscard]] std::string describe_peer() const;
+  [[nodiscard]] Address get_peer_address() const;
+  [[nodiscard]] std::string describe_peer() const { return format_address(get_peer_address()); }
 
  private:
   using Clock = std::chrono::steady_clock;

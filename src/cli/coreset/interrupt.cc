@@ -3,11 +3,15 @@
 #include <semaphore.h>
 
 #include <atomic>
+#include <chrono>
 #include <csignal>
 #include <thread>
 
 namespace coreset {
 namespace {
+
+// A terminal and a parent process can both deliver the same interruption.
+constexpr std::chrono::seconds kRepeatedSignalDelay{1};
 
 std::atomic<int> interrupt_signal = 0;
 // sem_post is async-signal-safe, whereas request_stop runs arbitrary callbacks.
@@ -24,6 +28,8 @@ std::stop_token install_handlers() {
   std::thread([stop_source] {
     while (interrupt_signal == 0) sem_wait(&interrupt_semaphore);
     stop_source.request_stop();
+    std::this_thread::sleep_for(kRepeatedSignalDelay);
+    std::ignore = std::signal(SIGINT, SIG_DFL);
   }).detach();
   std::ignore = std::signal(SIGINT, handle_signal);
   std::ignore = std::signal(SIGTERM, handle_signal);

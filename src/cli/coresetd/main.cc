@@ -40,8 +40,16 @@ struct DaemonOptions {
   std::string node_name;
 };
 
-// Returns when the process is asked to stop. Every node tolerates a crash at any instruction, so a handler that
-// outlasts the shutdown timeout is abandoned.
+// Every node tolerates a crash at any instruction, so work that outlasts the shutdown timeout is abandoned.
+void start_shutdown_timer() {
+  std::thread([] {
+    std::this_thread::sleep_for(kShutdownTimeout);
+    spdlog::warn("abandoning work that still runs after shutdown_timeout_seconds={}", kShutdownTimeout.count());
+    std::_Exit(0);
+  }).detach();
+}
+
+// Returns when the process is asked to stop.
 void wait_for_shutdown(const NodeConfig& node, const std::function<void()>& expire_sessions = [] {}) {
   spdlog::info("listening on {} with protocol_version={}", format_address(resolve_listen_address(node.listen_address)),
                kProtocolVersion);
@@ -52,11 +60,6 @@ void wait_for_shutdown(const NodeConfig& node, const std::function<void()>& expi
     if (std::clock() - start_cpu_time < kMaxIdleCpuTime) release_free_memory();
   }
   spdlog::info("stopping");
-  std::thread([] {
-    std::this_thread::sleep_for(kShutdownTimeout);
-    spdlog::warn("abandoning requests that still run after shutdown_timeout_seconds={}", kShutdownTimeout.count());
-    std::_Exit(0);
-  }).detach();
 }
 
 void run_site(ClusterConfig config, const std::filesystem::path& config_path, const NodeConfig& node) {
@@ -89,8 +92,10 @@ void run_coordinator(const ClusterConfig& config, const NodeConfig& node) {
   const FileDescriptor port_reservation = bind_socket(node.listen_address);
   TlsTransport transport(config, node);
   Coordinator coordinator(config, node.name, transport, get_system_runtime());
-  const HttpServer server(config, node, std::bind_front(&Coordinator::handle_request, &coordinator),
-                          {.is_authenticated = std::bind_front(&Coordinator::is_authenticated, &coordinator)});
+  HttpServerOptions options{.is_authenticated = std::bind_front(&Coordinator::is_authenticated, &coordinator)};
+  // Every site may ingest at once.
+  options.max_connection_count += std::ranges::count(config.list_nodes(), NodeRole::kSite, &NodeConfig::role);
+  const HttpServer server(config, node, std::bind_front(&Coordinator::handle_request, &coordinator), options);
   wait_for_shutdown(node);
   coordinator.stop();
 }
@@ -105,7 +110,7 @@ void configure_allocator(NodeRole role) {
 }
 
 void run_node(const DaemonOptions& options) {
-  std::ignore = watch_interrupts();
+  const std::stop_callback shutdown_timer(watch_interrupts(), start_shutdown_timer);
   // A closed log pipe must not end the node.
   static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
   enable_json_log(std::string(get_role_name(options.role)), options.node_name);
