@@ -126,6 +126,19 @@ def test_leader_that_every_relay_rejects_resigns_and_the_local_region_follows(
     assert run_job(client)["bytes"]["cross_region"] == 0
 
 
+def test_job_that_a_standby_resumes_counts_bytes_from_the_standbys_region(replicated_deployment: Deployment) -> None:
+    deployment = replicated_deployment
+    client = deployment.create_client()
+    deployment.stop_node("b")
+    job_id = client.submit_job(4)["job_id"]
+    wait_until(lambda: client.get_job(job_id)["blocking_nodes"])
+    deployment.stop_node("main")
+    deployment.restart_nodes("b")
+    client.wait_for_job(job_id)
+    links = client.fetch_report(job_id)["links"]
+    assert {link["is_cross_region"] for link in links if link["step"] == "coreset"} == {False}
+
+
 def test_leader_stays_if_the_standby_cannot_serve_either(replicated_deployment: Deployment) -> None:
     deployment = replicated_deployment
     deployment.stop_node("relay")

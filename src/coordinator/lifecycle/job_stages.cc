@@ -39,6 +39,15 @@ void check_rerun_digest(const proto::JobRecord& record, const proto::JobResult& 
   }
 }
 
+// The leader that stored `specification` may have been in another region than this one.
+proto::JobSpecification update_local_region(proto::JobSpecification specification, const ClusterConfig& config) {
+  for (proto::Region& region : *specification.mutable_regions()) {
+    const auto configured = std::ranges::find(config.regions, region.name(), &RegionConfig::name);
+    region.set_is_local(configured != config.regions.end() && configured->is_local);
+  }
+  return specification;
+}
+
 }  // namespace
 
 bool JobLifecycle::advance_job(const std::string& job_id) {
@@ -77,7 +86,7 @@ void JobLifecycle::run_stage(ActiveJob& job, const proto::JobRecord& record) {
   const auto create_runner = [&] {
     if (job.get_runner()) return;
     job.set_runner(std::make_shared<JobRunner>(
-        record.specification(),
+        update_local_region(record.specification(), config_),
         JobDependencies{.transport = transport_,
                         .runtime = runtime_,
                         .context = job.context,
