@@ -30,15 +30,22 @@ FleetMonitor::FleetMonitor(const ClusterConfig& config, const NodeConfig& coordi
 
 std::string FleetMonitor::call(const std::string& node, std::string_view request, const CallOptions& options,
                                ByteCount& byte_count) {
+  const Milliseconds start_time = runtime_.get_monotonic_time();
+  const auto record_call = [&](bool is_answered) {
+    const Milliseconds now = runtime_.get_monotonic_time();
+    const auto times = call_times_.lock();
+    if (is_answered) {
+      *times = {.last_answer_time = now};
+    } else if (start_time > times->last_answer_time) {
+      times->first_failure_time = std::min(times->first_failure_time, now);
+    }
+  };
   try {
     std::string reply = transport_.call(node, request, options, byte_count);
-    failure_times_.lock()->insert_or_assign(node, Milliseconds::max());
+    record_call(true);
     return reply;
   } catch (const Error&) {
-    const auto failure_times = failure_times_.lock();
-    Milliseconds& time = failure_times->try_emplace(node, Milliseconds::max()).first->second;
-    time = byte_count.request_state == RequestState::kAnswered ? Milliseconds::max()
-                                                               : std::min(time, runtime_.get_monotonic_time());
+    record_call(byte_count.request_state == RequestState::kAnswered);
     throw;
   }
 }
@@ -71,13 +78,8 @@ std::optional<std::string> FleetMonitor::find_service_defect(bool should_probe) 
   if (const auto defect = credentials->trust_store.find_defect(*credentials->certificate)) {
     return "its certificate is invalid: " + *defect;
   }
-  if (!should_probe) {
-    const auto failure_times = failure_times_.lock();
-    if (failure_times->empty() ||
-        std::ranges::max(*failure_times | std::views::values) > runtime_.get_monotonic_time() - kMinOutageDuration) {
-      return std::nullopt;
-    }
-  }
+  if (!should_probe && call_times_.lock()->first_failure_time > runtime_.get_monotonic_time() - kMinOutageDuration)
+    return std::nullopt;
   const HealthReport report = probe_nodes(config_, *this, false);
   if (std::ranges::contains(report | std::views::values, "", &NodeHealth::error)) return std::nullopt;
   return "no relay answers it: " + report.begin()->second.error;

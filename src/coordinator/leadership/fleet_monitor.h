@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -36,7 +35,7 @@ class FleetMonitor final : public Transport {
   [[nodiscard]] std::int64_t get_certificate_expiry_unix_ms() const;
 
   // Returns why this coordinator cannot serve: its certificate is invalid, or no relay answers it. Unless
-  // `should_probe`, probes the relays only once the last call to each has failed.
+  // `should_probe`, probes the relays only once calls have been failing and no relay has answered since.
   [[nodiscard]] std::optional<std::string> find_service_defect(bool should_probe);
 
  private:
@@ -45,13 +44,17 @@ class FleetMonitor final : public Transport {
     Milliseconds expiry_time = Milliseconds::min();
   };
 
+  struct CallTimes {
+    Milliseconds last_answer_time = Milliseconds::min();    // Of any relay.
+    Milliseconds first_failure_time = Milliseconds::max();  // Of a call that started after that answer.
+  };
+
   const ClusterConfig& config_;
   const NodeConfig& coordinator_;
   Transport& transport_;
   Runtime& runtime_;
   TlsContext credentials_;
-  // For each relay that was called, the time since which its calls fail, or the maximum if the last one succeeded.
-  Guarded<std::map<std::string, Milliseconds>> failure_times_;
+  Guarded<CallTimes> call_times_;
   // Locked during a probe, so that concurrent requests share one.
   Guarded<Statuses> statuses_;
 };
