@@ -53,7 +53,8 @@ QuantizedRows RowQuantizer::quantize_rows(MatrixView rows, std::span<const RowPr
   return result;
 }
 
-void RowQuantizer::dequantize_rows(const QuantizedRows& rows, MutableMatrixView output) const {
+void RowQuantizer::dequantize_rows(const QuantizedRows& rows, MutableMatrixView output,
+                                   const UnroundedRowVisitor& visit_row) const {
   rows.check_quantizer(dimension_, seed_);
   check_argument(output.row_count == rows.get_row_count() && (output.dimension == dimension_ || output.row_count == 0),
                  "cannot dequantize rows: the output has row_count={} and dimension={}, expected {} and {}",
@@ -61,7 +62,8 @@ void RowQuantizer::dequantize_rows(const QuantizedRows& rows, MutableMatrixView 
   run_parallel_blocks(output.row_count, kBlockRowCount, [&](std::size_t begin, std::size_t end) {
     TileQuantizer tile_quantizer(*this);
     for (std::size_t first = begin; first < end; first += kTileLaneCount) {
-      tile_quantizer.dequantize_tile(rows, first, output.slice_rows(first, std::min(kTileLaneCount, end - first)));
+      tile_quantizer.dequantize_tile(rows, first, output.slice_rows(first, std::min(kTileLaneCount, end - first)),
+                                     visit_row);
     }
   });
 }

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 
@@ -11,6 +12,9 @@
 namespace coreset {
 
 class TileRotation;
+
+// Reads or changes a decoded row before it is rounded to float32. It is called concurrently for different rows.
+using UnroundedRowVisitor = std::function<void(std::size_t row, std::span<double> values)>;
 
 // Quantizes rows with subtractive dither: over dither seeds, the error has zero mean and is independent of the row.
 // A decoded row depends on the row, `seed` and the precision alone. docs/encodings.md has the method.
@@ -35,7 +39,8 @@ class RowQuantizer {
   [[nodiscard]] QuantizedRows quantize_rows(MatrixView rows, std::span<const RowPrecision> precisions) const;
 
   // Writes finite values. `output` must have the shape of `rows`.
-  void dequantize_rows(const QuantizedRows& rows, MutableMatrixView output) const;
+  void dequantize_rows(const QuantizedRows& rows, MutableMatrixView output,
+                       const UnroundedRowVisitor& visit_row = {}) const;
 
  private:
   std::size_t dimension_;

@@ -16,6 +16,12 @@ constexpr TileColumn<float> make_column(float value) {
   return column;
 }
 
+void round_to_finite(std::span<const double> values, std::span<float> output) {
+  constexpr float kMaxValue = std::numeric_limits<float>::max();
+  for (std::size_t column = 0; column < output.size(); ++column)
+    output[column] = std::clamp(static_cast<float>(values[column]), -kMaxValue, kMaxValue);
+}
+
 }  // namespace
 
 TileQuantizer::TileQuantizer(const RowQuantizer& quantizer)
@@ -24,6 +30,7 @@ TileQuantizer::TileQuantizer(const RowQuantizer& quantizer)
       value_tile_(quantizer.get_dimension()),
       point_tile_(quantizer.get_dimension()),
       values_(kTileLaneCount, quantizer.get_dimension()),
+      unrounded_row_(quantizer.get_dimension()),
       points_(kTileLaneCount, quantizer.get_dimension()),
       offsets_(kTileLaneCount, quantizer.get_dimension()) {}
 
@@ -63,7 +70,8 @@ void TileQuantizer::quantize_tile(MatrixView rows, std::span<const RowPrecision>
   }
 }
 
-void TileQuantizer::dequantize_tile(const QuantizedRows& rows, std::size_t first_row, MutableMatrixView output) {
+void TileQuantizer::dequantize_tile(const QuantizedRows& rows, std::size_t first_row, MutableMatrixView output,
+                                    const UnroundedRowVisitor& visit_row) {
   TileColumn<std::uint32_t> dither_keys{};
   for (std::size_t lane = 0; lane < output.row_count; ++lane) {
     rows.read_points(first_row + lane, points_.get_row(0));
@@ -75,7 +83,9 @@ void TileQuantizer::dequantize_tile(const QuantizedRows& rows, std::size_t first
   quantizer_.get_rotation().rotate_tile_back(value_tile_);
   store_tile(value_tile_, output.row_count, values_.get_row(0).data());
   for (std::size_t lane = 0; lane < output.row_count; ++lane) {
-    join_row(rows, first_row + lane, values_.get_row(lane), output.get_row(lane));
+    join_row(rows, first_row + lane, values_.get_row(lane), unrounded_row_);
+    if (visit_row) visit_row(first_row + lane, unrounded_row_);
+    round_to_finite(unrounded_row_, output.get_row(lane));
   }
 }
 
@@ -97,28 +107,24 @@ std::span<const std::int32_t> TileQuantizer::split_row(std::span<const float> ro
 }
 
 void TileQuantizer::join_row(const QuantizedRows& rows, std::size_t row, std::span<const float> negated_remainders,
-                             std::span<float> output) {
-  constexpr float kMaxValue = std::numeric_limits<float>::max();
+                             std::span<double> output) {
   const RowPrecision precision = rows.get_precision(row);
   const std::span<std::int32_t> offsets = offsets_.get_row(0);
   if (precision.is_exact()) {
     rows.read_offsets(row, offsets);
-    std::memcpy(output.data(), offsets.data(), output.size_bytes());
+    for (std::size_t column = 0; column < output.size(); ++column)
+      output[column] = std::bit_cast<float>(offsets[column]);
     return;
   }
-  const float factor = -compute_step(precision);
+  const double factor = -compute_step(precision);
   if (!rows.has_offsets(row)) {
-    for (std::size_t column = 0; column < output.size(); ++column) {
-      output[column] = std::clamp(negated_remainders[column] * factor, -kMaxValue, kMaxValue);
-    }
+    for (std::size_t column = 0; column < output.size(); ++column) output[column] = negated_remainders[column] * factor;
     return;
   }
   rows.read_offsets(row, offsets);
   const OffsetGrid grid(precision);
-  for (std::size_t column = 0; column < output.size(); ++column) {
-    const double value = grid.decode_offset(offsets[column]) + double{negated_remainders[column]} * factor;
-    output[column] = static_cast<float>(std::clamp<double>(value, -kMaxValue, kMaxValue));
-  }
+  for (std::size_t column = 0; column < output.size(); ++column)
+    output[column] = grid.decode_offset(offsets[column]) + negated_remainders[column] * factor;
 }
 
 }  // namespace coreset

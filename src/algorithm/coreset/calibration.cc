@@ -7,6 +7,7 @@
 #include "algorithm/clusters/cluster_groups.h"
 #include "algorithm/clusters/cluster_moments.h"
 #include "base/parallel.h"
+#include "codec/ordered_sum.h"
 
 namespace coreset {
 namespace {
@@ -16,15 +17,18 @@ constexpr double kMaxScale = 2;
 
 }  // namespace
 
-void Calibration::transform_rows(std::span<const std::uint32_t> clusters, MutableMatrixView rows) const {
-  run_parallel_blocks(rows.row_count, 1024, [&](std::size_t begin, std::size_t end) {
-    for (std::size_t index = begin; index < end; ++index) {
-      const std::span<float> row = rows.get_row(index);
-      const std::span<const double> offset = offsets.get_row(clusters[index]);
-      const double scale = scales[clusters[index]];
-      for (std::size_t column = 0; column < row.size(); ++column)
-        row[column] = static_cast<float>(scale * row[column] + offset[column]);
-    }
+void Calibration::transform_row(std::uint32_t cluster, std::span<double> row) const {
+  const std::span<const double> offset = offsets.get_row(cluster);
+  const double scale = scales[cluster];
+  for (std::size_t column = 0; column < row.size(); ++column) row[column] = scale * row[column] + offset[column];
+}
+
+double compute_rounding_cost(std::span<const double> unrounded_row, std::span<const float> anchor, double scale) {
+  return sum_terms(anchor.size(), [&](std::size_t column) {
+    const double origin = anchor[column];
+    const double actual = static_cast<float>(origin + scale * (unrounded_row[column] - origin)) - origin;
+    const double expected = scale * (static_cast<float>(unrounded_row[column]) - origin);
+    return (actual - expected) * (actual + expected);
   });
 }
 
@@ -34,7 +38,8 @@ SampleMoments::SampleMoments(Float64MatrixView partition_centers)
       sums_(partition_centers.row_count, partition_centers.dimension, 0),
       costs_(partition_centers.row_count) {}
 
-void SampleMoments::add_rows(const WeightedPoints& rows, const Assignment& assignment) {
+void SampleMoments::add_rows(const WeightedPoints& rows, const Assignment& assignment, double rounding_cost) {
+  rounding_cost_ += rounding_cost;
   const ClusterRows clusters = group_rows_by_label(assignment.labels, weights_.size());
   run_parallel(weights_.size(), [&](std::size_t cluster) {
     const std::span<const double> center = centers_.get_row(cluster);
@@ -70,7 +75,7 @@ double SampleMoments::compute_scale(const RefinedCenters& target) const {
     for (const double sum : sums_.get_row(cluster)) variance -= (sum / weight) * (sum / weight);
     scatter += target_weight * std::max(0.0, variance);
   }
-  return scatter > 0 ? std::min(std::sqrt(target_scatter / scatter), kMaxScale) : 1;
+  return scatter > 0 ? std::min(std::sqrt(std::max(0.0, target_scatter - rounding_cost_) / scatter), kMaxScale) : 1;
 }
 
 Calibration SampleMoments::calibrate_clusters(const RefinedCenters& target, double total_weight) const {

@@ -14,8 +14,8 @@ namespace coreset {
 // Maps the coreset's rows so that each final cluster's weight and mean, and the total cost, equal the reservoirs'. The
 // first three members have one entry per cluster.
 struct Calibration {
-  // Moves a row of cluster c to scales[c] * row + offsets[c]. Stored results depend on this arithmetic. Parallel.
-  void transform_rows(std::span<const std::uint32_t> clusters, MutableMatrixView rows) const;
+  // Moves `row` to scales[cluster] * row + offsets[cluster]. Stored results depend on this arithmetic.
+  void transform_row(std::uint32_t cluster, std::span<double> row) const;
 
   std::vector<double> weight_factors;
   std::vector<double> scales;
@@ -24,13 +24,18 @@ struct Calibration {
   std::vector<std::uint32_t> appended_clusters;
 };
 
+// Rounding to float32 undoes part of a scale in columns whose noise is below their float32 spacing. Returns the cost of
+// `unrounded_row` if it is scaled around `anchor` and then rounded, minus its cost if it is rounded and then scaled.
+double compute_rounding_cost(std::span<const double> unrounded_row, std::span<const float> anchor, double scale);
+
 // Sums the moments of a coreset's clusters, one batch of rows at a time. Performs no I/O. Not thread-safe.
 class SampleMoments {
  public:
   explicit SampleMoments(Float64MatrixView partition_centers);
 
-  // The result depends on the order of the calls. Parallel.
-  void add_rows(const WeightedPoints& rows, const Assignment& assignment);
+  // `rounding_cost` is the rows' weighted sum of compute_rounding_cost, at about the final scale. The result depends on
+  // the order of the calls. Parallel.
+  void add_rows(const WeightedPoints& rows, const Assignment& assignment, double rounding_cost);
 
   // Both make the weights sum to `total_weight`. The second changes nothing else.
   [[nodiscard]] Calibration calibrate_clusters(const RefinedCenters& target, double total_weight) const;
@@ -43,6 +48,7 @@ class SampleMoments {
   std::vector<double> weights_;
   Float64Matrix sums_;  // Of the weighted differences from the centers.
   std::vector<double> costs_;
+  double rounding_cost_ = 0;
 };
 
 }  // namespace coreset

@@ -48,8 +48,9 @@ class PartCodec {
   // Returns sorted rows.
   [[nodiscard]] PartRows decode_part(const proto::EncodedPart& part) const;
 
-  void dequantize_rows(const QuantizedRows& rows, MutableMatrixView output) const {
-    quantizer_.dequantize_rows(rows, output);
+  void dequantize_rows(const QuantizedRows& rows, MutableMatrixView output,
+                       const UnroundedRowVisitor& visit_row = {}) const {
+    quantizer_.dequantize_rows(rows, output, visit_row);
   }
 
   // Returns the weights with their anchors' factors.

@@ -6,7 +6,6 @@
 #include <numeric>
 #include <ranges>
 
-#include "base/float_rounding.h"
 #include "base/parallel.h"
 #include "base/random.h"
 
@@ -27,10 +26,6 @@ constexpr std::array kSteps{1.0, 1.189207115002721, 1.4142135623730951, 1.681792
 constexpr double kMinRelativeRate = 0x1p-5;
 constexpr int kRateCount = 36;
 constexpr std::size_t kBlockRowCount = 16384;
-// Rounding to float32 undoes calibration in a column whose noise has a deviation below this many float32 values. The
-// noise of such columns stays in the cost, and may be this share of a row's planned noise.
-constexpr double kMinCalibratedSpacingCount = 4;
-constexpr double kMaxUncalibratedShare = 0.25;
 
 // Returns one of the two nearest powers of 2^(1/4), so that a weight takes a few bits. Over `uniform`, the mean is
 // `weight`.
@@ -56,7 +51,6 @@ CoresetSelector::CoresetSelector(const Reservoir& reservoir, std::vector<double>
     : reservoir_(reservoir),
       base_weights_(std::move(base_weights)),
       assignment_(anchors.assignment),
-      spacings_(anchors.points),
       anchor_weights_(anchors.points.get_row_count()),
       mean_costs_(anchor_weights_.size()) {
   std::vector<double> counted_weights(mean_costs_.size());
@@ -70,26 +64,6 @@ CoresetSelector::CoresetSelector(const Reservoir& reservoir, std::vector<double>
   for (std::size_t anchor = 0; anchor < mean_costs_.size(); ++anchor) {
     if (counted_weights[anchor] > 0) mean_costs_[anchor] /= counted_weights[anchor];
   }
-  run_parallel(mean_costs_.size(), [&](std::size_t anchor) {
-    for (float& value : spacings_.get_row(anchor)) value = static_cast<float>(get_float_spacing(value));
-    std::ranges::sort(spacings_.get_row(anchor), std::greater());
-  });
-}
-
-double CoresetSelector::limit_noise_cost(std::size_t row, double planned_noise_cost) const {
-  const std::span<const float> spacings = spacings_.get_row(assignment_.labels[row]);
-  const auto get_deviation = [&](double cost) { return std::sqrt(cost / static_cast<double>(spacings.size())); };
-  const double max_spacing = get_deviation(planned_noise_cost) / kMinCalibratedSpacingCount;
-  const auto compute_uncalibrated_cost = [&](double deviation) {
-    double cost = 0;
-    for (std::size_t index = 0; index < spacings.size() && spacings[index] > max_spacing; ++index)
-      cost += compute_rounded_noise(deviation, spacings[index]);
-    return cost;
-  };
-  double noise_cost = planned_noise_cost;
-  while (compute_uncalibrated_cost(get_deviation(noise_cost)) > kMaxUncalibratedShare * planned_noise_cost)
-    noise_cost /= 2;
-  return noise_cost;
 }
 
 double CoresetSelector::get_sensitivity(std::size_t row) const {
@@ -161,7 +135,7 @@ CoresetSelection CoresetSelector::select_rows(const proto::CoresetPlan& plan, co
       const double probability = count.get_probability(plan.rate());
       const double weight = base_weights_[row] / probability;
       const std::uint16_t dither_seed = reservoir_.dither_seeds[row];
-      const double noise_cost = limit_noise_cost(row, plan.row_noise_cost() / weight);
+      const double noise_cost = plan.row_noise_cost() / weight;
       SelectedRow& candidate = candidates[row] = {.reservoir_index = static_cast<std::uint32_t>(row),
                                                   .precision = quantizer.choose_precision(dither_seed, noise_cost),
                                                   .is_priority = count.is_priority(plan.rate()),

@@ -49,13 +49,10 @@ class CoresetSelector {
   // Per unit of weight: half the row's cost, and half the mean cost of its anchor.
   [[nodiscard]] double get_sensitivity(std::size_t row) const;
   [[nodiscard]] SampleCount get_sample_count(std::size_t row) const;
-  // Returns `planned_noise_cost`, or less if the row's cluster is only a few float32 values wide.
-  [[nodiscard]] double limit_noise_cost(std::size_t row, double planned_noise_cost) const;
 
   const Reservoir& reservoir_;
   std::vector<double> base_weights_;
   const Assignment& assignment_;
-  Matrix spacings_;  // Per anchor, the float32 spacings of its values in descending order.
   std::vector<double> anchor_weights_;
   std::vector<double> mean_costs_;
   double cost_ = 0;

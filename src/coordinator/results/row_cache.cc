@@ -15,8 +15,7 @@ RowCache::RowCache(std::span<BlobReader* const> jobs, const std::string& region,
   for (BlobReader* blobs : jobs) {
     for (int attempt = kMaxAttemptCount - 1; attempt >= 0; --attempt) {
       try {
-        auto codec = load_codec(*blobs, get_header_key(attempt, region));
-        if (codec->get_header().dimension() == dimension) sources_.push_back({blobs, attempt, std::move(codec)});
+        sources_.push_back({blobs, attempt, load_codec(*blobs, get_header_key(attempt, region), dimension)});
       } catch (const Error&) {
       }
     }

@@ -38,6 +38,7 @@ Float64Matrix load_centers(BlobReader& blobs, const proto::JobResult& result) {
   check_argument(is_float64 || stored.format_version() == kFloat32FormatVersion,
                  "cannot read the stored centers: format_version={}, expected 1 to {}; upgrade this program",
                  stored.format_version(), kCentersFormatVersion);
+  check_stored_fields(result.dimension() > 0, "dimensions");
   return parse_as_float64(stored.centers(), is_float64, result.dimension(), "stored centers");
 }
 

@@ -15,14 +15,20 @@ std::string get_part_key(int attempt, const std::string& region, std::size_t par
   return fmt::format("coreset/{}/{}/{}", attempt, part_index, region);
 }
 
+void check_stored_fields(bool do_agree, std::string_view fields) {
+  if (!do_agree) throw Error(ErrorCode::kDataLoss, "cannot read the stored result: it has inconsistent {}", fields);
+}
+
 std::string load_required_blob(BlobReader& blobs, const std::string& key) {
   std::optional<std::string> blob = blobs.load_blob(key);
   if (!blob) throw Error(ErrorCode::kDataLoss, "the job store lacks blob key={}", key);
   return std::move(*blob);
 }
 
-std::unique_ptr<const PartCodec> load_codec(BlobReader& blobs, const std::string& key) {
-  return std::make_unique<PartCodec>(parse_message<proto::RegionHeader>(load_required_blob(blobs, key)));
+std::unique_ptr<const PartCodec> load_codec(BlobReader& blobs, const std::string& key, std::size_t dimension) {
+  auto header = parse_message<proto::RegionHeader>(load_required_blob(blobs, key));
+  check_stored_fields(header.dimension() == dimension, "dimensions");
+  return std::make_unique<PartCodec>(std::move(header));
 }
 
 PartRows load_part(BlobReader& blobs, const std::string& key, const PartCodec& codec) {
@@ -43,7 +49,8 @@ SampledPart sample_part(const PartCodec& codec, const PartRows& part, std::span<
   return sample;
 }
 
-WeightedPoints assemble_sample(std::span<const SampledPart> parts, std::size_t dimension) {
+WeightedPoints assemble_sample(std::span<const SampledPart> parts, std::size_t dimension,
+                               const UnroundedRowVisitor& visit_row) {
   WeightedPoints sample;
   std::vector<std::size_t> first_rows;
   using RegionWeights = std::pair<const PartCodec*, std::vector<float>>;
@@ -72,7 +79,10 @@ WeightedPoints assemble_sample(std::span<const SampledPart> parts, std::size_t d
   std::ranges::copy(anchor_values, points.data + first_anchor_row * dimension);
   run_parallel(parts.size(), [&](std::size_t index) {
     const SampledPart& part = parts[index];
-    part.codec->dequantize_rows(part.rows, points.slice_rows(first_rows[index], part.weights.size()));
+    part.codec->dequantize_rows(part.rows, points.slice_rows(first_rows[index], part.weights.size()),
+                                [&](std::size_t row, std::span<double> values) {
+                                  if (visit_row) visit_row(first_rows[index] + row, values);
+                                });
   });
   return sample;
 }

@@ -15,7 +15,7 @@ namespace coreset {
 
 // The blob that describes a done job's coreset: a proto::StoredCoreset, or in version 1 a proto::StoredResult.
 inline constexpr const char* kResultKey = "result";
-inline constexpr std::uint32_t kResultFormatVersion = 2;
+inline constexpr std::uint32_t kResultFormatVersion = 3;
 // A job selects a larger coreset if the estimated error of the previous one exceeds ε.
 inline constexpr int kMaxAttemptCount = 3;
 
@@ -23,9 +23,12 @@ inline constexpr int kMaxAttemptCount = 3;
 std::string get_header_key(int attempt, const std::string& region);
 std::string get_part_key(int attempt, const std::string& region, std::size_t part_index);
 
+// Throws kDataLoss, naming `fields`, unless `do_agree`. A checksum does not show that a blob was written correctly.
+void check_stored_fields(bool do_agree, std::string_view fields);
+
 // These throw kDataLoss if `key` is missing.
 std::string load_required_blob(BlobReader& blobs, const std::string& key);
-std::unique_ptr<const PartCodec> load_codec(BlobReader& blobs, const std::string& key);
+std::unique_ptr<const PartCodec> load_codec(BlobReader& blobs, const std::string& key, std::size_t dimension);
 PartRows load_part(BlobReader& blobs, const std::string& key, const PartCodec& codec);
 
 // The rows of one part that belong to a sample of the coreset.
@@ -41,7 +44,8 @@ struct SampledPart {
 SampledPart sample_part(const PartCodec& codec, const PartRows& part, std::span<const double> weights, PartRange range);
 
 // Returns the rows of `parts`, then each anchor of their regions that has none of its ordinary rows among them. A small
-// cluster is therefore in every sample.
-WeightedPoints assemble_sample(std::span<const SampledPart> parts, std::size_t dimension);
+// cluster is therefore in every sample. `visit_row` gets only the rows of `parts`, with their indexes in the result.
+WeightedPoints assemble_sample(std::span<const SampledPart> parts, std::size_t dimension,
+                               const UnroundedRowVisitor& visit_row = {});
 
 }  // namespace coreset

@@ -1,5 +1,6 @@
 #include "coordinator/results/version1_reader.h"
 
+#include <algorithm>
 #include <deque>
 
 #include "base/matrix_operations.h"
@@ -124,13 +125,40 @@ class Version1Reader final : public ResultReader {
   std::vector<std::size_t> first_rows_{0};  // Of each part, then the row count.
 };
 
+void check_tables(const proto::StoredResult& stored) {
+  const std::size_t center_count = decode_version1_centers(stored).get_row_count();
+  check_stored_fields(center_count > 0, "centers");
+  for (const proto::StoredSample& sample : stored.samples())
+    check_stored_fields(!sample.part_keys().empty(), "samples");
+  std::int64_t row_count = 0;
+  for (const proto::StoredPart& part : stored.parts()) {
+    check_stored_fields(
+        std::cmp_less(part.sample_index(), stored.samples_size()) &&
+            std::cmp_less(part.part_index(), stored.samples(static_cast<int>(part.sample_index())).part_keys_size()) &&
+            std::cmp_less_equal(part.row_count(), stored.weights_size()),
+        "parts and samples");
+    row_count += static_cast<std::int64_t>(part.row_count());
+  }
+  const proto::StoredCalibration& calibration = stored.calibration();
+  check_stored_fields(row_count + calibration.appended_centers_size() == stored.weights_size(), "row counts");
+  if (!stored.has_calibration()) return;
+  const auto is_center = [&](std::uint32_t label) { return label < center_count; };
+  check_stored_fields(calibration.labels_size() >= row_count && std::ranges::all_of(calibration.labels(), is_center) &&
+                          std::ranges::all_of(calibration.appended_centers(), is_center) &&
+                          std::cmp_greater_equal(calibration.scales_size(), center_count) &&
+                          calibration.sample_means().size() >= stored.centers().size(),
+                      "calibration and centers");
+}
+
 }  // namespace
 
 std::unique_ptr<ResultReader> open_version1_result(BlobReader& blobs, proto::StoredResult stored) {
+  check_tables(stored);
   return std::make_unique<Version1Reader>(blobs, std::move(stored));
 }
 
 Matrix decode_version1_centers(const proto::StoredResult& stored) {
+  check_stored_fields(stored.dimension() > 0, "dimensions");
   Matrix centers = parse_matrix(stored.centers(), stored.dimension(), "stored centers");
   scale_values(centers.get_mutable_view(), 1 / stored.value_scale());
   return centers;

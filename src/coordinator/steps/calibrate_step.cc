@@ -1,5 +1,8 @@
 #include "coordinator/steps/calibrate_step.h"
 
+#include <cmath>
+#include <numeric>
+
 #include "base/task_context.h"
 #include "kernels/nearest/center_index.h"
 
@@ -9,9 +12,21 @@ namespace {
 // Parts that are decoded at once. Their moments are added in order.
 constexpr std::size_t kBatchPartCount = 12;
 
+// Writes the rows of `part` to rows.points. Returns their rounding cost at `scale`, weighted by rows.weights.
+double dequantize_part(const PartCodec& codec, const PartRows& part, double scale, WeightedPoints& rows) {
+  std::vector<double> costs(rows.weights.size());
+  codec.dequantize_rows(part.rows, rows.points.get_mutable_view(), [&](std::size_t row, std::span<double> values) {
+    costs[row] = compute_rounding_cost(values, codec.get_anchors().get_row(part.attributes.labels[row]), scale);
+  });
+  return std::inner_product(costs.begin(), costs.end(), rows.weights.begin(), 0.0);
+}
+
 LabeledCoreset label_coreset(Runtime& runtime, const CoresetTransfer& transfer, Float64MatrixView partition_centers) {
   LabeledCoreset coreset{SampleMoments(partition_centers)};
   const CenterIndex centers(partition_centers, SearchAccuracy::kApproximate);
+  const DeliveredError error = transfer.get_delivered_error();
+  const double expected_scale =
+      error.noise_cost > 0 ? std::sqrt(error.anchor_cost / (error.anchor_cost + error.noise_cost)) : 1;
   std::vector<Assignment> anchor_clusters;
   for (const std::string& key : transfer.list_header_keys()) {
     anchor_clusters.push_back(centers.find_nearest(transfer.get_codec(anchor_clusters.size()).get_anchors()));
@@ -22,6 +37,7 @@ LabeledCoreset label_coreset(Runtime& runtime, const CoresetTransfer& transfer, 
     struct LabeledPart {
       WeightedPoints rows;
       Assignment assignment;
+      double rounding_cost = 0;
       proto::CalibratedPart stored;
     };
     std::vector<LabeledPart> batch(std::min(kBatchPartCount, parts.size()));
@@ -29,10 +45,10 @@ LabeledCoreset label_coreset(Runtime& runtime, const CoresetTransfer& transfer, 
       const PartLocation& location = parts[index];
       const PartCodec& codec = transfer.get_codec(location.region);
       const PartRows part = transfer.read_part(location);
-      auto& [rows, assignment, stored] = batch[index];
+      auto& [rows, assignment, rounding_cost, stored] = batch[index];
       rows = {Matrix(part.hashes.size(), partition_centers.dimension),
               codec.rescale_weights(part.attributes, location.range.is_priority)};
-      codec.dequantize_rows(part.rows, rows.points.get_mutable_view());
+      rounding_cost = dequantize_part(codec, part, expected_scale, rows);
       std::vector<std::uint32_t> hints = part.attributes.labels;
       for (std::uint32_t& hint : hints) hint = anchor_clusters[location.region].labels[hint];
       assignment = centers.find_nearest(rows.points, hints);
@@ -45,7 +61,7 @@ LabeledCoreset label_coreset(Runtime& runtime, const CoresetTransfer& transfer, 
       stored.set_digest(part.compute_digest());
     });
     for (LabeledPart& part : batch) {
-      coreset.moments.add_rows(part.rows, part.assignment);
+      coreset.moments.add_rows(part.rows, part.assignment, part.rounding_cost);
       *coreset.stored.add_parts() = std::move(part.stored);
     }
     parts = parts.subspan(batch.size());
