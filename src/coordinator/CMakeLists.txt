@@ -8,3 +8,6 @@ add_coreset_library(coordinator
 add_coreset_library(coordinator_testing
   SOURCES testing/*.cc
   LIBRARIES coreset_coordinator coreset_relay coreset_site coreset_job_store_testing coreset_memory_file_system)
+if(CORESET_FUZZ)
+  add_subdirectory(fuzz)
+endif()

@@ -6,6 +6,7 @@
 #include "base/message.h"
 #include "coordinator/api/job_blobs.h"
 #include "coordinator/results/stored_centers.h"
+#include "coordinator/results/stored_parts.h"
 #include "coordinator/steps/assign_step.h"
 
 namespace coreset {
@@ -27,6 +28,7 @@ Json encode_moves(const proto::SegmentMoves& moves) {
 
 // The mean cosine distance, or the root mean square of the Euclidean distance.
 Json encode_spreads(const proto::LabelSummary& summary, bool is_cosine) {
+  check_stored_fields(summary.cluster_weights_size() == summary.cluster_costs_size(), "weights and costs");
   Json spreads = Json::array();
   for (int label = 0; label < summary.cluster_costs_size(); ++label) {
     const double weight = summary.cluster_weights(label);
@@ -46,13 +48,11 @@ Json encode_centers(BlobReader& blobs, const proto::JobResult& result) {
 
 }  // namespace
 
-HttpResponse get_profile(const Call& call) {
-  const proto::JobRecord record = call.get_done_job();
-  JobBlobs blobs({call.context.leadership.term, &call.get_store()}, call.get_job_id());
+Json encode_profile(BlobReader& blobs, const proto::JobRecord& record) {
   const std::optional<std::string> blob = blobs.load_blob(kProfileKey);
   if (!blob) {
-    throw Error(ErrorCode::kConflict, "job_id={} has no segment profile; run `coreset assign {}` and use its job",
-                call.get_job_id(), call.get_job_id());
+    throw Error(ErrorCode::kConflict, "job_id={0} has no segment profile; run `coreset assign {0}` and use its job",
+                record.specification().job_id());
   }
   const auto profile = parse_message<proto::StoredProfile>(*blob);
   check_argument(profile.format_version() == kProfileFormatVersion,
@@ -63,16 +63,21 @@ HttpResponse get_profile(const Call& call) {
     regions.push_back({{"region", region.region()}, {"row_counts", encode_values(region.cluster_sizes())}});
   }
   const proto::LabelSummary& total = profile.total();
-  return make_json_response({{"format_version", kProfileFormatVersion},
-                             {"job_id", record.specification().job_id()},
-                             {"row_counts", encode_values(total.cluster_sizes())},
-                             {"weights", encode_values(total.cluster_weights())},
-                             {"costs", encode_values(total.cluster_costs())},
-                             {"spreads", encode_spreads(total, record.specification().parameters().is_cosine())},
-                             {"feature_names", encode_values(record.schema().feature_names())},
-                             {"centers", encode_centers(blobs, record.result())},
-                             {"regions", regions},
-                             {"moves", total.has_moves() ? encode_moves(total.moves()) : Json()}});
+  return {{"format_version", kProfileFormatVersion},
+          {"job_id", record.specification().job_id()},
+          {"row_counts", encode_values(total.cluster_sizes())},
+          {"weights", encode_values(total.cluster_weights())},
+          {"costs", encode_values(total.cluster_costs())},
+          {"spreads", encode_spreads(total, record.specification().parameters().is_cosine())},
+          {"feature_names", encode_values(record.schema().feature_names())},
+          {"centers", encode_centers(blobs, record.result())},
+          {"regions", regions},
+          {"moves", total.has_moves() ? encode_moves(total.moves()) : Json()}};
+}
+
+HttpResponse get_profile(const Call& call) {
+  JobBlobs blobs({call.context.leadership.term, &call.get_store()}, call.get_job_id());
+  return make_json_response(encode_profile(blobs, call.get_done_job()));
 }
 
 }  // namespace coreset

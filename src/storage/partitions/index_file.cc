@@ -1,5 +1,6 @@
 #include "storage/partitions/index_file.h"
 
+#include <algorithm>
 #include <array>
 
 #include "base/bytes.h"
@@ -94,7 +95,8 @@ std::vector<proto::RowRun> IndexFileWriter::finish_file() {
   return std::move(runs_);
 }
 
-proto::IndexDirectory read_index_directory(File& file, const std::filesystem::path& path, std::uint64_t seed) {
+proto::IndexDirectory read_index_directory(File& file, const std::filesystem::path& path, std::uint64_t seed,
+                                           std::size_t segment_count) {
   const std::uint64_t size_bytes = file.get_status().size_bytes;
   const std::uint64_t trailer_offset = std::max(size_bytes, sizeof(Trailer)) - sizeof(Trailer);
   Trailer trailer{};
@@ -106,6 +108,15 @@ proto::IndexDirectory read_index_directory(File& file, const std::filesystem::pa
       range.section.file_offset > size_bytes ||
       !directory.ParseFromString(read_section_ranges(file, path, {&range, 1}).front())) {
     throw Error(ErrorCode::kDataLoss, "{} with size_bytes={} does not end with a directory", path.string(), size_bytes);
+  }
+  const auto is_in_file = [&](const proto::IndexDirectory::Segment& segment) {
+    return std::max({segment.body_offset_bytes(), segment.body_size_bytes(), segment.checksum_offset_bytes(),
+                     segment.checksum_size_bytes()}) <= size_bytes;
+  };
+  if (std::cmp_not_equal(directory.segments_size(), segment_count) ||
+      !std::ranges::all_of(directory.segments(), is_in_file)) {
+    throw Error(ErrorCode::kDataLoss, "{} lists segment_count={}, expected {} within size_bytes={}", path.string(),
+                directory.segments_size(), segment_count, size_bytes);
   }
   return directory;
 }

@@ -49,8 +49,9 @@ class IndexFileWriter {
   std::vector<proto::RowRun> runs_;
 };
 
-// Throws kDataLoss unless `file` ends with an undamaged directory that was written with `seed`.
-proto::IndexDirectory read_index_directory(File& file, const std::filesystem::path& path, std::uint64_t seed);
+// Throws kDataLoss unless `file` ends with an undamaged directory of `segment_count` segments, written with `seed`.
+proto::IndexDirectory read_index_directory(File& file, const std::filesystem::path& path, std::uint64_t seed,
+                                           std::size_t segment_count);
 
 // The offset and the size come from the directory.
 Section locate_index_section(std::uint64_t seed, std::uint64_t file_offset, std::uint64_t size_bytes);

@@ -169,8 +169,9 @@ auto StoredPartition::read_index_file(std::unique_lock<std::mutex>& lock, const 
 const proto::IndexDirectory& StoredPartition::load_index_directory() const {
   std::unique_lock lock(mutex_);
   if (index_.directory) return *index_.directory;
-  proto::IndexDirectory directory =
-      read_index_file(lock, [&](File& file) { return read_index_directory(file, get_index_path(), index_seed_); });
+  const std::size_t segment_count = (entry_.row_count() + segment_row_count_ - 1) / segment_row_count_;
+  proto::IndexDirectory directory = read_index_file(
+      lock, [&](File& file) { return read_index_directory(file, get_index_path(), index_seed_, segment_count); });
   return index_.directory ? *index_.directory : index_.directory.emplace(std::move(directory));
 }
 
