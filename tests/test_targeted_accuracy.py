@@ -10,7 +10,7 @@ from harness.baseline import fit_centers, run_lloyd, seed_centers
 from harness.data_kinds import generate_dataset
 from harness.datasets import Shape, split_unevenly
 from harness.evaluation import MAX_COST_RATIO, check_output
-from harness.field_kinds import FIELD_KINDS
+from harness.field_kinds import FIELD_KINDS, draw_noise
 from harness.oracle import compute_cost
 from harness.product import DEFAULT_EPSILON
 
@@ -75,6 +75,16 @@ def test_warm_start_converges_after_tight_clusters_shift_by_many_radii(run_datas
     output = run_dataset(dataset, initial_centers=tmp_path / "initial.npy")
 
     assert compute_cost(dataset.points, output.centers) <= MAX_COST_RATIO * compute_cost(dataset.points, means)
+
+
+def test_warm_start_from_unrelated_centers_needs_one_attempt(run_dataset, tmp_path):
+    random = np.random.default_rng(0)
+    points = draw_noise(random, 50, 128)[random.integers(50, size=150_000)] + 0.6 * draw_noise(random, 150_000, 128)
+    np.save(tmp_path / "initial.npy", draw_noise(random, 50, 128))
+
+    output = run_dataset(split_unevenly(points, k=50), initial_centers=tmp_path / "initial.npy")
+
+    assert output.report["accuracy"]["attempt_count"] == 1
 
 
 @pytest.mark.parametrize("kind", INDEX_KINDS)

@@ -113,25 +113,18 @@ Anchors compute_cold_anchors(const Reservoir& reservoir, NearestCenterTracker& t
 Anchors compute_warm_anchors(const Reservoir& reservoir, NearestCenterTracker& tracker, MatrixView initial_centers,
                              const ErrorBudget& budget) {
   const std::size_t row_count = reservoir.weights.size();
-  Anchors cells = compute_cell_means(reservoir);
-  const Assignment cell_centers = find_nearest_centers(cells.points, initial_centers);
-  Buffer<std::uint32_t> hints = cells.assignment.labels;
-  for (std::uint32_t& hint : hints) hint = cell_centers.labels[hint];
+  const Anchors cold = compute_cold_anchors(reservoir, tracker);
+  const Assignment nearest_centers = find_nearest_centers(cold.points, initial_centers);
+  Buffer<std::uint32_t> hints = cold.assignment.labels;
+  for (std::uint32_t& hint : hints) hint = nearest_centers.labels[hint];
   Anchors anchors{Matrix(initial_centers), remove_noise(tracker.assign(initial_centers, hints), reservoir)};
-  run_parallel_blocks(row_count, kBlockRowCount, [&](std::size_t begin, std::size_t end) {
-    for (std::size_t row = begin; row < end; ++row) {
-      cells.assignment.costs[row] =
-          compute_squared_distance(reservoir.points.get_row(row), cells.points.get_row(cells.assignment.labels[row]));
-    }
-  });
-  cells.assignment = remove_noise(std::move(cells.assignment), reservoir);
 
-  std::vector<double> gains(cells.points.get_row_count());
+  std::vector<double> gains(cold.points.get_row_count());
   double cost = 0;
   double sample_count = 0;
   for (std::size_t row = 0; row < row_count; ++row) {
-    const float min_cost = std::min(anchors.assignment.costs[row], cells.assignment.costs[row]);
-    gains[cells.assignment.labels[row]] += reservoir.weights[row] * (anchors.assignment.costs[row] - min_cost);
+    const float min_cost = std::min(anchors.assignment.costs[row], cold.assignment.costs[row]);
+    gains[cold.assignment.labels[row]] += reservoir.weights[row] * (anchors.assignment.costs[row] - min_cost);
     cost += reservoir.weights[row] * min_cost;
     sample_count += reservoir.sample_counts[row];
   }
@@ -140,17 +133,17 @@ Anchors compute_warm_anchors(const Reservoir& reservoir, NearestCenterTracker& t
                           static_cast<double>(budget.get_sizing_center_count());
 
   std::vector<std::uint32_t> labels(gains.size());
-  for (std::size_t cell = 0; cell < gains.size(); ++cell) {
-    if (gains[cell] <= min_gain) continue;
-    labels[cell] = anchors.points.get_row_count();
-    anchors.points.resize_rows(labels[cell] + 1);
-    std::ranges::copy(cells.points.get_row(cell), anchors.points.get_row(labels[cell]).begin());
+  for (std::size_t anchor = 0; anchor < gains.size(); ++anchor) {
+    if (gains[anchor] <= min_gain) continue;
+    labels[anchor] = anchors.points.get_row_count();
+    anchors.points.resize_rows(labels[anchor] + 1);
+    std::ranges::copy(cold.points.get_row(anchor), anchors.points.get_row(labels[anchor]).begin());
   }
   for (std::size_t row = 0; row < row_count; ++row) {
-    const std::uint32_t cell = cells.assignment.labels[row];
-    if (gains[cell] <= min_gain || cells.assignment.costs[row] >= anchors.assignment.costs[row]) continue;
-    anchors.assignment.labels[row] = labels[cell];
-    anchors.assignment.costs[row] = cells.assignment.costs[row];
+    const std::uint32_t anchor = cold.assignment.labels[row];
+    if (gains[anchor] <= min_gain || cold.assignment.costs[row] >= anchors.assignment.costs[row]) continue;
+    anchors.assignment.labels[row] = labels[anchor];
+    anchors.assignment.costs[row] = cold.assignment.costs[row];
   }
   return anchors;
 }

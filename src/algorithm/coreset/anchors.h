@@ -19,7 +19,7 @@ struct Anchors {
 // Starts from the mean of each sketch cell, so that every outlier or cluster that has a cell has an anchor.
 Anchors compute_cold_anchors(const Reservoir& reservoir, NearestCenterTracker& tracker);
 
-// Returns `initial_centers`, followed by the means of the sketch cells that they fit badly.
+// Returns `initial_centers`, followed by the cold anchors whose rows they fit badly.
 Anchors compute_warm_anchors(const Reservoir& reservoir, NearestCenterTracker& tracker, MatrixView initial_centers,
                              const ErrorBudget& budget);
 

@@ -144,6 +144,10 @@ TEST_F(CoresetSelectionTest, ClustersThatShareACellGetTheirOwnAnchors) {
   compute_anchors();
 
   EXPECT_LT(summary.cost(), 1.02 * cost);
+
+  compute_anchors(/*initial_centers=*/Matrix(1, kDimension, 0));
+
+  EXPECT_LT(summary.cost(), 1.02 * cost);
 }
 
 TEST_F(CoresetSelectionTest, DistantCellsOfOneSampledRowKeepTheirAnchors) {
