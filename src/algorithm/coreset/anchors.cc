@@ -78,9 +78,12 @@ void improve_cell_means(const Reservoir& reservoir, Anchors& cells) {
   bool should_relocate = true;
   for (int iteration = 1; iteration < kMaxIterationCount; ++iteration) {
     const double cost = clustering.get_cost();
-    Float64Matrix means = clustering.get_clusters().means;
+    const Float64Matrix previous_means = clustering.get_clusters().means;
+    Float64Matrix means = previous_means;
     should_relocate = should_relocate && relocate_anchors(clustering, iteration, means) > kMinIterationGain * cost;
     clustering.update(means);
+    // A removal's estimate assumes that its rows go to one receiver, but a tied row can join another heavy cluster.
+    if (clustering.get_cost() > cost) clustering.update(previous_means);
     if (clustering.get_cost() >= (1 - kMinIterationGain) * cost) break;
   }
   cells.points = convert_matrix<float>(clustering.get_clusters().means.get_view());

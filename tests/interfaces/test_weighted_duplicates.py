@@ -1,0 +1,38 @@
+"""Weighted data with few distinct rows, whose whole reservoir is the coreset."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+import coreset
+from harness.oracle import compute_cost
+
+
+def run_weighted_job(rows, weights, k, epsilon, site_count, region_count):
+    with coreset.LocalCluster(site_count=site_count, region_count=region_count, thread_count=2) as cluster:
+        for site, indexes in zip(cluster.site_names, np.split(np.arange(len(rows)), site_count), strict=True):
+            vectors = pa.FixedSizeListArray.from_arrays(pa.array(rows[indexes].ravel()), rows.shape[1])
+            table = pa.table({"vector": vectors, "weight": weights[indexes]})
+            coreset.ingest_rows(table, site=site, config_path=cluster.config_path, weight_column="weight")
+        job_id = cluster.client.submit_job(k, epsilon=epsilon)["job_id"]
+        cluster.client.wait_for_job(job_id, timeout_seconds=120)
+        return cluster.client.fetch_output(job_id)
+
+
+def assert_cost_within_epsilon(output, rows, weights, epsilon):
+    for centers in (output.centers, output.centers[::2]):
+        expected_cost = compute_cost(rows, centers, weights)
+        assert compute_cost(output.coreset_points, centers, output.coreset_weights) == pytest.approx(
+            expected_cost, rel=epsilon
+        )
+
+
+@pytest.mark.parametrize("seed", [0, 36, 51])
+def test_rare_flags_hold_epsilon(seed):
+    random = np.random.default_rng(seed)
+    rows = (random.random((200_000, 32)) < 10 ** random.uniform(-5, -0.5, 32)).astype(np.float32)
+    weights = random.random(len(rows))
+
+    output = run_weighted_job(rows, weights, k=100, epsilon=0.02, site_count=2, region_count=1)
+
+    assert_cost_within_epsilon(output, rows, weights, 0.02)
