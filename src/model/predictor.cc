@@ -7,6 +7,7 @@
 #include "base/matrix_operations.h"
 #include "base/parallel.h"
 #include "base/value_scale.h"
+#include "kernels/nearest/nearest_so_far.h"
 #include "model/row_values.h"
 
 namespace coreset {
@@ -14,8 +15,6 @@ namespace {
 
 constexpr std::size_t kBlockValueCount = std::size_t{1} << 17U;
 constexpr std::size_t kMaxBlockRowCount = 4096;
-// Rounding a row by this fraction of its distance changes the difference of two distances by at most 1e-5.
-constexpr double kMaxRoundingFraction = 5e-6;
 // The squared distances of larger scaled values could overflow float32.
 constexpr float kMaxSearchedMagnitude = 0x1p50F;
 // With at most this many values in all centers, computing every distance is faster than the index.
@@ -89,6 +88,24 @@ void search_in_float64(BasicMatrixView<const T> rows, Float64MatrixView centers,
   }
 }
 
+// Returns the nearest of the centers `label` and `others`. It sums as RowTile does, so both give a row the same label.
+template <typename T>
+std::uint32_t break_tie(std::span<const T> row, Float64MatrixView centers, std::uint32_t label,
+                        std::span<const std::uint32_t> others) {
+  if (others.empty()) return label;
+  const auto rank_center = [&](std::uint32_t center) {
+    double cost = 0;
+    for (std::size_t column = 0; column < row.size(); ++column) {
+      const double difference = row[column] - centers.get_row(center)[column];
+      cost = std::fma(difference, difference, cost);
+    }
+    return std::pair(cost, center);
+  };
+  std::pair nearest = rank_center(label);
+  for (const std::uint32_t center : others) nearest = std::min(nearest, rank_center(center));
+  return nearest.second;
+}
+
 }  // namespace
 
 Predictor::Predictor(Model model)
@@ -125,7 +142,8 @@ double Predictor::compute_cost(std::span<const T> row, std::size_t center) const
   return sum_squares(row.size(), [&](std::size_t column) { return row[column] - values[column]; });
 }
 
-// Searches in float32, and again in float64 for a row whose label rounding, overflow or underflow may have changed.
+// Searches in float32, and compares in float64 the centers that rounding or underflow may have put in the wrong order.
+// A row with more of those than the search returns, or one that would overflow, is compared with all centers.
 template <typename T>
 void Predictor::search_index(BasicMatrixView<const T> rows, float max_magnitude, std::span<std::int64_t> labels) const {
   MatrixView searched_rows;
@@ -133,7 +151,8 @@ void Predictor::search_index(BasicMatrixView<const T> rows, float max_magnitude,
     if (has_raw_units_ && max_magnitude <= kMaxSearchedMagnitude) searched_rows = rows;
   }
   Matrix rounded_rows;
-  std::vector<double> squared_errors(rows.row_count);
+  double max_squared_error = 0;
+  std::vector<std::uint8_t> is_unresolved(rows.row_count);
   if (searched_rows.data == nullptr) {
     rounded_rows = Matrix(rows.row_count, rows.dimension);
     searched_rows = rounded_rows;
@@ -143,22 +162,31 @@ void Predictor::search_index(BasicMatrixView<const T> rows, float max_magnitude,
                                      std::size_t column) { return (values[column] - origin[column]) * scale; };
       for (std::size_t column = 0; column < rounded.size(); ++column)
         rounded[column] = static_cast<float>(convert_value(column));
-      squared_errors[row] =
-          sum_squares(rounded.size(), [&](std::size_t column) { return convert_value(column) - rounded[column]; });
-      if (find_max_magnitude<float>(rounded) <= kMaxSearchedMagnitude) continue;
-      std::ranges::fill(rounded, 0);
-      squared_errors[row] = std::numeric_limits<double>::infinity();
+      if (find_max_magnitude<float>(rounded) <= kMaxSearchedMagnitude) {
+        const auto compute_error = [&](std::size_t column) { return convert_value(column) - rounded[column]; };
+        max_squared_error = std::max(max_squared_error, sum_squares(rounded.size(), compute_error));
+      } else {
+        std::ranges::fill(rounded, 0);
+        is_unresolved[row] = 1;
+      }
     }
   }
-  const Assignment assignment = index_.find_nearest(searched_rows);
-  const double min_resolved_cost = compute_min_resolved_cost(rows.dimension) / kMaxRoundingFraction;
+  // Rounding a row changes each of two distances by at most its error.
+  const auto tie_margin = static_cast<float>(2 * std::sqrt(max_squared_error));
+  const auto select_label = [&](std::size_t row, const NearCenters& near_centers) {
+    const float radius = NearestSoFar(near_centers.label, near_centers.cost).get_radius(rows.dimension) + tie_margin;
+    const auto end = std::ranges::find_if(near_centers.alternatives, [&](std::uint32_t center) {
+      return center == kNoCenter ||
+             index_.get_centers().compute_cost(searched_rows.get_row(row), center) > radius * radius;
+    });
+    if (end == near_centers.alternatives.end()) is_unresolved[row] = 1;
+    labels[row] = break_tie(rows.get_row(row), model_.centers, near_centers.label,
+                            std::span(near_centers.alternatives.begin(), end));
+  };
+  index_.search_rows({.rows = searched_rows, .needs_alternatives = false, .tie_margin = tie_margin}, select_label);
   std::vector<std::size_t> unresolved_rows;
   for (std::size_t row = 0; row < rows.row_count; ++row) {
-    labels[row] = assignment.labels[row];
-    const double cost = assignment.costs[row];
-    const bool is_resolved =
-        cost >= min_resolved_cost && squared_errors[row] <= kMaxRoundingFraction * kMaxRoundingFraction * cost;
-    if (!is_resolved && compute_cost(rows.get_row(row), labels[row]) > 0) unresolved_rows.push_back(row);
+    if (is_unresolved[row] != 0) unresolved_rows.push_back(row);
   }
   if (unresolved_rows.empty()) return;
   std::vector<std::int64_t> exact_labels(unresolved_rows.size());

@@ -19,8 +19,8 @@ struct PredictorInput {
 
 // Applies a model on the compute threads, with memory that does not grow with the row count. Thread-safe.
 //
-// Distances are computed in float64. A label's distance is within 1e-5 of the least, whatever the rows' offset and
-// scale, and exact ties go to the lowest index. The methods throw kInvalidArgument for rows of another dimension, a
+// Distances are computed in float64. A label is the center of the least one, whatever the rows' offset and scale, and
+// ties go to the lowest index. The methods throw kInvalidArgument for rows of another dimension, a
 // value that is not finite, or a zero vector that the model does not skip.
 class Predictor {
  public:

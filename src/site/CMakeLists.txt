@@ -1,1 +1,1 @@
-add_coreset_library(site LIBRARIES coreset_algorithm coreset_storage coreset_rpc TEST_LIBRARIES coreset_memory_file_system)
+add_coreset_library(site LIBRARIES coreset_algorithm coreset_model coreset_storage coreset_rpc TEST_LIBRARIES coreset_memory_file_system)

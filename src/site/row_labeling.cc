@@ -9,12 +9,9 @@
 #include <optional>
 
 #include "algorithm/analytics/label_summary.h"
-#include "algorithm/clusters/underflow.h"
-#include "algorithm/sampling/row_transform.h"
-#include "algorithm/solver/row_solver.h"
 #include "base/hash.h"
 #include "base/matrix_operations.h"
-#include "base/value_scale.h"
+#include "model/predictor.h"
 #include "site/row_scan.h"
 
 namespace coreset {
@@ -28,40 +25,37 @@ constexpr std::size_t kMaxBatchValueCount = std::size_t{8} << 20;
 class Labeler {
  public:
   Labeler(const proto::JobSetup& setup, const proto::RowTransform& transform, std::string_view centers, bool is_float64)
-      : transformer_(transform, setup.dimension()),
-        is_cosine_(transform.should_normalize()),
-        value_scale_(compute_value_scale(setup.max_magnitude())),
-        centers_(scale_centers(parse_as_float64(centers, is_float64, setup.dimension(), "centers"), value_scale_)),
-        index_(centers_, SearchAccuracy::kExact) {}
+      : predictor_({.centers = parse_as_float64(centers, is_float64, setup.dimension(), "centers"),
+                    .transform = {.means = {std::from_range, transform.means()},
+                                  .scales = {std::from_range, transform.scales()},
+                                  .is_cosine = transform.should_normalize(),
+                                  .skips_zero_vectors = true}}) {}
 
-  [[nodiscard]] int get_center_count() const { return static_cast<int>(centers_.get_row_count()); }
+  [[nodiscard]] int get_center_count() const {
+    return static_cast<int>(predictor_.get_model().centers.get_row_count());
+  }
 
-  // Overwrites `rows`, and returns their costs.
-  std::vector<double> label_rows(MutableMatrixView rows, std::vector<std::int32_t>& labels) const {
-    const std::vector<std::size_t> zero_rows = transformer_.transform_rows(rows);
-    scale_values(rows, value_scale_);
-    Assignment assignment = index_.find_nearest(rows);
-    std::vector<double> costs = resolve_underflows(rows, centers_, assignment);
-    labels.assign(assignment.labels.begin(), assignment.labels.end());
-    for (const std::size_t row : zero_rows) labels[row] = kNoLabel;
-    // Between unit vectors, the squared distance is twice the cosine distance.
-    const double cost_factor = is_cosine_ ? 0.5 : 1 / value_scale_ / value_scale_;
-    for (double& cost : costs) cost *= cost_factor;
-    return costs;
+  // `costs` is empty, or has one entry per row.
+  void label_rows(MatrixView rows, std::vector<std::int32_t>& labels, std::span<double> costs = {}) const {
+    Buffer<std::int64_t> wide_labels(rows.row_count);
+    predictor_.find_labels<float>({rows}, wide_labels, costs);
+    labels.assign(wide_labels.begin(), wide_labels.end());
   }
 
   // Fills the labels and distances of `output`, and adds the rows to `summary`. Batch sizes depend on the holder's
   // files, so `summary` must not depend on them.
-  void label_batch(RowBatch& batch, std::uint64_t first_row_index, LabelBatch& output,
+  void label_batch(const RowBatch& batch, std::uint64_t first_row_index, LabelBatch& output,
                    proto::LabelSummary& summary) const {
-    const std::vector<double> costs = label_rows(batch.rows.get_mutable_view(), output.labels);
+    Buffer<double> costs(batch.rows.get_row_count());
+    label_rows(batch.rows, output.labels, costs);
+    const bool is_cosine = predictor_.get_model().transform.is_cosine;
     output.distances.assign(costs.size(), std::numeric_limits<float>::quiet_NaN());
     std::uint64_t digest = summary.digest();
     for (std::size_t row = 0; row < costs.size(); ++row) {
       const std::int32_t label = output.labels[row];
       if (label == kNoLabel) continue;
       const double weight = batch.weights.empty() ? 1 : batch.weights[row];
-      output.distances[row] = static_cast<float>(is_cosine_ ? costs[row] : std::sqrt(costs[row]));
+      output.distances[row] = static_cast<float>(is_cosine ? costs[row] : std::sqrt(costs[row]));
       ++(*summary.mutable_cluster_sizes())[label];
       (*summary.mutable_cluster_weights())[label] += weight;
       (*summary.mutable_cluster_costs())[label] += weight * costs[row];
@@ -73,12 +67,7 @@ class Labeler {
   }
 
  private:
-  RowTransformer transformer_;
-  bool is_cosine_;
-  // Keeps the squared distances of transformed rows within float32.
-  double value_scale_;
-  Float64Matrix centers_;
-  CenterIndex index_;
+  Predictor predictor_;
 };
 
 // Divides consecutive batches at the ends of the input files, and adds each row's file, index in it and ID.
@@ -140,7 +129,7 @@ proto::LabelSummary label_rows(const Snapshot& snapshot, const LabelingTask& tas
     LabelBatch output;
     std::vector<std::int32_t> previous_labels;
     scan_rows(*reader, min_batch_row_count, stop_token, [&](RowBatch& batch, std::uint64_t first_row_index) {
-      if (previous_labeler) previous_labeler->label_rows(Matrix(batch.rows).get_mutable_view(), previous_labels);
+      if (previous_labeler) previous_labeler->label_rows(batch.rows, previous_labels);
       labeler.label_batch(batch, first_row_index, output, summary);
       if (previous_labeler) moves.add_rows(previous_labels, output.labels);
       splitter.append_rows(batch, output);

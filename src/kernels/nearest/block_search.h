@@ -82,7 +82,7 @@ class BlockSearch {
       NearestSoFar nearest;
       evaluate_center(row, request_.hints[row], nearest);
       const std::span<const std::uint32_t> neighbors =
-          lists.list_neighbors(nearest.get_label(), radius_factor * nearest.get_radius(dimension_));
+          lists.list_neighbors(nearest.get_label(), radius_factor * get_radius(nearest));
       if (neighbors.empty()) {
         remaining_rows.push_back(row);
         continue;
@@ -121,7 +121,7 @@ class BlockSearch {
     const auto resolve_row = [&](std::uint32_t row, std::size_t slot) {
       NearestSoFar nearest;
       evaluate_center(row, leading_centers_[slot], nearest);
-      const float radius = nearest.get_radius(dimension_) + reduced.get_terms(slot).margin;
+      const float radius = get_radius(nearest) + reduced.get_terms(slot).margin;
       const std::size_t first = request_.needs_alternatives ? list_lane_minima(slot).size() : 0;
       const std::size_t count =
           list_close_estimates(bounds.get_row(slot).first(end), table.panels, radius, &listed_positions_[first]);
@@ -158,9 +158,9 @@ class BlockSearch {
       NearestSoFar nearest(leading_centers_[slot], leading_costs_[slot]);
       const Estimates estimates{estimates_.get_row(slot), table.panels.margins.data(), codes_.get_terms(slot).margin,
                                 table.order.data()};
-      const std::size_t count = list_close_estimates(
-          estimates_.get_row(slot), codes_.get_terms(slot).squared_norm, table.panels, range,
-          nearest.get_radius(dimension_) + estimates.row_margin, alternative_bounds_[slot], close_indexes_.data());
+      const std::size_t count = list_close_estimates(estimates_.get_row(slot), codes_.get_terms(slot).squared_norm,
+                                                     table.panels, range, get_radius(nearest) + estimates.row_margin,
+                                                     alternative_bounds_[slot], close_indexes_.data());
       if (count > 2 * LaneMinima::kCount + center_count_ / kMinSelectivity) return false;
       finish_row(row, estimates, std::span(close_indexes_).first(count), nearest);
       return true;
@@ -174,7 +174,7 @@ class BlockSearch {
     const float factor = NearestSoFar::get_rounding_factor(dimension_);
     const CenterSet& centers = tables_.centers;
     IsolatedCenterScan scan(centers.get_origins(), factor * factor,
-                            2 * (tables_.max_float32_margin + NearestSoFar::kUnderflowMargin));
+                            2 * (tables_.max_float32_margin + NearestSoFar::kUnderflowMargin) + request_.tie_margin);
     std::array<std::uint32_t, kTransposedRowCount> labels{};
     NearCenters result = NearestSoFar().get_result();
     const auto resolve_row = [&, values = request_.rows](std::uint32_t row, std::size_t slot) {
@@ -204,15 +204,18 @@ class BlockSearch {
     filter_tiles(rows, estimate_tile, [&](std::uint32_t row, std::size_t slot) {
       NearestSoFar nearest(leading_centers_[slot], leading_costs_[slot]);
       const Estimates estimates{estimates_.get_row(slot).first(center_count_), tables_.float32_margins.data(), 0};
-      const std::size_t count =
-          list_close_estimates(estimates.values, estimates.margins, nearest.get_radius(dimension_),
-                               alternative_bounds_[slot], close_indexes_.data());
+      const std::size_t count = list_close_estimates(estimates.values, estimates.margins, get_radius(nearest),
+                                                     alternative_bounds_[slot], close_indexes_.data());
       finish_row(row, estimates, std::span(close_indexes_).first(count), nearest);
       return true;
     });
   }
 
  private:
+  [[nodiscard]] float get_radius(const NearestSoFar& nearest) const {
+    return nearest.get_radius(dimension_) + request_.tie_margin;
+  }
+
   // Calls estimate_tile(tile), then resolve_row(row, slot) for each of its rows, which returns whether it finished.
   template <typename EstimateTile, typename ResolveRow>
   RowList filter_tiles(RowSpan rows, const EstimateTile& estimate_tile, const ResolveRow& resolve_row,
@@ -267,7 +270,7 @@ class BlockSearch {
     for (LaneMinima& minima : minima_) minima.reset_keys(table.panels.scales.size());
     float max_norm = 0;
     for (std::size_t slot = 0; slot < tile.size(); ++slot) {
-      max_norm = std::max(max_norm, bound_center_norm(table, compute_row_norm(slot)));
+      max_norm = std::max(max_norm, bound_center_norm(table, compute_row_norm(slot) + request_.tie_margin));
       if (max_norm >= table.norms.back()) return center_count_;
     }
     const std::size_t end = std::ranges::upper_bound(table.norms, max_norm) - table.norms.begin();
@@ -279,8 +282,7 @@ class BlockSearch {
     for (std::size_t slot = 0; slot < tile.size(); ++slot) {
       const std::uint32_t center = find_lowest_center(slot);
       const float cost = tables_.centers.compute_cost(request_.rows.get_row(tile[slot]), center);
-      const float radius =
-          NearestSoFar(center, std::max(cost, bound_alternatives(minima_[slot]))).get_radius(dimension_);
+      const float radius = get_radius(NearestSoFar(center, std::max(cost, bound_alternatives(minima_[slot]))));
       if (compute_row_norm(slot) <= (radius + bound_norm(center_norm)) * NearestSoFar::get_rounding_factor(dimension_))
         return false;
     }
@@ -314,14 +316,14 @@ class BlockSearch {
     const auto last_index = static_cast<std::uint32_t>(estimates.values.size() - 1);
     evaluate_center(row, estimates.get_center(std::min(minima.find_lowest_index(), last_index)), nearest);
     const std::size_t count =
-        list_close_estimates(estimates.values, estimates.margins, nearest.get_radius(dimension_) + estimates.row_margin,
+        list_close_estimates(estimates.values, estimates.margins, get_radius(nearest) + estimates.row_margin,
                              bound_alternatives(minima), close_indexes_.data());
     return std::span(close_indexes_).first(count);
   }
 
   void finish_row(std::uint32_t row, const Estimates& estimates, std::span<const std::uint32_t> close_indexes,
                   NearestSoFar& nearest) const {
-    float radius = nearest.get_radius(dimension_) + estimates.row_margin;
+    float radius = get_radius(nearest) + estimates.row_margin;
     for (const std::uint32_t index : close_indexes) {
       const std::uint32_t center = estimates.get_center(index);
       if (nearest.has_center(center)) continue;
@@ -330,7 +332,7 @@ class BlockSearch {
         nearest.add_alternative(center, estimates.values[index]);
       } else {
         nearest.add_center(center, tables_.centers.compute_cost(request_.rows.get_row(row), center));
-        radius = nearest.get_radius(dimension_) + estimates.row_margin;
+        radius = get_radius(nearest) + estimates.row_margin;
       }
     }
     sink_(row, nearest.get_result());

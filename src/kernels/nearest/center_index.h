@@ -46,6 +46,9 @@ struct SearchRequest {
   // Empty, or for each of `rows` a center that is probably near it. Hints save time, and do not affect the accuracy.
   std::span<const std::uint32_t> hints;
   bool needs_alternatives = true;
+  // With SearchAccuracy::kExact, the alternatives begin with every other center that is within this distance of the
+  // radius of NearestSoFar, as far as they have room, even if `needs_alternatives` is false.
+  float tie_margin = 0;
 };
 
 // Called concurrently, once for each row. May overwrite that row's hint.
