@@ -209,6 +209,7 @@ TEST_F(CoordinatorTest, EveryRouteIsDocumentedAndMatchesItsSchema) {
   run_derived_job("/v1/jobs", {{"k", 2}, {"standardize", true}, {"metric", "cosine"}, {"warm_start_job_id", job_id}});
   run_derived_job("/v1/jobs/{job_id}/assign", {{"site_timeout_seconds", 600}, {"comparison_job_id", job_id}});
   call_route("GET", "/v1/jobs/{job_id}/profile.json");
+  call_route("GET", "/v1/jobs/{job_id}/sites/{site}/holders/{holder}/labeling");
   cluster.set_reachable("west/1", false);
   job_id = Json::parse(call_route("POST", "/v1/jobs/{job_id}/rerun", {{"idempotency_key", "key"}}).body).at("job_id");
   call_route("POST", "/v1/jobs/{job_id}/cancel");

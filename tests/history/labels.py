@@ -33,7 +33,7 @@ def try_export_labels(config_path: Path, job_id: str, site: str, holder: str) ->
     """Returns the result of `export-labels` and, if it succeeded, the file's columns."""
     with tempfile.TemporaryDirectory() as directory:
         path = Path(directory, "labels.parquet")
-        options = ["--site", holder, *([] if holder == site else ["--replica-of", site])]
+        options = ["--json", "--site", holder, *([] if holder == site else ["--replica-of", site])]
         result = try_command("export-labels", job_id, "--config", config_path, *options, "--output", path)
         if result["exit_status"] != 0:
             return result, None

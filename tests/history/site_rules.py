@@ -43,9 +43,11 @@ def check_label_exports(model: Model, job: Job) -> Iterator[Violation]:
         if has_purged_rows(model, job, site):
             if exporters:
                 yield Violation("purge_erases", f"holders={exporters} exported labels of purged rows of site={site}")
-        elif exporters.isdisjoint(holders) and not any(is_disk_replaced(model, job, holder) for holder in holders):
+            continue
+        file_holders = {holder for holder in exporters if not exports[site, holder]["output"]["is_recomputed"]}
+        if file_holders.isdisjoint(holders) and not any(is_disk_replaced(model, job, holder) for holder in holders):
             results = {holder: exports.get((site, holder)) for holder in holders}
-            yield Violation("labels_durable", f"site={site} exported no labels at its serving holders: {results}")
+            yield Violation("labels_durable", f"site={site} has no label file at its serving holders: {results}")
 
 
 def is_purged(model: Model, job: Job, unix_seconds: float) -> bool:

@@ -1,15 +1,22 @@
 #include "cli/coreset/label_export.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <array>
+#include <boost/scope/scope_exit.hpp>
+#include <functional>
 #include <memory>
 
+#include "base/message.h"
 #include "cli/coreset/client_options.h"
 #include "cli/coreset/commands.h"
 #include "cli/coreset/ingest.h"
 #include "cli/coreset/interrupt.h"
 #include "cli/coreset/progress.h"
 #include "formats/arrow/parquet_writer.h"
+#include "rpc/http.h"
+#include "site/row_labeling.h"
 
 namespace coreset {
 namespace {
@@ -35,75 +42,19 @@ std::uint64_t get_row_count(const Json& report, const std::string& site) {
 
 LabelReader open_site_labels(SegmentStore& store, const Json& report) {
   const Json& version = get_version(report, store.get_site());
-  try {
-    LabelReader reader = store.locate_labels().open_labels(report.at("job_id"));
-    // A file of format 1 does not name its site, but then the job's version names the store.
-    if (reader.get_header()) return reader;
-    const proto::SiteRecord record = store.describe_dataset(report.at("parameters").at("dataset"));
-    const std::string store_id = fmt::format("{:016x}", record.version().store_id());
-    if (version.at("store_id") == store_id) return reader;
-    throw Error(ErrorCode::kDataLoss,
-                "cannot export labels: store_id={}, expected {}; restore the directory of site={}", store_id,
-                version.at("store_id").get<std::string>(), store.get_site());
-  } catch (const Error& error) {
-    for (const Json& entry : report.at("serving_holders")) {
-      if (error.get_code() != ErrorCode::kNotFound || entry.at("site") != store.get_site()) continue;
-      throw Error(ErrorCode::kNotFound,
-                  "{}, or export them on the host of holder={}, with --replica-of if it has a replica", error.what(),
-                  entry.at("holders").back().get<std::string>());
-    }
-    throw;
-  }
+  LabelReader reader = store.locate_labels().open_labels(report.at("job_id"));
+  // A file of format 1 does not name its site, but then the job's version names the store.
+  if (reader.get_header()) return reader;
+  const proto::SiteRecord record = store.describe_dataset(report.at("parameters").at("dataset"));
+  const std::string store_id = fmt::format("{:016x}", record.version().store_id());
+  if (version.at("store_id") == store_id) return reader;
+  throw Error(ErrorCode::kDataLoss, "cannot export labels: store_id={}, expected {}; restore the directory of site={}",
+              store_id, version.at("store_id").get<std::string>(), store.get_site());
 }
 
-void run_export(const ExportOptions& options) {
-  check_labels_path(options.output_path);
-  const std::stop_token interrupt = watch_interrupts();
-  const Json report = options.client.create_site_client(options.site, interrupt)
-                          .send_request("GET", make_job_target(options.job_id) + "/report.json");
-  const std::string& site = options.replica_of.empty() ? options.site : options.replica_of;
-  const std::uint64_t row_count = export_labels(load_cluster_config(options.client.config_path), report, {site},
-                                                options.output_path, interrupt, options.site);
-  if (options.client.is_json) {
-    fmt::print("{}\n", format_json({{"site", site}, {"row_count", row_count}}, 2));
-  } else {
-    fmt::print("wrote {} labels to {}\n", row_count, options.output_path.string());
-  }
-}
-
-const CommandRegistration kExportLabels("export-labels", [](CLI::App& command) {
-  command.description("Write a site's labels from an assign job to Parquet; run it on the site's host");
-  const auto options = std::make_shared<ExportOptions>();
-  command.add_option("JOB_ID", options->job_id, "As printed by assign")->required();
-  add_client_options(command, options->client);
-  command.add_option("--site", options->site, "Name of the site")->required();
-  command.add_option("--replica-of", options->replica_of,
-                     "Export that site's labels, if this node's copy served the job");
-  command.add_option("--output", options->output_path, "Parquet file for site, id, label and distance")->required();
-  command.callback([options] { run_export(*options); });
-});
-
-}  // namespace
-
-void check_labels_path(const std::filesystem::path& path) {
-  constexpr std::array kOtherExtensions = {".csv", ".tsv", ".json", ".npy", ".xlsx"};
-  check_argument(!std::ranges::contains(kOtherExtensions, path.extension()),
-                 "output={} has the extension of another format, but labels are written as Parquet; use .parquet",
-                 path.string());
-}
-
-std::uint64_t export_labels(const ClusterConfig& config, const Json& report, const std::vector<std::string>& sites,
-                            const std::filesystem::path& path, const std::stop_token& stop_token,
-                            const std::string& holder) {
-  const std::string job_id = report.at("job_id");
-  check_argument(report.at("kind") == "assign",
-                 "cannot export labels: job_id={0} has kind={1}, expected assign; run `coreset assign {0}` and export "
-                 "the job that it prints",
-                 job_id, report.at("kind").get<std::string>());
-  const auto open_labels = [&](const std::string& site) {
-    SegmentStore store = open_site_store(config, holder.empty() ? site : holder).locate_site(site);
-    return open_site_labels(store, report);
-  };
+std::uint64_t write_labels(const Json& report, const std::vector<std::string>& sites, const std::filesystem::path& path,
+                           const std::stop_token& stop_token,
+                           const std::function<LabelReader(const std::string& site)>& open_labels) {
   std::vector<std::string> sites_with_rows;
   std::uint64_t total_row_count = 0;
   IdType id_type = IdType::kNone;
@@ -116,7 +67,7 @@ std::uint64_t export_labels(const ClusterConfig& config, const Json& report, con
   }
 
   AssignmentWriter writer(path, id_type,
-                          {{"job_id", job_id},
+                          {{"job_id", report.at("job_id")},
                            {"source_job_id", report.at("source_job_id")},
                            {"parameters", report.at("parameters").dump()}});
   ProgressLine progress;
@@ -144,6 +95,89 @@ std::uint64_t export_labels(const ClusterConfig& config, const Json& report, con
   }
   writer.commit();
   return written_row_count;
+}
+
+// Repeats the job on the rows of `store`, and writes their labels to `directory`.
+void recompute_labels(const ExportOptions& options, ApiClient& client, SegmentStore& store,
+                      const LabelDirectory& directory, const std::stop_token& stop_token) {
+  const auto input = parse_message<proto::LabelingInput>(client.send_bytes(
+      "GET", fmt::format("{}/sites/{}/holders/{}/labeling", make_job_target(options.job_id),
+                         encode_url_component(store.get_site()), encode_url_component(options.site))));
+  std::shared_ptr<const Snapshot> snapshot;
+  try {
+    snapshot = store.open_snapshot(input.setup().dataset(), input.version());
+  } catch (const Error& error) {
+    throw Error(error.get_code(),
+                "holder={} has neither the labels nor the rows of job_id={}, which had holders={}: {}", options.site,
+                options.job_id, fmt::join(input.version().holders(), ","), error.what());
+  }
+  std::ignore =
+      label_rows(*snapshot, {options.job_id, input.setup(), input.transform(), input.centers()}, directory, stop_token);
+}
+
+void run_export(const ExportOptions& options) {
+  check_labels_path(options.output_path);
+  const std::stop_token interrupt = watch_interrupts();
+  ApiClient client = options.client.create_site_client(options.site, interrupt);
+  const Json report = client.send_request("GET", make_job_target(options.job_id) + "/report.json");
+  check_argument(report.at("kind") == "assign",
+                 "cannot export labels: job_id={0} has kind={1}, expected assign; run `coreset assign {0}` and export "
+                 "the job that it prints",
+                 options.job_id, report.at("kind").get<std::string>());
+  SegmentStore store =
+      open_holder_store(load_cluster_config(options.client.config_path), options.site, options.replica_of);
+  const std::string& site = store.get_site();
+
+  // Outside the store, so that an export never extends the retention of labels.
+  Runtime& runtime = get_system_runtime();
+  const std::string temporary_directory =
+      fmt::format("{}.{:016x}.tmp", options.output_path.string(), runtime.generate_identifier());
+  const boost::scope::scope_exit remove_temporary_directory([&] {
+    std::error_code ignored_error;
+    std::filesystem::remove_all(temporary_directory, ignored_error);
+  });
+  const LabelDirectory temporary_labels =
+      SegmentStore(get_system_file_system(), temporary_directory, site, runtime).locate_labels();
+  const bool is_recomputed = get_row_count(report, site) > 0 && !store.locate_labels().has_labels(options.job_id);
+  if (is_recomputed) recompute_labels(options, client, store, temporary_labels, interrupt);
+
+  const std::uint64_t row_count = write_labels(report, {site}, options.output_path, interrupt, [&](const std::string&) {
+    return is_recomputed ? temporary_labels.open_labels(options.job_id) : open_site_labels(store, report);
+  });
+  if (options.client.is_json) {
+    fmt::print("{}\n", format_json({{"site", site}, {"row_count", row_count}, {"is_recomputed", is_recomputed}}, 2));
+  } else {
+    fmt::print("{} {} labels to {}\n", is_recomputed ? "recomputed and wrote" : "wrote", row_count,
+               options.output_path.string());
+  }
+}
+
+const CommandRegistration kExportLabels("export-labels", [](CLI::App& command) {
+  command.description("Write a site's labels from an assign job to Parquet; run it on the site's host");
+  const auto options = std::make_shared<ExportOptions>();
+  command.add_option("JOB_ID", options->job_id, "As printed by assign")->required();
+  add_client_options(command, options->client);
+  command.add_option("--site", options->site, "Name of the site")->required();
+  command.add_option("--replica-of", options->replica_of, "Export that site's labels from this node's copy");
+  command.add_option("--output", options->output_path, "Parquet file for site, id, label and distance")->required();
+  command.callback([options] { run_export(*options); });
+});
+
+}  // namespace
+
+void check_labels_path(const std::filesystem::path& path) {
+  constexpr std::array kOtherExtensions = {".csv", ".tsv", ".json", ".npy", ".xlsx"};
+  check_argument(!std::ranges::contains(kOtherExtensions, path.extension()),
+                 "output={} has the extension of another format, but labels are written as Parquet; use .parquet",
+                 path.string());
+}
+
+void export_labels(const ClusterConfig& config, const Json& report, const std::vector<std::string>& sites,
+                   const std::filesystem::path& path, const std::stop_token& stop_token) {
+  write_labels(report, sites, path, stop_token, [&](const std::string& site) {
+    SegmentStore store = open_site_store(config, site);
+    return open_site_labels(store, report);
+  });
 }
 
 }  // namespace coreset

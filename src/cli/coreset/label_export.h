@@ -14,10 +14,8 @@ namespace coreset {
 void check_labels_path(const std::filesystem::path& path);
 
 // Streams the labels of `sites`, whose directories must be on this host, to one Parquet file that replaces `path`
-// atomically. `report` is that of a done assign job. Returns the row count.
-// `holder` is the node that has the labels, if that is not each site's own.
-std::uint64_t export_labels(const ClusterConfig& config, const Json& report, const std::vector<std::string>& sites,
-                            const std::filesystem::path& path, const std::stop_token& stop_token,
-                            const std::string& holder = {});
+// atomically. `report` is that of a done assign job.
+void export_labels(const ClusterConfig& config, const Json& report, const std::vector<std::string>& sites,
+                   const std::filesystem::path& path, const std::stop_token& stop_token);
 
 }  // namespace coreset

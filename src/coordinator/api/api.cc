@@ -8,6 +8,7 @@
 
 #include "coordinator/api/api_call.h"
 #include "coordinator/api/dataset_routes.h"
+#include "coordinator/api/labeling_route.h"
 #include "coordinator/api/metrics.h"
 #include "coordinator/api/profile_route.h"
 #include "coordinator/api/result_download.h"
@@ -214,6 +215,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/jobs/{job_id}/coreset_points.npy", download_array<ResultArray::kPoints>},
     {"GET", "/v1/jobs/{job_id}/coreset_weights.npy", download_array<ResultArray::kWeights>},
     {"GET", "/v1/jobs/{job_id}/centers.npy", download_array<ResultArray::kCenters>},
+    {"GET", "/v1/jobs/{job_id}/sites/{site}/holders/{holder}/labeling", get_labeling_input, Audience::kHolder},
     {"GET", "/v1/datasets", list_datasets, Audience::kReaders},
     {"GET", "/v1/datasets/{dataset}", get_dataset, Audience::kReaders},
     {"GET", "/v1/datasets/{dataset}/partitions", list_partitions, Audience::kReaders},

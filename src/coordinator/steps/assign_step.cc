@@ -12,18 +12,18 @@
 namespace coreset {
 namespace {
 
-std::string encode_centers(const SourceJob& job) {
-  if (job.result.has_float64_centers()) return std::string(view_bytes(job.centers.get_view().get_values()));
-  return std::string(view_bytes(convert_matrix<float>(job.centers.get_view()).get_view().get_values()));
+std::string encode_centers(const proto::JobResult& result, const Float64Matrix& centers) {
+  if (result.has_float64_centers()) return std::string(view_bytes(centers.get_view().get_values()));
+  return std::string(view_bytes(convert_matrix<float>(centers.get_view()).get_view().get_values()));
 }
 
 void deliver_centers(JobOperation& operation, const RegionClients& regions,
                      const std::vector<proto::RegionSetup>& setups, const JobSources& sources) {
   operation.progress.start_step("centers");
   proto::AssignCenters centers;
-  centers.set_centers(encode_centers(*sources.source));
+  centers.set_centers(encode_centers(sources.source->result, sources.source->centers));
   if (sources.comparison != nullptr) {
-    centers.set_previous_centers(encode_centers(*sources.comparison));
+    centers.set_previous_centers(encode_centers(sources.comparison->result, sources.comparison->centers));
     centers.set_has_float64_previous_centers(sources.comparison->result.has_float64_centers());
     *centers.mutable_previous_transform() = sources.comparison->result.transform();
     centers.mutable_previous_transform()->set_should_skip_zero_vectors(centers.previous_transform().should_normalize());
@@ -77,6 +77,18 @@ std::vector<proto::LabelSummary> label_regions(JobOperation& operation, const Re
 }
 
 }  // namespace
+
+proto::LabelingInput make_labeling_input(const proto::JobRecord& record, const Float64Matrix& centers,
+                                         const proto::SiteVersion& version) {
+  proto::LabelingInput input;
+  input.mutable_setup()->set_dataset(record.specification().parameters().dataset());
+  input.mutable_setup()->set_dimension(version.dimension());
+  input.mutable_setup()->set_has_float64_centers(record.result().has_float64_centers());
+  *input.mutable_version() = version;
+  *input.mutable_transform() = record.result().transform();
+  input.mutable_centers()->set_centers(encode_centers(record.result(), centers));
+  return input;
+}
 
 proto::JobResult assign_rows(JobOperation& operation, const RegionClients& regions,
                              const std::vector<proto::RegionSetup>& setups, const JobSources& sources) {

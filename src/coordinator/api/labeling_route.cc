@@ -1,0 +1,31 @@
+#include "coordinator/api/labeling_route.h"
+
+#include <algorithm>
+
+#include "coordinator/api/job_blobs.h"
+#include "coordinator/lifecycle/version_selection.h"
+#include "coordinator/results/stored_centers.h"
+#include "coordinator/steps/assign_step.h"
+
+namespace coreset {
+
+HttpResponse get_labeling_input(const Call& call) {
+  const proto::JobRecord record = call.get_done_job();
+  const proto::JobParameters& parameters = record.specification().parameters();
+  const std::string& site_name = call.parameters.at("site");
+  const auto& versions = record.versions().versions();
+  const auto version = std::ranges::find(versions, site_name, &proto::SiteVersion::site);
+  // Only a site that the job labeled may receive its centers.
+  if (parameters.kind() != proto::JOB_KIND_ASSIGN || version == versions.end() || version->row_count() == 0) {
+    throw Error(ErrorCode::kNotFound, "job_id={} labeled no rows of site={}", call.get_job_id(), site_name);
+  }
+  // The holder may not have applied a purge yet.
+  if (const auto site = call.get_store().get_catalog().find_site(parameters.dataset(), site_name)) {
+    check_not_revoked(*site, *version);
+  }
+  JobBlobs blobs({call.context.leadership.term, &call.get_store()}, call.get_job_id());
+  return make_response("application/x-protobuf",
+                       make_labeling_input(record, load_centers(blobs, record.result()), *version).SerializeAsString());
+}
+
+}  // namespace coreset

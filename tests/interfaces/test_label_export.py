@@ -1,0 +1,40 @@
+"""`export-labels` at a holder that did not serve the assign job."""
+
+import pyarrow.parquet as pq
+import pytest
+from fleet import make_rows, write_table
+
+import coreset
+
+
+@pytest.mark.parametrize("options", [{}, {"standardize": True, "metric": "cosine"}], ids=["plain", "transformed"])
+def test_every_holder_exports_the_same_labels_after_a_failover(fleet, tmp_path, options):
+    rows = make_rows(500)
+    path = write_table(tmp_path / "rows.parquet", id=[f"shopper-{index}" for index in range(500)], vector=list(rows))
+    fleet.ingest_rows(fleet.A, path, partition="1", id_column="id")
+    fleet.ingest_rows(fleet.B, path, partition="1", id_column="id", replica_of=fleet.A)
+    job_id = fleet.run_job(5, allow_empty_sites=True, **options)["job_id"]
+    fleet.set_node_state(fleet.A, "cut")
+    assign_job_id = fleet.finish_job(fleet.client.assign_labels(job_id))["job_id"]
+    fleet.set_node_state(fleet.A, "up")
+
+    output_directory = tmp_path / "output"
+    output_directory.mkdir()
+    for name, holder in {"replica": {"site": fleet.B, "replica_of": fleet.A}, "site": {"site": fleet.A}}.items():
+        result = fleet.run_json("export-labels", assign_job_id, output=output_directory / f"{name}.parquet", **holder)
+        assert result["row_count"] == len(rows)
+    assert result["is_recomputed"]
+    assert pq.read_table(output_directory / "site.parquet") == pq.read_table(output_directory / "replica.parquet")
+    assert len(list(output_directory.iterdir())) == 2
+
+
+def test_holder_that_missed_a_purge_does_not_recompute_the_labels(fleet):
+    for partition in ("1", "2"):
+        fleet.ingest_rows(fleet.A, make_rows(100, int(partition)), partition=partition)
+        fleet.ingest_rows(fleet.B, make_rows(100, int(partition)), partition=partition, replica_of=fleet.A)
+    job_id = fleet.run_job(allow_empty_sites=True)["job_id"]
+    fleet.set_node_state(fleet.A, "cut")
+    assign_job_id = fleet.finish_job(fleet.client.assign_labels(job_id))["job_id"]
+    coreset.drop_partitions("1", site=fleet.B, replica_of=fleet.A, config_path=fleet.config_path, purge=True)
+    with pytest.raises(coreset.NotFoundError, match="was purged"):
+        fleet.read_labels(assign_job_id, fleet.A)
