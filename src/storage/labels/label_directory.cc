@@ -75,6 +75,10 @@ bool LabelReader::read_batch(LabelBatch& batch) {
   if (!is_format_1_) {
     batch.file = read_encoded_id(reader);
     indexes = reader.read_vector<std::uint64_t>(reader.read_value<std::uint64_t>());
+    if (indexes.size() > row_count) {
+      throw Error(ErrorCode::kDataLoss, "label block has row_index_count={}, expected at most row_count={}; {}",
+                  indexes.size(), row_count, kFormat.remedy);
+    }
     while (!indexes.empty() && indexes.size() < row_count) indexes.push_back(indexes.back() + 1);
   }
   reader.check_end();

@@ -93,6 +93,17 @@ TEST_F(LabelDirectoryTest, LabelsOfAnotherSiteAreRefused) {
   EXPECT_ERROR(other_site.open_labels("job"), ErrorCode::kDataLoss, "belongs to site=a, expected b");
 }
 
+TEST_F(LabelDirectoryTest, BlockWithMoreRowIndexesThanRowsIsRefused) {
+  proto::LabelHeader header;
+  header.set_site("a");
+  directory.write_labels("job", header, [](const LabelDirectory::BatchSink& append_batch) {
+    append_batch({.labels = {0}, .distances = {3}, .file = "x.csv", .file_row_indexes = {1, 5}});
+  });
+  LabelBatch batch;
+  EXPECT_ERROR(directory.open_labels("job").read_batch(batch), ErrorCode::kDataLoss,
+               "row_index_count=2, expected at most row_count=1");
+}
+
 TEST_F(LabelDirectoryTest, RemovalAffectsOnlyTheNamedJobOrExpiredFiles) {
   write_labels("first");
   write_labels("second");
