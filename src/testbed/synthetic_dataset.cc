@@ -68,12 +68,22 @@ nlohmann::ordered_json convert_to_json(const SyntheticParameters& parameters) {
           {"changed_share", parameters.changed_share}};
 }
 
+// The library's conversion truncates and wraps, and is undefined for a large floating-point value.
+template <typename T = std::uint64_t>
+T read_unsigned(const nlohmann::json& json, const char* name) {
+  const nlohmann::json& value = json.at(name);
+  check_argument(value.is_number_unsigned() && value.get<std::uint64_t>() <= std::numeric_limits<T>::max(),
+                 "cannot read synthetic data: {}={}, expected an integer from 0 to {}", name, value.dump(),
+                 std::numeric_limits<T>::max());
+  return value.get<T>();
+}
+
 // Returns read_fields(json), with the library's exceptions converted to Error.
 template <typename ReadFields>
 auto parse_description(std::string_view description, const ReadFields& read_fields) {
   try {
     const nlohmann::json json = nlohmann::json::parse(description);
-    const int version = json.at("generator_version");
+    const std::uint64_t version = read_unsigned(json, "generator_version");
     check_argument(version == kGeneratorVersion,
                    "cannot read synthetic data: generator_version={}, expected {}; generate the data again", version,
                    kGeneratorVersion);
@@ -165,15 +175,15 @@ std::string format_dataset_description(const SyntheticParameters& parameters) {
 SyntheticParameters parse_synthetic_parameters(std::string_view description) {
   return parse_description(description, [](const nlohmann::json& json) {
     SyntheticParameters parameters;
-    json.at("row_count").get_to(parameters.row_count);
-    json.at("dimension").get_to(parameters.dimension);
-    json.at("k").get_to(parameters.k);
-    json.at("site_count").get_to(parameters.site_count);
+    parameters.row_count = read_unsigned(json, "row_count");
+    parameters.dimension = read_unsigned(json, "dimension");
+    parameters.k = read_unsigned(json, "k");
+    parameters.site_count = read_unsigned(json, "site_count");
     json.at("region_shares").get_to(parameters.region_shares);
-    json.at("seed").get_to(parameters.seed);
+    parameters.seed = read_unsigned(json, "seed");
     parameters.has_embeddings = json.value("has_embeddings", parameters.has_embeddings);
-    parameters.first_day = json.value("first_day", parameters.first_day);
-    parameters.revision = json.value("revision", parameters.revision);
+    if (json.contains("first_day")) parameters.first_day = read_unsigned<std::uint32_t>(json, "first_day");
+    if (json.contains("revision")) parameters.revision = read_unsigned<std::uint32_t>(json, "revision");
     parameters.changed_share = json.value("changed_share", parameters.changed_share);
     check_parameters(parameters);
     return parameters;
@@ -182,12 +192,12 @@ SyntheticParameters parse_synthetic_parameters(std::string_view description) {
 
 std::size_t parse_site_index(std::string_view site_description) {
   return parse_description(site_description,
-                           [](const nlohmann::json& json) { return json.at("site_index").get<std::size_t>(); });
+                           [](const nlohmann::json& json) { return read_unsigned(json, "site_index"); });
 }
 
 std::optional<std::uint32_t> parse_site_day(std::string_view site_description) {
   return parse_description(site_description, [](const nlohmann::json& json) {
-    return json.contains("day") ? std::optional(json["day"].get<std::uint32_t>()) : std::nullopt;
+    return json.contains("day") ? std::optional(read_unsigned<std::uint32_t>(json, "day")) : std::nullopt;
   });
 }
 

@@ -168,6 +168,15 @@ TEST_F(SyntheticTest, EmbeddingsAreUnitRowsAroundThePlantedCenters) {
   set_instruction_set(get_default_instruction_set());
 }
 
+TEST_F(SyntheticTest, DescriptionWithAnInvalidIntegerIsRefused) {
+  for (const std::string_view value : {"1e104", "1.5", "-1", "4294967296"}) {
+    std::string description =
+        format_dataset_description({.row_count = 3, .dimension = 1, .k = 1, .site_count = 9, .revision = 777});
+    description.replace(description.find("777"), 3, value);
+    EXPECT_THROW(std::ignore = parse_synthetic_parameters(description), Error) << "revision=" << value;
+  }
+}
+
 TEST_F(SyntheticTest, DatasetWithFewerRowsThanSitesIsComplete) {
   const SyntheticParameters parameters = {.row_count = 3, .dimension = 1, .k = 1, .site_count = 9};
   EXPECT_EQ(read_all(*shuffle_rows(open_synthetic_rows(parameters, {}), 0)).get_row_count(), 3);
