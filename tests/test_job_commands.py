@@ -164,6 +164,7 @@ def test_run_ignores_markers_but_refuses_rows_outside_a_site(input_directory, tm
         (site_directory / name).write_text("not rows")
     (site_directory / "day=2").mkdir()
     np.save(site_directory / "day=2" / "_part.npy", np.ones((7, 6), np.float32))
+    (site_directory / "_SUCCESS").touch()  # A complete write ends with it.
     assert run_job(input_directory, tmp_path / "output", k=4).report["point_count"] == 1507
 
     for path in (input_directory / "east/stray.npy", input_directory / "east/stray.pq"):

@@ -1,6 +1,7 @@
 """Which files `run` reads, and which files it leaves in its output directory."""
 
 import json
+import os
 from concurrent.futures import ThreadPoolExecutor
 
 import deltalake
@@ -29,6 +30,7 @@ def list_names(directory):
 def test_spark_directories_and_links_give_each_committed_row_once(tmp_path):
     names = ("east/a/_day=0/part-0.parquet", "east/_day=1/v1/part-0.parquet", "_temporary/0/part-0.parquet")
     directory = write_rows(tmp_path / "input", *names)
+    (directory / "_SUCCESS").touch()
     (directory / "east/_day=1/latest").symlink_to("v1")
     (directory / "east/a/README.txt").write_text("Exported nightly.")
     versions = run_job(directory, tmp_path / "output", k=2).report["versions"]
@@ -52,6 +54,22 @@ def test_site_memory_for_many_parquet_columns_does_not_grow_with_its_threads(tmp
     reports = [run_job(tmp_path / "rows.parquet", tmp_path / "output", k=2, threads=count).report for count in (1, 8)]
     assert reports[0]["digest"] == reports[1]["digest"]
     assert reports[1]["peak_memory_bytes"]["site"] < 1.5 * reports[0]["peak_memory_bytes"]["site"]
+
+
+@pytest.mark.parametrize("partition", ["", "dt=1"])
+def test_directory_with_only_some_tasks_committed_is_refused(tmp_path, partition):
+    table = tmp_path / "input"
+    directory = write_rows(table / partition, "part-0.parquet")
+    write_rows(table, "_temporary/0/part-1.parquet")
+    with pytest.raises(CommandError, match=r"no _SUCCESS file.*unfinished write"):
+        run_job(directory, tmp_path / "output", k=2)
+    # The marker of an earlier write, to which the unfinished one appends.
+    (table / "_SUCCESS").touch()
+    os.utime(table / "_SUCCESS", (0, 0))
+    with pytest.raises(CommandError, match=r"no _SUCCESS file.*unfinished write"):
+        run_job(directory, tmp_path / "output", k=2)
+    os.utime(directory / "part-0.parquet", (0, 0))
+    assert run_job(directory, tmp_path / "output", k=2).report["point_count"] == len(ROWS)
 
 
 def test_overwritten_delta_table_is_refused_by_name(tmp_path):

@@ -54,6 +54,31 @@ void check_holds_no_data_file(const fs::path& directory) {
   }
 }
 
+[[noreturn]] void refuse_unfinished_write(const fs::path& directory, std::string_view missing_entry,
+                                          const fs::path& staging_directory) {
+  throw Error(ErrorCode::kUnavailable,
+              "cannot read directory={}: it has no {}, and path={} belongs to an unfinished write; retry once that is "
+              "complete, or remove the path",
+              directory.string(), missing_entry, staging_directory.string());
+}
+
+// Hadoop's committer moves files into place one by one, in its version 2 as each task ends, and writes _SUCCESS last.
+// An appending job leaves the earlier _SUCCESS, and both entries are above the KEY=VALUE directories of a table.
+void check_write_is_committed(const fs::path& directory, std::span<const fs::path> files) {
+  for (fs::path table = fs::canonical(directory);; table = table.parent_path()) {
+    const fs::path staging_directory = table / "_temporary";
+    const fs::path marker = table / "_SUCCESS";
+    const auto is_uncommitted = [&](const fs::path& file) {
+      return fs::last_write_time(file) > fs::last_write_time(marker);
+    };
+    if (fs::is_directory(staging_directory) && !fs::is_empty(staging_directory) &&
+        (!fs::exists(marker) || std::ranges::any_of(files, is_uncommitted))) {
+      refuse_unfinished_write(directory, "_SUCCESS file as recent as its data", staging_directory);
+    }
+    if (!matches_pattern(table, "*=*")) return;
+  }
+}
+
 DirectoryListing list_entries(const fs::path& directory) {
   check_directory_is_not_table(directory);
   DirectoryListing listing;
@@ -70,6 +95,7 @@ DirectoryListing list_entries(const fs::path& directory) {
       listing.directories.push_back(path);
     }
   }
+  check_write_is_committed(directory, listing.files);
   std::ranges::sort(listing.directories, precedes_naturally, &fs::path::native);
   std::ranges::sort(listing.files, precedes_naturally, &fs::path::native);
   return listing;
@@ -79,11 +105,8 @@ DirectoryListing list_entries(const fs::path& directory) {
 void check_has_no_staging_directory(const fs::path& root) {
   for (const fs::directory_entry& entry :
        fs::recursive_directory_iterator(root, fs::directory_options::skip_permission_denied)) {
-    if (!matches_pattern(entry.path(), kStagingDirectoryPattern) || fs::is_empty(entry.path())) continue;
-    throw Error(ErrorCode::kUnavailable,
-                "cannot read directory={}: it has no committed file, and path={} belongs to an unfinished write; retry "
-                "once that is complete, or remove the path",
-                root.string(), entry.path().string());
+    if (matches_pattern(entry.path(), kStagingDirectoryPattern) && !fs::is_empty(entry.path()))
+      refuse_unfinished_write(root, "committed file", entry.path());
   }
 }
 

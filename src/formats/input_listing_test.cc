@@ -40,8 +40,8 @@ TEST_F(InputListingTest, NumbersInNamesAreOrderedByValue) {
 }
 
 TEST_F(InputListingTest, OnlyEntriesWithoutCommittedRowsAreSkipped) {
-  create_files({"_day=0/part-0.parquet", "_SUCCESS", "_common_metadata", "_temporary/0/part-0.parquet", ".part-0.crc",
-                "README", "readme.txt", "data.md", "_rows.npy", "notes.csv", "rows.orc", "_rows.orc", "_docs/a.txt"});
+  create_files({"_day=0/part-0.parquet", "_common_metadata", "_temporary/0/part-0.parquet", ".part-0.crc", "README",
+                "readme.txt", "data.md", "_rows.npy", "notes.csv", "rows.orc", "_rows.orc", "_docs/a.txt", "_SUCCESS"});
   EXPECT_THAT(list_names(), ElementsAre("_day=0/part-0.parquet", "_rows.npy", "_rows.orc", "notes.csv", "rows.orc"));
   create_files({"_backup/rows.npy"});
   EXPECT_THAT(get_refusal(), HasSubstr("_backup/rows.npy"));
