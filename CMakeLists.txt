@@ -31,8 +31,11 @@ find_package(GTest CONFIG REQUIRED)
 enable_testing()
 # Sanitizers slow the tests several times.
 find_package(Python 3 REQUIRED COMPONENTS Interpreter)
-set(CMAKE_TEST_LAUNCHER
-    ${Python_EXECUTABLE} ${PROJECT_SOURCE_DIR}/tests/process_stacks.py $<IF:$<BOOL:${CORESET_SANITIZERS}>,7200,900>)
+set(test_timeout_seconds 900)
+if(CORESET_SANITIZERS)
+  set(test_timeout_seconds 7200)
+endif()
+set(CMAKE_TEST_LAUNCHER ${Python_EXECUTABLE} ${PROJECT_SOURCE_DIR}/tests/process_stacks.py ${test_timeout_seconds})
 include(cmake/add_coreset_library.cmake)
 
 # Each directory depends only on those before it.
