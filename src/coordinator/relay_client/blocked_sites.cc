@@ -11,8 +11,8 @@ using Seconds = std::chrono::duration<double>;
 
 }  // namespace
 
-BlockedSites::BlockedSites(const std::string& region, JobContext& context, Runtime& runtime)
-    : key_("blockage/" + region), context_(context), runtime_(runtime) {
+BlockedSites::BlockedSites(std::string key, JobContext& context, Runtime& runtime)
+    : key_(std::move(key)), context_(context), runtime_(runtime) {
   const auto stored = parse_message<proto::BlockedStatus>(context.load_blob(key_).value_or(""));
   for (const proto::BlockingNode& site : stored.sites()) {
     outages_[site.node()].start_time =

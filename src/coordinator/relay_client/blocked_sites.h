@@ -16,8 +16,8 @@ namespace coreset {
 // nor a restart of the coordinator extends the site timeout. Thread-safe.
 class BlockedSites {
  public:
-  // Loads the stored durations. `context` and `runtime` must outlive the object.
-  BlockedSites(const std::string& region, JobContext& context, Runtime& runtime);
+  // Loads the durations that are stored under `key`. `context` and `runtime` must outlive the object.
+  BlockedSites(std::string key, JobContext& context, Runtime& runtime);
 
   // Returns the longest time that a site of `blocked_status` has blocked. A site that this relay reported earlier and
   // omits now has answered.

@@ -19,6 +19,8 @@ constexpr Milliseconds kMinSiteWait{250};
 constexpr Milliseconds kUsualSiteWait{8000};
 constexpr Milliseconds kMaxSiteWait{45'000};
 constexpr Milliseconds kMaxProbeInterval{20'000};
+// Each record of a relay's outage is a write to the job store.
+constexpr Milliseconds kOutageRecordInterval{1000};
 // Each failed handshake costs bytes. A transfer therefore pauses before it reopens its connections, and after
 // kMaxWideAttemptCount failures in a row it tries a single range.
 constexpr Milliseconds kMinTransferBackoff{100};
@@ -95,7 +97,8 @@ RegionClient::RegionClient(JobOperation& operation, const proto::Region& region)
       region_(region),
       site_timeout_(std::chrono::seconds(operation.specification.parameters().site_timeout_seconds())),
       max_report_bytes_(bound_report_bytes(region)),
-      blocked_sites_(region.name(), operation.dependencies.context, runtime_),
+      blocked_sites_("blockage/" + region.name(), operation.dependencies.context, runtime_),
+      relay_outage_("relay-outage/" + region.name(), operation.dependencies.context, runtime_),
       upload_window_(runtime_),
       download_window_(runtime_),
       channel_(operation, region) {
@@ -134,6 +137,13 @@ void RegionClient::report_blocking_nodes(Request& request, const std::vector<pro
 void RegionClient::handle_relay_failure(Request& request, const RelayFailure& failure) {
   const Milliseconds now = runtime_.get_monotonic_time();
   if (request.failure_count++ == 0) request.first_failure_time = now;
+  if (now >= next_outage_record_time_.load()) {
+    next_outage_record_time_ = now + kOutageRecordInterval;
+    proto::BlockedStatus outage;
+    outage.add_sites()->set_node(region_.name());
+    request.first_failure_time =
+        std::min(request.first_failure_time, now - relay_outage_.record_blocking_sites(0, outage));
+  }
   const Milliseconds outage_duration = now - request.first_failure_time;
   proto::BlockingNode relay;
   relay.set_node(region_.relays(request.relay.index));
@@ -181,6 +191,7 @@ void RegionClient::handle_blocking_sites(Request& request, const proto::BlockedS
 RelayExchange RegionClient::exchange_call(Request& request, proto::RelayCall call, const ByteDemand& demand) {
   const bool is_bulk = !call.has_prepare() || request.priority == CallPriority::kBulk;
   RelayExchange exchange = channel_.exchange_call(request.relay, request.step, std::move(call), demand, is_bulk);
+  relay_outage_.clear_sites();
   if (request.failure_count.exchange(0) > 0) operation_.progress.set_blocking_nodes(region_.name(), request.step, {});
   if (exchange.reply.has_log_size()) state_.lock()->relay_log_sizes[request.relay.index] = exchange.reply.log_size();
   return exchange;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -89,6 +90,8 @@ class RegionClient {
   const Milliseconds site_timeout_;
   const std::uint64_t max_report_bytes_;
   BlockedSites blocked_sites_;
+  BlockedSites relay_outage_;  // Lists the region itself while none of its relays answers.
+  std::atomic<Milliseconds> next_outage_record_time_{Milliseconds::min()};
   LinkWindow upload_window_;
   LinkWindow download_window_;
   Guarded<LogUpload> log_upload_;  // Locked during the upload, so that concurrent requests share it.

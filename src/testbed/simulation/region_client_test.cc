@@ -190,6 +190,22 @@ TEST_F(RegionClientTest, RestartsDoNotExtendTheSiteTimeout) {
   EXPECT_THAT(run_for_two_minutes, throws_error(ErrorCode::kFenced));
 }
 
+TEST_F(RegionClientTest, RestartsDoNotExtendTheTimeoutOfUnreachableRelays) {
+  const auto run_for_two_minutes = [&] {
+    const Milliseconds crash_time = runtime_.get_monotonic_time() + seconds(120);
+    call_region([&](const auto&, const auto&) -> proto::RelayReply {
+      const bool has_crashed = runtime_.get_monotonic_time() >= crash_time;
+      throw Error(has_crashed ? ErrorCode::kFenced : ErrorCode::kUnavailable, "no reply");
+    });
+  };
+
+  EXPECT_THAT(run_for_two_minutes, throws_error(ErrorCode::kFenced));
+  EXPECT_THAT(run_for_two_minutes, throws_error(ErrorCode::kFenced));
+  EXPECT_THAT(run_for_two_minutes, throws_error(ErrorCode::kDeadlineExceeded));
+  call_region([](const auto&, const auto&) { return make_payload(""); });
+  EXPECT_THAT(run_for_two_minutes, throws_error(ErrorCode::kFenced));
+}
+
 TEST_F(RegionClientTest, DeniedSiteCallGetsItsBytesOrStopsTheJob) {
   const auto require_bytes = [&](std::uint64_t size_bytes) {
     return call_region([=](const auto&, const proto::RelayCall& request) {
