@@ -134,6 +134,27 @@ def test_job_survives_three_restarts_of_the_largest_regions_relay(tmp_path):
         check_job_under_faults(cluster, restart_relay)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=coreset.ResourceExhaustedError, reason="each restarted relay fetches its whole sample again"
+)
+def test_job_with_all_rows_in_one_region_survives_five_restarts_of_its_relay(tmp_path):
+    def count_site_bytes():
+        counts = cluster.get_status()["bytes"]
+        return counts["total"] - counts["cross_region"]
+
+    with start_cluster(tmp_path, link_mbit=0.5) as cluster:  # The coreset takes a minute to cross this link.
+        np.save(tmp_path / "rows.npy", np.random.default_rng(0).standard_normal((200_000, 256), np.float32))
+        run_command("ingest", tmp_path / "rows.npy", site=SITE, config=cluster.config_path)
+        job_id = cluster.client.submit_job(K, allow_empty_sites=True)["job_id"]
+        cluster.wait_for_step(job_id, "coreset")
+        sample_bytes = count_site_bytes()
+        for _ in range(5):
+            expected_bytes = count_site_bytes() + sample_bytes / 2
+            cluster.restart_node(RELAY)
+            wait_until(lambda limit=expected_bytes: count_site_bytes() > limit or cluster.has_ended(job_id))
+        cluster.client.wait_for_job(job_id, timeout_seconds=300)
+
+
 def test_job_survives_a_rolling_restart_of_every_node(tmp_path):
     def restart_every_node(job_id):
         cluster.wait_for_step(job_id, "sample")
