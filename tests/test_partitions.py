@@ -254,7 +254,7 @@ def test_stale_holder_replaces_a_partition_with_the_contents_that_it_has(service
     service.ingest_rows(path, partition="1")
     other_path = write_table(tmp_path / "second.parquet", make_rows(2, 70), "second")
     service.ingest_rows(other_path, partition="1", **replica_options)
-    service.ingest_rows(path, partition="1")
+    service.ingest_rows(path, partition="1", key="revert")
     assert service.client.fetch_report(service.run_job())["point_count"] == 100
 
 

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/bytes.h"
+#include "base/error.h"
 #include "base/hash.h"
 
 namespace coreset {
@@ -15,6 +16,16 @@ inline std::string compute_digest(std::string_view bytes) {
   XXH128_canonical_t digest;
   XXH128_canonicalFromHash(&digest, XXH3_128bits(bytes.data(), bytes.size()));
   return std::string(view_bytes(digest.digest));
+}
+
+// Starts the name of each partition that was ingested without one.
+inline constexpr char kUnnamedPrefix = '+';
+
+inline Error make_concurrent_change_error(std::string_view partition) {
+  return {ErrorCode::kConflict,
+          "a command at another holder changed partition={} during this ingest, so these rows were not added; check "
+          "`coreset partitions`, and repeat the ingest",
+          partition};
 }
 
 // Names are compared as bytes. Both bounds are inclusive, and an empty one is open.

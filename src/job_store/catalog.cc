@@ -305,7 +305,12 @@ void Catalog::reserve_record(const std::string& dataset, const proto::SiteRecord
 void Catalog::reserve_version(const std::string& dataset, const proto::SiteRecord& record) {
   name_conflicts(dataset, record, [&] {
     reserve_record(dataset, record, [&](const proto::CatalogSite& site, const HistoryLoader& load_history) {
-      return apply_record(site, record, load_history);
+      proto::CatalogSite result = apply_record(site, record, load_history);
+      for (const proto::Partition& partition : record.partitions()) {
+        if (record.order() == 0 || partition.order() != record.order()) continue;
+        if (!contains_partition(result.partitions(), partition)) throw make_concurrent_change_error(partition.name());
+      }
+      return result;
     });
   });
 }

@@ -8,23 +8,10 @@
 
 #include "base/error.h"
 #include "base/partition_digest.h"
+#include "job_store/record_merge.h"
 
 namespace coreset {
 namespace {
-
-using PartitionMap = std::map<std::string, proto::Partition>;
-
-template <typename Element, typename Predicate>
-void erase_elements(google::protobuf::RepeatedPtrField<Element>& elements, const Predicate& should_erase) {
-  elements.erase(std::remove_if(elements.begin(), elements.end(), should_erase), elements.end());
-}
-
-proto::Partition extract_identity(const proto::Partition& partition) {
-  proto::Partition identity;
-  identity.set_name(partition.name());
-  identity.set_digest(partition.digest());
-  return identity;
-}
 
 proto::Partition summarize_files(proto::Partition partition) {
   erase_elements(*partition.mutable_files(), [](const auto& file) { return file.id_file_checksum() == 0; });
@@ -61,6 +48,7 @@ proto::CatalogHolder& update_holder(proto::CatalogSite& site, const proto::SiteR
   }
   proto::CatalogHolder& holder = *std::ranges::find(holders, record.holder(), &proto::CatalogHolder::name);
   if (!is_same_commit(holder.version(), record.version())) holder.clear_discarded_version();
+  holder.set_order(std::max(get_recorded_order(holder), record.order()));
   *holder.mutable_version() = record.version();
   holder.clear_partitions();
   for (const proto::Partition& partition : record.partitions()) *holder.add_partitions() = extract_identity(partition);
@@ -92,6 +80,8 @@ void set_partitions(proto::CatalogSite& site, const PartitionMap& partitions, co
   if (!is_changed && !is_new_commit) return;
   *site.mutable_version() = record.version();
   site.mutable_version()->set_version(std::max(previous.version() + 1, record.version().version()));
+  // The holder may list partitions that the site lacks. A site with rows but no partitions counts as unlisted.
+  if (partitions.empty()) site.mutable_version()->set_row_count(0);
 }
 
 void add_revocation(proto::CatalogSite& site, proto::Revocation::Cause cause, const PartitionLifetime& lifetime) {
@@ -108,38 +98,45 @@ void add_revocation(proto::CatalogSite& site, proto::Revocation::Cause cause, co
   }
 }
 
-void add_purged_partition(proto::CatalogSite& site, const proto::Partition& partition) {
-  if (contains_partition(site.purged(), partition)) return;
-  *site.add_purged() = extract_identity(partition);
-  std::ranges::stable_sort(*site.mutable_purged(), {}, &proto::Partition::name);
-}
-
-// A purge of a name also covers the earlier contents that only other holders have, or that were collected.
+// A purge of a name also covers the earlier contents that only other holders have, or that were collected. It spares
+// contents that a later command stored.
 void apply_purges(proto::CatalogSite& site, const proto::SiteRecord& record, const HistoryLoader& load_history) {
   const auto is_current = [&](const auto& partition) { return contains_partition(site.partitions(), partition); };
   erase_elements(*site.mutable_purged(), is_current);
-  std::set<std::string> names;
-  for (const proto::Partition& partition : record.purged()) {
-    if (is_current(partition) || contains_partition(site.purged(), partition)) continue;
-    names.insert(partition.name());
-    add_purged_partition(site, partition);
+  // By name, the order of the last purge. The empty name stands for all.
+  std::map<std::string, std::uint64_t> purge_orders;
+  const auto add_purge = [&](const std::string& name, std::uint64_t order) {
+    purge_orders[name] = std::max(purge_orders[name], order > 0 ? order : site.order() + 1);
+  };
+  for (const proto::Partition& partition : record.purged()) add_purge(partition.name(), partition.order());
+  for (const proto::Removal& removal : record.removals()) {
+    if (removal.is_purge()) add_purge(removal.partition(), removal.order());
   }
-  for (const PartitionLifetime& lifetime : record.is_purge() ? load_history() : std::vector<PartitionLifetime>()) {
+  if (purge_orders.empty()) return;
+
+  const std::vector<PartitionLifetime> history = load_history();
+  std::set<std::pair<std::string, std::string>> spared_contents;
+  for (const PartitionLifetime& lifetime : history) {
     const proto::Partition& partition = lifetime.partition;
-    if ((record.is_replacement() || std::ranges::contains(record.purged_partitions(), partition.name())) &&
-        !is_current(partition) && !contains_partition(site.purged(), partition)) {
-      names.insert(partition.name());
-    }
+    if (partition.order() < std::max(purge_orders[partition.name()], purge_orders[""])) continue;
+    spared_contents.emplace(partition.name(), partition.digest());
   }
-  if (names.empty()) return;
-  add_revocation(
-      site, proto::Revocation::CAUSE_PURGE,
-      {.added_version = 1, .removed_version = std::min(site.last_unlisted_version() + 1, site.version().version())});
-  for (const PartitionLifetime& lifetime : load_history()) {
-    if (!names.contains(lifetime.partition.name()) || is_current(lifetime.partition)) continue;
+  const auto is_purged = [&](const proto::Partition& partition) {
+    return !is_current(partition) && !spared_contents.contains({partition.name(), partition.digest()});
+  };
+  const int previous_count = site.purged_size();
+  for (const proto::Partition& partition : record.purged()) {
+    if (is_purged(partition)) add_purged_partition(site, partition);
+  }
+  for (const PartitionLifetime& lifetime : history) {
+    if (!is_purged(lifetime.partition)) continue;
     add_purged_partition(site, lifetime.partition);
     add_revocation(site, proto::Revocation::CAUSE_PURGE, lifetime);
   }
+  if (site.purged_size() == previous_count) return;
+  add_revocation(
+      site, proto::Revocation::CAUSE_PURGE,
+      {.added_version = 1, .removed_version = std::min(site.last_unlisted_version() + 1, site.version().version())});
 }
 
 // Applies a retirement to the partitions that the catalog did not know at the time.
@@ -210,33 +207,23 @@ proto::CatalogSite apply_record(const proto::CatalogSite& site, const proto::Sit
                 holder.version().store_id());
   }
   if (site.is_retired() && is_unlisted(holder)) return list_retired_partitions(site, record);
-  PartitionMap partitions;
-  for (const proto::Partition& partition : site.partitions()) {
-    const bool was_held = contains_partition(holder.partitions(), partition) &&
-                          !std::ranges::contains(record.followed_drops(), partition.name());
-    const bool is_dropped =
-        record.is_replacement() || was_held || std::ranges::contains(record.dropped_partitions(), partition.name());
-    if (!is_dropped || contains_partition(record.partitions(), partition)) partitions[partition.name()] = partition;
+  proto::CatalogSite result = site;
+  const PartitionMap partitions = merge_record(result, record);
+  // After a restore, the retirement may be older than the holder's rows.
+  if (site.is_retired() && (!partitions.empty() || (record.is_acknowledged() && !record.partitions().empty()))) {
+    throw Error(ErrorCode::kConflict, "the site is retired; `coreset site-accept` returns it to the dataset");
   }
-  for (const proto::Partition& partition : record.partitions()) {
-    // What the holder had before is either current, or has since been replaced or dropped at another holder.
-    const bool is_requested =
-        record.is_replacement() || std::ranges::contains(record.dropped_partitions(), partition.name());
-    if (contains_partition(holder.partitions(), partition) && !is_requested) continue;
-    if (site.is_retired()) {
-      throw Error(ErrorCode::kConflict, "the site is retired; `coreset site-accept` returns it to the dataset");
-    }
-    if (record.holder() != record.version().site() && contains_partition(site.purged(), partition)) {
+  for (const auto& [name, partition] : partitions) {
+    if (record.holder() != record.version().site() && !record.is_acknowledged() &&
+        contains_partition(site.purged(), partition)) {
       throw Error(ErrorCode::kConflict, "these contents of partition={} were purged; ingest the site's current files",
-                  partition.name());
+                  name);
     }
-    partitions[partition.name()] = partition;
   }
   if (found == nullptr && site.partitions().empty() && site.version().version() == site.last_unlisted_version() &&
       site.version().row_count() > 0) {
     throw Error(ErrorCode::kConflict, "its partitions are not recorded yet; run `coreset site-collect` on its host");
   }
-  proto::CatalogSite result = site;
   if (!site.is_retired()) set_partitions(result, partitions, record);
   update_holder(result, record);
   apply_purges(result, record, load_history);
@@ -247,18 +234,36 @@ proto::CatalogSite apply_acceptance(const proto::CatalogSite& site, const proto:
                                     const HistoryLoader& load_history) {
   const auto is_held_by_other = [&](const proto::Partition& partition) {
     return std::ranges::any_of(site.holders(), [&](const proto::CatalogHolder& holder) {
-      return holder.name() != record.holder() && contains_partition(holder.partitions(), partition);
+      return holder.name() != record.holder() && !std::ranges::contains(record.removed_holders(), holder.name()) &&
+             contains_partition(holder.partitions(), partition);
     });
   };
+  proto::CatalogSite result = site;
+  PartitionMap partitions = merge_record(result, record);
+  std::erase_if(partitions, [&](const auto& entry) {
+    if (is_held_by_other(entry.second) || contains_partition(record.partitions(), entry.second)) return false;
+    // The lost commands may be repeated, so they are no late retries.
+    erase_elements(*result.mutable_superseded(), [&](const proto::Partition& superseded) {
+      return superseded.name().empty() || superseded.name() == entry.first;
+    });
+    return true;
+  });
   // Where another holder has part of the newest version, an older disk must not bring back what was since removed.
+  // Otherwise it undoes its holder's lost commands, but no purge and no other holder's removal.
   const bool has_replica = std::ranges::any_of(site.partitions(), is_held_by_other);
-  PartitionMap partitions;
-  for (const proto::Partition& partition : has_replica ? site.partitions() : record.partitions()) {
-    if (is_held_by_other(partition) || contains_partition(record.partitions(), partition)) {
-      partitions[partition.name()] = partition;
+  for (const proto::Partition& partition : record.partitions()) {
+    const auto is_lost_earlier = [&](const proto::Revocation& revocation) {
+      return revocation.cause() == proto::Revocation::CAUSE_ACCEPTANCE && revocation.partition() == partition.name() &&
+             revocation.digest() == partition.digest();
+    };
+    const auto is_binding = [&](const proto::Removal& removal) {
+      return is_removed_by(partition, removal) && (has_replica || removal.holder() != record.holder());
+    };
+    if ((!has_replica || std::ranges::any_of(site.revocations(), is_lost_earlier)) &&
+        !contains_partition(result.purged(), partition) && std::ranges::none_of(result.removals(), is_binding)) {
+      partitions.try_emplace(partition.name(), partition);
     }
   }
-  proto::CatalogSite result = site;
   result.set_is_retired(false);
   set_partitions(result, partitions, record);
   proto::CatalogHolder& holder = update_holder(result, record);
@@ -282,7 +287,9 @@ proto::CatalogSite apply_acceptance(const proto::CatalogSite& site, const proto:
   add_revocation(result, proto::Revocation::CAUSE_ACCEPTANCE,
                  {.added_version = last_kept_version + 1, .removed_version = site.last_unlisted_version() + 1});
   for (const PartitionLifetime& lifetime : load_history()) {
-    const bool is_lost = lifetime.removed_version == 0 || (!has_replica && lifetime.added_version > last_kept_version);
+    const bool is_lost = lifetime.removed_version == 0 ||
+                         (!has_replica && !contains_partition(record.former_partitions(), lifetime.partition) &&
+                          !contains_partition(record.partitions(), lifetime.partition));
     if (is_lost && !contains_partition(result.partitions(), lifetime.partition)) {
       add_revocation(result, proto::Revocation::CAUSE_ACCEPTANCE, lifetime);
     }
@@ -306,6 +313,21 @@ proto::CatalogSite apply_retirement(const proto::CatalogSite& site, bool should_
     for (const PartitionLifetime& lifetime : load_history()) add_purged_partition(result, lifetime.partition);
   }
   return result;
+}
+
+proto::SiteRetention describe_partitions(const proto::CatalogSite& site, std::uint64_t unix_ms) {
+  proto::SiteRetention retention;
+  *retention.mutable_purged() = site.purged();
+  for (const proto::Partition& partition : site.partitions()) (*retention.add_current() = partition).clear_files();
+  for (const proto::Partition& partition : site.superseded()) {
+    if (partition.name().empty() ||
+        std::ranges::binary_search(site.partitions(), partition.name(), {}, &proto::Partition::name)) {
+      *retention.add_superseded() = partition;
+    }
+  }
+  // The time also exceeds the orders that a restore has lost.
+  retention.set_order(std::max(site.order() + 1, unix_ms));
+  return retention;
 }
 
 const proto::Revocation* find_revocation(const proto::CatalogSite& site, const proto::SiteVersion& version) {

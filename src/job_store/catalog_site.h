@@ -40,14 +40,17 @@ using HistoryLoader = std::function<std::vector<PartitionLifetime>()>;
 [[nodiscard]] proto::CatalogSite apply_record(const proto::CatalogSite& site, const proto::SiteRecord& record,
                                               const HistoryLoader& load_history);
 
-// Returns `site` after an operator has confirmed that `record` is all that the holder has. Partitions that no holder
-// has any more are dropped and revoked.
+// Returns `site` after an operator has confirmed that `record` is all that the holder has. Changes that the catalog
+// lacks are applied, and partitions that no holder has any more are dropped and revoked.
 [[nodiscard]] proto::CatalogSite apply_acceptance(const proto::CatalogSite& site, const proto::SiteRecord& record,
                                                   const HistoryLoader& load_history);
 
 // Returns `site` without partitions, and with all of its versions revoked.
 [[nodiscard]] proto::CatalogSite apply_retirement(const proto::CatalogSite& site, bool should_purge,
                                                   const HistoryLoader& load_history);
+
+// Returns the fields of a SiteRetention that depend on no job. `unix_ms` is the current time.
+[[nodiscard]] proto::SiteRetention describe_partitions(const proto::CatalogSite& site, std::uint64_t unix_ms);
 
 // Returns a revocation of a partition that `version` selects, preferably a purge, or null if there is none.
 [[nodiscard]] const proto::Revocation* find_revocation(const proto::CatalogSite& site,

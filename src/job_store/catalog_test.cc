@@ -178,7 +178,7 @@ TEST_P(CatalogTest, StaleReplicaDoesNotBringBackReplacedOrDroppedPartitions) {
   EXPECT_THAT(list_files(select_newest()), ElementsAre("2:new", "3:y"));
 
   proto::SiteRecord drop = make_site_record("a", 3, {"3:y"}, "b");
-  drop.add_dropped_partitions("2");
+  drop.add_removals()->set_partition("2");
   record_version(drop);
   EXPECT_THAT(list_files(select_newest()), ElementsAre("3:y"));
 }

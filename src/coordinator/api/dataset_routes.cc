@@ -162,7 +162,15 @@ HttpResponse record_holder_version(const Call& call) {
 }
 
 HttpResponse accept_holder_version(const Call& call) {
-  call.get_lifecycle().accept_version(call.get_dataset(), parse_record(call));
+  proto::SiteRecord record = parse_record(call);
+  record.clear_removed_holders();
+  if (const auto site = get_catalog(call).find_site(call.get_dataset(), get_site(call))) {
+    const SiteRegions nodes = locate_sites(call.context.config, {});
+    for (const proto::CatalogHolder& holder : site->holders()) {
+      if (!nodes.contains(holder.name())) record.add_removed_holders(holder.name());
+    }
+  }
+  call.get_lifecycle().accept_version(call.get_dataset(), record);
   return make_json_response(Json::object());
 }
 

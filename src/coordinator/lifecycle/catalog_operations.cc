@@ -121,10 +121,9 @@ proto::SiteRetention JobLifecycle::get_retention(const std::string& dataset, con
   lock.unlock();
   store_.get_catalog().check_current();
   retention.set_is_restore_unconfirmed(is_restore_unconfirmed());
-  if (!site) return retention;
-  *retention.mutable_purged() = site->purged();
-  for (const proto::Partition& partition : site->partitions()) (*retention.add_current() = partition).clear_files();
-  if (!site->is_retired() || retention.is_restore_unconfirmed()) return retention;
+  retention.MergeFrom(describe_partitions(site ? *site : proto::CatalogSite::default_instance(),
+                                          static_cast<std::uint64_t>(runtime_.get_unix_time().count())));
+  if (!site || !site->is_retired() || retention.is_restore_unconfirmed()) return retention;
   retention.clear_job_ids();
   // `purged` lacks the partitions that were replaced under job store version 1.
   google::protobuf::erase_if(*retention.mutable_versions(), [&](const proto::SiteVersion& version) {

@@ -178,11 +178,7 @@ proto::Manifest DatasetDirectory::load_manifest(std::string_view site) const {
 
 void DatasetDirectory::check_history_includes(const proto::Manifest& manifest, std::string_view dataset,
                                               const proto::SiteVersion& recorded) const {
-  if (recorded.version() == 0) return;
-  if (recorded.version() > get_newest_version(manifest) || recorded.store_id() != manifest.store_id() ||
-      recorded.digest() != manifest.versions(static_cast<int>(recorded.version() - 1)).digest()) {
-    report_missing_version(manifest, dataset, recorded);
-  }
+  if (!includes_version(manifest, recorded)) report_missing_version(manifest, dataset, recorded);
 }
 
 void DatasetDirectory::report_missing_version(const proto::Manifest& manifest, std::string_view dataset,

@@ -24,6 +24,10 @@ bool has_files(const StoreContext& context, const proto::Manifest& manifest, con
   }
 }
 
+bool has_registered_files(const proto::PartitionEntry& entry) {
+  return std::ranges::any_of(entry.layout().extents(), &proto::Extent::has_registered);
+}
+
 PartitionFilter make_purge_filter(const proto::SiteRetention& retention) {
   std::set<PartitionKey> keys = collect_partition_keys(retention.purged());
   for (const proto::Partition& partition : retention.current()) keys.erase(make_partition_key(partition));
@@ -99,34 +103,115 @@ void DatasetWriter::synchronize_with_catalog() {
                 "confirm it with `coreset site-accept`",
                 context_.directory.get_path().string(), context_.dataset, context_.site);
   }
-  if (get_newest_version(manifest_) == 0) return;
+  find_acknowledged_version();
+  for (std::uint64_t version = std::max(acknowledged_version_, manifest_.migrated_version_count());
+       version < get_newest_version(manifest_); ++version) {
+    manifest_.mutable_versions(static_cast<int>(version))->set_is_interrupted(true);
+  }
   if (is_format_1) record_version({});
+  follow_catalog();
+}
 
-  const proto::SiteRetention retention = registry_.get_retention();
-  if (retention.is_restore_unconfirmed()) return;
+void DatasetWriter::find_acknowledged_version() {
+  for (const std::uint64_t version : context_.directory.list_files().acknowledged_versions) {
+    if (version <= get_newest_version(manifest_)) acknowledged_version_ = version;
+  }
+}
+
+void DatasetWriter::complete_interrupted_command() {
+  if (try_record_interrupted_version()) follow_catalog();
+}
+
+bool DatasetWriter::try_record_interrupted_version() {
+  if (recorded_version_ == get_newest_version(manifest_)) return false;
+  try {
+    record_version({});
+    return true;
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kConflict) throw;
+    // The current command may remove the cause.
+    spdlog::warn("{}", error.what());
+    return false;
+  }
+}
+
+void DatasetWriter::follow_catalog() {
+  catalog_ = registry_.get_retention();
+  // A catalog that lacks an acknowledged version was restored, and its drops and purges may be older than these rows.
+  if (!catalog_.is_restore_unconfirmed() && acknowledged_version_ > recorded_version_) {
+    record_version({});
+    catalog_ = registry_.get_retention();
+  }
+  if (!catalog_.is_restore_unconfirmed()) apply_catalog_removals();
+  parent_version_ = get_newest_version(manifest_);
+}
+
+void DatasetWriter::apply_catalog_removals() {
   std::set<std::string_view> current_names;
-  for (const proto::Partition& partition : retention.current()) current_names.insert(partition.name());
-  const PartitionFilter is_purged = make_purge_filter(retention);
+  for (const proto::Partition& partition : catalog_.current()) current_names.insert(partition.name());
+  const PartitionFilter is_purged = make_purge_filter(catalog_);
   VersionDraft draft(manifest_, true);
   draft.drop_partitions([&](const proto::PartitionEntry& entry) {
     // Until a version is recorded, the catalog's list lacks its partitions.
     return is_purged(entry) || (entry.added_version() <= recorded_version_ && !current_names.contains(entry.name()));
   });
   draft.purge_partitions(is_purged);
-  if (draft.has_changes()) commit_version(std::move(draft), {});
+  if (draft.has_changes()) {
+    // The interrupted command may be later than a purge.
+    if (try_record_interrupted_version()) {
+      follow_catalog();
+      return;
+    }
+    commit_version(std::move(draft), {});
+  }
   // Also after a crash between that commit and its record, since only a recorded removal is collected.
   const bool has_unrecorded_removal = std::ranges::any_of(manifest_.partitions(), [&](const auto& entry) {
     return entry.removed_version() > recorded_version_ && (entry.follows_drop() || entry.is_purged());
   });
-  if (has_unrecorded_removal) record_version({});
+  if (!has_unrecorded_removal) return;
+  record_version({});
+  catalog_ = registry_.get_retention();
+}
+
+PartitionList DatasetWriter::list_held_partitions(const proto::Manifest& manifest) const {
+  const std::set<PartitionKey> current_keys = collect_partition_keys(catalog_.current());
+  PartitionList partitions = list_current_partitions(manifest);
+  std::erase_if(partitions, [&](const proto::PartitionEntry* entry) {
+    return entry->added_version() <= recorded_version_ && !current_keys.contains(make_partition_key(*entry));
+  });
+  return partitions;
+}
+
+std::uint64_t DatasetWriter::get_next_order() const {
+  return std::max(catalog_.order(), get_order(manifest_, get_newest_version(manifest_)) + 1);
+}
+
+std::vector<proto::Removal> DatasetWriter::list_removals(const proto::Manifest& manifest,
+                                                         const CommandIntent& intent) const {
+  proto::Removal removal;
+  removal.set_order(intent.repeated_version > 0 ? get_order(manifest_, intent.repeated_version) : get_next_order());
+  removal.set_is_purge(intent.is_purge);
+  if (intent.is_replacement) {
+    const std::uint64_t version = intent.repeated_version > 0 ? intent.repeated_version : get_newest_version(manifest);
+    removal.set_digest(compute_list_digest(list_partitions(manifest, version)));
+    removal.set_key_checksum(compute_key_checksum(intent.key));
+    return {removal};
+  }
+  std::vector<proto::Removal> removals;
+  for (const std::string& name : intent.is_purge ? intent.purged_partitions : intent.dropped_partitions) {
+    removals.emplace_back(removal).set_partition(name);
+  }
+  return removals;
 }
 
 proto::SiteRecord DatasetWriter::make_record(const proto::Manifest& manifest, const CommandIntent& intent) const {
   proto::SiteRecord record = make_site_record(manifest, context_.site, recorded_version_);
-  record.mutable_dropped_partitions()->Assign(intent.dropped_partitions.begin(), intent.dropped_partitions.end());
-  record.set_is_replacement(intent.is_replacement);
-  record.mutable_purged_partitions()->Assign(intent.purged_partitions.begin(), intent.purged_partitions.end());
   record.set_is_purge(intent.is_purge);
+  record.set_is_acknowledged(acknowledged_version_ > recorded_version_);
+  // A commit has stored the command's removals in its version.
+  if (get_newest_version(manifest) == parent_version_) {
+    for (proto::Removal& removal : list_removals(manifest, intent)) *record.add_removals() = std::move(removal);
+  }
   return record;
 }
 
@@ -137,6 +222,7 @@ void DatasetWriter::complete_manifest(proto::Manifest& manifest) const {
   proto::VersionEntry& version = *manifest.mutable_versions()->rbegin();
   version.set_digest(compute_list_digest(list_current_partitions(manifest)));
   version.set_commit_unix_ms(context_.runtime.get_unix_time().count());
+  version.set_order(get_next_order());
 }
 
 void DatasetWriter::sync_partitions(const PartitionList& partitions) const {
@@ -188,8 +274,13 @@ void DatasetWriter::write_manifest(proto::Manifest manifest) {
 
 void DatasetWriter::commit_version(VersionDraft draft, const CommandIntent& intent,
                                    const PartitionList& new_partitions) {
+  // After an acceptance, the catalog takes only the version that directly follows the recorded one.
+  try_record_interrupted_version();
   proto::Manifest& manifest = draft.get_manifest();
   complete_manifest(manifest);
+  for (proto::Removal& removal : list_removals(manifest, intent)) {
+    *draft.get_version().add_removals() = std::move(removal);
+  }
   sync_partitions(new_partitions);
   registry_.reserve_version(make_record(manifest, intent));
   write_manifest(std::move(manifest));
@@ -197,7 +288,7 @@ void DatasetWriter::commit_version(VersionDraft draft, const CommandIntent& inte
 
 void DatasetWriter::mark_acknowledged() {
   const DatasetDirectory& directory = context_.directory;
-  recorded_version_ = get_newest_version(manifest_);
+  acknowledged_version_ = recorded_version_ = get_newest_version(manifest_);
   context_.get_file_system().create_file(directory.get_acknowledgment_path(recorded_version_));
   const std::set<std::uint64_t> versions = directory.list_files().acknowledged_versions;
   directory.sync_entries();
@@ -223,8 +314,25 @@ std::vector<std::string> DatasetWriter::record_version(const CommandIntent& inte
 }
 
 CommitReport DatasetWriter::publish_version(const CommandIntent& intent) {
+  const std::set<PartitionKey> held_keys = collect_partition_keys(make_record(manifest_, {}).partitions());
+  const bool removes_other_contents = std::ranges::any_of(catalog_.current(), [&](const proto::Partition& partition) {
+    return (intent.is_replacement || std::ranges::contains(intent.dropped_partitions, partition.name())) &&
+           !held_keys.contains(make_partition_key(partition));
+  });
+  // Every change of the site must be on a disk, so that it outlives a restore of the job store.
+  if (removes_other_contents && intent.repeated_version == 0 && get_newest_version(manifest_) == parent_version_) {
+    commit_version(VersionDraft(manifest_), intent);
+  }
   CommitReport report{.version = make_site_version(manifest_, context_.site, get_newest_version(manifest_))};
+  PartitionList added = list_current_partitions(manifest_);
+  std::erase_if(added, [&](const proto::PartitionEntry* entry) { return entry->added_version() <= recorded_version_; });
   std::vector<std::string> affected_job_ids = record_version(intent);
+  if (!added.empty() && intent.dropped_partitions.empty()) {
+    const std::set<PartitionKey> current_keys = collect_partition_keys(registry_.get_retention().current());
+    for (const proto::PartitionEntry* entry : added) {
+      if (!current_keys.contains(make_partition_key(*entry))) throw make_concurrent_change_error(entry->name());
+    }
+  }
   if (!intent.is_purge) {
     try_collect_garbage();
     return report;
@@ -249,22 +357,43 @@ void DatasetWriter::try_collect_garbage() {
 }
 
 proto::SiteVersion DatasetWriter::accept_state() {
-  // The disk may be older than a purge.
-  const PartitionFilter is_purged = make_purge_filter(registry_.get_retention());
-  VersionDraft draft(manifest_);
-  draft.drop_partitions(
-      [&](const proto::PartitionEntry& entry) { return is_purged(entry) || !has_files(context_, manifest_, entry); });
-  draft.purge_partitions(is_purged);
-  if (draft.has_changes()) {
+  const proto::SiteVersion recorded = registry_.get_recorded_version().value_or(proto::SiteVersion());
+  const bool has_recorded_version = includes_version(manifest_, recorded);
+  if (has_recorded_version) {
+    recorded_version_ = recorded.version();
+    find_acknowledged_version();
+  }
+  catalog_ = registry_.get_retention();
+  VersionDraft draft(manifest_, true);
+  draft.drop_partitions([&](const proto::PartitionEntry& entry) {
+    // This disk has lost nothing, and the volume of a registered file may only be unmounted.
+    return !(has_recorded_version && has_registered_files(entry)) && !has_files(context_, manifest_, entry);
+  });
+  // The return of a retired site must be on its disk, so that it outlives a restore of the job store.
+  const bool returns_partitions = recorded_version_ == get_newest_version(manifest_) && catalog_.current().empty() &&
+                                  !list_current_partitions(manifest_).empty();
+  if (draft.has_changes() || returns_partitions) {
     complete_manifest(draft.get_manifest());
     write_manifest(std::move(draft.get_manifest()));
   }
   context_.directory.sync_entries();
-  const proto::SiteRecord record = make_record(manifest_, {});
+  proto::SiteRecord record = make_record(manifest_, {});
+  for (const proto::PartitionEntry& entry : manifest_.partitions()) {
+    if (entry.removed_version() == 0) continue;
+    proto::Partition& partition = *record.add_former_partitions();
+    partition.set_name(entry.name());
+    partition.set_digest(entry.digest());
+  }
   registry_.accept_version(record);
   mark_acknowledged();
-  if (CollectionReport report; std::ranges::any_of(manifest_.partitions(), is_purged)) collect_garbage(report);
-  return record.version();
+  // The disk may be older than a purge. Only now does the catalog know the contents that were ingested again.
+  catalog_ = registry_.get_retention();
+  if (std::ranges::any_of(manifest_.partitions(), make_purge_filter(catalog_))) {
+    apply_catalog_removals();
+    CollectionReport report;
+    collect_garbage(report);
+  }
+  return make_site_version(manifest_, context_.site, get_newest_version(manifest_));
 }
 
 }  // namespace coreset

@@ -44,11 +44,13 @@ class VersionDraft {
 
 // What a command asked for, which the catalog also applies to partitions that only other holders have.
 struct CommandIntent {
-  // The site keeps only this holder's contents of these names, if it has any.
   std::vector<std::string> dropped_partitions;
   std::vector<std::string> purged_partitions;
   bool is_replacement = false;
   bool is_purge = false;
+  std::string key;
+  // If not 0, the command repeats the one that committed this version, and so spares whatever was stored since.
+  std::uint64_t repeated_version = 0;
 };
 
 // Changes one dataset, and holds its writer lock. Not thread-safe.
@@ -59,17 +61,26 @@ class DatasetWriter {
 
   [[nodiscard]] const StoreContext& get_context() const { return context_; }
   [[nodiscard]] const proto::Manifest& get_manifest() const { return manifest_; }
-  [[nodiscard]] std::uint64_t get_recorded_version() const { return recorded_version_; }
 
-  // Applies the drops and purges that other holders of the site have recorded. Throws kDataLoss if the manifest lacks
-  // the recorded version. Call before any method below, except accept_state.
+  // Records the acknowledged versions that the catalog lacks, and then applies the drops and purges that other holders
+  // of the site have recorded. Throws kDataLoss if the manifest lacks the recorded version, and kConflict if the
+  // catalog refuses such a version. Does neither while a restore is unconfirmed. Call before any method below, except
+  // accept_state.
   void synchronize_with_catalog();
+  // Records a version whose command ended before it could, unless the catalog refuses it.
+  void complete_interrupted_command();
+
+  // The site as the two methods above found it. A command decides from this, and not from the manifest.
+  [[nodiscard]] const proto::SiteRetention& get_catalog() const { return catalog_; }
+  // Returns the current partitions of `manifest` without those that another holder has replaced or dropped.
+  [[nodiscard]] PartitionList list_held_partitions(const proto::Manifest& manifest) const;
 
   // Makes `new_partitions`, whose files are not synced yet, and then `draft` durable. If this throws, the version may
   // still be committed.
   void commit_version(VersionDraft draft, const CommandIntent& intent, const PartitionList& new_partitions = {});
 
-  // Records the newest version in the catalog, and collects garbage. Throws if a purge is incomplete.
+  // Records the newest version in the catalog, and collects garbage. Throws if a purge is incomplete, and
+  // kConflict if a concurrent command at another holder has prevailed over a new partition.
   CommitReport publish_version(const CommandIntent& intent);
 
   void collect_garbage(CollectionReport& report);
@@ -81,6 +92,15 @@ class DatasetWriter {
 
  private:
   [[nodiscard]] proto::SiteRecord make_record(const proto::Manifest& manifest, const CommandIntent& intent) const;
+  [[nodiscard]] std::uint64_t get_next_order() const;
+  [[nodiscard]] std::vector<proto::Removal> list_removals(const proto::Manifest& manifest,
+                                                          const CommandIntent& intent) const;
+  void find_acknowledged_version();
+  // Returns whether there was one, and the catalog has taken it.
+  bool try_record_interrupted_version();
+  // Reads catalog_, and applies its removals unless it comes from a backup.
+  void follow_catalog();
+  void apply_catalog_removals();
   void complete_manifest(proto::Manifest& manifest) const;
   void sync_partitions(const PartitionList& partitions) const;
   void write_manifest(proto::Manifest manifest);
@@ -93,6 +113,11 @@ class DatasetWriter {
   proto::Manifest manifest_;
   bool is_manifest_durable_ = false;
   std::uint64_t recorded_version_ = 0;
+  // Above recorded_version_ only if the job store was restored.
+  std::uint64_t acknowledged_version_ = 0;
+  proto::SiteRetention catalog_;
+  // The newest version before the command's own commit.
+  std::uint64_t parent_version_ = 0;
 };
 
 }  // namespace coreset

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "base/error.h"
@@ -77,15 +78,18 @@ std::optional<std::uint64_t> find_keyed_version(const proto::Manifest& manifest,
 // Returns the current partitions with the contents that `version` gave to `partitions`. Throws kConflict if one is
 // gone, since a late retry cannot be told from a request to bring the rows back.
 PartitionList find_keyed_partitions(const proto::Manifest& manifest, std::uint64_t version,
-                                    const PartitionList& partitions, const IngestOptions& options) {
-  const PartitionList current = list_current_partitions(manifest);
-  std::string_view last_unnamed_name;
+                                    const PartitionList& current, const PartitionList& partitions,
+                                    const IngestOptions& options) {
+  std::string_view appended_name;
   for (const proto::PartitionEntry* entry : list_partitions(manifest, version)) {
-    if (entry->name().starts_with(kUnnamedPrefix)) last_unnamed_name = entry->name();
+    // An append that copies another holder's partition takes its name, which need not be the last.
+    if (entry->added_version() == version || (options.should_replace && entry->name().starts_with(kUnnamedPrefix))) {
+      appended_name = entry->name();
+    }
   }
   PartitionList matches;
   for (const proto::PartitionEntry* partition : partitions) {
-    const std::string_view name = partition->name().starts_with(kUnnamedPrefix) ? last_unnamed_name : partition->name();
+    const std::string_view name = partition->name().starts_with(kUnnamedPrefix) ? appended_name : partition->name();
     const auto match = std::ranges::equal_range(current, name, {}, &proto::PartitionEntry::name);
     if (match.empty() || match.front()->digest() != partition->digest()) {
       throw Error(ErrorCode::kConflict,
@@ -115,16 +119,16 @@ bool has_unchanged_inputs(FileSystem& file_system, const proto::PartitionEntry& 
          std::ranges::equal(stored.layout().extents(), partition.inputs, is_unchanged);
 }
 
-std::optional<DuplicateIngest> find_duplicate_ingest(const proto::Manifest& manifest, const PartitionList& partitions,
-                                                     const IngestOptions& options) {
+std::optional<DuplicateIngest> find_duplicate_ingest(const proto::Manifest& manifest, const PartitionList& held,
+                                                     const PartitionList& partitions, const IngestOptions& options) {
   DuplicateIngest duplicate;
   std::vector<StoredExtent> matches;
   if (!options.key.empty()) {
     duplicate.version = find_keyed_version(manifest, partitions, options).value_or(0);
     if (duplicate.version == 0) return std::nullopt;
-    matches = list_extents(find_keyed_partitions(manifest, duplicate.version, partitions, options));
+    matches = list_extents(find_keyed_partitions(manifest, duplicate.version, held, partitions, options));
   } else if (!options.should_replace && !partitions.empty() && partitions.front()->name().starts_with(kUnnamedPrefix)) {
-    matches = match_appended_content(list_current_partitions(manifest), *partitions.front(), options.dataset);
+    matches = match_appended_content(held, *partitions.front(), options.dataset);
   }
   for (const StoredExtent& match : matches) {
     if (match.extent->has_registered() && !options.should_register) {
@@ -133,17 +137,57 @@ std::optional<DuplicateIngest> find_duplicate_ingest(const proto::Manifest& mani
                   "copy; keep that file, or ingest the whole dataset with --replace",
                   options.dataset, match.partition->added_version(), match.extent->registered().path());
     }
-    duplicate.version = std::max(duplicate.version, match.partition->added_version());
+    if (options.key.empty()) duplicate.version = std::max(duplicate.version, match.partition->added_version());
     if (!std::ranges::contains(duplicate.partitions, match.partition)) duplicate.partitions.push_back(match.partition);
   }
   if (duplicate.version == 0) return std::nullopt;
   return duplicate;
 }
 
-void check_files_are_new(const proto::Manifest& manifest, const PartitionList& added, std::string_view dataset) {
+void check_not_late_retry(const proto::Manifest& manifest, const proto::SiteRetention& catalog,
+                          const PartitionList& partitions, const IngestOptions& options) {
+  std::set<PartitionKey> superseded_keys;
+  for (const proto::Partition& partition : catalog.superseded()) {
+    if (options.key.empty() || partition.key_checksum() == compute_key_checksum(options.key)) {
+      superseded_keys.insert(make_partition_key(partition));
+    }
+  }
+  // By digest, since the name of an append differs between attempts.
+  std::set<std::string_view> purged_digests;
+  for (const proto::PartitionEntry& entry : manifest.partitions()) {
+    if (options.key.empty() && entry.is_purged() && entry.row_count() > 0 &&
+        manifest.versions(static_cast<int>(entry.added_version() - 1)).is_interrupted()) {
+      purged_digests.insert(entry.digest());
+    }
+  }
+  const auto refuse_retry = [&](const std::string& reason) {
+    throw Error(ErrorCode::kConflict,
+                "cannot ingest into dataset={:?}: {}; nothing was changed. If this is no late retry or outdated copy, "
+                "pass a new --key",
+                options.dataset, reason);
+  };
+  std::set<PartitionKey> other_keys = collect_partition_keys(catalog.current());
+  for (const proto::PartitionEntry* entry : partitions) {
+    if (other_keys.erase(make_partition_key(*entry)) > 0) continue;
+    if (superseded_keys.contains(make_partition_key(*entry))) {
+      refuse_retry(fmt::format("partition={} had these rows before, and they have since been replaced", entry->name()));
+    }
+    if (purged_digests.contains(entry->digest())) {
+      refuse_retry(
+          fmt::format("the rows for partition={} were ingested before, and have since been purged", entry->name()));
+    }
+  }
+  if (options.should_replace && !other_keys.empty() &&
+      superseded_keys.contains({"", compute_list_digest(partitions)})) {
+    refuse_retry(fmt::format("these rows replaced the site's before, and partition={} was stored since",
+                             other_keys.begin()->first));
+  }
+}
+
+void check_files_are_new(const PartitionList& held, const PartitionList& added, std::string_view dataset) {
   // An unnamed partition's files are listed without their paths.
   std::multimap<std::pair<std::uint64_t, std::string_view>, StoredExtent> extents;
-  for (const StoredExtent& stored : list_extents(list_current_partitions(manifest))) {
+  for (const StoredExtent& stored : list_extents(held)) {
     const bool is_unnamed = stored.partition->name().starts_with(kUnnamedPrefix);
     const std::string_view path = get_source_file(*stored.extent).path();
     if (is_unnamed || !path.empty()) {

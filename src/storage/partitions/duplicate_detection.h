@@ -21,13 +21,20 @@ struct DuplicateIngest {
   PartitionList partitions;
 };
 
-// Finds the ingest with the same key, or, for an append without a name or key, those with the same rows. `partitions`
-// are the new ingest's. Throws kConflict if the two overlap in a way that only the user can resolve.
-std::optional<DuplicateIngest> find_duplicate_ingest(const proto::Manifest& manifest, const PartitionList& partitions,
-                                                     const IngestOptions& options);
+// Finds the ingest with the same key, or, for an append without a name or key, those with the same rows. `held` are the
+// manifest's partitions that are current in the catalog, and `partitions` the new ingest's. Throws kConflict if the two
+// overlap in a way that only the user can resolve.
+std::optional<DuplicateIngest> find_duplicate_ingest(const proto::Manifest& manifest, const PartitionList& held,
+                                                     const PartitionList& partitions, const IngestOptions& options);
 
-// Throws kConflict if a file of `added`, which are current partitions of `manifest`, is also in another one: as the
-// same path with the same rows, or as the same rows in an unnamed partition.
-void check_files_are_new(const proto::Manifest& manifest, const PartitionList& added, std::string_view dataset);
+// Throws kConflict if an ingest of `partitions` repeats an earlier one, and would undo a later command: if it replaces
+// a partition's contents by earlier ones, drops what was stored after the same replacement, or restores the purged rows
+// of an interrupted ingest. A key that the earlier ingest did not have marks a new one.
+void check_not_late_retry(const proto::Manifest& manifest, const proto::SiteRetention& catalog,
+                          const PartitionList& partitions, const IngestOptions& options);
+
+// Throws kConflict if a file of `added`, which are among `held`, is also in another of those partitions: as the same
+// path with the same rows, or as the same rows in an unnamed partition.
+void check_files_are_new(const PartitionList& held, const PartitionList& added, std::string_view dataset);
 
 }  // namespace coreset

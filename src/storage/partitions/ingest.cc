@@ -23,7 +23,7 @@ constexpr std::size_t kMaxConcurrentPartitionCount = 8;
 // One partition of the request.
 struct PartitionTask {
   const PartitionInput* input = nullptr;
-  // The current partition of that name, or null.
+  // This holder's partition of that name, if the site still has those contents; or null.
   const proto::PartitionEntry* stored = nullptr;
   // Whether `stored` is kept without reading the input.
   bool is_skipped = false;
@@ -60,13 +60,23 @@ bool has_same_stored_files(const proto::PartitionLayout& left, const proto::Part
           std::ranges::all_of(right.extents(), has_no_positions));
 }
 
-std::string find_next_unnamed_name(const PartitionList& current) {
+// Also follows the names that only the manifest has, because the catalog refused their record.
+std::string find_next_unnamed_name(const proto::SiteRetention& catalog, const PartitionList& held) {
   std::uint64_t last_number = 0;
-  for (const proto::PartitionEntry* entry : current) {
-    std::string_view name = entry->name();
-    consume_number(name, {&kUnnamedPrefix, 1}, last_number);
-  }
+  const auto skip_name = [&](std::string_view name) {
+    if (std::uint64_t number = 0; consume_number(name, {&kUnnamedPrefix, 1}, number)) {
+      last_number = std::max(last_number, number);
+    }
+  };
+  for (const proto::Partition& partition : catalog.current()) skip_name(partition.name());
+  for (const proto::PartitionEntry* entry : held) skip_name(entry->name());
   return make_unnamed_partition_name(last_number + 1);
+}
+
+// Returns null if `partitions` has none of that name.
+const proto::PartitionEntry* find_partition(const PartitionList& partitions, std::string_view name) {
+  const auto match = std::ranges::lower_bound(partitions, name, {}, &proto::PartitionEntry::name);
+  return match != partitions.end() && (*match)->name() == name ? *match : nullptr;
 }
 
 // The destructor removes the files of the partitions that were not committed.
@@ -77,14 +87,14 @@ class Ingest {
         writer_(writer),
         context_(writer.get_context()),
         is_unnamed_(request.partitions.empty()),
+        held_(writer.list_held_partitions(writer.get_manifest())),
         draft_(writer.get_manifest()) {
-    const PartitionList current = list_current_partitions(writer.get_manifest());
-    unnamed_input_ = {find_next_unnamed_name(options_.should_replace ? PartitionList() : current), request.inputs};
+    unnamed_input_ = {options_.should_replace ? make_unnamed_partition_name(1) : predict_appended_name(),
+                      request.inputs};
     for (const PartitionInput& input :
          is_unnamed_ ? std::span<const PartitionInput>(&unnamed_input_, 1) : std::span(request.partitions)) {
-      const auto stored = std::ranges::equal_range(current, input.name, {}, &proto::PartitionEntry::name);
       tasks_.push_back({.input = &input,
-                        .stored = stored.empty() ? nullptr : stored.front(),
+                        .stored = find_partition(held_, input.name),
                         .file_id = context_.runtime.generate_identifier()});
       names_.insert(input.name);
     }
@@ -111,40 +121,95 @@ class Ingest {
   IngestReport run_steps() {
     stage_partitions();
     describe_inputs();
-    CommandIntent intent{.is_replacement = options_.should_replace, .is_purge = options_.should_purge};
+    CommandIntent intent{
+        .is_replacement = options_.should_replace, .is_purge = options_.should_purge, .key = options_.key};
     const PartitionList partitions = list_staged_partitions();
+    const std::string input_digest = compute_input_digest(partitions);
     const std::optional<DuplicateIngest> duplicate =
-        find_duplicate_ingest(writer_.get_manifest(), partitions, options_);
+        find_duplicate_ingest(writer_.get_manifest(), held_, partitions, options_);
     if (duplicate) {
       // A user may delete the inputs after any acknowledged ingest.
       verify_partitions(duplicate->partitions);
-      report_.duplicate_version = duplicate->version;
+      report_.duplicate_version = intent.repeated_version = duplicate->version;
       report_.is_repeated_append = options_.key.empty();
-      intent.is_replacement &= duplicate->version == get_newest_version(writer_.get_manifest());
+      intent.is_replacement &= options_.should_purge;
     } else {
+      if (is_unnamed_ && !options_.should_replace && !tasks_.empty()) name_appended_partition(tasks_.front());
+      check_not_late_retry(writer_.get_manifest(), writer_.get_catalog(), partitions, options_);
       add_partitions();
-      intent.dropped_partitions = list_repeated_partitions();
       draft_.get_version().set_key(options_.key);
-      if (!options_.key.empty()) draft_.get_version().set_input_digest(compute_input_digest(partitions));
+      if (!options_.key.empty()) draft_.get_version().set_input_digest(input_digest);
     }
     if (options_.should_purge) {
       intent.purged_partitions = {names_.begin(), names_.end()};
-      draft_.purge_partitions(
-          [&](const proto::PartitionEntry& entry) { return options_.should_replace || names_.contains(entry.name()); });
+      draft_.purge_partitions([&](const proto::PartitionEntry& entry) {
+        return (options_.should_replace || names_.contains(entry.name())) &&
+               (!duplicate || entry.added_version() < duplicate->version);
+      });
     }
-    const std::uint64_t newest_version = get_newest_version(writer_.get_manifest());
-    if (draft_.has_changes() || newest_version == 0 || !draft_.get_version().key().empty()) {
+    const std::uint64_t parent_version = get_newest_version(writer_.get_manifest());
+    const bool is_empty_append = partitions.empty() && !options_.should_replace;
+    if (draft_.has_changes() || parent_version == 0 || !draft_.get_version().key().empty()) {
       writer_.commit_version(std::move(draft_), intent, changed_partitions_);
-    } else if (!duplicate && (!partitions.empty() || options_.should_replace)) {
-      report_.duplicate_version = newest_version;
     }
     CommitReport commit = writer_.publish_version(intent);
+    if (!duplicate && !is_empty_append && commit.version.version() == parent_version) {
+      report_.duplicate_version = parent_version;
+    }
     report_.version = std::move(commit.version);
     report_.affected_job_ids = std::move(commit.affected_job_ids);
     return std::move(report_);
   }
 
  private:
+  // Returns the site's partitions that only other holders have, and of which this append may be the copy.
+  [[nodiscard]] std::vector<const proto::Partition*> list_copy_candidates() const {
+    std::vector<const proto::Partition*> candidates;
+    for (const proto::Partition& partition : writer_.get_catalog().current()) {
+      const bool has_other_key = !options_.key.empty() && partition.key_checksum() != 0 &&
+                                 partition.key_checksum() != compute_key_checksum(options_.key);
+      if (!has_other_key && find_partition(held_, partition.name()) == nullptr) candidates.push_back(&partition);
+    }
+    return candidates;
+  }
+
+  void check_holds_all_partitions() const {
+    for (const proto::Partition& partition : writer_.get_catalog().current()) {
+      if (find_partition(held_, partition.name()) != nullptr) continue;
+      throw Error(
+          ErrorCode::kConflict,
+          "cannot append to dataset={:?}: this holder lacks the current partition={} (row_count={}) of site={}, "
+          "and the input has other rows or another --key; ingest that partition here first, or append at a "
+          "holder that has it",
+          options_.dataset, partition.name(), partition.row_count(), context_.site);
+    }
+  }
+
+  // The index depends on the name, and is written before the rows' digest is known.
+  [[nodiscard]] std::string predict_appended_name() const {
+    for (const proto::Partition* partition : list_copy_candidates()) {
+      if (partition->name().starts_with(kUnnamedPrefix)) return partition->name();
+    }
+    return find_next_unnamed_name(writer_.get_catalog(), held_);
+  }
+
+  // Rows that the site has at another holder take the name that they have there, and others an unused one. Only a
+  // holder of all partitions can tell that rows are new, and no other could serve them.
+  void name_appended_partition(PartitionTask& task) {
+    proto::PartitionEntry& entry = task.staged.entry;
+    const std::vector<const proto::Partition*> candidates = list_copy_candidates();
+    const auto original = std::ranges::find(candidates, entry.digest(), &proto::Partition::digest);
+    if (original == candidates.end()) check_holds_all_partitions();
+    const std::string name =
+        original != candidates.end() ? (*original)->name() : find_next_unnamed_name(writer_.get_catalog(), held_);
+    if (name == entry.name()) return;
+    unnamed_input_.name = name;
+    names_ = {unnamed_input_.name};
+    entry.set_name(name);
+    // Rebuilds the index.
+    std::ignore = Snapshot(context_, {}, schema_, {&entry}).list_segments();
+  }
+
   void verify_partitions(const PartitionList& partitions) const {
     const Snapshot snapshot(context_, {}, schema_, partitions);
     snapshot.check_files();
@@ -161,7 +226,7 @@ class Ingest {
   void stage_partitions() {
     schema_.set_dimension(writer_.get_manifest().schema().dimension());
     bool keeps_rows = false;
-    for (const proto::PartitionEntry* entry : list_current_partitions(writer_.get_manifest())) {
+    for (const proto::PartitionEntry* entry : held_) {
       keeps_rows |= entry->row_count() > 0 && !options_.should_replace && !names_.contains(entry->name());
     }
     for (PartitionTask& task : tasks_) {
@@ -215,19 +280,6 @@ class Ingest {
     return partitions;
   }
 
-  // Returns the partitions that were read with the contents that this holder has recorded. Its record then shows no
-  // change, although another holder may have replaced those contents.
-  [[nodiscard]] std::vector<std::string> list_repeated_partitions() const {
-    std::vector<std::string> names;
-    for (const PartitionTask& task : tasks_) {
-      if (task.stored != nullptr && !task.is_skipped && task.stored->digest() == task.staged.entry.digest() &&
-          task.stored->added_version() <= writer_.get_recorded_version()) {
-        names.push_back(task.input->name);
-      }
-    }
-    return names;
-  }
-
   // Keeps the stored files of a partition whose contents have not changed, unless they are damaged.
   bool try_keep_partition(PartitionTask& task) {
     proto::PartitionEntry& entry = task.staged.entry;
@@ -251,33 +303,37 @@ class Ingest {
 
   void add_partition(const PartitionTask& task) {
     const proto::PartitionEntry& entry = task.staged.entry;
-    if (task.stored != nullptr) {
-      check_keeps_rows("partition=" + entry.name(), task.stored->row_count(), entry.row_count());
-      check_same_directory(task);
+    const auto& current = writer_.get_catalog().current();
+    const auto replaced = std::ranges::lower_bound(current, entry.name(), {}, &proto::Partition::name);
+    if (replaced != current.end() && replaced->name() == entry.name() && replaced->digest() != entry.digest()) {
+      check_keeps_rows("partition=" + entry.name(), replaced->row_count(), entry.row_count());
+      check_same_directory(task, replaced->row_count());
     }
     draft_.add_partition(entry);
     changed_partitions_.push_back(&entry);
     report_.added_partitions.emplace_back(entry.name());
   }
 
-  void check_same_directory(const PartitionTask& task) const {
-    if (task.input->directory.empty() || task.stored->row_count() == 0 || options_.should_replace ||
-        options_.should_purge)
-      return;
+  void check_same_directory(const PartitionTask& task, std::uint64_t old_row_count) const {
+    if (task.input->directory.empty() || old_row_count == 0 || options_.should_replace || options_.should_purge) return;
     const std::string prefix = context_.get_file_system().resolve_path(task.input->directory) / "";
     // Symbolic links may lead out of the directory.
     std::set<std::string_view> input_paths;
     for (const proto::Extent& extent : task.staged.entry.layout().extents())
       input_paths.insert(get_source_file(extent).path());
-    for (const proto::Extent& extent : task.stored->layout().extents()) {
+    // The catalog has no directories, so this holder's contents of the name tell, even if they are stale.
+    const proto::PartitionEntry* stored =
+        find_partition(list_current_partitions(writer_.get_manifest()), task.input->name);
+    for (const proto::Extent& extent :
+         (stored != nullptr ? *stored : proto::PartitionEntry::default_instance()).layout().extents()) {
       const std::string_view path = get_source_file(extent).path();
       if (path.starts_with(prefix) || input_paths.contains(path)) return;
     }
     throw Error(ErrorCode::kConflict,
                 "cannot ingest {} into dataset={:?}: it would replace the row_count={} of partition={}, which came "
-                "from another directory; "
+                "from another directory or holder; "
                 "pass --partition with that name to replace them, or with a new name to keep them",
-                task.input->directory.string(), options_.dataset, task.stored->row_count(), task.input->name);
+                task.input->directory.string(), options_.dataset, old_row_count, task.input->name);
   }
 
   void check_keeps_rows(std::string_view subject, std::uint64_t old_row_count, std::uint64_t new_row_count) const {
@@ -288,13 +344,15 @@ class Ingest {
   }
 
   void add_partitions() {
-    const proto::Manifest& parent = writer_.get_manifest();
     if (options_.should_replace) {
-      const proto::SiteVersion replaced = make_site_version(parent, context_.site, get_newest_version(parent));
-      check_keeps_rows("site=" + context_.site, replaced.row_count(), report_.input_row_count);
-      draft_.get_version().set_is_replacement(replaced.version() > 0);
-      report_.dropped_partitions =
-          draft_.drop_partitions([&](const proto::PartitionEntry& entry) { return !names_.contains(entry.name()); });
+      std::uint64_t old_row_count = 0;
+      for (const proto::Partition& partition : writer_.get_catalog().current()) {
+        old_row_count += partition.row_count();
+        if (!names_.contains(partition.name())) report_.dropped_partitions.push_back(partition.name());
+      }
+      check_keeps_rows("site=" + context_.site, old_row_count, report_.input_row_count);
+      draft_.get_version().set_is_replacement(get_newest_version(writer_.get_manifest()) > 0);
+      draft_.drop_partitions([&](const proto::PartitionEntry& entry) { return !names_.contains(entry.name()); });
     }
     for (PartitionTask& task : tasks_) {
       if (!task.is_skipped && !try_keep_partition(task)) add_partition(task);
@@ -306,13 +364,16 @@ class Ingest {
       }
     }
     *draft_.get_manifest().mutable_schema() = schema_;
-    if (options_.key.empty()) check_files_are_new(draft_.get_manifest(), changed_partitions_, options_.dataset);
+    if (options_.key.empty())
+      check_files_are_new(writer_.list_held_partitions(draft_.get_manifest()), changed_partitions_, options_.dataset);
   }
 
   const IngestOptions& options_;
   DatasetWriter& writer_;
   const StoreContext& context_;
   bool is_unnamed_;
+  // Entries of the writer's manifest, and so valid only until the commit.
+  PartitionList held_;
   PartitionInput unnamed_input_;
   std::vector<PartitionTask> tasks_;  // In ascending order of name.
   std::set<std::string_view> names_;
@@ -344,6 +405,7 @@ void validate_ingest_request(const IngestRequest& request) {
 }
 
 IngestReport run_ingest(const IngestRequest& request, DatasetWriter& writer) {
+  writer.complete_interrupted_command();
   // Frees the space of a crashed attempt before this one needs it.
   writer.try_collect_garbage();
   return Ingest(request, writer).run_steps();

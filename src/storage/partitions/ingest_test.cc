@@ -200,7 +200,7 @@ TEST_F(IngestTest, EmptyInputIsAVersionButReplacesRowsOnlyOnRequest) {
 TEST_F(IngestTest, DatasetNamesAreNeverPaths) {
   const std::vector<std::string> datasets{"..", "../../escape", "/etc/passwd", "A", "a", std::string(1000, 'z')};
   for (std::size_t index = 0; index < datasets.size(); ++index) {
-    catalog.recorded.reset();
+    catalog = {};
     EXPECT_EQ(ingest_rows(make_rows(index + 1, 1), {.dataset = datasets[index]}).version.row_count(), index + 1);
   }
   EXPECT_EQ(open_store().list_datasets(), datasets);

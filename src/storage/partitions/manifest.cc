@@ -12,13 +12,16 @@
 namespace coreset {
 namespace {
 
-proto::Partition describe_partition(const proto::PartitionEntry& entry) {
+proto::Partition describe_partition(const proto::Manifest& manifest, const proto::PartitionEntry& entry) {
   proto::Partition partition;
   partition.set_name(entry.name());
   partition.set_digest(entry.digest());
   partition.set_row_count(entry.row_count());
   partition.set_max_magnitude(entry.max_magnitude());
   partition.set_total_weight(entry.total_weight());
+  partition.set_order(get_order(manifest, entry.added_version()));
+  partition.set_key_checksum(
+      compute_key_checksum(manifest.versions(static_cast<int>(entry.added_version() - 1)).key()));
   for (const proto::Extent& extent : entry.layout().extents()) {
     proto::PartitionFile& file = *partition.add_files();
     file.set_name(extent.name());
@@ -35,6 +38,20 @@ std::string format_digest(std::string_view digest) {
 }
 
 std::string make_unnamed_partition_name(std::uint64_t number) { return fmt::format("{}{:08}", kUnnamedPrefix, number); }
+
+std::uint64_t get_order(const proto::Manifest& manifest, std::uint64_t version) {
+  if (version == 0) return 0;
+  const proto::VersionEntry& entry = manifest.versions(static_cast<int>(version - 1));
+  return entry.order() > 0 ? entry.order() : static_cast<std::uint64_t>(entry.commit_unix_ms());
+}
+
+std::uint64_t compute_key_checksum(std::string_view key) { return key.empty() ? 0 : compute_checksum(key); }
+
+bool includes_version(const proto::Manifest& manifest, const proto::SiteVersion& version) {
+  return version.version() == 0 ||
+         (version.version() <= get_newest_version(manifest) && version.store_id() == manifest.store_id() &&
+          version.digest() == manifest.versions(static_cast<int>(version.version() - 1)).digest());
+}
 
 PartitionList list_partitions(const proto::Manifest& manifest, std::uint64_t version, std::string_view first_name,
                               std::string_view last_name) {
@@ -148,7 +165,11 @@ proto::SiteRecord make_site_record(const proto::Manifest& manifest, const std::s
   *record.mutable_version() = make_site_version(manifest, site, get_newest_version(manifest));
   *record.mutable_schema() = manifest.schema();
   for (const proto::PartitionEntry* entry : list_current_partitions(manifest)) {
-    *record.add_partitions() = describe_partition(*entry);
+    *record.add_partitions() = describe_partition(manifest, *entry);
+  }
+  record.set_order(get_order(manifest, get_newest_version(manifest)));
+  for (const proto::VersionEntry& version : manifest.versions() | std::views::drop(recorded_version)) {
+    record.mutable_removals()->MergeFrom(version.removals());
   }
   const std::set<PartitionKey> purged_keys = list_purged_partitions(manifest);
   for (const proto::PartitionEntry& entry : manifest.partitions()) {
@@ -157,6 +178,7 @@ proto::SiteRecord make_site_record(const proto::Manifest& manifest, const std::s
     proto::Partition& purged = *record.add_purged();
     purged.set_name(entry.name());
     purged.set_digest(entry.digest());
+    purged.set_order(get_order(manifest, entry.purge_command_version()));
   }
   return record;
 }

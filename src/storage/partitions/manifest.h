@@ -15,9 +15,6 @@
 
 namespace coreset {
 
-// Starts the name of each partition that was ingested without one.
-inline constexpr char kUnnamedPrefix = '+';
-
 // Entries of a manifest, in ascending order of name.
 using PartitionList = std::vector<const proto::PartitionEntry*>;
 
@@ -41,6 +38,13 @@ std::string format_digest(std::string_view digest);
 std::string make_unnamed_partition_name(std::uint64_t number);
 
 inline std::uint64_t get_newest_version(const proto::Manifest& manifest) { return manifest.versions().size(); }
+
+// Returns the order (proto/catalog.proto) of `version`, or 0 for version 0.
+std::uint64_t get_order(const proto::Manifest& manifest, std::uint64_t version);
+// Returns 0 for the empty key.
+std::uint64_t compute_key_checksum(std::string_view key);
+// Whether `version` is one that the store of `manifest` has committed, or version 0.
+bool includes_version(const proto::Manifest& manifest, const proto::SiteVersion& version);
 
 // Returns the partitions of `version` within the range of names.
 PartitionList list_partitions(const proto::Manifest& manifest, std::uint64_t version, std::string_view first_name = {},

@@ -89,8 +89,8 @@ std::string_view find_invalid_field(const proto::Manifest& manifest) {
          previous->removed_version() > entry.added_version())) {
       return "partitions";
     }
-    if (entry.added_version() == 0 ||
-        std::max(entry.added_version(), entry.removed_version()) > get_newest_version(manifest)) {
+    if (entry.added_version() == 0 || std::max({entry.added_version(), entry.removed_version(),
+                                                entry.purge_command_version()}) > get_newest_version(manifest)) {
       return "added_version";
     }
     if (const auto field = find_invalid_field(entry, manifest.schema().dimension()); !field.empty()) return field;
@@ -132,7 +132,8 @@ std::string encode_manifest(const proto::Manifest& manifest) {
 
 proto::Manifest decode_manifest(std::string_view bytes, std::string_view file_name) {
   proto::Manifest manifest;
-  parse_manifest(bytes, kManifestHeader, file_name, manifest);
+  parse_manifest(bytes, bytes.starts_with(kFormat2ManifestHeader) ? kFormat2ManifestHeader : kManifestHeader, file_name,
+                 manifest);
   validate_manifest(manifest, file_name);
   return manifest;
 }

@@ -1,0 +1,171 @@
+#include "job_store/record_merge.h"
+
+#include <vector>
+
+#include "base/error.h"
+#include "base/partition_digest.h"
+#include "job_store/catalog_site.h"
+
+namespace coreset {
+namespace {
+
+bool is_named_by(const proto::Partition& partition, const proto::Removal& removal) {
+  return removal.partition().empty() || removal.partition() == partition.name();
+}
+
+void insert_sorted(google::protobuf::RepeatedPtrField<proto::Partition>& partitions, proto::Partition partition) {
+  const auto index =
+      std::ranges::upper_bound(partitions, partition.name(), {}, &proto::Partition::name) - partitions.begin();
+  partitions.Add(std::move(partition));
+  std::rotate(partitions.pointer_begin() + index, partitions.pointer_end() - 1, partitions.pointer_end());
+}
+
+void add_superseded(proto::CatalogSite& site, const proto::Partition& partition) {
+  const auto is_equal = [&](const proto::Partition& other) {
+    return other.digest() == partition.digest() && other.key_checksum() == partition.key_checksum();
+  };
+  // An append never replaces a partition.
+  if (partition.name().starts_with(kUnnamedPrefix) ||
+      std::ranges::any_of(std::ranges::equal_range(site.superseded(), partition.name(), {}, &proto::Partition::name),
+                          is_equal)) {
+    return;
+  }
+  proto::Partition superseded = extract_identity(partition);
+  superseded.set_key_checksum(partition.key_checksum());
+  insert_sorted(*site.mutable_superseded(), std::move(superseded));
+}
+
+void store_removal(proto::CatalogSite& site, const proto::Removal& removal) {
+  site.set_order(std::max(site.order(), removal.order()));
+  if (removal.partition().empty()) {
+    proto::Partition replacement;
+    replacement.set_digest(removal.digest());
+    replacement.set_key_checksum(removal.key_checksum());
+    add_superseded(site, replacement);
+  }
+  const auto stored = std::ranges::find_if(*site.mutable_removals(), [&](const proto::Removal& other) {
+    return other.partition() == removal.partition() && other.holder() == removal.holder() &&
+           other.is_purge() == removal.is_purge();
+  });
+  if (stored == site.mutable_removals()->end()) {
+    *site.add_removals() = removal;
+  } else if (stored->order() < removal.order()) {
+    *stored = removal;
+  }
+}
+
+// Returns the removals of `record`, each with its order and holder.
+std::vector<proto::Removal> list_removals(const proto::CatalogSite& site, const proto::CatalogHolder& holder,
+                                          const proto::SiteRecord& record, std::uint64_t record_order) {
+  std::vector<proto::Removal> removals(record.removals().begin(), record.removals().end());
+  // A version of manifest format 2 has no removals, and shows a drop only by the partition's absence.
+  if (record.version().store_id() == holder.version().store_id() &&
+      record.version().version() > holder.version().version()) {
+    for (const proto::Partition& partition : holder.partitions()) {
+      if (!std::ranges::binary_search(record.partitions(), partition.name(), {}, &proto::Partition::name) &&
+          contains_partition(site.partitions(), partition) &&
+          !std::ranges::contains(record.followed_drops(), partition.name()) &&
+          std::ranges::none_of(record.removals(), std::bind_front(is_named_by, std::cref(partition)))) {
+        removals.emplace_back().set_partition(partition.name());
+      }
+    }
+  }
+  for (proto::Removal& removal : removals) {
+    if (removal.order() == 0) removal.set_order(record_order);
+    removal.set_holder(record.holder());
+  }
+  return removals;
+}
+
+// Adds `partition`, which the holder has stored since its last record, unless a command of a higher order prevails.
+void merge_partition(proto::CatalogSite& site, const proto::CatalogHolder& holder, const proto::SiteRecord& record,
+                     const proto::Partition& partition, PartitionMap& partitions) {
+  const auto current = partitions.find(partition.name());
+  if (current != partitions.end() && current->second.digest() == partition.digest()) return;
+  bool is_outdated = current != partitions.end() && current->second.order() >= partition.order();
+  bool is_removed = false;
+  for (const proto::Removal& removal : site.removals()) {
+    if (!is_removed_by(partition, removal)) continue;
+    is_removed = true;
+    if (removal.is_purge()) add_purged_partition(site, partition);
+  }
+  if (!is_removed && current != partitions.end() && partition.name().starts_with(kUnnamedPrefix) &&
+      !contains_partition(holder.partitions(), current->second)) {
+    if (record.is_acknowledged()) {
+      throw Error(ErrorCode::kConflict,
+                  "another holder has appended other rows as partition={} since the job store was restored; append "
+                  "this holder's files of it there, remove this holder's copy, and run `coreset site-accept`",
+                  partition.name());
+    }
+    is_outdated = true;
+  }
+  if (is_outdated || is_removed) {
+    add_superseded(site, partition);
+  } else {
+    partitions[partition.name()] = partition;
+  }
+}
+
+}  // namespace
+
+proto::Partition extract_identity(const proto::Partition& partition) {
+  proto::Partition identity;
+  identity.set_name(partition.name());
+  identity.set_digest(partition.digest());
+  return identity;
+}
+
+std::uint64_t get_recorded_order(const proto::CatalogHolder& holder) {
+  return holder.order() > 0 ? holder.order() : static_cast<std::uint64_t>(holder.version().commit_unix_ms());
+}
+
+bool is_removed_by(const proto::Partition& partition, const proto::Removal& removal) {
+  return is_named_by(partition, removal) && partition.order() < removal.order();
+}
+
+void add_purged_partition(proto::CatalogSite& site, const proto::Partition& partition) {
+  if (!contains_partition(site.purged(), partition)) insert_sorted(*site.mutable_purged(), extract_identity(partition));
+}
+
+PartitionMap merge_record(proto::CatalogSite& site, const proto::SiteRecord& record) {
+  const proto::CatalogHolder* found = find_holder(site, record.holder());
+  const proto::CatalogHolder& holder = found != nullptr ? *found : proto::CatalogHolder::default_instance();
+  const std::uint64_t record_order = record.order() > 0 ? record.order() : site.order() + 1;
+  const std::vector<proto::Removal> removals = list_removals(site, holder, record, record_order);
+  const bool is_later_version = record.version().version() > holder.version().version() &&
+                                record.version().store_id() == holder.version().store_id();
+
+  PartitionMap partitions;
+  for (const proto::Partition& partition : site.partitions()) partitions[partition.name()] = partition;
+  std::vector<proto::Partition> added;
+  for (proto::Partition partition : record.partitions()) {
+    const bool was_held = contains_partition(holder.partitions(), partition);
+    const bool is_first_listing = holder.version().version() == 0 || is_unlisted(holder);
+    const bool is_new = !was_held && (is_later_version || is_first_listing);
+    if (partition.order() == 0 && is_new) partition.set_order(record_order);
+    // A command that removes other contents and keeps these has stored them again.
+    for (const proto::Removal& removal : removals) {
+      if (is_removed_by(partition, removal)) partition.set_order(removal.order());
+    }
+    if (contains_partition(site.partitions(), partition)) {
+      proto::Partition& current = partitions[partition.name()];
+      current.set_order(std::max(current.order(), partition.order()));
+    }
+    site.set_order(std::max(site.order(), partition.order()));
+    if (partition.order() > get_recorded_order(holder) || (is_new && !contains_partition(site.purged(), partition)))
+      added.push_back(std::move(partition));
+  }
+  for (const proto::Removal& removal : removals) {
+    std::erase_if(partitions, [&](const auto& entry) { return is_removed_by(entry.second, removal); });
+    store_removal(site, removal);
+  }
+  for (const proto::Partition& partition : added) merge_partition(site, holder, record, partition, partitions);
+  for (const proto::Partition& partition : site.partitions()) {
+    const auto current = partitions.find(partition.name());
+    if (current == partitions.end() || current->second.digest() != partition.digest()) add_superseded(site, partition);
+  }
+  site.set_order(std::max(site.order(), record.order()));
+  return partitions;
+}
+
+}  // namespace coreset
