@@ -13,11 +13,11 @@ double sum_squares(std::size_t count, const GetValue& get_value) {
   return sum_terms(count, [&](std::size_t index) { return get_value(index) * get_value(index); });
 }
 
+}  // namespace
+
 double compute_norm(std::span<const double> values) {
   return std::sqrt(sum_squares(values.size(), [&](std::size_t column) { return values[column]; }));
 }
-
-}  // namespace
 
 double compute_float64_cost(std::span<const double> first, std::span<const double> second) {
   return sum_squares(first.size(), [&](std::size_t column) { return first[column] - second[column]; });

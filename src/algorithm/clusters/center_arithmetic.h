@@ -6,6 +6,8 @@
 
 namespace coreset {
 
+double compute_norm(std::span<const double> values);
+
 // Returns the squared distance.
 [[nodiscard]] double compute_float64_cost(std::span<const double> first, std::span<const double> second);
 

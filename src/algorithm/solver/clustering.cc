@@ -19,6 +19,7 @@ void Clustering::measure_clusters(const Assignment& assignment, Float64MatrixVie
   if (k != get_cluster_count()) {
     members_.reset();
     has_changed_.resize(k);
+    normalization_costs_.resize(k);
     clusters_ = {std::vector<double>(k), Float64Matrix(k, centers.dimension), std::vector<double>(k)};
   }
   const std::optional<ClusterRows> previous = std::exchange(members_, group_rows_by_label(assignment.labels, k));
@@ -29,10 +30,20 @@ void Clustering::measure_clusters(const Assignment& assignment, Float64MatrixVie
     if (!is_unchanged) measure_cluster(cluster, assignment, centers.get_row(cluster));
   });
   mean_weight_ = sum_values(clusters_.weights) / static_cast<double>(k);
-  cost_ = sum_values(clusters_.costs);
+  cost_ = sum_values(clusters_.costs) + sum_values(normalization_costs_);
+}
+
+Float64Moments Clustering::compute_best_centers() const {
+  Float64Moments clusters = clusters_;
+  run_parallel(clusters.weights.size(), [&](std::size_t cluster) {
+    round_cluster_center(cluster, clusters.means.get_row(cluster));
+    clusters.costs[cluster] += normalization_costs_[cluster];
+  });
+  return clusters;
 }
 
 void Clustering::round_cluster_center(std::size_t cluster, std::span<double> center) const {
+  if (is_cosine_) normalize_center(center);
   const double weight = clusters_.weights[cluster] > 0 ? clusters_.weights[cluster] : mean_weight_;
   round_center(center, kMaxRoundingCost * get_mean_cluster_cost() / weight);
 }
@@ -50,6 +61,8 @@ void Clustering::measure_cluster(std::size_t cluster, const Assignment& assignme
   }
   clusters_.weights[cluster] = moments.weight;
   clusters_.costs[cluster] = cost;
+  normalization_costs_[cluster] =
+      compute_normalization_cost(moments.weight, [&](std::size_t column) { return mean[column]; });
 }
 
 }  // namespace coreset

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -29,8 +30,10 @@ struct WeightedView {
 // The clusters of some rows, which follow moving centers. Runs on the compute threads. Not thread-safe.
 class Clustering {
  public:
-  // `rows` outlives the object.
-  explicit Clustering(WeightedView rows) : rows_(rows), tracker_(rows.points) {}
+  // `rows` outlives the object. With `is_cosine`, centers have unit length. Between vectors of unit length, the squared
+  // distance is twice the cosine distance.
+  explicit Clustering(WeightedView rows, bool is_cosine = false)
+      : rows_(rows), is_cosine_(is_cosine), tracker_(rows.points) {}
 
   // Assigns the rows as NearestCenterTracker::update() does, and measures the clusters.
   void update(Float64MatrixView centers) { measure_clusters(assign_rows(centers), centers); }
@@ -54,20 +57,38 @@ class Clustering {
   [[nodiscard]] bool has_changed(std::size_t cluster) const { return has_changed_[cluster] != 0; }
   // The costs are around the means.
   [[nodiscard]] const Float64Moments& get_clusters() const { return clusters_; }
+  // Around the best centers: the means, or under cosine distance the means scaled to unit length.
   [[nodiscard]] double get_cost() const { return cost_; }
   [[nodiscard]] double get_mean_cluster_cost() const { return cost_ / static_cast<double>(get_cluster_count()); }
 
-  // Rounds a center of `cluster` to float32, unless that adds to the cost.
+  // Returns the clusters with the best centers, and the costs around those.
+  [[nodiscard]] Float64Moments compute_best_centers() const;
+
+  // Returns what a center of unit length adds to the cost of a cluster with `weight` and the mean get_mean(column), or
+  // 0 under Euclidean distance.
+  [[nodiscard]] double compute_normalization_cost(double weight, const auto& get_mean) const {
+    if (!is_cosine_) return 0;
+    double squared_norm = 0;
+    for (std::size_t column = 0; column < rows_.points.dimension; ++column)
+      squared_norm += get_mean(column) * get_mean(column);
+    const double distance = 1 - std::sqrt(squared_norm);
+    return weight * distance * distance;
+  }
+  [[nodiscard]] double get_normalization_cost(std::size_t cluster) const { return normalization_costs_[cluster]; }
+
+  // Normalizes a center of `cluster` under cosine distance. Then rounds it to float32, unless that adds to the cost.
   void round_cluster_center(std::size_t cluster, std::span<double> center) const;
 
  private:
   void measure_cluster(std::size_t cluster, const Assignment& assignment, std::span<const double> center);
 
   WeightedView rows_;
+  bool is_cosine_;
   NearestCenterTracker tracker_;
   std::optional<ClusterRows> members_;
   std::vector<std::uint8_t> has_changed_;
   Float64Moments clusters_;
+  std::vector<double> normalization_costs_;
   double mean_weight_ = 0;
   double cost_ = 0;
 };

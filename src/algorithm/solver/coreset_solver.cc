@@ -48,19 +48,17 @@ CoresetSolution solve_coreset(CoresetSampler& sampler, const SolverOptions& opti
     if (cold.clusters.weights.empty()) cold = solve_kmeans(sampler.read_sample(0, fraction), options);
     return cold.clusters.means;
   };
-  std::optional<WarmSolution> warm;
   if (initial_centers.row_count > 0) {
     const WeightedPoints training = sampler.read_sample(0, half_fraction);
-    warm = try_warm_start(training, sampler.read_sample(half_fraction, 2 * half_fraction), initial_centers, options,
-                          initial.needs_comparison, solve_cold);
+    std::optional<WarmSolution> warm = try_warm_start(training, sampler.read_sample(half_fraction, 2 * half_fraction),
+                                                      initial_centers, options, initial.needs_comparison, solve_cold);
+    if (warm) return {std::move(warm->solution), true, warm->mobility};
   }
-  if (warm && warm->keeps_most_centers) return {std::move(warm->solution), true, Mobility::kSignificant};
-  if (!warm) solve_cold();
+  solve_cold();
   // If the sample has no more distinct rows than centers, the centers must be all distinct rows of the coreset.
   const double final_fraction = cold.cost == 0 ? 1 : choose_final_fraction(row_count, options.k);
-  if (!warm && final_fraction <= fraction) return {std::move(cold)};
-  return {solve_kmeans(sampler.read_sample(0, final_fraction), options, std::move(warm ? warm->solution : cold)),
-          warm.has_value()};
+  if (final_fraction <= fraction) return {std::move(cold)};
+  return {solve_kmeans(sampler.read_sample(0, final_fraction), options, std::move(cold))};
 }
 
 double choose_sample_fraction(std::uint64_t coreset_row_count, std::size_t row_count) {

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "algorithm/clusters/center_arithmetic.h"
 #include "algorithm/solver/boundary_moves.h"
 #include "algorithm/solver/solver_relocation.h"
 #include "base/parallel.h"
@@ -31,11 +32,14 @@ constexpr double kMaxRepelledShare = 0.02;
 
 }  // namespace
 
-LocalSearch::LocalSearch(WeightedView rows, Solution start, RandomStream random)
-    : clustering_(rows),
+LocalSearch::LocalSearch(WeightedView rows, Solution start, RandomStream random, bool is_cosine)
+    : is_cosine_(is_cosine),
+      clustering_(rows, is_cosine),
       random_(random),
       centers_(std::move(start.clusters.means)),
       best_{.iteration_count = start.iteration_count, .relocation_count = start.relocation_count} {
+  for (std::size_t center = 0; is_cosine && center < centers_.get_row_count(); ++center)
+    normalize_center(centers_.get_row(center));
   move_centers(clustering_.assign_rows(centers_));
 }
 
@@ -101,6 +105,8 @@ bool LocalSearch::run_round(double loss_factor) {
   const std::vector<RelocationEstimate> estimates = estimate_relocations(clustering_, random_.draw_bits());
   const std::size_t relocation_count = apply_relocations(estimates, {.loss_factor = loss_factor}, centers_).size();
   best_.relocation_count += relocation_count;
+  run_parallel(centers_.get_row_count(),
+               [&](std::size_t cluster) { clustering_.round_cluster_center(cluster, centers_.get_row(cluster)); });
   const double max_gain = std::ranges::max_element(estimates, {}, &RelocationEstimate::split_gain)->split_gain;
   has_large_split_ = relocation_count > 0 && max_gain > kLargeSplitGain * clustering_.get_mean_cluster_cost();
   if (relocation_count == 0 && has_converged_) return false;
@@ -137,25 +143,19 @@ void LocalSearch::move_centers(const Assignment& assignment) {
   const Float64Moments& clusters = clustering_.get_clusters();
   has_converged_ = std::abs(clustering_.get_cost() - previous_cost) <= kCostTolerance * clustering_.get_cost();
   ++best_.iteration_count;
-  const bool is_best = clustering_.get_cost() < best_.cost;
-  if (is_best) {
+  if (clustering_.get_cost() < best_.cost) {
     best_.cost = clustering_.get_cost();
-    best_.clusters.weights = clusters.weights;
-    best_.clusters.costs = clusters.costs;
-    if (best_.clusters.means.get_row_count() == 0) best_.clusters.means = centers_;
+    best_.clusters = clustering_.compute_best_centers();
   }
   run_parallel(centers_.get_row_count(), [&](std::size_t cluster) {
     const std::span<const double> mean = clusters.means.get_row(cluster);
-    if (is_best) {
-      std::ranges::copy(mean, best_.clusters.means.get_row(cluster).begin());
-      clustering_.round_cluster_center(cluster, best_.clusters.means.get_row(cluster));
-    }
+    const double scale = is_cosine_ ? compute_norm(mean) : 1;
     // An unchanged cluster is at rest, and one that changed much has just been relocated or received rows.
     const double weight_change = std::abs(clusters.weights[cluster] - previous_weights[cluster]);
     const double overshoot = weight_change > 0 && weight_change < previous_weights[cluster] / 4 ? kOverRelaxation : 0;
     const std::span<double> center = centers_.get_row(cluster);
     for (std::size_t column = 0; column < center.size(); ++column)
-      center[column] = mean[column] + overshoot * (mean[column] - center[column]);
+      center[column] = mean[column] + overshoot * (mean[column] - scale * center[column]);
     clustering_.round_cluster_center(cluster, center);
   });
 }

@@ -23,7 +23,7 @@ struct Solution {
 class LocalSearch {
  public:
   // Runs one iteration from the centers of `start`, and continues its counts. `rows` outlives the object.
-  LocalSearch(WeightedView rows, Solution start, RandomStream random);
+  LocalSearch(WeightedView rows, Solution start, RandomStream random, bool is_cosine = false);
 
   // Runs Lloyd's iteration until it converges.
   LocalSearch& run_iterations(std::size_t max_iteration_count);
@@ -56,6 +56,7 @@ class LocalSearch {
   void reassign_with_repulsion(double repulsion, Assignment& assignment);
   void move_centers(const Assignment& assignment);
 
+  bool is_cosine_;
   Clustering clustering_;
   RandomStream random_;
   Float64Matrix centers_;

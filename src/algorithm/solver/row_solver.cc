@@ -39,10 +39,7 @@ Float64Matrix start_warm(WeightedView rows, Float64Matrix initial_centers, const
   if (std::optional<WarmSolution> warm =
           try_warm_start(rows, rows, initial_centers, options, /*needs_comparison=*/true, solve_cold)) {
     const auto visit_rows = [&](const RowVisitor& visit) { visit(rows); };
-    if (warm->keeps_most_centers)
-      return refine_locally(visit_rows, warm->solution.clusters.means, Mobility::kSignificant, options.is_cosine)
-          .centers;
-    centers = solve_kmeans(rows, options, std::move(warm->solution)).clusters.means;
+    return refine_locally(visit_rows, warm->solution.clusters.means, warm->mobility, options.is_cosine).centers;
   }
   initial_centers.resize_rows(std::min(initial_centers.get_row_count(), solve_cold().row_count));
   return gather_rows<double>(centers, match_centers(initial_centers, centers).order);

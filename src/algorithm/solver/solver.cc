@@ -10,7 +10,6 @@
 
 #include "algorithm/solver/solver_seeding.h"
 #include "algorithm/solver/solver_starts.h"
-#include "algorithm/solver/spherical_kmeans.h"
 #include "base/error.h"
 #include "base/hash.h"
 #include "base/matrix_operations.h"
@@ -38,9 +37,6 @@ constexpr std::size_t kSampleGrowthFactor = 8;
 constexpr float kBoundaryCostRatio = 1.5F;
 // Clusters are unseparated if such rows have more than this share of the cost. They then have many poor local optima.
 constexpr double kMaxSeparatedBoundaryShare = 0.7;
-// With more centers only relocations run. The solver is then much of a job's time, the other moves gain about 0.1%, and
-// Lloyd's iteration on all rows misses the same optima.
-constexpr std::size_t kMaxThoroughK = 2048;
 
 // Small problems are solved several times, up to about 0.2 s of CPU time.
 constexpr std::size_t kRestartWork = 2'500'000;
@@ -165,11 +161,10 @@ bool has_separated_clusters(const Clustering& clustering) {
 Solution choose_better(Solution first, Solution second) { return std::move(second.cost < first.cost ? second : first); }
 
 // Where clusters are unseparated, also tries grown centers and anneals the better solution.
-Solution search_from_seeds(WeightedView rows, std::size_t k, bool may_anneal, RandomStream random) {
+Solution search_from_seeds(WeightedView rows, std::size_t k, bool is_cosine, bool may_anneal, RandomStream random) {
   Solution seeds = seed_solution(rows, k, /*trial_count=*/2, random);
-  LocalSearch search(rows, std::move(seeds), random);
+  LocalSearch search(rows, std::move(seeds), random, is_cosine);
   search.relocate_centers();
-  if (k > kMaxThoroughK) return search.get_solution();
   const auto finish_search = [](LocalSearch& last_search) {
     return last_search.repeat_perturbation(kPerturbationRoundCount)
         .run_iterations(kFinalIterationCount)
@@ -177,16 +172,16 @@ Solution search_from_seeds(WeightedView rows, std::size_t k, bool may_anneal, Ra
         .get_solution();
   };
   if (!may_anneal || k == 1 || has_separated_clusters(search.get_clustering())) return finish_search(search);
-  Solution grown = grow_centers(rows, k, random);
-  grown = LocalSearch(rows, std::move(grown), random).relocate_centers().get_solution();
-  return finish_search(LocalSearch(rows, choose_better(search.get_solution(), std::move(grown)), random)
+  Solution grown = grow_centers(rows, k, is_cosine, random);
+  grown = LocalSearch(rows, std::move(grown), random, is_cosine).relocate_centers().get_solution();
+  return finish_search(LocalSearch(rows, choose_better(search.get_solution(), std::move(grown)), random, is_cosine)
                            .anneal_centers(kAnnealingIterationCount));
 }
 
-Solution search_from_summary(WeightedView rows, std::size_t k, RandomStream random) {
+Solution search_from_summary(WeightedView rows, std::size_t k, bool is_cosine, RandomStream random) {
   const auto solve = [&](WeightedView means, RandomStream start_random) {
     Solution seeds = seed_solution(means, k, /*trial_count=*/1, start_random);
-    return LocalSearch(means, std::move(seeds), start_random)
+    return LocalSearch(means, std::move(seeds), start_random, is_cosine)
         .relocate_centers()
         .perturb_centers(kSummaryRoundCount)
         .get_solution();
@@ -194,7 +189,7 @@ Solution search_from_summary(WeightedView rows, std::size_t k, RandomStream rand
   const std::size_t start_count =
       std::min(kMaxSummaryStartCount, rows.weights.size() / (kRowsPerSummaryCenter * k) + 1);
   Solution best = search_summary(rows, start_count, solve, random);
-  return LocalSearch(rows, std::move(best), random)
+  return LocalSearch(rows, std::move(best), random, is_cosine)
       .relocate_centers()
       .run_iterations(kFinalIterationCount)
       .move_boundaries()
@@ -202,28 +197,33 @@ Solution search_from_summary(WeightedView rows, std::size_t k, RandomStream rand
 }
 
 // The number of starts depends on the problem's shape alone, so that the result is reproducible.
-Solution search_from_scratch(WeightedView rows, std::size_t k, std::uint64_t seed) {
+Solution search_from_scratch(WeightedView rows, const SolverOptions& options) {
+  const std::size_t k = options.k;
   const std::size_t work = rows.points.row_count * (rows.points.dimension + 96) * (1 + k / 256);
   const std::size_t restart_count = std::clamp<std::size_t>(kRestartWork / work, 1, kMaxRestartCount);
   std::vector<Solution> solutions(restart_count + (k > 1 && k <= kMaxSummaryK ? 1 : 0));
   run_parallel(solutions.size(), [&](std::size_t start) {
-    solutions[start] = start < restart_count ? search_from_seeds(rows, k, /*may_anneal=*/start == 0, {seed, start})
-                                             : search_from_summary(rows, k, {seed, start});
+    solutions[start] = start < restart_count ? search_from_seeds(rows, k, options.is_cosine, /*may_anneal=*/start == 0,
+                                                                 {options.seed, start})
+                                             : search_from_summary(rows, k, options.is_cosine, {options.seed, start});
   });
   return std::move(*std::ranges::min_element(solutions, {}, &Solution::cost));
 }
 
 // Returns k centers, which may coincide.
-Solution find_solution(WeightedView rows, std::size_t k, std::uint64_t seed, Solution start) {
+Solution find_solution(WeightedView rows, const SolverOptions& options, Solution start) {
+  const std::size_t k = options.k;
   const std::size_t row_count = rows.weights.size();
   if (start.clusters.weights.size() < k) {
-    if (row_count <= 3 * count_search_rows(k)) return search_from_scratch(rows, k, seed);
+    if (row_count <= 3 * count_search_rows(k)) return search_from_scratch(rows, options);
     const std::size_t sample_size = std::max(count_search_rows(k), row_count / kSampleGrowthFactor);
     const bool is_last = sample_size <= 4 * count_search_rows(k);
-    start =
-        find_solution(draw_sample(rows, is_last ? count_search_rows(k) : sample_size, {seed, row_count}), k, seed, {});
+    start = find_solution(draw_sample(rows, is_last ? count_search_rows(k) : sample_size, {options.seed, row_count}),
+                          options, {});
   }
-  return LocalSearch(rows, std::move(start), {seed, row_count, 0}).relocate_centers().get_solution();
+  return LocalSearch(rows, std::move(start), {options.seed, row_count, 0}, options.is_cosine)
+      .relocate_centers()
+      .get_solution();
 }
 
 // Throws if the distances that underflowed may outweigh the others.
@@ -265,7 +265,11 @@ Solution solve_kmeans(WeightedView rows, const SolverOptions& options, Solution 
   const double scale = std::ldexp(1.0, std::min(-std::ilogb(std::ranges::max(rows.weights)), 1023));
   const std::vector<double> scaled_weights = scale_weights(rows.weights, scale);
   rows.weights = scaled_weights;
-  Solution solution = find_solution(rows, k, options.seed, std::move(start));
+  const bool has_start = start.clusters.weights.size() >= k;
+  Solution solution = find_solution(rows, options, std::move(start));
+  // The weights of the start's sample may have ranked nearly equal optima wrongly.
+  if (has_start && k > 1 && k <= kMaxSummaryK)
+    solution = choose_better(std::move(solution), search_from_summary(rows, k, options.is_cosine, {options.seed}));
   // Centers coincide only if float32 cannot resolve the distances between distinct rows.
   if (!are_centers_distinct(solution.clusters.means)) {
     replace_centers(rows,
@@ -276,7 +280,6 @@ Solution solve_kmeans(WeightedView rows, const SolverOptions& options, Solution 
                     solution);
   }
   check_underflow(rows, solution, options);
-  if (options.is_cosine) fit_unit_centers(rows, solution);
   solution.clusters.weights = scale_weights(solution.clusters.weights, 1 / scale);
   solution.clusters.costs = scale_weights(solution.clusters.costs, 1 / scale);
   solution.cost /= scale;

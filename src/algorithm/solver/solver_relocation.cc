@@ -37,9 +37,11 @@ void add_multiple(std::span<const float> values, double factor, std::span<float>
 class ClusterAnalysis {
  public:
   ClusterAnalysis(const Clustering& clustering, std::size_t cluster, RandomStream random)
-      : clusters_(clustering.get_clusters()),
+      : clustering_(clustering),
+        clusters_(clustering.get_clusters()),
         mean_(clusters_.means.get_row(cluster)),
         weight_(clusters_.weights[cluster]),
+        normalization_cost_(clustering.get_normalization_cost(cluster)),
         random_(random),
         sums_(mean_.size()),
         direction_(mean_.size()) {
@@ -85,7 +87,7 @@ class ClusterAnalysis {
 
   void estimate_removal(RelocationEstimate& estimate) {
     std::ranges::sort(members_, {}, [](const Member& member) { return std::pair(member.second_center, member.row); });
-    double loss = 0;
+    double loss = -normalization_cost_ / weight_;
     double receiver_weight = -1;
     for (auto member = members_.begin(); member != members_.end();) {
       const std::uint32_t center = member->second_center;
@@ -99,7 +101,12 @@ class ClusterAnalysis {
         moved_weight += member->weight;
       }
       add_multiple(direction_, -moved_weight, sums_);
-      if (moved_weight > 0) loss -= compute_squared_norm(sums_) / (moved_weight + clusters_.weights[center] / weight_);
+      if (moved_weight > 0) {
+        const double new_weight = moved_weight + clusters_.weights[center] / weight_;
+        loss -= compute_squared_norm(sums_) / new_weight;
+        loss += compute_normalization_cost(new_weight, second_mean, 1 / new_weight, sums_) -
+                clustering_.get_normalization_cost(center) / weight_;
+      }
       if (moved_weight > receiver_weight) {
         receiver_weight = moved_weight;
         estimate.receiver = center;
@@ -115,6 +122,13 @@ class ClusterAnalysis {
     double squared_length;
     double gain;
   };
+
+  // Of a cluster whose mean is origin + factor * offset.
+  [[nodiscard]] double compute_normalization_cost(double weight, std::span<const double> origin, double factor,
+                                                  std::span<const float> offset) const {
+    return clustering_.compute_normalization_cost(
+        weight, [&](std::size_t column) { return origin[column] + factor * offset[column]; });
+  }
 
   // Systematic sampling, half by weight and half by cost, which keeps far rows.
   void sample_members(std::span<const float> costs) {
@@ -166,7 +180,11 @@ class ClusterAnalysis {
     for (std::size_t column = 0; column < sums_.size(); ++column) direction_[column] = sums_[column] * outer_factor;
     const double ratio = outer_weight / inner_weight;
     const double squared_length = compute_squared_norm(direction_);
-    return Cut{ratio, squared_length, std::min(squared_length * outer_weight * (1 + ratio), mean_cost_) * weight_};
+    const double normalization_gain = normalization_cost_ -
+                                      compute_normalization_cost(weight_ * ratio / (1 + ratio), mean_, 1, direction_) -
+                                      compute_normalization_cost(weight_ / (1 + ratio), mean_, -ratio, direction_);
+    return Cut{ratio, squared_length,
+               std::min(squared_length * outer_weight * (1 + ratio), mean_cost_) * weight_ + normalization_gain};
   }
 
   // Runs 2-means from a cut at `cut_fraction` of the way from the mean to a random row.
@@ -195,9 +213,11 @@ class ClusterAnalysis {
     }
   }
 
+  const Clustering& clustering_;
   const Float64Moments& clusters_;
   std::span<const double> mean_;
   double weight_;
+  double normalization_cost_;
   RandomStream random_;
   std::vector<Member> members_;
   Matrix residuals_;
@@ -208,22 +228,28 @@ class ClusterAnalysis {
 
 // A row's second center is often that of a heavy, wide cluster, which cannot move toward it. Merging with a light
 // cluster that is farther away can then cost less.
-void estimate_merge(const Float64Moments& clusters, std::size_t cluster, const Alternatives& partners,
+void estimate_merge(const Clustering& clustering, std::size_t cluster, const Alternatives& partners,
                     RelocationEstimate& estimate) {
+  const Float64Moments& clusters = clustering.get_clusters();
   const std::span<const double> mean = clusters.means.get_row(cluster);
   // Where all rows have the same second center, the two losses differ only by rounding.
   double max_loss = 0.99 * estimate.removal_loss;
   for (const std::uint32_t partner : partners) {
     if (partner == cluster || partner == kNoCenter || clusters.weights[partner] == 0) continue;
     const std::span<const double> partner_mean = clusters.means.get_row(partner);
-    const double share = clusters.weights[cluster] / (clusters.weights[cluster] + clusters.weights[partner]);
-    const double loss = share * clusters.weights[partner] * compute_float64_cost(mean, partner_mean);
+    const double weight = clusters.weights[cluster] + clusters.weights[partner];
+    const double share = clusters.weights[cluster] / weight;
+    const auto get_merged_mean = [&](std::size_t column) {
+      return partner_mean[column] + share * (mean[column] - partner_mean[column]);
+    };
+    const double loss = share * clusters.weights[partner] * compute_float64_cost(mean, partner_mean) +
+                        clustering.compute_normalization_cost(weight, get_merged_mean) -
+                        clustering.get_normalization_cost(cluster) - clustering.get_normalization_cost(partner);
     if (loss >= max_loss) continue;
     max_loss = estimate.removal_loss = loss;
     estimate.receiver = partner;
     estimate.merged_mean.resize(mean.size());
-    for (std::size_t column = 0; column < mean.size(); ++column)
-      estimate.merged_mean[column] = partner_mean[column] + share * (mean[column] - partner_mean[column]);
+    for (std::size_t column = 0; column < mean.size(); ++column) estimate.merged_mean[column] = get_merged_mean(column);
   }
 }
 
@@ -237,19 +263,45 @@ std::vector<Alternatives> list_partners(const Clustering& clustering) {
   return partners;
 }
 
+// Returns, per cluster, the rows of other clusters that have it as their second center.
+ClusterRows list_neighbor_rows(const Clustering& clustering) {
+  std::vector<std::uint32_t> centers(clustering.get_cluster_count() > 1 ? clustering.get_rows().weights.size() : 0);
+  for (std::size_t row = 0; row < centers.size(); ++row) centers[row] = clustering.get_tracker().get_second_center(row);
+  return group_rows_by_label(centers, clustering.get_cluster_count());
+}
+
+// Returns what `neighbor_rows` gain from the lighter part of a split of `cluster`. A tight group between two centers
+// may be divided between their clusters, each of which then sees only its share of the gain.
+double measure_neighbor_gain(const Clustering& clustering, std::size_t cluster, const RelocationEstimate& split,
+                             std::span<const std::size_t> neighbor_rows) {
+  Float64Matrix center(split.split_centers.get_view().slice_rows(1, 1));
+  clustering.round_cluster_center(cluster, center.get_row(0));
+  const CenterSet center_set(center);
+  const auto [points, weights] = clustering.get_rows();
+  const Buffer<float>& costs = clustering.get_tracker().get_assignment().costs;
+  double gain = 0;
+  for (const std::size_t row : neighbor_rows)
+    gain += weights[row] * std::max(0.0F, costs[row] - center_set.compute_cost(points.get_row(row), 0));
+  return gain;
+}
+
 // If `proposal` is not null, measures its split instead of searching for one.
 RelocationEstimate estimate_relocation(const Clustering& clustering, std::size_t cluster, const Alternatives& partners,
-                                       std::uint64_t seed, const RelocationEstimate* proposal = nullptr) {
+                                       const ClusterRows& neighbors, std::uint64_t seed,
+                                       const RelocationEstimate* proposal = nullptr) {
   RelocationEstimate estimate;
   if (clustering.get_cluster_count() == 1 || clustering.get_clusters().weights[cluster] == 0) return estimate;
   ClusterAnalysis analysis(clustering, cluster, {seed, cluster});
   analysis.estimate_removal(estimate);
-  estimate_merge(clustering.get_clusters(), cluster, partners, estimate);
+  estimate_merge(clustering, cluster, partners, estimate);
   if (proposal == nullptr) {
     analysis.estimate_split(estimate);
   } else if (proposal->split_gain > 0) {
     estimate.split_gain = analysis.measure_split(proposal->split_centers);
   }
+  const RelocationEstimate& split = proposal == nullptr ? estimate : *proposal;
+  if (estimate.split_gain > 0)
+    estimate.split_gain += measure_neighbor_gain(clustering, cluster, split, neighbors.get_items(cluster));
   return estimate;
 }
 
@@ -266,8 +318,9 @@ std::vector<std::uint32_t> sort_clusters(std::span<const RelocationEstimate> est
 std::vector<RelocationEstimate> estimate_relocations(const Clustering& clustering, std::uint64_t seed) {
   std::vector<RelocationEstimate> estimates(clustering.get_cluster_count());
   const std::vector<Alternatives> partners = list_partners(clustering);
+  const ClusterRows neighbors = list_neighbor_rows(clustering);
   run_parallel(estimates.size(), [&](std::size_t cluster) {
-    estimates[cluster] = estimate_relocation(clustering, cluster, partners[cluster], seed);
+    estimates[cluster] = estimate_relocation(clustering, cluster, partners[cluster], neighbors, seed);
   });
   return estimates;
 }
@@ -278,11 +331,14 @@ void update_confirmed_estimates(const Clustering& training, const Clustering& he
     return cluster == kNoCenter || training.has_changed(cluster) || held_out.has_changed(cluster);
   };
   const std::vector<Alternatives> partners = list_partners(training);
+  const ClusterRows training_neighbors = list_neighbor_rows(training);
+  const ClusterRows held_out_neighbors = list_neighbor_rows(held_out);
   run_parallel(estimates.size(), [&](std::size_t cluster) {
     RelocationEstimate& estimate = estimates[cluster];
     if (!has_changed(cluster) && !has_changed(estimate.receiver)) return;
-    estimate = estimate_relocation(training, cluster, partners[cluster], seed);
-    RelocationEstimate other = estimate_relocation(held_out, cluster, partners[cluster], seed, &estimate);
+    estimate = estimate_relocation(training, cluster, partners[cluster], training_neighbors, seed);
+    RelocationEstimate other =
+        estimate_relocation(held_out, cluster, partners[cluster], held_out_neighbors, seed, &estimate);
     estimate.split_gain = std::min(estimate.split_gain, other.split_gain);
     if (other.receiver == kNoCenter || other.removal_loss < estimate.removal_loss) return;
     estimate.removal_loss = other.removal_loss;

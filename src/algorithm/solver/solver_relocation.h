@@ -13,6 +13,7 @@ namespace coreset {
 
 // What splitting or removing one cluster would do to the total cost.
 struct RelocationEstimate {
+  // Includes the rows that the lighter part attracts from neighboring clusters.
   double split_gain = 0;
   // The means of the two parts, the heavier first. Valid if split_gain is positive.
   Float64Matrix split_centers;

@@ -68,7 +68,7 @@ Solution search_summary(WeightedView rows, std::size_t start_count, const SolveF
   return std::move(*std::ranges::min_element(starts, {}, &Solution::cost));
 }
 
-Solution grow_centers(WeightedView rows, std::size_t k, RandomStream& random) {
+Solution grow_centers(WeightedView rows, std::size_t k, bool is_cosine, RandomStream& random) {
   const WeightedPoints sample = shuffle_rows(rows, kGrowthRowsPerCenter * k, random);
   Solution solution{.clusters = {.means = convert_matrix<double>(sample.points.get_view().slice_rows(0, 1))}};
   while (true) {
@@ -78,7 +78,8 @@ Solution grow_centers(WeightedView rows, std::size_t k, RandomStream& random) {
                               std::span(sample.weights).first(row_count));
     // Later steps cannot repair the upper levels of the hierarchy, whose steps have few rows.
     const std::size_t iteration_count = kGrowthIterationCount * (cluster_count < kUpperLevelCenterCount ? 3 : 1);
-    solution = LocalSearch(prefix, std::move(solution), random).anneal_centers(iteration_count).get_solution();
+    solution =
+        LocalSearch(prefix, std::move(solution), random, is_cosine).anneal_centers(iteration_count).get_solution();
     if (cluster_count == k) return solution;
     const std::size_t split_count = std::clamp<std::size_t>(cluster_count / kGrowthDivisor, 1, k - cluster_count);
     solution.clusters.means = split_clusters(solution.clusters, split_count, sample.points, random);

@@ -25,6 +25,6 @@ Solution search_summary(WeightedView rows, std::size_t start_count, const SolveF
 // Grows one center to `k`, by splitting the most expensive clusters and iterating after each step. On rows that are
 // sums of independent factors, such as one-hot fields, the best clusters form a hierarchy. Lloyd's iteration finds each
 // of its levels from the previous one, but rarely from `k` seeds. Centers can coincide.
-Solution grow_centers(WeightedView rows, std::size_t k, RandomStream& random);
+Solution grow_centers(WeightedView rows, std::size_t k, bool is_cosine, RandomStream& random);
 
 }  // namespace coreset

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "algorithm/clusters/cluster_moments.h"
+#include "algorithm/solver/test_population.h"
 #include "base/error.h"
 #include "base/matrix_operations.h"
 #include "kernels/nearest/nearest_center.h"
@@ -225,6 +226,22 @@ TEST(SolverTest, InvalidKOrWeightsAreRefused) {
   for (const double weight : {0.0, -1.0, double{NAN}, double{INFINITY}}) {
     EXPECT_THROW(solve_centers(points, std::vector{1.0, weight}, {.k = 1}), Error);
   }
+}
+
+TEST(SolverTest, GroupsThatTwoClustersShareGetCentersByTheirWeight) {
+  constexpr std::size_t kCenterCount = 2100;
+  constexpr std::size_t kRowCount = 210'000;
+  WeightedPoints rows{Matrix(kRowCount, 80, 0), std::vector<double>(kRowCount, 1)};
+  RandomStream random{1};
+  for (std::size_t value = 0; value < 2 * kRowCount; ++value) {
+    const std::size_t column = random.draw_index(rows.points.get_dimension());
+    rows.points.get_row(value / 2)[column] += static_cast<float>(1 + 0.1 * random.draw_normal());
+  }
+
+  const Solution solution = solve_kmeans(rows, {.k = kCenterCount});
+
+  EXPECT_LE(compute_unweighted_cost(rows.points, solution.clusters.means),
+            1.01 * compute_unweighted_cost(rows.points, solve_by_lloyd(rows, kCenterCount)));
 }
 
 }  // namespace

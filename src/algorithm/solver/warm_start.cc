@@ -7,7 +7,6 @@
 
 #include "algorithm/clusters/center_arithmetic.h"
 #include "algorithm/solver/solver_relocation.h"
-#include "algorithm/solver/spherical_kmeans.h"
 #include "base/parallel.h"
 
 namespace coreset {
@@ -28,7 +27,10 @@ constexpr double kMinRestartGain = 0.005;
 class WarmSearch {
  public:
   WarmSearch(WeightedView training, WeightedView held_out, Float64MatrixView centers, const SolverOptions& options)
-      : options_(options), training_(training), held_out_(held_out), centers_(resize_centers(centers, options.k)) {}
+      : options_(options),
+        training_(training, options.is_cosine),
+        held_out_(held_out, options.is_cosine),
+        centers_(resize_centers(centers, options.k)) {}
 
   Solution find_solution() {
     Solution solution;
@@ -47,7 +49,7 @@ class WarmSearch {
       solution.relocation_count += relocation_count;
       has_changed = relocation_count > 0;
     }
-    solution.clusters = compute_best_centers(held_out_, options_.is_cosine);
+    solution.clusters = held_out_.compute_best_centers();
     solution.clusters.means = std::move(centers_);
     solution.cost = sum_values(solution.clusters.costs);
     return solution;
@@ -64,7 +66,6 @@ class WarmSearch {
   void replace_center(std::size_t cluster, std::span<const double> mean) {
     const std::span<double> center = centers_.get_row(cluster);
     std::ranges::copy(mean, center.begin());
-    if (options_.is_cosine) normalize_center(center);
     training_.round_cluster_center(cluster, center);
   }
 
@@ -138,9 +139,9 @@ class WarmSearch {
 // Returns the cost after one iteration. Unlike the centers' own cost, it excludes their sampling error and their drift,
 // which refinement removes.
 double measure_cluster_cost(WeightedView rows, Float64MatrixView centers, bool is_cosine) {
-  Clustering clustering(rows);
+  Clustering clustering(rows, is_cosine);
   clustering.update(centers);
-  return sum_values(compute_best_centers(clustering, is_cosine).costs);
+  return clustering.get_cost();
 }
 
 }  // namespace
@@ -159,7 +160,7 @@ std::optional<WarmSolution> try_warm_start(WeightedView training, WeightedView h
   if (needs_comparison &&
       warm.cost > (1 + kMinRestartGain) * measure_cluster_cost(held_out, solve_cold(), options.is_cosine))
     return std::nullopt;
-  return WarmSolution{std::move(warm), 2 * changed_count <= k};
+  return WarmSolution{std::move(warm), 2 * changed_count <= k ? Mobility::kSignificant : Mobility::kAll};
 }
 
 }  // namespace coreset

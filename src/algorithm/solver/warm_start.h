@@ -3,14 +3,15 @@
 #include <functional>
 #include <optional>
 
+#include "algorithm/solver/center_moves.h"
 #include "algorithm/solver/solver.h"
 
 namespace coreset {
 
 struct WarmSolution {
   Solution solution;
-  // If not, there are no stable labels to protect, and the centers should converge like those of a cold start.
-  bool keeps_most_centers = false;
+  // If most centers have changed, there are no stable labels to protect, and all converge like those of a cold start.
+  Mobility mobility = Mobility::kSignificant;
 };
 
 // Adapts `initial_centers` to new rows with as few changes as possible, so that rows keep their labels: a center moves

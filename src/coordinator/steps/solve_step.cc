@@ -26,7 +26,7 @@ proto::CenterCandidates run_solve_step(JobOperation& operation, const proto::Job
   proto::CenterCandidates candidates;
   for (CoresetSolution& found : solve_candidates(sampler, make_solver_options(operation, job), initial)) {
     // Refinement would see the same rows, and only add quantization errors to their means.
-    if (is_complete && found.mobility == Mobility::kAll && choose_final_fraction(sampler.get_row_count(), job.k()) == 1)
+    if (is_complete && !found.is_warm && choose_final_fraction(sampler.get_row_count(), job.k()) == 1)
       found.mobility = Mobility::kNone;
     *candidates.add_solutions() = encode_solution(found);
   }
