@@ -19,7 +19,8 @@ struct ReaderOptions {
   // without another role, and refuses one that looks like a key. The entry "*" stands for those columns, and accepts
   // keys.
   std::vector<std::string> feature_columns;
-  // Replaces an empty `feature_columns` for a file that names its columns. A model supplies it.
+  // A model's features. They replace `feature_columns` if that is empty or has "*", and the file names its columns.
+  // Features of these names are put in this order.
   std::vector<std::string> default_feature_columns;
   std::vector<std::string> ignored_columns;
   std::string id_column;
@@ -29,6 +30,10 @@ struct ReaderOptions {
   std::optional<char> delimiter;
   // CSV: numbers are written as 2,5.
   bool has_decimal_comma = false;
+  // CSV: the point of a number such as 6.031 is decimal, even if the file suggests that it separates thousands.
+  bool has_decimal_point = false;
+  // CSV: a quoted field may span lines that look like complete rows.
+  bool allow_multiline_fields = false;
   // CSV. By default the first line decides, and an ambiguous one is refused.
   std::optional<bool> has_header;
   // Skips and counts null, ragged and non-finite rows instead of refusing the file.
@@ -37,6 +42,8 @@ struct ReaderOptions {
   bool allow_precision_loss = false;
   // Whether error messages suggest --skip-invalid-rows.
   bool suggests_options = true;
+  // An ingest has accepted the file, perhaps by the rules of an earlier release, so it is not inspected again.
+  bool is_ingested = false;
 };
 
 // The path that names an Arrow IPC stream on standard input, which can be opened only once.

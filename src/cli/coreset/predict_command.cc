@@ -48,6 +48,7 @@ class FileLabeler {
     check_argument(reader->get_id_type() == id_type_,
                    "cannot label {}: --id-column={:?} has integers in some files and strings in others", path.string(),
                    reader_options_.id_column);
+    check_same_columns(*reader, path);
     const auto read_chunk = [&] {
       return read_source_rows(*reader, std::min(kChunkValueCount, kMaxChunkRowCount * reader->get_dimension()));
     };
@@ -76,6 +77,20 @@ class FileLabeler {
   }
 
  private:
+  // A model without names takes the columns by position.
+  void check_same_columns(const RowReader& reader, const std::filesystem::path& path) {
+    std::vector<std::string> names = reader.get_feature_names();
+    if (!reader.get_vector_column_name().empty()) names = {reader.get_vector_column_name()};
+    if (!reader_options_.default_feature_columns.empty() || names.empty()) return;
+    if (column_names_.empty()) column_names_ = names;
+    const auto [name, expected_name] = std::ranges::mismatch(names, column_names_);
+    if (names.size() != column_names_.size() || name == names.end()) return;
+    throw Error(ErrorCode::kInvalidArgument,
+                "cannot label {}: it has column={:?} where an earlier file has {:?}, and the model has no feature "
+                "names; give their order with --feature-columns",
+                path.string(), *name, *expected_name);
+  }
+
   void label_chunk(std::string_view site, std::string_view file, const SourceRows& chunk) {
     const std::size_t row_count = chunk.file_row_indexes.size();
     Buffer<std::int64_t> labels(row_count);
@@ -111,6 +126,7 @@ class FileLabeler {
   ReaderOptions reader_options_;
   std::optional<AssignmentWriter> writer_;
   IdType id_type_ = IdType::kNone;
+  std::vector<std::string> column_names_;  // Of the first file that has names.
   std::map<std::string, std::uint64_t> site_row_counts_;
   std::uint64_t row_count_ = 0;
   std::uint64_t skipped_row_count_ = 0;

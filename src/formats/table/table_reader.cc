@@ -1,6 +1,8 @@
 #include "formats/table/table_reader.h"
 
 #include <boost/nowide/utf/utf.hpp>
+#include <ranges>
+#include <unordered_map>
 
 #include "formats/table/csv_layout.h"
 
@@ -29,8 +31,11 @@ void TableReader::select_table_columns(std::vector<ColumnDescription> columns, b
   const std::size_t file_column_count = columns.size();
   append_directory_columns(get_path(), columns);
   ReaderOptions options = get_options();
-  if (has_names && options.feature_columns.empty()) options.feature_columns = options.default_feature_columns;
+  const std::vector<std::string>& model_names = options.default_feature_columns;
+  const bool infers_features = options.feature_columns.empty() || std::ranges::contains(options.feature_columns, "*");
+  if (has_names && infers_features && !model_names.empty()) options.feature_columns = model_names;
   selection_ = select_columns(columns, options, get_path());
+  align_features(model_names, has_names);
   const std::size_t feature_count = selection_.feature_indexes.size();
   for (std::size_t coordinate = 0; coordinate < feature_count; ++coordinate) {
     const std::size_t index = selection_.feature_indexes[coordinate];
@@ -45,9 +50,27 @@ void TableReader::select_table_columns(std::vector<ColumnDescription> columns, b
     vector_column_name_ = selection_.feature_names.front();
     return;
   }
-  set_columns(feature_count,
-              has_names || feature_count != file_column_count ? selection_.feature_names : std::vector<std::string>{});
-  if (options.feature_columns.empty()) key_detector_.emplace(selection_.feature_names);
+  const bool has_file_order = feature_count == file_column_count && std::ranges::is_sorted(selection_.feature_indexes);
+  set_columns(feature_count, has_names || !has_file_order ? selection_.feature_names : std::vector<std::string>{});
+  if (options.feature_columns.empty() && !options.is_ingested) key_detector_.emplace(selection_.feature_names);
+}
+
+void TableReader::align_features(const std::vector<std::string>& model_names, bool has_names) {
+  if (model_names.size() != selection_.feature_names.size() || model_names == selection_.feature_names) return;
+  std::unordered_map<std::string, std::size_t> column_indexes(
+      std::from_range, std::views::zip(selection_.feature_names, selection_.feature_indexes));
+  if (std::ranges::all_of(model_names, [&](const std::string& name) { return column_indexes.contains(name); })) {
+    selection_.feature_names = model_names;
+    std::ranges::transform(model_names, selection_.feature_indexes.begin(),
+                           [&](const std::string& name) { return column_indexes.at(name); });
+    return;
+  }
+  // Other names stand for renamed columns, by position.
+  for (std::size_t index = 0; has_names && index < model_names.size(); ++index) {
+    if (selection_.feature_names[index] == model_names[index] || !column_indexes.contains(model_names[index])) continue;
+    refuse_file("--feature-columns has {:?} at index={}, expected the model's feature {:?}, which it has elsewhere",
+                selection_.feature_names[index], index, model_names[index]);
+  }
 }
 
 void TableReader::begin_table_batch(RowBatch& batch, std::size_t row_count) {

@@ -39,6 +39,8 @@ class TableReader : public ValidatingReader {
   void check_id_encoding(std::size_t batch_row_index, std::string_view id) const;
 
  private:
+  // Puts the selected features in the order of the model, if it has their names.
+  void align_features(const std::vector<std::string>& model_names, bool has_names);
   void inspect_row(std::span<const float> row, std::span<const double> errors) final;
   void finish_inspection() final;
 

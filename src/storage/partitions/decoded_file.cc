@@ -29,6 +29,7 @@ ReaderOptions decode_reader_options(const proto::StoredReaderOptions& stored) {
   // Ingest has recorded the rounding error.
   options.allow_precision_loss = true;
   options.suggests_options = false;
+  options.is_ingested = true;
   return options;
 }
 

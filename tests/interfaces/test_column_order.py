@@ -1,0 +1,57 @@
+"""Labels follow the order of the input's rows, and features the names of the model."""
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import coreset
+
+COLUMN_NAMES = list("abcdef")
+
+
+@pytest.fixture
+def frame(rows):
+    return pd.DataFrame(rows, columns=COLUMN_NAMES)
+
+
+def test_fit_and_predict_order_the_sites_of_a_directory_alike(rows, tmp_path):
+    rows = np.random.default_rng(0).permutation(rows)
+    for number, site_rows in zip((2, 10), np.split(rows, 2), strict=True):
+        (tmp_path / f"east/store-{number}").mkdir(parents=True)
+        np.save(tmp_path / f"east/store-{number}/rows.npy", site_rows)
+    model = coreset.CoresetKMeans(4, thread_count=2).fit(tmp_path)
+    for source in (rows, tmp_path):
+        np.testing.assert_array_equal(model.labels_, model.predict(source))
+
+
+@pytest.mark.parametrize("feature_columns", [["*"], COLUMN_NAMES[::-1]], ids=["wildcard", "names"])
+def test_feature_columns_are_put_in_the_order_of_the_model(frame, tmp_path, feature_columns):
+    model = coreset.CoresetKMeans(4).fit(frame, feature_columns=["*"])
+    frame[COLUMN_NAMES[::-1]].to_parquet(tmp_path / "rows.parquet")
+    for source in (frame[COLUMN_NAMES[::-1]], tmp_path / "rows.parquet"):
+        np.testing.assert_array_equal(model.predict(source, feature_columns=feature_columns), model.labels_)
+
+
+def test_renamed_columns_are_taken_by_position_unless_a_name_has_moved(frame):
+    model = coreset.CoresetKMeans(4).fit(frame)
+    frame = frame.rename(columns={"a": "z"})
+    np.testing.assert_array_equal(model.predict(frame, feature_columns=list("zbcdef")), model.labels_)
+    with pytest.raises(coreset.InvalidArgumentError, match=r'expected the model.s feature "b"'):
+        model.predict(frame, feature_columns=list("bzcdef"))
+
+
+def test_model_keeps_the_column_order_of_a_csv_without_a_header(frame, tmp_path):
+    frame.to_csv(path := tmp_path / "rows.csv", header=False, index=False)
+    model = coreset.CoresetKMeans(4, thread_count=2).fit(
+        path, feature_columns=[f"f{index}" for index in (5, 0, 1, 2, 3, 4)]
+    )
+    np.testing.assert_array_equal(model.predict(path), model.labels_)
+
+
+def test_model_without_names_refuses_files_whose_columns_differ(frame, rows, tmp_path):
+    model = coreset.CoresetKMeans(4).fit(rows)
+    frame.to_parquet(tmp_path / "1.parquet")
+    frame[COLUMN_NAMES[::-1]].to_parquet(tmp_path / "2.parquet")
+    with pytest.raises(coreset.InvalidArgumentError, match='column="f" where an earlier file has "a"'):
+        model.predict(tmp_path)
+    np.testing.assert_array_equal(model.predict(tmp_path, feature_columns=COLUMN_NAMES), np.tile(model.labels_, 2))
