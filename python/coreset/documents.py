@@ -48,6 +48,8 @@ class ReaderOptions(TypedDict, total=False):
     weight_column: str
     delimiter: str
     decimal_comma: bool
+    decimal_point: bool
+    allow_multiline_fields: bool
     header: bool
     skip_invalid_rows: bool
     allow_precision_loss: bool

@@ -15,7 +15,7 @@ from coreset.input_files import check_is_not_masked, export_arrow_stream, is_tab
 from coreset.program import check_boolean, check_reader_options
 
 CHUNK_VALUE_COUNT = 1 << 22
-CSV_OPTIONS = {"delimiter", "decimal_comma", "header"}
+CSV_OPTIONS = {"delimiter", "decimal_comma", "decimal_point", "allow_multiline_fields", "header"}
 
 
 class Chunk(NamedTuple):

@@ -20,7 +20,7 @@ BUNDLED_PROGRAM = Path(__file__).parent / "bin" / "coreset"
 STOP_TIMEOUT_SECONDS = 15
 WARNING_PREFIX = "warning: "
 PROGRESS_PREFIX = '{"completed_fraction":'
-BOOLEAN_READER_OPTIONS = ("decimal_comma", "header", "skip_invalid_rows", "allow_precision_loss")
+BOOLEAN_READER_OPTIONS = [name for name, annotation in ReaderOptions.__annotations__.items() if annotation is bool]
 
 
 def find_program() -> str:

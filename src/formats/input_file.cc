@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
+#include <cstring>
 #include <system_error>
 #include <utility>
 
@@ -20,6 +22,19 @@ void InputFile::read_bytes(std::uint64_t offset, std::span<std::byte> output) co
   if (read_file_range(descriptor_, offset, output, path_)) return;
   throw Error(ErrorCode::kInvalidArgument, "cannot read {}: the file is truncated, expected size_bytes>={}",
               path_.string(), offset + output.size());
+}
+
+void InputFile::check_is_not_concatenation(std::string_view magic, std::uint64_t offset) const {
+  constexpr std::uint64_t kBlockSizeBytes = std::uint64_t{1} << 18U;
+  const std::string boundary = fmt::format("{0}{0}", magic);
+  for (std::string block; offset < size_bytes_; offset += kBlockSizeBytes) {
+    block.resize(std::min(kBlockSizeBytes + boundary.size() - 1, size_bytes_ - offset));
+    read_bytes(offset, std::as_writable_bytes(std::span(block)));
+    check_argument(::memmem(block.data(), block.size(), boundary.data(), boundary.size()) == nullptr,
+                   "cannot read {}: it is several files joined together, of which only one would be read; pass the "
+                   "separate files",
+                   path_.string());
+  }
 }
 
 }  // namespace coreset

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <span>
+#include <string_view>
 
 #include "base/file_descriptor.h"
 
@@ -18,6 +19,10 @@ class InputFile {
 
   // Fills `output`. Throws kInvalidArgument if the file ends first, and kUnavailable on an I/O error.
   void read_bytes(std::uint64_t offset, std::span<std::byte> output) const;
+
+  // For a format that begins and ends with `magic`, and has its index at the end. Throws kInvalidArgument if one such
+  // file follows another at `offset` or later, since the index then describes only one of them.
+  void check_is_not_concatenation(std::string_view magic, std::uint64_t offset) const;
 
   template <typename T>
   [[nodiscard]] T read_value(std::uint64_t offset) const {

@@ -28,7 +28,9 @@ constexpr const char* kStagingDirectoryPattern = "@(_temporary|_tmp.*|_task_tmp.
 // Markers, checksums, documentation and scripts. A file of any other unknown type may hold rows, and its reader refuses
 // it.
 constexpr const char* kCompanionFilePattern =
-    "@(_!(*.*)|*_$folder$|@(README|LICEN[CS]E|NOTICE|CHANGELOG|NOTES|*SUMS)?([-_.]*)|"
+    "@(_!(*.*)|*_$folder$|"
+    "@(README|LICEN[CS]E|NOTICE|CHANGELOG|NOTES|@(MD5|SHA*([0-9])|B2|CHECK)SUMS)?([-_]*([!.])*(.[0-9]))?(.@(txt|asc|"
+    "sig|gpg))|"
     "?(_)@(manifest|metadata|schema|dataset_info)?(.json)|"
     "*.@(crc|md5|sha1|sha256|md|rst|pdf|docx|html|png|jpg|svg|log|yaml|yml|toml|ipynb|py|sh))";
 

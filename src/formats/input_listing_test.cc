@@ -47,6 +47,12 @@ TEST_F(InputListingTest, OnlyEntriesWithoutCommittedRowsAreSkipped) {
   EXPECT_THAT(get_refusal(), HasSubstr("_backup/rows.npy"));
 }
 
+TEST_F(InputListingTest, DataFileWhoseNameResemblesADocumentIsNotSkipped) {
+  create_files(
+      {"SHA256SUMS", "SHA256SUMS.asc", "LICENSE-2.0.txt", "basket_sums.csv.bz2", "basket_sums.txt", "notes_1.npz"});
+  EXPECT_THAT(list_names(), ElementsAre("basket_sums.csv.bz2", "basket_sums.txt", "notes_1.npz"));
+}
+
 TEST_F(InputListingTest, NoFileIsListedTwice) {
   create_files({"v1/rows.npy", ".objects/blob"});
   fs::create_directory_symlink("v1", get_path("latest"));

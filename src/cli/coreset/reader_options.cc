@@ -28,6 +28,13 @@ void add_reader_options(CLI::App& command, ReaderOptions& options) {
           "CSV: field delimiter, one character or 'tab' (default: detected)")
       ->group(group);
   command.add_flag("--decimal-comma", options.has_decimal_comma, "CSV: numbers are written as 2,5")->group(group);
+  command.add_flag("--decimal-point", options.has_decimal_point, "CSV: 6.031 is a fraction, not six thousand")
+      ->excludes("--decimal-comma")
+      ->group(group);
+  command
+      .add_flag("--allow-multiline-fields", options.allow_multiline_fields,
+                "CSV: accept a quoted field whose lines look like complete rows")
+      ->group(group);
   command
       .add_flag_function(
           "--header,!--no-header", [&options](std::int64_t count) { options.has_header = count > 0; },

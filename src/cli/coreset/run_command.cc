@@ -151,6 +151,7 @@ void run_local_job(const RunOptions& options) {
   const auto write_labels = [&](const std::filesystem::path& output_directory) -> std::vector<std::string> {
     if (!options.should_assign) return {};
     std::vector<std::string> sites;
+    sites.reserve(input.sites.size());
     // In the order of the input, as in `predict`. The report orders the sites by their bytes.
     for (const SiteInput& site : input.sites) sites.push_back(site.site);
     export_labels(cluster.get_config(), assignment, sites, output_directory / kLabelsFile, interrupt);

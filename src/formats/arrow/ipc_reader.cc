@@ -53,6 +53,7 @@ arrow::Result<BatchSource> open_source(const std::filesystem::path& path) {
   ARROW_ASSIGN_OR_RAISE(const auto file, arrow::io::ReadableFile::Open(path.string()));
   constexpr std::array kFileMagic = {'A', 'R', 'R', 'O', 'W', '1'};
   if (InputFile(path).read_value<std::array<char, kFileMagic.size()>>(0) != kFileMagic) return open_stream(file);
+  InputFile(path).check_is_not_concatenation(std::string_view(kFileMagic), 0);
   ARROW_ASSIGN_OR_RAISE(const auto reader, arrow::ipc::RecordBatchFileReader::Open(file, make_read_options()));
   return BatchSource{reader->schema(), [reader, index = 0]() mutable -> BatchResult {
                        if (index == reader->num_record_batches()) return nullptr;

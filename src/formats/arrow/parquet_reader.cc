@@ -14,6 +14,7 @@
 #include "base/parallel.h"
 #include "formats/arrow/arrow_status.h"
 #include "formats/arrow/parquet_value_cursor.h"
+#include "formats/input_file.h"
 #include "formats/table/record_batch_reader.h"
 
 namespace coreset {
@@ -44,6 +45,7 @@ class ParquetReader final : public RecordBatchReader {
     // All features may come from directory names.
     if (column_tasks_.empty()) column_tasks_.emplace_back();
     find_value_columns();
+    if (!options.is_ingested) check_footer_covers_file();
     index_row_groups();
     find_dimension();
   }
@@ -159,6 +161,21 @@ class ParquetReader final : public RecordBatchReader {
   void add_leaf_columns(const parquet::arrow::SchemaField& field) {
     if (field.is_leaf()) column_tasks_.back().leaf_indexes.push_back(field.column_index);
     for (const parquet::arrow::SchemaField& child : field.children) add_leaf_columns(child);
+  }
+
+  // Only indexes and the footer may follow the last column chunk.
+  void check_footer_covers_file() const {
+    const std::shared_ptr<parquet::FileMetaData> metadata = file_->parquet_reader()->metadata();
+    std::uint64_t end_offset = 0;
+    if (metadata->num_row_groups() > 0 && metadata->num_columns() > 0) {
+      const auto group = metadata->RowGroup(metadata->num_row_groups() - 1);
+      const auto chunk = group->ColumnChunk(metadata->num_columns() - 1);
+      const bool has_dictionary = chunk->has_dictionary_page() && chunk->dictionary_page_offset() > 0;
+      end_offset =
+          static_cast<std::uint64_t>(has_dictionary ? chunk->dictionary_page_offset() : chunk->data_page_offset()) +
+          static_cast<std::uint64_t>(chunk->total_compressed_size());
+    }
+    InputFile(get_path()).check_is_not_concatenation("PAR1", end_offset);
   }
 
   void index_row_groups() {

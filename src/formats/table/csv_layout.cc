@@ -72,7 +72,9 @@ std::optional<bool> detect_header(const std::vector<Row>& rows, const ReaderOpti
                               std::ranges::contains(options.ignored_columns, field));
   };
   if (std::ranges::any_of(first, is_named_in_options)) return true;
-  if (first.front().empty() && is_index_sequence(std::span(first).subspan(1))) return true;
+  const auto first_name = std::ranges::find_if_not(first, &std::string_view::empty);
+  if (first_name == first.begin() + 1 && is_index_sequence({first_name, first.end()})) return true;
+  if (first_name != first.begin() && is_index_sequence({first_name, first.end()})) return std::nullopt;
   if (is_index_sequence(first)) {
     const bool precedes_fractions = rows.size() > 1 && std::ranges::any_of(rows[1], is_fractional);
     if (precedes_fractions && first.size() >= kMinSequenceLength) return true;
@@ -90,7 +92,9 @@ ColumnDescription describe_column(std::span<const Row> rows, std::size_t index, 
     std::string_view name = rows.front()[index];
     if (index == 0 && name.starts_with("# ")) name.remove_prefix(2);  // numpy.savetxt writes this prefix.
     column.name = name;
-    column.is_index = index == 0 && name.empty();
+    // pandas writes an empty name for each level of an unnamed index.
+    column.is_index =
+        name.empty() && std::ranges::all_of(std::span(rows.front()).first(index), &std::string_view::empty);
     rows = rows.subspan(1);
   }
   const auto fields = rows | std::views::transform([index](const Row& row) { return row[index]; });

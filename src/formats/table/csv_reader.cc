@@ -5,6 +5,7 @@
 #include <deque>
 #include <ranges>
 
+#include "formats/table/csv_column_checks.h"
 #include "formats/table/csv_layout.h"
 #include "formats/table/table_reader.h"
 
@@ -44,12 +45,16 @@ class CsvReader final : public TableReader {
       if (record.fields.size() == field_count_) sample.emplace_back(std::from_range, get_fields(record));
     }
     check_first_line_is_no_title(sample.size());
+    check_comma_is_delimiter();
     layout_ = infer_csv_layout(sample, options, path);
     if (layout_.has_header) {
       header_ = std::move(unread_records_.front());
       unread_records_.pop_front();
     }
     select_table_columns(layout_.columns, layout_.has_header);
+    total_detector_ = TotalDetector(get_dimension());
+    // The weight follows the features.
+    if (!options.has_decimal_point) point_detector_ = ThousandsPointDetector(get_dimension() + 1);
   }
 
   [[nodiscard]] IdType get_id_type() const override {
@@ -69,6 +74,16 @@ class CsvReader final : public TableReader {
           "not a title or a comment",
           record.line_number, record.fields.size(), field_count_);
     }
+  }
+
+  void check_comma_is_delimiter() const {
+    const CsvRecord& first = unread_records_.front();
+    if (!get_options().has_decimal_comma || get_options().delimiter || first.fields.size() == 1 ||
+        !parse_decimal_comma_number(trim_field(first.get_source())))
+      return;
+    refuse_file(
+        "line {} is {:?}, which could be one number or two; pass --delimiter ';' if it is one, or --delimiter ','",
+        first.line_number, first.get_source().substr(0, 40));
   }
 
   [[nodiscard]] std::optional<double> parse_value(std::string_view field) const {
@@ -93,8 +108,10 @@ class CsvReader final : public TableReader {
       row_count += has_numeric_features(line_record) ? 1 : 0;
     }
     if (row_count < 2) return;
-    refuse_file("a quoted field joins lines {} to {}, of which {} are complete rows; remove or escape its quotes",
-                record.line_number, record.line_number + record.line_count - 1, row_count);
+    refuse_file(
+        "a quoted field joins lines {} to {}, of which {} are complete rows; remove or escape its quotes, or pass "
+        "--allow-multiline-fields if the lines are one row",
+        record.line_number, record.line_number + record.line_count - 1, row_count);
   }
 
   // Appending to a file, or concatenating files, repeats the header.
@@ -128,7 +145,7 @@ class CsvReader final : public TableReader {
       } else if (!tokenizer_.read_record(record)) {
         return false;
       }
-      if (record.line_count > 1) check_lines_are_one_row(record);
+      if (record.line_count > 1 && !get_options().allow_multiline_fields) check_lines_are_one_row(record);
       if (!is_repeated_header(record)) return true;
     }
   }
@@ -160,6 +177,32 @@ class CsvReader final : public TableReader {
       refuse_file("the last line has the label {:?}, so it may hold sums; remove it, or move it up if it is data",
                   field);
     }
+    if (const std::optional<std::size_t> coordinate = total_detector_.find_total_column()) {
+      refuse_file(
+          "the last row may hold sums, since its value in {} equals the sum of the values above; remove it, or move it "
+          "up if it is data",
+          describe_column(*coordinate));
+    }
+  }
+
+  void check_point_is_decimal() const {
+    const auto evidence = point_detector_.find_evidence(tokenizer_.get_delimiter() == ';');
+    if (!evidence) return;
+    refuse_file(
+        "{} has the value {:?}, whose point may separate thousands, since three digits follow every point in the file; "
+        "export it without number formatting, or pass --decimal-point if it is a fraction",
+        evidence->column_index < get_dimension() ? describe_column(evidence->column_index) : "the weight column",
+        evidence->field);
+  }
+
+  void check_last_field_is_whole() const {
+    if (tokenizer_.has_final_line_break() || !truncation_detector_.is_last_field_truncated()) return;
+    const std::string_view field = last_row_.get_field(last_row_.fields.size() - 1);
+    if (!parse_value(field)) return;
+    refuse_file(
+        "it may be truncated: line {} has no line break, and its last value {:?} has fewer decimal places than any "
+        "above it; export the file again, or end it with a line break if it is complete",
+        last_row_.line_number, field);
   }
 
   [[nodiscard]] std::string describe_row(std::size_t batch_row_index) const override {
@@ -176,6 +219,8 @@ class CsvReader final : public TableReader {
     }
     if (row_count == 0) {
       check_last_row();
+      check_point_is_decimal();
+      check_last_field_is_whole();
       return false;
     }
     last_row_ = rows_[row_count - 1];
@@ -193,12 +238,14 @@ class CsvReader final : public TableReader {
     if (!std::ranges::all_of(get_fields(record) | std::views::drop(layout_.columns.size()), &std::string_view::empty)) {
       return reject_row(row, "one of the last fields has a value, but is empty in the first lines");
     }
+    truncation_detector_.add_field(record.get_field(field_count_ - 1));
     for (const Feature& feature : get_file_features()) {
       decode_feature(record.get_field(feature.column_index), row, feature.coordinate, batch);
     }
     if (const std::optional<std::size_t> index = get_selection().weight_index) {
       const std::string_view field = record.get_field(*index);
       const std::optional<double> weight = parse_value(field);
+      if (weight) point_detector_.add_field(get_dimension(), field);
       weight ? store_weight(batch, row, *weight)
              : reject_field(field, row, fmt::format("weight column {:?}", get_options().weight_column));
     }
@@ -213,6 +260,8 @@ class CsvReader final : public TableReader {
   void decode_feature(std::string_view field, std::size_t row, std::size_t coordinate, RowBatch& batch) {
     const std::optional<double> value = parse_value(field);
     if (!value) return reject_field(field, row, describe_column(coordinate));
+    total_detector_.add_value(coordinate, *value);
+    point_detector_.add_field(coordinate, field);
     const std::size_t offset = row * get_dimension() + coordinate;
     // Above 2^53 a double would hide an integer's low digits from the rounding error.
     std::int64_t integer = 0;
@@ -243,6 +292,9 @@ class CsvReader final : public TableReader {
   std::uint64_t pending_empty_row_count_ = 0;  // Copies of empty_row_ that precede unread_records_.
   std::vector<CsvRecord> rows_;                // Of the current batch.
   CsvRecord last_row_;
+  TotalDetector total_detector_;
+  ThousandsPointDetector point_detector_;
+  TruncationDetector truncation_detector_;
 };
 
 }  // namespace
