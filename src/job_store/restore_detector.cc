@@ -164,6 +164,7 @@ void RestoreDetector::confirm_catalog() {
   database_.run_write_transaction([&](Transaction& transaction) {
     transaction.execute("UPDATE restore_state SET is_restored = 0, confirmed_epoch = $1",
                         {static_cast<std::int64_t>(database_.get_epoch())});
+    transaction.execute("DELETE FROM verified_holders");
   });
   // Only after that write, which a former leader fails.
   reset_evidence();
@@ -171,6 +172,26 @@ void RestoreDetector::confirm_catalog() {
 
 std::uint64_t RestoreDetector::get_confirmed_epoch() const {
   return database_.run_query("SELECT confirmed_epoch FROM restore_state").at(0).get_integer(0);
+}
+
+RestoreConfirmation RestoreDetector::load_confirmation(const std::string& dataset) const {
+  RestoreConfirmation confirmation{.epoch = get_confirmed_epoch()};
+  if (confirmation.epoch == 0) return confirmation;
+  for (const SqlRow& row :
+       database_.run_query("SELECT site, holder FROM verified_holders WHERE dataset = $1", {dataset})) {
+    confirmation.verified_holders.insert({row.get_string(0), row.get_string(1)});
+  }
+  return confirmation;
+}
+
+void RestoreDetector::add_verified_holders(const std::string& dataset, const std::set<HolderKey>& holders) const {
+  if (holders.empty()) return;
+  database_.run_write_transaction([&](Transaction& transaction) {
+    for (const auto& [site, holder] : holders) {
+      transaction.execute_deferred("INSERT INTO verified_holders VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",
+                                   {dataset, site, holder});
+    }
+  });
 }
 
 std::unique_ptr<RestoreDetector> create_sqlite_restore_detector(const Catalog& catalog,

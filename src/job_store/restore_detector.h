@@ -4,11 +4,28 @@
 #include <filesystem>
 #include <memory>
 #include <mutex>
+#include <set>
+#include <string>
 #include <string_view>
 
 #include "job_store/catalog.h"
 
 namespace coreset {
+
+struct HolderKey {
+  std::string site;
+  std::string holder;
+
+  auto operator<=>(const HolderKey&) const = default;
+};
+
+// The last confirmation of a restore, as it concerns one dataset.
+struct RestoreConfirmation {
+  // 0 if there was none. An epoch is at least the Unix time of its start in milliseconds.
+  std::uint64_t epoch = 0;
+  // The holders that have since shown that they have no version that the catalog lacks.
+  std::set<HolderKey> verified_holders;
+};
 
 // Tells whether the job store was rolled back, so that it may lack acknowledged ingests and jobs. The evidence must lie
 // outside the backup: a subclass has that of its back end, and report_lost_write takes that of other nodes.
@@ -24,8 +41,8 @@ class RestoreDetector {
   // milliseconds. Has no effect if a later epoch has confirmed the catalog.
   void report_lost_write(std::uint64_t write_time, std::string_view description);
   void confirm_catalog();
-  // Returns the epoch of the last confirm_catalog, or 0.
-  [[nodiscard]] std::uint64_t get_confirmed_epoch() const;
+  [[nodiscard]] RestoreConfirmation load_confirmation(const std::string& dataset) const;
+  void add_verified_holders(const std::string& dataset, const std::set<HolderKey>& holders) const;
   // Call it after each write to the catalog, before the write is acknowledged.
   virtual void record_commit() {}
 
@@ -39,6 +56,7 @@ class RestoreDetector {
   std::mutex mutex_;
 
  private:
+  [[nodiscard]] std::uint64_t get_confirmed_epoch() const;
   void mark_restored(std::string_view description) const;
 };
 

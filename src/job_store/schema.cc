@@ -41,6 +41,9 @@ void migrate_to_version_3(const SqlDialect& /*dialect*/, Transaction& transactio
   // See RestoreDetector.
   transaction.execute("CREATE TABLE restore_state (is_restored BIGINT NOT NULL, confirmed_epoch BIGINT NOT NULL)");
   transaction.execute("INSERT INTO restore_state VALUES (0, 0)");
+  transaction.execute(
+      "CREATE TABLE verified_holders (dataset TEXT NOT NULL, site TEXT NOT NULL, holder TEXT NOT NULL,"
+      " PRIMARY KEY (dataset, site, holder))");
 }
 
 // Element i converts version i to version i + 1. A released migration never changes.

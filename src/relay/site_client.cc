@@ -21,6 +21,7 @@ constexpr std::size_t kMaxConcurrentCallCount = 256;
 // A BlockedStatus crosses the thin link, so only its first sites carry a reason.
 constexpr int kMaxReasonCount = 4;
 constexpr std::size_t kMaxReasonSize = 600;
+constexpr Milliseconds kProbePollInterval{10};
 constexpr std::uint64_t kMinReducedReplyBytes = 256 << 10;
 
 struct TaskOutcome {
@@ -188,6 +189,37 @@ std::string SiteClient::call_site(SiteAccess& access, const std::string& step, c
   const Milliseconds previous_time = std::exchange(state->sites[site].last_reply_time, now);
   time.set_seconds(time.seconds() + std::chrono::duration<double>(now - std::max(start_time, previous_time)).count());
   return std::move(winner->reply).value();
+}
+
+std::string SiteClient::probe_holder(const SiteAccess& access, const proto::HolderProbe& probe,
+                                     proto::SiteRequest request, std::uint64_t max_payload_bytes) {
+  request.set_job_id(job_id_);
+  request.set_epoch(access.epoch);
+  const auto call_probed_holder = [&](std::stop_token stop_token) {
+    return call_holder(
+        {access, "pin", probe.site(), probe.holder(), {max_payload_bytes + kEnvelopeSizeBytes, std::move(stop_token)}},
+        request);
+  };
+  if (probe.is_required()) return call_probed_holder(stop_source_.get_token());
+  std::stop_source timeout;
+  const auto timer = runtime_.start_task([&] {
+    // The time until the job's first reply measures the load on this relay and its link.
+    Milliseconds delay = kHedgeDelay;
+    for (; state_.lock()->reply_count == 0 && !timeout.stop_requested(); delay += kProbePollInterval) {
+      runtime_.sleep_for(kProbePollInterval, timeout.get_token());
+    }
+    runtime_.sleep_for(delay, timeout.get_token());
+    timeout.request_stop();
+  });
+  const boost::scope::scope_exit end_timer([&] {
+    timeout.request_stop();
+    timer.wait();
+  });
+  try {
+    return call_probed_holder(timeout.get_token());
+  } catch (const Error&) {
+    return {};
+  }
 }
 
 void SiteClient::complete_tasks(const SiteAccess& access, std::vector<std::size_t> pending,

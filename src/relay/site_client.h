@@ -50,6 +50,12 @@ class SiteClient {
   [[nodiscard]] std::string call_site(SiteAccess& access, const std::string& step, const std::string& site,
                                       proto::SiteRequest request, std::uint64_t max_payload_bytes);
 
+  // Like call_site, but asks only the probe's holder, which does not count as serving the site. Unless the probe is
+  // required, returns the empty string if the holder fails or takes kHedgeDelay more than twice as long as the first
+  // reply of any site.
+  [[nodiscard]] std::string probe_holder(const SiteAccess& access, const proto::HolderProbe& probe,
+                                         proto::SiteRequest request, std::uint64_t max_payload_bytes);
+
   // Sets each empty slots[i] to fetch_slot(i), concurrently, and retries until `access.wait_time` has passed.
   // Throws BlockedRequest if slots remain empty. A reply only ever fills its own slot, so no retry counts twice.
   template <typename T, typename Names, typename Fetch>

@@ -74,6 +74,8 @@ struct SiteService::State {
     proto::SiteVersion version = wait_on_error(ErrorCode::kDataLoss, [&] {
       return store.locate_site(selection.site()).pin_version(request.job_id(), pin.dataset(), selection);
     });
+    if (auto job = store.record_job(request.job_id(), request.epoch()))
+      *version.mutable_previous_job() = *std::move(job);
     version.set_site(selection.site());
     version.add_holders(store.get_site());
     proto::SiteReply reply;

@@ -7,7 +7,7 @@ from contextlib import ExitStack, closing
 
 import pytest
 from deployment import Deployment
-from fleet import make_rows
+from fleet import Fleet, make_rows
 
 from harness.product import run_command
 from history.postgresql import PostgresqlServer
@@ -64,17 +64,20 @@ class RestorableDeployment(Deployment):
         return len(list((self.directory / "data" / site).rglob("*.rows")))
 
     def expect_refusal(self, message, **options):
-        """Waits until a job is blocked with `message`, and cancels it."""
-        client = self.create_client()
-        job_id = client.submit_job(2, **options)["job_id"]
+        expect_blocked_job(self.create_client(), message, **options)
 
-        def is_blocked():
-            job = client.get_job(job_id)
-            assert job["state"] == "pinning", job
-            return any(message in f"{node['node']} {node['reason']}" for node in job["blocking_nodes"])
 
-        wait_until(is_blocked)
-        client.cancel_job(job_id)
+def expect_blocked_job(client, message, **options):
+    """Waits until a new job is blocked with `message`, and cancels it."""
+    job_id = client.submit_job(2, **options)["job_id"]
+
+    def is_blocked():
+        job = client.get_job(job_id)
+        assert job["state"] == "pinning", job
+        return any(message in f"{node['node']} {node['reason']}" for node in job["blocking_nodes"])
+
+    wait_until(is_blocked)
+    client.cancel_job(job_id)
 
 
 @pytest.fixture(params=["sqlite", "postgresql"])
@@ -147,3 +150,105 @@ def test_new_timeline_without_synchronous_replicas_needs_a_confirmation(deployme
         deployment.expect_refusal(RESTORE_MESSAGE)
         deployment.create_client().confirm_restore()
         assert deployment.count_clustered_rows() == 300
+
+
+@pytest.mark.parametrize("site", Fleet.SITES[1:])
+@pytest.mark.parametrize("has_version", [True, False])
+def test_site_without_rows_in_the_backup_blocks_jobs_until_it_has_answered(fleet, tmp_path, site, has_version):
+    fleet.ingest_rows(Fleet.A, make_rows(100))
+    if has_version:
+        fleet.ingest_rows(site, make_rows(0))
+    fleet.back_up_job_store(tmp_path / "backup.sqlite")
+    fleet.ingest_rows(site, make_rows(30))
+    fleet.restore_job_store(tmp_path / "backup.sqlite")
+    fleet.client.confirm_restore()
+    fleet.set_node_state(site, "cut")
+    expect_blocked_job(fleet.client, site, allow_empty_sites=True)
+    fleet.set_node_state(site, "up")
+    expect_blocked_job(fleet.client, f"{site} has version={1 + has_version}", allow_empty_sites=True)
+    fleet.run_command("site-accept", site=site)
+    assert fleet.run_job(allow_empty_sites=True)["point_count"] == 130
+
+    # Every site has now answered, so one without rows delays no further job.
+    (empty_site,) = set(Fleet.SITES) - {Fleet.A, site}
+    with fleet.stop_nodes():
+        pass
+    fleet.set_node_state(empty_site, "cut")
+    assert fleet.run_job(allow_empty_sites=True)["point_count"] == 130
+
+
+def test_replica_with_the_only_copy_of_an_ingest_blocks_jobs_after_a_restore(deployment):
+    deployment.node_keys["b"] = ', replica_of = ["a"]'
+    deployment.write_config("ab")
+    deployment.restart_nodes("main")
+    deployment.ingest_rows("b", make_rows(300)[:100], replica_of="a")
+    deployment.back_up_job_store()
+    deployment.ingest_rows("b", make_rows(30), replica_of="a", partition="day")
+    deployment.restore_job_store()
+    deployment.create_client().confirm_restore()
+    deployment.expect_refusal("b has version=2 of site=a")
+
+
+@with_sqlite
+def test_disk_that_was_rolled_back_and_written_again_blocks_jobs_after_a_restore(deployment):
+    for site in "ab":
+        deployment.ingest_rows(site, make_rows(10, ord(site)), partition="day2")
+    deployment.back_up_directory("a", deployment.directory / "data/a")
+    deployment.ingest_rows("a", make_rows(20), partition="day1")
+    deployment.back_up_job_store()
+    deployment.restore_directory("a", deployment.directory / "data/a")
+    deployment.run_site_command("site-accept", "a")
+    deployment.ingest_rows("a", make_rows(30), partition="day3")
+    deployment.restore_job_store()
+    deployment.create_client().confirm_restore()
+    deployment.expect_refusal("a has version=3 of site=a", first_partition="day2")
+
+
+@with_sqlite
+@pytest.mark.parametrize(("later_write", "expected_row_count"), [("job", 330), ("ingest", 334)])
+def test_another_site_reveals_a_volume_snapshot_of_the_job_store_and_a_site(
+    deployment, later_write, expected_row_count
+):
+    deployment.back_up_job_store()
+    commits_path = deployment.sqlite_path.with_name("jobs.sqlite.commits")
+    commits = commits_path.read_bytes()
+    deployment.back_up_directory("a", deployment.directory / "data/a")
+    deployment.ingest_rows("a", make_rows(30))
+    if later_write == "job":
+        assert deployment.count_clustered_rows() == 330
+    else:
+        deployment.ingest_rows("b", make_rows(4))
+    deployment.stop_node("main")
+    commits_path.write_bytes(commits)  # Keeps the file's creation time, as a snapshot of the volume does.
+    deployment.restore_directory("a", deployment.directory / "data/a")
+    deployment.restore_job_store()
+    deployment.expect_refusal(RESTORE_MESSAGE)
+    deployment.run_site_command("site-accept", "b")
+    deployment.restart_nodes("main")
+    deployment.expect_refusal(RESTORE_MESSAGE)
+    deployment.ingest_rows("a", make_rows(30))
+    deployment.create_client().confirm_restore()
+    assert deployment.count_clustered_rows() == expected_row_count
+
+
+@pytest.mark.parametrize("deployment", ["postgresql"], indirect=True)
+def test_sites_reveal_a_done_job_that_a_promoted_replica_lacks(deployment):
+    primary = deployment.server
+    with PostgresqlServer(primary), PostgresqlServer(primary) as lagging:
+        primary.set_parameter("synchronous_standby_names", "*")
+        deployment.job_store = (
+            f'postgresql_url = "host={primary.directory},{lagging.directory} user=coreset dbname=postgres"'
+        )
+        deployment.write_config("ab")
+        deployment.restart_nodes("main")
+        assert deployment.count_clustered_rows() == 300
+        position = primary.run_statement("SELECT pg_current_wal_lsn()")
+        wait_until(lambda: lagging.run_statement(f"SELECT pg_last_wal_replay_lsn() >= '{position}'") == "t")
+        lagging.set_parameter("primary_conninfo", "")
+        wait_until(lambda: not lagging.run_statement("SELECT pid FROM pg_stat_wal_receiver"))
+        assert deployment.count_clustered_rows() == 300
+
+        primary.crash()
+        lagging.promote_replica()
+        deployment.expect_refusal(RESTORE_MESSAGE)
+        primary.start()

@@ -37,17 +37,18 @@ def select_program(monkeypatch):
     monkeypatch.setenv("CORESET_PROGRAM", str(BINARY_DIRECTORY / "coreset"))
 
 
-def confirm_copy(cluster, fixture_directory):
-    """A fixture is a backup without `FILE.commits`. Release 0.1.0 had no such file, so its stores need no command."""
+def copy_cluster(fixture_directory, tmp_path):
+    directory = shutil.copytree(fixture_directory / "cluster", tmp_path / "cluster")
+    # After release 0.1.0, every store has this file, here in format 1. Without it the copy would count as a restore.
     if fixture_directory.name in list_fixtures("model.cbor"):
-        cluster.client.confirm_restore()
+        (directory / "jobs.sqlite.commits").write_text("1\n")
+    return directory
 
 
 @pytest.fixture
 def cluster(fixture_directory, tmp_path):
-    directory = shutil.copytree(fixture_directory / "cluster", tmp_path / "cluster")
+    directory = copy_cluster(fixture_directory, tmp_path)
     with coreset.LocalCluster(directory, **CLUSTER_OPTIONS) as cluster:
-        confirm_copy(cluster, fixture_directory)
         yield cluster
 
 
@@ -100,11 +101,10 @@ def test_catalog_lists_the_stored_partitions_without_a_command(cluster, expected
 
 
 def test_purge_of_a_site_that_is_retired_while_down_erases_its_stored_rows(fixture_directory, expected, tmp_path):
-    directory = shutil.copytree(fixture_directory / "cluster", tmp_path / "cluster")
+    directory = copy_cluster(fixture_directory, tmp_path)
     store = next(directory.glob("nodes/region-0_site-0*/store"))
     detached_store = store.rename(tmp_path / "store")
     with coreset.LocalCluster(directory, **CLUSTER_OPTIONS) as cluster:
-        confirm_copy(cluster, fixture_directory)
         cluster.client.retire_site(expected["site"], purge=True)
     shutil.rmtree(store, ignore_errors=True)  # It exists only if the site has received a request.
     detached_store.rename(store)

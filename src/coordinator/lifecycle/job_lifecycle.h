@@ -149,6 +149,8 @@ class JobLifecycle {
   // Both return the nodes that make another attempt necessary.
   std::vector<proto::BlockingNode> try_pin_job(ActiveJob& job, const proto::JobRecord& record);
   VersionSelection store_versions(const proto::JobRecord& record);
+  // Passes the restore detector each version and job in the holders' replies that the store lacks.
+  void report_lost_writes(const std::string& dataset, const proto::VersionList& pinned);
   // Sleeps briefly. Throws kDeadlineExceeded once the job's site_timeout_seconds have passed since its submission.
   void wait_for_nodes(ActiveJob& job, const proto::JobRecord& record, std::vector<proto::BlockingNode> nodes);
   void compute_job(ActiveJob& job, const proto::JobRecord& record);

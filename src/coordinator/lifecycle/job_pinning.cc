@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "coordinator/lifecycle/active_job.h"
+#include "coordinator/lifecycle/holder_check.h"
 #include "coordinator/lifecycle/job_admission.h"
 #include "coordinator/lifecycle/job_lifecycle.h"
 #include "coordinator/lifecycle/version_selection.h"
@@ -15,13 +16,10 @@ constexpr Milliseconds kCatalogPollInterval{200};
 constexpr std::size_t kMaxNamedNodeCount = 20;
 
 proto::BlockingNode describe_restore() {
-  proto::BlockingNode node;
-  node.set_node("job store");
-  node.set_reason(
-      "was restored from a backup and may lack acknowledged ingests; run `coreset site-accept --dataset NAME` at each "
-      "holder for each dataset that has changed since the backup, check "
-      "`coreset partitions`, and run `coreset confirm-restore`");
-  return node;
+  return make_blocking_node("job store",
+                            "was restored from a backup and may lack acknowledged ingests; run `coreset site-accept "
+                            "--dataset NAME` at each holder for each dataset that has changed since the backup, check "
+                            "`coreset partitions`, and run `coreset confirm-restore`");
 }
 
 Error make_timeout_error(const proto::JobParameters& parameters, const std::vector<proto::BlockingNode>& nodes) {
@@ -63,15 +61,55 @@ std::vector<proto::BlockingNode> JobLifecycle::try_pin_job(ActiveJob& job, const
   if (!selection.late_sites.empty()) return selection.late_sites;
   job.set_late_nodes({});
   check_memory(compute_job_size(specification, selection.versions), config_.limits);
-  const proto::VersionList pinned = job.get_runner()->pin_versions(selection.versions);
+  const std::string& dataset = specification.parameters().dataset();
+  RestoreConfirmation confirmation;
+  std::vector<proto::HolderProbe> probes;
+  if (!record.has_fixed_versions()) {
+    job.context.retry_operation([&] { confirmation = restore_detector_->load_confirmation(dataset); });
+    probes = list_holder_probes(config_, get_catalog().get_snapshot(dataset), selection.versions, confirmation);
+  }
+  const proto::VersionList pinned = job.get_runner()->pin_versions(selection.versions, probes);
+  job.context.retry_operation([&] { report_lost_writes(dataset, pinned); });
   if (record.has_fixed_versions()) return {};
   // A holder acknowledges a version after the catalog has it, so only a restored catalog can lack one.
-  const auto list_holders = [&] {
-    return list_unrecorded_holders(store_.get_catalog().get_snapshot(specification.parameters().dataset()), pinned);
+  const auto list_nodes = [&] {
+    std::vector<proto::BlockingNode> nodes =
+        list_unrecorded_holders(dataset, get_catalog().get_snapshot(dataset), pinned);
+    bool is_restored = false;
+    job.context.retry_operation([&] { is_restored = is_restore_unconfirmed(); });
+    if (is_restored) nodes.push_back(describe_restore());
+    return nodes;
   };
-  const std::vector<proto::BlockingNode> holders = list_holders();
-  for (auto remaining = holders; !remaining.empty(); remaining = list_holders()) wait_for_nodes(job, record, remaining);
-  return holders;
+  const std::vector<proto::BlockingNode> nodes = list_nodes();
+  for (auto remaining = nodes; !remaining.empty(); remaining = list_nodes()) wait_for_nodes(job, record, remaining);
+  if (!nodes.empty() || confirmation.epoch == 0) return nodes;
+  std::set<HolderKey> holders(std::from_range, pinned.versions() | std::views::transform(get_holder_key));
+  std::erase_if(holders, [&](const HolderKey& key) { return confirmation.verified_holders.contains(key); });
+  job.context.retry_operation([&] { restore_detector_->add_verified_holders(dataset, holders); });
+  return {};
+}
+
+void JobLifecycle::report_lost_writes(const std::string& dataset, const proto::VersionList& pinned) {
+  const CatalogSnapshot catalog = get_catalog().get_snapshot(dataset);
+  std::set<std::string_view> checked_job_ids;
+  for (const proto::SiteVersion& reply : pinned.versions()) {
+    const std::string holder = get_holder_key(reply).holder;
+    if (is_later_than_catalog(catalog, reply)) {
+      restore_detector_->report_lost_write(
+          reply.commit_unix_ms(),
+          fmt::format("it lacks version={} of dataset={} at node={}", reply.version(), dataset, holder));
+    }
+    const proto::PinnedJob& job = reply.previous_job();
+    if (!reply.has_previous_job() || !checked_job_ids.insert(job.job_id()).second) continue;
+    try {
+      // Even a deleted job keeps a record.
+      std::ignore = store_.get_job(job.job_id());
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kNotFound) throw;
+      restore_detector_->report_lost_write(
+          job.epoch(), fmt::format("it lacks job_id={}, which node={} has served", job.job_id(), holder));
+    }
+  }
 }
 
 void JobLifecycle::wait_for_nodes(ActiveJob& job, const proto::JobRecord& record,

@@ -19,18 +19,6 @@ SiteRegions locate_nodes(const ClusterConfig& config) {
   return nodes;
 }
 
-proto::BlockingNode make_blocking_node(const std::string& name, const std::string& reason) {
-  proto::BlockingNode node;
-  node.set_node(name);
-  node.set_reason(reason);
-  return node;
-}
-
-const proto::CatalogSite* find_site(const CatalogSnapshot& catalog, std::string_view name) {
-  const auto entry = catalog.find(name);
-  return entry == catalog.end() ? nullptr : entry->second.get();
-}
-
 // Returns the partitions that every site must have. Unnamed ingests are numbered at each site, and are exempt.
 std::set<std::string_view> list_required_partitions(const CatalogSnapshot& catalog,
                                                     const proto::JobSpecification& specification) {
@@ -121,6 +109,18 @@ void keep_reachable_holders(const ClusterConfig& config, const CatalogSnapshot& 
 }
 
 }  // namespace
+
+proto::BlockingNode make_blocking_node(const std::string& name, const std::string& reason) {
+  proto::BlockingNode node;
+  node.set_node(name);
+  node.set_reason(reason);
+  return node;
+}
+
+const proto::CatalogSite* find_site(const CatalogSnapshot& catalog, std::string_view name) {
+  const auto entry = catalog.find(name);
+  return entry == catalog.end() ? nullptr : entry->second.get();
+}
 
 SiteRegions locate_sites(const ClusterConfig& config, const CatalogSnapshot& catalog) {
   const SiteRegions nodes = locate_nodes(config);
@@ -257,22 +257,6 @@ void check_not_revoked(const proto::CatalogSite& site, const proto::SiteVersion&
               cause == proto::Revocation::CAUSE_PURGE        ? "purged"
               : cause == proto::Revocation::CAUSE_ACCEPTANCE ? "discarded by `coreset site-accept`"
                                                              : "retired by `coreset site-retire`");
-}
-
-std::vector<proto::BlockingNode> list_unrecorded_holders(const CatalogSnapshot& catalog,
-                                                         const proto::VersionList& pinned) {
-  std::vector<proto::BlockingNode> nodes;
-  for (const proto::SiteVersion& reply : pinned.versions()) {
-    const std::string& name = reply.holders().empty() ? reply.site() : reply.holders(0);
-    const proto::CatalogHolder* holder = find_holder(*catalog.at(reply.site()), name);
-    const std::uint64_t recorded_version = holder == nullptr ? 0 : holder->version().version();
-    if (reply.version() <= recorded_version) continue;
-    nodes.push_back(make_blocking_node(
-        name, fmt::format("has version={} of site={}, but the job store has recorded version={}; confirm the disk's "
-                          "contents with `coreset site-accept`",
-                          reply.version(), reply.site(), recorded_version)));
-  }
-  return nodes;
 }
 
 }  // namespace coreset

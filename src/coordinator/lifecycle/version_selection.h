@@ -13,6 +13,11 @@ namespace coreset {
 
 using SiteRegions = std::map<std::string, const RegionConfig*>;
 
+[[nodiscard]] proto::BlockingNode make_blocking_node(const std::string& name, const std::string& reason);
+
+// Returns null if the site has no version.
+[[nodiscard]] const proto::CatalogSite* find_site(const CatalogSnapshot& catalog, std::string_view name);
+
 // Maps each site that a job can read to its region: the configured sites, and the recorded ones that have a configured
 // holder. Leaves out retired sites. The values point into `config`.
 [[nodiscard]] SiteRegions locate_sites(const ClusterConfig& config, const CatalogSnapshot& catalog);
@@ -48,9 +53,5 @@ struct VersionSelection {
 
 // Throws kNotFound, with the cause, if `site` has revoked `version`.
 void check_not_revoked(const proto::CatalogSite& site, const proto::SiteVersion& version);
-
-// Returns the holders whose disk has an acknowledged version that the catalog lacks. `pinned` has their pin replies.
-[[nodiscard]] std::vector<proto::BlockingNode> list_unrecorded_holders(const CatalogSnapshot& catalog,
-                                                                       const proto::VersionList& pinned);
 
 }  // namespace coreset

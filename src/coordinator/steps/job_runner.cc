@@ -104,7 +104,8 @@ JobRunner::JobRunner(proto::JobSpecification specification, JobDependencies depe
 
 JobRunner::~JobRunner() = default;
 
-proto::VersionList JobRunner::pin_versions(const proto::VersionList& versions) {
+proto::VersionList JobRunner::pin_versions(const proto::VersionList& versions,
+                                           std::span<const proto::HolderProbe> probes) {
   const proto::JobSpecification& specification = state_->specification;
   state_->restore_steps();
   state_->ledger.set_budget(derive_budget(specification, versions), versions);
@@ -119,7 +120,12 @@ proto::VersionList JobRunner::pin_versions(const proto::VersionList& versions) {
       const proto::SiteVersion& version = *required_versions.at(site);
       if (version.row_count() > 0) *request.mutable_pin()->add_required() = version;
     }
-    if (request.pin().required().empty()) continue;
+    for (const proto::HolderProbe& probe : probes) {
+      if (std::ranges::contains(region.sites(), probe.site())) *request.mutable_pin()->add_probes() = probe;
+    }
+    if (request.pin().required().empty() &&
+        std::ranges::none_of(request.pin().probes(), &proto::HolderProbe::is_required))
+      continue;
     requests.push_back(std::move(request));
     regions.push_back(std::make_unique<RegionClient>(operation, region));
   }

@@ -10,6 +10,7 @@
 #include "base/runtime.h"
 #include "coordinator/relay_client/job_context.h"
 #include "proto/job.pb.h"
+#include "proto/pin.pb.h"
 #include "rpc/transport.h"
 
 namespace coreset {
@@ -50,8 +51,9 @@ class JobRunner {
   ~JobRunner();
 
   // Has a holder of each site with rows prove that it has the version in `versions`, and pin it. Returns, for each such
-  // site, that holder and the number of its newest acknowledged version.
-  [[nodiscard]] proto::VersionList pin_versions(const proto::VersionList& versions);
+  // site and each answered probe, the holder and its newest acknowledged version.
+  [[nodiscard]] proto::VersionList pin_versions(const proto::VersionList& versions,
+                                                std::span<const proto::HolderProbe> probes);
 
   // Computes the job on the pinned `versions` and stores its coreset and centers as blobs. The caller commits the
   // result.

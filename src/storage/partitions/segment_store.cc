@@ -16,10 +16,13 @@ namespace {
 
 // The epoch is stored as the name of an empty file. The 1 is the format version of the name.
 constexpr std::string_view kEpochPrefix = "epoch1-";
+// Likewise, followed by an epoch and a job's ID.
+constexpr std::string_view kJobPrefix = "job1-";
 constexpr std::string_view kReplicaPrefix = "replica-";
 // Four concurrent jobs then stay within a site's 512 MiB.
 constexpr std::size_t kMaxAnonymousScratchBytes = std::size_t{96} << 20;
 constexpr std::size_t kMaxNameSizeBytes = 1024;
+constexpr std::size_t kMaxJobIdSizeBytes = 64;
 constexpr Milliseconds kLockPollInterval{20};
 
 std::filesystem::path normalize_directory(const std::filesystem::path& directory) {
@@ -28,6 +31,10 @@ std::filesystem::path normalize_directory(const std::filesystem::path& directory
 }
 
 std::string get_job_digest(const std::string& job_id) { return format_digest(compute_digest(job_id)); }
+
+std::string format_job_name(const std::string& job_id, std::uint64_t epoch) {
+  return fmt::format("{}{}-{}", kJobPrefix, epoch, job_id);
+}
 
 bool is_empty_selection(const proto::SiteVersion& selection) {
   return selection.digest().empty() || selection.digest() == compute_list_digest({});
@@ -132,7 +139,9 @@ proto::SiteVersion SegmentStore::pin_version(const std::string& job_id, const st
   proto::SiteVersion acknowledged;
   acknowledged.set_store_id(manifest.store_id());
   for (const std::uint64_t version : listing.acknowledged_versions) {
-    if (version <= get_newest_version(manifest)) acknowledged.set_version(version);
+    if (version == 0 || version > get_newest_version(manifest)) continue;
+    acknowledged.set_version(version);
+    acknowledged.set_commit_unix_ms(manifest.versions(static_cast<int>(version - 1)).commit_unix_ms());
   }
   if (is_empty_selection(selection)) return acknowledged;
 
@@ -195,6 +204,31 @@ void SegmentStore::check_epoch(std::uint64_t epoch) {
   file_system_.sync_directory(directory_);
   durable_epoch_ = epoch;
   for (const std::string& name : superseded_names) file_system_.remove_file(directory_ / name);
+}
+
+std::optional<proto::PinnedJob> SegmentStore::record_job(const std::string& job_id, std::uint64_t epoch) {
+  check_argument(job_id.size() <= kMaxJobIdSizeBytes && !job_id.contains('/') && !job_id.contains('\0'),
+                 "job_id={:?} cannot be part of a file name", job_id);
+  if (!file_system_.has_directory(directory_)) return std::nullopt;
+  std::optional<proto::PinnedJob> previous_job;
+  std::set<std::string> superseded_names;
+  for (const std::string& name : file_system_.list_directory(directory_)) {
+    std::string_view text = name;
+    std::uint64_t stored_epoch = 0;
+    if (!consume_number(text, kJobPrefix, stored_epoch) || !text.starts_with('-') || stored_epoch > epoch) continue;
+    superseded_names.insert(name);
+    if (stored_epoch == epoch || (previous_job && stored_epoch < previous_job->epoch())) continue;
+    previous_job.emplace().set_epoch(stored_epoch);
+    previous_job->set_job_id(text.substr(1));
+  }
+  // The previous job stays for the whole epoch, since this reply may be lost.
+  if (previous_job) superseded_names.erase(format_job_name(previous_job->job_id(), previous_job->epoch()));
+  const std::string name = format_job_name(job_id, epoch);
+  superseded_names.erase(name);
+  file_system_.create_file(directory_ / name);
+  file_system_.sync_directory(directory_);
+  for (const std::string& superseded_name : superseded_names) file_system_.remove_file(directory_ / superseded_name);
+  return previous_job;
 }
 
 std::unique_ptr<ScratchBuffer> SegmentStore::allocate_scratch(std::size_t size_bytes, std::size_t total_size_bytes) {

@@ -49,7 +49,7 @@ class SegmentStore {
   [[nodiscard]] std::vector<std::string> list_replica_sites() const;
 
   // Durably protects the selected partitions from garbage collection. Throws like open_snapshot. Returns the store_id
-  // and the version, or 0, that the job store has last acknowledged.
+  // and the version, or 0, with its commit time, that the job store has last acknowledged.
   proto::SiteVersion pin_version(const std::string& job_id, const std::string& dataset,
                                  const proto::SiteVersion& selection);
 
@@ -63,6 +63,10 @@ class SegmentStore {
 
   // Throws kFenced if `epoch` is below the highest seen. Remembers a higher one durably.
   void check_epoch(std::uint64_t epoch);
+
+  // Durably remembers the job as the last one of its epoch, and returns the last one of an earlier epoch. Call
+  // check_epoch first. Calls must not overlap.
+  std::optional<proto::PinnedJob> record_job(const std::string& job_id, std::uint64_t epoch);
 
   // Returns uninitialized memory aligned to 64 bytes: anonymous when small, otherwise backed by an unnamed file.
   // A buffer that is one of several with `total_size_bytes` in all is small only if they are together.
