@@ -24,9 +24,9 @@ def _draw_bits(key_parts: list[int], count: int) -> NDArray[np.uint64]:
     return _mix_bits(key + np.arange(1, count + 1, dtype=np.uint64) * INCREMENT)
 
 
-def compute_sketch_basis(dimension: int, job_seed: int) -> FloatArray:
+def compute_sketch_basis(dimension: int, projection_seed: int) -> FloatArray:
     """Returns orthonormal rows that span the projection of src/kernels/sketch/projection.cc."""
-    uniforms = (_draw_bits([job_seed, dimension], SKETCH_DIMENSION * dimension * 12) >> np.uint64(11)) * 2.0**-53
+    uniforms = (_draw_bits([projection_seed, dimension], SKETCH_DIMENSION * dimension * 12) >> np.uint64(11)) * 2.0**-53
     return np.linalg.qr((uniforms.reshape(SKETCH_DIMENSION, dimension, 12).sum(axis=2) - 6).T).Q.T
 
 

@@ -61,9 +61,12 @@ def generate_stray_rows(shape: Shape, random: Random) -> Dataset:
     return dataset
 
 
-def generate_null_space_outliers(shape: Shape, random: Random) -> Dataset:
-    """Five rows hold most of the cost, and have ordinary sketches. The dimension must exceed the sketch's."""
-    dataset, job_seed = generate_clusters(2, 1, shape, random), 0
+def generate_null_space_outliers(distance: float, shape: Shape, random: Random) -> Dataset:
+    """Five rows hold most of the cost, and would have ordinary sketches if the job's seed alone gave the projection.
+
+    The dimension must exceed the sketch's. The clusters are at `distance` from the origin.
+    """
+    dataset, job_seed = generate_clusters(distance, 1, shape, random), 0
     basis, offsets = compute_sketch_basis(shape.dimension, job_seed), draw_directions(random, 5, shape.dimension)
     indexes = random.choice(shape.row_count, len(offsets), replace=False)
     dataset.points[indexes] += 2 * shape.row_count**0.5 * (offsets - offsets @ basis.T @ basis)
@@ -102,5 +105,6 @@ SAMPLING_KINDS: dict[str, Callable[[Shape, Random], Dataset]] = {
     "constant_sites": generate_constant_sites,
     "tiny_column_outliers": generate_tiny_column_outliers,
     "stray_rows": generate_stray_rows,
-    "null_space_outliers": generate_null_space_outliers,
+    "null_space_outliers": partial(generate_null_space_outliers, 2),
+    "null_space_rows_beside_tight_clusters": partial(generate_null_space_outliers, 1000),
 }

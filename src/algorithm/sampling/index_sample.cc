@@ -84,7 +84,7 @@ IndexSample::IndexSample(const IndexReader& reader, proto::IndexPlan plan, std::
     : reader_(reader),
       plan_(std::move(plan)),
       transformer_(plan_.transform(), reader.get_dimension()),
-      projection_(reader.get_dimension(), seed),
+      projection_(reader.get_dimension(), plan_.projection_seed()),
       key_random_{seed, kSampleReservoir},
       allocate_scratch_(std::move(allocate_scratch)) {
   check_argument(plan_.means().empty() || std::cmp_equal(plan_.means_size(), reader.get_dimension()),

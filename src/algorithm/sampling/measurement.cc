@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/hash.h"
 
 namespace coreset {
 namespace {
@@ -98,6 +99,7 @@ proto::IndexPlan make_index_plan(const proto::RowMeasurement& total, const proto
   const ColumnMoments outliers = decode_moments(total.outliers());
   const ColumnMoments all_rows = merge_all_moments(total);
   proto::IndexPlan plan;
+  plan.set_projection_seed(compute_checksum(all_rows.scatters, compute_checksum(all_rows.means, parameters.seed())));
   proto::RowTransform& transform = *plan.mutable_transform();
   transform.set_should_normalize(parameters.is_cosine());
   transform.set_should_skip_zero_vectors(parameters.should_skip_zero_vectors());

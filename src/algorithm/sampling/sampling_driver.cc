@@ -52,7 +52,7 @@ Sketch compute_first_seed(const proto::JobSetup& job, const proto::IndexPlan& pl
   Matrix mean(1, job.dimension());
   std::ranges::copy(plan.means(), mean.get_row(0).begin());
   RowTransformer(plan.transform(), job.dimension()).transform_rows(mean.get_mutable_view());
-  Projection(job.dimension(), job.seed()).project_rows(mean, {&sketch, 1});
+  Projection(job.dimension(), plan.projection_seed()).project_rows(mean, {&sketch, 1});
   return sketch;
 }
 

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <numeric>
+#include <optional>
 #include <ranges>
 #include <set>
 
@@ -53,6 +54,7 @@ struct TestData {
   Matrix rows;
   std::vector<double> weights;
   proto::JobParameters parameters;
+  std::optional<std::uint64_t> projection_seed;  // Replaces the one that the rows give.
 };
 
 double compute_cost(MatrixView rows, std::span<const double> weights, MatrixView centers) {
@@ -72,7 +74,8 @@ double compute_cost(MatrixView rows, std::span<const double> weights, MatrixView
 
 struct TestRun {
   template <typename Sources>
-  TestRun(const Sources& sources, const proto::JobParameters& parameters) {
+  TestRun(const Sources& sources, const proto::JobParameters& parameters,
+          std::optional<std::uint64_t> projection_seed = {}) {
     job.set_k(parameters.k());
     job.set_epsilon(kDefaultEpsilon);
     job.set_seed(parameters.seed());
@@ -87,6 +90,7 @@ struct TestRun {
     }
     MemoryRegions regions(pointers, 2, job);
     measured = measure_rows(regions, job, parameters);
+    if (projection_seed) measured.index_plan.set_projection_seed(*projection_seed);
     outcome = sample_reservoirs(regions, job, measured);
     call_count = regions.call_count;
     for (MemoryRegion& region : regions.regions) reservoirs.push_back(std::move(region.reservoir));
@@ -130,7 +134,7 @@ std::deque<MemorySegmentSource> make_sites(const TestData& data, double size_sha
 
 // Checks the weights, and the cost on all the planted centers, on half of them and on one. Transforms the data.
 TestRun expect_accurate_sample(TestData& data) {
-  TestRun run(make_sites(data), data.parameters);
+  TestRun run(make_sites(data), data.parameters, data.projection_seed);
   const RowTransformer transformer(run.measured.index_plan.transform(), kDimension);
   transformer.transform_rows(data.centers.get_mutable_view());
   data.weights.resize(data.rows.get_row_count(), 1);
@@ -253,6 +257,7 @@ TEST(SamplingTest, OutliersInTheNullSpaceOfTheProjectionAreSampledWithEverySeed)
     Projection(kDimension, seed).project_rows(identity, images);
     TestData data;
     data.parameters.set_seed(seed);
+    data.projection_seed = seed;
     for (std::size_t axis = 0; axis < 5; ++axis) {
       for (std::size_t column = 0; column < kDimension; ++column) {
         const double overlap =
@@ -369,7 +374,8 @@ TEST(SamplingTest, DepthCheckPredictsTheVarianceOfADeeperRead) {
   EXPECT_NEAR(first.sample_size(), 0.92 * 5000, 300);
 }
 
-TEST(SamplingTest, SlidingWindowKeepsMostOfTheReservoir) {
+// Returns the share of the second night's reservoir that the first night's has too.
+double measure_sliding_window_overlap(std::optional<std::uint64_t> projection_seed) {
   constexpr std::size_t kDayCount = 28;
   constexpr std::size_t kDayRowCount = kRowCount / kSiteCount / (kDayCount + 1);
   const TestData data;
@@ -384,14 +390,22 @@ TEST(SamplingTest, SlidingWindowKeepsMostOfTheReservoir) {
                                                             (day * kSiteCount + site) * kDayRowCount, kDayRowCount));
       }
     }
-    const TestRun run(sites, data.parameters);
+    const TestRun run(sites, data.parameters, projection_seed);
     for (const auto& [origin, dither_seed] :
          std::views::zip(run.reservoirs[0].origins, run.reservoirs[0].dither_seeds)) {
       samples[night].emplace(origin.site_index, dither_seed);
     }
   }
-  EXPECT_GT(std::ranges::count_if(samples[1], [&](const auto& row) { return samples[0].contains(row); }),
-            samples[1].size() * 93 / 100);
+  const auto shared_count =
+      std::ranges::count_if(samples[1], [&](const auto& row) { return samples[0].contains(row); });
+  return static_cast<double>(shared_count) / static_cast<double>(samples[1].size());
+}
+
+TEST(SamplingTest, SlidingWindowKeepsMostOfTheReservoir) {
+  // Keys and seeds follow the rows' identities.
+  EXPECT_GT(measure_sliding_window_overlap(/*projection_seed=*/0), 0.93);
+  // A job's projection changes with its rows, and the rates with it.
+  EXPECT_GT(measure_sliding_window_overlap(std::nullopt), 0.83);
 }
 
 // Has the first segment of `source` many times, and then the others.

@@ -18,7 +18,7 @@ namespace coreset {
 // In each round, a row has random points (time, level) of unit density, with times in [0, 1). Those whose level is
 // below draw_rate * weight * cost are its draws. The coordinator visits all draws by time, and accepts one if its level
 // is still below that product at the row's cost then. Seeds therefore follow the D² distribution. The points are a hash
-// of the row's identity, so data that has changed little gets mostly the same seeds.
+// of the row's identity, so they do not depend on the rows' order.
 //
 // Invariant: stale_costs_[site] is at least the site's cost against the current seeds. The draw rate comes from these
 // bounds, so staleness costs draws and never biases against a site.
