@@ -12,3 +12,12 @@ Of 135 jobs on 200,000 × 32 weighted flags, with k = 100 and ε = 0.02, 21 were
 weighted duplicates missed ε afterwards.
 
 **Test.** `test_rare_flags_hold_epsilon`.
+
+## Still open
+
+One of the four reported jobs had another cause. With log-normal weights of σ = 5 on 200 distinct rows, a few heavy rows get rates far
+above 1, which buys no samples. A region's share of a heavy value can then rest on one sample. The estimates are near the reservoir's
+nominal 0.75 ε, and exceeded ε in 2 of 60 such jobs. Those are refused, and another seed usually succeeds.
+
+Raising the rates until the reservoir is full would fix that, but needs further round trips and enlarges every job with outliers. It
+was not built. `test_weights_that_span_many_orders_of_magnitude_hold_epsilon` is expected to fail.

@@ -11,7 +11,7 @@ from harness.data_kinds import generate_dataset
 from harness.datasets import Shape, split_unevenly
 from harness.evaluation import MAX_COST_RATIO, check_output, evaluate_output
 from harness.oracle import compute_cost
-from harness.product import DEFAULT_EPSILON, run_command
+from harness.product import DEFAULT_EPSILON, CommandError, run_command
 from test_analytics import check_labels, export_labels, fetch_job, normalize, submit_job, write_sites
 from test_job_commands import cluster  # noqa: F401 (a fixture)
 
@@ -67,9 +67,15 @@ def test_floor_holds(run_dataset, kind, shape):
     assert output.report["estimated_cost"] == pytest.approx(evaluation.cost, rel=0.02)
 
 
-def test_cosine_centers_match_the_float64_baseline(run_dataset):
+UNRESOLVED_UNIT_ROWS = pytest.mark.xfail(
+    strict=True, raises=CommandError, reason="The job is refused: its unit rows are about one float32 value apart"
+)
+
+
+@pytest.mark.parametrize("offset", [1e5, pytest.param(1e7, marks=UNRESOLVED_UNIT_ROWS)])
+def test_cosine_centers_match_the_float64_baseline(run_dataset, offset):
     shape, random = Shape(100_000, 40, 24), np.random.default_rng(0)
-    rows = make_low_rank_rows(shape, [1e5])
+    rows = make_low_rank_rows(shape, [offset])
     unit_rows = normalize(rows).astype(np.float32)
 
     centers = run_dataset(split_unevenly(rows, shape.k), metric="cosine").centers

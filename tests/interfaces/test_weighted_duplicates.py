@@ -36,3 +36,19 @@ def test_rare_flags_hold_epsilon(seed):
     output = run_weighted_job(rows, weights, k=100, epsilon=0.02, site_count=2, region_count=1)
 
     assert_cost_within_epsilon(output, rows, weights, 0.02)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=coreset.ResourceExhaustedError,
+    reason="Rows of dominant weight use up the reservoir's rates, and a job cannot enlarge its reservoir",
+)
+def test_weights_that_span_many_orders_of_magnitude_hold_epsilon():
+    random = np.random.default_rng(5)
+    distinct_rows = random.normal(size=(200, 64)).astype(np.float32)
+    rows = distinct_rows[random.choice(200, 30_000, p=random.dirichlet(np.full(200, 0.2)))]
+    weights = random.lognormal(0, 5, len(rows))
+
+    output = run_weighted_job(rows, weights, k=32, epsilon=0.05, site_count=6, region_count=3)
+
+    assert_cost_within_epsilon(output, rows, weights, 0.05)
