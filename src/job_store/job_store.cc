@@ -31,11 +31,21 @@ void check_result_blobs(const std::vector<std::string>& sorted_keys, const proto
 
 }  // namespace
 
+bool is_key_retained(const proto::JobRecord& record) {
+  return record.state() != proto::JOB_STATE_REFUSED && record.state() != proto::JOB_STATE_FAILED;
+}
+
 proto::JobRecord JobStore::insert_job(proto::JobRecord record, const std::map<std::string, std::string>& blobs) {
   database_.run_write_transaction([&](Transaction& transaction) {
-    // The lock of this single row serializes the choice of a sequence number.
+    // The lock of this single row serializes the lookup of the key and the choice of a sequence number.
     transaction.execute_deferred(
         fmt::format("SELECT version FROM schema_version {}", database_.get_dialect().exclusive_row_lock));
+    const auto earlier = parse_optional_message<proto::JobRecord>(
+        transaction.execute(fmt::format("{} WHERE idempotency_key = $1", kSelectJobs), {record.idempotency_key()}));
+    if (earlier && is_key_retained(*earlier)) {
+      record = *earlier;
+      return;
+    }
     const std::int64_t sequence =
         transaction.execute("SELECT COALESCE(MAX(sequence), 0) + 1 FROM jobs").at(0).get_integer(0);
     record.set_sequence(sequence);

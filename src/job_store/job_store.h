@@ -19,6 +19,9 @@ inline constexpr std::string_view kCachedBlobPrefix = "coreset/";
 // The number of such jobs per dataset that keep them.
 inline constexpr std::size_t kMaxCachedJobCount = 3;
 
+// False for a job that was refused or has failed, which passes its idempotency_key to the next job that names it.
+[[nodiscard]] bool is_key_retained(const proto::JobRecord& record);
+
 // The coordinator's durable state, as seen by the leader of one epoch. Thread-safe.
 //
 // Every write is durable when it returns, and throws kFenced without effect once a later epoch exists. Database errors
@@ -31,8 +34,8 @@ class JobStore {
   [[nodiscard]] std::uint64_t get_epoch() const { return database_.get_epoch(); }
   [[nodiscard]] Catalog& get_catalog() { return catalog_; }
 
-  // Stores a new job and returns it with its sequence number. Its job_id must be unused; it takes its
-  // idempotency_key from any earlier job. `blobs` are stored atomically with it.
+  // Stores a new job and returns it with its sequence number. Its job_id must be unused. `blobs` are stored
+  // atomically with it. If an earlier job retains its idempotency_key, stores nothing and returns that job.
   proto::JobRecord insert_job(proto::JobRecord record, const std::map<std::string, std::string>& blobs = {});
 
   // Applies `modify` to the stored record atomically and returns the result. Throws kNotFound for an unknown job,

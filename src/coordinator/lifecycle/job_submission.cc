@@ -14,8 +14,16 @@ namespace {
 
 bool is_same_request(const proto::JobRecord& left, const proto::JobRecord& right) {
   return left.original().job_id() == right.original().job_id() &&
+         (left.has_original() || left.has_fixed_versions() == right.has_fixed_versions()) &&
          left.specification().parameters().SerializeAsString() ==
              right.specification().parameters().SerializeAsString();
+}
+
+void check_same_request(const proto::JobRecord& stored, const proto::JobRecord& request) {
+  if (!stored.is_deleted() && is_same_request(stored, request)) return;
+  throw Error(ErrorCode::kConflict, "idempotency_key={} belongs to job_id={}, which {}; use another key",
+              request.idempotency_key(), stored.specification().job_id(),
+              stored.is_deleted() ? "was deleted" : "has other parameters");
 }
 
 // Returns the blob of `centers`, which may be null, and adds its digest to the job's parameters.
@@ -119,12 +127,8 @@ proto::JobRecord JobLifecycle::insert_job(proto::JobRecord record, const std::st
   const std::scoped_lock lock(write_mutex_);
   load_jobs_locked();
   const auto earlier = idempotency_key.empty() ? std::nullopt : store_.find_job_by_key(idempotency_key);
-  if (earlier && earlier->state() != proto::JOB_STATE_REFUSED && earlier->state() != proto::JOB_STATE_FAILED) {
-    if (earlier->is_deleted() || !is_same_request(*earlier, record)) {
-      throw Error(ErrorCode::kConflict, "idempotency_key={} belongs to job_id={}, which {}; use another key",
-                  idempotency_key, earlier->specification().job_id(),
-                  earlier->is_deleted() ? "was deleted" : "has other parameters");
-    }
+  if (earlier && is_key_retained(*earlier)) {
+    check_same_request(*earlier, record);
     return write_record([&] { return *earlier; });
   }
   check_new_job(record);
@@ -146,7 +150,10 @@ proto::JobRecord JobLifecycle::insert_job(proto::JobRecord record, const std::st
   record.set_submit_unix_ms(runtime_.get_unix_time().count());
   std::map<std::string, std::string> blobs;
   if (!initial_centers.empty()) blobs.emplace(kInitialCentersKey, initial_centers);
-  return write_record([&] { return store_.insert_job(record, blobs); });
+  // An insert that reported a failure may have committed since the lookup.
+  proto::JobRecord stored = write_record([&] { return store_.insert_job(record, blobs); });
+  check_same_request(stored, record);
+  return stored;
 }
 
 }  // namespace coreset

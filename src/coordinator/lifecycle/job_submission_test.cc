@@ -1,0 +1,46 @@
+#include "coordinator/testing/job_lifecycle_fixture.h"
+
+namespace coreset {
+namespace {
+
+using testing::SizeIs;
+
+using JobSubmissionTest = JobLifecycleTest;
+
+TEST_F(JobSubmissionTest, KeyOfAnAssignJobConflictsWithAnotherChoiceOfVersions) {
+  const std::string source_id = run_job().specification().job_id();
+  const auto assign_rows = [&](const AssignOptions& options, const char* key) {
+    return lifecycle->submit_assign_job(source_id, options, key).specification().job_id();
+  };
+  const AssignOptions pinned{.site_timeout_seconds = 20};
+  const AssignOptions newest{.site_timeout_seconds = 20, .uses_newest_versions = true};
+  const AssignOptions same_dataset{.site_timeout_seconds = 20, .dataset = "default"};
+  const std::string pinned_id = assign_rows(pinned, "pinned");
+  const std::string newest_id = assign_rows(newest, "newest");
+  EXPECT_EQ(assign_rows(pinned, "pinned"), pinned_id);
+  EXPECT_EQ(assign_rows(newest, "newest"), newest_id);
+  const auto throws_conflict = throws_error(ErrorCode::kConflict, "has other parameters");
+  EXPECT_THAT([&] { assign_rows(newest, "pinned"); }, throws_conflict);
+  EXPECT_THAT([&] { assign_rows(same_dataset, "pinned"); }, throws_conflict);
+  EXPECT_THAT([&] { assign_rows(pinned, "newest"); }, throws_conflict);
+}
+
+TEST_F(JobSubmissionTest, InsertThatCommitsAfterTheLookupOfItsRetryKeepsTheKey) {
+  proto::JobRecord late = store->get_job(submit_job());
+  const auto commit_after_lookup = [&](const char* key) {
+    late.mutable_specification()->set_job_id(key);
+    late.set_idempotency_key(key);
+    database.after_next_read = [&] { store->insert_job(late); };
+  };
+  commit_after_lookup("first");
+  EXPECT_EQ(submit_job(make_parameters(), "first"), "first");
+  commit_after_lookup("second");
+  EXPECT_THAT([&] { submit_job(make_parameters(4), "second"); }, throws_error(ErrorCode::kConflict, "job_id=second"));
+  run_jobs();
+  EXPECT_THAT(lifecycle->list_jobs(100, 100), SizeIs(3));
+  EXPECT_EQ(get_state("first"), "done");
+  EXPECT_EQ(get_state("second"), "done");
+}
+
+}  // namespace
+}  // namespace coreset
