@@ -6,7 +6,6 @@
 namespace coreset {
 namespace {
 
-constexpr int kMaxVisitedJobCount = 256;
 constexpr std::size_t kMaxUnfinishedJobCount = 2;
 
 // Only jobs with the same keys and units can have the same quantized rows.
@@ -23,15 +22,15 @@ std::vector<proto::JobRecord> list_cached_jobs(JobStore& store, const proto::Job
     return other.k() != parameters.k() || other.epsilon() != parameters.epsilon();
   };
   std::vector<proto::JobRecord> candidates;
-  int visited_count = 0;
-  store.visit_jobs(std::numeric_limits<std::int64_t>::max(), [&](proto::JobRecord job) {
+  for (const std::string& job_id :
+       store.list_jobs_with_blobs(parameters.dataset(), kCachedBlobPrefix, std::numeric_limits<std::int64_t>::max())) {
+    proto::JobRecord job = store.get_job(job_id);
     if (is_final_state(job.state()) && !job.is_deleted() &&
         has_same_rows(job.specification().parameters(), parameters)) {
       candidates.push_back(std::move(job));
-      if (candidates.back().state() == proto::JOB_STATE_DONE && !has_other_size(candidates.back())) return false;
+      if (candidates.back().state() == proto::JOB_STATE_DONE && !has_other_size(candidates.back())) break;
     }
-    return ++visited_count < kMaxVisitedJobCount;
-  });
+  }
   std::ranges::stable_sort(candidates, {}, has_other_size);
 
   std::vector<proto::JobRecord> jobs;
