@@ -260,6 +260,18 @@ TEST_P(PostgresqlJobStoreTest, OnlyAnUpdateMayUseTheReservedSpace) {
   run_statement("SELECT 1 FROM space_reserve");
 }
 
+TEST_P(PostgresqlJobStoreTest, ReservingSpaceDoesNotWaitForABackup) {
+  database->reserve_space();
+  for (const char* statement : {"SELECT 1", "TRUNCATE space_reserve"}) {
+    run_statement(statement);
+    database->run_transaction(Access::kWrite, [&](Transaction& backup) {
+      backup.execute("LOCK TABLE space_reserve IN ACCESS SHARE MODE");
+      open_database()->reserve_space();
+      EXPECT_EQ(backup.execute("SELECT sum(pg_column_size(value)) FROM space_reserve").at(0).get_integer(0), 8 << 20);
+    });
+  }
+}
+
 TEST_P(PostgresqlJobStoreTest, ReconnectsAfterServerCrash) {
   store->insert_job(make_record("job"));
   EXPECT_EQ(store->list_unreleased_jobs().size(), 1);

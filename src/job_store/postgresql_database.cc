@@ -49,10 +49,13 @@ constexpr const char* kCountAsynchronousReplicas =
     " WHERE current_setting('synchronous_standby_names') = '' AND slot_type IS DISTINCT FROM 'logical'"
     " AND coalesce(application_name, '') !~ '^(pg_basebackup|pg_receivewal|barman_)'";
 
-// The old file is freed only at the commit, so these statements also show that the disk has that much space left.
-constexpr std::array kReplaceReserve{"CREATE UNLOGGED TABLE IF NOT EXISTS space_reserve (value TEXT STORAGE EXTERNAL)",
-                                     "TRUNCATE space_reserve",
-                                     "INSERT INTO space_reserve VALUES (repeat(' ', 8 << 20))"};
+// Fills an empty reserve. A full one is copied, which shows that the disk has that much space left. No statement needs
+// an exclusive lock on the reserve, for which it would wait until a running pg_dump has ended.
+constexpr std::array kRestoreReserve{
+    "CREATE UNLOGGED TABLE IF NOT EXISTS space_reserve (value TEXT STORAGE EXTERNAL)",
+    "CREATE UNLOGGED TABLE space_probe (value TEXT STORAGE EXTERNAL)",
+    "INSERT INTO space_probe SELECT value FROM space_reserve", "DROP TABLE space_probe",
+    "INSERT INTO space_reserve SELECT repeat(' ', 8 << 20) WHERE NOT EXISTS (SELECT 1 FROM space_reserve)"};
 
 class PostgresqlDatabase final : public Database {
  public:
@@ -88,7 +91,7 @@ class PostgresqlDatabase final : public Database {
   void reserve_space() override {
     if (!needs_reserve_) return;
     run_transaction(Access::kWrite, [](Transaction& transaction) {
-      for (const char* statement : kReplaceReserve) transaction.execute_deferred(statement);
+      for (const char* statement : kRestoreReserve) transaction.execute_deferred(statement);
     });
     needs_reserve_ = false;
   }
