@@ -26,6 +26,30 @@ TEST_F(JobLifecycleTest, AssignAndDeleteFollowASiteToAnotherRegion) {
   EXPECT_EQ(cluster.count_pins(), 0);
 }
 
+TEST_F(JobLifecycleTest, UnfinishedJobIsRefusedAtOnceAfterItsSiteHasMoved) {
+  const std::string job_id = submit_job();
+  lifecycle->advance_job(job_id);
+  config.regions[0].sites.push_back(config.regions[1].sites.back());
+  config.regions[1].sites.pop_back();
+  restart_coordinator();
+  lifecycle->advance_job(job_id);
+  EXPECT_EQ(get_state(job_id), "refused");
+  EXPECT_THAT(lifecycle->get_job(job_id).error_message(), HasSubstr("site=west/1 has moved from region=west"));
+}
+
+TEST_F(JobLifecycleTest, UnfinishedJobResumesThroughARelayOfAnotherName) {
+  const std::string expected_digest = run_job().result().digest();
+  const std::string job_id = submit_job();
+  lifecycle->advance_job(job_id);
+  cluster.set_reachable("west-relay", false);
+  cluster.add_relay("new-relay", runtime);
+  config.regions[1].relays[0].name = "new-relay";
+  restart_coordinator();
+  run_jobs();
+  EXPECT_EQ(get_state(job_id), "done");
+  EXPECT_EQ(lifecycle->get_job(job_id).result().digest(), expected_digest);
+}
+
 TEST_F(JobLifecycleTest, UnfinishedJobRetainsItsVersionWithoutARetentionPeriod) {
   config.limits.retention_days = 0;
   const std::string job_id = submit_job();
@@ -38,6 +62,17 @@ TEST_F(JobLifecycleTest, UnfinishedJobRetainsItsVersionWithoutARetentionPeriod) 
   run_jobs();
   EXPECT_EQ(get_state(job_id), "done");
   EXPECT_THAT(lifecycle->get_retention("default", "west/0").versions(), IsEmpty());
+}
+
+TEST_F(JobLifecycleTest, PurgeListsAJobWithADamagedRecordUntilItIsDeleted) {
+  const std::string job_id = run_job().specification().job_id();
+  database.run_transaction(Access::kWrite, [](Transaction& sql) { sql.execute("UPDATE jobs SET checksum = 0"); });
+  restart_coordinator();
+  EXPECT_THAT(lifecycle->retire_site("default", "west/0", false), IsEmpty());
+  EXPECT_THAT(lifecycle->retire_site("default", "west/0", true), ElementsAre(job_id));
+  EXPECT_THAT(lifecycle->get_retention("default", "west/1").job_ids(), ElementsAre(job_id));
+  lifecycle->delete_job(job_id);
+  EXPECT_THAT(lifecycle->retire_site("default", "west/0", true), IsEmpty());
 }
 
 TEST_F(JobLifecycleTest, FormerLeaderDoesNotTellAHolderWhatToCollect) {

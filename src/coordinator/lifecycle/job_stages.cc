@@ -39,13 +39,30 @@ void check_rerun_digest(const proto::JobRecord& record, const proto::JobResult& 
   }
 }
 
-// The leader that stored `specification` may have been in another region than this one.
-proto::JobSpecification update_local_region(proto::JobSpecification specification, const ClusterConfig& config) {
+// The leader that stored `specification` may have been in another region than this one, and have known other relays.
+proto::JobSpecification update_routes(proto::JobSpecification specification, const ClusterConfig& config) {
   for (proto::Region& region : *specification.mutable_regions()) {
     const auto configured = std::ranges::find(config.regions, region.name(), &RegionConfig::name);
     region.set_is_local(configured != config.regions.end() && configured->is_local);
+    if (configured == config.regions.end() || configured->relays.empty()) continue;
+    region.clear_relays();
+    for (const NodeConfig& relay : configured->relays) region.add_relays(relay.name);
   }
   return specification;
+}
+
+// A result depends on the regions, so a job cannot follow a site whose rows it may need.
+void check_sites_unmoved(const proto::JobRecord& record, const SiteRegions& sites) {
+  if (record.specification().parameters().kind() == proto::JOB_KIND_RECLUSTER) return;
+  const auto versions = index_versions(record.versions());
+  for (const proto::Region& region : record.specification().regions()) {
+    for (const std::string& site : region.sites()) {
+      if (!sites.contains(site) || (versions.contains(site) && versions.at(site)->row_count() == 0)) continue;
+      check_argument(sites.at(site)->name == region.name(),
+                     "site={} has moved from region={} to region={} since the job was submitted; submit it again", site,
+                     region.name(), sites.at(site)->name);
+    }
+  }
 }
 
 }  // namespace
@@ -86,7 +103,7 @@ void JobLifecycle::run_stage(ActiveJob& job, const proto::JobRecord& record) {
   const auto create_runner = [&] {
     if (job.get_runner()) return;
     job.set_runner(std::make_shared<JobRunner>(
-        update_local_region(record.specification(), config_),
+        update_routes(record.specification(), config_),
         JobDependencies{.transport = transport_,
                         .runtime = runtime_,
                         .context = job.context,
@@ -108,6 +125,10 @@ void JobLifecycle::run_stage(ActiveJob& job, const proto::JobRecord& record) {
                    "the job was submitted under algorithm_version={}, but the coordinator now runs {}; submit it again",
                    record.specification().algorithm_version(), kAlgorithmVersion);
     create_runner();
+    job.context.retry_operation([&] {
+      const CatalogSnapshot catalog = get_catalog().get_snapshot(record.specification().parameters().dataset());
+      check_sites_unmoved(record, locate_sites(config_, catalog));
+    });
     if (record.state() == proto::JOB_STATE_PINNING) {
       pin_job(job, record);
     } else {

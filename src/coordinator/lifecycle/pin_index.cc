@@ -6,6 +6,7 @@
 #include <set>
 
 #include "coordinator/lifecycle/job_admission.h"
+#include "job_store/job_table.h"
 
 namespace coreset {
 namespace {
@@ -24,8 +25,9 @@ void PinIndex::update_job(const proto::JobRecord& record) {
   std::map<std::string, Entry>& jobs = jobs_[record.specification().parameters().dataset()];
   const std::string& job_id = record.specification().job_id();
   jobs.erase(job_id);
-  if (record.state() > proto::JOB_STATE_DONE || record.has_purge_unix_ms()) return;
-  Entry& entry = jobs[job_id] = {.finish_unix_time = Milliseconds(record.finish_unix_ms())};
+  const bool is_damaged = is_damaged_job(record);
+  if ((record.state() > proto::JOB_STATE_DONE && !is_damaged) || record.has_purge_unix_ms()) return;
+  Entry& entry = jobs[job_id] = {.finish_unix_time = Milliseconds(record.finish_unix_ms()), .is_damaged = is_damaged};
   for (const proto::SiteVersion& version : record.versions().versions()) {
     if (version.row_count() > 0) entry.versions[version.site()] = version;
   }
@@ -72,7 +74,10 @@ std::vector<std::string> PinIndex::list_jobs_with_purged_rows(const std::string&
                                                               const proto::CatalogSite& site) const {
   std::vector<std::string> job_ids;
   if (!jobs_.contains(dataset)) return job_ids;
+  const bool has_purge =
+      std::ranges::contains(site.revocations(), proto::Revocation::CAUSE_PURGE, &proto::Revocation::cause);
   for (const auto& [job_id, entry] : jobs_.at(dataset)) {
+    if (entry.is_damaged && has_purge) job_ids.push_back(job_id);
     const auto version = entry.versions.find(site.version().site());
     if (version == entry.versions.end()) continue;
     const proto::Revocation* revocation = find_revocation(site, version->second);

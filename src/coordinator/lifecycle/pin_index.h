@@ -21,7 +21,7 @@ class PinIndex {
   [[nodiscard]] proto::SiteRetention get_retention(const std::string& dataset, const std::string& site,
                                                    Milliseconds expiry_unix_time) const;
 
-  // Returns the done jobs that read rows of `site` which have since been purged, in ascending order of ID.
+  // Returns the jobs that may have read rows of `site` which have since been purged, in ascending order of ID.
   [[nodiscard]] std::vector<std::string> list_jobs_with_purged_rows(const std::string& dataset,
                                                                     const proto::CatalogSite& site) const;
 
@@ -33,6 +33,8 @@ class PinIndex {
   struct Entry {
     // 0 while the job is unfinished.
     Milliseconds finish_unix_time{};
+    // The versions of a damaged record are unknown, and its result may be intact.
+    bool is_damaged = false;
     std::map<std::string, proto::SiteVersion> versions;
     std::uint64_t row_count = 0;
     // Equal for similar jobs. Empty unless the job is done and has region shares.

@@ -44,6 +44,9 @@ class TestCluster final : public Transport {
 
   [[nodiscard]] const ClusterConfig& get_config() const { return config_; }
 
+  // Starts a relay that is not in the configuration. Not thread-safe.
+  void add_relay(const std::string& name, Runtime& runtime) { relays_.try_emplace(name, *this, runtime); }
+
   // Appends random rows to the default dataset, and records the version.
   void ingest_rows(JobLifecycle& lifecycle, const std::string& site, std::uint64_t row_count);
   // Like `coreset site-accept` on the default dataset.
