@@ -265,6 +265,9 @@ void Catalog::write_site(const std::string& dataset, const std::string& site, co
                          const proto::SiteRecord& record) {
   proto::CatalogSite result;
   database_.run_write_transaction([&](Transaction& transaction) {
+    // Gives the first write a row to lock, since an attempt that timed out may still be about to commit.
+    transaction.execute_deferred("INSERT INTO catalog_sites VALUES ($1, $2, 0, $3, $4) ON CONFLICT DO NOTHING",
+                                 {dataset, site, compute_sql_checksum(""), SqlBytes{""}});
     // The copy in memory lacks a write that reported a failure and committed nevertheless.
     const std::string statement =
         fmt::format("{} AND site = $2 {}", kSelectSites, database_.get_dialect().exclusive_row_lock);

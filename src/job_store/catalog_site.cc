@@ -148,6 +148,21 @@ proto::CatalogSite list_retired_partitions(proto::CatalogSite site, const proto:
   return site;
 }
 
+// An older disk may have contents that were replaced under job store version 1, and that a retirement has purged.
+void purge_unlisted_partitions(proto::CatalogSite& site, const proto::SiteRecord& record,
+                               const HistoryLoader& load_history) {
+  const auto purge = std::ranges::find(site.removals(), "", &proto::Removal::holder);
+  if (purge == site.removals().end()) return;
+  std::set<std::string> listed_digests;
+  for (const PartitionLifetime& lifetime : load_history()) listed_digests.insert(lifetime.partition.digest());
+  for (const auto* partitions : {&record.partitions(), &record.former_partitions()}) {
+    for (const proto::Partition& partition : *partitions) {
+      if (is_removed_by(partition, *purge) && !listed_digests.contains(partition.digest()))
+        add_purged_partition(site, partition);
+    }
+  }
+}
+
 std::string_view get_id_type_name(std::uint32_t id_type) {
   return id_type == 0 ? "none" : id_type == 1 ? "integer" : "string";
 }
@@ -248,6 +263,7 @@ proto::CatalogSite apply_acceptance(const proto::CatalogSite& site, const proto:
     });
     return true;
   });
+  purge_unlisted_partitions(result, record, load_history);
   // Where another holder has part of the newest version, an older disk must not bring back what was since removed.
   // Otherwise it undoes its holder's lost commands, but no purge and no other holder's removal.
   const bool has_replica = std::ranges::any_of(site.partitions(), is_held_by_other);
@@ -311,6 +327,13 @@ proto::CatalogSite apply_retirement(const proto::CatalogSite& site, bool should_
                  {.added_version = 1});
   if (should_purge) {
     for (const PartitionLifetime& lifetime : load_history()) add_purged_partition(result, lifetime.partition);
+    proto::Removal removal;
+    removal.set_is_purge(true);
+    removal.set_order(site.order() + 1);
+    for (const proto::CatalogHolder& holder : site.holders()) {
+      removal.set_order(std::max(removal.order(), get_recorded_order(holder) + 1));
+    }
+    store_removal(result, removal);
   }
   return result;
 }
@@ -319,12 +342,18 @@ proto::SiteRetention describe_partitions(const proto::CatalogSite& site, std::ui
   proto::SiteRetention retention;
   *retention.mutable_purged() = site.purged();
   for (const proto::Partition& partition : site.partitions()) (*retention.add_current() = partition).clear_files();
+  std::set<std::string> former_names;
   for (const proto::Partition& partition : site.superseded()) {
     if (partition.name().empty() ||
         std::ranges::binary_search(site.partitions(), partition.name(), {}, &proto::Partition::name)) {
       *retention.add_superseded() = partition;
+    } else {
+      former_names.insert(partition.name());
     }
   }
+  for (const proto::Revocation& revocation : site.revocations()) former_names.insert(revocation.partition());
+  former_names.erase("");
+  retention.mutable_former_names()->Assign(former_names.begin(), former_names.end());
   // The time also exceeds the orders that a restore has lost.
   retention.set_order(std::max(site.order() + 1, unix_ms));
   return retention;

@@ -147,6 +147,30 @@ TEST_P(CatalogTest, ExactlyOneOfConcurrentDifferentDimensionsIsRecorded) {
   EXPECT_EQ(get_catalog().get_snapshot("data").size(), 1);
 }
 
+TEST_P(CatalogTest, FirstRecordThatRacesWithItsOwnEarlierAttemptSucceeds) {
+  JobStore earlier_attempt(*database, store->get_epoch());
+  for (int index = 0; index < 30; ++index) {
+    const proto::SiteRecord record = make_site_record(std::to_string(index), 1, {"1:x"});
+    run_concurrently(get_system_runtime(), 2, 2, [&](std::size_t attempt) {
+      (attempt == 0 ? earlier_attempt : *store).get_catalog().record_version("data", record);
+    });
+  }
+  EXPECT_EQ(get_catalog().count_commits(), 30);
+}
+
+TEST_P(CatalogTest, RetirementPurgesContentsThatNoRecordListed) {
+  proto::SiteRecord newest = make_site_record("a", 2, {"1:new"});
+  newest.set_order(20);
+  record_version(newest);
+  get_catalog().retire_site("data", "a", true);
+  proto::SiteRecord older = make_site_record("a", 1, {"1:old"});
+  older.set_order(10);
+  older.mutable_partitions(0)->set_order(10);
+  get_catalog().accept_version("data", older);
+  EXPECT_THAT(list_files(select_newest()), IsEmpty());
+  EXPECT_TRUE(contains_partition(get_catalog().find_site("data", "a")->purged(), older.partitions(0)));
+}
+
 TEST_P(CatalogTest, FileWithIdsBelongsToOneSiteAtATime) {
   const auto make_record = [](const std::string& site) {
     proto::SiteRecord record = make_site_record(site, 1, {"1:x"});

@@ -35,25 +35,6 @@ void add_superseded(proto::CatalogSite& site, const proto::Partition& partition)
   insert_sorted(*site.mutable_superseded(), std::move(superseded));
 }
 
-void store_removal(proto::CatalogSite& site, const proto::Removal& removal) {
-  site.set_order(std::max(site.order(), removal.order()));
-  if (removal.partition().empty()) {
-    proto::Partition replacement;
-    replacement.set_digest(removal.digest());
-    replacement.set_key_checksum(removal.key_checksum());
-    add_superseded(site, replacement);
-  }
-  const auto stored = std::ranges::find_if(*site.mutable_removals(), [&](const proto::Removal& other) {
-    return other.partition() == removal.partition() && other.holder() == removal.holder() &&
-           other.is_purge() == removal.is_purge();
-  });
-  if (stored == site.mutable_removals()->end()) {
-    *site.add_removals() = removal;
-  } else if (stored->order() < removal.order()) {
-    *stored = removal;
-  }
-}
-
 // Returns the removals of `record`, each with its order and holder.
 std::vector<proto::Removal> list_removals(const proto::CatalogSite& site, const proto::CatalogHolder& holder,
                                           const proto::SiteRecord& record, std::uint64_t record_order) {
@@ -125,6 +106,25 @@ bool is_removed_by(const proto::Partition& partition, const proto::Removal& remo
 
 void add_purged_partition(proto::CatalogSite& site, const proto::Partition& partition) {
   if (!contains_partition(site.purged(), partition)) insert_sorted(*site.mutable_purged(), extract_identity(partition));
+}
+
+void store_removal(proto::CatalogSite& site, const proto::Removal& removal) {
+  site.set_order(std::max(site.order(), removal.order()));
+  if (!removal.digest().empty()) {
+    proto::Partition replacement;
+    replacement.set_digest(removal.digest());
+    replacement.set_key_checksum(removal.key_checksum());
+    add_superseded(site, replacement);
+  }
+  const auto stored = std::ranges::find_if(*site.mutable_removals(), [&](const proto::Removal& other) {
+    return other.partition() == removal.partition() && other.holder() == removal.holder() &&
+           other.is_purge() == removal.is_purge();
+  });
+  if (stored == site.mutable_removals()->end()) {
+    *site.add_removals() = removal;
+  } else if (stored->order() < removal.order()) {
+    *stored = removal;
+  }
 }
 
 PartitionMap merge_record(proto::CatalogSite& site, const proto::SiteRecord& record) {

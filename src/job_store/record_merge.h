@@ -28,6 +28,9 @@ void erase_elements(google::protobuf::RepeatedPtrField<Element>& elements, const
 
 void add_purged_partition(proto::CatalogSite& site, const proto::Partition& partition);
 
+// Remembers `removal` for the records that arrive later. Changes no partition.
+void store_removal(proto::CatalogSite& site, const proto::Removal& removal);
+
 // Returns the site's partitions after the commands that `record` has and the holder's last record lacked. Updates the
 // order, removals, superseded and purged contents of `site`, but not its partitions, version or holders. Throws
 // kConflict if an append that was acknowledged has the name of another.

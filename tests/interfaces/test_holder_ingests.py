@@ -1,5 +1,6 @@
 """Ingests, retries and acceptances at the two holders of one site, whose disks differ from the catalog."""
 
+import os
 import shutil
 import sqlite3
 from contextlib import closing, contextmanager
@@ -67,7 +68,7 @@ class ReplicatedSite:
 
     @contextmanager
     def fail_records(self):
-        """An ingest in the block commits its manifest, and ends without a record."""
+        """A command in the block commits its manifest, and ends without a record."""
         with closing(sqlite3.connect(self.fleet.directory / "jobs.sqlite", timeout=60)) as database:
             database.execute(
                 "CREATE TRIGGER fault BEFORE UPDATE ON catalog_sites BEGIN SELECT RAISE(ABORT, 'fault'); END"
@@ -78,8 +79,11 @@ class ReplicatedSite:
     def interrupt_ingest(self, holder, row_count, **options):
         path = self.directory / "interrupted.npy"
         np.save(path, make_rows(row_count))
+        self.interrupt_command(holder, "ingest", path, **options)
+
+    def interrupt_command(self, holder, *arguments, **options):
         with self.fail_records(), pytest.raises(CommandError, match="is stored but may not be recorded"):
-            self.fleet.run_command("ingest", path, retry_seconds=0, **self.get_options(holder), **options)
+            self.fleet.run_command(*arguments, retry_seconds=0, **self.get_options(holder), **options)
 
 
 @pytest.fixture
@@ -200,6 +204,14 @@ def test_interrupted_ingest_that_is_recorded_late_undoes_no_replacement(site):
     site.ingest_rows([B], 3, partition="1")
     site.ingest_rows([A, B], 40, partition="2")
     assert site.count_job_rows() == 43
+
+
+def test_interrupted_drop_that_is_recorded_late_spares_a_partition_that_was_ingested_again(site):
+    site.ingest_rows([A, B], 100, partition="1")
+    site.interrupt_command(B, "drop-partition", "1")
+    site.ingest_rows([A], 100, partition="1")
+    site.ingest_rows([B, A], 20, partition="2")
+    assert site.count_job_rows() == 120
 
 
 def test_interrupted_ingest_after_an_accepted_loss_blocks_no_other(site):
@@ -341,3 +353,62 @@ def test_job_whose_rows_are_in_the_backup_reruns_after_a_second_restore_of_the_s
     site.fleet.replace_disk(A, second_disk)
     site.accept_disk(A)
     assert site.fleet.finish_job(site.fleet.client.rerun_job(report["job_id"]))["digest"] == report["digest"]
+
+
+def test_newer_disk_returns_the_partitions_whose_loss_was_accepted(site):
+    site.ingest_rows([A, B], 100, partition="1")
+    old_disk = site.copy_disk(A, "old")
+    site.ingest_rows([A], 20, partition="2")
+    for disk in (old_disk, site.copy_disk(A, "new")):
+        site.fleet.replace_disk(A, disk)
+        site.accept_disk(A)
+    assert site.count_job_rows() == 120
+
+
+def test_retirement_purges_a_site_whose_last_ingest_was_interrupted(site):
+    site.ingest_rows([A], 100, partition="1")
+    site.interrupt_ingest(A, 20, partition="2")
+    site.fleet.client.retire_site(A, purge=True)
+    wait_until(lambda: not site.has_stored_rows(A, 100) and not site.has_stored_rows(A, 20))
+
+
+def test_purge_of_a_lost_partition_lists_the_jobs_that_hold_its_rows(site):
+    site.ingest_rows([A], 100, partition="1")
+    old_disk = site.copy_disk(A, "old")
+    site.ingest_rows([A], 20, partition="2")
+    job_id = site.run_job()["job_id"]
+    site.fleet.replace_disk(A, old_disk)
+    site.accept_disk(A)
+    assert site.drop_partition(A, "2", purge=True)["affected_job_ids"] == [job_id]
+
+
+def test_purge_at_a_holder_that_never_had_a_dropped_partition_erases_it(site):
+    site.ingest_rows([A, B], 100, partition="1")
+    site.ingest_rows([A], 20, partition="2")
+    job_id = site.run_job()["job_id"]
+    site.drop_partition(A, "2")
+    assert site.drop_partition(B, "2", purge=True)["affected_job_ids"] == [job_id]
+    wait_until(lambda: not site.has_stored_rows(A, 20))
+
+
+def test_ingest_against_an_older_job_store_keeps_the_rows_of_the_jobs_that_it_lacks(site, tmp_path):
+    site.back_up_job_store()
+    site.ingest_rows([A], 100, partition="1")
+    report = site.run_job()
+    site.ingest_rows([A], 20, partition="1")
+    site.fleet.back_up_job_store(tmp_path / "newest.sqlite")
+    site.restore_job_store()
+    site.ingest_rows([A], 3, partition="2")
+    site.fleet.restore_job_store(tmp_path / "newest.sqlite")
+    site.accept_disk(A)
+    site.fleet.client.confirm_restore()
+    assert site.fleet.finish_job(site.fleet.client.rerun_job(report["job_id"]))["digest"] == report["digest"]
+
+
+def test_fifo_in_place_of_a_registered_file_is_refused_at_once(site, tmp_path):
+    np.save(path := tmp_path / "rows.npy", make_rows(100))
+    site.ingest_rows([A], path, register=True)
+    path.unlink()
+    os.mkfifo(path)
+    with pytest.raises(coreset.DataLossError, match="it is not a regular file"):
+        site.run_job()

@@ -24,7 +24,8 @@ void check_holder_region(const Call& call) {
   if (holder.name == get_site(call)) return;
   CatalogSnapshot catalog;
   if (auto site = get_catalog(call).find_site(call.get_dataset(), get_site(call))) {
-    if (site->is_retired()) return;
+    // A holder that a move of the site has left behind must still apply its drops and purges.
+    if (site->is_retired() || find_holder(*site, holder.name) != nullptr) return;
     catalog.emplace(get_site(call), std::move(site));
   }
   const SiteRegions sites = locate_sites(call.context.config, catalog);
@@ -166,8 +167,10 @@ HttpResponse accept_holder_version(const Call& call) {
   record.clear_removed_holders();
   if (const auto site = get_catalog(call).find_site(call.get_dataset(), get_site(call))) {
     const SiteRegions nodes = locate_sites(call.context.config, {});
+    const RegionConfig* region = nodes.at(nodes.contains(get_site(call)) ? get_site(call) : record.holder());
     for (const proto::CatalogHolder& holder : site->holders()) {
-      if (!nodes.contains(holder.name())) record.add_removed_holders(holder.name());
+      const auto node = nodes.find(holder.name());
+      if (node == nodes.end() || node->second != region) record.add_removed_holders(holder.name());
     }
   }
   call.get_lifecycle().accept_version(call.get_dataset(), record);

@@ -76,6 +76,9 @@ class FileSystem {
   // Returns the absolute path of an existing file, without symbolic links.
   [[nodiscard]] virtual std::filesystem::path resolve_path(const std::filesystem::path& path) = 0;
 
+  // Whether `path` is a FIFO, a socket or a device, on which open_file may block.
+  [[nodiscard]] virtual bool has_special_file(const std::filesystem::path& /*path*/) { return false; }
+
   [[nodiscard]] virtual bool has_directory(const std::filesystem::path& path) = 0;
   // Does nothing if the directory exists. Its parent must exist.
   virtual void create_directory(const std::filesystem::path& path) = 0;

@@ -163,6 +163,11 @@ class SystemFileSystem final : public FileSystem {
     return resolved;
   }
 
+  bool has_special_file(const Path& path) override {
+    std::error_code ignored;  // open_file reports it.
+    return std::filesystem::is_other(path, ignored);
+  }
+
   bool has_directory(const Path& path) override {
     struct stat status{};
     if (stat(path.c_str(), &status) == 0) return S_ISDIR(status.st_mode);

@@ -162,6 +162,8 @@ void DatasetWriter::apply_catalog_removals() {
       follow_catalog();
       return;
     }
+    // A retired site refuses any record with a partition, and the interrupted command's were never acknowledged.
+    if (catalog_.current().empty()) draft.drop_partitions([](const proto::PartitionEntry& /*entry*/) { return true; });
     commit_version(std::move(draft), {});
   }
   // Also after a crash between that commit and its record, since only a recorded removal is collected.
@@ -208,8 +210,13 @@ proto::SiteRecord DatasetWriter::make_record(const proto::Manifest& manifest, co
   proto::SiteRecord record = make_site_record(manifest, context_.site, recorded_version_);
   record.set_is_purge(intent.is_purge);
   record.set_is_acknowledged(acknowledged_version_ > recorded_version_);
+  const bool has_committed = get_newest_version(manifest) != parent_version_;
+  for (proto::Partition& partition : *record.mutable_partitions()) {
+    if (!intent.ingested_partitions.contains(partition.name())) continue;
+    partition.set_order(has_committed ? record.order() : get_next_order());
+  }
   // A commit has stored the command's removals in its version.
-  if (get_newest_version(manifest) == parent_version_) {
+  if (!has_committed) {
     for (proto::Removal& removal : list_removals(manifest, intent)) *record.add_removals() = std::move(removal);
   }
   return record;
@@ -383,6 +390,7 @@ proto::SiteVersion DatasetWriter::accept_state() {
     proto::Partition& partition = *record.add_former_partitions();
     partition.set_name(entry.name());
     partition.set_digest(entry.digest());
+    partition.set_order(get_order(manifest_, entry.added_version()));
   }
   registry_.accept_version(record);
   mark_acknowledged();

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <set>
 #include <span>
 #include <stop_token>
 #include <string>
@@ -49,6 +50,9 @@ struct CommandIntent {
   bool is_replacement = false;
   bool is_purge = false;
   std::string key;
+  // The partitions that have the ingest's rows. An interrupted command of another holder must not remove them, even if
+  // they were stored before it.
+  std::set<std::string> ingested_partitions;
   // If not 0, the command repeats the one that committed this version, and so spares whatever was stored since.
   std::uint64_t repeated_version = 0;
 };

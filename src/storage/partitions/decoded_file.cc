@@ -40,6 +40,7 @@ FileStatus get_recorded_status(const proto::SourceFile& file) {
 }
 
 std::unique_ptr<File> open_registered_file(FileSystem& file_system, const proto::SourceFile& file) {
+  if (file_system.has_special_file(file.path())) report_changed_file(file, "it is not a regular file");
   try {
     return file_system.open_file(file.path());
   } catch (const Error& error) {

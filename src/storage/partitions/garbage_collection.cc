@@ -115,10 +115,14 @@ void remove_job_files(const StoreContext& context, const proto::Manifest& manife
                       std::vector<LabelFile> label_files, CollectionReport& report) {
   std::set<std::string> job_digests;
   for (const std::string& job_id : retention.job_ids()) job_digests.insert(format_digest(compute_digest(job_id)));
+  // A job store that is older than this disk lacks jobs that nobody has deleted.
+  const auto is_deleted = [&](const std::string& job_digest) {
+    return !retention.is_restore_unconfirmed() && !job_digests.contains(job_digest);
+  };
   const std::set<PartitionKey> purged = list_purged_partitions(manifest);
   std::erase_if(label_files, [&](const LabelFile& file) {
     const std::optional<std::set<PartitionKey>> keys = list_labelled_partitions(file, manifest, pins);
-    return !keys || (job_digests.contains(file.job_digest) &&
+    return !keys || (!is_deleted(file.job_digest) &&
                      std::ranges::none_of(*keys, [&](const PartitionKey& key) { return purged.contains(key); }));
   });
   const LabelDirectory labels = locate_label_directory(context);
@@ -126,7 +130,7 @@ void remove_job_files(const StoreContext& context, const proto::Manifest& manife
   // A purge that is repeated may find removals that are not durable yet.
   if (!label_files.empty() || !purged.empty()) labels.remove_files_durably(label_files);
   for (const Pin& pin : pins) {
-    if (job_digests.contains(pin.job_digest)) continue;
+    if (!is_deleted(pin.job_digest)) continue;
     context.get_file_system().remove_file(context.directory.get_pin_path(pin));
     ++report.expired_pin_count;
   }

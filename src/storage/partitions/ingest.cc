@@ -140,6 +140,11 @@ class Ingest {
       draft_.get_version().set_key(options_.key);
       if (!options_.key.empty()) draft_.get_version().set_input_digest(input_digest);
     }
+    if (!duplicate || options_.key.empty()) {
+      for (const proto::PartitionEntry* entry : duplicate ? duplicate->partitions : partitions) {
+        intent.ingested_partitions.insert(entry->name());
+      }
+    }
     if (options_.should_purge) {
       intent.purged_partitions = {names_.begin(), names_.end()};
       draft_.purge_partitions([&](const proto::PartitionEntry& entry) {

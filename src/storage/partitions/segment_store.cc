@@ -259,6 +259,7 @@ CommitReport SegmentStore::drop_partitions(const std::string& dataset, const std
   for (const std::string& name : names) {
     if (std::ranges::contains(writer.get_manifest().partitions(), name, &proto::PartitionEntry::name) ||
         std::ranges::contains(retention.current(), name, &proto::Partition::name) ||
+        std::ranges::contains(retention.former_names(), name) ||
         std::ranges::contains(retention.purged(), name, &proto::Partition::name)) {
       continue;
     }

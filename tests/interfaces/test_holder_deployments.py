@@ -1,0 +1,58 @@
+"""A site with a replica, on both job store back ends and across a change of regions."""
+
+from fleet import make_rows
+from test_restore import deployment, with_sqlite  # noqa: F401 (a fixture)
+
+import coreset
+from polling import wait_until
+
+# ruff: noqa: F811
+
+
+def allow_replica(deployment):
+    deployment.node_keys["b"] = ', replica_of = ["a"]'
+    deployment.write_config("ab")
+    deployment.restart_nodes("main")
+
+
+def ingest_at_holders(deployment, name, row_count):
+    deployment.ingest_rows("a", make_rows(row_count), partition=name)
+    deployment.ingest_rows("b", make_rows(row_count), partition=name, replica_of="a")
+
+
+def purge_partition(deployment, name):
+    coreset.drop_partitions(name, site="a", config_path=deployment.config_path, purge=True)
+
+
+def test_documented_restore_keeps_every_acknowledged_partition_at_both_holders(deployment):
+    allow_replica(deployment)
+    ingest_at_holders(deployment, "replaced", 10)
+    ingest_at_holders(deployment, "returned", 20)
+    purge_partition(deployment, "returned")
+    wait_until(lambda: deployment.count_row_files("b") == 2)
+    deployment.back_up_job_store()
+    for name, row_count in (("replaced", 11), ("returned", 20), ("added", 40)):
+        ingest_at_holders(deployment, name, row_count)
+    deployment.restore_job_store()
+    deployment.run_site_command("site-accept", "b", replica_of="a")
+    deployment.run_site_command("site-accept", "a")
+    deployment.create_client().confirm_restore()
+    assert deployment.count_clustered_rows() == 371
+    assert [deployment.count_row_files(node) for node in "ab"] == [4, 4]
+
+
+@with_sqlite
+def test_purge_reaches_a_replica_after_its_site_has_moved_to_another_region(deployment):
+    allow_replica(deployment)
+    ingest_at_holders(deployment, "erased", 10)
+    deployment.write_config("b")
+    directory = deployment.directory / "data/a"
+    with deployment.config_path.open("a") as config:
+        config.write(f"""
+            [[regions]]
+            name = "west"
+            relays = [{{ name = "west-relay", address = "{deployment.get_address("standby")}" }}]
+            sites = [{{ name = "a", address = "{deployment.get_address("a")}", directory = "{directory}" }}]""")
+    deployment.restart_nodes("main", "relay", "b")
+    purge_partition(deployment, "erased")
+    wait_until(lambda: deployment.count_row_files("b") == 1)
