@@ -103,3 +103,16 @@ def test_floor_holds_with_more_rows_than_the_first_index_sample(run_dataset, kin
     assert adversary.data.compute_moments(output.centers).total_cost <= MAX_COST_RATIO * moments.total_cost
     for centers in (output.centers, baseline_centers, random_rows, *subsets, *dataset.attack_starts):
         assert abs(adversary.evaluate_centers(centers).error) <= DEFAULT_EPSILON
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_centers_go_to_the_heaviest_of_several_rare_sentinel_groups(run_dataset, seed):
+    group_sizes, sentinel = [251, 204, 228, 206, 206, 216, 231, 228], 2.0**31
+    random = np.random.default_rng(0)
+    points = random.normal(size=(1_000_000, len(group_sizes)))
+    points[np.arange(sum(group_sizes)), np.repeat(range(len(group_sizes)), group_sizes)] = sentinel
+    dataset = split_unevenly(random.permutation(points), k=5)
+
+    centers = run_dataset(dataset, epsilon=0.02, seed=seed).centers
+
+    assert compute_cost(dataset.points, centers) / sentinel**2 <= MAX_COST_RATIO * sum(sorted(group_sizes)[:4])

@@ -15,10 +15,8 @@ namespace {
 // Every row keeps this fraction of its reservoir rate, so that the solver's subsample has rows of cells of low cost
 // too.
 constexpr double kMinReservoirFraction = 0.125;
-// An anchor's rows share at least this many samples by weight, so that its factor is near 1. The factor's limit keeps a
-// light and costly row from receiving the weight of all its neighbors if none of them is selected.
+// An anchor's rows share at least this many samples by weight, so that its factor is near 1.
 constexpr double kMinAnchorSampleCount = 8;
-constexpr double kMaxAnchorFactor = 4;
 constexpr double kPrioritySampleCount = 6;
 // Powers of 2^(1/4).
 constexpr std::array kSteps{1.0, 1.189207115002721, 1.4142135623730951, 1.681792830507429, 2.0};

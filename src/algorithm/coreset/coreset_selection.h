@@ -10,6 +10,10 @@
 
 namespace coreset {
 
+// The limit on an anchor's weight factor keeps a light and costly row from receiving the weight of all its neighbors if
+// none of them is selected.
+inline constexpr double kMaxAnchorFactor = 4;
+
 struct SelectedRow {
   std::uint32_t reservoir_index = 0;
   RowPrecision precision;

@@ -1,7 +1,9 @@
 #include "coordinator/results/stored_parts.h"
 
 #include <algorithm>
+#include <ranges>
 
+#include "algorithm/coreset/coreset_selection.h"
 #include "base/message.h"
 #include "base/parallel.h"
 
@@ -53,25 +55,37 @@ WeightedPoints assemble_sample(std::span<const SampledPart> parts, std::size_t d
                                const UnroundedRowVisitor& visit_row) {
   WeightedPoints sample;
   std::vector<std::size_t> first_rows;
-  using RegionWeights = std::pair<const PartCodec*, std::vector<float>>;
-  std::vector<RegionWeights> missing_weights;
+  // Per anchor: the weight of its ordinary rows in `parts`, and then their factor.
+  using RegionValues = std::pair<const PartCodec*, std::vector<double>>;
+  std::vector<RegionValues> regions;
+  const auto get_values = [&](const SampledPart& part) -> std::vector<double>& {
+    auto region = std::ranges::find(regions, part.codec, &RegionValues::first);
+    if (region == regions.end())
+      region = regions.emplace(region, part.codec, std::vector<double>(part.codec->get_anchors().row_count));
+    return region->second;
+  };
   for (const SampledPart& part : parts) {
     first_rows.push_back(sample.weights.size());
     sample.weights.append_range(part.weights);
-    auto region = std::ranges::find(missing_weights, part.codec, &RegionWeights::first);
-    if (region == missing_weights.end())
-      region = missing_weights.emplace(region, part.codec,
-                                       std::vector(std::from_range, part.codec->get_header().anchor_weights()));
-    for (const std::uint32_t label : part.ordinary_labels) region->second[label] = 0;
+    std::vector<double>& weights = get_values(part);
+    for (const auto [label, weight] : std::views::zip(part.ordinary_labels, part.weights)) weights[label] += weight;
   }
   const std::size_t first_anchor_row = sample.weights.size();
   std::vector<float> anchor_values;
-  for (const auto& [codec, weights] : missing_weights) {
-    for (std::size_t anchor = 0; anchor < weights.size(); ++anchor) {
-      if (weights[anchor] == 0) continue;
-      sample.weights.push_back(weights[anchor]);
+  for (auto& [codec, values] : regions) {
+    for (std::size_t anchor = 0; anchor < values.size(); ++anchor) {
+      const double weight = codec->get_header().anchor_weights(static_cast<int>(anchor));
+      const double missing_weight = weight - kMaxAnchorFactor * values[anchor];
+      values[anchor] = weight > 0 && values[anchor] > 0 ? std::min(weight / values[anchor], kMaxAnchorFactor) : 1;
+      if (missing_weight <= 0) continue;
+      sample.weights.push_back(missing_weight);
       anchor_values.append_range(codec->get_anchors().get_row(anchor));
     }
+  }
+  for (const auto [part, first_row] : std::views::zip(parts, first_rows)) {
+    const std::vector<double>& factors = get_values(part);
+    for (std::size_t row = 0; row < part.ordinary_labels.size(); ++row)
+      sample.weights[first_row + row] *= factors[part.ordinary_labels[row]];
   }
 
   sample.points = Matrix(sample.weights.size(), dimension);

@@ -43,8 +43,9 @@ struct SampledPart {
 // Returns all rows of a priority part. Of another, returns the rows in `range` with their weights divided by its width.
 SampledPart sample_part(const PartCodec& codec, const PartRows& part, std::span<const double> weights, PartRange range);
 
-// Returns the rows of `parts`, then each anchor of their regions that has none of its ordinary rows among them. A small
-// cluster is therefore in every sample. `visit_row` gets only the rows of `parts`, with their indexes in the result.
+// Returns the rows of `parts`, with each anchor's ordinary rows rescaled to their weight in the coreset. Then follows
+// each anchor for which the sample has too few rows, with the missing weight. So every sample has every cluster's
+// weight, however small. `visit_row` gets only the rows of `parts`, with their indexes in the result.
 WeightedPoints assemble_sample(std::span<const SampledPart> parts, std::size_t dimension,
                                const UnroundedRowVisitor& visit_row = {});
 
