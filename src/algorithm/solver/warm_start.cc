@@ -21,8 +21,6 @@ constexpr double kMaxSettledGain = 0.01;
 // No relocations follow a round of them that gains less than this fraction of the cost, unless a cluster is empty.
 constexpr double kMinRoundGain = 5e-4;
 constexpr std::uint32_t kMaxIterationCount = 24;
-// The fraction by which a solution from scratch must be better to replace a warm start.
-constexpr double kMinRestartGain = 0.005;
 
 class WarmSearch {
  public:

@@ -8,6 +8,9 @@
 
 namespace coreset {
 
+// The fraction by which another solution must be better on the same rows to replace a warm start.
+inline constexpr double kMinRestartGain = 0.005;
+
 struct WarmSolution {
   Solution solution;
   // If most centers have changed, there are no stable labels to protect, and all converge like those of a cold start.

@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <cmath>
 #include <memory>
+#include <ranges>
 #include <utility>
 
 #include "algorithm/analytics/center_matching.h"
 #include "algorithm/clusters/center_arithmetic.h"
 #include "algorithm/solver/coreset_solver.h"
 #include "algorithm/solver/row_solver.h"
+#include "algorithm/solver/warm_start.h"
 #include "base/matrix_operations.h"
 #include "base/value_scale.h"
 #include "coordinator/results/result_reader.h"
@@ -128,6 +130,23 @@ Float64Matrix keep_segment_ids(Float64MatrixView centers, const SourceJob& sourc
   return ordered;
 }
 
+// Returns k centers for the weighted centers of `source`, or none if it has fewer. They come from the reservoirs, which
+// have up to eight times the coreset's rows.
+Float64Matrix merge_source_centers(const SourceJob& source, const SolverOptions& options, double value_scale) {
+  Float64Matrix centers = scale_centers(source.centers, value_scale);
+  if (centers.get_row_count() == options.k) return centers;
+  std::vector<std::size_t> clusters;
+  WeightedPoints rows;
+  for (const auto [cluster, size] : std::views::enumerate(source.result.cluster_sizes())) {
+    if (size <= 0) continue;
+    clusters.push_back(cluster);
+    rows.weights.push_back(size);
+  }
+  if (clusters.size() < options.k) return {};
+  rows.points = convert_matrix<float>(gather_rows<double>(centers, clusters).get_view());
+  return solve_kmeans(rows, {.k = options.k, .seed = options.seed, .is_cosine = options.is_cosine}).clusters.means;
+}
+
 // Returns what a job shares with the job whose coreset it uses.
 proto::JobResult inherit_result(const SourceJob& source) {
   proto::JobResult result = source.result;
@@ -165,18 +184,29 @@ proto::JobResult recluster_coreset(JobOperation& operation, const proto::JobSetu
   proto::JobResult result = inherit_result(source);
   ScaledCoreset coreset(source.coreset_blobs, job);
   const SolverOptions options = make_solver_options(operation, job);
-  InitialCenters initial = prepare_initial_centers(warm_start, job, result.transform());
-  initial.needs_comparison = true;
-  CoresetSolution start = solve_coreset(coreset, options, initial);
-  RefinedCenters refined = refine_locally([&](const RowVisitor& visit) { coreset.visit_rows(visit); },
-                                          std::move(start.solution.clusters.means), start.mobility, options.is_cosine);
-
   const double value_scale = coreset.get_value_scale();
+  const auto refine_solution = [&](const CoresetSolution& solution) {
+    return refine_locally([&](const RowVisitor& visit) { coreset.visit_rows(visit); }, solution.solution.clusters.means,
+                          solution.mobility, options.is_cosine);
+  };
+  CoresetSolution start = solve_coreset(
+      coreset, options, {.centers = merge_source_centers(source, options, value_scale), .needs_comparison = true});
+  RefinedCenters refined = refine_solution(start);
+  if (warm_start != nullptr) {
+    CoresetSolution warm =
+        solve_coreset(coreset, options, prepare_initial_centers(warm_start, job, result.transform()));
+    RefinedCenters warm_refined = refine_solution(warm);
+    if (warm.is_warm && warm_refined.estimated_cost <= (1 + kMinRestartGain) * refined.estimated_cost) {
+      start = std::move(warm);
+      refined = std::move(warm_refined);
+      result.mutable_solver()->set_is_warm_start_kept(true);
+    }
+  }
+
   result.mutable_cluster_sizes()->Assign(refined.weights.begin(), refined.weights.end());
   result.set_estimated_cost(refined.estimated_cost * (options.is_cosine ? 0.5 : 1) / value_scale / value_scale);
   result.mutable_solver()->set_iteration_count(start.solution.iteration_count);
   result.mutable_solver()->set_relocation_count(start.solution.relocation_count);
-  result.mutable_solver()->set_is_warm_start_kept(start.is_warm);
   scale_values(refined.centers.get_mutable_view(), 1 / value_scale);
   if (warm_start != nullptr) refined.centers = keep_segment_ids(refined.centers, *warm_start, coreset, result);
   store_centers(operation.dependencies.context, refined.centers, result);

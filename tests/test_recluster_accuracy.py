@@ -1,0 +1,35 @@
+# ruff: noqa: F811 (tests take the imported fixture as a parameter)
+"""The centers of `recluster` cost at most 1% more than those of a job on all rows, although the coreset is small."""
+
+import numpy as np
+import pytest
+
+from harness.evaluation import MAX_COST_RATIO
+from harness.oracle import compute_cost
+from test_analytics import fetch_job, submit_job, write_sites
+from test_job_commands import cluster  # noqa: F401 (a fixture)
+from test_warm_accuracy import replace_noise_with_weak_topics
+
+
+@pytest.fixture
+def nights():
+    return replace_noise_with_weak_topics(np.random.default_rng(0))
+
+
+@pytest.fixture
+def input_directory(tmp_path, nights):
+    return write_sites(tmp_path / "input", nights[2].astype(np.float32))
+
+
+def test_recluster_keeps_weak_topics_that_the_coreset_is_too_small_to_show(cluster, tmp_path, nights):
+    k, noise_rows, rows = nights
+    rows = rows.astype(np.float32)
+    np.save(tmp_path / "unrelated.npy", 0.2 * noise_rows[: k - 10])
+    source_id = submit_job(cluster, k=k, epsilon=0.2)
+    direct_cost = compute_cost(rows, fetch_job(cluster, submit_job(cluster, k=k - 10)).centers)
+
+    for options in ({}, {"initial_centers": tmp_path / "unrelated.npy"}):
+        output = fetch_job(cluster, cluster.run_json("recluster", source_id, k=k - 10, **options)["job_id"])
+
+        assert compute_cost(rows, output.centers) / direct_cost <= MAX_COST_RATIO, options
+        assert not output.report["solver"]["is_warm_start_kept"]
