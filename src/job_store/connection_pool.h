@@ -1,9 +1,10 @@
 #pragma once
 
+#include <boost/scope/scope_exit.hpp>
+#include <condition_variable>
 #include <cstddef>
 #include <memory>
 #include <mutex>
-#include <semaphore>
 #include <vector>
 
 namespace coreset {
@@ -18,8 +19,12 @@ class ConnectionPool {
   // connection if `body` throws, since its state is then unknown.
   template <typename Connect, typename Body>
   void use_connection(const Connect& connect, const Body& body) {
-    free_slots_.acquire();
-    const std::unique_ptr<Semaphore, SlotReleaser> slot(&free_slots_);
+    acquire_slot();
+    const boost::scope::scope_exit release_slot([this] {
+      const std::scoped_lock lock(mutex_);
+      --used_slot_count_;
+      slot_released_.notify_all();
+    });
     std::unique_ptr<Connection> connection = take_idle_connection();
     if (!connection) connection = connect();
     body(*connection);
@@ -33,10 +38,12 @@ class ConnectionPool {
   }
 
  private:
-  using Semaphore = std::counting_semaphore<kMaxConnectionCount>;
-  struct SlotReleaser {
-    void operator()(Semaphore* semaphore) const { semaphore->release(); }
-  };
+  // The std::counting_semaphore of GCC 15 can sleep although a slot is free, and then misses every later release.
+  void acquire_slot() {
+    std::unique_lock lock(mutex_);
+    slot_released_.wait(lock, [&] { return used_slot_count_ < kMaxConnectionCount; });
+    ++used_slot_count_;
+  }
 
   std::unique_ptr<Connection> take_idle_connection() {
     const std::scoped_lock lock(mutex_);
@@ -46,8 +53,9 @@ class ConnectionPool {
     return connection;
   }
 
-  Semaphore free_slots_{kMaxConnectionCount};
   std::mutex mutex_;
+  std::condition_variable slot_released_;
+  std::ptrdiff_t used_slot_count_ = 0;
   std::vector<std::unique_ptr<Connection>> idle_connections_;
 };
 
