@@ -8,5 +8,10 @@ against a paused PostgreSQL server. A node or command that blocked in a file rea
 **Fix.** The signal itself starts the timer; that case now takes 3.0 s. A second after the first signal, SIGINT has its default action again.
 The delay keeps the cleanup when a terminal and a parent process both deliver one interruption.
 
-**Tests.** `test_sigterm_stops_a_node_that_blocks_while_it_starts` and
+An independent test of that fix found that the timer blocked too if the log's pipe was full. It no longer logs.
+
+**Tests.** `test_sigterm_stops_a_node_whose_log_pipe_is_full`, `test_sigterm_stops_a_node_that_blocks_while_it_starts` and
 `test_second_sigint_ends_a_command_that_cannot_react_to_the_first`.
+
+**Still open.** SIGTERM does not end a `coreset` command while it blocks in a file read. A timer like the node's would also cut short the removal
+of a large temporary copy of users' rows. `test_sigterm_ends_a_command_that_blocks_in_a_read` is expected to fail.

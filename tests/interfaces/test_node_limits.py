@@ -1,5 +1,6 @@
 """A node stays reachable beside a peer with many connections, and a process stops when it is told to."""
 
+import fcntl
 import os
 import re
 import signal
@@ -71,6 +72,26 @@ def test_sigterm_stops_a_node_that_blocks_while_it_starts(deployment):
     process = start_blocked_process(deployment, BINARY_DIRECTORY / "coresetd", "coordinator", "--name=main")
     process.terminate()
     assert process.wait(60) == 0
+
+
+def test_sigterm_stops_a_node_whose_log_pipe_is_full(deployment):
+    deployment.stop_node("a")
+    reader, writer = os.pipe()
+    with open(reader, "rb"), open(writer, "wb", buffering=0) as log:
+        log.write(bytes(fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ)))
+        config_path = deployment.get_host_directory("a") / "cluster.toml"
+        command = [BINARY_DIRECTORY / "coresetd", "site", "--name=a", "--config", config_path]
+        process = deployment.processes["a"] = subprocess.Popen(command, stderr=log)
+        wait_until(lambda: catches_signal(process, signal.SIGTERM))
+        process.terminate()
+        assert process.wait(60) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="a command first waits for its read to end")
+def test_sigterm_ends_a_command_that_blocks_in_a_read(deployment, tmp_path):
+    process = start_blocked_process(deployment, *build_command("fetch", "job", output_directory=tmp_path / "output"))
+    process.terminate()
+    assert process.wait(5) == 128 + signal.SIGTERM
 
 
 def test_second_sigint_ends_a_command_that_cannot_react_to_the_first(deployment, tmp_path):

@@ -44,8 +44,7 @@ struct DaemonOptions {
 void start_shutdown_timer() {
   std::thread([] {
     std::this_thread::sleep_for(kShutdownTimeout);
-    spdlog::warn("abandoning work that still runs after shutdown_timeout_seconds={}", kShutdownTimeout.count());
-    std::_Exit(0);
+    std::_Exit(0);  // Without a log entry, since the log may be what blocks.
   }).detach();
 }
 
