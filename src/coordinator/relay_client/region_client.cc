@@ -317,6 +317,7 @@ void RegionClient::prepare_payload(Request& request) {
   if (!reply.has_payload()) return;
   if (request.has_reported_blocking_nodes) operation_.progress.set_blocking_nodes(region_.name(), request.step, {});
   if (!request.operation.has_deliver()) {
+    channel_.confirm_relay(request.relay);
     blocked_sites_.clear_sites();
     const auto state = state_.lock();
     state->probe_origin_index.reset();

@@ -70,10 +70,12 @@ RelayChannel::RelayChannel(JobOperation& operation, const proto::Region& region)
       region_(region),
       stop_callback_(operation.get_stop_token(), [this] {
         monitor_stop_source_.request_stop();
-        state_.lock()->relay_stop_source.request_stop();
+        const auto state = state_.lock();
+        for (const std::stop_source& source : state->stop_sources) source.request_stop();
       }) {
   const auto state = state_.lock();
   state->first_failure_times.resize(region.relays_size());
+  state->stop_sources.resize(region.relays_size());
   for (int index = 0; index < region.relays_size(); ++index) {
     if (operation.ledger.get_session_id(region.relays(index)) != 0) state->relay_index = index;
   }
@@ -99,14 +101,23 @@ void RelayChannel::close_request() { --state_.lock()->open_request_count; }
 
 RelayChoice RelayChannel::get_relay() const {
   const auto state = state_.lock();
-  return {state->relay_index, state->relay_stop_source.get_token()};
+  return {state->relay_index, state->stop_sources[state->relay_index].get_token()};
 }
 
 void RelayChannel::select_next_relay(const RelayChoice& relay) {
   const auto state = state_.lock();
-  if (state->relay_index != relay.index || region_.relays_size() == 1) return;
-  state->relay_index = (relay.index + 1) % region_.relays_size();
-  std::exchange(state->relay_stop_source, {}).request_stop();
+  if (state->relay_index == relay.index) state->relay_index = (relay.index + 1) % region_.relays_size();
+}
+
+void RelayChannel::State::cancel_other_calls() {
+  for (int index = 0; std::cmp_less(index, stop_sources.size()); ++index) {
+    if (index != relay_index) std::exchange(stop_sources[index], {}).request_stop();
+  }
+}
+
+void RelayChannel::confirm_relay(const RelayChoice& relay) {
+  const auto state = state_.lock();
+  if (state->relay_index == relay.index) state->cancel_other_calls();
 }
 
 ByteReservation RelayChannel::wait_for_reservation(const std::string& relay, const ByteDemand& demand) {
@@ -153,7 +164,7 @@ RelayExchange RelayChannel::run_call(const RelayChoice& relay, const std::string
   // After a power loss, the open calls to the previous process would end only by their timeout.
   if (session_id != 0 && session_id != operation_.ledger.get_session_id(reservation.relay) &&
       !relay.stop_token.stop_requested()) {
-    std::exchange(state->relay_stop_source, {}).request_stop();
+    std::exchange(state->stop_sources[relay.index], {}).request_stop();
   }
   first_failure_time.reset();
   if (relay.index == state->relay_index) state->reply_time = now;
@@ -246,7 +257,7 @@ void RelayChannel::check_relay(const RelayChoice& relay) {
                  region_.relays(relay.index), region_.relays(index));
     state->relay_index = index;
     state->reply_time = runtime_.get_monotonic_time();
-    std::exchange(state->relay_stop_source, {}).request_stop();
+    state->cancel_other_calls();
     return;
   }
 }

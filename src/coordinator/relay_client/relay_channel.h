@@ -49,8 +49,10 @@ class RelayChannel {
   void close_request();
 
   [[nodiscard]] RelayChoice get_relay() const;
-  // Makes the relay after `relay` the current one, unless another call has changed it. Cancels open calls.
+  // Makes the relay after `relay` the current one, unless another call has changed it. Open calls continue.
   void select_next_relay(const RelayChoice& relay);
+  // If `relay` is the current one, cancels the calls that are still open at the others.
+  void confirm_relay(const RelayChoice& relay);
 
   // Makes one attempt. Completes the envelope of `call`, with limits from `demand`, whose link_bytes bound the reply
   // apart from its payload. Throws RelayFailure, or as JobRunner's methods do.
@@ -61,8 +63,11 @@ class RelayChannel {
   class Ping;
 
   struct State {
+    // Cancels the open calls at every relay but the current one.
+    void cancel_other_calls();
+
     int relay_index = 0;
-    std::stop_source relay_stop_source;
+    std::vector<std::stop_source> stop_sources;  // By relay.
     std::size_t open_request_count = 0;
     std::string step;  // Of the latest request. Pings are charged to it.
     // Of the current relay. The first open request sets both too.

@@ -137,6 +137,18 @@ TEST_F(RegionClientTest, CallThatIsOpenAtAReplacedRelayMovesWithTheJob) {
   EXPECT_LT(runtime_.get_monotonic_time(), seconds(300));
 }
 
+TEST_F(RegionClientTest, ProbeOfAnotherRelayCancelsNoCall) {
+  request_count_ = 4;
+  call_region([&](const std::string& relay, const auto& request) {
+    const std::stop_token stop_token = call_stop_token_;
+    runtime_.sleep_for(Milliseconds(100 * (call_count_ % 7)), {});
+    proto::RelayReply blocked_status = wait_for_site(request, "site");
+    if (runtime_.get_monotonic_time() >= seconds(200)) return make_payload(relay);
+    EXPECT_FALSE(stop_token.stop_requested());
+    return blocked_status;
+  });
+}
+
 TEST_F(RegionClientTest, SiteThatNoRelayReachesLeavesTheJobAtItsRelay) {
   const std::string payload = call_region([&](const std::string& relay, const auto& request) {
     const proto::RelayReply blocked_status = wait_for_site(request, "site");
