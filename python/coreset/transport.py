@@ -17,10 +17,10 @@ from coreset.errors import (
     ERROR_CLASSES_BY_CODE,
     CoresetError,
     InvalidArgumentError,
-    NotFoundError,
     PermissionDeniedError,
     UnavailableError,
 )
+from coreset.trust_store import TrustStore
 
 FIRST_RETRY_DELAY_SECONDS = 0.01
 MAX_RETRY_DELAY_SECONDS = 0.25
@@ -92,17 +92,6 @@ def make_headers(token: str) -> dict[str, str]:
     return {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
 
 
-def create_tls_context(ca_file: StrPath) -> ssl.SSLContext:
-    """Unlike create_default_context, this trusts no system CA."""
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.minimum_version = ssl.TLSVersion.TLSv1_3
-    try:
-        context.load_verify_locations(ca_file)
-    except OSError as error:
-        raise NotFoundError(f"cannot load a certificate from ca_file={ca_file}: {error}") from None
-    return context
-
-
 class Transport:
     """Opens one connection per attempt, so it is safe to share between threads and to inherit by fork."""
 
@@ -122,8 +111,7 @@ class Transport:
         self._get_token = get_token
         self._retry_seconds = retry_seconds
         self._timeout_seconds = timeout_seconds
-        self._ca_file = Path(ca_file).absolute()
-        self._context = create_tls_context(ca_file)
+        self._trust_store = TrustStore(Path(ca_file).absolute())
 
     def send_request(
         self,
@@ -138,13 +126,17 @@ class Transport:
         candidates = list(dict.fromkeys([address, *self._addresses]))
         failures: dict[tuple[str, int], Exception] = {}
         deadline = None
-        has_reloaded_authorities = False
         final_attempt_count = 0
         delay_seconds = FIRST_RETRY_DELAY_SECONDS
         while True:
-            connection = http.client.HTTPSConnection(*address, timeout=self._timeout_seconds, context=self._context)
+            trust_store = self._trust_store = self._trust_store.reload_file()
+            connection = http.client.HTTPSConnection(
+                *address, timeout=self._timeout_seconds, context=trust_store.context
+            )
             try:
                 with closing(connection):
+                    connection.connect()
+                    trust_store.check_is_not_revoked(connection.sock.getpeercert())
                     connection.request(method, target, encoded_body, make_headers(self._get_token()))
                     with connection.getresponse() as response:
                         if response.status != http.client.OK:
@@ -155,10 +147,8 @@ class Transport:
             except (RetryableResponseError, OSError, http.client.HTTPException) as error:
                 failure = failures[address] = error
 
-            if isinstance(failure, ssl.SSLCertVerificationError) and not has_reloaded_authorities:
-                # The CA may have been rotated.
-                self._context, has_reloaded_authorities = create_tls_context(self._ca_file), True
-                continue
+            if isinstance(failure, ssl.SSLCertVerificationError) and trust_store.reload_file() is not trust_store:
+                continue  # The CA was rotated during the attempt.
             reasons = "; ".join(f"{host}:{port}: {error}" for (host, port), error in failures.items())
             if all(isinstance(failures.get(candidate), ssl.SSLCertVerificationError) for candidate in candidates):
                 raise PermissionDeniedError(f"cannot verify any coordinator against ca_file: {reasons}")

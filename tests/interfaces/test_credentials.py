@@ -6,6 +6,7 @@ import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -67,7 +68,8 @@ def test_certificate_covers_the_load_balancer(deployment: Deployment) -> None:
 
 
 def test_everything_rotates_while_jobs_and_ingests_run(deployment: Deployment, rows: np.ndarray) -> None:
-    client = deployment.create_client()
+    # A client must not get a new token before the coordinator does, as it would in the directory that `init` writes.
+    client = coreset.Client.from_config(deployment.get_host_directory("main") / "cluster.toml", retry_seconds=60)
     old_credentials = {path: path.read_bytes() for path in deployment.get_host_directory("a").rglob("*.[cp][re][tm]")}
     is_finished = threading.Event()
 
@@ -110,6 +112,22 @@ def test_revocation_ends_open_connections_until_the_node_has_a_new_certificate(d
         run_job(client, site_timeout_seconds=1)
     deployment.copy_files("a")
     assert run_job(client)["state"] == "done"
+
+
+def test_python_client_refuses_a_revoked_coordinator_until_it_has_a_new_certificate(deployment: Deployment) -> None:
+    client = deployment.create_client()
+    assert client.list_jobs() == []
+    run_command("init", config=deployment.config_path, revoke="main")
+    with pytest.raises(coreset.PermissionDeniedError, match="node=main was revoked"):
+        client.list_jobs()
+    deployment.copy_files("main")
+
+    def is_coordinator_accepted() -> bool:
+        with suppress(coreset.PermissionDeniedError):
+            return client.list_jobs() == []
+        return False
+
+    wait_until(is_coordinator_accepted)
 
 
 def test_leader_that_every_relay_rejects_resigns_and_the_local_region_follows(
