@@ -1,6 +1,7 @@
 #include "cli/coreset/label_export.h"
 
 #include <fmt/ranges.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -14,9 +15,11 @@
 #include "cli/coreset/ingest.h"
 #include "cli/coreset/interrupt.h"
 #include "cli/coreset/progress.h"
+#include "cli/coreset/run_input.h"
 #include "formats/arrow/parquet_writer.h"
 #include "rpc/http.h"
 #include "site/row_labeling.h"
+#include "storage/partitions/dataset_directory.h"
 
 namespace coreset {
 namespace {
@@ -115,6 +118,29 @@ void recompute_labels(const ExportOptions& options, ApiClient& client, SegmentSt
       label_rows(*snapshot, {options.job_id, input.setup(), input.transform(), input.centers()}, directory, stop_token);
 }
 
+// A registered file may be the only copy of its rows. `store_directory` has a subdirectory for each replica.
+void check_output_is_not_registered(const std::filesystem::path& output_path,
+                                    const std::filesystem::path& store_directory) {
+  if (!std::filesystem::exists(output_path) || !std::filesystem::is_directory(store_directory)) return;
+  std::vector<DatasetDirectory> datasets = DatasetDirectory::list_datasets(get_system_file_system(), store_directory);
+  for (const std::filesystem::directory_entry& entry : std::filesystem::directory_iterator(store_directory)) {
+    if (entry.is_directory() && ::access(entry.path().c_str(), R_OK) == 0)
+      datasets.append_range(DatasetDirectory::list_datasets(get_system_file_system(), entry.path()));
+  }
+  for (const DatasetDirectory& dataset : datasets) {
+    proto::Manifest manifest;
+    try {
+      manifest = dataset.load_manifest();
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kDataLoss) throw;  // A damaged dataset does not prevent another's export.
+    }
+    for (const proto::PartitionEntry& partition : manifest.partitions()) {
+      for (const proto::Extent& extent : partition.layout().extents())
+        check_output_is_not_input(output_path, extent.registered().path());
+    }
+  }
+}
+
 void run_export(const ExportOptions& options) {
   check_labels_path(options.output_path);
   const std::stop_token interrupt = watch_interrupts();
@@ -124,8 +150,9 @@ void run_export(const ExportOptions& options) {
                  "cannot export labels: job_id={0} has kind={1}, expected assign; run `coreset assign {0}` and export "
                  "the job that it prints",
                  options.job_id, report.at("kind").get<std::string>());
-  SegmentStore store =
-      open_holder_store(load_cluster_config(options.client.config_path), options.site, options.replica_of);
+  const ClusterConfig config = load_cluster_config(options.client.config_path);
+  SegmentStore store = open_holder_store(config, options.site, options.replica_of);
+  check_output_is_not_registered(options.output_path, config.get_node(NodeRole::kSite, options.site).directory);
   const std::string& site = store.get_site();
 
   // Outside the store, so that an export never extends the retention of labels.
@@ -168,7 +195,7 @@ const CommandRegistration kExportLabels("export-labels", [](CLI::App& command) {
 void check_labels_path(const std::filesystem::path& path) {
   constexpr std::array kOtherExtensions = {".csv", ".tsv", ".json", ".npy", ".xlsx"};
   check_argument(!std::ranges::contains(kOtherExtensions, path.extension()),
-                 "output={} has the extension of another format, but labels are written as Parquet; use .parquet",
+                 "output={} has the extension of another format, but is written as Parquet; use .parquet",
                  path.string());
 }
 
