@@ -173,7 +173,7 @@ class Drift(TypedDict):
     distances: list[float]
     previous_cluster_sizes: list[float]
     relocated_ids: list[int]
-    changed_row_share: float
+    changed_row_share: float | None
 
 
 class JobResult(TypedDict):

@@ -21,14 +21,24 @@ struct ColumnRounding {
     has_merged_values |= other.has_merged_values;
     return *this;
   }
+
+  // Returns the weighted sum of the errors' squared differences from their mean.
+  [[nodiscard]] double compute_scatter(double total_weight) const {
+    return std::max(0.0, squared_error_sum - error_sum * (error_sum / total_weight));
+  }
 };
+
+// Returns a bound, by the triangle inequality, on how much rounding errors of that scatter can change `cost`.
+inline double bound_cost_change(double error_scatter, double cost) {
+  return 2 * std::sqrt(error_scatter * cost) + error_scatter;
+}
 
 // Returns the column with the largest rounding error if `cost`, the weighted sum of the rounded rows' squared distances
 // to their centers, may differ from that of the source rows by more than `max_relative_error`. `deviations` holds the
 // columns' standard deviations if the rows were standardized, and is otherwise empty.
 //
-// With E the sum of squared errors, the triangle inequality bounds the difference by 2 * sqrt(E * cost) + E. A column's
-// mean error only translates the rows, and is left out. A cost of 0 is right unless distinct values were merged.
+// A column's mean error only translates the rows, and is left out. A cost of 0 is right unless distinct values were
+// merged.
 inline std::optional<std::size_t> find_unresolved_column(std::span<const ColumnRounding> rounding, double total_weight,
                                                          std::span<const double> deviations, double cost,
                                                          double max_relative_error) {
@@ -42,16 +52,14 @@ inline std::optional<std::size_t> find_unresolved_column(std::span<const ColumnR
       if (column.has_merged_values) return index;
       continue;
     }
-    const double error =
-        std::max(0.0, column.squared_error_sum - column.error_sum * (column.error_sum / total_weight)) /
-        (deviation * deviation);
+    const double error = column.compute_scatter(total_weight) / (deviation * deviation);
     total_error += error;
     if (error > max_error) {
       max_error = error;
       worst_index = index;
     }
   }
-  return 2 * std::sqrt(total_error * cost) + total_error > max_relative_error * cost ? worst_index : std::nullopt;
+  return bound_cost_change(total_error, cost) > max_relative_error * cost ? worst_index : std::nullopt;
 }
 
 }  // namespace coreset

@@ -98,6 +98,20 @@ class FileSplitter {
   LabelBatch part_;
 };
 
+// As in a clustering job, a column's mean error only translates the rows, and is left out.
+double compute_rounding_cost(std::span<const ColumnRounding> columns, const proto::RowTransform& transform,
+                             double total_weight) {
+  // Rounding turns a raw vector by at most 2^-24, which is the precision of the labels' distances.
+  if (total_weight == 0 || (transform.should_normalize() && transform.scales().empty())) return 0;
+  double cost = 0;
+  for (std::size_t index = 0; index < columns.size(); ++index) {
+    const double scale = transform.scales().empty() ? 1 : transform.scales(static_cast<int>(index));
+    cost += columns[index].compute_scatter(total_weight) / (scale * scale);
+  }
+  // The mean squared length of standardized rows is their dimension, and a cosine distance is half a squared one.
+  return transform.should_normalize() ? cost / (2 * transform.scales_size()) : cost;
+}
+
 }  // namespace
 
 proto::LabelSummary label_rows(const Snapshot& snapshot, const LabelingTask& task, const LabelDirectory& directory,
@@ -141,6 +155,8 @@ proto::LabelSummary label_rows(const Snapshot& snapshot, const LabelingTask& tas
     throw Error(ErrorCode::kCancelled, "job_id={} was cancelled", task.job_id);
   }
   summary.set_cost(std::accumulate(summary.cluster_costs().begin(), summary.cluster_costs().end(), 0.0));
+  const double total_weight = std::accumulate(summary.cluster_weights().begin(), summary.cluster_weights().end(), 0.0);
+  summary.set_rounding_cost(compute_rounding_cost(snapshot.get_column_rounding(), task.transform, total_weight));
   if (previous_labeler) *summary.mutable_moves() = moves.get_moves();
   return summary;
 }

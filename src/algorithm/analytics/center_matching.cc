@@ -110,8 +110,18 @@ CenterMatching match_centers(Float64MatrixView previous, Float64MatrixView cente
   return matching;
 }
 
-double measure_changed_share(const WeightedPoints& rows, Float64MatrixView previous, Float64MatrixView centers) {
-  const Assignment before = find_nearest_centers(rows.points, previous);
+double measure_changed_share(const WeightedPoints& rows, Float64MatrixView previous, Float64MatrixView centers,
+                             std::span<const double> column_factors) {
+  // Only the factors' ratios matter, and none above 1 keeps the distances within float32.
+  const double max_factor = column_factors.empty() ? 1 : std::ranges::max(column_factors);
+  const auto scale_columns = [&]<typename T>(BasicMatrix<T> matrix) {
+    for (std::size_t row = 0; row < matrix.get_row_count(); ++row) {
+      for (auto [value, factor] : std::views::zip(matrix.get_row(row), column_factors))
+        value = static_cast<T>(value * (factor / max_factor));
+    }
+    return matrix;
+  };
+  const Assignment before = find_nearest_centers(scale_columns(rows.points), scale_columns(Float64Matrix(previous)));
   const Assignment after = find_nearest_centers(rows.points, centers);
   double changed_weight = 0;
   for (std::size_t row = 0; row < rows.weights.size(); ++row)

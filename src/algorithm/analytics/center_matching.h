@@ -21,7 +21,8 @@ struct CenterMatching {
 
 // Returns the share of the weight of `rows` whose nearest center has another index in `centers` than in `previous`. All
 // are scaled by compute_value_scale().
+// Distances to `previous` multiply each column by its entry of `column_factors`, unless that is empty.
 [[nodiscard]] double measure_changed_share(const WeightedPoints& rows, Float64MatrixView previous,
-                                           Float64MatrixView centers);
+                                           Float64MatrixView centers, std::span<const double> column_factors = {});
 
 }  // namespace coreset

@@ -9,7 +9,7 @@
 namespace coreset {
 namespace {
 
-// Sets the centers and the feature names.
+// Only the centers and the column names of the result apply.
 Model read_original_centers(std::filesystem::path path) {
   constexpr std::string_view kCentersFile = "centers.npy";
   if (std::filesystem::is_directory(path))
@@ -17,7 +17,7 @@ Model read_original_centers(std::filesystem::path path) {
   if (path.extension() == ".cbor") {
     Model model = read_model(path);
     restore_original_units(model.transform.means, model.transform.scales, model.centers);
-    return {.centers = std::move(model.centers), .feature_names = std::move(model.feature_names)};
+    return model;
   }
   Model model{.centers = read_npy_float64_matrix(path)};
   if (std::ifstream file(path.parent_path() / "report.json"); file && path.filename() == kCentersFile) {
@@ -29,6 +29,7 @@ Model read_original_centers(std::filesystem::path path) {
                              report.at("feature_scale").get<std::vector<double>>(), model.centers);
     }
     if (report.value("feature_names", Json()).is_array()) model.feature_names = report.at("feature_names");
+    if (report.value("vector_column", Json()).is_string()) model.vector_column = report.at("vector_column");
   }
   return model;
 }
@@ -40,7 +41,7 @@ Json read_initial_centers(const std::filesystem::path& path) {
   const Float64Matrix& centers = model.centers;
   Json rows = Json::array();
   for (std::size_t row = 0; row < centers.get_row_count(); ++row) rows.push_back(centers.get_row(row));
-  return {{"initial_centers", std::move(rows)}, {"initial_feature_names", model.feature_names}};
+  return {{"initial_centers", std::move(rows)}, {"initial_feature_names", model.list_feature_columns()}};
 }
 
 }  // namespace coreset

@@ -7,6 +7,7 @@
 
 #include "cli/coreset/client_options.h"
 #include "cli/coreset/commands.h"
+#include "cli/coreset/label_export.h"
 #include "formats/arrow/parquet_writer.h"
 
 namespace coreset {
@@ -71,6 +72,14 @@ std::vector<TableColumn> make_segment_columns(const Json& profile) {
 }
 
 void write_profile(const ProfileOptions& options) {
+  check_labels_path(options.segments_path);
+  check_labels_path(options.moves_path);
+  const auto resolve_path = [](const std::filesystem::path& path) {
+    return std::filesystem::weakly_canonical(std::filesystem::absolute(path));
+  };
+  check_argument(options.segments_path.empty() || options.moves_path.empty() ||
+                     resolve_path(options.segments_path) != resolve_path(options.moves_path),
+                 "--output and --moves-output are both {}, expected two files", options.segments_path.string());
   const Json profile =
       options.client.create_client().send_request("GET", make_job_target(options.job_id) + "/profile.json");
   const Json& moves = profile.at("moves");

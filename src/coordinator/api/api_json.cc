@@ -102,7 +102,7 @@ Json encode_drift(const proto::Drift& drift) {
   return {{"distances", encode_array(drift.distances(), std::identity())},
           {"previous_cluster_sizes", encode_array(drift.previous_cluster_sizes(), std::identity())},
           {"relocated_ids", encode_array(drift.relocated_ids(), std::identity())},
-          {"changed_row_share", drift.changed_row_share()}};
+          {"changed_row_share", std::isnan(drift.changed_row_share()) ? Json() : Json(drift.changed_row_share())}};
 }
 
 // The members that a job and its report share.

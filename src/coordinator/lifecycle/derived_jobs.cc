@@ -193,6 +193,11 @@ void check_same_features(std::string_view operation, const proto::JobRecord& rec
     throw Error(ErrorCode::kInvalidArgument, "cannot {} job_id={}: the rows have column={} where it had {}", operation,
                 job_id, *name, *expected_name);
   }
+  const std::string& column = record.schema().vector_column();
+  const std::string& expected_column = source.schema().vector_column();
+  check_argument(column.empty() || expected_column.empty() || column == expected_column,
+                 "cannot {} job_id={}: the rows have vector_column={} where it had {}", operation, job_id, column,
+                 expected_column);
   check_argument(parameters.should_standardize() == previous.should_standardize() &&
                      parameters.is_cosine() == previous.is_cosine(),
                  "cannot {} job_id={}: standardize={} and metric={}, expected {} and {}", operation, job_id,

@@ -26,6 +26,11 @@ void check_same_request(const proto::JobRecord& stored, const proto::JobRecord& 
               stored.is_deleted() ? "was deleted" : "has other parameters");
 }
 
+std::vector<std::string> list_feature_columns(const proto::DatasetSchema& schema) {
+  if (!schema.vector_column().empty()) return {schema.vector_column()};
+  return {std::from_range, schema.feature_names()};
+}
+
 // Returns the blob of `centers`, which may be null, and adds its digest to the job's parameters.
 std::string attach_initial_centers(const Float64Matrix* centers, proto::JobRecord& record) {
   if (centers == nullptr) return {};
@@ -54,7 +59,7 @@ proto::JobRecord JobLifecycle::submit_job(const proto::JobParameters& parameters
     const VersionSelection selection = select_versions(config_, catalog, job.specification());
     *pinned.mutable_versions() = selection.versions;
     *pinned.mutable_schema() = select_schema(catalog, selection.versions);
-    check_initial_feature_names(initial_feature_names, {std::from_range, pinned.schema().feature_names()});
+    check_initial_feature_names(initial_feature_names, list_feature_columns(pinned.schema()));
     const JobSize size = compute_job_size(job.specification(), selection.versions);
     if (selection.late_sites.empty()) check_row_count(job.specification(), size.shape);
     check_memory(size, config_.limits);
@@ -92,7 +97,7 @@ proto::JobRecord JobLifecycle::submit_recluster_job(const std::string& source_jo
     record.mutable_specification()->mutable_parameters()->set_source_job_id(source_job_id);
   }
   const std::string blob = attach_initial_centers(initial_centers, record);
-  check_initial_feature_names(initial_feature_names, {std::from_range, record.schema().feature_names()});
+  check_initial_feature_names(initial_feature_names, list_feature_columns(record.schema()));
   return insert_derived_job(source_job_id, std::move(record), idempotency_key, blob);
 }
 

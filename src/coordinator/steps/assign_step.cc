@@ -8,6 +8,7 @@
 #include "base/matrix_operations.h"
 #include "base/message.h"
 #include "coordinator/steps/center_steps.h"
+#include "formats/column_rounding.h"
 
 namespace coreset {
 namespace {
@@ -102,6 +103,13 @@ proto::JobResult assign_rows(JobOperation& operation, const RegionClients& regio
     throw Error(ErrorCode::kInternal, "the sites scanned row_count={}, expected {}",
                 point_count + total.zero_vector_count(), setups.front().job().row_count());
   }
+  // Twice a clustering job's limit, so that rows which their own job accepted by its estimated cost are not refused.
+  check_argument(
+      total.cost() == 0 ||
+          bound_cost_change(total.rounding_cost(), total.cost()) <= setups.front().job().epsilon() * total.cost(),
+      "cannot label accurately: rounding the rows to float32 has rounding_cost={:.3g}, which is too much for "
+      "cost={:.3g} and epsilon={}; subtract a large offset from the columns, or ingest with --allow-precision-loss",
+      total.rounding_cost(), total.cost(), setups.front().job().epsilon());
   for (std::size_t region = 0; region < regions.size(); ++region) {
     proto::RegionSizes& sizes = *profile.add_regions();
     sizes.set_region(regions[region]->get_region().name());

@@ -91,8 +91,20 @@ Float64Matrix convert_centers(const SourceJob& source, const proto::RowTransform
   return has_same_units ? std::move(centers) : scale_centers(centers, 1);
 }
 
-double estimate_changed_share(ScaledCoreset& coreset, Float64MatrixView previous, Float64MatrixView centers) {
-  if (std::ranges::equal(previous.get_values(), centers.get_values())) return 0;
+// `previous` is in the units of `transform`, but its own job measured distances in those of `previous_transform`.
+// Returns NaN if that needs the rows' lengths, which a coreset of unit rows lacks.
+double estimate_changed_share(ScaledCoreset& coreset, Float64MatrixView previous, Float64MatrixView centers,
+                              const proto::RowTransform& previous_transform, const proto::RowTransform& transform) {
+  const bool has_same_scales = std::ranges::equal(previous_transform.scales(), transform.scales());
+  if (previous_transform.should_normalize() &&
+      !(has_same_scales && std::ranges::equal(previous_transform.means(), transform.means()))) {
+    return std::numeric_limits<double>::quiet_NaN();
+  }
+  // Centers from a file have no scales.
+  const std::vector<double> column_factors(
+      std::from_range, std::views::zip_transform(std::divides(), transform.scales(), previous_transform.scales()) |
+                           std::views::take(has_same_scales ? 0 : transform.scales_size()));
+  if (column_factors.empty() && std::ranges::equal(previous.get_values(), centers.get_values())) return 0;
   WeightedPoints rows = coreset.read_sample(0, choose_sample_fraction(coreset.get_row_count(), kDriftRowCount));
   const std::size_t stride = std::max<std::size_t>(1, rows.weights.size() / kDriftRowCount);
   const std::size_t row_count = rows.weights.size() / stride;
@@ -103,7 +115,7 @@ double estimate_changed_share(ScaledCoreset& coreset, Float64MatrixView previous
   rows.points.resize_rows(row_count);
   rows.weights.resize(row_count);
   return measure_changed_share(rows, scale_centers(previous, coreset.get_value_scale()),
-                               scale_centers(centers, coreset.get_value_scale()));
+                               scale_centers(centers, coreset.get_value_scale()), column_factors);
 }
 
 Float64Matrix keep_segment_ids(Float64MatrixView centers, const SourceJob& source, ScaledCoreset& coreset,
@@ -126,7 +138,8 @@ Float64Matrix keep_segment_ids(Float64MatrixView centers, const SourceJob& sourc
     if (!source.result.cluster_sizes().empty())
       drift.add_previous_cluster_sizes(source.result.cluster_sizes(static_cast<int>(id)));
   }
-  drift.set_changed_row_share(estimate_changed_share(coreset, all_previous, ordered));
+  drift.set_changed_row_share(
+      estimate_changed_share(coreset, all_previous, ordered, source.result.transform(), result.transform()));
   return ordered;
 }
 
