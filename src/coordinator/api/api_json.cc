@@ -98,11 +98,14 @@ std::string get_kind_name(proto::JobKind kind) {
   return boost::algorithm::to_lower_copy(proto::JobKind_Name(kind).substr(std::string_view("JOB_KIND_").size()));
 }
 
-Json encode_drift(const proto::Drift& drift) {
+Json encode_drift(const proto::JobResult& result) {
+  const proto::Drift& drift = result.drift();
+  // A result of release 0.1.0 has neither the solver's statistics nor that share.
+  const bool has_changed_share = result.has_solver() && !std::isnan(drift.changed_row_share());
   return {{"distances", encode_array(drift.distances(), std::identity())},
           {"previous_cluster_sizes", encode_array(drift.previous_cluster_sizes(), std::identity())},
           {"relocated_ids", encode_array(drift.relocated_ids(), std::identity())},
-          {"changed_row_share", std::isnan(drift.changed_row_share()) ? Json() : Json(drift.changed_row_share())}};
+          {"changed_row_share", has_changed_share ? Json(drift.changed_row_share()) : Json()}};
 }
 
 // The members that a job and its report share.
@@ -381,7 +384,7 @@ Json encode_report(const proto::JobRecord& record) {
   const proto::RowTransform& transform = record.result().transform();
   report["feature_mean"] = transform.means().empty() ? Json() : encode_array(transform.means(), std::identity());
   report["feature_scale"] = transform.means().empty() ? Json() : encode_array(transform.scales(), std::identity());
-  report["drift"] = record.result().has_drift() ? encode_drift(record.result().drift()) : Json();
+  report["drift"] = record.result().has_drift() ? encode_drift(record.result()) : Json();
   // Only `coreset run` ingests as part of a job.
   report["ingest_seconds"] = nullptr;
   return report;

@@ -150,12 +150,6 @@ proto::JobResult JobRunner::compute_result(const proto::VersionList& versions, c
   state_->ledger.set_budget(derive_budget(specification, versions), versions);
   JobOperation operation(specification, state_->dependencies, state_->ledger, state_->progress);
   const proto::JobKind kind = specification.parameters().kind();
-  if (kind == proto::JOB_KIND_ASSIGN && !job.has_transform()) {
-    // The centers may come from rows that are much larger than these.
-    for (const double value : sources.source->centers.get_view().get_values()) {
-      job.set_max_magnitude(std::max(job.max_magnitude(), static_cast<float>(std::abs(value))));
-    }
-  }
   if (kind == proto::JOB_KIND_RECLUSTER) return recluster_coreset(operation, job, *sources.source, sources.warm_start);
 
   // Sites and regions without rows take no further part.
