@@ -1,5 +1,6 @@
 #include "job_store/catalog_schema.h"
 
+#include <algorithm>
 #include <bit>
 
 #include "job_store/stored_value.h"
@@ -50,6 +51,27 @@ void migrate_catalog_to_version_2(Transaction& transaction) {
   transaction.insert_rows("catalog_sites", rows);
   transaction.execute("DROP TABLE site_versions");
   transaction.execute("DROP TABLE site_dimensions");
+}
+
+void migrate_catalog_to_version_3(Transaction& transaction) {
+  for (const SqlRow& row : transaction.execute("SELECT site, checksum, value, dataset FROM catalog_sites")) {
+    // Damage stays as it is, and affects only its dataset.
+    if (compute_sql_checksum(row.get_string(2)) != row.get_integer(1)) continue;
+    auto site = parse_stored_message<proto::CatalogSite>(row);
+    SqlParameters parameters = {row.get_string(3), row.get_string(0)};
+    // Without their digests, the dropped partitions keep no ingest from adding them again.
+    for (const SqlRow& dropped :
+         transaction.execute("SELECT name FROM catalog_partitions WHERE dataset = $1 AND site = $2"
+                             " GROUP BY name HAVING MIN(removed_version) > 0",
+                             parameters)) {
+      site.add_superseded()->set_name(dropped.get_string(0));
+    }
+    std::ranges::sort(*site.mutable_superseded(), {}, &proto::Partition::name);
+    const std::string value = site.SerializeAsString();
+    parameters.insert(parameters.end(), {compute_sql_checksum(value), SqlBytes{value}});
+    transaction.execute("UPDATE catalog_sites SET checksum = $3, value = $4 WHERE dataset = $1 AND site = $2",
+                        parameters);
+  }
 }
 
 }  // namespace coreset

@@ -38,6 +38,7 @@ void migrate_to_version_2(const SqlDialect& dialect, Transaction& transaction) {
 }
 
 void migrate_to_version_3(const SqlDialect& /*dialect*/, Transaction& transaction) {
+  migrate_catalog_to_version_3(transaction);
   // See RestoreDetector.
   transaction.execute("CREATE TABLE restore_state (is_restored BIGINT NOT NULL, confirmed_epoch BIGINT NOT NULL)");
   transaction.execute("INSERT INTO restore_state VALUES (0, 0)");

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "coordinator/lifecycle/active_job.h"
+#include "coordinator/lifecycle/dropped_partitions.h"
 #include "coordinator/lifecycle/holder_check.h"
 #include "coordinator/lifecycle/job_admission.h"
 #include "coordinator/lifecycle/job_lifecycle.h"
@@ -39,6 +40,9 @@ VersionSelection JobLifecycle::store_versions(const proto::JobRecord& record) {
   const CatalogSnapshot catalog = store_.get_catalog().get_snapshot(specification.parameters().dataset());
   VersionSelection selection = record.has_fixed_versions() ? select_holders(config_, catalog, record.versions())
                                                            : select_versions(config_, catalog, specification);
+  if (!record.has_fixed_versions() && selection.late_sites.empty()) {
+    selection.late_sites = list_sites_with_dropped_partitions(catalog, specification);
+  }
   // A misspelled dataset is refused at once, unless the job names a partition to wait for.
   const bool is_dataset_expected = !catalog.empty() || !specification.parameters().last_partition().empty();
   if (!selection.late_sites.empty() && is_dataset_expected) return selection;

@@ -1,0 +1,71 @@
+#include "coordinator/lifecycle/dropped_partitions.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+
+#include "base/partition_digest.h"
+#include "coordinator/lifecycle/version_selection.h"
+
+namespace coreset {
+namespace {
+
+using Partitions = google::protobuf::RepeatedPtrField<proto::Partition>;
+
+bool contains_name(const Partitions& partitions, const std::string& name) {
+  return std::ranges::binary_search(partitions, name, {}, &proto::Partition::name);
+}
+
+bool is_named(const proto::Partition& partition) {
+  return !partition.name().empty() && !partition.name().starts_with(kUnnamedPrefix);
+}
+
+// Whether the site never had `name`, but has or had a named partition before it.
+bool has_skipped(const proto::CatalogSite& site, const std::string& name) {
+  if (contains_name(site.partitions(), name) || contains_name(site.superseded(), name)) return false;
+  const auto is_earlier = [&](const proto::Partition& other) { return is_named(other) && other.name() < name; };
+  return std::ranges::any_of(site.partitions(), is_earlier) || std::ranges::any_of(site.superseded(), is_earlier);
+}
+
+}  // namespace
+
+std::vector<proto::BlockingNode> list_sites_with_dropped_partitions(const CatalogSnapshot& catalog,
+                                                                    const proto::JobSpecification& specification) {
+  const proto::JobParameters& parameters = specification.parameters();
+  const std::string& first = parameters.first_partition();
+  if (first.empty()) return {};
+  std::vector<const proto::CatalogSite*> sites;
+  for (const proto::Region& region : specification.regions()) {
+    for (const std::string& name : region.sites()) {
+      const proto::CatalogSite* site = find_site(catalog, name);
+      if (site != nullptr && !site->is_retired()) sites.push_back(site);
+    }
+  }
+  std::map<std::string_view, bool> required_names;
+  const auto is_required = [&](const std::string& name) {
+    const auto [entry, is_new] = required_names.try_emplace(name, true);
+    if (is_new && name != first) {
+      entry->second = std::ranges::none_of(sites, [&](const auto* site) { return has_skipped(*site, name); });
+    }
+    return entry->second;
+  };
+  std::vector<proto::BlockingNode> nodes;
+  for (const proto::CatalogSite* site : sites) {
+    if (site->partitions().empty() && parameters.allow_empty_sites()) continue;
+    const auto dropped = std::ranges::find_if(site->superseded(), [&](const proto::Partition& partition) {
+      const std::string& name = partition.name();
+      return is_named(partition) && is_partition_selected(name, first, parameters.last_partition()) &&
+             !contains_name(site->partitions(), name) && is_required(name);
+    });
+    if (dropped == site->superseded().end()) continue;
+    nodes.push_back(make_blocking_node(
+        site->version().site(),
+        fmt::format("lacks partition={}, which was dropped; ingest it again, even if empty, or choose another range",
+                    dropped->name())));
+  }
+  return nodes;
+}
+
+}  // namespace coreset
