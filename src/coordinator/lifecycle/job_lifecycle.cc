@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <boost/scope/scope_fail.hpp>
 
 #include "coordinator/api/api_json.h"
 #include "coordinator/lifecycle/active_job.h"
@@ -98,6 +99,9 @@ void JobLifecycle::cache_record(const proto::JobRecord& record) {
         statistics_.finished_cross_region_bytes += record.progress().bytes().cross_region();
         statistics_.finished_job_seconds += compute_job_seconds(record);
       }
+      if (record.state() > proto::JOB_STATE_DONE && !record.specification().parameters().source_job_id().empty()) {
+        needs_purge_ = true;
+      }
       if (record.state() == proto::JOB_STATE_DONE) {
         job->next_release_time = runtime_.get_monotonic_time() + kDoneReleaseDelay;
       }
@@ -149,7 +153,24 @@ std::vector<std::string> JobLifecycle::delete_job(const std::string& job_id) {
     throw Error(ErrorCode::kConflict, "cannot delete job_id={}: state={}, expected a final state; cancel it first",
                 job_id, get_state_name(state));
   }
+  const boost::scope::scope_fail repeat_purge([&] { needs_purge_ = true; });
   update_job(job_id, [](proto::JobRecord& stored) { stored.set_is_deleted(true); });
+  return purge_deleted_jobs_locked()[job_id];
+}
+
+void JobLifecycle::purge_deleted_jobs() {
+  if (!needs_purge_.exchange(false)) return;
+  const std::scoped_lock lock(deletion_mutex_);
+  try {
+    purge_deleted_jobs_locked();
+  } catch (const Error& error) {
+    // Damage among old records must not keep the leader from serving.
+    if (error.get_code() != ErrorCode::kDataLoss) needs_purge_ = true;
+    spdlog::warn("cannot purge deleted jobs: {}", error.what());
+  }
+}
+
+std::map<std::string, std::vector<std::string>> JobLifecycle::purge_deleted_jobs_locked() {
   std::map<std::string, std::vector<std::string>> dependents = find_dependents_of_deleted_jobs(store_);
   const auto purge_record = [&](proto::JobRecord& stored) {
     stored.set_purge_unix_ms(runtime_.get_unix_time().count());
@@ -161,7 +182,7 @@ std::vector<std::string> JobLifecycle::delete_job(const std::string& job_id) {
   for (const auto& [deleted_job_id, dependent_job_ids] : dependents) {
     if (dependent_job_ids.empty()) update_job(deleted_job_id, purge_record);
   }
-  return dependents[job_id];
+  return dependents;
 }
 
 proto::JobRecord JobLifecycle::get_job(const std::string& job_id) {

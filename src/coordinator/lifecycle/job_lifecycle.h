@@ -80,6 +80,9 @@ class JobLifecycle {
   // release removes its blobs, pins and labels. Returns the jobs that still depend on this one, newest first.
   // Idempotent. Throws kConflict unless the job's state is final.
   std::vector<std::string> delete_job(const std::string& job_id);
+  // Purges as delete_job does. Call it periodically: it reads the store only at first, after a failed deletion, and
+  // after a job that depended on another has ended without a result. Logs the store's errors.
+  void purge_deleted_jobs();
 
   // For reads and reservations. Every write goes through the methods below.
   [[nodiscard]] Catalog& get_catalog() { return store_.get_catalog(); }
@@ -119,6 +122,9 @@ class JobLifecycle {
  private:
   struct ActiveJob;
   using RecordUpdate = std::function<void(proto::JobRecord&)>;
+
+  // Requires deletion_mutex_. Returns the result of find_dependents_of_deleted_jobs.
+  std::map<std::string, std::vector<std::string>> purge_deleted_jobs_locked();
 
   // These require write_mutex_.
   void load_jobs_locked();
@@ -171,6 +177,7 @@ class JobLifecycle {
   std::unique_ptr<RestoreDetector> restore_detector_;
   std::atomic<bool> is_stopped_ = false;
   std::atomic<bool> needs_reload_ = true;
+  std::atomic<bool> needs_purge_ = true;
 
   // Held during a deletion, which reads every record. Taken before write_mutex_.
   std::mutex deletion_mutex_;
