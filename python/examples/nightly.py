@@ -30,6 +30,15 @@ def run_job(client: coreset.Client, key: str, submit_job: Callable[[str], corese
     return client.wait_for_job(next(job for job in jobs if job["state"] != "cancelled")["job_id"])["job_id"]
 
 
+def choose_warm_start(client: coreset.Client, key: str, options: argparse.Namespace) -> str | None:
+    """Returns the previous night's job. A repeated step keeps its own choice, even if that night was redone since."""
+    for job in client.list_jobs(search=f"{key}/"):
+        if job["state"] not in ("refused", "failed", "cancelled"):
+            return job["parameters"]["warm_start_job_id"]
+    reports = [path for path in options.output_directory.glob("*/report.json") if path.parent.name < str(options.date)]
+    return str(json.loads(max(reports).read_bytes())["source_job_id"]) if reports else None
+
+
 def ingest_day(options: argparse.Namespace) -> None:
     """Runs on each site's host."""
     coreset.ingest_rows(
@@ -44,11 +53,11 @@ def ingest_day(options: argparse.Namespace) -> None:
 def cluster_window(options: argparse.Namespace) -> None:
     """Runs on any host. Waits for late sites, clusters from the previous night's centers, and labels the rows."""
     client = coreset.Client.from_config()
-    reports = [path for path in options.output_directory.glob("*/report.json") if path.parent.name < str(options.date)]
-    previous_job_id = json.loads(max(reports).read_bytes())["source_job_id"] if reports else None
+    night_key = f"nightly/{options.dataset}/{options.date}/{options.revision}"
+    previous_job_id = choose_warm_start(client, night_key, options)
     job_id = run_job(
         client,
-        f"nightly/{options.dataset}/{options.date}/{options.revision}",
+        night_key,
         lambda key: client.submit_job(
             options.k,
             dataset=options.dataset,

@@ -56,6 +56,9 @@ def test_nights_survive_a_late_site_and_a_backfill_and_keep_the_segment_ids(flee
     job_count = len(fleet.client.list_jobs())
     run_step(3, "cluster", "--k=4")
     assert len(fleet.client.list_jobs()) == job_count
+    run_step(1, "cluster", "--k=4", "--revision=1")
+    run_step(3, "cluster", "--k=4")
+    assert len(fleet.client.list_jobs()) == job_count + 2
 
     run_step(3, "expire", f"--site={A}")
     names = [partition["name"] for partition in fleet.client.list_partitions()[0]["partitions"]]
