@@ -7,4 +7,5 @@ stored dimension or by an index file's directory. Each needs a wrong value behin
 
 **Fix.** They check the tables first. A result gives `data_loss`, and an index file is rebuilt.
 
-**Tests.** `ResultReaderTest`, `IndexFileTest`, `stored_job_fuzzer` and `index_file_fuzzer`.
+**Tests.** `ResultReaderTest`, `IndexFileTest`, `stored_job_fuzzer` and `index_file_fuzzer`. In 150 s each under ASan and UBSan on a
+loaded host, the fuzzers ran 1,448 and 7,177 inputs without a finding, which is shallow.
