@@ -1,24 +1,29 @@
 #include "job_store/catalog.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <limits>
 #include <unordered_map>
 
 #include "base/error.h"
 #include "base/partition_digest.h"
+#include "job_store/partition_history.h"
 #include "job_store/stored_value.h"
 
 namespace coreset {
 namespace {
 
 constexpr std::string_view kSelectSites = "SELECT site, checksum, value FROM catalog_sites WHERE dataset = $1";
-constexpr std::string_view kSelectPartitions =
-    "SELECT site, checksum, value, added_version, removed_version FROM catalog_partitions WHERE dataset = $1";
 
-PartitionLifetime parse_lifetime(const SqlRow& row) {
-  return {.partition = parse_stored_message<proto::Partition>(row),
-          .added_version = static_cast<std::uint64_t>(row.get_integer(3)),
-          .removed_version = static_cast<std::uint64_t>(row.get_integer(4))};
+// Reads a row of kSelectSites. Damage affects no other site.
+proto::CatalogSite parse_site(const std::string& dataset, const SqlRow& row, const PartitionHistory& history) {
+  try {
+    return parse_stored_message<proto::CatalogSite>(row);
+  } catch (const Error&) {
+    spdlog::error("site={} of dataset={} {}", row.get_string(0), dataset, kDamagedSiteReason);
+    return rebuild_site(row.get_string(0), history.load_lifetimes());
+  }
 }
 
 // Runs `operation`, and names the dataset and the site in the message of a conflict.
@@ -31,37 +36,6 @@ void name_conflicts(const std::string& dataset, const proto::SiteRecord& record,
     throw Error(ErrorCode::kConflict, "cannot record dataset={} at site={}: {}", dataset, record.version().site(),
                 error.what());
   }
-}
-
-// Ends the lifetime of each partition that `site` no longer has, and starts that of each new one of `record`.
-void write_history(Transaction& transaction, const std::string& dataset, const std::string& site_name,
-                   const proto::CatalogSite& previous, const proto::CatalogSite& site,
-                   const proto::SiteRecord& record) {
-  const auto version = static_cast<std::int64_t>(site.version().version());
-  constexpr std::size_t kNamesPerStatement = 1000;
-  const auto is_removed = [&](const auto& partition) { return !contains_partition(site.partitions(), partition); };
-  for (auto removed : previous.partitions() | std::views::filter(is_removed) | std::views::chunk(kNamesPerStatement)) {
-    SqlParameters parameters = {dataset, site_name, version};
-    std::string placeholders;
-    for (const proto::Partition& partition : removed) {
-      parameters.emplace_back(partition.name());
-      placeholders += fmt::format(",${}", parameters.size());
-    }
-    transaction.execute(fmt::format("UPDATE catalog_partitions SET removed_version = $3"
-                                    " WHERE dataset = $1 AND site = $2 AND removed_version = 0 AND name IN ({})",
-                                    placeholders.substr(1)),
-                        parameters);
-  }
-  std::vector<std::string> values;
-  values.reserve(record.partitions_size());  // `rows` points into it.
-  std::vector<SqlParameters> rows;
-  for (const proto::Partition& partition : record.partitions()) {
-    if (is_removed(partition) || contains_partition(previous.partitions(), partition)) continue;
-    const std::string& value = values.emplace_back(partition.SerializeAsString());
-    rows.push_back(
-        {dataset, site_name, partition.name(), version, std::int64_t{0}, compute_sql_checksum(value), SqlBytes{value}});
-  }
-  transaction.insert_rows("catalog_partitions", rows);
 }
 
 }  // namespace
@@ -187,9 +161,12 @@ Catalog::DatasetState& Catalog::load_dataset(const std::string& dataset) {
   const std::scoped_lock lock(mutex_);
   if (const auto entry = datasets_.find(dataset); entry != datasets_.end()) return *entry->second;
   auto state = std::make_unique<DatasetState>();
-  for (const SqlRow& row : database_.run_query(std::string(kSelectSites), {dataset})) {
-    state->set_site(row.get_string(0), parse_stored_message<proto::CatalogSite>(row));
-  }
+  database_.run_read_transaction([&](Transaction& transaction) {
+    for (const SqlRow& row : transaction.execute(std::string(kSelectSites), {dataset})) {
+      const PartitionHistory history(transaction, dataset, row.get_string(0));
+      state->set_site(row.get_string(0), parse_site(dataset, row, history));
+    }
+  });
   return *(datasets_[dataset] = std::move(state));
 }
 
@@ -244,6 +221,11 @@ std::map<std::string, std::vector<proto::Partition>> Catalog::load_partitions(
     if (lifetime.added_version <= version.version() &&
         (lifetime.removed_version == 0 || version.version() < lifetime.removed_version) &&
         is_partition_selected(lifetime.partition.name(), version.first_partition(), version.last_partition())) {
+      if (lifetime.partition.digest().empty()) {
+        throw Error(ErrorCode::kDataLoss, "partition={} of site={} has a damaged entry in the job store; {}",
+                    lifetime.partition.name(), version.site(),
+                    lifetime.removed_version == 0 ? "run `coreset site-accept` at a holder" : "restore a backup");
+      }
       partitions[version.site()].push_back(std::move(lifetime.partition));
     }
   }
@@ -261,6 +243,13 @@ void Catalog::check_current() const {
   database_.run_write_transaction([](Transaction& /*transaction*/) {});
 }
 
+proto::CatalogSite Catalog::lock_site(Transaction& transaction, const std::string& dataset,
+                                      const std::string& site) const {
+  const std::vector<SqlRow> rows = transaction.execute(
+      fmt::format("{} AND site = $2 {}", kSelectSites, database_.get_dialect().exclusive_row_lock), {dataset, site});
+  return rows.empty() ? proto::CatalogSite() : parse_site(dataset, rows[0], {transaction, dataset, site});
+}
+
 void Catalog::write_site(const std::string& dataset, const std::string& site, const SiteUpdate& update,
                          const proto::SiteRecord& record) {
   proto::CatalogSite result;
@@ -269,14 +258,9 @@ void Catalog::write_site(const std::string& dataset, const std::string& site, co
     transaction.execute_deferred("INSERT INTO catalog_sites VALUES ($1, $2, 0, $3, $4) ON CONFLICT DO NOTHING",
                                  {dataset, site, compute_sql_checksum(""), SqlBytes{""}});
     // The copy in memory lacks a write that reported a failure and committed nevertheless.
-    const std::string statement =
-        fmt::format("{} AND site = $2 {}", kSelectSites, database_.get_dialect().exclusive_row_lock);
-    const auto previous = parse_optional_message<proto::CatalogSite>(transaction.execute(statement, {dataset, site}))
-                              .value_or(proto::CatalogSite());
-    result = update(previous, [&] {
-      return transaction.execute(fmt::format("{} AND site = $2", kSelectPartitions), {dataset, site}) |
-             std::views::transform(parse_lifetime) | std::ranges::to<std::vector>();
-    });
+    const proto::CatalogSite previous = lock_site(transaction, dataset, site);
+    const PartitionHistory history(transaction, dataset, site);
+    result = update(previous, [&] { return history.load_lifetimes(); });
     result.mutable_version()->set_site(site);
     const std::string value = result.SerializeAsString();
     if (value == previous.SerializeAsString()) return;
@@ -284,7 +268,7 @@ void Catalog::write_site(const std::string& dataset, const std::string& site, co
         "INSERT INTO catalog_sites VALUES ($1, $2, 1, $3, $4) ON CONFLICT (dataset, site) DO UPDATE"
         " SET commit_count = catalog_sites.commit_count + 1, checksum = excluded.checksum, value = excluded.value",
         {dataset, site, compute_sql_checksum(value), SqlBytes{value}});
-    write_history(transaction, dataset, site, previous, result, record);
+    history.write_changes(previous, result, record);
   });
   load_dataset(dataset).set_site(site, result);
 }
@@ -335,6 +319,10 @@ void Catalog::record_version(const std::string& dataset, const proto::SiteRecord
 }
 
 void Catalog::accept_version(const std::string& dataset, const proto::SiteRecord& record) {
+  database_.run_write_transaction([&](Transaction& transaction) {
+    const std::string& site = record.version().site();
+    PartitionHistory(transaction, dataset, site).repair_lifetimes(lock_site(transaction, dataset, site), record);
+  });
   commit_record(dataset, record, [&](const proto::CatalogSite& site, const HistoryLoader& load_history) {
     return apply_acceptance(site, record, load_history);
   });

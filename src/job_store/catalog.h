@@ -20,7 +20,7 @@ using CatalogSnapshot = std::map<std::string, std::shared_ptr<const proto::Catal
 // The job store's record of each dataset's sites, partitions and holders. Thread-safe. Errors are those of JobStore.
 //
 // Only the leader writes, so it reads each dataset's sites once and keeps them in memory. Writes are idempotent, and
-// those of different sites run concurrently.
+// those of different sites run concurrently. A damaged entry reads as rebuild_site describes.
 class Catalog {
  public:
   explicit Catalog(const FencedDatabase& database);
@@ -51,7 +51,7 @@ class Catalog {
   // Throws as record_version would. Until the holder's next call, this leader refuses what conflicts with `record`.
   void reserve_version(const std::string& dataset, const proto::SiteRecord& record);
   // Both throw kConflict if the schema differs from another site's, or if another site has one of the files with IDs.
-  // See also apply_record and apply_acceptance.
+  // See also apply_record and apply_acceptance. The second also repairs damaged entries.
   void record_version(const std::string& dataset, const proto::SiteRecord& record);
   void accept_version(const std::string& dataset, const proto::SiteRecord& record);
   void retire_site(const std::string& dataset, const std::string& site, bool should_purge);
@@ -63,6 +63,8 @@ class Catalog {
   using SiteUpdate = std::function<proto::CatalogSite(const proto::CatalogSite&, const HistoryLoader&)>;
 
   DatasetState& load_dataset(const std::string& dataset);
+  // Reads the site's entry and locks it. A missing one is empty.
+  proto::CatalogSite lock_site(Transaction& transaction, const std::string& dataset, const std::string& site) const;
   void reserve_record(const std::string& dataset, const proto::SiteRecord& record, const SiteUpdate& update);
   void commit_record(const std::string& dataset, const proto::SiteRecord& record, const SiteUpdate& update);
   // `record` has the files of the partitions that `update` adds.

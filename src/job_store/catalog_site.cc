@@ -163,6 +163,24 @@ void purge_unlisted_partitions(proto::CatalogSite& site, const proto::SiteRecord
   }
 }
 
+// The holder may be stale, and the others are unknown, so the site's partitions stay as they are.
+proto::CatalogSite restore_holder(proto::CatalogSite site, const proto::SiteRecord& record,
+                                  const HistoryLoader& load_history) {
+  const bool has_current_rows = std::ranges::any_of(record.partitions(), [&](const auto& partition) {
+    return partition.row_count() > 0 && contains_partition(site.partitions(), partition);
+  });
+  if (has_current_rows) *site.mutable_schema() = record.schema();
+  if (site.holders().empty()) {
+    const std::uint64_t version = std::max(site.version().version(), record.version().version());
+    (*site.mutable_version() = record.version()).set_version(version);
+  }
+  // Restores the holder's removals.
+  std::ignore = merge_record(site, record);
+  update_holder(site, record);
+  apply_purges(site, record, load_history);
+  return site;
+}
+
 std::string_view get_id_type_name(std::uint32_t id_type) {
   return id_type == 0 ? "none" : id_type == 1 ? "integer" : "string";
 }
@@ -176,6 +194,26 @@ const proto::CatalogHolder* find_holder(const proto::CatalogSite& site, std::str
 
 bool is_unlisted(const proto::CatalogHolder& holder) {
   return holder.partitions().empty() && holder.version().row_count() > 0;
+}
+
+proto::CatalogSite rebuild_site(const std::string& name, const std::vector<PartitionLifetime>& history) {
+  proto::CatalogSite site;
+  site.set_is_rebuilt(true);
+  proto::SiteVersion& version = *site.mutable_version();
+  version.set_site(name);
+  for (const PartitionLifetime& lifetime : history) {
+    version.set_version(std::max({version.version(), lifetime.added_version, lifetime.removed_version}));
+    site.set_order(std::max(site.order(), lifetime.partition.order()));
+    if (lifetime.removed_version == 0) *site.add_partitions() = summarize_files(lifetime.partition);
+  }
+  std::ranges::sort(*site.mutable_partitions(), {}, &proto::Partition::name);
+  return site;
+}
+
+bool is_damaged(const proto::CatalogSite& site) {
+  const auto lacks_digest = [](const proto::Partition& partition) { return partition.digest().empty(); };
+  return site.is_rebuilt() && !site.is_retired() &&
+         (site.holders().empty() || std::ranges::any_of(site.partitions(), lacks_digest));
 }
 
 bool contains_partition(const google::protobuf::RepeatedPtrField<proto::Partition>& partitions,
@@ -214,6 +252,9 @@ proto::CatalogSite apply_record(const proto::CatalogSite& site, const proto::Sit
                                 const HistoryLoader& load_history) {
   const proto::CatalogHolder* found = find_holder(site, record.holder());
   const proto::CatalogHolder& holder = found != nullptr ? *found : proto::CatalogHolder::default_instance();
+  if (found == nullptr && site.is_rebuilt() && !site.is_retired() && (is_damaged(site) || record.is_acknowledged())) {
+    throw Error(ErrorCode::kConflict, "the site {}", kDamagedSiteReason);
+  }
   if (!is_successor(record.version(), holder)) {
     throw Error(ErrorCode::kConflict,
                 "version={} (store_id={:016x}) does not follow the recorded version={} (store_id={:016x}); restore the "
@@ -247,6 +288,9 @@ proto::CatalogSite apply_record(const proto::CatalogSite& site, const proto::Sit
 
 proto::CatalogSite apply_acceptance(const proto::CatalogSite& site, const proto::SiteRecord& record,
                                     const HistoryLoader& load_history) {
+  if (site.is_rebuilt() && !site.partitions().empty() && find_holder(site, record.holder()) == nullptr) {
+    return restore_holder(site, record, load_history);
+  }
   const auto is_held_by_other = [&](const proto::Partition& partition) {
     return std::ranges::any_of(site.holders(), [&](const proto::CatalogHolder& holder) {
       return holder.name() != record.holder() && !std::ranges::contains(record.removed_holders(), holder.name()) &&

@@ -27,6 +27,15 @@ using HistoryLoader = std::function<std::vector<PartitionLifetime>()>;
 // Whether the holder has rows that job store version 1 recorded, and has not yet listed their partitions.
 [[nodiscard]] bool is_unlisted(const proto::CatalogHolder& holder);
 
+// Returns what `history` tells about a site whose entry is damaged: its partitions, but none of their holders.
+[[nodiscard]] proto::CatalogSite rebuild_site(const std::string& name, const std::vector<PartitionLifetime>& history);
+
+// Whether the site was rebuilt, and still lacks a holder or the description of a partition. No job may read it.
+[[nodiscard]] bool is_damaged(const proto::CatalogSite& site);
+
+inline constexpr std::string_view kDamagedSiteReason =
+    "has a damaged entry in the job store; run `coreset site-accept` at each of its holders";
+
 // Whether `partitions`, in ascending order of name, has one with the name and digest of `partition`.
 [[nodiscard]] bool contains_partition(const google::protobuf::RepeatedPtrField<proto::Partition>& partitions,
                                       const proto::Partition& partition);
@@ -41,7 +50,8 @@ using HistoryLoader = std::function<std::vector<PartitionLifetime>()>;
                                               const HistoryLoader& load_history);
 
 // Returns `site` after an operator has confirmed that `record` is all that the holder has. Changes that the catalog
-// lacks are applied, and partitions that no holder has any more are dropped and revoked.
+// lacks are applied, and partitions that no holder has any more are dropped and revoked. A holder's first acceptance at
+// a rebuilt site changes no partition.
 [[nodiscard]] proto::CatalogSite apply_acceptance(const proto::CatalogSite& site, const proto::SiteRecord& record,
                                                   const HistoryLoader& load_history);
 

@@ -267,6 +267,26 @@ TEST_P(CatalogTest, RestoreIsReportedUntilItIsConfirmed) {
   EXPECT_FALSE(create_detector()->is_restored());
 }
 
+TEST_P(CatalogTest, StaleHolderDoesNotRollBackASiteWhoseEntryWasDamaged) {
+  const proto::SiteRecord stale = make_site_record("a", 1, {"1:old"}, "b");
+  const proto::SiteRecord current = make_site_record("a", 2, {"1:new", "2:x"});
+  record_version(stale);
+  record_version(current);
+  run_statement("UPDATE catalog_sites SET checksum = 0");
+  restart_leader();
+  EXPECT_TRUE(is_damaged(*get_catalog().find_site("data", "a")));
+  expect_conflict(stale, "site-accept");
+  get_catalog().accept_version("data", stale);
+  proto::SiteRecord unknown = current;
+  unknown.set_is_acknowledged(true);
+  expect_conflict(unknown, "site-accept");
+  get_catalog().accept_version("data", current);
+  EXPECT_FALSE(is_damaged(*get_catalog().find_site("data", "a")));
+  EXPECT_THAT(list_files(select_newest()), ElementsAre("1:new", "2:x"));
+  record_version(make_site_record("a", 3, {"2:x", "3:y"}));
+  EXPECT_THAT(list_files(select_newest()), ElementsAre("2:x", "3:y"));
+}
+
 TEST_P(CatalogTest, EveryWriteOfAnEarlierEpochIsFenced) {
   const std::uint64_t old_epoch = store->get_epoch();
   restart_leader();

@@ -3,7 +3,7 @@
 import os
 import shutil
 import sqlite3
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 
 import numpy as np
 import pytest
@@ -412,3 +412,57 @@ def test_fifo_in_place_of_a_registered_file_is_refused_at_once(site, tmp_path):
     os.mkfifo(path)
     with pytest.raises(coreset.DataLossError, match="it is not a regular file"):
         site.run_job()
+
+
+def damage_catalog(fleet, tables):
+    with fleet.stop_nodes(), closing(sqlite3.connect(fleet.directory / "jobs.sqlite")) as store, store:
+        for table in tables:
+            store.execute(f"UPDATE {table} SET value = substr(value, 2) WHERE site = ?", [A])
+
+
+@pytest.mark.parametrize("tables", [["catalog_sites"], ["catalog_partitions"], ["catalog_sites", "catalog_partitions"]])
+def test_damaged_catalog_rows_affect_only_their_site_until_it_is_accepted(fleet, tables):
+    fleet.ingest_everywhere(100, partition="day1")
+    expected = fleet.run_job()
+    damage_catalog(fleet, tables)
+    fleet.expect_refusal(f"{A} has a damaged entry.*site-accept", allow_empty_sites=True)
+    fleet.ingest_rows(B, make_rows(5), partition="day2")
+    assert fleet.run_job(excluded_sites=[A])["point_count"] == 205
+
+    fleet.run_command("site-accept", site=A)
+    assert fleet.run_job(last_partition="day1")["point_count"] == 300
+    assert fleet.finish_job(fleet.client.rerun_job(expected["job_id"]))["rerun"]["is_identical"]
+    assert expected["job_id"] in fleet.ingest_rows(A, make_rows(7), partition="day1", purge=True)["affected_job_ids"]
+
+
+def test_stale_holder_does_not_roll_back_a_site_whose_catalog_entry_was_damaged(site):
+    for name, row_count in (("1", 100), ("2", 40)):
+        site.ingest_rows([A, B], row_count, partition=name)
+    site.fleet.set_node_state(B, "cut")
+    site.ingest_rows([A], 20, partition="1")
+    site.drop_partition(A, "2")
+    damage_catalog(site.fleet, ["catalog_sites"])
+    site.accept_disk(B)
+    with pytest.raises(coreset.ConflictError, match="damaged entry"):
+        site.ingest_rows([A], 3, partition="3")
+    site.accept_disk(A)
+    assert site.count_job_rows() == 20
+
+
+@pytest.mark.xfail(strict=True, reason="without a key, the retry of a completed ingest equals a new ingest of the rows")
+def test_retry_of_a_completed_ingest_brings_no_purged_rows_back(site):
+    site.ingest_rows([A], 100, partition="1")
+    site.drop_partition(A, "1", purge=True)
+    with suppress(coreset.ConflictError):
+        site.ingest_rows([A], 100, partition="1")
+    assert site.list_partitions() == {}
+
+
+@pytest.mark.xfail(strict=True, reason="a drop has no key, so its retry equals a new drop")
+def test_late_retry_of_a_drop_spares_a_later_ingest(site):
+    site.ingest_rows([A], 100, partition="1")
+    site.drop_partition(A, "1")
+    site.ingest_rows([A], 20, partition="1")
+    with suppress(coreset.ConflictError):
+        site.drop_partition(A, "1")
+    assert site.list_partitions() == {"1": (20, [A])}

@@ -44,6 +44,7 @@ std::set<std::string_view> list_required_partitions(const CatalogSnapshot& catal
 // Returns why the job must wait for the site, or the empty string.
 std::string describe_lateness(const proto::CatalogSite* site, const proto::JobParameters& parameters,
                               const std::set<std::string_view>& required_partitions) {
+  if (site != nullptr && is_damaged(*site)) return std::string(kDamagedSiteReason);
   const bool is_empty = site == nullptr || (site->partitions().empty() && site->version().row_count() == 0);
   if (is_empty && parameters.allow_empty_sites()) return {};
   if (site == nullptr) {
@@ -231,6 +232,9 @@ VersionSelection select_holders(const ClusterConfig& config, const CatalogSnapsh
     const proto::CatalogSite* site = find_site(catalog, version.site());
     if (site == nullptr) continue;
     check_not_revoked(*site, version);
+    // The entry has lost its revocations.
+    if (is_damaged(*site))
+      selection.late_sites.push_back(make_blocking_node(version.site(), std::string(kDamagedSiteReason)));
     const proto::SiteVersion newest = select_partitions(*site, version.first_partition(), version.last_partition());
     if (newest.digest() == version.digest()) *version.mutable_holders() = newest.holders();
   }

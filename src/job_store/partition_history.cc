@@ -1,0 +1,74 @@
+#include "job_store/partition_history.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "job_store/stored_value.h"
+
+namespace coreset {
+
+PartitionLifetime parse_lifetime(const SqlRow& row) {
+  PartitionLifetime lifetime{.added_version = static_cast<std::uint64_t>(row.get_integer(3)),
+                             .removed_version = static_cast<std::uint64_t>(row.get_integer(4))};
+  try {
+    lifetime.partition = parse_stored_message<proto::Partition>(row);
+  } catch (const Error& error) {
+    spdlog::warn("the catalog's entry of partition={} is damaged: {}", row.get_string(5), error.what());
+    lifetime.partition.set_name(row.get_string(5));
+  }
+  return lifetime;
+}
+
+std::vector<PartitionLifetime> PartitionHistory::load_lifetimes() const {
+  return transaction_.execute(fmt::format("{} AND site = $2", kSelectPartitions), {dataset_, site_}) |
+         std::views::transform(parse_lifetime) | std::ranges::to<std::vector>();
+}
+
+void PartitionHistory::repair_lifetimes(const proto::CatalogSite& site, const proto::SiteRecord& record) const {
+  for (const PartitionLifetime& lifetime : load_lifetimes()) {
+    if (lifetime.removed_version > 0 || !lifetime.partition.digest().empty()) continue;
+    const auto held = std::ranges::find(record.partitions(), lifetime.partition.name(), &proto::Partition::name);
+    if (held == record.partitions().end() ||
+        (!contains_partition(site.partitions(), *held) && !contains_partition(site.partitions(), lifetime.partition))) {
+      continue;
+    }
+    const std::string value = held->SerializeAsString();
+    transaction_.execute(
+        "UPDATE catalog_partitions SET checksum = $4, value = $5"
+        " WHERE dataset = $1 AND site = $2 AND name = $3 AND removed_version = 0",
+        {dataset_, site_, held->name(), compute_sql_checksum(value), SqlBytes{value}});
+  }
+}
+
+void PartitionHistory::write_changes(const proto::CatalogSite& previous, const proto::CatalogSite& site,
+                                     const proto::SiteRecord& record) const {
+  const auto version = static_cast<std::int64_t>(site.version().version());
+  constexpr std::size_t kNamesPerStatement = 1000;
+  const auto is_removed = [&](const auto& partition) { return !contains_partition(site.partitions(), partition); };
+  for (auto removed : previous.partitions() | std::views::filter(is_removed) | std::views::chunk(kNamesPerStatement)) {
+    SqlParameters parameters = {dataset_, site_, version};
+    std::string placeholders;
+    for (const proto::Partition& partition : removed) {
+      parameters.emplace_back(partition.name());
+      placeholders += fmt::format(",${}", parameters.size());
+    }
+    transaction_.execute(fmt::format("UPDATE catalog_partitions SET removed_version = $3"
+                                     " WHERE dataset = $1 AND site = $2 AND removed_version = 0 AND name IN ({})",
+                                     placeholders.substr(1)),
+                         parameters);
+  }
+  std::vector<std::string> values;
+  values.reserve(record.partitions_size());  // `rows` points into it.
+  std::vector<SqlParameters> rows;
+  for (const proto::Partition& partition : record.partitions()) {
+    if (is_removed(partition) || contains_partition(previous.partitions(), partition)) continue;
+    const std::string& value = values.emplace_back(partition.SerializeAsString());
+    rows.push_back(
+        {dataset_, site_, partition.name(), version, std::int64_t{0}, compute_sql_checksum(value), SqlBytes{value}});
+  }
+  transaction_.insert_rows("catalog_partitions", rows);
+}
+
+}  // namespace coreset

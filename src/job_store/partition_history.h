@@ -1,0 +1,41 @@
+// The table that lists every partition that a site has or had, with its files.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "job_store/catalog_site.h"
+#include "job_store/database.h"
+
+namespace coreset {
+
+inline constexpr std::string_view kSelectPartitions =
+    "SELECT site, checksum, value, added_version, removed_version, name FROM catalog_partitions WHERE dataset = $1";
+
+// Reads a row of kSelectPartitions. A damaged one gives a partition that has only its name, and so can still be purged.
+[[nodiscard]] PartitionLifetime parse_lifetime(const SqlRow& row);
+
+// One site's rows of that table. The arguments must outlive it.
+class PartitionHistory {
+ public:
+  PartitionHistory(Transaction& transaction, const std::string& dataset, const std::string& site)
+      : transaction_(transaction), dataset_(dataset), site_(site) {}
+
+  [[nodiscard]] std::vector<PartitionLifetime> load_lifetimes() const;
+
+  // Rewrites the damaged rows of current partitions from `record`. `site` tells which contents are current; if it does
+  // not know, those of `record` are.
+  void repair_lifetimes(const proto::CatalogSite& site, const proto::SiteRecord& record) const;
+
+  // Ends the lifetime of each partition that `site` no longer has, and starts that of each new one of `record`.
+  void write_changes(const proto::CatalogSite& previous, const proto::CatalogSite& site,
+                     const proto::SiteRecord& record) const;
+
+ private:
+  Transaction& transaction_;
+  const std::string& dataset_;
+  const std::string& site_;
+};
+
+}  // namespace coreset
