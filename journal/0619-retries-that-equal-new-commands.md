@@ -1,0 +1,12 @@
+# Open: two retries that equal a new command
+
+**Found by** a review of the code. If a command completes and only its exit status is lost, its retry reaches the site with
+the same arguments and state as a deliberate new command.
+
+| Retry | Effect | Why it stays |
+|---|---|---|
+| An ingest without `--key`, after its rows were dropped or purged | The rows return | Refusing it would refuse every new ingest of a purged day. It is refused if the first attempt was interrupted ([0608](0608-interrupted-command-recorded-late.md)), or had a key |
+| `drop-partition`, after the name was ingested again | The new rows are dropped | Refusing it would refuse every second drop of a name, and the command has no key to tell them apart |
+
+**Test.** `test_retry_of_a_completed_ingest_brings_no_purged_rows_back` and `test_late_retry_of_a_drop_spares_a_later_ingest`
+are marked as expected to fail.
