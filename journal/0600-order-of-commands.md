@@ -18,7 +18,9 @@ partitions' order only in the catalog. A restore loses that, which matters only 
 
 As a check, 30 random sequences of 60 steps ran on the real programs: ingests, copies, appends, drops and purges at two holders,
 cut links, backups, and restores with the acceptances in either sequence. After every step the catalog equaled a model, and each
-listed holder had the rows.
+listed holder had the rows. One of 12 further sequences ended with a refused acceptance: an append had reused a name whose drop only
+the other holder knew. The catalog cannot tell that from two appends with one name, so the refusal stays, and says to accept
+the other holders first.
 
 **Cost.** The manifest format is 3. A site's catalog entry grows by two small records for each dropped name, and one for each
 replacement. An ingest makes up to two more requests to the coordinator; their time was not measured. After a restore, the

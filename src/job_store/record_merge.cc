@@ -74,8 +74,9 @@ void merge_partition(proto::CatalogSite& site, const proto::CatalogHolder& holde
       !contains_partition(holder.partitions(), current->second)) {
     if (record.is_acknowledged()) {
       throw Error(ErrorCode::kConflict,
-                  "another holder has appended other rows as partition={} since the job store was restored; append "
-                  "this holder's files of it there, remove this holder's copy, and run `coreset site-accept`",
+                  "another holder has appended other rows as partition={}, and the job store was restored; run "
+                  "`coreset site-accept` at the other holders, and then here. If this error remains, append this "
+                  "holder's files of it at another holder, and remove this holder's copy first",
                   partition.name());
     }
     is_outdated = true;

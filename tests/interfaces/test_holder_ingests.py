@@ -294,6 +294,20 @@ def test_appends_on_both_sides_of_a_restore_do_not_replace_each_other(site):
     assert site.has_stored_rows(A, 20)
 
 
+def test_append_that_reused_a_name_is_accepted_after_the_holder_that_dropped_it(site):
+    site.ingest_rows([A], 100)
+    site.back_up_job_store()
+    site.drop_partition(A, "+00000001")
+    site.ingest_rows([B], 20)
+    site.restore_job_store()
+    with pytest.raises(CommandError, match="at the other holders, and then here"):
+        site.accept_disk(B)
+    for holder in (A, B):
+        site.accept_disk(holder)
+    site.fleet.client.confirm_restore()
+    assert site.count_job_rows() == 20
+
+
 def test_acceptance_keeps_a_partition_whose_registered_file_is_away(site, tmp_path):
     table = write_day(tmp_path / "table", 1, 100)
     site.back_up_job_store()
