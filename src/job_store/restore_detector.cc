@@ -25,25 +25,35 @@ class SqliteRestoreDetector final : public RestoreDetector {
 
   void record_commit() override {
     const std::scoped_lock lock(mutex_);
-    if (const std::int64_t count = catalog_.count_commits(); count > read_count().value_or(0)) write_count(count);
+    const State recorded = read_state().value_or(State());
+    const std::int64_t count = catalog_.count_commits();
+    if (count > recorded.commit_count) write_state({count, recorded.confirmed_epoch});
   }
 
  private:
+  struct State {
+    std::int64_t commit_count = 0;
+    // A confirmation lowers the count, so only this reveals a later restore of a newer backup.
+    std::uint64_t confirmed_epoch = 0;
+  };
+
   // Exceeds the count of every catalog.
   static constexpr std::int64_t kCopiedCount = std::numeric_limits<std::int64_t>::max();
-  // The next line has the count and the file's own creation time. Format 1 has only the count.
+  // The next line has the members of State and the file's own creation time. Format 1 has only the count.
   static constexpr std::string_view kHeader = "coreset commits 2";
 
   bool has_evidence() override {
-    const std::optional<std::int64_t> recorded_count = read_count();
-    const std::int64_t count = catalog_.count_commits();
+    const std::optional<State> recorded = read_state();
+    const State state{catalog_.count_commits(), get_confirmed_epoch()};
+    if (recorded)
+      return recorded->commit_count > state.commit_count || recorded->confirmed_epoch > state.confirmed_epoch;
     // The file exists before the first commit, so a catalog with commits and without the file is a copy.
-    if (recorded_count ? *recorded_count > count : count > 0) return true;
-    if (!recorded_count) write_count(count);
+    if (state.commit_count > 0) return true;
+    write_state(state);
     return false;
   }
 
-  void reset_evidence() override { write_count(catalog_.count_commits()); }
+  void reset_evidence() override { write_state({catalog_.count_commits(), get_confirmed_epoch()}); }
 
   // Returns 0 if the file system does not record it. No program can set it, so a copy of the file has another.
   [[nodiscard]] std::int64_t get_creation_unix_ns() const {
@@ -54,22 +64,25 @@ class SqliteRestoreDetector final : public RestoreDetector {
 
   // Returns nothing for a missing or empty file, and kCopiedCount for a copy. An unknown format counts as a copy: a
   // later release wrote that, and this one can open the store only after a restore.
-  [[nodiscard]] std::optional<std::int64_t> read_count() const {
+  [[nodiscard]] std::optional<State> read_state() const {
     std::ifstream file(path_);
-    std::int64_t count = 0;
-    if (file.peek() != kHeader.front()) return file >> count ? std::optional(count) : std::nullopt;
+    State state;
+    if (file.peek() != kHeader.front()) return file >> state.commit_count ? std::optional(state) : std::nullopt;
     std::string header;
     std::int64_t creation_unix_ns = 0;
-    std::getline(file, header) >> count >> creation_unix_ns;
-    return header == kHeader && creation_unix_ns == get_creation_unix_ns() ? count : kCopiedCount;
+    std::getline(file, header) >> state.commit_count >> state.confirmed_epoch >> creation_unix_ns;
+    return header == kHeader && creation_unix_ns == get_creation_unix_ns() ? state : State{kCopiedCount};
   }
 
-  void write_count(std::int64_t count) const {
+  void write_state(const State& state) const {
     const FileDescriptor file(
         check_system_call(open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR), "open", path_));
     const bool is_new = lseek(file.get(), 0, SEEK_END) == 0;
     // With a fixed size, one write replaces the contents, and a crash cannot leave the file empty.
-    write_file_range(file, 0, fmt::format("{}\n{:019} {:019}\n", kHeader, count, get_creation_unix_ns()), path_);
+    write_file_range(file, 0,
+                     fmt::format("{}\n{:019} {:019} {:019}\n", kHeader, state.commit_count, state.confirmed_epoch,
+                                 get_creation_unix_ns()),
+                     path_);
     check_system_call(fdatasync(file.get()), "sync", path_);
     if (!is_new) return;
     const std::filesystem::path directory_path = path_.parent_path();
@@ -89,8 +102,9 @@ class PostgresqlRestoreDetector final : public RestoreDetector {
  private:
   struct Identities {
     std::int64_t recorded = 0;  // 0 in a new store.
-    std::int64_t objects = 0;   // From the object IDs.
-    std::int64_t timeline = 0;  // From those and the server's timeline.
+    std::int64_t objects = 0;   // From the object IDs. Job store version 2 recorded this one.
+    std::int64_t server = 0;    // From those and the system identifier, which replicas share.
+    std::int64_t timeline = 0;  // From those and the timeline.
     bool has_synchronous_replicas = false;
   };
 
@@ -100,7 +114,7 @@ class PostgresqlRestoreDetector final : public RestoreDetector {
       throw Error(ErrorCode::kFenced, "the job store's server was replaced during epoch={}", database_.get_epoch());
     }
     first_timeline_ = identities.timeline;
-    if (!std::ranges::contains(std::array{std::int64_t{0}, identities.objects, identities.timeline},
+    if (!std::ranges::contains(std::array{std::int64_t{0}, identities.objects, identities.server, identities.timeline},
                                identities.recorded)) {
       return true;
     }
@@ -116,15 +130,17 @@ class PostgresqlRestoreDetector final : public RestoreDetector {
         "SELECT (SELECT COALESCE(MAX(identity), 0) FROM catalog_identity),"
         " (oid::BIGINT << 32) | 'catalog_sites'::regclass::oid::BIGINT,"
         " ('x' || left(pg_walfile_name('1/1'), 8))::BIT(32)::BIGINT << 32,"
-        " (current_setting('synchronous_standby_names') <> '')::INT::BIGINT"
+        " (current_setting('synchronous_standby_names') <> '')::INT::BIGINT,"
+        " (SELECT system_identifier FROM pg_control_system())"
         " FROM pg_database WHERE datname = current_database()");
     const SqlRow& row = rows.at(0);
-    return {row.get_integer(0), row.get_integer(1), row.get_integer(1) ^ ~row.get_integer(2), row.get_integer(3) != 0};
+    const std::int64_t server = row.get_integer(1) ^ row.get_integer(4);
+    return {row.get_integer(0), row.get_integer(1), server, server ^ ~row.get_integer(2), row.get_integer(3) != 0};
   }
 
   // Promoting a synchronous replica starts a timeline too, but loses nothing.
   void record_identity(const Identities& identities) const {
-    const std::int64_t identity = identities.has_synchronous_replicas ? identities.objects : identities.timeline;
+    const std::int64_t identity = identities.has_synchronous_replicas ? identities.server : identities.timeline;
     if (identity == identities.recorded) return;
     database_.run_write_transaction(
         [&](Transaction& transaction) {

@@ -50,25 +50,25 @@ class RestoreDetector {
   // Both are called with mutex_ locked. The second makes the first return false.
   [[nodiscard]] virtual bool has_evidence() { return false; }
   virtual void reset_evidence() {}
+  [[nodiscard]] std::uint64_t get_confirmed_epoch() const;
 
   FencedDatabase database_;
   // Orders each read of the evidence and the write that depends on it.
   std::mutex mutex_;
 
  private:
-  [[nodiscard]] std::uint64_t get_confirmed_epoch() const;
   void mark_restored(std::string_view description) const;
 };
 
-// Keeps the catalog's commit count in a file beside the database, and recognizes a copy of that file. `catalog` must
-// outlive the detector.
+// Keeps the catalog's commit count and the last confirmation's epoch in a file beside the database, and recognizes a
+// copy of that file. `catalog` must outlive the detector.
 std::unique_ptr<RestoreDetector> create_sqlite_restore_detector(const Catalog& catalog,
                                                                 const std::filesystem::path& database_path);
 
-// Records the object IDs of the database and the catalog's table, which pg_restore changes. Without synchronous
-// replicas it also records the timeline, which point-in-time recovery and the promotion of a replica change. If the
-// timeline changes during this object's life, is_restored throws kFenced, since the leader's memory may be newer than
-// the store.
+// Records the server's system identifier and the object IDs of the database and the catalog's table, of which
+// pg_restore changes at least one. Without synchronous replicas it also records the timeline, which point-in-time
+// recovery and the promotion of a replica change. If the timeline changes during this object's life, is_restored throws
+// kFenced, since the leader's memory may be newer than the store.
 std::unique_ptr<RestoreDetector> create_postgresql_restore_detector(const Catalog& catalog);
 
 }  // namespace coreset

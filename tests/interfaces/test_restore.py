@@ -252,3 +252,38 @@ def test_sites_reveal_a_done_job_that_a_promoted_replica_lacks(deployment):
         lagging.promote_replica()
         deployment.expect_refusal(RESTORE_MESSAGE)
         primary.start()
+
+
+@pytest.mark.parametrize("deployment", ["postgresql"], indirect=True)
+def test_every_restore_to_a_new_server_needs_a_confirmation(deployment):
+    with ExitStack() as stack:
+        for _ in range(2):  # Both servers assign the same object IDs.
+            deployment.back_up_job_store()
+            deployment.server = stack.enter_context(PostgresqlServer())
+            deployment.job_store = f'postgresql_url = "{deployment.server.url}"'
+            deployment.write_config("ab")
+            deployment.restore_job_store()
+            deployment.expect_refusal(RESTORE_MESSAGE)
+            deployment.create_client().confirm_restore()
+
+
+@with_sqlite
+def test_newer_backup_needs_a_confirmation_after_an_older_one_had_its_own(deployment):
+    deployment.back_up_job_store()
+    older_path = deployment.backup_path.rename(deployment.directory / "older")
+    deployment.ingest_rows("a", make_rows(30))
+    deployment.back_up_job_store()
+    for path in (older_path, deployment.backup_path):
+        deployment.backup_path = path
+        deployment.restore_job_store()
+        deployment.expect_refusal(RESTORE_MESSAGE)
+        deployment.create_client().confirm_restore()
+
+
+@pytest.mark.parametrize("deployment", ["postgresql"], indirect=True)
+def test_ingest_reveals_that_the_job_store_is_empty(deployment):
+    deployment.stop_node("main")
+    deployment.server.run_statement("DROP SCHEMA public CASCADE; CREATE SCHEMA public")
+    deployment.restart_nodes("main")
+    deployment.ingest_rows("a", make_rows(30))
+    deployment.expect_refusal(RESTORE_MESSAGE, excluded_sites=["b"])

@@ -31,6 +31,11 @@ proto::SiteVersion find_needed_version(const proto::JobRecord& record, const std
 std::vector<std::string> JobLifecycle::record_version(const std::string& dataset, const proto::SiteRecord& record) {
   const std::string& site = record.version().site();
   get_catalog().record_version(dataset, record);
+  if (record.is_acknowledged()) {
+    restore_detector_->report_lost_write(
+        record.version().commit_unix_ms(),
+        fmt::format("it lacked an acknowledged version of dataset={} at node={}", dataset, record.holder()));
+  }
   std::vector<std::string> job_ids = enforce_revocations(dataset, site);
   if (record.is_purge() || !record.purged().empty()) store_.delete_cached_blobs(dataset);
   return job_ids;
