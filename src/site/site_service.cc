@@ -72,7 +72,8 @@ struct SiteService::State {
     sessions.check_not_released(request.job_id(), request.epoch());
     const proto::SiteVersion& selection = pin.required(0);
     proto::SiteVersion version = wait_on_error(ErrorCode::kDataLoss, [&] {
-      return store.locate_site(selection.site()).pin_version(request.job_id(), pin.dataset(), selection);
+      return store.locate_site(selection.site())
+          .pin_version(request.job_id(), pin.dataset(), selection, request.epoch());
     });
     if (auto job = store.record_job(request.job_id(), request.epoch()))
       *version.mutable_previous_job() = *std::move(job);

@@ -58,10 +58,7 @@ def audit_site(workload: Workload, config_path: Path, holder: str, history: Hist
                 result |= command_result | ({"digest": labels.compute_digest()} if labels else {})
     with history.record_operation("inventory", site=holder) as result:
         versions = run_command("site-versions", "--config", config_path, "--site", holder, "--json")["versions"]
-        # A job that repeats `pin` after an ingest can pin a second version. Both are released together, and count once.
-        pins = find_store_directory(config_path, holder).glob("dataset-*/pin1-*")
-        owners = [(path.parent, path.name.rpartition("-")[2]) for path in pins]
-        result["pin_count"] = sum(version["pin_count"] for version in versions) - (len(owners) - len(set(owners)))
+        result["pin_count"] = sum(version["pin_count"] for version in versions)
         result["label_file_count"] = len(list(find_store_directory(config_path, holder).glob("labels/*.labels")))
 
 

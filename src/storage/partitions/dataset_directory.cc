@@ -14,8 +14,9 @@ constexpr std::string_view kDirectoryPrefix = "dataset-";
 constexpr std::string_view kManifestPrefix = "manifest-";
 constexpr std::string_view kCollectedPrefix = "collected-";
 constexpr std::string_view kDataPrefix = "data-";
-// The 1 is the format version of the name.
-constexpr std::string_view kPinPrefix = "pin1-";
+// The digit is the format version of the name.
+constexpr std::string_view kFormat1PinPrefix = "pin1-";
+constexpr std::string_view kPinPrefix = "pin2-";
 constexpr std::string_view kAcknowledgmentPrefix = "acknowledged1-";
 
 std::string get_directory_name(std::string_view dataset) {
@@ -30,10 +31,14 @@ std::optional<std::uint64_t> parse_version(std::string_view name, std::string_vi
 
 std::optional<Pin> parse_pin(std::string_view name) {
   Pin pin;
-  if (!consume_number(name, kPinPrefix, pin.version) || !consume_number(name, "-", pin.unix_ms) ||
-      !name.starts_with('-')) {
-    return std::nullopt;
+  if (!consume_number(name, kFormat1PinPrefix, pin.version)) {
+    auto& [epoch, catalog_version] = pin.selection_order.emplace();
+    if (!consume_number(name, kPinPrefix, epoch) || !consume_number(name, "-", catalog_version) ||
+        !consume_number(name, "-", pin.version)) {
+      return std::nullopt;
+    }
   }
+  if (!consume_number(name, "-", pin.unix_ms) || !name.starts_with('-')) return std::nullopt;
   pin.job_digest = name.substr(1);
   return pin;
 }
@@ -83,7 +88,10 @@ std::filesystem::path DatasetDirectory::get_acknowledgment_path(std::uint64_t ve
 }
 
 std::filesystem::path DatasetDirectory::get_pin_path(const Pin& pin) const {
-  return path_ / fmt::format("{}{:08}-{}-{}", kPinPrefix, pin.version, pin.unix_ms, pin.job_digest);
+  const auto& order = pin.selection_order;
+  const std::string prefix =
+      order ? fmt::format("{}{}-{}-", kPinPrefix, order->first, order->second) : std::string(kFormat1PinPrefix);
+  return path_ / fmt::format("{}{:08}-{}-{}", prefix, pin.version, pin.unix_ms, pin.job_digest);
 }
 
 std::filesystem::path DatasetDirectory::get_data_path(std::uint64_t file_id, std::string_view extension) const {

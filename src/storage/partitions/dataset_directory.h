@@ -4,9 +4,11 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "storage/file_system/file_system.h"
@@ -19,6 +21,8 @@ struct Pin {
   std::string job_digest;  // Hexadecimal.
   std::uint64_t version = 0;
   std::uint64_t unix_ms = 0;
+  // The leader's epoch and the site's version in the catalog, which order a job's selections. Absent in format 1.
+  std::optional<std::pair<std::uint64_t, std::uint64_t>> selection_order;
 };
 
 // The files of a partition are named by its file ID and one of these.

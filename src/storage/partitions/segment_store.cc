@@ -130,7 +130,7 @@ StoreContext SegmentStore::locate_dataset(const std::string& dataset) const {
 }
 
 proto::SiteVersion SegmentStore::pin_version(const std::string& job_id, const std::string& dataset,
-                                             const proto::SiteVersion& selection) {
+                                             const proto::SiteVersion& selection, std::uint64_t epoch) {
   const StoreContext context = locate_dataset(dataset);
   const DatasetDirectory& directory = context.directory;
   std::unique_ptr<FileLock> lock = file_system_.has_directory(directory_) ? directory.lock_pins() : nullptr;
@@ -146,18 +146,25 @@ proto::SiteVersion SegmentStore::pin_version(const std::string& job_id, const st
   if (is_empty_selection(selection)) return acknowledged;
 
   const Milliseconds now = runtime_.get_unix_time();
-  const Pin pin{.job_digest = get_job_digest(job_id),
-                .version = resolve_selection(context, manifest, selection),
-                .unix_ms = static_cast<std::uint64_t>(now.count())};
-  // A retry renews a pin that is near its expiry, since the job is about to use the version.
-  const bool is_pinned = std::ranges::any_of(listing.pins, [&](const Pin& stored) {
-    return stored.job_digest == pin.job_digest && stored.version == pin.version &&
-           std::cmp_greater_equal(stored.unix_ms, (now - options_.retention / 2).count());
-  });
-  if (!is_pinned) file_system_.create_file(directory.get_pin_path(pin));
+  Pin pin{.job_digest = get_job_digest(job_id),
+          .version = resolve_selection(context, manifest, selection),
+          .unix_ms = static_cast<std::uint64_t>(now.count()),
+          .selection_order = std::pair(epoch, selection.version())};
+  std::set<std::filesystem::path> replaced_paths;
+  for (const Pin& stored : listing.pins) {
+    if (stored.job_digest != pin.job_digest) continue;
+    if (stored.selection_order > pin.selection_order) return acknowledged;
+    replaced_paths.insert(directory.get_pin_path(stored));
+    // A retry renews only a pin that is near its expiry.
+    if (stored.version == pin.version && std::cmp_greater_equal(stored.unix_ms, (now - options_.retention / 2).count()))
+      pin.unix_ms = stored.unix_ms;
+  }
+  if (replaced_paths.erase(directory.get_pin_path(pin)) == 0) file_system_.create_file(directory.get_pin_path(pin));
   lock.reset();
   // Also on a retry, whose first attempt may have failed here.
   directory.sync_entries();
+  for (const std::filesystem::path& path : replaced_paths) file_system_.remove_file(path);
+  if (!replaced_paths.empty()) directory.sync_entries();
   return acknowledged;
 }
 

@@ -50,8 +50,11 @@ class SegmentStore {
 
   // Durably protects the selected partitions from garbage collection. Throws like open_snapshot. Returns the store_id
   // and the version, or 0, with its commit time, that the job store has last acknowledged.
+  //
+  // A job has one pin: that of its highest `epoch` and, within it, of the highest selection.version. A delayed request
+  // for an earlier selection therefore has no effect.
   proto::SiteVersion pin_version(const std::string& job_id, const std::string& dataset,
-                                 const proto::SiteVersion& selection);
+                                 const proto::SiteVersion& selection, std::uint64_t epoch = 0);
 
   // Does nothing without such a pin. A crash may restore the pin, which then expires.
   void release_pin(const std::string& job_id, const std::string& dataset);

@@ -17,9 +17,48 @@ TEST_F(SegmentStoreTest, PinIsDurableAndIdempotentUntilItIsReleased) {
   ingest_rows(make_rows(10, 2), {.should_replace = true});
   runtime.unix_time += days(1);
   EXPECT_EQ(read_version(pin_exact("job", version)), make_rows(10, 1));
-  EXPECT_THAT(find_files("pin1-"), testing::SizeIs(1));
+  EXPECT_THAT(find_files("pin"), testing::SizeIs(1));
   open_store().release_pin("job", "default");
   EXPECT_EQ(collect_garbage().collected_version_count, 1);
+}
+
+TEST_F(SegmentStoreTest, RepeatedPinKeepsOnlyTheLatestSelectionInAnyOrderOfArrival) {
+  // In ascending order. The last epoch has a restored catalog, and therefore a lower version.
+  const proto::SiteVersion first = ingest_rows(make_rows(10, 1)).version;
+  const std::vector<std::pair<std::uint64_t, proto::SiteVersion>> requests = {
+      {7, ingest_rows(make_rows(10, 2)).version}, {7, ingest_rows(make_rows(10, 3)).version}, {8, first}};
+  std::vector<std::size_t> arrival_order = {0, 0, 1, 2};
+  do {
+    std::size_t latest_index = 0;
+    for (const std::size_t index : arrival_order) {
+      open_store().pin_version("job", "default", requests[index].second, requests[index].first);
+      disk.simulate_crash();
+      latest_index = std::max(latest_index, index);
+      EXPECT_THAT(find_files("pin"), testing::SizeIs(1));
+      EXPECT_EQ(open_store().list_versions("default").at(requests[latest_index].second.version() - 1).pin_count, 1);
+    }
+    open_store().release_pin("job", "default");
+  } while (std::ranges::next_permutation(arrival_order).found);
+}
+
+TEST_F(SegmentStoreTest, PinOfARangeThatIsRepeatedAfterAnIngestReplacesTheFirst) {
+  ingest_partition("01", make_rows(10, 1));
+  pin_exact("job", select_partitions("01", "01"));
+  ingest_partition("02", make_rows(10, 2));
+  pin_exact("job", select_partitions("01", "01"));
+  EXPECT_THAT(find_files("pin"), testing::SizeIs(1));
+}
+
+TEST_F(SegmentStoreTest, StoredPinsOfBothFormatsAreCountedAndReplaced) {
+  const proto::SiteVersion version = ingest_rows(make_rows(10, 1)).version;
+  const std::filesystem::path directory = find_files("manifest-").front().parent_path();
+  for (const std::string prefix : {"pin1-00000001-1799384159638-", "pin2-7-5-00000001-1799384159638-"}) {
+    disk.create_file(directory / (prefix + format_digest(compute_digest(std::string("job")))));
+  }
+  EXPECT_EQ(open_store().list_versions("default").at(0).pin_count, 2);
+  open_store().pin_version("job", "default", version, 8);
+  EXPECT_THAT(find_files("pin"), testing::SizeIs(1));
+  EXPECT_THAT(find_files("pin2-8-1-00000001-"), testing::SizeIs(1));
 }
 
 TEST_F(SegmentStoreTest, PinReportsOnlyAcknowledgedVersions) {
