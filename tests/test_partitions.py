@@ -365,3 +365,20 @@ def test_rows_of_any_parquet_layout_equal_the_copy(service, tmp_path, value_type
         service.ingest_rows(path, dataset=dataset, register=register, id_column=None, skip_invalid_rows=True)
         digests.add(service.client.fetch_report(service.run_job(dataset=dataset))["digest"])
     assert len(digests) == 1
+
+
+def test_holder_that_missed_two_drops_serves_a_job_pinned_between_them(service, tmp_path):
+    for day in (1, 2, 3):
+        write_table(tmp_path / f"table/dt={day}/part-0.parquet", make_rows(day), f"day{day}")
+    service.ingest_rows(tmp_path / "table")
+    service.ingest_rows(tmp_path / "table", site=service.other_site, replica_of=service.site)
+    service.set_node_state(service.other_site, "cut")
+    service.drop_partitions(["2"])
+    job_id = service.run_job()
+    service.drop_partitions(["1"])
+    service.set_node_state(service.other_site, "up")
+    wait_until(lambda: not service.has_stored_bytes(b"day2-0", service.other_site))
+    service.set_node_state(service.site, "cut")
+
+    rerun = service.client.fetch_report(service.wait_for_job(service.client.rerun_job(job_id)))
+    assert rerun["digest"] == service.client.fetch_report(job_id)["digest"]

@@ -4,12 +4,16 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "base/error.h"
 #include "base/partition_digest.h"
 
 namespace coreset {
 namespace {
+
+// The names cross the thin link, within each site's share of the byte budget.
+constexpr std::size_t kMaxOmittedNameBytes = 512;
 
 SiteRegions locate_nodes(const ClusterConfig& config) {
   SiteRegions nodes;
@@ -89,6 +93,21 @@ void check_upgraded_files_distinct(const CatalogSnapshot& catalog, const proto::
                        partition.name(), version.site(), owner);
       }
     }
+  }
+}
+
+// A holder that has missed drops applies them in one version, so it may never have exactly the selected list.
+void omit_pending_drops(const proto::CatalogSite& site, const proto::CatalogHolder& holder,
+                        proto::SiteVersion& version) {
+  std::set<std::string> names(version.omitted_partitions().begin(), version.omitted_partitions().end());
+  for (const proto::Partition& partition : holder.partitions()) {
+    if (is_partition_selected(partition.name(), version.first_partition(), version.last_partition()) &&
+        !contains_partition(site.partitions(), partition)) {
+      names.emplace(partition.name());
+    }
+  }
+  if (std::cmp_less_equal(std::ranges::distance(names | std::views::join), kMaxOmittedNameBytes)) {
+    version.mutable_omitted_partitions()->Assign(names.begin(), names.end());
   }
 }
 
@@ -179,6 +198,7 @@ proto::SiteVersion select_partitions(const proto::CatalogSite& site, const std::
   for (const proto::CatalogHolder& holder : site.holders()) {
     if (std::ranges::all_of(selected, std::bind_front(contains_partition, std::cref(holder.partitions())))) {
       version.add_holders(holder.name());
+      omit_pending_drops(site, holder, version);
     }
   }
   std::ranges::stable_partition(*version.mutable_holders(), [&](const auto& name) { return name == version.site(); });
@@ -236,7 +256,9 @@ VersionSelection select_holders(const ClusterConfig& config, const CatalogSnapsh
     if (is_damaged(*site))
       selection.late_sites.push_back(make_blocking_node(version.site(), std::string(kDamagedSiteReason)));
     const proto::SiteVersion newest = select_partitions(*site, version.first_partition(), version.last_partition());
-    if (newest.digest() == version.digest()) *version.mutable_holders() = newest.holders();
+    if (newest.digest() != version.digest()) continue;
+    *version.mutable_holders() = newest.holders();
+    *version.mutable_omitted_partitions() = newest.omitted_partitions();
   }
   keep_reachable_holders(config, catalog, selection);
   return selection;

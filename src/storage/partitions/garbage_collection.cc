@@ -15,14 +15,15 @@ void insert_keys(const PartitionList& partitions, std::set<PartitionKey>& keys) 
   for (const proto::PartitionEntry* entry : partitions) keys.insert(make_partition_key(*entry));
 }
 
-std::set<PartitionKey> list_selected_partitions(const proto::Manifest& manifest,
+std::set<PartitionKey> list_retained_partitions(const proto::Manifest& manifest,
                                                 const proto::SiteRetention& retention) {
   std::set<PartitionKey> keys;
   std::set<std::string_view> digests;
   for (const proto::SiteVersion& selection : retention.versions()) {
-    if (!digests.insert(selection.digest()).second) continue;
+    if (digests.contains(selection.digest())) continue;
     if (const std::optional<std::uint64_t> version = find_selected_version(manifest, selection)) {
-      insert_keys(list_partitions(manifest, *version, selection.first_partition(), selection.last_partition()), keys);
+      insert_keys(list_selected_partitions(manifest, *version, selection), keys);
+      digests.insert(selection.digest());
     }
   }
   return keys;
@@ -157,7 +158,7 @@ void collect_dataset_garbage(const StoreContext& context, VersionRegistry& regis
     const proto::SiteRetention retention = registry.get_retention();
     remove_job_files(context, manifest, retention, listing.pins, std::move(label_files), report);
     const std::size_t complete_version_count = count_complete_versions(manifest);
-    mark_unneeded_partitions(context, list_selected_partitions(manifest, retention), recorded_version, manifest,
+    mark_unneeded_partitions(context, list_retained_partitions(manifest, retention), recorded_version, manifest,
                              report);
     report.collected_version_count += complete_version_count - count_complete_versions(manifest);
   }

@@ -65,6 +65,16 @@ PartitionList list_partitions(const proto::Manifest& manifest, std::uint64_t ver
   return partitions;
 }
 
+PartitionList list_selected_partitions(const proto::Manifest& manifest, std::uint64_t version,
+                                       const proto::SiteVersion& selection) {
+  PartitionList partitions =
+      list_partitions(manifest, version, selection.first_partition(), selection.last_partition());
+  std::erase_if(partitions, [&](const proto::PartitionEntry* entry) {
+    return std::ranges::contains(selection.omitted_partitions(), entry->name());
+  });
+  return partitions;
+}
+
 PartitionList list_current_partitions(const proto::Manifest& manifest) {
   return list_partitions(manifest, std::numeric_limits<std::uint64_t>::max());
 }
@@ -92,8 +102,7 @@ std::optional<std::uint64_t> find_selected_version(const proto::Manifest& manife
   const bool has_range = !selection.first_partition().empty() || !selection.last_partition().empty();
   std::optional<std::uint64_t> match;
   for (std::uint64_t version = get_newest_version(manifest); version > 0; --version) {
-    const PartitionList partitions =
-        list_partitions(manifest, version, selection.first_partition(), selection.last_partition());
+    const PartitionList partitions = list_selected_partitions(manifest, version, selection);
     // A version of format 1 has two digests: that of its manifest, and that of its partition list.
     if ((has_range || manifest.versions(static_cast<int>(version - 1)).digest() != selection.digest()) &&
         compute_list_digest(partitions) != selection.digest()) {

@@ -49,6 +49,9 @@ bool includes_version(const proto::Manifest& manifest, const proto::SiteVersion&
 // Returns the partitions of `version` within the range of names.
 PartitionList list_partitions(const proto::Manifest& manifest, std::uint64_t version, std::string_view first_name = {},
                               std::string_view last_name = {});
+// Returns the partitions of `version` within the range of `selection`, without those that it omits.
+PartitionList list_selected_partitions(const proto::Manifest& manifest, std::uint64_t version,
+                                       const proto::SiteVersion& selection);
 PartitionList list_current_partitions(const proto::Manifest& manifest);
 // Omits contents that were ingested again after their purge.
 std::set<PartitionKey> list_purged_partitions(const proto::Manifest& manifest);
@@ -56,8 +59,8 @@ std::set<PartitionKey> list_purged_partitions(const proto::Manifest& manifest);
 // Returns the first partition that is garbage collected, or null. A purged one is collected once the purge is recorded.
 const proto::PartitionEntry* find_unavailable_partition(const PartitionList& partitions);
 
-// Returns a version whose partitions within the range of `selection` have its digest: the newest one in which they
-// are all available, if there is one.
+// Returns a version whose selected partitions have the digest of `selection`: the newest one in which they are all
+// available, if there is one.
 std::optional<std::uint64_t> find_selected_version(const proto::Manifest& manifest,
                                                    const proto::SiteVersion& selection);
 

@@ -45,8 +45,8 @@ std::uint64_t resolve_selection(const StoreContext& context, const proto::Manife
                                 const proto::SiteVersion& selection) {
   const std::optional<std::uint64_t> version = find_selected_version(manifest, selection);
   if (!version) context.directory.report_missing_version(manifest, context.dataset, selection);
-  const proto::PartitionEntry* entry = find_unavailable_partition(
-      list_partitions(manifest, *version, selection.first_partition(), selection.last_partition()));
+  const proto::PartitionEntry* entry =
+      find_unavailable_partition(list_selected_partitions(manifest, *version, selection));
   if (entry == nullptr) return *version;
   if (entry->is_purged()) {
     throw Error(ErrorCode::kNotFound, "partition={} of version={} of dataset={:?} was purged; submit a new job",
@@ -181,9 +181,8 @@ std::shared_ptr<const Snapshot> SegmentStore::open_snapshot(const std::string& d
   const StoreContext context = locate_dataset(dataset);
   const proto::Manifest manifest = context.directory.load_manifest(site_);
   const std::uint64_t version = is_empty_selection(selection) ? 0 : resolve_selection(context, manifest, selection);
-  return std::make_shared<Snapshot>(
-      context, selection, manifest.schema(),
-      list_partitions(manifest, version, selection.first_partition(), selection.last_partition()));
+  return std::make_shared<Snapshot>(context, selection, manifest.schema(),
+                                    list_selected_partitions(manifest, version, selection));
 }
 
 void SegmentStore::check_epoch(std::uint64_t epoch) {

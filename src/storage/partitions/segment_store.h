@@ -32,8 +32,8 @@ struct VersionStatus {
 // The versioned rows of one site (docs/data-versions.md). Thread-safe. Several processes may open one directory; an
 // ingest never delays a pin or a read. Holds no thread, descriptor or cache between calls.
 //
-// A job names a selection: a SiteVersion of which only the range of names and the digest matter. Any version of any
-// store with those partitions serves it.
+// A job names a selection: a SiteVersion of which only the range, the omitted names and the digest matter. Any version
+// of any store with those partitions serves it.
 class SegmentStore {
  public:
   // Performs no I/O; `directory` is created on the first write. `file_system` and `runtime` must outlive the store and
