@@ -239,3 +239,15 @@ def test_replica_serves_a_site_only_with_the_current_contents(fleet):
     fleet.ingest_rows(A, make_rows(50), partition="day")
     fleet.set_node_state(A, "cut")
     fleet.expect_refusal(A)
+
+
+def test_job_without_bounds_waits_for_a_partition_that_most_sites_have(fleet):
+    fleet.ingest_everywhere(10, partition="day1")
+    fleet.ingest_rows(A, make_rows(20), partition="day2")
+    assert fleet.run_job()["point_count"] == 50
+    fleet.ingest_rows(B, make_rows(20), partition="day2")
+    fleet.expect_refusal(f"{C} lacks partition=day2, which most sites have")
+    assert fleet.run_job(allow_empty_sites=True)["point_count"] == 70
+    fleet.ingest_rows(C, make_rows(0), partition="day2")
+    coreset.drop_partitions("day1", site=C, config_path=fleet.config_path)
+    assert fleet.run_job()["point_count"] == 60

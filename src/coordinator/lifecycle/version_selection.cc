@@ -23,26 +23,45 @@ SiteRegions locate_nodes(const ClusterConfig& config) {
   return nodes;
 }
 
-// Returns the partitions that every site must have. Unnamed ingests are numbered at each site, and are exempt.
+bool has_bounds(const proto::JobParameters& parameters) {
+  return !parameters.first_partition().empty() || !parameters.last_partition().empty();
+}
+
+// Unnamed ingests are numbered at each site, so their names are not compared.
+bool is_named(const proto::Partition& partition) { return !partition.name().starts_with(kUnnamedPrefix); }
+
+// Returns the partitions that every site must have: with bounds, those that any site has. Without them, the sites may
+// use names of their own, so it takes more than half of the sites that have named partitions.
 std::set<std::string_view> list_required_partitions(const CatalogSnapshot& catalog,
                                                     const proto::JobSpecification& specification) {
-  const std::string& first = specification.parameters().first_partition();
-  const std::string& last = specification.parameters().last_partition();
+  const proto::JobParameters& parameters = specification.parameters();
+  const std::string& last = parameters.last_partition();
   std::set<std::string_view> names;
-  if (first.empty() && last.empty()) return names;
+  if (!has_bounds(parameters) && parameters.allow_empty_sites()) return names;
   if (!last.empty()) names.insert(last);
+  std::map<std::string_view, std::size_t> site_counts;
+  std::size_t named_site_count = 0;
   for (const proto::Region& region : specification.regions()) {
     for (const std::string& name : region.sites()) {
       const proto::CatalogSite* site = find_site(catalog, name);
-      if (site == nullptr) continue;
-      for (const proto::Partition& partition : site->partitions()) {
-        if (is_partition_selected(partition.name(), first, last) && !partition.name().starts_with('+')) {
-          names.insert(partition.name());
-        }
+      if (site == nullptr || std::ranges::none_of(site->partitions(), is_named)) continue;
+      ++named_site_count;
+      for (const proto::Partition& partition : site->partitions() | std::views::filter(is_named)) {
+        if (is_partition_selected(partition.name(), parameters.first_partition(), last))
+          ++site_counts[partition.name()];
       }
     }
   }
+  for (const auto& [name, site_count] : site_counts) {
+    if (has_bounds(parameters) || 2 * site_count > named_site_count) names.insert(name);
+  }
   return names;
+}
+
+// Whether a command at the site has dropped the partition, or accepted its loss.
+bool is_removed(const proto::CatalogSite& site, std::string_view name) {
+  return std::ranges::binary_search(site.superseded(), name, {}, &proto::Partition::name) ||
+         std::ranges::contains(site.revocations(), name, &proto::Revocation::partition);
 }
 
 // Returns why the job must wait for the site, or the empty string.
@@ -58,9 +77,15 @@ std::string describe_lateness(const proto::CatalogSite* site, const proto::JobPa
   std::vector<std::string_view> missing;
   std::ranges::set_difference(required_partitions, site->partitions() | std::views::transform(&proto::Partition::name),
                               std::back_inserter(missing));
+  if (!has_bounds(parameters)) {
+    if (std::ranges::none_of(site->partitions(), is_named)) return {};
+    std::erase_if(missing, [&](std::string_view name) { return is_removed(*site, name); });
+  }
   if (missing.empty()) return {};
-  return fmt::format("lacks partition={}{}", missing.front(),
-                     missing.size() > 1 ? fmt::format(" and {} more", missing.size() - 1) : "");
+  return fmt::format(
+      "lacks partition={}{}{}", missing.front(),
+      missing.size() > 1 ? fmt::format(" and {} more", missing.size() - 1) : "",
+      has_bounds(parameters) ? "" : ", which most sites have; ingest it there, or use --allow-empty-sites");
 }
 
 void check_sites_covered(const CatalogSnapshot& catalog, const proto::JobSpecification& specification) {
