@@ -174,5 +174,19 @@ TEST_F(JobDeletionTest, RepeatedDeletionCompletesAfterAFaultAtEachWrite) {
   }
 }
 
+TEST_F(JobLifecycleTest, DeletionReachesASiteThatReturnsAfterDays) {
+  const std::string job_id = run_job().specification().job_id();
+  cluster.set_reachable("west/0", false);
+  lifecycle->delete_job(job_id);
+  runtime.sleep_for(std::chrono::days(3), {});
+  run_jobs();
+  ASSERT_EQ(cluster.count_pins(), 1);
+  cluster.set_reachable("west/0", true);
+  runtime.sleep_for(std::chrono::hours(1), {});
+  run_jobs();
+  EXPECT_EQ(cluster.count_pins(), 0);
+  EXPECT_FALSE(lifecycle->has_unreleased_jobs());
+}
+
 }  // namespace
 }  // namespace coreset

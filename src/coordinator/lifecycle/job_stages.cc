@@ -14,8 +14,10 @@ namespace {
 
 constexpr Milliseconds kMemoryPollInterval{100};
 constexpr Milliseconds kMaxReleaseDelay = std::chrono::minutes(1);
-// A node that never returns must not keep a job in memory. Its pins expire with the retention period.
+// After this time a node has freed a job's memory by itself. A release that removes pins and labels continues until the
+// node answers or leaves the configuration, but less often, since it crosses the metered links.
 constexpr Milliseconds kReleaseTimeout = std::chrono::days(1);
+constexpr Milliseconds kOverdueReleaseDelay = std::chrono::hours(1);
 
 proto::JobState select_final_state(ErrorCode code) {
   switch (code) {
@@ -233,11 +235,16 @@ void JobLifecycle::release_job(ActiveJob& job, const proto::JobRecord& record) {
   const bool is_purged = record.has_purge_unix_ms();
   const std::vector<proto::Region> nodes = locate_job_nodes(
       config_, get_catalog().get_snapshot(record.specification().parameters().dataset()), record.specification());
-  const bool is_confirmed =
-      record.specification().parameters().kind() == proto::JOB_KIND_RECLUSTER ||
-      job.get_runner()->release_nodes(nodes, record.state() != proto::JOB_STATE_DONE || is_purged);
+  const bool should_remove_files = record.state() != proto::JOB_STATE_DONE || is_purged;
+  const bool is_confirmed = record.specification().parameters().kind() == proto::JOB_KIND_RECLUSTER ||
+                            job.get_runner()->release_nodes(nodes, should_remove_files);
   const Milliseconds start_unix_time(is_purged ? record.purge_unix_ms() : record.finish_unix_ms());
   if (!is_confirmed && runtime_.get_unix_time() - start_unix_time <= kReleaseTimeout) return;
+  if (!is_confirmed && should_remove_files) {
+    const std::scoped_lock lock(mutex_);
+    job.release_delay = kOverdueReleaseDelay;
+    return;
+  }
   update_job(job.job_id, [&](proto::JobRecord& stored) {
     // A purge during this release needs a release of its own.
     stored.set_is_released(stored.has_purge_unix_ms() == is_purged);
