@@ -95,7 +95,7 @@ def test_delete_removes_a_job_and_its_labels_but_changes_no_other_job(cluster, t
     assert len(list(cluster.directory.rglob("*.labels"))) == len(SITES)
     assert cluster.run_command("delete", assign_id) == f"deleted job {assign_id}\n"
     assert cluster.run_json("list") == {"jobs": []}
-    wait_until(lambda: not [*cluster.directory.rglob("*.labels"), *cluster.directory.rglob("pin1-*")])
+    wait_until(lambda: not [*cluster.directory.rglob("*.labels"), *cluster.directory.rglob("pin2-*")])
 
 
 def test_parquet_output_holds_the_same_values(cluster, tmp_path):

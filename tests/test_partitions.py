@@ -295,7 +295,7 @@ def test_recluster_of_labels_on_newer_rows_counts_the_rows_of_its_coreset(servic
 def test_rows_of_a_job_outlive_a_pin_that_a_restore_lost(service, tmp_path):
     service.ingest_rows(write_table(tmp_path / "old.parquet", make_rows(1), "old"))
     job_id = service.run_job()
-    (pin_path,) = service.get_store().glob("dataset-*/pin1-*")
+    (pin_path,) = service.get_store().glob("dataset-*/pin2-*")
     pin_path.unlink()
     service.ingest_rows(write_table(tmp_path / "new.parquet", make_rows(2), "new"), replace=True)
     assert service.read_labels(job_id)["id"][0] == "old-0"

@@ -91,7 +91,7 @@ void add_data_options(CLI::App& command, JobOptions& options) {
   command.add_option("--dataset", options.dataset, "Name of the dataset")->capture_default_str();
   command.add_option("--exclude-site", options.excluded_sites, "Leave out this site; may be repeated");
   command.add_flag("--allow-empty-sites", options.allow_empty_sites,
-                   "Count a site without any partition of the dataset as empty, instead of waiting for it");
+                   "Do not wait for a site without any partition or, without bounds, for a missing one");
   command.add_option("--first-partition", options.first_partition, "Leave out the partitions before this name")
       ->check(make_name_validator("first_partition"));
   command
