@@ -15,6 +15,7 @@ import pytest
 
 import coreset
 from harness.product import build_command, run_command
+from history.notifications import read_notifications
 from polling import wait_until
 
 K = 40
@@ -194,3 +195,15 @@ def test_site_that_hangs_in_a_read_is_named_and_the_job_is_refused(tmp_path):
 
         with pytest.raises(coreset.DeadlineExceededError, match=f"blocked by: {SITE} .*made no progress"):
             cluster.client.wait_for_job(job_id, timeout_seconds=120)
+
+
+def test_log_accounts_for_every_byte_that_carries_a_drop_to_a_replica(tmp_path):
+    with start_remote_cluster(tmp_path) as cluster:
+        cluster.ingest_rows(SITE, REPLICA_HOLDER)
+        before = cluster.get_status()
+        log_path = next(Path(node["log"]) for node in before["nodes"] if node["role"] == "coordinator")
+        run_command("drop-partition", "+00000001", site=SITE, config=cluster.config_path)
+        (call,) = wait_until(lambda: [call for call in read_notifications(log_path) if not call["is_upper_bound"]])
+        carried = {key: count - before["bytes"][key] for key, count in cluster.get_status()["bytes"].items()}
+
+    assert call["bytes"] == carried

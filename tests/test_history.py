@@ -21,7 +21,7 @@ from history.labels import Labels
 from history.local_cluster import LocalCluster
 from history.local_run import RunOptions, record_local_run
 from history.model import Job, Model
-from history.operations import HistoryWriter
+from history.operations import HistoryWriter, Operation
 from history.rules import check_history
 from history.site_audit import audit_site
 from history.verdict import check_directory, read_model
@@ -39,8 +39,9 @@ PARAMETERS = {"dataset": "tiny", "k": 4, "epsilon": 0.05, "seed": 0, "excluded_s
         RunOptions(seed=2, job_count=15, site_count=5, job_store="postgresql"),
         RunOptions(seed=3, job_count=3, site_count=5, client_count=1),
         RunOptions(seed=4, workload="nights", job_count=15, site_count=5),
+        RunOptions(seed=5, workload="nights", job_count=3, site_count=5, client_count=1),
     ],
-    ids=["sqlite", "postgresql", "metered", "nights"],
+    ids=["sqlite", "postgresql", "metered", "nights", "metered_nights"],
 )
 def test_history_under_faults_keeps_every_promise(tmp_path, options):
     record_local_run(options, tmp_path / "run")
@@ -285,6 +286,7 @@ def valid_history_directory(tmp_path_factory):
         client.run_metered_job(scenario.cluster.get_status)
         job_id = client.submit_job(PARAMETERS, should_repeat=True)
         client.finish_job(job_id)
+        client.finish_job(client.submit_job(PARAMETERS | {"warm_start_job_id": job_id}))
         scenario.ingest_clients[0].ingest_new_batch("tiny", is_replace=False)
         warm_job_id = client.submit_job(PARAMETERS | {"warm_start_job_id": job_id})
         client.finish_job(warm_job_id)
@@ -327,6 +329,21 @@ def miscount_metered_bytes(model, key, excess_bytes, is_read_late=False):
     meter.result["bytes"] = report["bytes"] | {key: report["bytes"][key] - excess_bytes}
 
 
+def miscount_beside_notification(model, excess_bytes, size_bytes=500):
+    """Adds a notification of `size_bytes` during the metered job."""
+    miscount_metered_bytes(model, "total", excess_bytes - size_bytes)
+    end = model.get_operations("meter")[-1].end - 0.001
+    sizes = {"total": size_bytes, "cross_region": 0}
+    call = {"start": end - 0.001, "end": end, "bytes": sizes, "is_upper_bound": False}
+    model.operations.append(Operation("notifications", {}, end, end, {"calls": [call]}))
+
+
+def change_warm_centers(model):
+    job = next(job for job in model.jobs.values() if job.parameters.get("warm_start_job_id"))
+    for result in job.get_results():
+        result["digests"]["centers.npy"] = ""
+
+
 def swap_last_sequences(model):
     first, second = (job.submit.result["body"] for job in list(model.jobs.values())[-2:])
     first["sequence"], second["sequence"] = second["sequence"], first["sequence"]
@@ -363,6 +380,10 @@ def refuse_last_job(model):
         (lambda model: miscount_metered_bytes(model, "total", -1), "byte_count"),
         (lambda model: miscount_metered_bytes(model, "total", 1), "byte_count"),
         (lambda model: miscount_metered_bytes(model, "cross_region", -2049, is_read_late=True), "byte_count"),
+        (lambda model: miscount_beside_notification(model, -1), "byte_count"),
+        (lambda model: miscount_beside_notification(model, 1), "byte_count"),
+        (lambda model: miscount_beside_notification(model, 0, size_bytes=4097), "byte_count"),
+        (change_warm_centers, "unchanged_centers"),
         (reuse_key_of_done_job, "submit_once"),
         (swap_last_sequences, "job_order"),
         (overlap_all_jobs, "job_limit"),

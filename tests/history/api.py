@@ -81,6 +81,15 @@ class ApiClient:
 
         return wait_until(try_coordinator, f"a response to {method} {path}")
 
+    def run_job(self, submit_path: str, request: Json) -> Json:
+        path = f"/v1/jobs/{self.call('POST', submit_path, request).parse_json()['job_id']}"
+
+        def poll_job() -> Json | None:
+            status = self.call("GET", f"{path}?wait_seconds=2").parse_json()
+            return status if status["state"] in FINAL_STATES else None
+
+        return wait_until(poll_job, f"the job {path}")
+
     def list_jobs(self) -> list[Json]:
         jobs: list[Json] = []
         query = ""

@@ -9,6 +9,8 @@ from history.operations import Json, Violation
 BYTE_COUNTERS = ("total", "cross_region")
 RELEASE_DELAY_SECONDS = 2
 RELEASE_BYTES_PER_CONNECTION = 2048  # A TLS handshake and one call.
+MAX_NOTIFICATION_BYTES = 2 * RELEASE_BYTES_PER_CONNECTION  # One connection to the relay, and one to the site.
+HEARTBEAT_BYTES_PER_SECOND = 256  # Two heartbeats on each of them, at a progress timeout of 2 s.
 MAX_ENCODED_BITS_PER_VALUE = 16  # Half of float32, including every message that is not a row.
 
 
@@ -42,7 +44,12 @@ def check_encodings(report: Json) -> Iterator[Violation]:
 
 
 def check_metered_bytes(model: Model) -> Iterator[Violation]:
-    """The reported bytes equal the emulator's count, or exceed it and say so."""
+    """The reported bytes equal the emulator's count without the logged notifications, or exceed it and say so."""
+    calls = [call for log in model.get_operations("notifications") for call in log.result["calls"]]
+    for call in calls:  # The coordinator states these sizes itself, so they must not be able to hide a job's bytes.
+        limit_bytes = MAX_NOTIFICATION_BYTES + int(HEARTBEAT_BYTES_PER_SECOND * (call["end"] - call["start"]))
+        if not call["is_upper_bound"] and call["bytes"]["total"] > limit_bytes:
+            yield Violation("byte_count", f"notification={call}, expected at most {limit_bytes} bytes")
     for meter in model.get_operations("meter"):
         for result in model.jobs[meter.result["job_id"]].get_results()[:1]:
             report = result["report"]
@@ -54,9 +61,22 @@ def check_metered_bytes(model: Model) -> Iterator[Violation]:
                 and fault.end > finish
                 for fault in model.get_operations("fault")
             )
+            # A call that overlaps a reading of the emulator, or that failed, may have been counted in part.
+            possible = [call for call in calls if call["start"] < meter.end and call["end"] > meter.start]
+            certain = [
+                call
+                for call in possible
+                if report["submit_unix_ms"] / 1000 < call["start"] < call["end"] < finish and not call["is_upper_bound"]
+            ]
             for key in BYTE_COUNTERS:
                 allowance = RELEASE_BYTES_PER_CONNECTION * meter.result["connection_counts"][key] if is_late else 0
-                excess = report["bytes"][key] - meter.result["bytes"][key]
-                if excess < -allowance or (excess > 0 and not report["bytes_are_upper_bound"]):
-                    counts = f"bytes={report['bytes']}, but the emulator counted {meter.result['bytes']}"
+                min_bytes, max_bytes = (sum(call["bytes"][key] for call in group) for group in (certain, possible))
+                other_bytes = meter.result["bytes"][key] - report["bytes"][key]
+                if other_bytes > max_bytes + allowance or (
+                    other_bytes < min_bytes and not report["bytes_are_upper_bound"]
+                ):
+                    counts = (
+                        f"{key}={report['bytes'][key]} and notifications took {min_bytes} to {max_bytes} bytes, "
+                        f"but the emulator counted {meter.result['bytes'][key]}"
+                    )
                     yield Violation("byte_count", f"job_id={report['job_id']}: {counts}")

@@ -13,9 +13,11 @@ from history.faults import DiskFaultDriver, ProcessFaultDriver
 from history.ingest_client import IngestClient
 from history.local_cluster import LocalCluster
 from history.night_client import NightClient, get_job_client_type
+from history.notifications import read_notifications
 from history.operations import HistoryWriter
 from history.partition_client import PartitionClient
 from history.postgresql import PostgresqlServer
+from history.restore import JobStoreBackup, record_restore
 from history.site_audit import audit_site, erase_affected_jobs
 from history.workload import DAILY_DATASET, DATASETS, Workload, write_workload
 
@@ -43,8 +45,7 @@ def make_workload(options: RunOptions) -> Workload:
         return Workload(options.seed, sites, [dataset for dataset in DATASETS if dataset != DAILY_DATASET])
     # The last site of each region has no replica.
     replicas = {site: holder for site, holder in pairwise(sites) if site.split("/")[0] == holder.split("/")[0]}
-    # The emulator would meter the requests that carry drops to other holders, which belong to no job.
-    return Workload(options.seed, sites, [DAILY_DATASET], replicas=replicas if options.client_count > 1 else {})
+    return Workload(options.seed, sites, [DAILY_DATASET], replicas=replicas)
 
 
 def record_local_run(options: RunOptions, output_directory: Path) -> None:
@@ -61,6 +62,9 @@ def record_local_run(options: RunOptions, output_directory: Path) -> None:
         cluster = stack.enter_context(LocalCluster(output_directory / "cluster", sites, cluster_options))
         run_clients(options, workload, cluster, database, history)
         nodes = cluster.get_status()["nodes"]
+        with history.record_operation("notifications") as result:
+            log_paths = [Path(node["log"]) for node in nodes if node["role"] == "coordinator"]
+            result["calls"] = [call for path in log_paths for call in read_notifications(path)]
         with history.record_operation("node_exits") as result:
             result |= {node["name"]: node["restart_count"] for node in nodes}
         for node in nodes:
@@ -72,6 +76,7 @@ def record_local_run(options: RunOptions, output_directory: Path) -> None:
         with ThreadPoolExecutor(4) as executor:
             list(executor.map(lambda site: audit_site(workload, cluster.config_path, site, history), sites))
         erase_affected_jobs(cluster.config_path, output_directory, history)
+        record_restore(workload, cluster, JobStoreBackup(cluster, database), history)
 
 
 def run_jobs_without_holder(workload: Workload, cluster: LocalCluster, history: HistoryWriter) -> None:
@@ -101,7 +106,9 @@ def run_clients(
 
     def run_job_client(index: int) -> None:
         client = get_job_client_type(workload)(workload, ApiClient(cluster.config_path), f"client-{index}", history)
-        for _ in range(index, options.job_count, options.client_count):
+        for job_index in range(index, options.job_count, options.client_count):
+            if job_index == options.job_count // 2:
+                JobStoreBackup(cluster, database).create_file()
             if options.client_count == 1:
                 client.run_metered_job(cluster.get_status)
             else:

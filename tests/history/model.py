@@ -212,7 +212,11 @@ class Model:
             original = self.jobs[original_job_id]
             return Job(job_id, submit, original.parameters, original.kind, original.source_job_id)
         if source_job_id := submit.arguments.get("source_job_id"):
-            parameters = self.jobs[source_job_id].parameters | request
+            source = self.jobs[source_job_id]
+            # `recluster` starts from the coreset's job, so it does not inherit the timeout of an `assign` job.
+            while (submit.arguments["job_kind"], source.kind) == ("recluster", "assign") and source.source_job_id:
+                source = self.jobs[source.source_job_id]
+            parameters = source.parameters | request
             parameters.pop("warm_start_job_id", None)
             return Job(job_id, submit, parameters, submit.arguments["job_kind"], source_job_id)
         return Job(job_id, submit, request)

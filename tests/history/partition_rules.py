@@ -7,17 +7,8 @@ from collections.abc import Iterator
 from history.model import ENVIRONMENT_EXIT_STATUSES, Job, Model
 from history.operations import Operation, Violation
 from history.partitions import select_partitions, should_register
-from history.site_rules import DISK_SWAP_ACTIONS, list_site_faults
+from history.site_rules import DISK_SWAP_ACTIONS, has_ingested, list_ingests, list_site_faults
 from history.workload import DAILY_DATASET, Batch
-
-
-def list_ingests(model: Model, holder: str, batch: Batch) -> list[Operation]:
-    return [
-        ingest
-        for ingest in model.get_operations("change", "copy")
-        if (ingest.arguments["holder"], ingest.arguments["is_drop"]) == (holder, False)
-        and Batch(**ingest.arguments["batch"]) == batch
-    ]
 
 
 def is_lateness_justified(model: Model, final: Operation) -> bool:
@@ -51,13 +42,7 @@ def may_lack_holders(model: Model, job: Job, final: Operation, site: str) -> boo
         ):
             continue
         intact_holders.append(holder)
-        if all(
-            any(
-                ingest.result.get("exit_status") == 0 and loss_time < ingest.end < start
-                for ingest in list_ingests(model, holder, batch)
-            )
-            for batch in batches
-        ):
+        if has_ingested(model, holder, batches, loss_time, start):
             return False
     return intact_holders != model.workload.list_holders(site)
 
@@ -85,6 +70,6 @@ def check_catalog(model: Model) -> Iterator[Violation]:
             if batches != (expected := model.versions[DAILY_DATASET, site][-1].batches):
                 yield Violation("catalog_durable", f"site={site} has {batches}, expected {expected}")
             for batch, record in zip(batches, records, strict=True):
-                is_copied = holder in record["holders"] and not should_register(model.workload, holder, batch)
-                if is_copied and model.workload.make_marker(batch) not in search.result["markers"]:
+                key = "registered_markers" if should_register(model.workload, holder, batch) else "markers"
+                if holder in record["holders"] and model.workload.make_marker(batch) not in search.result[key]:
                     yield Violation("catalog_holders", f"holder={holder} is listed for {batch}, but lacks it")

@@ -2,7 +2,7 @@
 
 import re
 import struct
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 
@@ -59,10 +59,21 @@ def find_last_complete_day(catalog: Catalog) -> int:
     return min(max((batch.day for batch in batches), default=-1) for batches in catalog.values())
 
 
-def find_markers(store_directory: Path) -> list[int]:
-    """Searches every file, of any type, for the values of `Workload.make_marker`."""
+def list_stored_files(store_directory: Path) -> Iterable[Path]:
+    return store_directory.rglob("*")
+
+
+def list_registered_files(store_directory: Path) -> Iterable[Path]:
+    """Yields the Parquet files whose paths occur in the newest manifest of the node's own site or of a replica."""
+    for directory in store_directory.rglob("dataset-*"):
+        for manifest in sorted(directory.glob("manifest-*"))[-1:]:
+            yield from (Path(path.decode()) for path in re.findall(rb"/[\w./-]+\.parquet", manifest.read_bytes()))
+
+
+def find_markers(store_directory: Path, list_files: Callable[[Path], Iterable[Path]] = list_stored_files) -> list[int]:
+    """Searches every listed file, of any type, for the values of `Workload.make_marker`."""
     pattern = re.compile(re.escape(MARKER_PREFIX) + b"....", re.DOTALL)
     while True:
         with suppress(FileNotFoundError):  # The daemon is collecting.
-            contents = (path.read_bytes() for path in store_directory.rglob("*") if path.is_file())
+            contents = (path.read_bytes() for path in list_files(store_directory) if path.is_file())
             return sorted({struct.unpack("<q", match)[0] for content in contents for match in pattern.findall(content)})

@@ -11,7 +11,7 @@ import numpy as np
 
 from history.accuracy import Accuracy, check_accuracy, measure_accuracy
 from history.analytics import Matrix, RowTransform, check_assignment, check_drift, check_transform, is_float32
-from history.api import ARRAY_NAMES, FINAL_STATES, ApiClient, wait_until
+from history.api import ARRAY_NAMES, ApiClient
 from history.byte_rules import check_encodings
 from history.ingest_client import try_ingest
 from history.job_client import compute_digests
@@ -57,29 +57,20 @@ class ReferenceCluster:
             request, path = self._load_job_input(job.parameters, batches), "/v1/jobs"
             if start_job_id := job.get_results()[0]["report"]["start_job_id"]:
                 request["warm_start_job_id"] = self.job_ids[start_job_id]
-        status = self._finish_job(path, request)
+        status = self._api.run_job(path, request)
         if job.kind == "cluster" and status["start_job_id"] != request.get("warm_start_job_id"):
             # The history had deleted the earlier jobs of the chain. An `assign` job has the centers without a chain.
-            request["warm_start_job_id"] = self._finish_job(f"/v1/jobs/{request['warm_start_job_id']}/assign", {})[
+            request["warm_start_job_id"] = self._api.run_job(f"/v1/jobs/{request['warm_start_job_id']}/assign", {})[
                 "job_id"
             ]
-            status = self._finish_job(path, request)
+            status = self._api.run_job(path, request)
         if job.kind == "cluster" and status["state"] == "done" and status["result"]["reuse"]["row_count"]:
-            status = self._finish_job(f"/v1/jobs/{status['job_id']}/rerun", {})  # A rerun uses no cached rows.
+            status = self._api.run_job(f"/v1/jobs/{status['job_id']}/rerun", {})  # A rerun uses no cached rows.
         self.job_ids[job.job_id] = status["job_id"]
         if status["state"] != "done":
             return status, {}
         report = self._api.call("GET", f"/v1/jobs/{status['job_id']}/report.json").parse_json()
         return report, {name: self.fetch_file(job.job_id, name) for name in ARRAY_NAMES}
-
-    def _finish_job(self, submit_path: str, request: Json) -> Json:
-        path = f"/v1/jobs/{self._api.call('POST', submit_path, request).parse_json()['job_id']}"
-
-        def poll_job() -> Json | None:
-            status = self._api.call("GET", f"{path}?wait_seconds=2").parse_json()
-            return status if status["state"] in FINAL_STATES else None
-
-        return wait_until(poll_job, f"the reference job {path}")
 
     def fetch_file(self, job_id: str, name: str) -> bytes:
         return self._api.call("GET", f"/v1/jobs/{self.job_ids[job_id]}/{name}").body

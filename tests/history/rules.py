@@ -14,11 +14,21 @@ from history.operations import Json, Operation, Violation
 from history.partition_rules import check_catalog, check_serving_holders, is_lateness_justified, may_lack_holders
 from history.partitions import WINDOW_DAY_COUNT
 from history.purge_rules import check_purges, is_purge_refusal_justified
+from history.restore import check_restores
 from history.site_rules import check_inventories, check_label_exports
-from history.workload import DAILY_DATASET, list_zero_vector_indexes
+from history.workload import DAILY_DATASET
 
 STATE_RANKS = {"pinning": 0, "queued": 1, "running": 1} | dict.fromkeys(FINAL_STATES, 2)
-DETERMINISTIC_REPORT_KEYS = ("digest", "cluster_sizes", "exact_cost", "feature_mean", "feature_scale", "drift")
+DETERMINISTIC_REPORT_KEYS = (
+    "digest",
+    "cluster_sizes",
+    "exact_cost",
+    "feature_mean",
+    "feature_scale",
+    "drift",
+    "solver",
+    "estimated_cost",
+)
 DATA_LOSS_EXIT_STATUS = 9
 CONFLICT_EXIT_STATUS = 8
 MAX_CONCURRENT_JOB_COUNT = 4
@@ -41,6 +51,7 @@ def check_history(model: Model) -> Iterator[Violation]:
     yield from check_metered_bytes(model)
     yield from check_catalog(model)
     yield from check_purges(model)
+    yield from check_restores(model)
     for job in model.jobs.values():
         for check in (
             check_states,
@@ -49,6 +60,7 @@ def check_history(model: Model) -> Iterator[Violation]:
             check_label_exports,
             check_serving_holders,
             check_start_job,
+            check_unchanged_centers,
         ):
             for violation in check(model, job):
                 yield Violation(violation.rule, f"job_id={job.job_id}: {violation.message}")
@@ -184,10 +196,11 @@ def is_failure_justified(model: Model, job: Job, final: Operation) -> bool:
             needs_nonzero_rows(job)
             and not job.parameters["skip_zero_vectors"]
             and any(
-                f"site={site}: row_index={index} is a zero vector" in message
+                f'site={site}: row_index=0 is a zero vector (partition="+{number:08}")' in message
                 for site in model.workload.sites
                 for version in model.versions[job.parameters["dataset"], site]
-                for index in list_zero_vector_indexes(version.batches)
+                for number, batch in enumerate(version.batches, 1)
+                if batch.has_zero_vector
             )
         )
     all_faults = [fault for fault in model.get_operations("fault") if fault.start < final.end]
@@ -282,3 +295,18 @@ def check_start_job(model: Model, job: Job) -> Iterator[Violation]:
         candidate = model.jobs.get(candidate.get_results()[0]["report"]["start_job_id"])
     if (start_job_id := job.get_results()[0]["report"]["start_job_id"]) != expected.job_id:
         yield Violation("start_job", f"start_job_id={start_job_id}, expected {expected.job_id}")
+
+
+def check_unchanged_centers(model: Model, job: Job) -> Iterator[Violation]:
+    """A warm start with the rows and parameters of its start job returns that job's centers, at any seed."""
+    for result in job.get_results()[:1]:
+        start_job = model.jobs.get(result["report"]["start_job_id"])
+        if (
+            start_job
+            and job.kind == start_job.kind == "cluster"
+            and all(job.parameters[key] == start_job.parameters[key] for key in ("k", "epsilon"))
+            and (start := start_job.get_results()[0])
+            and model.find_batches(job, result["report"]) == model.find_batches(start_job, start["report"])
+            and result["digests"]["centers.npy"] != start["digests"]["centers.npy"]
+        ):
+            yield Violation("unchanged_centers", f"the centers differ from those of job_id={start_job.job_id}")

@@ -8,7 +8,7 @@ from pathlib import Path
 from history.api import ApiClient
 from history.labels import try_export_labels
 from history.operations import HistoryWriter, read_operations
-from history.partitions import Catalog, fetch_catalog, find_markers, make_partition, should_purge
+from history.partitions import Catalog, fetch_catalog, find_markers, list_registered_files, make_partition, should_purge
 from history.programs import run_command
 from history.workload import REVISION_COUNT, Workload
 
@@ -41,6 +41,7 @@ def search_store(workload: Workload, config_path: Path, holder: str, history: Hi
         while purged_markers.intersection(find_markers(store_directory)) and time.monotonic() < deadline:
             time.sleep(0.5)
         result["markers"] = find_markers(store_directory)
+        result["registered_markers"] = find_markers(store_directory, list_registered_files)
         result["catalog"] = {
             site: [{"batch": asdict(batch), "holders": holders} for batch, holders in catalog[site].items()]
             for site in sites

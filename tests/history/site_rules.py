@@ -1,10 +1,11 @@
 """The rules for what jobs leave at the sites: labels and pins."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from history.model import Job, Model
 from history.operations import Operation, Violation
 from history.site_audit import PURGE_SECONDS
+from history.workload import Batch
 
 DISK_SWAP_ACTIONS = ("old_disk", "empty_disk")
 
@@ -25,6 +26,39 @@ def is_disk_replaced(model: Model, job: Job, site: str) -> bool:
 
 def has_purged_rows(model: Model, job: Job, site: str) -> bool:
     return any(batch.site == site for batch in model.list_job_batches(job) & model.list_purged_batches())
+
+
+def list_ingests(model: Model, holder: str, batch: Batch) -> list[Operation]:
+    return [
+        ingest
+        for ingest in model.get_operations("change", "copy")
+        if (ingest.arguments["holder"], ingest.arguments["is_drop"]) == (holder, False)
+        and Batch(**ingest.arguments["batch"]) == batch
+    ]
+
+
+def has_job_rows(model: Model, job: Job, site: str, holder: str) -> bool:
+    """Whether `holder` had the job's partitions of `site` when they were selected, and has lost no disk since."""
+    start = model.find_root_job(job).submit.start - model.workload.clock_tolerance_seconds
+    faults = list_site_faults(model, holder, DISK_SWAP_ACTIONS)
+    loss_time = max((fault.end for fault in faults if fault.arguments["is_accepted"]), default=0)
+    batches = [batch for batch in model.list_job_batches(job) if batch.site == site]
+    return (
+        bool(batches)
+        and not list_site_faults(model, holder, ("destroy",))
+        and has_ingested(model, holder, batches, loss_time, start)
+    )
+
+
+def has_ingested(model: Model, holder: str, batches: Iterable[Batch], start: float, end: float) -> bool:
+    """Whether an ingest of each batch was acknowledged between the Unix times `start` and `end`."""
+    return all(
+        any(
+            ingest.result.get("exit_status") == 0 and start < ingest.end < end
+            for ingest in list_ingests(model, holder, batch)
+        )
+        for batch in batches
+    )
 
 
 def check_label_exports(model: Model, job: Job) -> Iterator[Violation]:
@@ -48,6 +82,9 @@ def check_label_exports(model: Model, job: Job) -> Iterator[Violation]:
         if file_holders.isdisjoint(holders) and not any(is_disk_replaced(model, job, holder) for holder in holders):
             results = {holder: exports.get((site, holder)) for holder in holders}
             yield Violation("labels_durable", f"site={site} has no label file at its serving holders: {results}")
+        for holder in set(model.workload.list_holders(site)) - exporters:
+            if has_job_rows(model, job, site, holder):
+                yield Violation("labels_follow", f"holder={holder} of site={site}: {exports.get((site, holder))}")
 
 
 def is_purged(model: Model, job: Job, unix_seconds: float) -> bool:

@@ -5,7 +5,6 @@ import struct
 import zlib
 from collections.abc import Sequence
 from dataclasses import asdict, dataclass, field
-from itertools import accumulate
 from pathlib import Path
 
 import numpy as np
@@ -71,11 +70,6 @@ class Batch:
     def has_zero_vector(self) -> bool:
         """Whether the first row is zero."""
         return DATASETS[self.dataset].is_irregular and self.index % 8 == 7
-
-
-def list_zero_vector_indexes(batches: Sequence[Batch]) -> list[int]:
-    offsets = accumulate((batch.row_count for batch in batches), initial=0)
-    return [offset for offset, batch in zip(offsets, batches, strict=False) if batch.has_zero_vector]
 
 
 @dataclass(frozen=True)

@@ -9,7 +9,7 @@
 #include "base/hash.h"
 #include "base/message.h"
 #include "base/partition_digest.h"
-#include "proto/relay_call.pb.h"
+#include "rpc/retry.h"
 
 namespace coreset {
 namespace {
@@ -56,6 +56,35 @@ void HolderNotifier::update_notifications(const std::string& dataset) {
   }
 }
 
+bool HolderNotifier::try_call_relay(const RegionConfig& region, const std::string& relay,
+                                    const proto::RelayCall& request, const std::stop_token& stop_token) {
+  const std::string& node = request.release().sites(0);
+  const std::uint64_t max_call_bytes = compute_call_byte_bound(request.ByteSizeLong() + kEnvelopeSizeBytes);
+  std::uint64_t link_bytes = max_call_bytes;
+  std::uint64_t site_bytes = max_call_bytes;
+  bool is_upper_bound = true;
+  const auto log_bytes = [&](std::string_view event) {
+    spdlog::info("notification of node={} {}: total_bytes={} cross_region_bytes={} is_upper_bound={}", node, event,
+                 link_bytes + site_bytes, region.is_local ? 0 : link_bytes, is_upper_bound);
+  };
+  // Accounts for the call if this process crashes.
+  log_bytes("started");
+  ByteCount count;
+  proto::RelayReply reply;
+  try {
+    reply = parse_message<proto::RelayReply>(transport_.call(
+        relay, request.SerializeAsString(), {.max_reply_bytes = kEnvelopeSizeBytes, .stop_token = stop_token}, count));
+    site_bytes = reply.committed_site_bytes();
+    is_upper_bound = reply.site_traffic().is_upper_bound();
+  } catch (const Error& error) {
+    if (count.request_state == RequestState::kUnsent) site_bytes = 0;
+    spdlog::debug("cannot notify node={} through relay={}: {}", node, relay, error.what());
+  }
+  link_bytes = count.sent + count.received + bound_lost_bytes(count, max_call_bytes, true);
+  log_bytes("ended");
+  return reply.has_payload();
+}
+
 bool HolderNotifier::try_notify_node(const std::string& dataset, const std::string& node,
                                      const std::vector<std::string>& sites, const std::stop_token& stop_token) {
   proto::RelayCall request;
@@ -66,15 +95,7 @@ bool HolderNotifier::try_notify_node(const std::string& dataset, const std::stri
   for (const RegionConfig& region : config_.regions) {
     if (!std::ranges::contains(region.sites, node, &NodeConfig::name)) continue;
     for (const NodeConfig& relay : region.relays) {
-      try {
-        ByteCount bytes;
-        const std::string reply =
-            transport_.call(relay.name, request.SerializeAsString(),
-                            {.max_reply_bytes = kEnvelopeSizeBytes, .stop_token = stop_token}, bytes);
-        if (parse_message<proto::RelayReply>(reply).has_payload()) return true;
-      } catch (const Error& error) {
-        spdlog::debug("cannot notify node={} through relay={}: {}", node, relay.name, error.what());
-      }
+      if (try_call_relay(region, relay.name, request, stop_token)) return true;
     }
     spdlog::warn("node={} has not yet listed its partitions of dataset={}, or applied its drops and purges", node,
                  dataset);

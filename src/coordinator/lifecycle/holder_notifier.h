@@ -9,6 +9,7 @@
 #include "base/runtime.h"
 #include "coordinator/lifecycle/job_lifecycle.h"
 #include "job_store/job_store.h"
+#include "proto/relay_call.pb.h"
 #include "rpc/cluster_config.h"
 #include "rpc/transport.h"
 
@@ -48,6 +49,9 @@ class HolderNotifier {
   // Returns whether the node has confirmed.
   bool try_notify_node(const std::string& dataset, const std::string& node, const std::vector<std::string>& sites,
                        const std::stop_token& stop_token);
+  // The call belongs to no job, so this logs its bytes and those of the relay's call.
+  bool try_call_relay(const RegionConfig& region, const std::string& relay, const proto::RelayCall& request,
+                      const std::stop_token& stop_token);
 
   const ClusterConfig& config_;
   JobStore& store_;

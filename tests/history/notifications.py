@@ -1,0 +1,31 @@
+"""Reads the bytes of the notifications of drops and purges from a coordinator's log."""
+
+import json
+import re
+from datetime import datetime
+from pathlib import Path
+
+from history.operations import Json
+
+MESSAGE_PATTERN = re.compile(
+    r"notification of node=(\S+) (started|ended): total_bytes=(\d+) cross_region_bytes=(\d+) is_upper_bound=(\w+)"
+)
+
+
+def read_notifications(log_path: Path) -> list[Json]:
+    """Returns one entry per call. A call that a crash interrupted keeps the time and the bound of its start."""
+    calls: list[Json] = []
+    latest_calls: dict[str, Json] = {}
+    for line in log_path.read_text().splitlines():
+        if match := MESSAGE_PATTERN.search(line):
+            node, event, total_bytes, cross_region_bytes, is_upper_bound = match.groups()
+            unix_seconds = datetime.fromisoformat(json.loads(line)["time"]).timestamp()
+            if event == "started":
+                latest_calls[node] = {"start": unix_seconds}
+                calls.append(latest_calls[node])
+            latest_calls[node] |= {
+                "end": unix_seconds + 0.001,  # The log rounds down to milliseconds.
+                "bytes": {"total": int(total_bytes), "cross_region": int(cross_region_bytes)},
+                "is_upper_bound": is_upper_bound == "true",
+            }
+    return calls
