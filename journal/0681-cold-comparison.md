@@ -30,4 +30,9 @@ plateau could leave the cold one no round, so it stops after an eighth of the li
 
 **Tests.** `test_warm_job_costs_as_little_as_a_cold_job`, `NewTopicsTest`, `WarmStartTest.ColdSolutionThatOnlyOverfitsTheReservoirLoses`.
 
-**Cost.** A warm job adds a cold job's solve and refine steps. The budget grows only above k·d = 1.3 million, by at most 1.5·k·d + 19·k bytes per region.
+With every row replaced, d = 8 to 32 and growing columns, 18 warm jobs cost at most 1.0033 times a cold one. Ten kept their start although it seemed 1.0 to 1.8%
+worse on the reservoirs.
+
+**Cost.** A warm job adds a cold job's solve and refine steps. On 3 million `nightly` rows with k = 5,000, it took 138 instead of 63 CPU seconds, including
+[0683](0683-groups-shared-by-two-clusters.md), and changed 0.06% of the labels. Its bytes did not grow, and its peak memory was within 5% of a cold job's.
+ The budget grows only above k·d = 1.3 million, by at most 1.5·k·d + 19·k bytes per region.

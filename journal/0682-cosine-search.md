@@ -17,8 +17,8 @@ The separate spherical iteration is gone. An earlier attempt kept the Euclidean 
 | 1,500 tight clusters of uneven size | 500 | 1.059 | 0.978 |
 | 400 × 1,024 Gaussian | 50 | 1.017 | 0.988 |
 
-The seven random jobs that had cost 1.013 to 1.116 times scikit-learn now cost 0.978 to 0.996.
+The seven random jobs of the report, which had cost up to 1.116 times scikit-learn, now cost 0.978 to 0.996.
 
 **Tests.** `SphericalKmeansTest`: sparse rows, more tight clusters than centers, and few nearly orthogonal rows per center.
 
-**Cost.** None was measurable in 20 jobs.
+**Cost.** The CPU time of 20 jobs was about unchanged.

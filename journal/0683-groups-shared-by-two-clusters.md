@@ -22,4 +22,5 @@ One-hot fields did not miss the floor above k = 2,048 in these runs, but the mov
 
 **Test.** `SolverTest.GroupsThatTwoClustersShareGetCentersByTheirWeight`.
 
-**Cost.** Above k = 2,048, the CPU time in the table.
+**Cost.** Above k = 2,048, the CPU time in the table. A cold job on 3 million `nightly` rows with k = 5,000 took 125 instead of 82 CPU seconds,
+for centers that cost 0.2% less.

@@ -8,7 +8,8 @@
 job's centers, from 1,400 rows per center, went unused.
 
 **Fix.** It solves k-means on the source's weighted centers, and adapts that to the coreset like a warm start, which moves a center only beyond
-sampling noise. A user's warm start is now compared with that result on the whole coreset, not with a solution for a sample.
+sampling noise. The source is always the job that built the coreset, also if the request names a `recluster` job. A user's
+warm start is now compared with that result on the whole coreset, not with a solution for a sample.
 
 | Cost ratio at ε = 0.5, before and after | Source's k | The same k | Half |
 |---|---|---|---|
@@ -18,6 +19,6 @@ sampling noise. A user's warm start is now compared with that result on the whol
 
 The worst of 48 jobs, with a fifth to all of the source's k and ε of 0.05 and 0.5, cost 1.008.
 
-**Test.** `test_recluster_keeps_weak_topics_that_the_coreset_is_too_small_to_show`.
+**Test.** `test_recluster_keeps_weak_topics_that_the_coreset_is_too_small_to_show`. The history check now holds `recluster` to 1.01.
 
 **Cost.** With the source's k, `--seed` rarely changes the result. A `recluster` with a warm start solves twice.

@@ -27,9 +27,10 @@ def test_recluster_keeps_weak_topics_that_the_coreset_is_too_small_to_show(clust
     np.save(tmp_path / "unrelated.npy", 0.2 * noise_rows[: k - 10])
     source_id = submit_job(cluster, k=k, epsilon=0.2)
     direct_cost = compute_cost(rows, fetch_job(cluster, submit_job(cluster, k=k - 10)).centers)
+    coarse_id = cluster.run_json("recluster", source_id, k=2)["job_id"]
 
-    for options in ({}, {"initial_centers": tmp_path / "unrelated.npy"}):
-        output = fetch_job(cluster, cluster.run_json("recluster", source_id, k=k - 10, **options)["job_id"])
+    for job_id, options in ((coarse_id, {}), (source_id, {"initial_centers": tmp_path / "unrelated.npy"})):
+        output = fetch_job(cluster, cluster.run_json("recluster", job_id, k=k - 10, **options)["job_id"])
 
         assert compute_cost(rows, output.centers) / direct_cost <= MAX_COST_RATIO, options
         assert not output.report["solver"]["is_warm_start_kept"]

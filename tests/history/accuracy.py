@@ -67,7 +67,5 @@ def check_accuracy(job: Job, accuracy: Accuracy) -> Iterator[Violation]:
     epsilon = job.parameters["epsilon"]
     if not (accuracy.cost_error <= epsilon and accuracy.estimate_error <= epsilon):
         yield Violation("cost_error", f"{accuracy}, expected errors of at most epsilon={epsilon}")
-    # `recluster` sees only the coreset, so its centers are promised no more than the coreset's accuracy.
-    max_cost_ratio = 1 + epsilon if job.kind == "recluster" else MAX_COST_RATIO
-    if not accuracy.cost_ratio <= max_cost_ratio:
-        yield Violation("center_quality", f"cost_ratio={accuracy.cost_ratio}, expected at most {max_cost_ratio}")
+    if not accuracy.cost_ratio <= MAX_COST_RATIO:
+        yield Violation("center_quality", f"cost_ratio={accuracy.cost_ratio}, expected at most {MAX_COST_RATIO}")

@@ -52,9 +52,9 @@ LoadedSources::LoadedSources(JobStore& store, Runtime& runtime, StoredJobContext
   if (parameters.kind() != proto::JOB_KIND_CLUSTER) {
     const proto::JobRecord source = load_record(parameters.source_job_id());
     check_same_features("use the centers of", record, source);
-    // The counts of an assign job may be those of other rows than the coreset's.
+    // The counts of an assign job may be those of other rows than the coreset's, and a recluster job has fewer centers.
     const bool needs_coreset_job = parameters.kind() == proto::JOB_KIND_RECLUSTER &&
-                                   source.specification().parameters().kind() == proto::JOB_KIND_ASSIGN;
+                                   source.specification().parameters().kind() != proto::JOB_KIND_CLUSTER;
     sources_.source = load_job(needs_coreset_job ? load_record(source.result().coreset_job_id()) : source);
   }
   if (const std::string& job_id = get_start_job_id(record); !job_id.empty()) {
