@@ -23,7 +23,9 @@ def name_columns(rows):
 def test_bytes_read_do_not_grow_with_eight_times_the_rows(tmp_path):
     def measure_read_size_bytes(row_count, **options):
         directory = tmp_path / str(row_count)
-        run_command("generate", output_directory=directory, rows=row_count, dimension=32, k=4, sites=4, on_read=True)
+        # On this workload the depth is the same for every seed. With outliers, it varies eightfold between seeds.
+        generate_options = {"workload": "embeddings", "rows": row_count, "dimension": 32, "k": 4, "sites": 4}
+        run_command("generate", output_directory=directory, on_read=True, **generate_options)
         report = run_job(directory, tmp_path / f"output-{row_count}", k=4, **options).report
         assert report["point_count"] == row_count
         return report["seeding"]["read_size_bytes"]
