@@ -10,6 +10,6 @@ that it carried.
 **Fix.** The identity includes the server's system identifier, `FILE.commits` has the epoch of the last confirmation,
 and a record of an acknowledged version marks the store as restored.
 
-**Test.** The last three tests of `tests/interfaces/test_restore.py`.
+**Test.** `test_every_restore_to_a_new_server_needs_a_confirmation` and the two tests after it.
 
 **Cost.** `pg_upgrade` changes the identifier, and needs `confirm-restore`.

@@ -9,6 +9,7 @@ import pytest
 from deployment import Deployment
 from fleet import Fleet, make_rows
 
+import coreset
 from harness.product import run_command
 from history.postgresql import PostgresqlServer
 from polling import wait_until
@@ -287,3 +288,40 @@ def test_ingest_reveals_that_the_job_store_is_empty(deployment):
     deployment.restart_nodes("main")
     deployment.ingest_rows("a", make_rows(30))
     deployment.expect_refusal(RESTORE_MESSAGE, excluded_sites=["b"])
+
+
+@with_sqlite
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no node that saw the later ingest keeps any evidence")
+def test_volume_snapshots_of_the_job_store_and_the_only_later_writer_need_a_confirmation(deployment):
+    deployment.back_up_job_store()
+    commits_path = deployment.sqlite_path.with_name("jobs.sqlite.commits")
+    commits = commits_path.read_bytes()
+    deployment.back_up_directory("a", deployment.directory / "data/a")
+    deployment.ingest_rows("a", make_rows(30))
+    deployment.stop_node("main")
+    commits_path.write_bytes(commits)
+    deployment.restore_directory("a", deployment.directory / "data/a")
+    deployment.restore_job_store()
+    deployment.expect_refusal(RESTORE_MESSAGE)
+
+
+TOO_MANY_NAME_BYTES = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a selection omits at most 512 bytes"
+)
+
+
+@pytest.mark.parametrize("name_size", [10, pytest.param(100, marks=TOO_MANY_NAME_BYTES)])
+def test_holder_that_missed_many_drops_serves_a_job_pinned_between_them(fleet, name_size):
+    names = [str(day) * name_size for day in range(8)]
+    for day, name in enumerate(names):
+        fleet.ingest_rows(Fleet.A, make_rows(10, day), partition=name)
+        fleet.ingest_rows(Fleet.B, make_rows(10, day), partition=name, replica_of=Fleet.A)
+    fleet.set_node_state(Fleet.B, "cut")
+    coreset.drop_partitions(names[:6], site=Fleet.A, config_path=fleet.config_path)
+    job_id = fleet.run_job(allow_empty_sites=True)["job_id"]
+    coreset.drop_partitions(names[6], site=Fleet.A, config_path=fleet.config_path)
+    fleet.run_command("site-collect", site=Fleet.B)
+    assert len(list(fleet.get_disk(Fleet.B).rglob("*.rows"))) == 2
+    fleet.set_node_state(Fleet.B, "up")
+    fleet.set_node_state(Fleet.A, "cut")
+    assert fleet.finish_job(fleet.client.rerun_job(job_id))["rerun"]["is_identical"]
