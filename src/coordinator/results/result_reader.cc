@@ -78,6 +78,12 @@ class StoredCoresetReader final : public ResultReader {
       for (const std::size_t row : parts.back().row_indexes) clusters.push_back(part_clusters[row]);
     }
     WeightedPoints sample = assemble_sample(parts, stored_.dimension(), make_calibrator(clusters));
+    // The anchors' weights precede calibration, and the whole coreset has no sampling error for them to correct.
+    if (end_fraction - first_fraction == 1) {
+      sample.weights.clear();
+      for (const SampledPart& part : parts) sample.weights.append_range(part.weights);
+      sample.points.resize_rows(sample.weights.size());
+    }
     scale_values(sample.points.get_mutable_view(), 1 / stored_.value_scale());
     sample.weights.append_range(decode_weights(stored_.parts_size()));
     visit_appended_rows([&](MatrixView rows) {
