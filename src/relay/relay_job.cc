@@ -54,6 +54,7 @@ bool RelayJob::merge_log(const proto::LogSuffix& suffix, proto::RelayReply& repl
 }
 
 std::string RelayJob::compute_payload(const proto::RelayCall& call, const proto::RelayRequest& request) {
+  for (const proto::SiteHolders& holders : call.prepare().late_holders()) client_.add_holders(holders);
   StepContext context{.request = request,
                       .access = {.epoch = call.epoch(),
                                  .call_number = call.call_number(),

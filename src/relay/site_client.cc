@@ -62,6 +62,10 @@ SiteClient::SiteClient(std::string job_id, Transport& transport, Runtime& runtim
 
 void SiteClient::append_log_entry(std::string entry) { state_.lock()->seed_log.append_entry(std::move(entry)); }
 
+void SiteClient::add_holders(const proto::SiteHolders& holders) {
+  state_.lock()->sites[holders.site()].late_holders.insert_range(holders.holders());
+}
+
 std::string SiteClient::exchange_bytes(const HolderCall& call, const std::string& request) {
   const std::uint64_t reserved_bytes = compute_call_byte_bound(request.size() + call.options.max_reply_bytes);
   const Milliseconds start_time = runtime_.get_monotonic_time();
@@ -144,6 +148,9 @@ std::vector<std::string> SiteClient::list_holders(const std::string& site, const
   if (version.holders().empty()) return {site};
   std::vector<std::string> holders(version.holders().begin(), version.holders().end());
   const auto state = state_.lock();
+  for (const std::string& holder : state->sites[site].late_holders) {
+    if (!std::ranges::contains(holders, holder)) holders.push_back(holder);
+  }
   const std::vector<std::string>& serving = state->sites[site].serving_holders;
   if (!serving.empty()) std::ranges::rotate(holders, std::ranges::find(holders, serving.back()));
   // The byte limit may allow only the first call, so a failing holder must not stay first.

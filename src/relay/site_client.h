@@ -44,6 +44,8 @@ class SiteClient {
   SiteClient(std::string job_id, Transport& transport, Runtime& runtime);
 
   void append_log_entry(std::string entry);
+  // Lets `holders` answer for their site too, after those that a request's version names.
+  void add_holders(const proto::SiteHolders& holders);
 
   // Makes one attempt, adding the seeds that the site lacks if `request` has a setup, and returns the payload.
   // Any of the holders in the request's version may answer. Call it only from the body given to fill_slots.
@@ -93,6 +95,7 @@ class SiteClient {
   struct SiteState {
     Milliseconds last_reply_time{};
     std::map<std::string, HolderState> holders;
+    std::set<std::string> late_holders;
     std::vector<std::string> serving_holders;  // The latest is last, and is asked first.
     bool has_answered = false;                 // Since the last BlockedStatus that listed the site.
     bool has_replica = false;

@@ -157,6 +157,10 @@ class JobLifecycle {
   VersionSelection store_versions(const proto::JobRecord& record);
   // Passes the restore detector each version and job in the holders' replies that the store lacks.
   void report_lost_writes(const std::string& dataset, const proto::VersionList& pinned);
+  // Returns a job's `versions` with the holders that can serve them now.
+  VersionSelection select_current_holders(const std::string& dataset, const proto::VersionList& versions);
+  // See JobDependencies.
+  std::vector<proto::SiteHolders> find_late_holders(ActiveJob& job, const std::vector<std::string>& sites);
   // Sleeps briefly. Throws kDeadlineExceeded once the job's site_timeout_seconds have passed since its submission.
   void wait_for_nodes(ActiveJob& job, const proto::JobRecord& record, std::vector<proto::BlockingNode> nodes);
   void compute_job(ActiveJob& job, const proto::JobRecord& record);

@@ -8,6 +8,7 @@
 #include "coordinator/lifecycle/holder_check.h"
 #include "coordinator/lifecycle/job_admission.h"
 #include "coordinator/lifecycle/job_lifecycle.h"
+#include "coordinator/lifecycle/late_holders.h"
 #include "coordinator/lifecycle/version_selection.h"
 
 namespace coreset {
@@ -32,13 +33,41 @@ Error make_timeout_error(const proto::JobParameters& parameters, const std::vect
 
 }  // namespace
 
+VersionSelection JobLifecycle::select_current_holders(const std::string& dataset, const proto::VersionList& versions) {
+  return select_holders(config_, get_catalog().get_snapshot(dataset),
+                        add_late_holders(get_catalog(), dataset, versions));
+}
+
+std::vector<proto::SiteHolders> JobLifecycle::find_late_holders(ActiveJob& job, const std::vector<std::string>& sites) {
+  std::unique_lock lock(mutex_);
+  const std::string dataset = job.record.specification().parameters().dataset();
+  proto::VersionList stored;
+  for (const proto::SiteVersion& version : job.record.versions().versions()) {
+    if (version.partition_count() > 0 && std::ranges::contains(sites, version.site())) *stored.add_versions() = version;
+  }
+  lock.unlock();
+  proto::VersionList current;
+  job.context.retry_operation([&] { current = select_current_holders(dataset, stored).versions; });
+  std::vector<proto::SiteHolders> late_holders;
+  for (const auto& [before, after] : std::views::zip(stored.versions(), current.versions())) {
+    proto::SiteHolders added;
+    added.set_site(after.site());
+    for (const std::string& holder : after.holders()) {
+      if (!std::ranges::contains(before.holders(), holder)) added.add_holders(holder);
+    }
+    if (!added.holders().empty()) late_holders.push_back(std::move(added));
+  }
+  return late_holders;
+}
+
 VersionSelection JobLifecycle::store_versions(const proto::JobRecord& record) {
   const proto::JobSpecification& specification = record.specification();
   if (!record.has_fixed_versions() && is_restore_unconfirmed()) return {.late_sites = {describe_restore()}};
   // See get_retention and enforce_revocations, which rely on this lock.
   const std::scoped_lock lock(write_mutex_);
-  const CatalogSnapshot catalog = store_.get_catalog().get_snapshot(specification.parameters().dataset());
-  VersionSelection selection = record.has_fixed_versions() ? select_holders(config_, catalog, record.versions())
+  const std::string& dataset = specification.parameters().dataset();
+  const CatalogSnapshot catalog = store_.get_catalog().get_snapshot(dataset);
+  VersionSelection selection = record.has_fixed_versions() ? select_current_holders(dataset, record.versions())
                                                            : select_versions(config_, catalog, specification);
   if (!record.has_fixed_versions() && selection.late_sites.empty()) {
     selection.late_sites = list_sites_with_dropped_partitions(catalog, specification);
@@ -84,7 +113,7 @@ std::vector<proto::BlockingNode> JobLifecycle::try_pin_job(ActiveJob& job, const
     if (is_restored) nodes.push_back(describe_restore());
     return nodes;
   };
-  const std::vector<proto::BlockingNode> nodes = list_nodes();
+  std::vector<proto::BlockingNode> nodes = list_nodes();
   for (auto remaining = nodes; !remaining.empty(); remaining = list_nodes()) wait_for_nodes(job, record, remaining);
   if (!nodes.empty() || confirmation.epoch == 0) return nodes;
   std::set<HolderKey> holders(std::from_range, pinned.versions() | std::views::transform(get_holder_key));

@@ -113,7 +113,8 @@ void JobLifecycle::run_stage(ActiveJob& job, const proto::JobRecord& record) {
                         .stop_token = job.stop_source.get_token(),
                         .reserve_reservoirs = std::bind_front(&JobLifecycle::reserve_reservoirs, this, std::ref(job)),
                         .max_message_row_count = config_.limits.max_message_row_count,
-                        .submit_unix_time = Milliseconds(record.submit_unix_ms())}));
+                        .submit_unix_time = Milliseconds(record.submit_unix_ms()),
+                        .find_late_holders = std::bind_front(&JobLifecycle::find_late_holders, this, std::ref(job))}));
   };
   if (is_final_state(record.state())) {
     store_.delete_checkpoints(job.job_id);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <boost/scope/scope_exit.hpp>
+#include <ranges>
 
 #include "base/hash.h"
 #include "base/message.h"
@@ -271,6 +272,11 @@ void RegionClient::prepare_payload(Request& request) {
   call.set_transfer_id(request.payload.id);
   proto::PrepareCall& prepare = *call.mutable_prepare();
   prepare.set_site_wait_ms(static_cast<std::uint32_t>(request.site_wait.count()));
+  if (!request.blocked_status.sites().empty()) {
+    const std::vector<proto::SiteHolders> late_holders = operation_.dependencies.find_late_holders(
+        {std::from_range, request.blocked_status.sites() | std::views::transform(&proto::BlockingNode::node)});
+    prepare.mutable_late_holders()->Assign(late_holders.begin(), late_holders.end());
+  }
   if (request.upload.id == 0 && request.operation.ByteSizeLong() <= upload_window_.get_inline_limit()) {
     *prepare.mutable_request() = request.operation;
   } else {

@@ -32,6 +32,9 @@ struct JobDependencies {
   std::uint32_t max_message_row_count = 0;
   // The origin of the steps' times.
   Milliseconds submit_unix_time{0};
+  // Returns the holders of `sites` that have stored the job's rows since it selected its versions. Thread-safe.
+  std::function<std::vector<proto::SiteHolders>(const std::vector<std::string>& sites)> find_late_holders =
+      [](const std::vector<std::string>&) { return std::vector<proto::SiteHolders>(); };
 };
 
 // Runs the protocol for one job. After a crash, a new runner with the same context resumes from the job's blobs.

@@ -1,0 +1,31 @@
+#include "coordinator/lifecycle/late_holders.h"
+
+#include <algorithm>
+
+#include "coordinator/lifecycle/version_selection.h"
+
+namespace coreset {
+
+proto::VersionList add_late_holders(Catalog& catalog, const std::string& dataset, proto::VersionList versions) {
+  const CatalogSnapshot snapshot = catalog.get_snapshot(dataset);
+  std::optional<std::map<std::string, std::vector<proto::Partition>>> earlier_partitions;
+  for (proto::SiteVersion& version : *versions.mutable_versions()) {
+    const proto::CatalogSite* site = find_site(snapshot, version.site());
+    if (site == nullptr || version.partition_count() == 0) continue;
+    const proto::SiteVersion newest = select_partitions(*site, version.first_partition(), version.last_partition());
+    const auto has_selection = [&](const proto::CatalogHolder& holder) {
+      if (newest.digest() == version.digest()) return std::ranges::contains(newest.holders(), holder.name());
+      if (!earlier_partitions) earlier_partitions = catalog.load_partitions(dataset, versions);
+      return std::ranges::all_of((*earlier_partitions)[version.site()],
+                                 std::bind_front(contains_partition, std::cref(holder.partitions())));
+    };
+    for (const proto::CatalogHolder& holder : site->holders()) {
+      if (!std::ranges::contains(version.holders(), holder.name()) && has_selection(holder)) {
+        version.add_holders(holder.name());
+      }
+    }
+  }
+  return versions;
+}
+
+}  // namespace coreset

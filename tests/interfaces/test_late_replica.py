@@ -1,0 +1,37 @@
+"""A replica that ingests a job's rows after the job has selected its versions."""
+
+import pytest
+from fleet import Fleet, make_rows
+
+from polling import wait_until
+
+A, B, C = Fleet.SITES
+
+
+def ingest_replica(fleet, row_count, partition):
+    fleet.ingest_rows(B, make_rows(row_count), partition=partition, replica_of=A)
+
+
+def test_rerun_and_assign_use_it_after_the_site_has_changed(fleet):
+    fleet.ingest_everywhere(30, partition="day1")
+    source = fleet.run_job()
+    ingest_replica(fleet, 30, "day1")
+    fleet.ingest_rows(A, make_rows(40), partition="day2")
+    ingest_replica(fleet, 40, "day2")
+    fleet.set_node_state(A, "cut")
+    labels = fleet.finish_job(fleet.client.assign_labels(source["job_id"], site_timeout_seconds=30))
+    assert labels["point_count"] == 90
+    assert fleet.finish_job(fleet.client.rerun_job(source["job_id"]))["digest"] == source["digest"]
+
+
+@pytest.mark.parametrize("has_site_changed", [False, True])
+def test_blocked_job_continues_at_it(fleet, has_site_changed):
+    fleet.ingest_everywhere(30, partition="day1")
+    expected_digest = fleet.run_job()["digest"]
+    fleet.set_node_state(A, "cut")
+    job = fleet.client.submit_job(2, site_timeout_seconds=60)
+    wait_until(lambda: fleet.client.get_job(job["job_id"])["blocking_nodes"])
+    if has_site_changed:
+        fleet.ingest_rows(A, make_rows(40), partition="day2")
+    ingest_replica(fleet, 30, "day1")
+    assert fleet.finish_job(job)["digest"] == expected_digest
