@@ -138,6 +138,9 @@ class JobLifecycle {
                               const std::string& initial_centers, const RecordUpdate& check_new_job);
   proto::JobRecord insert_derived_job(const std::string& parent_job_id, proto::JobRecord record,
                                       const std::string& idempotency_key, const std::string& initial_centers);
+  // Returns the job that the same request has created under the key. Building its record again may fail or differ once
+  // the sites have changed.
+  std::optional<proto::JobRecord> find_repeated_job(const std::string& idempotency_key, std::uint64_t request_checksum);
   [[nodiscard]] proto::JobRecord get_parent_job(const std::string& job_id);
   // Like get_job, but also returns a deleted job.
   [[nodiscard]] proto::JobRecord get_record(const std::string& job_id);

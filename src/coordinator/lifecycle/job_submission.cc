@@ -1,7 +1,10 @@
 // JobLifecycle's operations that create a job.
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "base/feature_names.h"
+#include "base/hash.h"
 #include "base/partition_digest.h"
 #include "coordinator/lifecycle/active_job.h"
 #include "coordinator/lifecycle/job_admission.h"
@@ -26,6 +29,22 @@ void check_same_request(const proto::JobRecord& stored, const proto::JobRecord& 
               stored.is_deleted() ? "was deleted" : "has other parameters");
 }
 
+std::uint64_t compute_request_checksum(const proto::JobParameters& parameters, const Float64Matrix* initial_centers) {
+  const Float64MatrixView centers = initial_centers != nullptr ? initial_centers->get_view() : Float64MatrixView();
+  return compute_checksum(fmt::format("submit {} {} {}", centers.row_count,
+                                      compute_checksum(view_bytes(centers.get_values())),
+                                      parameters.SerializeAsString()));
+}
+
+std::uint64_t compute_request_checksum(const std::string& source_job_id, const AssignOptions& options) {
+  // Does not compile unless it names every option.
+  const auto& [timeout_seconds, sites, excluded_sites, uses_newest_versions, dataset, first_partition, last_partition,
+               allow_empty_sites, comparison_job_id] = options;
+  return compute_checksum(fmt::format(
+      "assign {}", std::tie(source_job_id, timeout_seconds, sites, excluded_sites, uses_newest_versions, dataset,
+                            first_partition, last_partition, allow_empty_sites, comparison_job_id)));
+}
+
 std::vector<std::string> list_feature_columns(const proto::DatasetSchema& schema) {
   if (!schema.vector_column().empty()) return {schema.vector_column()};
   return {std::from_range, schema.feature_names()};
@@ -48,9 +67,12 @@ std::string attach_initial_centers(const Float64Matrix* centers, proto::JobRecor
 proto::JobRecord JobLifecycle::submit_job(const proto::JobParameters& parameters, const std::string& idempotency_key,
                                           const Float64Matrix* initial_centers,
                                           const std::vector<std::string>& initial_feature_names) {
+  const std::uint64_t checksum = compute_request_checksum(parameters, initial_centers);
+  if (auto job = find_repeated_job(idempotency_key, checksum)) return *std::move(job);
   validate_name("dataset", parameters.dataset());
   const CatalogSnapshot catalog = get_catalog().get_snapshot(parameters.dataset());
   proto::JobRecord record;
+  record.set_request_checksum(checksum);
   *record.mutable_specification() = make_specification(config_, catalog, parameters);
   const std::string blob = attach_initial_centers(initial_centers, record);
   return insert_job(std::move(record), idempotency_key, blob, [&](proto::JobRecord& job) {
@@ -71,7 +93,10 @@ proto::JobRecord JobLifecycle::submit_job(const proto::JobParameters& parameters
 }
 
 proto::JobRecord JobLifecycle::rerun_job(const std::string& original_job_id, const std::string& idempotency_key) {
+  const std::uint64_t checksum = compute_checksum("rerun " + original_job_id);
+  if (auto job = find_repeated_job(idempotency_key, checksum)) return *std::move(job);
   proto::JobRecord record = make_rerun_record(config_, get_catalog(), get_parent_job(original_job_id));
+  record.set_request_checksum(checksum);
   const bool has_initial_centers = !record.specification().parameters().initial_centers_digest().empty();
   return insert_derived_job(
       original_job_id, std::move(record), idempotency_key,
@@ -80,9 +105,11 @@ proto::JobRecord JobLifecycle::rerun_job(const std::string& original_job_id, con
 
 proto::JobRecord JobLifecycle::submit_assign_job(const std::string& source_job_id, const AssignOptions& options,
                                                  const std::string& idempotency_key) {
-  return insert_derived_job(source_job_id,
-                            make_assign_record(config_, get_catalog(), get_parent_job(source_job_id), options),
-                            idempotency_key, "");
+  const std::uint64_t checksum = compute_request_checksum(source_job_id, options);
+  if (auto job = find_repeated_job(idempotency_key, checksum)) return *std::move(job);
+  proto::JobRecord record = make_assign_record(config_, get_catalog(), get_parent_job(source_job_id), options);
+  record.set_request_checksum(checksum);
+  return insert_derived_job(source_job_id, std::move(record), idempotency_key, "");
 }
 
 proto::JobRecord JobLifecycle::submit_recluster_job(const std::string& source_job_id, const ReclusterOptions& options,
@@ -99,6 +126,19 @@ proto::JobRecord JobLifecycle::submit_recluster_job(const std::string& source_jo
   const std::string blob = attach_initial_centers(initial_centers, record);
   check_initial_feature_names(initial_feature_names, list_feature_columns(record.schema()));
   return insert_derived_job(source_job_id, std::move(record), idempotency_key, blob);
+}
+
+std::optional<proto::JobRecord> JobLifecycle::find_repeated_job(const std::string& idempotency_key,
+                                                                std::uint64_t request_checksum) {
+  if (idempotency_key.empty()) return std::nullopt;
+  validate_name("idempotency_key", idempotency_key);
+  const std::scoped_lock lock(write_mutex_);
+  load_jobs_locked();
+  const auto job = store_.find_job_by_key(idempotency_key);
+  if (!job || !is_key_retained(*job) || job->is_deleted() || job->request_checksum() != request_checksum) {
+    return std::nullopt;
+  }
+  return write_record([&] { return *job; });
 }
 
 proto::JobRecord JobLifecycle::get_parent_job(const std::string& job_id) {

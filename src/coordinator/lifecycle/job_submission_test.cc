@@ -25,12 +25,32 @@ TEST_F(JobSubmissionTest, KeyOfAnAssignJobConflictsWithAnotherChoiceOfVersions) 
   EXPECT_THAT([&] { assign_rows(pinned, "newest"); }, throws_conflict);
 }
 
+TEST_F(JobSubmissionTest, RepeatedRequestReturnsItsJobAfterTheSitesHaveChanged) {
+  const std::string source_id = run_job().specification().job_id();
+  proto::JobParameters parameters = make_parameters();
+  parameters.add_excluded_sites("west/2");
+  const auto send_requests = [&] {
+    const AssignOptions options{.site_timeout_seconds = 20, .sites = {"west/0"}};
+    return std::vector{submit_job(parameters, "submit"),
+                       lifecycle->rerun_job(source_id, "rerun").specification().job_id(),
+                       lifecycle->submit_assign_job(source_id, options, "assign").specification().job_id()};
+  };
+  config.regions[1].sites.push_back({.name = "west/2"});
+  const std::vector<std::string> expected_ids = send_requests();
+  config.regions[1].sites.pop_back();
+  run_jobs();
+  lifecycle->retire_site("default", "west/1", true);
+  EXPECT_EQ(send_requests(), expected_ids);
+}
+
 TEST_F(JobSubmissionTest, InsertThatCommitsAfterTheLookupOfItsRetryKeepsTheKey) {
   proto::JobRecord late = store->get_job(submit_job());
   const auto commit_after_lookup = [&](const char* key) {
     late.mutable_specification()->set_job_id(key);
     late.set_idempotency_key(key);
-    database.after_next_read = [&] { store->insert_job(late); };
+    database.before_write = [&, is_committed = false]() mutable {
+      if (!std::exchange(is_committed, true)) store->insert_job(late);
+    };
   };
   commit_after_lookup("first");
   EXPECT_EQ(submit_job(make_parameters(), "first"), "first");
