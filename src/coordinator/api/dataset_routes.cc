@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/message.h"
+#include "base/partition_digest.h"
 #include "coordinator/lifecycle/job_admission.h"
 #include "coordinator/lifecycle/version_selection.h"
 
@@ -185,6 +186,16 @@ HttpResponse get_holder_retention(const Call& call) {
 Json encode_full_report(Catalog& catalog, const proto::JobRecord& record) {
   Json report = encode_report(record);
   auto partitions = catalog.load_partitions(record.specification().parameters().dataset(), record.versions());
+  for (const proto::SiteVersion& version : record.versions().versions()) {
+    // No checksum covers the columns that select a version's partitions.
+    const std::vector<proto::Partition>& listed = partitions[version.site()];
+    if (version.partition_count() > 0 && compute_partition_list_digest(listed) != version.digest()) {
+      throw Error(ErrorCode::kDataLoss,
+                  "cannot list the partitions in version={} of site={}: the job store's {} entries differ from the "
+                  "job's partition_count={} or digest; restore the job store from a backup",
+                  version.version(), version.site(), listed.size(), version.partition_count());
+    }
+  }
   for (Json& version : report.at("versions")) {
     Json& entries = version["partitions"] = Json::array();
     for (const proto::Partition& partition : partitions[version.at("site")]) {
