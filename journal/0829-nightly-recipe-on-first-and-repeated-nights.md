@@ -10,6 +10,6 @@ time, so one key came with two sets of parameters.
 **Fix.** The commands omit the options and the drop where they do not apply. The example takes the warm start from the
 job that has its key, if there is one.
 
-**Test.** `tests/interfaces/test_nightly_example.py`.
+**Test.** `tests/interfaces/test_nightly_recipe.py` and `test_nightly_example.py`.
 
 **Cost.** None.
