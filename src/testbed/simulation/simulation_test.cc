@@ -67,7 +67,8 @@ TEST_P(SeedRangeTest, SeedsKeepEveryInvariantAndReachEveryFaultAndPath) {
 }
 
 TEST(SimulationTest, EstimateAboveEpsilonGivesTheSameEnlargedCoresetUnderFaults) {
-  EventCounts events = run_seeds(0, 2 * kWorkloadCount, MomentFault::kLowCost, "--moment-fault low-cost");
+  // Few workloads need a second attempt, and a seed that loses a site ends before it.
+  EventCounts events = run_seeds(0, 4 * kWorkloadCount, MomentFault::kLowCost, "--moment-fault low-cost");
 
   EXPECT_GT(events["path: enlarged coreset"], 0);
   EXPECT_GT(events["fault: coordinator crash"], 0);
