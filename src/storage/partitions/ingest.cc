@@ -4,7 +4,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
+#include <map>
 #include <set>
 
 #include "base/error.h"
@@ -319,26 +321,58 @@ class Ingest {
     report_.added_partitions.emplace_back(entry.name());
   }
 
+  // The stored path of a file in `directory` starts with one of these, unless it is a link into a directory of that
+  // name.
+  [[nodiscard]] std::array<std::string, 2> list_path_prefixes(const std::filesystem::path& directory) const {
+    return {context_.get_file_system().resolve_path(directory) / "", std::filesystem::absolute(directory) / ""};
+  }
+
   void check_same_directory(const PartitionTask& task, std::uint64_t old_row_count) const {
     if (task.input->directory.empty() || old_row_count == 0 || options_.should_replace || options_.should_purge) return;
-    const std::string prefix = context_.get_file_system().resolve_path(task.input->directory) / "";
-    // Symbolic links may lead out of the directory.
+    const auto prefixes = list_path_prefixes(task.input->directory);
     std::set<std::string_view> input_paths;
     for (const proto::Extent& extent : task.staged.entry.layout().extents())
       input_paths.insert(get_source_file(extent).path());
+    const auto is_from_directory = [&](const proto::Extent& extent) {
+      const std::string_view path = get_source_file(extent).path();
+      return extent.row_count() == 0 || input_paths.contains(path) ||
+             std::ranges::any_of(prefixes, [&](const std::string& prefix) { return path.starts_with(prefix); });
+    };
     // The catalog has no directories, so this holder's contents of the name tell, even if they are stale.
     const proto::PartitionEntry* stored =
         find_partition(list_current_partitions(writer_.get_manifest()), task.input->name);
-    for (const proto::Extent& extent :
-         (stored != nullptr ? *stored : proto::PartitionEntry::default_instance()).layout().extents()) {
-      const std::string_view path = get_source_file(extent).path();
-      if (path.starts_with(prefix) || input_paths.contains(path)) return;
+    if (stored != nullptr && stored->row_count() > 0 &&
+        std::ranges::all_of(stored->layout().extents(), is_from_directory)) {
+      return;
     }
     throw Error(ErrorCode::kConflict,
                 "cannot ingest {} into dataset={:?}: it would replace the row_count={} of partition={}, which came "
                 "from another directory or holder; "
                 "pass --partition with that name to replace them, or with a new name to keep them",
                 task.input->directory.string(), options_.dataset, old_row_count, task.input->name);
+  }
+
+  // A directory's files supersede the earlier ones, so those must not stay in a partition of another name.
+  void check_directories_are_disjoint(const PartitionList& held) const {
+    std::multimap<std::string_view, std::string_view> names_by_path;
+    for (const proto::PartitionEntry* entry : held) {
+      if (names_.contains(entry->name())) continue;
+      for (const proto::Extent& extent : entry->layout().extents()) {
+        if (extent.row_count() > 0) names_by_path.emplace(get_source_file(extent).path(), entry->name());
+      }
+    }
+    for (const PartitionTask& task : tasks_) {
+      if (task.input->directory.empty() || !std::ranges::contains(report_.added_partitions, task.input->name)) continue;
+      for (const std::string& prefix : list_path_prefixes(task.input->directory)) {
+        const auto match = names_by_path.lower_bound(prefix);
+        if (match == names_by_path.end() || !match->first.starts_with(prefix)) continue;
+        throw Error(
+            ErrorCode::kConflict,
+            "cannot ingest {} as partition={} into dataset={:?}: partition={} has rows from that directory, such "
+            "as those of {}; ingest that partition again, drop it, or pass --partition to keep both",
+            task.input->directory.string(), task.input->name, options_.dataset, match->second, match->first);
+      }
+    }
   }
 
   void check_keeps_rows(std::string_view subject, std::uint64_t old_row_count, std::uint64_t new_row_count) const {
@@ -369,8 +403,9 @@ class Ingest {
       }
     }
     *draft_.get_manifest().mutable_schema() = schema_;
-    if (options_.key.empty())
-      check_files_are_new(writer_.list_held_partitions(draft_.get_manifest()), changed_partitions_, options_.dataset);
+    const PartitionList held = writer_.list_held_partitions(draft_.get_manifest());
+    if (options_.key.empty()) check_files_are_new(held, changed_partitions_, options_.dataset);
+    check_directories_are_disjoint(held);
   }
 
   const IngestOptions& options_;
