@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "base/hash.h"
 #include "base/partition_digest.h"
 #include "job_store/record_merge.h"
 
@@ -40,6 +41,23 @@ bool is_successor(const proto::SiteVersion& version, const proto::CatalogHolder&
          (recorded.version() == 0 || version.store_id() == recorded.store_id());
 }
 
+std::uint64_t compute_column_name_checksum(const proto::DatasetSchema& schema) {
+  return compute_checksum(schema.vector_column(), schema.feature_name_checksum());
+}
+
+// Whether the holder repeats its names for stored rows whose columns an ingest at another holder has since renamed.
+bool has_outdated_column_names(const proto::CatalogSite& site, const PartitionMap& partitions,
+                               const proto::SiteRecord& record) {
+  const proto::CatalogHolder* holder = find_holder(site, record.holder());
+  const std::uint64_t checksum = compute_column_name_checksum(record.schema());
+  return holder != nullptr && holder->column_name_checksum() == checksum &&
+         !describe_schema_difference(record.schema(), site.schema()).empty() &&
+         checksum != compute_column_name_checksum(site.schema()) &&
+         std::ranges::any_of(partitions | std::views::values, [&](const proto::Partition& partition) {
+           return partition.row_count() > 0 && contains_partition(site.partitions(), partition);
+         });
+}
+
 proto::CatalogHolder& update_holder(proto::CatalogSite& site, const proto::SiteRecord& record) {
   auto& holders = *site.mutable_holders();
   if (find_holder(site, record.holder()) == nullptr) {
@@ -50,6 +68,7 @@ proto::CatalogHolder& update_holder(proto::CatalogSite& site, const proto::SiteR
   if (!is_same_commit(holder.version(), record.version())) holder.clear_discarded_version();
   holder.set_order(std::max(get_recorded_order(holder), record.order()));
   *holder.mutable_version() = record.version();
+  holder.set_column_name_checksum(compute_column_name_checksum(record.schema()));
   holder.clear_partitions();
   for (const proto::Partition& partition : record.partitions()) *holder.add_partitions() = extract_identity(partition);
   return holder;
@@ -65,9 +84,14 @@ void set_partitions(proto::CatalogSite& site, const PartitionMap& partitions, co
   const bool has_rows_of_others = std::ranges::any_of(partitions | std::views::values, [&](const auto& partition) {
     return partition.row_count() > 0 && !contains_partition(record.partitions(), partition);
   });
-  if (!has_rows_of_others) {
+  const bool adds_rows = std::ranges::any_of(partitions | std::views::values, [&](const auto& partition) {
+    return partition.row_count() > 0 && !contains_partition(site.partitions(), partition);
+  });
+  const bool is_outdated = has_outdated_column_names(site, partitions, record);
+  if (!has_rows_of_others && !is_outdated) {
     *site.mutable_schema() = record.schema();
-  } else if (const auto difference = describe_schema_difference(record.schema(), site.schema()); !difference.empty()) {
+  } else if (const auto difference = describe_schema_difference(record.schema(), site.schema());
+             !difference.empty() && (adds_rows || !is_outdated)) {
     throw Error(ErrorCode::kConflict, "{} as at the site's other holders", difference);
   }
   site.clear_partitions();

@@ -2,8 +2,9 @@
 
 import numpy as np
 import pytest
-from fleet import Fleet, make_rows
+from fleet import Fleet, make_rows, write_table
 
+import coreset
 from harness.product import CommandError
 
 A, B, C = Fleet.SITES
@@ -51,3 +52,38 @@ def test_linked_directory_replaces_its_partition_after_a_file_is_removed(fleet, 
     (tmp_path / "export/first/rows.npy").unlink()
     fleet.run_command("ingest", tmp_path / "dt=1", site=A)
     assert count_job_rows(fleet) == 20
+
+
+def write_columns(path, names, row_count=20):
+    return write_table(path, **dict(zip(names, make_rows(row_count).T, strict=True)))
+
+
+def get_feature_names(fleet):
+    return "".join(fleet.run_job(allow_empty_sites=True)["feature_names"])
+
+
+@pytest.mark.parametrize("options", [{"partition": "1"}, {"replace": True}])
+def test_corrected_column_names_are_stored(fleet, tmp_path, options):
+    path = tmp_path / "day.parquet"
+    fleet.run_json("ingest", write_columns(path, "yxz"), site=A, key="first", **options)
+    with pytest.raises(CommandError, match='feature column 0 is "x", expected "y"'):
+        fleet.run_json("ingest", write_columns(path, "xyz"), site=A, key="first", **options)
+    assert fleet.run_json("ingest", path, site=A, **options)["duplicate_version"] is None
+    assert fleet.run_json("ingest", path, site=A, **options)["duplicate_version"] == 2
+    fleet.run_json("ingest", write_columns(tmp_path / "next.parquet", "xyz", 30), site=A, partition="2")
+    assert get_feature_names(fleet) == "xyz"
+
+
+def test_replica_does_not_restore_the_earlier_column_names(fleet, tmp_path):
+    replica = {"site": B, "replica_of": A}
+    for holder in ({"site": A}, replica):
+        fleet.ingest_rows(source=write_columns(tmp_path / "1.parquet", "yxz"), partition="1", **holder)
+        fleet.ingest_rows(source=write_columns(tmp_path / "2.parquet", "yxz", 30), partition="2", **holder)
+    fleet.ingest_rows(A, write_columns(tmp_path / "1.parquet", "xyz"), partition="1", replace=True)
+    fleet.run_command("site-collect", site=B)
+    assert get_feature_names(fleet) == "xyz"
+    with pytest.raises(coreset.ConflictError, match="feature columns differ"):
+        fleet.ingest_rows(source=write_columns(tmp_path / "3.parquet", "yxz", 40), partition="3", **replica)
+    fleet.ingest_rows(source=tmp_path / "1.parquet", partition="1", **replica)
+    fleet.ingest_rows(source=write_columns(tmp_path / "3.parquet", "xyz", 40), partition="3", **replica)
+    assert count_job_rows(fleet) == 60

@@ -74,6 +74,11 @@ void VersionDraft::update_layout(const proto::PartitionEntry& entry) {
   has_changes_ = true;
 }
 
+void VersionDraft::set_schema(const proto::DatasetSchema& schema) {
+  has_changes_ |= schema.SerializeAsString() != manifest_.schema().SerializeAsString();
+  *manifest_.mutable_schema() = schema;
+}
+
 void VersionDraft::purge_partitions(const PartitionFilter& should_purge) {
   std::set<PartitionKey> current_keys;
   for (const auto* entry : list_current_partitions(manifest_)) current_keys.insert(make_partition_key(*entry));

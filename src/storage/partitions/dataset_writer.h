@@ -34,6 +34,7 @@ class VersionDraft {
   void add_partition(proto::PartitionEntry entry);
   // Gives the current partition of the same name and contents the layout of `entry`, in all its versions.
   void update_layout(const proto::PartitionEntry& entry);
+  void set_schema(const proto::DatasetSchema& schema);
   // Considers only the contents that no current partition has.
   void purge_partitions(const PartitionFilter& should_purge);
 

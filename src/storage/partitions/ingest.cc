@@ -130,6 +130,12 @@ class Ingest {
     const std::optional<DuplicateIngest> duplicate =
         find_duplicate_ingest(writer_.get_manifest(), held_, partitions, options_);
     if (duplicate) {
+      // No digest covers the names of the columns.
+      proto::DatasetSchema stored_schema = writer_.get_manifest().schema();
+      if (!duplicate->partitions.empty()) {
+        merge_schema(schema_, fmt::format("the rows of version={} again", duplicate->version), options_.dataset,
+                     stored_schema);
+      }
       // A user may delete the inputs after any acknowledged ingest.
       verify_partitions(duplicate->partitions);
       report_.duplicate_version = intent.repeated_version = duplicate->version;
@@ -402,7 +408,7 @@ class Ingest {
         if (extent.has_registered()) report_.registered_row_count += extent.row_count();
       }
     }
-    *draft_.get_manifest().mutable_schema() = schema_;
+    draft_.set_schema(schema_);
     const PartitionList held = writer_.list_held_partitions(draft_.get_manifest());
     if (options_.key.empty()) check_files_are_new(held, changed_partitions_, options_.dataset);
     check_directories_are_disjoint(held);
