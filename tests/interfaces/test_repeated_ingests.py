@@ -87,3 +87,21 @@ def test_replica_does_not_restore_the_earlier_column_names(fleet, tmp_path):
     fleet.ingest_rows(source=tmp_path / "1.parquet", partition="1", **replica)
     fleet.ingest_rows(source=write_columns(tmp_path / "3.parquet", "xyz", 40), partition="3", **replica)
     assert count_job_rows(fleet) == 60
+
+
+@pytest.mark.parametrize("has_later_partition", [False, True])
+def test_ingest_repairs_a_damaged_row_for_new_jobs_and_reruns(fleet, tmp_path, has_later_partition):
+    write_rows(tmp_path / "data/dt=1", 100)
+    fleet.run_command("ingest", tmp_path / "data", site=A)
+    job = fleet.run_job(allow_empty_sites=True)
+    (path,) = fleet.get_disk(A).rglob("*.rows")
+    contents = bytearray(path.read_bytes())
+    contents[-1] ^= 1
+    path.write_bytes(contents)
+    if has_later_partition:
+        fleet.ingest_rows(A, make_rows(20), partition="2")
+        fleet.run_command("ingest", tmp_path / "data/dt=1", site=A, partition="1")
+    else:
+        fleet.run_command("ingest", tmp_path / "data", site=A, replace=True)
+    assert fleet.finish_job(fleet.client.rerun_job(job["job_id"]))["digest"] == job["digest"]
+    assert count_job_rows(fleet) == (120 if has_later_partition else 100)

@@ -43,6 +43,13 @@ bool completes_without_data_loss(const std::function<void()>& operation) {
   }
 }
 
+// Whether the store has any file of the partition besides its index.
+bool has_data_files(const proto::PartitionLayout& layout) {
+  return layout.has_weights() || std::ranges::any_of(layout.extents(), [](const proto::Extent& extent) {
+           return extent.has_copy_offset_bytes() || extent.displaced_row_count() > 0;
+         });
+}
+
 // Whether the store's files of `left` would also serve `right`, which has the same digest.
 bool has_same_stored_files(const proto::PartitionLayout& left, const proto::PartitionLayout& right) {
   std::set<proto::Extent::StorageCase> storage_cases;
@@ -230,10 +237,19 @@ class Ingest {
     for (RowBatch batch; reader->read_batch(batch);) continue;
   }
 
+  // With should_replace, which is a remedy for damage, the files in the store are read. Registered ones have no repair.
   [[nodiscard]] bool can_skip(const PartitionTask& task) const {
-    return options_.skips_unchanged_files && task.stored != nullptr &&
-           has_unchanged_inputs(context_.get_file_system(), *task.stored, *task.input, options_) &&
-           completes_without_data_loss([&] { Snapshot(context_, {}, schema_, {task.stored}).check_files(); });
+    if (!options_.skips_unchanged_files || task.stored == nullptr ||
+        !has_unchanged_inputs(context_.get_file_system(), *task.stored, *task.input, options_)) {
+      return false;
+    }
+    return completes_without_data_loss([&] {
+      if (options_.should_replace && has_data_files(task.stored->layout())) {
+        verify_partitions({task.stored});
+      } else {
+        Snapshot(context_, {}, schema_, {task.stored}).check_files();
+      }
+    });
   }
 
   void stage_partitions() {

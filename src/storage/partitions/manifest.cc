@@ -97,6 +97,16 @@ const proto::PartitionEntry* find_unavailable_partition(const PartitionList& par
   return match == partitions.end() ? nullptr : *match;
 }
 
+PartitionList find_newest_copies(const proto::Manifest& manifest, PartitionList partitions) {
+  for (const proto::PartitionEntry*& partition : partitions) {
+    for (const proto::PartitionEntry& entry :
+         std::ranges::equal_range(manifest.partitions(), partition->name(), {}, &proto::PartitionEntry::name)) {
+      if (entry.has_layout() && !entry.is_purged() && entry.digest() == partition->digest()) partition = &entry;
+    }
+  }
+  return partitions;
+}
+
 std::optional<std::uint64_t> find_selected_version(const proto::Manifest& manifest,
                                                    const proto::SiteVersion& selection) {
   const bool has_range = !selection.first_partition().empty() || !selection.last_partition().empty();

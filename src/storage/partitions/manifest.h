@@ -59,6 +59,9 @@ std::set<PartitionKey> list_purged_partitions(const proto::Manifest& manifest);
 // Returns the first partition that is garbage collected, or null. A purged one is collected once the purge is recorded.
 const proto::PartitionEntry* find_unavailable_partition(const PartitionList& partitions);
 
+// Replaces each partition by the newest available entry with its name and contents, which may repair a damaged one.
+PartitionList find_newest_copies(const proto::Manifest& manifest, PartitionList partitions);
+
 // Returns a version whose selected partitions have the digest of `selection`: the newest one in which they are all
 // available, if there is one.
 std::optional<std::uint64_t> find_selected_version(const proto::Manifest& manifest,

@@ -181,8 +181,9 @@ std::shared_ptr<const Snapshot> SegmentStore::open_snapshot(const std::string& d
   const StoreContext context = locate_dataset(dataset);
   const proto::Manifest manifest = context.directory.load_manifest(site_);
   const std::uint64_t version = is_empty_selection(selection) ? 0 : resolve_selection(context, manifest, selection);
-  return std::make_shared<Snapshot>(context, selection, manifest.schema(),
-                                    list_selected_partitions(manifest, version, selection));
+  return std::make_shared<Snapshot>(
+      context, selection, manifest.schema(),
+      find_newest_copies(manifest, list_selected_partitions(manifest, version, selection)));
 }
 
 void SegmentStore::check_epoch(std::uint64_t epoch) {
