@@ -84,6 +84,7 @@ class FileSplitter {
       part_.labels.assign_range(std::span(labels.labels).subspan(first, count));
       part_.distances.assign_range(std::span(labels.distances).subspan(first, count));
       part_.file_row_indexes.assign_range(std::span(rows.file_row_indexes).subspan(first, count));
+      if (!file.has_row_indexes) part_.file_row_indexes.clear();
       if (!rows.ids.empty()) part_.ids.assign_range(std::span(rows.ids).subspan(first, count) | std::views::as_rvalue);
       append_batch_(part_);
       file.row_count -= count;

@@ -67,6 +67,8 @@ struct IngestRequest {
 struct IngestedFile {
   std::string name;
   std::uint64_t row_count = 0;
+  // Whether the rows' indexes in the file are known.
+  bool has_row_indexes = true;
 
   bool operator==(const IngestedFile&) const = default;
 };

@@ -56,6 +56,12 @@ PartitionList list_current_partitions(const proto::Manifest& manifest);
 // Omits contents that were ingested again after their purge.
 std::set<PartitionKey> list_purged_partitions(const proto::Manifest& manifest);
 
+// Whether release 0.1.0 copied the extent's rows. It recorded neither skipped rows nor rounding errors, and left no
+// file with either in place.
+inline bool is_format_1_copy(const proto::PartitionLayout& layout, const proto::Extent& extent) {
+  return !layout.has_reader_options() && extent.has_copy_offset_bytes();
+}
+
 // Returns the first partition that is garbage collected, or null. A purged one is collected once the purge is recorded.
 const proto::PartitionEntry* find_unavailable_partition(const PartitionList& partitions);
 

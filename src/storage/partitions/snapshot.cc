@@ -130,8 +130,10 @@ std::vector<ColumnRounding> Snapshot::get_column_rounding() const {
 std::vector<IngestedFile> Snapshot::list_files() const {
   std::vector<IngestedFile> files;
   for (const auto& partition : partitions_) {
-    for (const proto::Extent& extent : partition->get_entry().layout().extents()) {
-      if (extent.row_count() > 0) files.push_back({std::string(extent.name()), extent.row_count()});
+    const proto::PartitionLayout& layout = partition->get_entry().layout();
+    for (const proto::Extent& extent : layout.extents()) {
+      if (extent.row_count() == 0) continue;
+      files.push_back({std::string(extent.name()), extent.row_count(), !is_format_1_copy(layout, extent)});
     }
   }
   return files;

@@ -1,0 +1,67 @@
+"""Facts that release 0.1.0 did not store. It wrote `upgrade-1`, with these datasets at one site:
+
+skipped        make_skipped_rows(), with --skip-invalid-rows
+times          make_time_rows()
+replaced-disk  three ingests and a job on version 3; an empty disk and site-accept; the same rows as version 1
+"""
+
+import shutil
+from pathlib import Path
+
+import numpy as np
+import pytest
+from fixture_values import CLUSTER_OPTIONS, read_labels
+
+import coreset
+from harness.product import BINARY_DIRECTORY, run_command
+
+SITE = "region-0/site-0"
+
+
+def make_skipped_rows():
+    return np.array([[0, 0], [np.nan, 1], [10, 0], [20, 0], [30, 0]], dtype=np.float32)
+
+
+def make_time_rows():
+    """Unix times in 40 bursts that are narrower than the spacing of float32."""
+    random = np.random.default_rng(0)
+    rows = random.normal(size=(400, 2))
+    rows[:, 0] = 1.7e9 + 86400 * random.integers(40, size=400) + 20 * rows[:, 0]
+    return rows
+
+
+@pytest.fixture
+def cluster(tmp_path, monkeypatch):
+    monkeypatch.setenv("CORESET_PROGRAM", str(BINARY_DIRECTORY / "coreset"))
+    directory = shutil.copytree(Path(__file__).parent / "upgrade-1/cluster", tmp_path / "cluster")
+    with coreset.LocalCluster(directory, **CLUSTER_OPTIONS) as cluster:
+        run_command("site-collect", config=cluster.config_path, site=SITE)
+        yield cluster
+
+
+def run_job(cluster, dataset, k):
+    job = cluster.client.submit_job(k, dataset=dataset, allow_empty_sites=True, site_timeout_seconds=60)
+    return cluster.client.wait_for_job(job["job_id"])["job_id"]
+
+
+def ingest_rows(cluster, dataset, rows, site=SITE, **options):
+    path = cluster.config_path.with_name("input.npy")
+    np.save(path, rows)
+    return coreset.ingest_rows(path, site=site, dataset=dataset, config_path=cluster.config_path, **options)
+
+
+def test_labels_have_no_file_row_until_the_rows_are_ingested_again(cluster, tmp_path):
+    def list_file_rows():
+        job = cluster.client.assign_labels(run_job(cluster, "skipped", 2))
+        return read_labels(cluster, cluster.client.wait_for_job(job["job_id"])["job_id"], SITE, tmp_path)["file_row"]
+
+    ingest_rows(cluster, "skipped", np.ones((2, 2)), partition="day")
+    assert list_file_rows() == [None, None, None, None, 0, 1]
+    ingest_rows(cluster, "skipped", make_skipped_rows(), replace=True, skip_invalid_rows=True)
+    assert list_file_rows() == [0, 2, 3, 4]
+
+
+def test_append_at_a_new_replica_replaces_no_upgraded_partition(cluster):
+    with pytest.raises(coreset.ConflictError, match=r"lacks the current partition=\+00000001"):
+        ingest_rows(cluster, "skipped", np.ones((2, 2)), site=cluster.site_names[1], replica_of=SITE)
+    assert cluster.client.fetch_report(run_job(cluster, "skipped", 2))["point_count"] == 4
