@@ -8,6 +8,9 @@
 
 namespace coreset {
 
+// The mean squared error of rounding to float32, over the squared value.
+inline constexpr double kFloat32Distortion = 0x1p-50;
+
 // What rounding to float32 did to one column. With e = source value - rounded value, and w = the row's weight:
 struct ColumnRounding {
   double error_sum = 0;          // The sum of w * e.

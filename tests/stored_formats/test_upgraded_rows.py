@@ -65,3 +65,11 @@ def test_append_at_a_new_replica_replaces_no_upgraded_partition(cluster):
     with pytest.raises(coreset.ConflictError, match=r"lacks the current partition=\+00000001"):
         ingest_rows(cluster, "skipped", np.ones((2, 2)), site=cluster.site_names[1], replica_of=SITE)
     assert cluster.client.fetch_report(run_job(cluster, "skipped", 2))["point_count"] == 4
+
+
+def test_job_is_refused_if_the_unrecorded_rounding_may_exceed_its_clusters(cluster):
+    run_job(cluster, "times", 4)
+    with pytest.raises(coreset.CoresetError, match="float32 rounds column_index=0"):
+        run_job(cluster, "times", 40)
+    ingest_rows(cluster, "times", make_time_rows().astype(np.float32), replace=True)
+    run_job(cluster, "times", 40)

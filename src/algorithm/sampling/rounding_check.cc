@@ -13,8 +13,6 @@ namespace {
 
 // The share of ε that rounding may take if all errors point at the centers. Independent errors take ε²/16.
 constexpr double kRoundingShare = 0.5;
-// The mean squared error of rounding to float32, over the squared value.
-constexpr double kFloat32Distortion = 0x1p-50;
 // Sketches only steer the sampling, so their errors may be this share of the cost.
 constexpr double kMaxSketchRoundingShare = 0.5;
 constexpr std::size_t kMaxNameSizeBytes = 48;
@@ -85,12 +83,13 @@ void check_rounding_errors(const proto::JobSetup& job, const MeasureOutcome& mea
   const auto index = find_unresolved_column(rounding, moments.weight, units, cost, kRoundingShare * job.epsilon());
   if (!index) return;
   const std::string name = columns.empty() ? "" : columns[static_cast<int>(*index)].name();
-  throw Error(ErrorCode::kInvalidArgument,
-              "cannot cluster accurately with k={} and epsilon={}: float32 rounds {} by about {:.2g}, which is too "
-              "much for clusters of cost={:.3g}; subtract a large offset from the column, remove it, or lower k",
-              job.k(), job.epsilon(),
-              name.empty() ? fmt::format("column_index={}", *index) : fmt::format("column={:?}", name),
-              std::sqrt(rounding[*index].squared_error_sum / moments.weight), cost);
+  throw Error(
+      ErrorCode::kInvalidArgument,
+      "cannot cluster accurately with k={} and epsilon={}: float32 rounds {} by about {:.2g}, which is too "
+      "much for clusters of cost={:.3g}; subtract a large offset from the column, remove it, or lower k. If release "
+      "0.1.0 ingested the rows, the error is an estimate; ingest them again with --replace to measure it",
+      job.k(), job.epsilon(), name.empty() ? fmt::format("column_index={}", *index) : fmt::format("column={:?}", name),
+      std::sqrt(rounding[*index].squared_error_sum / moments.weight), cost);
 }
 
 }  // namespace coreset

@@ -1,11 +1,15 @@
 #include "storage/partitions/snapshot.h"
 
 #include <algorithm>
+#include <cmath>
+#include <functional>
 #include <map>
 #include <numeric>
 
 #include "base/error.h"
+#include "base/float_rounding.h"
 #include "base/parallel.h"
+#include "sample_index/index_format.h"
 #include "storage/partitions/extent_scan.h"
 #include "storage/partitions/id_file.h"
 #include "storage/partitions/stored_partition.h"
@@ -24,6 +28,18 @@ IdType find_id_type(Partitions partitions) {
   std::uint32_t id_type = 0;
   for (const auto& partition : partitions) id_type = std::max(id_type, partition->get_entry().layout().id_type());
   return static_cast<IdType>(id_type);
+}
+
+// Adds the errors that the rows have if their source had more digits than float32. A constant column is only
+// translated.
+void add_estimated_rounding(const ColumnMoments& moments, std::span<ColumnRounding> columns) {
+  for (std::size_t index = 0; index < moments.scatters.size(); ++index) {
+    if (moments.scatters[index] == 0) continue;
+    const double square_sum = moments.scatters[index] + moments.weight * moments.means[index] * moments.means[index];
+    // At this spacing even distinct integers merge.
+    const bool has_merged_values = get_float_spacing(static_cast<float>(std::sqrt(square_sum / moments.weight))) > 1;
+    columns[index] += {.squared_error_sum = kFloat32Distortion * square_sum, .has_merged_values = has_merged_values};
+  }
 }
 
 class SnapshotReader final : public RowReader {
@@ -123,6 +139,14 @@ std::vector<ColumnRounding> Snapshot::get_column_rounding() const {
       columns.resize(version_.dimension());
       columns[index++] += {column.error_sum(), column.squared_error_sum(), column.has_merged_values()};
     }
+  }
+  for (const SnapshotSegment& segment : list_segments()) {
+    const proto::PartitionLayout& layout = partitions_[find_partition(segment.first_row)]->get_entry().layout();
+    if (std::ranges::none_of(layout.extents(), std::bind_front(is_format_1_copy, std::cref(layout)))) continue;
+    SegmentSummary summary = decode_summary(segment.summary);
+    merge_moments(summary.inliers, summary.outliers);
+    columns.resize(version_.dimension());
+    add_estimated_rounding(summary.inliers, columns);
   }
   return columns;
 }

@@ -33,7 +33,7 @@ class Snapshot final : public SegmentSource {
   [[nodiscard]] const proto::SiteVersion& get_version() const { return version_; }
   // Empty if the columns have no names.
   [[nodiscard]] std::vector<std::string> get_feature_names() const;
-  // One entry per column, or none if float32 holds every source value exactly.
+  // One entry per column, or none if float32 holds every source value exactly. Estimated for rows that format 1 copied.
   [[nodiscard]] std::vector<ColumnRounding> get_column_rounding() const;
   // Returns the input files that have rows, in row order.
   [[nodiscard]] std::vector<IngestedFile> list_files() const;
