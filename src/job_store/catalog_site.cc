@@ -148,7 +148,11 @@ void apply_purges(proto::CatalogSite& site, const proto::SiteRecord& record, con
   const auto is_purged = [&](const proto::Partition& partition) {
     return !is_current(partition) && !spared_contents.contains({partition.name(), partition.digest()});
   };
-  const int previous_count = site.purged_size();
+  const auto count_unnamed = [](const auto& partitions) {
+    return std::ranges::count_if(partitions,
+                                 [](const auto& entry) { return entry.name().starts_with(kUnnamedPrefix); });
+  };
+  const auto previous_count = count_unnamed(site.purged());
   for (const proto::Partition& partition : record.purged()) {
     if (is_purged(partition)) add_purged_partition(site, partition);
   }
@@ -157,10 +161,11 @@ void apply_purges(proto::CatalogSite& site, const proto::SiteRecord& record, con
     add_purged_partition(site, lifetime.partition);
     add_revocation(site, proto::Revocation::CAUSE_PURGE, lifetime);
   }
-  if (site.purged_size() == previous_count) return;
-  add_revocation(
-      site, proto::Revocation::CAUSE_PURGE,
-      {.added_version = 1, .removed_version = std::min(site.last_unlisted_version() + 1, site.version().version())});
+  // The versions of job store version 1 have only unnamed partitions, but no record tells which.
+  const bool purges_all_unnamed = purge_orders[""] > 0 && count_unnamed(site.partitions()) == 0;
+  if (count_unnamed(site.purged()) == previous_count && !purges_all_unnamed) return;
+  add_revocation(site, proto::Revocation::CAUSE_PURGE,
+                 {.removed_version = std::min(site.last_unlisted_version() + 1, site.version().version())});
 }
 
 // Applies a retirement to the partitions that the catalog did not know at the time.
@@ -391,8 +396,7 @@ proto::CatalogSite apply_retirement(const proto::CatalogSite& site, bool should_
     result.mutable_version()->set_row_count(0);
     result.mutable_version()->set_version(site.version().version() + 1);
   }
-  add_revocation(result, should_purge ? proto::Revocation::CAUSE_PURGE : proto::Revocation::CAUSE_RETIREMENT,
-                 {.added_version = 1});
+  add_revocation(result, should_purge ? proto::Revocation::CAUSE_PURGE : proto::Revocation::CAUSE_RETIREMENT, {});
   if (should_purge) {
     for (const PartitionLifetime& lifetime : load_history()) add_purged_partition(result, lifetime.partition);
     proto::Removal removal;
@@ -428,13 +432,16 @@ proto::SiteRetention describe_partitions(const proto::CatalogSite& site, std::ui
 }
 
 const proto::Revocation* find_revocation(const proto::CatalogSite& site, const proto::SiteVersion& version) {
+  // Job store version 1 counted no partitions, and reused version numbers after an acceptance, even down to 0.
+  const std::uint64_t number =
+      version.partition_count() == 0 ? std::min(version.version(), site.last_unlisted_version()) : version.version();
   const proto::Revocation* found = nullptr;
   for (const proto::Revocation& revocation : site.revocations()) {
     const bool is_selected =
         revocation.partition().empty() ||
         is_partition_selected(revocation.partition(), version.first_partition(), version.last_partition());
-    if (!is_selected || version.row_count() == 0 || version.version() < revocation.first_version() ||
-        version.version() >= revocation.end_version()) {
+    if (!is_selected || version.row_count() == 0 || number < revocation.first_version() ||
+        number >= revocation.end_version()) {
       continue;
     }
     if (revocation.cause() == proto::Revocation::CAUSE_PURGE) return &revocation;

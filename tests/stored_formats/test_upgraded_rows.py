@@ -5,6 +5,7 @@ times          make_time_rows()
 replaced-disk  three ingests and a job on version 3; an empty disk and site-accept; the same rows as version 1
 """
 
+import json
 import shutil
 from pathlib import Path
 
@@ -73,3 +74,27 @@ def test_job_is_refused_if_the_unrecorded_rounding_may_exceed_its_clusters(clust
         run_job(cluster, "times", 40)
     ingest_rows(cluster, "times", make_time_rows().astype(np.float32), replace=True)
     run_job(cluster, "times", 40)
+
+
+def purge_partition(cluster, dataset, name):
+    options = {"site": SITE, "dataset": dataset, "config_path": cluster.config_path}
+    return coreset.drop_partitions(name, purge=True, **options)["affected_job_ids"]
+
+
+def test_purge_of_a_named_partition_spares_the_upgraded_version(cluster):
+    job_id = run_job(cluster, "skipped", 2)
+    ingest_rows(cluster, "skipped", np.ones((2, 2)), partition="day")
+    assert purge_partition(cluster, "skipped", "day") == []
+    rerun_job_id = cluster.client.wait_for_job(cluster.client.rerun_job(job_id)["job_id"])["job_id"]
+    assert set(purge_partition(cluster, "skipped", "+00000001")) == {job_id, rerun_job_id}
+
+
+@pytest.mark.parametrize("is_retirement", [False, True])
+def test_purge_lists_a_job_whose_version_number_was_reused(cluster, is_retirement):
+    (job,) = cluster.client.list_jobs()
+    if is_retirement:
+        output = run_command("site-retire", site=SITE, purge=True, json=True, config=cluster.config_path)
+        job_ids = json.loads(output)["affected_job_ids"]
+    else:
+        job_ids = purge_partition(cluster, "replaced-disk", "+00000001")
+    assert job_ids == [job["job_id"]]

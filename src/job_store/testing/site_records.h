@@ -30,6 +30,7 @@ inline proto::SiteRecord make_site_record(const std::string& site, std::uint64_t
   record.mutable_version()->set_version(version);
   record.mutable_version()->set_digest(compute_partition_list_digest(record.partitions()));
   record.mutable_version()->set_row_count(10 * partitions.size());
+  record.mutable_version()->set_partition_count(static_cast<std::uint32_t>(partitions.size()));
   return record;
 }
 
