@@ -87,6 +87,13 @@ class Catalog::DatasetState {
     erase_claim({record.version().site(), record.holder()});
   }
 
+  void release_reservations(const std::string& site) {
+    const std::scoped_lock lock(mutex_);
+    for (auto claim = claims_.upper_bound({site, ""}); claim != claims_.end() && claim->first.first == site;) {
+      erase_claim((claim++)->first);
+    }
+  }
+
   // Held across a site's write and the matching change in memory.
   [[nodiscard]] std::mutex& get_write_mutex(const std::string& site) {
     const std::scoped_lock lock(mutex_);
@@ -334,6 +341,7 @@ void Catalog::retire_site(const std::string& dataset, const std::string& site, b
     return apply_retirement(previous, should_purge, load_history);
   };
   write_site(dataset, site, retire, {});
+  load_dataset(dataset).release_reservations(site);
 }
 
 }  // namespace coreset

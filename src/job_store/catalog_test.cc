@@ -299,5 +299,18 @@ TEST_P(CatalogTest, EveryWriteOfAnEarlierEpochIsFenced) {
   EXPECT_THAT(get_catalog().get_snapshot("data"), IsEmpty());
 }
 
+TEST_P(CatalogTest, RetirementReleasesTheReservationOfAnInterruptedIngest) {
+  const auto make_record = [](const std::string& site) {
+    proto::SiteRecord record = make_site_record(site, 1, {"1:x"});
+    record.mutable_partitions(0)->mutable_files(0)->set_id_file_checksum(7);
+    return record;
+  };
+  get_catalog().reserve_version("data", make_record("a"));
+  expect_conflict(make_record("b"), "site=a has the rows and IDs");
+  get_catalog().retire_site("data", "a", false);
+  record_version(make_record("b"));
+  EXPECT_EQ(get_catalog().find_site("data", "b")->partitions_size(), 1);
+}
+
 }  // namespace
 }  // namespace coreset
