@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <set>
 #include <unordered_map>
 
 #include "base/error.h"
@@ -54,8 +55,9 @@ class Catalog::DatasetState {
     return entry == sites_.end() ? nullptr : entry->second;
   }
 
-  void set_site(const std::string& name, const proto::CatalogSite& site) {
+  void set_site(const std::string& name, const proto::CatalogSite& site, bool has_new_partitions = false) {
     const std::scoped_lock lock(mutex_);
+    if (has_new_partitions) changed_sites_.insert(name);
     const bool has_rows = site.partitions().empty()
                               ? site.version().row_count() > 0
                               : std::ranges::any_of(site.partitions(), &proto::Partition::row_count);
@@ -63,13 +65,17 @@ class Catalog::DatasetState {
     sites_[name] = std::make_shared<const proto::CatalogSite>(site);
   }
 
-  // Throws kConflict if `record` contradicts another site's version or reservation.
-  void reserve_record(const proto::SiteRecord& record) {
+  // Throws kConflict if `record` contradicts another site's version or reservation. If a restore has lost `record`, the
+  // versions that no command has changed under this leader may be outdated, and do not count.
+  void reserve_record(const proto::SiteRecord& record, bool is_lost_record) {
     const std::string& site = record.version().site();
     const proto::DatasetSchema schema = record.version().row_count() > 0 ? record.schema() : proto::DatasetSchema();
     const std::scoped_lock lock(mutex_);
+    const auto is_binding = [&](const Owner& owner) {
+      return owner.first != site && (!is_lost_record || !owner.second.empty() || changed_sites_.contains(owner.first));
+    };
     for (const auto& [owner, claim] : claims_) {
-      if (owner.first == site) continue;
+      if (!is_binding(owner)) continue;
       const std::string difference = describe_schema_difference(schema, claim.schema);
       if (!difference.empty()) throw Error(ErrorCode::kConflict, "{} as at site={}", difference, owner.first);
     }
@@ -77,7 +83,7 @@ class Catalog::DatasetState {
     const auto entry = sites_.find(site);
     for (const proto::Partition& partition : record.partitions()) {
       if (entry != sites_.end() && contains_partition(entry->second->partitions(), partition)) continue;
-      for (const proto::PartitionFile& file : partition.files()) check_file_unclaimed(site, file);
+      for (const proto::PartitionFile& file : partition.files()) check_file_unclaimed(file, is_binding);
     }
     set_claim({site, record.holder()}, schema, record.partitions());
   }
@@ -119,9 +125,10 @@ class Catalog::DatasetState {
     }
   }
 
-  void check_file_unclaimed(const std::string& site, const proto::PartitionFile& file) const {
+  void check_file_unclaimed(const proto::PartitionFile& file,
+                            const std::function<bool(const Owner&)>& is_binding) const {
     for (auto [entry, end] = file_owners_.equal_range(file.id_file_checksum()); entry != end; ++entry) {
-      if (entry->second->first == site) continue;
+      if (!is_binding(*entry->second)) continue;
       throw Error(ErrorCode::kConflict,
                   "site={} has the rows and IDs of file={} already; remove them there first, or use --replica-of",
                   entry->second->first, file.name());
@@ -154,6 +161,7 @@ class Catalog::DatasetState {
   // Guards all other members, and is never held during I/O.
   mutable std::mutex mutex_;
   CatalogSnapshot sites_;
+  std::set<std::string> changed_sites_;
   std::map<Owner, Claim> claims_;
   // Indexes the file checksums of claims_.
   std::unordered_multimap<std::uint64_t, const Owner*> file_owners_;
@@ -260,6 +268,7 @@ proto::CatalogSite Catalog::lock_site(Transaction& transaction, const std::strin
 void Catalog::write_site(const std::string& dataset, const std::string& site, const SiteUpdate& update,
                          const proto::SiteRecord& record) {
   proto::CatalogSite result;
+  bool has_new_partitions = false;
   database_.run_write_transaction([&](Transaction& transaction) {
     // Gives the first write a row to lock, since an attempt that timed out may still be about to commit.
     transaction.execute_deferred("INSERT INTO catalog_sites VALUES ($1, $2, 0, $3, $4) ON CONFLICT DO NOTHING",
@@ -268,6 +277,8 @@ void Catalog::write_site(const std::string& dataset, const std::string& site, co
     const proto::CatalogSite previous = lock_site(transaction, dataset, site);
     const PartitionHistory history(transaction, dataset, site);
     result = update(previous, [&] { return history.load_lifetimes(); });
+    has_new_partitions =
+        compute_partition_list_digest(result.partitions()) != compute_partition_list_digest(previous.partitions());
     result.mutable_version()->set_site(site);
     const std::string value = result.SerializeAsString();
     if (value == previous.SerializeAsString()) return;
@@ -277,7 +288,7 @@ void Catalog::write_site(const std::string& dataset, const std::string& site, co
         {dataset, site, compute_sql_checksum(value), SqlBytes{value}});
     history.write_changes(previous, result, record);
   });
-  load_dataset(dataset).set_site(site, result);
+  load_dataset(dataset).set_site(site, result, has_new_partitions);
 }
 
 void Catalog::reserve_record(const std::string& dataset, const proto::SiteRecord& record, const SiteUpdate& update) {
@@ -293,7 +304,9 @@ void Catalog::reserve_record(const std::string& dataset, const proto::SiteRecord
   }
   // Rows that job store version 1 accepted may contradict another site's. Refusing their list would prevent the repair.
   const bool is_first_listing = site && result.version().version() == site->last_unlisted_version();
-  if (!result.is_retired() && !is_first_listing) state.reserve_record(current);
+  const proto::CatalogHolder* holder = site ? find_holder(*site, record.holder()) : nullptr;
+  const bool is_lost_record = record.is_acknowledged() && (holder == nullptr || !holder->has_discarded_version());
+  if (!result.is_retired() && !is_first_listing) state.reserve_record(current, is_lost_record);
 }
 
 void Catalog::reserve_version(const std::string& dataset, const proto::SiteRecord& record) {

@@ -51,7 +51,8 @@ class Catalog {
   // Throws as record_version would. Until the holder's next call, this leader refuses what conflicts with `record`.
   void reserve_version(const std::string& dataset, const proto::SiteRecord& record);
   // Both throw kConflict if the schema differs from another site's, or if another site has one of the files with IDs.
-  // See also apply_record and apply_acceptance. The second also repairs damaged entries.
+  // A version that a restore has lost is compared only with what this leader has recorded. See also apply_record and
+  // apply_acceptance. The second also repairs damaged entries.
   void record_version(const std::string& dataset, const proto::SiteRecord& record);
   void accept_version(const std::string& dataset, const proto::SiteRecord& record);
   void retire_site(const std::string& dataset, const std::string& site, bool should_purge);

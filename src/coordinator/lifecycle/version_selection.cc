@@ -102,12 +102,33 @@ void check_sites_covered(const CatalogSnapshot& catalog, const proto::JobSpecifi
   }
 }
 
-// Ingest refuses a file with IDs that another site has, but job store version 1 accepted it.
-void check_upgraded_files_distinct(const CatalogSnapshot& catalog, const proto::VersionList& versions) {
+// Ingest refuses other columns, but a version that a restore has lost may have them. ID types affect no result.
+void check_schemas_match(const CatalogSnapshot& catalog, const proto::VersionList& versions) {
+  // An unnamed column matches any, so each distinct schema is compared.
+  std::vector<std::pair<std::string_view, proto::DatasetSchema>> distinct_schemas;
+  std::set<std::string> encoded_schemas;
+  for (const proto::SiteVersion& version : versions.versions()) {
+    const proto::CatalogSite* site = find_site(catalog, version.site());
+    if (site == nullptr || version.row_count() == 0) continue;
+    proto::DatasetSchema schema = site->schema();
+    schema.clear_id_type();
+    if (!encoded_schemas.insert(schema.SerializeAsString()).second) continue;
+    for (const auto& [name, expected] : distinct_schemas) {
+      const std::string difference = describe_schema_difference(schema, expected);
+      check_argument(difference.empty(),
+                     "site={}: {} as at site={}; run `coreset site-accept` at both, or replace the rows of one",
+                     version.site(), difference, name);
+    }
+    distinct_schemas.emplace_back(version.site(), std::move(schema));
+  }
+}
+
+// Ingest refuses a file with IDs that another site has, but job store version 1 accepted it, and so does a restore.
+void check_files_distinct(const CatalogSnapshot& catalog, const proto::VersionList& versions) {
   std::map<std::uint64_t, std::string_view> owners;
   for (const proto::SiteVersion& version : versions.versions()) {
     const proto::CatalogSite* site = find_site(catalog, version.site());
-    if (site == nullptr || site->last_unlisted_version() == 0) continue;
+    if (site == nullptr) continue;
     for (const proto::Partition& partition : site->partitions()) {
       if (!is_partition_selected(partition.name(), version.first_partition(), version.last_partition())) continue;
       for (const proto::PartitionFile& file : partition.files()) {
@@ -262,7 +283,8 @@ VersionSelection select_versions(const ClusterConfig& config, const CatalogSnaps
       if (!reason.empty()) selection.late_sites.push_back(make_blocking_node(name, reason));
     }
   }
-  check_upgraded_files_distinct(catalog, selection.versions);
+  check_schemas_match(catalog, selection.versions);
+  check_files_distinct(catalog, selection.versions);
   keep_reachable_holders(config, catalog, selection);
   return selection;
 }
