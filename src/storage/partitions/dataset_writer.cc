@@ -28,6 +28,20 @@ bool has_registered_files(const proto::PartitionEntry& entry) {
   return std::ranges::any_of(entry.layout().extents(), &proto::Extent::has_registered);
 }
 
+// Returns the index files, first those of removed partitions; or none if the newest version neither drops nor purges.
+std::vector<std::filesystem::path> list_expendable_indexes(const DatasetDirectory& directory,
+                                                           const proto::Manifest& manifest) {
+  std::vector<std::filesystem::path> paths;
+  std::vector<std::filesystem::path> later_paths;
+  for (const proto::PartitionEntry& entry : manifest.partitions()) {
+    if (!entry.has_layout()) continue;
+    const bool is_removed = entry.removed_version() == get_newest_version(manifest) || entry.is_purged();
+    (is_removed ? paths : later_paths).push_back(directory.get_data_path(entry.file_id(), kIndexExtension));
+  }
+  if (!paths.empty()) paths.append_range(later_paths);
+  return paths;
+}
+
 PartitionFilter make_purge_filter(const proto::SiteRetention& retention) {
   std::set<PartitionKey> keys = collect_partition_keys(retention.purged());
   for (const proto::Partition& partition : retention.current()) keys.erase(make_partition_key(partition));
@@ -262,17 +276,34 @@ void DatasetWriter::sync_partitions(const PartitionList& partitions) const {
   for (const std::filesystem::path& directory : directories) file_system.sync_directory(directory);
 }
 
-void DatasetWriter::write_manifest(proto::Manifest manifest) {
+std::filesystem::path DatasetWriter::write_temporary_file(std::string_view bytes,
+                                                          std::span<const std::filesystem::path> cache_paths) const {
+  FileSystem& file_system = context_.get_file_system();
+  while (true) {
+    auto path = context_.directory.get_data_path(context_.runtime.generate_identifier(), kTemporaryExtension);
+    try {
+      const std::unique_ptr<File> file = file_system.create_file(path);
+      file->write_at(0, bytes);
+      file->sync_contents();
+      return path;
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kResourceExhausted) throw;
+      file_system.remove_file(path);
+      if (cache_paths.empty()) throw;
+    }
+    file_system.remove_file(cache_paths.front());
+    cache_paths = cache_paths.subspan(1);
+  }
+}
+
+void DatasetWriter::write_manifest(proto::Manifest manifest, std::span<const std::filesystem::path> cache_paths) {
   const DatasetDirectory& directory = context_.directory;
   FileSystem& file_system = context_.get_file_system();
   const std::string bytes = encode_manifest(manifest);
   const std::filesystem::path path = directory.get_manifest_path(get_newest_version(manifest));
   // Decoding first ensures that a manifest beyond the format's limits is never stored.
   decode_manifest(bytes, path.string());
-  const auto temporary_path = directory.get_data_path(context_.runtime.generate_identifier(), kTemporaryExtension);
-  const std::unique_ptr<File> file = file_system.create_file(temporary_path);
-  file->write_at(0, bytes);
-  file->sync_contents();
+  const std::filesystem::path temporary_path = write_temporary_file(bytes, cache_paths);
   // A rename that fails may have had its effect, so the new partitions' files must stay.
   manifest_ = std::move(manifest);
   file_system.rename_file(temporary_path, path);
@@ -295,7 +326,10 @@ void DatasetWriter::commit_version(VersionDraft draft, const CommandIntent& inte
   }
   sync_partitions(new_partitions);
   registry_.reserve_version(make_record(manifest, intent));
-  write_manifest(std::move(manifest));
+  // Only a recorded removal frees space, so it must succeed on a full disk.
+  const auto cache_paths = new_partitions.empty() ? list_expendable_indexes(context_.directory, manifest)
+                                                  : std::vector<std::filesystem::path>();
+  write_manifest(std::move(manifest), cache_paths);
 }
 
 void DatasetWriter::mark_acknowledged() {

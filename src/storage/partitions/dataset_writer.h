@@ -108,7 +108,10 @@ class DatasetWriter {
   void apply_catalog_removals();
   void complete_manifest(proto::Manifest& manifest) const;
   void sync_partitions(const PartitionList& partitions) const;
-  void write_manifest(proto::Manifest manifest);
+  // Returns the path of a new, synced file. While the disk is full, both remove one of `cache_paths` after another.
+  [[nodiscard]] std::filesystem::path write_temporary_file(std::string_view bytes,
+                                                           std::span<const std::filesystem::path> cache_paths) const;
+  void write_manifest(proto::Manifest manifest, std::span<const std::filesystem::path> cache_paths = {});
   std::vector<std::string> record_version(const CommandIntent& intent);
   void mark_acknowledged();
 

@@ -207,5 +207,28 @@ TEST_F(PartitionTest, ReplicaServesTheSameIndexAndFollowsDropsAndPurgesThatItMis
   EXPECT_FALSE(holder.has_stored_bytes("shopper-2"));
 }
 
+TEST_F(PartitionTest, DropAndPurgeSucceedOnAFullDisk) {
+  ingest_partition("empty", Matrix(0, kDimension));
+  for (std::uint64_t day = 1; day <= 3; ++day) ingest_partition(std::to_string(day), make_rows(100, day));
+  const auto fill_disk = [&] {
+    std::uint64_t size_bytes = 0;
+    for (const auto& [path, contents] : read_stored_files()) size_bytes += contents.size();
+    disk.set_capacity(size_bytes);
+  };
+  fill_disk();
+  EXPECT_ERROR(ingest_partition("4", make_rows(1, 4)), ErrorCode::kResourceExhausted);
+  drop_partitions({"3"});
+  EXPECT_THAT(find_files(".rows"), SizeIs(2));
+  EXPECT_THAT(find_files(".index"), SizeIs(2));
+  fill_disk();
+  drop_partitions({"2"}, true);
+  EXPECT_THAT(find_files(".rows"), SizeIs(1));
+  // This partition has no index of its own.
+  fill_disk();
+  drop_partitions({"empty"});
+  disk.set_capacity();
+  EXPECT_EQ(read_version(pin_newest("job")), make_rows(100, 1));
+}
+
 }  // namespace
 }  // namespace coreset
