@@ -147,6 +147,7 @@ class Ingest {
       verify_partitions(duplicate->partitions);
       report_.duplicate_version = intent.repeated_version = duplicate->version;
       report_.is_repeated_append = options_.key.empty();
+      if (report_.is_repeated_append && options_.reader.allow_precision_loss) clear_rounding(duplicate->partitions);
       intent.is_replacement &= options_.should_purge;
     } else {
       if (is_unnamed_ && !options_.should_replace && !tasks_.empty()) name_appended_partition(tasks_.front());
@@ -307,6 +308,24 @@ class Ingest {
     PartitionList partitions;
     for (const PartitionTask& task : tasks_) partitions.push_back(&task.staged.entry);
     return partitions;
+  }
+
+  // Spares a partition of which the input is only a part.
+  void clear_rounding(const PartitionList& partitions) {
+    std::set<std::uint64_t> input_checksums;
+    for (const proto::Extent& extent : tasks_.front().staged.entry.layout().extents()) {
+      input_checksums.insert(extent.content_checksum());
+    }
+    const auto is_in_input = [&](const proto::Extent& extent) {
+      return extent.row_count() == 0 || input_checksums.contains(extent.content_checksum());
+    };
+    for (const proto::PartitionEntry* stored : partitions) {
+      if (stored->layout().column_rounding().empty() || !std::ranges::all_of(stored->layout().extents(), is_in_input))
+        continue;
+      proto::PartitionEntry updated = *stored;
+      updated.mutable_layout()->clear_column_rounding();
+      draft_.update_layout(updated);
+    }
   }
 
   // Keeps the stored files of a partition whose contents have not changed, unless they are damaged.
