@@ -24,6 +24,7 @@ TEST(ErrorBudgetTest, PlannedSizesStayWithinEpsilonAndTheReservoir) {
         const double variance = 1 / budget.get_effective_row_count(share);
         const DeliveredError planned{1, variance, budget.get_distortion(share), variance};
         EXPECT_LE(budget.estimate_error(share, planned, 1).get_total(), 0.9401 * epsilon);
+        EXPECT_GT(budget.estimate_error(share, planned, 0.7).get_total(), epsilon);
         EXPECT_NEAR(budget.estimate_error(share, planned, 0.7).sampling_error,
                     budget.get_planned_sampling_error() / std::sqrt(0.7), 1e-12);
         EXPECT_LT(budget.get_effective_row_count(share), budget.get_reservoir_row_count());

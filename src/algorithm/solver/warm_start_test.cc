@@ -64,7 +64,7 @@ TEST_F(WarmStartTest, IdenticalRowsChangeNoCenterInOneRoundUnderEitherMetric) {
   }
 }
 
-TEST_F(WarmStartTest, ConvergedCentersFromAFileKeepLabelsAfterTheConvergenceCheck) {
+TEST_F(WarmStartTest, ConvergedCentersFromAFileKeepLabels) {
   run_job();
   replace_day(0);
 
@@ -74,7 +74,7 @@ TEST_F(WarmStartTest, ConvergedCentersFromAFileKeepLabelsAfterTheConvergenceChec
   const Assignment assignment = find_nearest_centers(rows_.points, actual.partition_centers);
   const Float64Moments expected =
       compute_cluster_moments(rows_.points, rows_.weights, assignment, actual.partition_centers);
-  EXPECT_GT(refinement_.updates.size(), 1);
+  EXPECT_TRUE(refinement_.statistics.is_warm_start_kept());
   for (std::size_t cluster = 0; cluster < kCenterCount; ++cluster)
     EXPECT_NEAR(actual.weights[cluster], expected.weights[cluster], 2);
 }
@@ -171,6 +171,7 @@ TEST_F(WarmStartTest, UnrelatedCentersAreRefinedLikeAColdStart) {
   run_job();
 
   EXPECT_FALSE(refinement_.updates.front().needs_noise());
+  EXPECT_FALSE(refinement_.updates.front().starts_from_shared_centers());
   EXPECT_LE(measure_cost_ratio(), 1.01);
 }
 
