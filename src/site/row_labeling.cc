@@ -66,6 +66,20 @@ class Labeler {
     summary.set_digest(digest);
   }
 
+  // Whether every row of `summary` is a center. Standardized centers are rounded to float32 and the rows are not, so
+  // the cost of such rows is that rounding error instead of 0.
+  [[nodiscard]] bool is_exact_fit(const proto::LabelSummary& summary) const {
+    constexpr double kRelativeError = 2 * std::numeric_limits<float>::epsilon();
+    const auto& model = predictor_.get_model();
+    if (model.transform.scales.empty()) return summary.cost() == 0;
+    double square_sum = 0;
+    for (int label = 0; label < get_center_count(); ++label) {
+      for (const double value : model.centers.get_row(label))
+        square_sum += summary.cluster_weights(label) * value * value;
+    }
+    return summary.cost() <= kRelativeError * kRelativeError * square_sum;
+  }
+
  private:
   Predictor predictor_;
 };
@@ -157,7 +171,10 @@ proto::LabelSummary label_rows(const Snapshot& snapshot, const LabelingTask& tas
   }
   summary.set_cost(std::accumulate(summary.cluster_costs().begin(), summary.cluster_costs().end(), 0.0));
   const double total_weight = std::accumulate(summary.cluster_weights().begin(), summary.cluster_weights().end(), 0.0);
-  summary.set_rounding_cost(compute_rounding_cost(snapshot.get_column_rounding(), task.transform, total_weight));
+  // As in a clustering job, an exact fit is right unless distinct values were merged.
+  const std::vector<ColumnRounding> rounding = snapshot.get_column_rounding();
+  if (!labeler.is_exact_fit(summary) || std::ranges::any_of(rounding, &ColumnRounding::has_merged_values))
+    summary.set_rounding_cost(compute_rounding_cost(rounding, task.transform, total_weight));
   if (previous_labeler) *summary.mutable_moves() = moves.get_moves();
   return summary;
 }

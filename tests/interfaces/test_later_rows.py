@@ -75,6 +75,27 @@ def test_assign_refuses_rows_that_float32_does_not_resolve(site):
     assert finish_job(site, site.client.assign_labels(job_id, dataset="rounded"))["point_count"] == 300
 
 
+@pytest.mark.parametrize("metric", ["euclidean", "cosine"])
+@pytest.mark.parametrize("offset", [0, 1000])
+def test_assign_accepts_an_exact_fit_of_standardized_rows(site, metric, offset):
+    generator = np.random.default_rng(0)
+    rows = np.c_[generator.choice([0.1, 0.2, 0.3], 3000), generator.choice([9.99, 19.99], 3000)]
+    ingest_rows(site, rows + offset)
+    job_id = finish_job(site, site.client.submit_job(6, standardize=True, metric=metric))["job_id"]
+    report = finish_job(site, site.client.assign_labels(job_id))
+    assert sorted(report["cluster_sizes"]) == sorted(np.unique(rows, axis=0, return_counts=True)[1])
+    assert report["exact_cost"] < 1e-9
+
+
+def test_assign_refuses_a_cost_of_zero_from_merged_values(site):
+    rows = 2**30 + np.repeat([[0.0], [1024], [2048]], 100, axis=0)
+    ingest_rows(site, rows)
+    job_id = finish_job(site, site.client.submit_job(3))["job_id"]
+    ingest_rows(site, rows + np.arange(300)[:, None] % 20, dataset="later")
+    with pytest.raises(coreset.InvalidArgumentError, match="cannot label accurately"):
+        finish_job(site, site.client.assign_labels(job_id, dataset="later"))
+
+
 def test_profile_refuses_outputs_that_would_lose_or_mislabel_a_file(site, tmp_path):
     options = {"config": site.config_path, "output": tmp_path / "profile.parquet"}
     with pytest.raises(CommandError, match="expected two files"):

@@ -105,8 +105,7 @@ proto::JobResult assign_rows(JobOperation& operation, const RegionClients& regio
   }
   // Twice a clustering job's limit, so that rows which their own job accepted by its estimated cost are not refused.
   check_argument(
-      total.cost() == 0 ||
-          bound_cost_change(total.rounding_cost(), total.cost()) <= setups.front().job().epsilon() * total.cost(),
+      bound_cost_change(total.rounding_cost(), total.cost()) <= setups.front().job().epsilon() * total.cost(),
       "cannot label accurately: rounding the rows to float32 has rounding_cost={:.3g}, which is too much for "
       "cost={:.3g} and epsilon={}; subtract a large offset from the columns, or ingest with --allow-precision-loss",
       total.rounding_cost(), total.cost(), setups.front().job().epsilon());
