@@ -7,6 +7,7 @@
 **Cause.** The pattern for `SHA256SUMS`, `README` and `NOTES` took any prefix of `SUMS`, and any extension.
 
 **Fix.** It names the usual checksum files, and takes only the extensions of text and signatures.
+[0778](0778-readme-blocked-a-directory.md) widens that for `README` and `LICENSE`.
 
 **Test.** `InputListingTest.DataFileWhoseNameResemblesADocumentIsNotSkipped`.
 

@@ -53,6 +53,12 @@ TEST_F(InputListingTest, DataFileWhoseNameResemblesADocumentIsNotSkipped) {
   EXPECT_THAT(list_names(), ElementsAre("basket_sums.csv.bz2", "basket_sums.txt", "notes_1.npz"));
 }
 
+TEST_F(InputListingTest, DocumentWithALanguageOrMarkupExtensionIsSkipped) {
+  create_files({"README.markdown", "README.en.txt", "README.zh-CN", "LICENSE.MIT", "NOTICE.pt_BR.txt", "CHANGELOG.adoc",
+                "license_plates.npz", "notes.gz"});
+  EXPECT_THAT(list_names(), ElementsAre("license_plates.npz", "notes.gz"));
+}
+
 TEST_F(InputListingTest, NoFileIsListedTwice) {
   create_files({"v1/rows.npy", ".objects/blob"});
   fs::create_directory_symlink("v1", get_path("latest"));
