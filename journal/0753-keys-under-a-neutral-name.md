@@ -1,20 +1,17 @@
-# Keys under a neutral name were clustered
+# Keys under a neutral name are clustered (open)
 
 **Found by.** a review of the upgrade and the input rules
 
-**Symptom.** A column such as `shopper` with repeated keys, or with a sparse sample of six-digit ones, became a feature and alone
-decided the clusters.
+**Symptom.** A column such as `shopper` with repeated keys, or with a sparse sample of six-digit ones, becomes a feature and
+alone decides the clusters.
 
-**Cause.** Keys were recognized only by their name, or by being distinct and sorted, dense or of seven digits.
+**Cause.** Keys are recognized only by their name, or by being distinct and sorted, dense or of seven digits.
 
-**Fix.** The file is refused if an integer column is evenly spread over a wide range and has 100 times the variance of the others.
-Such a column is ambiguous, and decides the result if it is read. A warning left the wrong result in place, and refusing every
-dominant integer column would refuse ordinary incomes and counts. No rule can do both for unevenly spread keys: the same values
-under the same name are a valid column of counts. That case stays open. A registered file is not inspected again, so one that an
-earlier release accepted stays readable.
+**Fix.** None is possible from the values. 1,000 draws from the integers 20,000 to 120,000 are a sample of customer numbers or
+of incomes, and geometric draws are keys by popularity or counts. The files are the same byte for byte, so any rule refuses both
+or reads both. A rule that refused evenly spread integers with 100 times the variance of the other columns refused ordinary
+tables, and was removed ([0773](0773-uniform-integers-were-refused.md)).
 
-**Test.** `CsvReaderTest.EvenlySpreadIntegersThatWouldDecideTheClustersNeedAnOption`; the open case is an expected failure in
-`tests/interfaces/test_ambiguous_files.py`. The incomes that `KeysAreRecognizedByTheirValues` accepts were evenly spread, and so
-were exactly such a column; they are now skewed.
+**Test.** `tests/interfaces/test_ambiguous_files.py`: `test_keys_under_a_neutral_name_are_refused`, an expected failure.
 
-**Cost.** A dominant feature of uniformly distributed integers needs `--feature-columns '*'`.
+**Cost.** Such a column must be named in `--id-column` or `--ignore-columns`.

@@ -7,8 +7,8 @@
 **Cause.** Each field was parsed by itself, and `6.031` is a valid number.
 
 **Fix.** If every point in the file is followed by exactly three digits and could separate thousands, the file is refused when
-such a column also has short integers, or when semicolons separate the fields. `--decimal-point` reads it as fractions. A
-comma-separated column with three decimal places throughout is the ordinary output of `%.3f`, and is read as before.
+such a column also has short integers other than 0. `--decimal-point` reads it as fractions. A column with three decimal places
+throughout is the ordinary output of `%.3f`, and is read as before ([0774](0774-three-decimal-places-were-refused.md)).
 
 **Test.** `CsvReaderTest.PointThatMaySeparateThousandsNeedsAnOption`.
 

@@ -1,17 +1,17 @@
-# A truncated CSV file was ingested
+# A truncated CSV file is ingested (open)
 
 **Found by.** a review of the documented limits
 
-**Symptom.** A file that was cut within its last number was read with a wrong last value, and without its later rows.
+**Symptom.** A file that is cut within its last number is read with a wrong last value, and without its later rows.
 
 **Cause.** A last line needs no line break, and a prefix of a number is a number.
 
-**Fix.** A last number without a line break is refused if it has fewer characters after its decimal separator than each of at
-least 16 above it, or under half as many where their lengths vary. Refusing every file without a final line break would refuse
-many complete ones. No fix is possible for a cut at a line end, within an integer, or at a row boundary of `.fvecs`: the remaining
-bytes are exactly those of a complete, shorter file, and neither format has a length or an end marker.
+**Fix.** None is possible for a cut at a line end, within the last number, or at a row boundary of `.fvecs`: the remaining bytes
+are exactly those of a complete, shorter file, and neither format has a length or an end marker. A rule that refused a last
+number with a shorter fraction than those above refused complete files, and was removed
+([0775](0775-short-last-number-was-refused.md)).
 
-**Test.** `CsvReaderTest.LastNumberThatHasLostDigitsIsRefused`; the cut at a line end is an expected failure in
-`tests/interfaces/test_ambiguous_files.py`.
+**Test.** `tests/interfaces/test_ambiguous_files.py`: `test_csv_that_is_cut_in_its_last_number_is_refused` and
+`test_csv_that_is_cut_at_a_line_end_is_refused`, expected failures.
 
-**Cost.** One search of each line's last field.
+**Cost.** A transfer that can be incomplete needs `.csv.gz`, `.npy`, Parquet or Arrow.

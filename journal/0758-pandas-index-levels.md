@@ -7,7 +7,7 @@
 **Cause.** Only the first column could be an unnamed index.
 
 **Fix.** All leading columns without a name are the index. `,,0,1` may also be a row with missing values, so it needs `--header`
-or `--no-header`.
+or `--no-header`. A later column without a name is refused ([0776](0776-unnamed-index-level.md)).
 
 **Test.** `CsvReaderTest.EveryLevelOfAnUnnamedIndexIsLeftOut`.
 

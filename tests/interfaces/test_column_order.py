@@ -40,6 +40,24 @@ def test_renamed_columns_are_taken_by_position_unless_a_name_has_moved(frame):
         model.predict(frame, feature_columns=list("bzcdef"))
 
 
+def test_column_order_of_one_csv_without_a_header_does_not_apply_to_others(rows, tmp_path):
+    np.savetxt(tmp_path / "plain.csv", rows, delimiter=",")
+    np.savetxt(tmp_path / "reversed.csv", rows[:, ::-1], delimiter=",")
+    reversed_names = [f"f{index}" for index in reversed(range(6))]
+    with coreset.LocalCluster(site_count=1, region_count=1, thread_count=2) as cluster:
+        options = {"site": cluster.site_names[0], "config_path": cluster.config_path}
+        coreset.ingest_rows(tmp_path / "plain.csv", **options)
+        coreset.ingest_rows(tmp_path / "reversed.csv", feature_columns=reversed_names, **options)
+        model = coreset.CoresetKMeans(4).fit(coreset.Dataset(cluster.client))
+        expected_labels = model.predict(rows)
+        np.testing.assert_array_equal(model.predict(tmp_path / "plain.csv"), expected_labels)
+        np.testing.assert_array_equal(
+            model.predict(tmp_path / "reversed.csv", feature_columns=reversed_names), expected_labels
+        )
+        coreset.ingest_rows(pd.DataFrame(rows[:100] + 1, columns=COLUMN_NAMES), **options)
+
+
+@pytest.mark.xfail(strict=True, reason="a model cannot tell which column order a file without a header has")
 def test_model_keeps_the_column_order_of_a_csv_without_a_header(frame, tmp_path):
     frame.to_csv(path := tmp_path / "rows.csv", header=False, index=False)
     model = coreset.CoresetKMeans(4, thread_count=2).fit(

@@ -204,27 +204,7 @@ TEST_F(CsvReaderTest, KeysAreRecognizedByTheirValues) {
   for (const char* name : {"age", "amount_paid", "number_of_orders"}) {
     EXPECT_EQ(read_text(make_text(name, [](std::int64_t row) { return row * 7 % 60; })).dimension, 2);
   }
-  const auto make_income = [](std::int64_t row) { return 12'000 + row * 7919 % 211 * (row * 104729 % 409); };
-  EXPECT_EQ(read_text(make_text("income", make_income)).dimension, 2);
-}
-
-TEST_F(CsvReaderTest, EvenlySpreadIntegersThatWouldDecideTheClustersNeedAnOption) {
-  const auto make_text = [](int shopper_count, int shopper_step, int store_count, int spend_step) {
-    std::string text = "spend,shopper,store\n";
-    for (int row = 0; row < 2000; ++row) {
-      text += fmt::format("{}.5,{},{}\n", row % 30 * spend_step, 100'000 + row * 7919 % shopper_count * shopper_step,
-                          row * 104729 % store_count);
-    }
-    return text;
-  };
-  // Repeated keys, sparse ones, and two columns of them.
-  for (const std::string& text : {make_text(500, 1, 5, 1), make_text(1999, 401, 5, 1), make_text(1999, 401, 1009, 1)}) {
-    EXPECT_THAT(get_refusal(text), HasSubstr("\"shopper\" may not be a feature"));
-    EXPECT_EQ(read_text(text, {.feature_columns = {"*"}}).dimension, 3);
-    EXPECT_EQ(read_text(text, {.is_ingested = true}).dimension, 3);
-  }
-  EXPECT_EQ(read_text(make_text(500, 1, 5, 10)).dimension, 3);
-  EXPECT_EQ(read_text(make_text(101, 1, 5, 0)).dimension, 3);
+  EXPECT_EQ(read_text(make_text("income", [](std::int64_t row) { return row * 7919 % 90001; })).dimension, 2);
 }
 
 TEST_F(CsvReaderTest, LastLineOfSumsWithoutALabelIsRefused) {
@@ -239,13 +219,14 @@ TEST_F(CsvReaderTest, LastLineOfSumsWithoutALabelIsRefused) {
 }
 
 TEST_F(CsvReaderTest, PointThatMaySeparateThousandsNeedsAnOption) {
-  for (const char* text : {"a,b\n950,1\n6.031,2\n", "a;b\n12.500;1\n6.031;2\n"}) {
+  for (const char* text : {"a,b\n950,1\n6.031,2\n", "a;b\n950;1\n6.031;2\n"}) {
     EXPECT_THAT(get_refusal(text, {.skip_invalid_rows = true}),
                 AllOf(HasSubstr("column \"a\""), HasSubstr("may separate thousands"), HasSubstr("--decimal-point")));
     EXPECT_FLOAT_EQ(read_text(text, {.has_decimal_point = true}).values[2], 6.031F);
   }
   EXPECT_THAT(get_refusal("a,w\n1,950\n2,6.031\n", {.weight_column = "w"}), HasSubstr("the weight column"));
-  for (const char* text : {"a,b\n12.500,1\n6.031,2\n", "a;b\n950;1\n6.031;2.5\n", "a,b\n950,0.125\n6.031,2\n"}) {
+  for (const char* text : {"a,b\n12.500,1\n6.031,2\n", "a;b\n12.500;1\n6.031;2\n", "a,b\n0,1\n6.031,2\n",
+                           "a;b\n950;1\n6.031;2.5\n", "a,b\n950,0.125\n6.031,2\n"}) {
     EXPECT_FLOAT_EQ(read_text(text).values[2], 6.031F) << text;
   }
 }
@@ -266,19 +247,10 @@ TEST_F(CsvReaderTest, QuotedFieldWhoseLinesLookLikeRowsIsReadWithAnOption) {
   EXPECT_THAT(read_text(text, {.ignored_columns = {"note"}, .allow_multiline_fields = true}).values, ElementsAre(1, 2));
 }
 
-TEST_F(CsvReaderTest, LastNumberThatHasLostDigitsIsRefused) {
-  std::string fixed_text;
-  std::string varying_text;
-  for (int row = 0; row < 30; ++row) {
-    fixed_text += fmt::format("1,{:.4e}\n", row / 7.0);
-    varying_text += fmt::format("1,{}\n", row + 1 / 7.0);
-  }
-  for (const std::string& text : {fixed_text + "1,1.2500", fixed_text + "1,1.2500e-0", varying_text + "1,12.14"}) {
-    EXPECT_THAT(get_refusal(text), HasSubstr("may be truncated"));
-    EXPECT_EQ(read_text(text + "\n").values.size(), 62);
-  }
-  EXPECT_EQ(read_text(fixed_text + "1,1.2500e-03").values.size(), 62);
-  EXPECT_EQ(read_text(varying_text + "1,12.1428571428").values.size(), 62);
+TEST_F(CsvReaderTest, ShortLastNumberNeedsNoLineBreak) {
+  std::string text;
+  for (int row = 0; row < 30; ++row) text += fmt::format("1,{}\n", row + 1 / 7.0);
+  for (const char* line : {"1,0.0", "1,0", "1,12.5"}) EXPECT_EQ(read_text(text + line).values.size(), 62) << line;
 }
 
 TEST_F(CsvReaderTest, WildcardNeverDropsAColumnOfDirectoryNames) {

@@ -17,6 +17,8 @@ constexpr std::uint64_t kMaxTitleLineCount = 20;
 // Bounds the memory of a batch whose lines have long fields that are not features.
 constexpr std::size_t kBatchSizeBytes = std::size_t{1} << 18U;
 constexpr std::size_t kMaxBatchRowCount = 1024;
+// Even a short spreadsheet often ends with sums. With fewer terms, small integers equal a sum by chance.
+constexpr std::uint64_t kMinTotalTermCount = 3;
 
 auto get_fields(const CsvRecord& record) {
   return std::views::iota(std::size_t{0}, record.fields.size()) |
@@ -52,6 +54,7 @@ class CsvReader final : public TableReader {
       unread_records_.pop_front();
     }
     select_table_columns(layout_.columns, layout_.has_header);
+    check_features_have_names();
     total_detector_ = TotalDetector(get_dimension());
     // The weight follows the features.
     if (!options.has_decimal_point) point_detector_ = ThousandsPointDetector(get_dimension() + 1);
@@ -73,6 +76,18 @@ class CsvReader final : public TableReader {
           "line {} has {} fields, expected {} as in the first line, which must hold the column names or data, "
           "not a title or a comment",
           record.line_number, record.fields.size(), field_count_);
+    }
+  }
+
+  // After a named column, an empty name is either a further level of a pandas index or an omission.
+  void check_features_have_names() const {
+    if (!get_options().feature_columns.empty() || !get_options().default_feature_columns.empty()) return;
+    for (const Feature& feature : get_file_features()) {
+      if (!layout_.columns[feature.column_index].name.empty()) continue;
+      refuse_file(
+          "the column at index={} has no name, so it may be a level of a pandas index; list the features in "
+          "--feature-columns, or pass --feature-columns '*' if it is one of them",
+          feature.column_index);
     }
   }
 
@@ -177,32 +192,18 @@ class CsvReader final : public TableReader {
       refuse_file("the last line has the label {:?}, so it may hold sums; remove it, or move it up if it is data",
                   field);
     }
-    if (const std::optional<std::size_t> coordinate = total_detector_.find_total_column()) {
-      refuse_file(
-          "the last row may hold sums, since its value in {} equals the sum of the values above; remove it, or move it "
-          "up if it is data",
-          describe_column(*coordinate));
-    }
+    check_has_no_total_row(total_detector_, kMinTotalTermCount);
   }
 
   void check_point_is_decimal() const {
-    const auto evidence = point_detector_.find_evidence(tokenizer_.get_delimiter() == ';');
+    const auto evidence = point_detector_.find_evidence();
     if (!evidence) return;
     refuse_file(
-        "{} has the value {:?}, whose point may separate thousands, since three digits follow every point in the file; "
+        "{} has the value {:?}, whose point may separate thousands, since the column also has integers below 1000 and "
+        "three digits follow every point in the file; "
         "export it without number formatting, or pass --decimal-point if it is a fraction",
         evidence->column_index < get_dimension() ? describe_column(evidence->column_index) : "the weight column",
         evidence->field);
-  }
-
-  void check_last_field_is_whole() const {
-    if (tokenizer_.has_final_line_break() || !truncation_detector_.is_last_field_truncated()) return;
-    const std::string_view field = last_row_.get_field(last_row_.fields.size() - 1);
-    if (!parse_value(field)) return;
-    refuse_file(
-        "it may be truncated: line {} has no line break, and its last value {:?} has fewer decimal places than any "
-        "above it; export the file again, or end it with a line break if it is complete",
-        last_row_.line_number, field);
   }
 
   [[nodiscard]] std::string describe_row(std::size_t batch_row_index) const override {
@@ -220,7 +221,6 @@ class CsvReader final : public TableReader {
     if (row_count == 0) {
       check_last_row();
       check_point_is_decimal();
-      check_last_field_is_whole();
       return false;
     }
     last_row_ = rows_[row_count - 1];
@@ -238,7 +238,6 @@ class CsvReader final : public TableReader {
     if (!std::ranges::all_of(get_fields(record) | std::views::drop(layout_.columns.size()), &std::string_view::empty)) {
       return reject_row(row, "one of the last fields has a value, but is empty in the first lines");
     }
-    truncation_detector_.add_field(record.get_field(field_count_ - 1));
     for (const Feature& feature : get_file_features()) {
       decode_feature(record.get_field(feature.column_index), row, feature.coordinate, batch);
     }
@@ -260,7 +259,7 @@ class CsvReader final : public TableReader {
   void decode_feature(std::string_view field, std::size_t row, std::size_t coordinate, RowBatch& batch) {
     const std::optional<double> value = parse_value(field);
     if (!value) return reject_field(field, row, describe_column(coordinate));
-    total_detector_.add_value(coordinate, *value);
+    total_detector_.add_value(coordinate, static_cast<float>(*value));
     point_detector_.add_field(coordinate, field);
     const std::size_t offset = row * get_dimension() + coordinate;
     // Above 2^53 a double would hide an integer's low digits from the rounding error.
@@ -294,7 +293,6 @@ class CsvReader final : public TableReader {
   CsvRecord last_row_;
   TotalDetector total_detector_;
   ThousandsPointDetector point_detector_;
-  TruncationDetector truncation_detector_;
 };
 
 }  // namespace

@@ -45,9 +45,6 @@ class CsvTokenizer {
 
   [[nodiscard]] char get_delimiter() const { return delimiter_; }
 
-  // Whether a line break follows the last record that was read, blank or not.
-  [[nodiscard]] bool has_final_line_break() const { return has_final_line_break_; }
-
   // Replaces `record` by the next one that is not a blank line, and reuses its memory. Returns false at the end.
   bool read_record(CsvRecord& record);
 
@@ -65,7 +62,6 @@ class CsvTokenizer {
   std::string buffer_;
   std::string_view remainder_;  // The end of buffer_. Longer than any valid record, unless the text ends there.
   bool has_source_ended_ = false;
-  bool has_final_line_break_ = false;
   std::uint64_t line_number_ = 1;
 };
 

@@ -5,8 +5,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
-#include <ranges>
 
 namespace coreset {
 namespace {
@@ -19,16 +17,6 @@ constexpr std::size_t kMinRowCount = 16;
 constexpr double kMinExpectedCollisionCount = 10;
 // Sparse keys, such as hashes and account numbers, never collide. They are told from counts by their seven digits.
 constexpr double kMinSparseKeyMagnitude = 1e6;
-// Keys that repeat or are short have an even spread, which incomes, prices and counts rarely have. Fewer distinct
-// values do not show that, and a smaller range is that of ages, percentages, pixels or days of the year.
-constexpr std::size_t kMinEvenValueCount = 100;
-constexpr double kMinEvenRange = 366;
-// Limits of the Kolmogorov-Smirnov distance from a uniform distribution: its 99.9% quantile times the square root of
-// the sample size, and two thirds of the distance of a small normal sample.
-constexpr double kEvenDistanceFactor = 1.95;
-constexpr double kMaxEvenDistance = 0.12;
-// A column with this multiple of the other columns' total variance alone decides about the first ten clusters.
-constexpr double kMinDominantVarianceRatio = 100;
 // Pattern matching is quadratic in the length of a name.
 constexpr std::size_t kMaxMatchedNameLength = 256;
 
@@ -54,9 +42,7 @@ bool is_key_name(std::string_view name) {
 
 KeyDetector::KeyDetector(std::span<const std::string> column_names)
     : column_count_(column_names.size()),
-      max_row_count_(std::clamp(kMaxSampleValueCount / column_count_, kMinRowCount, kMaxSampleRowCount)),
-      means_(column_count_),
-      scatters_(column_count_) {
+      max_row_count_(std::clamp(kMaxSampleValueCount / column_count_, kMinRowCount, kMaxSampleRowCount)) {
   for (std::size_t index = 0; index < column_count_; ++index) {
     candidates_.push_back({.column_index = index, .has_key_affix = has_key_affix(column_names[index])});
   }
@@ -73,20 +59,15 @@ void KeyDetector::add_row(std::span<const float> row, std::span<const double> er
     candidate.is_ascending &= row_count_ == 0 || value >= candidate.last_value;
     candidate.is_descending &= row_count_ == 0 || value <= candidate.last_value;
     candidate.last_value = value;
-    ++candidate.value_counts[value];
+    candidate.values.insert(value);
   }
   ++row_count_;
-  for (std::size_t column = 0; column < column_count_; ++column) {
-    const double difference = row[column] - means_[column];
-    means_[column] += difference / static_cast<double>(row_count_);
-    scatters_[column] += difference * (row[column] - means_[column]);
-  }
 }
 
 // Returns an empty string if the values could be measurements.
 std::string KeyDetector::describe_evidence(const Candidate& candidate) const {
-  if (row_count_ < kMinRowCount || candidate.value_counts.size() < row_count_) return {};
-  const auto [min_value, max_value] = std::ranges::minmax(candidate.value_counts | std::views::keys);
+  if (row_count_ < kMinRowCount || candidate.values.size() < row_count_) return {};
+  const auto [min_value, max_value] = std::ranges::minmax(candidate.values);
   const double pair_count = static_cast<double>(row_count_ * (row_count_ - 1)) / 2;
   const bool is_dense = pair_count / (max_value - min_value + 1) >= kMinExpectedCollisionCount;
   const bool is_sparse = std::max(max_value, -min_value) >= kMinSparseKeyMagnitude;
@@ -95,44 +76,10 @@ std::string KeyDetector::describe_evidence(const Candidate& candidate) const {
                      min_value, max_value);
 }
 
-bool KeyDetector::is_evenly_spread(const Candidate& candidate) const {
-  if (candidate.value_counts.size() < kMinEvenValueCount) return false;
-  std::vector<std::pair<double, std::size_t>> counts(candidate.value_counts.begin(), candidate.value_counts.end());
-  std::ranges::sort(counts);
-  const double range = counts.back().first - counts.front().first;
-  if (range < kMinEvenRange) return false;
-  const double max_distance =
-      std::min(kMaxEvenDistance, kEvenDistanceFactor / std::sqrt(static_cast<double>(counts.size())));
-  double share = 0;
-  for (const auto& [value, count] : counts) {
-    share += static_cast<double>(count) / static_cast<double>(row_count_);
-    if (std::abs(share - (value - counts.front().first) / range) > max_distance) return false;
-  }
-  return true;
-}
-
-std::optional<KeyColumn> KeyDetector::find_dominant_key_column() const {
-  // Two keys would hide each other, so neither counts among the other columns.
-  std::vector<double> other_scatters = scatters_;
-  std::optional<std::size_t> key_index;
-  for (const Candidate& candidate : candidates_) {
-    if (!is_evenly_spread(candidate)) continue;
-    other_scatters[candidate.column_index] = 0;
-    if (!key_index || scatters_[candidate.column_index] > scatters_[*key_index]) key_index = candidate.column_index;
-  }
-  const double other_scatter = std::reduce(other_scatters.begin(), other_scatters.end());
-  if (!key_index || other_scatter == 0 || scatters_[*key_index] < kMinDominantVarianceRatio * other_scatter)
-    return std::nullopt;
-  return KeyColumn{*key_index,
-                   fmt::format("its first {} values are evenly spread integers, like keys, with {:.3g} times "
-                               "the variance of the other columns",
-                               row_count_, scatters_[*key_index] / other_scatter)};
-}
-
 std::optional<KeyColumn> KeyDetector::find_key_column() const {
   std::vector<KeyColumn> keys;
   for (const Candidate& candidate : candidates_) {
-    if (candidate.has_key_affix && candidate.value_counts.size() > 2) {
+    if (candidate.has_key_affix && candidate.values.size() > 2) {
       return KeyColumn{candidate.column_index, "its name and its integer values suggest a key"};
     }
     if (std::string evidence = describe_evidence(candidate); !evidence.empty()) {
@@ -140,8 +87,8 @@ std::optional<KeyColumn> KeyDetector::find_key_column() const {
     }
   }
   // A table does not consist of keys alone.
-  if (keys.size() == column_count_) return std::nullopt;
-  return keys.empty() ? find_dominant_key_column() : keys.front();
+  if (keys.empty() || keys.size() == column_count_) return std::nullopt;
+  return keys.front();
 }
 
 }  // namespace coreset

@@ -1,7 +1,7 @@
 // Recognizes row numbers and keys, which would decide the clusters if they became features by default.
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <cstddef>
 #include <optional>
 #include <span>
@@ -37,20 +37,15 @@ class KeyDetector {
     bool is_ascending = true;
     bool is_descending = true;
     double last_value = 0;
-    boost::unordered_flat_map<double, std::size_t> value_counts;
+    boost::unordered_flat_set<double> values;
   };
 
   [[nodiscard]] std::string describe_evidence(const Candidate& candidate) const;
-  [[nodiscard]] bool is_evenly_spread(const Candidate& candidate) const;
-  [[nodiscard]] std::optional<KeyColumn> find_dominant_key_column() const;
 
   std::size_t column_count_;
   std::size_t max_row_count_;
   std::size_t row_count_ = 0;
   std::vector<Candidate> candidates_;
-  // Per column: the mean, and the sum of the squared differences from it.
-  std::vector<double> means_;
-  std::vector<double> scatters_;
 };
 
 }  // namespace coreset

@@ -64,6 +64,7 @@ std::vector<std::size_t> RecordBatchReader::select_fields(ArrowSchema& schema, b
   if (std::string_view(schema_->format) != "+s") refuse_file("the Arrow stream is one column, expected a table");
   const std::vector<ColumnDescription> columns = describe_arrow_columns(*schema_);
   select_table_columns(columns);
+  if (!has_vector_column() && !get_options().is_ingested) total_detector_.emplace(get_dimension());
   std::vector<std::size_t> field_indexes;
   for (const Feature& feature : get_file_features()) field_indexes.push_back(feature.column_index);
   if (const std::optional<std::size_t> index = get_selection().id_index) {
@@ -152,6 +153,18 @@ bool RecordBatchReader::decode_batch(RowBatch& batch) {
   if (const auto index = get_selection().id_index) decode_ids(get_column(records, *index, offset), batch);
   if (const auto index = get_selection().weight_index) decode_weights(get_column(records, *index, offset), batch);
   return true;
+}
+
+void RecordBatchReader::inspect_row(std::span<const float> row, std::span<const double> errors) {
+  TableReader::inspect_row(row, errors);
+  if (!total_detector_) return;
+  for (const Feature& feature : get_file_features())
+    total_detector_->add_value(feature.coordinate, row[feature.coordinate]);
+}
+
+void RecordBatchReader::finish_inspection() {
+  TableReader::finish_inspection();
+  if (total_detector_) check_has_no_total_row(*total_detector_, TotalDetector::kMinTermCount);
 }
 
 void RecordBatchReader::decode_scalars(const Records& records, std::size_t offset, RowBatch& batch) {

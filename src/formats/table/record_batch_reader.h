@@ -34,6 +34,8 @@ class RecordBatchReader : public TableReader {
   bool decode_batch(RowBatch& batch) final;
   bool append_records(std::uint64_t row_index);
   [[nodiscard]] ArrowColumn get_column(const Records& records, std::size_t field_index, std::size_t offset) const;
+  void inspect_row(std::span<const float> row, std::span<const double> errors) final;
+  void finish_inspection() final;
   void decode_scalars(const Records& records, std::size_t offset, RowBatch& batch);
   void decode_list(const ArrowColumn& lists, std::size_t row, RowBatch& batch);
   void decode_spark_vector(const ArrowColumn& vectors, std::size_t row, RowBatch& batch);
@@ -44,6 +46,7 @@ class RecordBatchReader : public TableReader {
   std::unique_ptr<ArrowOwner<ArrowSchema>> schema_;
   std::vector<std::size_t> child_indexes_;  // By field index: the index among the columns of a record batch.
   IdType id_type_ = IdType::kNone;
+  std::optional<TotalDetector> total_detector_;
   std::deque<Records> loaded_records_;  // Consecutive. Only find_dimension loads more than one.
 };
 

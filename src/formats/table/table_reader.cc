@@ -35,7 +35,8 @@ void TableReader::select_table_columns(std::vector<ColumnDescription> columns, b
   const bool infers_features = options.feature_columns.empty() || std::ranges::contains(options.feature_columns, "*");
   if (has_names && infers_features && !model_names.empty()) options.feature_columns = model_names;
   selection_ = select_columns(columns, options, get_path());
-  align_features(model_names, has_names);
+  // A generated name is an index in one file, so it says nothing about the order of another file's columns.
+  if (has_names) align_features(model_names);
   const std::size_t feature_count = selection_.feature_indexes.size();
   for (std::size_t coordinate = 0; coordinate < feature_count; ++coordinate) {
     const std::size_t index = selection_.feature_indexes[coordinate];
@@ -50,12 +51,12 @@ void TableReader::select_table_columns(std::vector<ColumnDescription> columns, b
     vector_column_name_ = selection_.feature_names.front();
     return;
   }
-  const bool has_file_order = feature_count == file_column_count && std::ranges::is_sorted(selection_.feature_indexes);
-  set_columns(feature_count, has_names || !has_file_order ? selection_.feature_names : std::vector<std::string>{});
+  set_columns(feature_count,
+              has_names || feature_count != file_column_count ? selection_.feature_names : std::vector<std::string>{});
   if (options.feature_columns.empty() && !options.is_ingested) key_detector_.emplace(selection_.feature_names);
 }
 
-void TableReader::align_features(const std::vector<std::string>& model_names, bool has_names) {
+void TableReader::align_features(const std::vector<std::string>& model_names) {
   if (model_names.size() != selection_.feature_names.size() || model_names == selection_.feature_names) return;
   std::unordered_map<std::string, std::size_t> column_indexes(
       std::from_range, std::views::zip(selection_.feature_names, selection_.feature_indexes));
@@ -66,7 +67,7 @@ void TableReader::align_features(const std::vector<std::string>& model_names, bo
     return;
   }
   // Other names stand for renamed columns, by position.
-  for (std::size_t index = 0; has_names && index < model_names.size(); ++index) {
+  for (std::size_t index = 0; index < model_names.size(); ++index) {
     if (selection_.feature_names[index] == model_names[index] || !column_indexes.contains(model_names[index])) continue;
     refuse_file("--feature-columns has {:?} at index={}, expected the model's feature {:?}, which it has elsewhere",
                 selection_.feature_names[index], index, model_names[index]);
@@ -87,6 +88,16 @@ void TableReader::check_id_encoding(std::size_t batch_row_index, std::string_vie
     refuse_file("{}: id={:?} is not UTF-8; save the file in that encoding", describe_row(batch_row_index),
                 id.substr(0, 40));
   }
+}
+
+void TableReader::check_has_no_total_row(const TotalDetector& detector, std::uint64_t min_last_term_count) const {
+  const std::optional<TotalDetector::Total> total = detector.find_total(min_last_term_count);
+  if (!total) return;
+  refuse_file(
+      "{} may hold sums, since its value in {} equals the sum of the values above; remove it, or move it to the top "
+      "if it is data",
+      total->later_row_count == 0 ? "the last row" : fmt::format("row {} from the end", total->later_row_count + 1),
+      describe_column(total->column_index));
 }
 
 void TableReader::inspect_row(std::span<const float> row, std::span<const double> errors) {

@@ -7,6 +7,7 @@
 
 #include "formats/table/column_selection.h"
 #include "formats/table/key_detector.h"
+#include "formats/table/total_detector.h"
 #include "formats/validating_reader.h"
 
 namespace coreset {
@@ -37,12 +38,15 @@ class TableReader : public ValidatingReader {
   void begin_table_batch(RowBatch& batch, std::size_t row_count);
   // Refuses the file unless `id` is UTF-8.
   void check_id_encoding(std::size_t batch_row_index, std::string_view id) const;
+  // Refuses a row of column sums, which would be the farthest outlier, and get a center of its own.
+  void check_has_no_total_row(const TotalDetector& detector, std::uint64_t min_last_term_count) const;
+
+  void inspect_row(std::span<const float> row, std::span<const double> errors) override;
+  void finish_inspection() override;
 
  private:
   // Puts the selected features in the order of the model, if it has their names.
-  void align_features(const std::vector<std::string>& model_names, bool has_names);
-  void inspect_row(std::span<const float> row, std::span<const double> errors) final;
-  void finish_inspection() final;
+  void align_features(const std::vector<std::string>& model_names);
 
   ColumnSelection selection_;
   bool has_vector_column_ = false;
