@@ -40,14 +40,19 @@ def test_holder_that_missed_a_purge_does_not_recompute_the_labels(fleet):
         fleet.read_labels(assign_job_id, fleet.A)
 
 
-@pytest.mark.parametrize("is_replica", [False, True])
-def test_export_never_overwrites_a_registered_file(fleet, tmp_path, is_replica):
+@pytest.mark.parametrize("owner", ["site", "replica", "other_site"])
+def test_export_never_overwrites_a_registered_file(fleet, tmp_path, owner):
     fleet.ingest_rows(fleet.A, make_rows(100))
     job_id = fleet.run_job(allow_empty_sites=True)["job_id"]
     assign_job_id = fleet.finish_job(fleet.client.assign_labels(job_id))["job_id"]
     path = write_table(tmp_path / "rows.parquet", vector=list(make_rows(50)))
     fleet.ingest_rows(
-        fleet.A, path, dataset="other", partition="1", register=True, replica_of=fleet.B if is_replica else None
+        fleet.B if owner == "other_site" else fleet.A,
+        path,
+        dataset="other",
+        partition="1",
+        register=True,
+        replica_of=fleet.B if owner == "replica" else None,
     )
     with pytest.raises(coreset.InvalidArgumentError, match="it is an input file"):
         coreset.export_labels(assign_job_id, path, site=fleet.A, config_path=fleet.config_path)

@@ -8,6 +8,7 @@
 #include <boost/scope/scope_exit.hpp>
 #include <functional>
 #include <memory>
+#include <set>
 
 #include "base/message.h"
 #include "cli/coreset/client_options.h"
@@ -118,10 +119,9 @@ void recompute_labels(const ExportOptions& options, ApiClient& client, SegmentSt
       label_rows(*snapshot, {options.job_id, input.setup(), input.transform(), input.centers()}, directory, stop_token);
 }
 
-// A registered file may be the only copy of its rows. `store_directory` has a subdirectory for each replica.
-void check_output_is_not_registered(const std::filesystem::path& output_path,
-                                    const std::filesystem::path& store_directory) {
-  if (!std::filesystem::exists(output_path) || !std::filesystem::is_directory(store_directory)) return;
+// `store_directory` has a subdirectory for each replica.
+void check_output_is_not_in_store(const std::filesystem::path& output_path,
+                                  const std::filesystem::path& store_directory) {
   std::vector<DatasetDirectory> datasets = DatasetDirectory::list_datasets(get_system_file_system(), store_directory);
   for (const std::filesystem::directory_entry& entry : std::filesystem::directory_iterator(store_directory)) {
     if (entry.is_directory() && ::access(entry.path().c_str(), R_OK) == 0)
@@ -141,6 +141,16 @@ void check_output_is_not_registered(const std::filesystem::path& output_path,
   }
 }
 
+// A registered file may be the only copy of its rows. Any site whose directory is readable here may have registered it.
+void check_output_is_not_registered(const std::filesystem::path& output_path, const ClusterConfig& config) {
+  if (!std::filesystem::exists(output_path)) return;
+  std::set<std::filesystem::path> directories;
+  for (const NodeConfig* node : config.list_nodes()) directories.insert(node->directory);
+  for (const std::filesystem::path& directory : directories) {
+    if (::access(directory.c_str(), R_OK | X_OK) == 0) check_output_is_not_in_store(output_path, directory);
+  }
+}
+
 void run_export(const ExportOptions& options) {
   check_labels_path(options.output_path);
   const std::stop_token interrupt = watch_interrupts();
@@ -152,7 +162,7 @@ void run_export(const ExportOptions& options) {
                  options.job_id, report.at("kind").get<std::string>());
   const ClusterConfig config = load_cluster_config(options.client.config_path);
   SegmentStore store = open_holder_store(config, options.site, options.replica_of);
-  check_output_is_not_registered(options.output_path, config.get_node(NodeRole::kSite, options.site).directory);
+  check_output_is_not_registered(options.output_path, config);
   const std::string& site = store.get_site();
 
   // Outside the store, so that an export never extends the retention of labels.
