@@ -44,10 +44,15 @@ def test_column_order_of_one_csv_without_a_header_does_not_apply_to_others(rows,
     np.savetxt(tmp_path / "plain.csv", rows, delimiter=",")
     np.savetxt(tmp_path / "reversed.csv", rows[:, ::-1], delimiter=",")
     reversed_names = [f"f{index}" for index in reversed(range(6))]
-    with coreset.LocalCluster(site_count=1, region_count=1, thread_count=2) as cluster:
+    with coreset.LocalCluster(site_count=2, region_count=1, thread_count=2) as cluster:
         options = {"site": cluster.site_names[0], "config_path": cluster.config_path}
         coreset.ingest_rows(tmp_path / "plain.csv", **options)
-        coreset.ingest_rows(tmp_path / "reversed.csv", feature_columns=reversed_names, **options)
+        coreset.ingest_rows(
+            tmp_path / "reversed.csv",
+            feature_columns=reversed_names,
+            site=cluster.site_names[1],
+            config_path=cluster.config_path,
+        )
         model = coreset.CoresetKMeans(4).fit(coreset.Dataset(cluster.client))
         expected_labels = model.predict(rows)
         np.testing.assert_array_equal(model.predict(tmp_path / "plain.csv"), expected_labels)
