@@ -69,7 +69,8 @@ class Catalog::DatasetState {
   // versions that no command has changed under this leader may be outdated, and do not count.
   void reserve_record(const proto::SiteRecord& record, bool is_lost_record) {
     const std::string& site = record.version().site();
-    const proto::DatasetSchema schema = record.version().row_count() > 0 ? record.schema() : proto::DatasetSchema();
+    const bool has_rows = std::ranges::any_of(record.partitions(), &proto::Partition::row_count);
+    const proto::DatasetSchema schema = has_rows ? record.schema() : proto::DatasetSchema();
     const std::scoped_lock lock(mutex_);
     const auto is_binding = [&](const Owner& owner) {
       return owner.first != site && (!is_lost_record || !owner.second.empty() || changed_sites_.contains(owner.first));

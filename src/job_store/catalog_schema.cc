@@ -22,6 +22,21 @@ proto::CatalogSite convert_site(proto::SiteVersion version, std::int64_t feature
   return site;
 }
 
+// Version 2 stored no orders. This time stands in for them: no recorded command is later, and no lost one earlier.
+std::uint64_t find_last_commit_time(const proto::CatalogSite& site) {
+  std::int64_t unix_ms = site.version().commit_unix_ms();
+  for (const proto::CatalogHolder& holder : site.holders()) {
+    unix_ms = std::max(unix_ms, holder.version().commit_unix_ms());
+  }
+  return static_cast<std::uint64_t>(unix_ms);
+}
+
+bool is_lost_partition(const proto::CatalogSite& site, const std::string& name) {
+  return std::ranges::any_of(site.revocations(), [&](const proto::Revocation& revocation) {
+    return revocation.cause() == proto::Revocation::CAUSE_ACCEPTANCE && revocation.partition() == name;
+  });
+}
+
 }  // namespace
 
 void migrate_catalog_to_version_2(Transaction& transaction) {
@@ -59,12 +74,20 @@ void migrate_catalog_to_version_3(Transaction& transaction) {
     if (compute_sql_checksum(row.get_string(2)) != row.get_integer(1)) continue;
     auto site = parse_stored_message<proto::CatalogSite>(row);
     SqlParameters parameters = {row.get_string(3), row.get_string(0)};
+    const std::uint64_t order = find_last_commit_time(site);
+    site.set_order(order);
+    for (proto::Partition& partition : *site.mutable_partitions()) partition.set_order(order);
     // Without their digests, the dropped partitions keep no ingest from adding them again.
     for (const SqlRow& dropped :
          transaction.execute("SELECT name FROM catalog_partitions WHERE dataset = $1 AND site = $2"
                              " GROUP BY name HAVING MIN(removed_version) > 0",
                              parameters)) {
-      site.add_superseded()->set_name(dropped.get_string(0));
+      const std::string& name = dropped.get_string(0);
+      site.add_superseded()->set_name(name);
+      if (is_lost_partition(site, name)) continue;
+      proto::Removal& removal = *site.add_removals();
+      removal.set_partition(name);
+      removal.set_order(order);
     }
     std::ranges::sort(*site.mutable_superseded(), {}, &proto::Partition::name);
     const std::string value = site.SerializeAsString();

@@ -9,7 +9,44 @@
 namespace coreset {
 namespace {
 
-using CatalogSchemaTest = JobStoreFixture;
+using testing::ElementsAre;
+
+// Returns a record whose partitions were stored at `unix_ms`.
+proto::SiteRecord set_commit_time(proto::SiteRecord record, std::uint64_t unix_ms) {
+  record.set_order(unix_ms);
+  record.mutable_version()->set_commit_unix_ms(static_cast<std::int64_t>(unix_ms));
+  for (proto::Partition& partition : *record.mutable_partitions()) partition.set_order(unix_ms);
+  return record;
+}
+
+class CatalogSchemaTest : public JobStoreFixture {
+ protected:
+  void record_version(const proto::SiteRecord& record) { store->get_catalog().record_version("data", record); }
+  void accept_version(const proto::SiteRecord& record) { store->get_catalog().accept_version("data", record); }
+
+  // Removes the fields that version 2 lacked from site "a", and migrates it.
+  void migrate_from_version_2() {
+    proto::CatalogSite site = *store->get_catalog().find_site("data", "a");
+    site.clear_superseded();
+    site.clear_removals();
+    site.clear_order();
+    for (proto::Partition& partition : *site.mutable_partitions()) partition.clear_order();
+    for (proto::CatalogHolder& holder : *site.mutable_holders()) holder.clear_order();
+    const std::string value = site.SerializeAsString();
+    run_statement("UPDATE catalog_sites SET checksum = $1, value = $2", {compute_sql_checksum(value), SqlBytes{value}});
+    database->run_transaction(Access::kMigration, migrate_catalog_to_version_3);
+    restart_leader();
+  }
+
+  std::vector<std::string> list_contents() {
+    proto::VersionList versions;
+    *versions.add_versions() = store->get_catalog().find_site("data", "a")->version();
+    auto partitions = store->get_catalog().load_partitions("data", versions);
+    std::vector<std::string> contents;
+    for (const proto::Partition& partition : partitions["a"]) contents.push_back(partition.files(0).name());
+    return contents;
+  }
+};
 
 INSTANTIATE_TEST_SUITE_P(, CatalogSchemaTest, testing::Values("sqlite", "postgresql"),
                          [](const auto& test) { return test.param; });
@@ -17,15 +54,53 @@ INSTANTIATE_TEST_SUITE_P(, CatalogSchemaTest, testing::Values("sqlite", "postgre
 TEST_P(CatalogSchemaTest, Version3ListsThePartitionsThatWereDroppedBefore) {
   store->get_catalog().record_version("data", make_site_record("a", 1, {"B:x", "a:x", "c:x", "d:x"}));
   store->get_catalog().record_version("data", make_site_record("a", 2, {"c:y", "d:x"}));
-  proto::CatalogSite site = *store->get_catalog().find_site("data", "a");
-  site.clear_superseded();
-  const std::string value = site.SerializeAsString();
-  run_statement("UPDATE catalog_sites SET checksum = $1, value = $2", {compute_sql_checksum(value), SqlBytes{value}});
-  database->run_transaction(Access::kMigration, migrate_catalog_to_version_3);
-  restart_leader();
+  migrate_from_version_2();
   const auto has_name = [](const char* name) { return testing::Property(&proto::Partition::name, name); };
   EXPECT_THAT(store->get_catalog().find_site("data", "a")->superseded(),
               testing::ElementsAre(has_name("B"), has_name("a")));
+}
+
+TEST_P(CatalogSchemaTest, CommandInterruptedUnderVersion2UndoesNoLaterIngest) {
+  record_version(set_commit_time(make_site_record("a", 1, {"1:old", "2:old"}), 10));
+  record_version(set_commit_time(make_site_record("a", 1, {"1:old", "2:old"}, "b"), 20));
+  record_version(set_commit_time(make_site_record("a", 2, {"1:new", "2:new"}), 40));
+  migrate_from_version_2();
+  proto::SiteRecord interrupted = set_commit_time(make_site_record("a", 2, {"1:interrupted"}, "b"), 30);
+  interrupted.add_removals()->set_partition("2");
+  record_version(interrupted);
+  EXPECT_THAT(list_contents(), ElementsAre("1:new", "2:new"));
+  record_version(set_commit_time(make_site_record("a", 3, {"1:newest"}, "b"), 50));
+  EXPECT_THAT(list_contents(), ElementsAre("1:newest", "2:new"));
+}
+
+TEST_P(CatalogSchemaTest, BackupOfAReplicaUndoesNoCommandOfVersion2) {
+  const proto::SiteRecord backup = set_commit_time(make_site_record("a", 1, {"1:old", "2:x"}, "b"), 20);
+  record_version(set_commit_time(make_site_record("a", 1, {"1:old", "2:x"}), 10));
+  record_version(backup);
+  record_version(set_commit_time(make_site_record("a", 2, {"1:new"}), 30));
+  migrate_from_version_2();
+  accept_version(make_site_record("a", 0, {}, "b"));
+  accept_version(backup);
+  EXPECT_THAT(list_contents(), ElementsAre("1:new"));
+}
+
+TEST_P(CatalogSchemaTest, BackupOfTheOnlyHolderUndoesItsDropOfVersion2) {
+  const proto::SiteRecord backup = set_commit_time(make_site_record("a", 1, {"1:x", "2:x"}), 10);
+  record_version(backup);
+  record_version(set_commit_time(make_site_record("a", 2, {"1:x"}), 20));
+  migrate_from_version_2();
+  accept_version(backup);
+  EXPECT_THAT(list_contents(), ElementsAre("1:x", "2:x"));
+}
+
+TEST_P(CatalogSchemaTest, PartitionLostUnderVersion2ReturnsWithItsDisk) {
+  const proto::SiteRecord backup = set_commit_time(make_site_record("a", 1, {"1:x", "2:x"}), 10);
+  record_version(backup);
+  record_version(set_commit_time(make_site_record("a", 1, {"1:x"}, "b"), 20));
+  accept_version(make_site_record("a", 0, {}));
+  migrate_from_version_2();
+  accept_version(backup);
+  EXPECT_THAT(list_contents(), ElementsAre("1:x", "2:x"));
 }
 
 }  // namespace

@@ -84,6 +84,10 @@ void set_partitions(proto::CatalogSite& site, const PartitionMap& partitions, co
   const bool has_rows_of_others = std::ranges::any_of(partitions | std::views::values, [&](const auto& partition) {
     return partition.row_count() > 0 && !contains_partition(record.partitions(), partition);
   });
+  // The holder's schema describes nothing if all of its rows were replaced or dropped.
+  const bool has_rows_of_holder = std::ranges::any_of(partitions | std::views::values, [&](const auto& partition) {
+    return partition.row_count() > 0 && contains_partition(record.partitions(), partition);
+  });
   const bool adds_rows = std::ranges::any_of(partitions | std::views::values, [&](const auto& partition) {
     return partition.row_count() > 0 && !contains_partition(site.partitions(), partition);
   });
@@ -91,7 +95,7 @@ void set_partitions(proto::CatalogSite& site, const PartitionMap& partitions, co
   if (!has_rows_of_others && !is_outdated) {
     *site.mutable_schema() = record.schema();
   } else if (const auto difference = describe_schema_difference(record.schema(), site.schema());
-             !difference.empty() && (adds_rows || !is_outdated)) {
+             !difference.empty() && has_rows_of_holder && (adds_rows || !is_outdated)) {
     throw Error(ErrorCode::kConflict, "{} as at the site's other holders", difference);
   }
   site.clear_partitions();
@@ -104,6 +108,7 @@ void set_partitions(proto::CatalogSite& site, const PartitionMap& partitions, co
   if (!is_changed && !is_new_commit) return;
   *site.mutable_version() = record.version();
   site.mutable_version()->set_version(std::max(previous.version() + 1, record.version().version()));
+  if (has_rows_of_others) site.mutable_version()->set_dimension(site.schema().dimension());
   // The holder may list partitions that the site lacks. A site with rows but no partitions counts as unlisted.
   if (partitions.empty()) site.mutable_version()->set_row_count(0);
 }
@@ -180,7 +185,8 @@ proto::CatalogSite list_retired_partitions(proto::CatalogSite site, const proto:
 // An older disk may have contents that were replaced under job store version 1, and that a retirement has purged.
 void purge_unlisted_partitions(proto::CatalogSite& site, const proto::SiteRecord& record,
                                const HistoryLoader& load_history) {
-  const auto purge = std::ranges::find(site.removals(), "", &proto::Removal::holder);
+  const auto purge = std::ranges::find_if(
+      site.removals(), [](const proto::Removal& removal) { return removal.is_purge() && removal.holder().empty(); });
   if (purge == site.removals().end()) return;
   std::set<std::string> listed_digests;
   for (const PartitionLifetime& lifetime : load_history()) listed_digests.insert(lifetime.partition.digest());
@@ -346,11 +352,25 @@ proto::CatalogSite apply_acceptance(const proto::CatalogSite& site, const proto:
              revocation.digest() == partition.digest();
     };
     const auto is_binding = [&](const proto::Removal& removal) {
-      return is_removed_by(partition, removal) && (has_replica || removal.holder() != record.holder());
+      // A drop under job store version 2 may have been this holder's.
+      const bool may_be_own = removal.holder() == record.holder() || (removal.holder().empty() && !removal.is_purge());
+      return is_removed_by(partition, removal) && (has_replica || !may_be_own);
     };
     if ((!has_replica || std::ranges::any_of(site.revocations(), is_lost_earlier)) &&
         !contains_partition(result.purged(), partition) && std::ranges::none_of(result.removals(), is_binding)) {
       partitions.try_emplace(partition.name(), partition);
+    }
+  }
+  // Jobs wait for a partition that the site has never had, but not for one that it has lost or dropped.
+  for (const auto* earlier_partitions : {&site.partitions(), &record.former_partitions()}) {
+    for (const proto::Partition& partition : *earlier_partitions) {
+      if (partitions.contains(partition.name()) ||
+          std::ranges::binary_search(result.superseded(), partition.name(), {}, &proto::Partition::name)) {
+        continue;
+      }
+      proto::Partition removed;
+      removed.set_name(partition.name());
+      add_superseded(result, removed);
     }
   }
   result.set_is_retired(false);
@@ -414,15 +434,9 @@ proto::SiteRetention describe_partitions(const proto::CatalogSite& site, std::ui
   proto::SiteRetention retention;
   *retention.mutable_purged() = site.purged();
   for (const proto::Partition& partition : site.partitions()) (*retention.add_current() = partition).clear_files();
+  *retention.mutable_superseded() = site.superseded();
   std::set<std::string> former_names;
-  for (const proto::Partition& partition : site.superseded()) {
-    if (partition.name().empty() ||
-        std::ranges::binary_search(site.partitions(), partition.name(), {}, &proto::Partition::name)) {
-      *retention.add_superseded() = partition;
-    } else {
-      former_names.insert(partition.name());
-    }
-  }
+  for (const proto::Partition& partition : site.superseded()) former_names.insert(partition.name());
   for (const proto::Revocation& revocation : site.revocations()) former_names.insert(revocation.partition());
   former_names.erase("");
   retention.mutable_former_names()->Assign(former_names.begin(), former_names.end());

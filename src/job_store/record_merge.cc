@@ -20,26 +20,11 @@ void insert_sorted(google::protobuf::RepeatedPtrField<proto::Partition>& partiti
   std::rotate(partitions.pointer_begin() + index, partitions.pointer_end() - 1, partitions.pointer_end());
 }
 
-void add_superseded(proto::CatalogSite& site, const proto::Partition& partition) {
-  const auto is_equal = [&](const proto::Partition& other) {
-    return other.digest() == partition.digest() && other.key_checksum() == partition.key_checksum();
-  };
-  // An append never replaces a partition.
-  if (partition.name().starts_with(kUnnamedPrefix) ||
-      std::ranges::any_of(std::ranges::equal_range(site.superseded(), partition.name(), {}, &proto::Partition::name),
-                          is_equal)) {
-    return;
-  }
-  proto::Partition superseded = extract_identity(partition);
-  superseded.set_key_checksum(partition.key_checksum());
-  insert_sorted(*site.mutable_superseded(), std::move(superseded));
-}
-
 // Returns the removals of `record`, each with its order and holder.
 std::vector<proto::Removal> list_removals(const proto::CatalogSite& site, const proto::CatalogHolder& holder,
                                           const proto::SiteRecord& record, std::uint64_t record_order) {
   std::vector<proto::Removal> removals(record.removals().begin(), record.removals().end());
-  // A version of manifest format 2 has no removals, and shows a drop only by the partition's absence.
+  // A partition that the holder no longer lists is dropped, even if no removal names it.
   if (record.version().store_id() == holder.version().store_id() &&
       record.version().version() > holder.version().version()) {
     for (const proto::Partition& partition : holder.partitions()) {
@@ -109,6 +94,19 @@ void add_purged_partition(proto::CatalogSite& site, const proto::Partition& part
   if (!contains_partition(site.purged(), partition)) insert_sorted(*site.mutable_purged(), extract_identity(partition));
 }
 
+void add_superseded(proto::CatalogSite& site, const proto::Partition& partition) {
+  const auto is_equal = [&](const proto::Partition& other) {
+    return other.digest() == partition.digest() && other.key_checksum() == partition.key_checksum();
+  };
+  if (std::ranges::any_of(std::ranges::equal_range(site.superseded(), partition.name(), {}, &proto::Partition::name),
+                          is_equal)) {
+    return;
+  }
+  proto::Partition superseded = extract_identity(partition);
+  superseded.set_key_checksum(partition.key_checksum());
+  insert_sorted(*site.mutable_superseded(), std::move(superseded));
+}
+
 void store_removal(proto::CatalogSite& site, const proto::Removal& removal) {
   site.set_order(std::max(site.order(), removal.order()));
   if (!removal.digest().empty()) {
@@ -151,6 +149,7 @@ PartitionMap merge_record(proto::CatalogSite& site, const proto::SiteRecord& rec
     if (contains_partition(site.partitions(), partition)) {
       proto::Partition& current = partitions[partition.name()];
       current.set_order(std::max(current.order(), partition.order()));
+      if (current.key_checksum() == 0) current.set_key_checksum(partition.key_checksum());
     }
     site.set_order(std::max(site.order(), partition.order()));
     if (partition.order() > get_recorded_order(holder) || (is_new && !contains_partition(site.purged(), partition)))

@@ -61,6 +61,7 @@ std::set<std::string_view> list_required_partitions(const CatalogSnapshot& catal
 // Whether a command at the site has dropped the partition, or accepted its loss.
 bool is_removed(const proto::CatalogSite& site, std::string_view name) {
   return std::ranges::binary_search(site.superseded(), name, {}, &proto::Partition::name) ||
+         std::ranges::contains(site.removals(), name, &proto::Removal::partition) ||
          std::ranges::contains(site.revocations(), name, &proto::Revocation::partition);
 }
 

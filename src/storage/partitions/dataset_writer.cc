@@ -42,6 +42,22 @@ std::vector<std::filesystem::path> list_expendable_indexes(const DatasetDirector
   return paths;
 }
 
+// Whether `purge` only repeats one that `manifest` has stored: no holder has removed other contents of its name since.
+bool is_repeated_purge(const proto::Manifest& manifest, const proto::SiteRetention& catalog,
+                       const proto::Removal& purge) {
+  const auto is_equal = [&](const proto::Removal& stored) {
+    return stored.is_purge() && stored.partition() == purge.partition();
+  };
+  const auto has_purge = [&](const auto& version) { return std::ranges::any_of(version.removals(), is_equal); };
+  std::set<PartitionKey> settled_keys = collect_partition_keys(catalog.purged());
+  settled_keys.merge(collect_partition_keys(catalog.current()));
+  const auto is_unpurged = [&](const proto::Partition& partition) {
+    return !partition.name().empty() && (purge.partition().empty() || purge.partition() == partition.name()) &&
+           !settled_keys.contains(make_partition_key(partition));
+  };
+  return std::ranges::any_of(manifest.versions(), has_purge) && std::ranges::none_of(catalog.superseded(), is_unpurged);
+}
+
 PartitionFilter make_purge_filter(const proto::SiteRetention& retention) {
   std::set<PartitionKey> keys = collect_partition_keys(retention.purged());
   for (const proto::Partition& partition : retention.current()) keys.erase(make_partition_key(partition));
@@ -175,12 +191,12 @@ void DatasetWriter::apply_catalog_removals() {
     return is_purged(entry) || (entry.added_version() <= recorded_version_ && !current_names.contains(entry.name()));
   });
   draft.purge_partitions(is_purged);
+  // The interrupted command may be later than a purge, or have stored rows that the purge covers.
+  if ((draft.has_changes() || !catalog_.purged().empty()) && try_record_interrupted_version()) {
+    follow_catalog();
+    return;
+  }
   if (draft.has_changes()) {
-    // The interrupted command may be later than a purge.
-    if (try_record_interrupted_version()) {
-      follow_catalog();
-      return;
-    }
     // A retired site refuses any record with a partition, and the interrupted command's were never acknowledged.
     if (catalog_.current().empty()) draft.drop_partitions([](const proto::PartitionEntry& /*entry*/) { return true; });
     commit_version(std::move(draft), {});
@@ -366,7 +382,12 @@ CommitReport DatasetWriter::publish_version(const CommandIntent& intent) {
            !held_keys.contains(make_partition_key(partition));
   });
   // Every change of the site must be on a disk, so that it outlives a restore of the job store.
-  if (removes_other_contents && intent.repeated_version == 0 && get_newest_version(manifest_) == parent_version_) {
+  const auto is_new_purge = [&](const proto::Removal& removal) {
+    return removal.is_purge() && !is_repeated_purge(manifest_, catalog_, removal);
+  };
+  if (get_newest_version(manifest_) == parent_version_ &&
+      ((removes_other_contents && intent.repeated_version == 0) ||
+       std::ranges::any_of(list_removals(manifest_, intent), is_new_purge))) {
     commit_version(VersionDraft(manifest_), intent);
   }
   CommitReport report{.version = make_site_version(manifest_, context_.site, get_newest_version(manifest_))};

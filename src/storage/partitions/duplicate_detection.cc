@@ -102,6 +102,33 @@ PartitionList find_keyed_partitions(const proto::Manifest& manifest, std::uint64
   return matches;
 }
 
+// Returns the holder's copy of the rows that another holder has appended with the same key, or null.
+const proto::PartitionEntry* find_copy_of_keyed_append(const proto::SiteRetention& catalog, const PartitionList& held,
+                                                       const proto::PartitionEntry& staged,
+                                                       const IngestOptions& options) {
+  for (const proto::Partition& original : catalog.current()) {
+    if (!original.name().starts_with(kUnnamedPrefix) || original.key_checksum() != compute_key_checksum(options.key)) {
+      continue;
+    }
+    if (original.digest() != staged.digest()) {
+      throw Error(ErrorCode::kConflict,
+                  "cannot ingest into dataset={:?}: key={:?} was used for partition={} with other rows; use a new key",
+                  options.dataset, options.key, original.name());
+    }
+    const auto copy = std::ranges::find(held, original.name(), &proto::PartitionEntry::name);
+    if (copy != held.end()) return *copy;
+  }
+  return nullptr;
+}
+
+// Equal for all attempts of an ingest, although the name of an append differs between them.
+template <typename Partition>
+PartitionKey make_retry_key(const Partition& partition) {
+  PartitionKey key = make_partition_key(partition);
+  if (key.first.starts_with(kUnnamedPrefix)) key.first = key.first.substr(0, 1);
+  return key;
+}
+
 }  // namespace
 
 bool has_unchanged_inputs(FileSystem& file_system, const proto::PartitionEntry& stored, const PartitionInput& partition,
@@ -119,15 +146,23 @@ bool has_unchanged_inputs(FileSystem& file_system, const proto::PartitionEntry& 
          std::ranges::equal(stored.layout().extents(), partition.inputs, is_unchanged);
 }
 
-std::optional<DuplicateIngest> find_duplicate_ingest(const proto::Manifest& manifest, const PartitionList& held,
+std::optional<DuplicateIngest> find_duplicate_ingest(const proto::Manifest& manifest,
+                                                     const proto::SiteRetention& catalog, const PartitionList& held,
                                                      const PartitionList& partitions, const IngestOptions& options) {
+  const bool is_append =
+      !options.should_replace && !partitions.empty() && partitions.front()->name().starts_with(kUnnamedPrefix);
   DuplicateIngest duplicate;
   std::vector<StoredExtent> matches;
   if (!options.key.empty()) {
     duplicate.version = find_keyed_version(manifest, partitions, options).value_or(0);
-    if (duplicate.version == 0) return std::nullopt;
-    matches = list_extents(find_keyed_partitions(manifest, duplicate.version, held, partitions, options));
-  } else if (!options.should_replace && !partitions.empty() && partitions.front()->name().starts_with(kUnnamedPrefix)) {
+    if (duplicate.version > 0) {
+      matches = list_extents(find_keyed_partitions(manifest, duplicate.version, held, partitions, options));
+    } else if (const auto* copy =
+                   is_append ? find_copy_of_keyed_append(catalog, held, *partitions.front(), options) : nullptr) {
+      duplicate.version = copy->added_version();
+      matches = list_extents({copy});
+    }
+  } else if (is_append) {
     matches = match_appended_content(held, *partitions.front(), options.dataset);
   }
   for (const StoredExtent& match : matches) {
@@ -148,8 +183,13 @@ void check_not_late_retry(const proto::Manifest& manifest, const proto::SiteRete
                           const PartitionList& partitions, const IngestOptions& options) {
   std::set<PartitionKey> superseded_keys;
   for (const proto::Partition& partition : catalog.superseded()) {
-    if (options.key.empty() || partition.key_checksum() == compute_key_checksum(options.key)) {
-      superseded_keys.insert(make_partition_key(partition));
+    // Without a key, a dropped partition and the rows of an append may be ingested again.
+    const bool is_replaced =
+        partition.name().empty() ||
+        (!partition.name().starts_with(kUnnamedPrefix) &&
+         std::ranges::binary_search(catalog.current(), partition.name(), {}, &proto::Partition::name));
+    if (options.key.empty() ? is_replaced : partition.key_checksum() == compute_key_checksum(options.key)) {
+      superseded_keys.insert(make_retry_key(partition));
     }
   }
   // By digest, since the name of an append differs between attempts.
@@ -169,8 +209,9 @@ void check_not_late_retry(const proto::Manifest& manifest, const proto::SiteRete
   std::set<PartitionKey> other_keys = collect_partition_keys(catalog.current());
   for (const proto::PartitionEntry* entry : partitions) {
     if (other_keys.erase(make_partition_key(*entry)) > 0) continue;
-    if (superseded_keys.contains(make_partition_key(*entry))) {
-      refuse_retry(fmt::format("partition={} had these rows before, and they have since been replaced", entry->name()));
+    if (superseded_keys.contains(make_retry_key(*entry))) {
+      refuse_retry(fmt::format(
+          "the rows for partition={} were ingested before, and have since been replaced or dropped", entry->name()));
     }
     if (purged_digests.contains(entry->digest())) {
       refuse_retry(

@@ -24,12 +24,14 @@ struct DuplicateIngest {
 // Finds the ingest with the same key, or, for an append without a name or key, those with the same rows. `held` are the
 // manifest's partitions that are current in the catalog, and `partitions` the new ingest's. Throws kConflict if the two
 // overlap in a way that only the user can resolve.
-std::optional<DuplicateIngest> find_duplicate_ingest(const proto::Manifest& manifest, const PartitionList& held,
+std::optional<DuplicateIngest> find_duplicate_ingest(const proto::Manifest& manifest,
+                                                     const proto::SiteRetention& catalog, const PartitionList& held,
                                                      const PartitionList& partitions, const IngestOptions& options);
 
 // Throws kConflict if an ingest of `partitions` repeats an earlier one, and would undo a later command: if it replaces
 // a partition's contents by earlier ones, drops what was stored after the same replacement, or restores the purged rows
-// of an interrupted ingest. A key that the earlier ingest did not have marks a new one.
+// of an interrupted ingest or the removed rows of one with the same key. A key that the earlier ingest did not have
+// marks a new one.
 void check_not_late_retry(const proto::Manifest& manifest, const proto::SiteRetention& catalog,
                           const PartitionList& partitions, const IngestOptions& options);
 

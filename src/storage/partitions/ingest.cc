@@ -135,7 +135,7 @@ class Ingest {
     const PartitionList partitions = list_staged_partitions();
     const std::string input_digest = compute_input_digest(partitions);
     const std::optional<DuplicateIngest> duplicate =
-        find_duplicate_ingest(writer_.get_manifest(), held_, partitions, options_);
+        find_duplicate_ingest(writer_.get_manifest(), writer_.get_catalog(), held_, partitions, options_);
     if (duplicate) {
       // No digest covers the names of the columns.
       proto::DatasetSchema stored_schema = writer_.get_manifest().schema();

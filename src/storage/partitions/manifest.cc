@@ -31,6 +31,14 @@ proto::Partition describe_partition(const proto::Manifest& manifest, const proto
   return partition;
 }
 
+// Whether a version before format 3, which stored no removals, removed `entry` and added no other contents of its name.
+bool is_dropped_without_removal(const proto::Manifest& manifest, const proto::PartitionEntry& entry) {
+  return manifest.versions(static_cast<int>(entry.removed_version() - 1)).order() == 0 &&
+         !std::ranges::contains(
+             std::ranges::equal_range(manifest.partitions(), entry.name(), {}, &proto::PartitionEntry::name),
+             entry.removed_version(), &proto::PartitionEntry::added_version);
+}
+
 }  // namespace
 
 std::string format_digest(std::string_view digest) {
@@ -192,7 +200,16 @@ proto::SiteRecord make_site_record(const proto::Manifest& manifest, const std::s
   }
   const std::set<PartitionKey> purged_keys = list_purged_partitions(manifest);
   for (const proto::PartitionEntry& entry : manifest.partitions()) {
-    if (entry.follows_drop() && entry.removed_version() > recorded_version) record.add_followed_drops(entry.name());
+    if (entry.removed_version() > recorded_version) {
+      if (entry.follows_drop()) {
+        record.add_followed_drops(entry.name());
+      } else if (is_dropped_without_removal(manifest, entry)) {
+        proto::Removal& removal = *record.add_removals();
+        removal.set_partition(entry.name());
+        removal.set_order(
+            std::max(get_order(manifest, entry.removed_version()), get_order(manifest, entry.added_version()) + 1));
+      }
+    }
     if (entry.purge_command_version() <= recorded_version || !purged_keys.contains(make_partition_key(entry))) continue;
     proto::Partition& purged = *record.add_purged();
     purged.set_name(entry.name());

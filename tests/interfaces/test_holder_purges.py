@@ -1,0 +1,117 @@
+"""Purges that must reach rows which only another holder of the site has."""
+
+import time
+
+import pyarrow as pa
+import pytest
+from fleet import make_rows
+from test_holder_ingests import A, B, site  # noqa: F401 (a fixture)
+
+from polling import wait_until
+
+# ruff: noqa: F811
+
+
+def make_table(row_count, column_prefix):
+    columns = {f"{column_prefix}{index}": column for index, column in enumerate(make_rows(row_count).T)}
+    return pa.table(columns | {"id": range(row_count)})
+
+
+@pytest.mark.parametrize("partition", ["1", "2"])
+@pytest.mark.parametrize("change", ["names", "ids"])
+def test_replica_follows_a_purge_that_changes_the_schema(site, change, partition):
+    site.ingest_rows([A, B], make_table(100, "x"), partition="1", id_column="id")
+    assert site.has_stored_rows(B, 100)
+    if change == "names":
+        table, options = make_table(20, "y"), {"id_column": "id"}
+    else:
+        table, options = make_table(20, "x").drop_columns("id"), {}
+    site.ingest_rows([A], table, partition=partition, replace=True, purge=True, **options)
+    wait_until(lambda: not site.has_stored_rows(B, 100))
+    site.ingest_rows([B], table, partition=partition, **options)
+    assert site.list_partitions() == {partition: (20, [A, B])}
+    assert site.count_job_rows() == 20
+
+
+def test_stale_replica_drops_a_partition_after_every_site_has_changed_its_schema(site):
+    site.ingest_rows([A, B], make_table(100, "x"), partition="1", id_column="id")
+    site.ingest_rows([A], make_table(20, "y"), partition="1", replace=True, id_column="id")
+    site.ingest_rows([A], make_table(3, "y"), partition="2", id_column="id")
+    site.fleet.ingest_rows(site=B, source=make_table(7, "y"), id_column="id")
+    site.drop_partition(B, "2")
+    assert site.count_job_rows() == 27
+
+
+@pytest.mark.parametrize("command", ["drop", "ingest", "repeated ingest"])
+@pytest.mark.parametrize("holders", [(A, B), (B, A)], ids=["site first", "replica first"])
+def test_purge_that_changes_no_partition_outlives_a_restore(site, command, holders):
+    site.ingest_rows([A], 20, partition="2")
+    site.ingest_rows([A, B], 100, partition="1")
+    site.run_job()
+    if command == "drop":
+        site.drop_partition(A, "2")
+    else:
+        site.ingest_rows([A, B], 3, partition="2", key="correction")
+    site.back_up_job_store()
+    site.fleet.set_node_state(A, "cut")
+    if command == "drop":
+        site.drop_partition(B, "2", purge=True)
+    else:
+        site.ingest_rows([B], 3, partition="2", purge=True, key="correction" if command == "repeated ingest" else None)
+    site.restore_job_store()
+    for holder in holders:
+        site.accept_disk(holder)
+    site.fleet.client.confirm_restore()
+    wait_until(lambda: not site.has_stored_rows(A, 20))
+    assert site.count_job_rows() == (100 if command == "drop" else 103)
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_purge_at_a_holder_that_never_had_a_dropped_append_erases_it(site, is_replaced):
+    site.ingest_rows([A], 20)
+    site.ingest_rows([A, B], 100, partition="1")
+    job_id = site.run_job()["job_id"]
+    if is_replaced:
+        site.ingest_rows([A], 100, partition="1", replace=True)
+    else:
+        site.drop_partition(A, "+00000001")
+    assert site.drop_partition(B, "+00000001", purge=True)["affected_job_ids"] == [job_id]
+    wait_until(lambda: not site.has_stored_rows(A, 20))
+
+
+def test_second_purge_of_a_name_outlives_a_restore(site):
+    site.ingest_rows([A, B], 100, partition="1")
+    site.ingest_rows([A, B], 3, partition="2")
+    site.drop_partition(B, "2", purge=True)
+    site.ingest_rows([A], 20, partition="2")
+    site.run_job()
+    site.drop_partition(A, "2")
+    site.back_up_job_store()
+    site.fleet.set_node_state(A, "cut")
+    site.drop_partition(B, "2", purge=True)
+    site.restore_job_store()
+    for holder in (A, B):
+        site.accept_disk(holder)
+    site.fleet.client.confirm_restore()
+    wait_until(lambda: not site.has_stored_rows(A, 20))
+
+
+def test_purge_erases_the_rows_of_an_ingest_that_was_interrupted_at_another_holder(site):
+    site.ingest_rows([A, B], 100, partition="1")
+    site.ingest_rows([A], 3, partition="2")
+    site.interrupt_ingest(B, 20, partition="2")
+    assert site.has_stored_rows(B, 20)
+    site.drop_partition(A, "2", purge=True)
+    wait_until(lambda: not site.has_stored_rows(B, 20))
+    assert site.list_partitions() == {"1": (100, [A, B])}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the catalog notifies only the holders that it has recorded"
+)
+def test_purge_erases_the_rows_of_a_replica_whose_first_ingest_was_interrupted(site):
+    site.ingest_rows([A], 20, partition="1")
+    site.interrupt_ingest(B, 20, partition="1")
+    site.drop_partition(A, "1", purge=True)
+    time.sleep(3)
+    assert not site.has_stored_rows(B, 20)
