@@ -1,0 +1,42 @@
+"""Known issues of backups and restores."""
+
+import subprocess
+
+import pytest
+from fleet import make_rows
+from test_restore import RestorableDeployment
+
+from harness.product import CommandError, run_command
+from history.postgresql import PostgresqlServer
+from polling import wait_until
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job asks only the holders that the catalog lists")
+def test_replica_that_the_backup_does_not_know_blocks_jobs_after_a_restore(tmp_path):
+    with RestorableDeployment(tmp_path) as deployment:
+        deployment.node_keys["b"] = ', replica_of = ["a"]'
+        deployment.start_nodes(make_rows(300))
+        deployment.back_up_job_store()
+        deployment.ingest_rows("b", make_rows(30), replica_of="a", partition="day")
+        deployment.restore_job_store()
+        deployment.create_client().confirm_restore()
+        deployment.expect_refusal("of site=a")
+
+
+@pytest.mark.xfail(strict=True, raises=CommandError, reason="dropping a job's table waits for the dump's lock")
+def test_purge_succeeds_during_a_dump(tmp_path):
+    with PostgresqlServer() as server, RestorableDeployment(tmp_path, server) as deployment:
+        deployment.start_nodes(make_rows(300))
+        deployment.ingest_rows("a", make_rows(200_000), partition="day")
+        client = deployment.create_client()
+        for seed in range(3):
+            client.wait_for_job(client.submit_job(20, seed=seed, allow_empty_sites=True)["job_id"])
+        deployment.stop_node("b")
+        job_id = client.submit_job(3, allow_empty_sites=True)["job_id"]
+        wait_until(lambda: client.get_job(job_id)["blocking_nodes"])
+        # The dump keeps its locks while nothing reads its output.
+        with subprocess.Popen(["pg_dump", server.url], stdout=subprocess.PIPE) as dump:
+            dump.stdout.read(1)
+            client.cancel_job(job_id)
+            deployment.restart_nodes("b")
+            run_command("drop-partition", "day", config=deployment.config_path, site="a", purge=True, retry_seconds=1)
