@@ -50,12 +50,18 @@ bool has_outdated_column_names(const proto::CatalogSite& site, const PartitionMa
                                const proto::SiteRecord& record) {
   const proto::CatalogHolder* holder = find_holder(site, record.holder());
   const std::uint64_t checksum = compute_column_name_checksum(record.schema());
-  return holder != nullptr && holder->column_name_checksum() == checksum &&
+  const bool is_repeated = holder != nullptr && holder->column_name_checksum() == checksum;
+  return (is_repeated || record.column_name_order() < site.column_name_order()) &&
          !describe_schema_difference(record.schema(), site.schema()).empty() &&
          checksum != compute_column_name_checksum(site.schema()) &&
          std::ranges::any_of(partitions | std::views::values, [&](const proto::Partition& partition) {
            return partition.row_count() > 0 && contains_partition(site.partitions(), partition);
          });
+}
+
+void set_schema(proto::CatalogSite& site, const proto::SiteRecord& record) {
+  *site.mutable_schema() = record.schema();
+  site.set_column_name_order(std::max(site.column_name_order(), record.column_name_order()));
 }
 
 proto::CatalogHolder& update_holder(proto::CatalogSite& site, const proto::SiteRecord& record) {
@@ -93,10 +99,12 @@ void set_partitions(proto::CatalogSite& site, const PartitionMap& partitions, co
   });
   const bool is_outdated = has_outdated_column_names(site, partitions, record);
   if (!has_rows_of_others && !is_outdated) {
-    *site.mutable_schema() = record.schema();
+    set_schema(site, record);
   } else if (const auto difference = describe_schema_difference(record.schema(), site.schema());
              !difference.empty() && has_rows_of_holder && (adds_rows || !is_outdated)) {
-    throw Error(ErrorCode::kConflict, "{} as at the site's other holders", difference);
+    throw Error(
+        ErrorCode::kConflict, "{} as at the site's other holders{}", difference,
+        record.is_acknowledged() ? "; the job store was restored, so run `coreset site-accept` at those first" : "");
   }
   site.clear_partitions();
   for (const auto& [name, partition] : partitions) *site.add_partitions() = summarize_files(partition);
@@ -204,7 +212,7 @@ proto::CatalogSite restore_holder(proto::CatalogSite site, const proto::SiteReco
   const bool has_current_rows = std::ranges::any_of(record.partitions(), [&](const auto& partition) {
     return partition.row_count() > 0 && contains_partition(site.partitions(), partition);
   });
-  if (has_current_rows) *site.mutable_schema() = record.schema();
+  if (has_current_rows && record.column_name_order() >= site.column_name_order()) set_schema(site, record);
   if (site.holders().empty()) {
     const std::uint64_t version = std::max(site.version().version(), record.version().version());
     (*site.mutable_version() = record.version()).set_version(version);

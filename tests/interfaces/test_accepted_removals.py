@@ -1,9 +1,10 @@
-"""A job without bounds waits for no partition whose removal `site-accept` has recorded."""
+"""Losses and drops that the catalog learns from `site-accept`."""
 
 import pytest
-from fleet import Fleet, make_rows
+from fleet import Fleet, make_rows, write_table
 
 import coreset
+from harness.product import CommandError
 
 A, B, C = Fleet.SITES
 
@@ -32,3 +33,28 @@ def test_job_runs_after_an_acceptance_has_replayed_an_ingest_and_its_drop(fleet,
         fleet.run_json("site-accept", site=site)
     fleet.client.confirm_restore()
     assert fleet.run_job()["point_count"] == 340
+
+
+def change_schema_and_restore(fleet, tmp_path):
+    fleet.ingest_rows(A, make_rows(100), partition="1")
+    fleet.back_up_job_store(tmp_path / "backup.sqlite")
+    coreset.drop_partitions("1", site=A, config_path=fleet.config_path)
+    path = write_table(tmp_path / "2.parquet", id=range(20), **dict(zip("xyz", make_rows(20).T, strict=True)))
+    fleet.ingest_rows(B, path, replica_of=A, partition="2", id_column="id")
+    fleet.restore_job_store(tmp_path / "backup.sqlite")
+
+
+def test_refused_acceptance_of_another_schema_names_the_remedy(fleet, tmp_path):
+    change_schema_and_restore(fleet, tmp_path)
+    with pytest.raises(CommandError, match="site-accept` at those first"):
+        fleet.run_command("site-accept", site=B, replica_of=A)
+    fleet.run_command("site-accept", site=A)
+    fleet.run_command("site-accept", site=B, replica_of=A)
+    fleet.client.confirm_restore()
+    assert fleet.run_job(allow_empty_sites=True)["point_count"] == 20
+
+
+@pytest.mark.xfail(strict=True, raises=CommandError, reason="only the other holder knows that the old rows are dropped")
+def test_holders_are_accepted_in_any_sequence_after_a_change_of_the_schema(fleet, tmp_path):
+    change_schema_and_restore(fleet, tmp_path)
+    fleet.run_command("site-accept", site=B, replica_of=A)

@@ -265,6 +265,11 @@ void DatasetWriter::complete_manifest(proto::Manifest& manifest) const {
   version.set_digest(compute_list_digest(list_current_partitions(manifest)));
   version.set_commit_unix_ms(context_.runtime.get_unix_time().count());
   version.set_order(get_next_order());
+  const proto::DatasetSchema& previous = manifest_.schema();
+  if (previous.dimension() > 0 && (previous.feature_name_checksum() != manifest.schema().feature_name_checksum() ||
+                                   previous.vector_column() != manifest.schema().vector_column())) {
+    manifest.set_column_name_order(version.order());
+  }
 }
 
 void DatasetWriter::sync_partitions(const PartitionList& partitions) const {

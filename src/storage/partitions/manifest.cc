@@ -191,6 +191,7 @@ proto::SiteRecord make_site_record(const proto::Manifest& manifest, const std::s
   proto::SiteRecord record;
   *record.mutable_version() = make_site_version(manifest, site, get_newest_version(manifest));
   *record.mutable_schema() = manifest.schema();
+  record.set_column_name_order(manifest.column_name_order());
   for (const proto::PartitionEntry* entry : list_current_partitions(manifest)) {
     *record.add_partitions() = describe_partition(manifest, *entry);
   }
