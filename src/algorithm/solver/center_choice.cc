@@ -18,6 +18,8 @@ constexpr double kRefinementGainFactor = 2;
 // Rows that the warm centers were fitted to favor them as much. The other rows move their means, and the remaining
 // advantage of the cold centers is at most this multiple of the gain of that move.
 constexpr double kWarmGainFactor = 10;
+// Or it must gain this fraction beyond a measured overfit, which in few dimensions has an error of about 0.3%.
+constexpr double kMinMeasuredColdGain = 0.007;
 
 bool is_cold_solution_better(const RefinedCenters& cold, const RefinedCenters& warm, double max_overfit) {
   const double cost = cold.estimated_cost;
@@ -36,15 +38,15 @@ std::vector<CoresetSolution> solve_candidates(CoresetSampler& sampler, const Sol
   return candidates;
 }
 
-double bound_overfit(double explained_share, std::uint64_t reservoir_row_count, std::uint64_t row_count,
-                     std::size_t k) {
+OverfitBound bound_overfit(double explained_share, std::uint64_t reservoir_row_count, std::uint64_t row_count,
+                           std::size_t k) {
   const auto sample_size = static_cast<double>(reservoir_row_count);
-  return explained_share * std::sqrt(static_cast<double>(k) / sample_size) *
-         (1 - sample_size / static_cast<double>(row_count));
+  const double unsampled_share = 1 - sample_size / static_cast<double>(row_count);
+  return {explained_share * std::sqrt(static_cast<double>(k) / sample_size) * unsampled_share, unsampled_share};
 }
 
 RefineOutcome choose_centers(const proto::CenterCandidates& candidates, const RefinementOptions& options,
-                             double max_overfit, const RoundFunction& run_round) {
+                             OverfitBound overfit_bound, const RoundFunction& run_round) {
   const auto& solutions = candidates.solutions();
   check_argument(solutions.size() == 1 || solutions.size() == 2, "cannot refine candidate_count={}, expected 1 or 2",
                  solutions.size());
@@ -67,7 +69,23 @@ RefineOutcome choose_centers(const proto::CenterCandidates& candidates, const Re
   RefineOutcome chosen = refine_solution(solutions[0], solutions.size() == 1 ? byte_limit : warm_byte_limit);
   if (solutions.size() == 2) {
     RefineOutcome cold = refine_solution(solutions[1], byte_limit - std::min(byte_limit, link_bytes));
-    if (is_cold_solution_better(cold.clusters, chosen.clusters, max_overfit)) chosen = std::move(cold);
+    // The bounds can be twice the overfit. Warm centers that all converge on the same reservoirs overfit as much as the
+    // cold ones, so their gain measures it.
+    const auto exceeds_measured_overfit = [&] {
+      const double warm_cost = chosen.clusters.estimated_cost;
+      const double excess_gain = warm_cost - (1 + kMinMeasuredColdGain) * cold.clusters.estimated_cost;
+      const std::uint64_t spare_bytes = get_spare_byte_limit(k, options.dimension, link_bytes);
+      if (excess_gain <= 0 || spare_bytes == 0) return false;
+      const std::uint64_t end_bytes = link_bytes + spare_bytes;
+      proto::CenterSolution free_solution = solutions[0];
+      free_solution.set_mobility(std::to_underlying(Mobility::kAll));
+      const double overfit = warm_cost - refine_solution(free_solution, spare_bytes).clusters.estimated_cost;
+      // A refinement that ends at its byte limit has not converged, and underestimates the overfit.
+      return link_bytes < end_bytes && excess_gain > overfit_bound.unsampled_share * overfit;
+    };
+    if (is_cold_solution_better(cold.clusters, chosen.clusters, overfit_bound.max_fraction) ||
+        exceeds_measured_overfit())
+      chosen = std::move(cold);
   }
   chosen.statistics.set_refinement_round_count(round_count);
   return chosen;

@@ -16,9 +16,15 @@ namespace coreset {
 std::vector<CoresetSolution> solve_candidates(CoresetSampler& sampler, const SolverOptions& options,
                                               const InitialCenters& initial);
 
-// Returns about the largest fraction of the cost by which k centers can seem better on the reservoirs that they were
-// fitted to than they are on all rows.
-double bound_overfit(double explained_share, std::uint64_t reservoir_row_count, std::uint64_t row_count, std::size_t k);
+struct OverfitBound {
+  // About the largest fraction of the cost by which centers can seem better on the reservoirs that they were fitted to
+  // than they are on all rows.
+  double max_fraction = 0;
+  double unsampled_share = 0;  // Of the rows, outside the reservoirs.
+};
+
+OverfitBound bound_overfit(double explained_share, std::uint64_t reservoir_row_count, std::uint64_t row_count,
+                           std::size_t k);
 
 struct RefineOutcome {
   RefinedCenters clusters;
@@ -30,8 +36,8 @@ using RoundFunction =
     std::function<std::vector<proto::RegionMoments>(const CenterRefinement& refinement, std::uint32_t round)>;
 
 // Refines the encoded result of solve_candidates(), and returns the job's centers. The warm candidate wins unless the
-// cold one gains enough to give up the stable labels. `max_overfit` is from bound_overfit().
+// cold one gains enough to give up the stable labels.
 RefineOutcome choose_centers(const proto::CenterCandidates& candidates, const RefinementOptions& options,
-                             double max_overfit, const RoundFunction& run_round);
+                             OverfitBound overfit_bound, const RoundFunction& run_round);
 
 }  // namespace coreset

@@ -61,5 +61,33 @@ TEST_P(NewTopicsTest, WarmJobMatchesAColdJobOnEachNightOfAGradualChange) {
 
 INSTANTIATE_TEST_SUITE_P(OldTopicShares, NewTopicsTest, testing::Values(0, 0.02));
 
+// Two separated Gaussians in two dimensions, of which the first has `first_share` of the rows.
+WeightedPoints draw_two_groups(std::size_t row_count, double first_share, std::uint64_t seed) {
+  WeightedPoints rows{Matrix(row_count, 2), std::vector<double>(row_count, 1)};
+  for (std::size_t index = 0; index < row_count; ++index) {
+    RandomStream random{seed, index};
+    const std::span<float> row = rows.points.get_row(index);
+    for (float& value : row) value = static_cast<float>(random.draw_normal());
+    row[0] += random.draw_uniform() < first_share ? 6 : -6;
+  }
+  return rows;
+}
+
+TEST(CenterChoiceTest, ColdSolutionWinsInFewDimensionsOnlyIfGroupSharesChange) {
+  const SolverOptions options{.k = 200, .seed = 10};
+  const auto run_job = [&](double first_share, std::uint64_t seed, const Float64Matrix& centers) {
+    return run_test_job(draw_two_groups(1400 * options.k, first_share, seed), 600 * options.k, options,
+                        {.centers = centers});
+  };
+  const Float64Matrix centers = run_job(0.5, 10, {}).clusters.centers;
+
+  for (const double first_share : {0.5, 0.38}) {
+    const TestRefinement job = run_job(first_share, 11, centers);
+
+    EXPECT_EQ(job.statistics.is_warm_start_kept(), first_share == 0.5) << "first_share=" << first_share;
+    EXPECT_LE(job.link_bytes, bound_comparison_bytes(options.k, 2));
+  }
+}
+
 }  // namespace
 }  // namespace coreset

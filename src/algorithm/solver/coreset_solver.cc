@@ -51,7 +51,7 @@ CoresetSolution solve_coreset(CoresetSampler& sampler, const SolverOptions& opti
   if (initial_centers.row_count > 0) {
     const WeightedPoints training = sampler.read_sample(0, half_fraction);
     std::optional<WarmSolution> warm = try_warm_start(training, sampler.read_sample(half_fraction, 2 * half_fraction),
-                                                      initial_centers, options, initial.needs_comparison, solve_cold);
+                                                      initial_centers, options, initial.min_restart_gain, solve_cold);
     if (warm) return {std::move(warm->solution), true, warm->mobility};
   }
   solve_cold();

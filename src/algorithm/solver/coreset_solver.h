@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 
 #include "algorithm/coreset/coreset_sampler.h"
 #include "algorithm/solver/center_moves.h"
@@ -13,8 +14,8 @@ namespace coreset {
 
 struct InitialCenters {
   Float64Matrix centers;  // Scaled like the job's rows. A cold job has none.
-  // Whether a solution from scratch replaces them if it is clearly better on rows that it has not seen.
-  bool needs_comparison = false;
+  // If set, a solution from scratch replaces them if it is better by this fraction on rows that it has not seen.
+  std::optional<double> min_restart_gain;
   // Whether they come from a job with the same rows and parameters, so that they are the result.
   bool is_final = false;
 };

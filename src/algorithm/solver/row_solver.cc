@@ -37,7 +37,7 @@ Float64Matrix start_warm(WeightedView rows, Float64Matrix initial_centers, const
     return centers;
   };
   if (std::optional<WarmSolution> warm =
-          try_warm_start(rows, rows, initial_centers, options, /*needs_comparison=*/true, solve_cold)) {
+          try_warm_start(rows, rows, initial_centers, options, kMinRestartGain, solve_cold)) {
     const auto visit_rows = [&](const RowVisitor& visit) { visit(rows); };
     return refine_locally(visit_rows, warm->solution.clusters.means, warm->mobility, options.is_cosine).centers;
   }

@@ -146,7 +146,7 @@ double measure_cluster_cost(WeightedView rows, Float64MatrixView centers, bool i
 
 std::optional<WarmSolution> try_warm_start(WeightedView training, WeightedView held_out,
                                            Float64MatrixView initial_centers, const SolverOptions& options,
-                                           bool needs_comparison,
+                                           std::optional<double> min_restart_gain,
                                            const std::function<Float64MatrixView()>& solve_cold) {
   const std::size_t k = options.k;
   if (held_out.weights.empty() || list_distinct_rows(training.points, k + 1).get_row_count() <= k) return std::nullopt;
@@ -155,8 +155,8 @@ std::optional<WarmSolution> try_warm_start(WeightedView training, WeightedView h
   std::size_t changed_count = k;
   for (std::size_t center = 0; center < std::min(k, initial_centers.row_count); ++center)
     changed_count -= std::ranges::equal(initial_centers.get_row(center), warm.clusters.means.get_row(center)) ? 1 : 0;
-  if (needs_comparison &&
-      warm.cost > (1 + kMinRestartGain) * measure_cluster_cost(held_out, solve_cold(), options.is_cosine))
+  if (min_restart_gain &&
+      warm.cost > (1 + *min_restart_gain) * measure_cluster_cost(held_out, solve_cold(), options.is_cosine))
     return std::nullopt;
   return WarmSolution{std::move(warm), 2 * changed_count <= k ? Mobility::kSignificant : Mobility::kAll};
 }

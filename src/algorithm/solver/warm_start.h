@@ -20,10 +20,11 @@ struct WarmSolution {
 // Adapts `initial_centers` to new rows with as few changes as possible, so that rows keep their labels: a center moves
 // or is relocated only for a gain that both samples show. The others stay bit for bit.
 //
-// Returns nothing if the samples have too few distinct rows, or if `needs_comparison` and the centers from solve_cold()
-// are clearly better on `held_out`. On the rows that they were fitted to, they would often seem so.
+// Returns nothing if the samples have too few distinct rows, or if the centers from solve_cold() are better on
+// `held_out` by the fraction `min_restart_gain`. On the rows that they were fitted to, they would often seem so.
 std::optional<WarmSolution> try_warm_start(WeightedView training, WeightedView held_out,
                                            Float64MatrixView initial_centers, const SolverOptions& options,
-                                           bool needs_comparison, const std::function<Float64MatrixView()>& solve_cold);
+                                           std::optional<double> min_restart_gain,
+                                           const std::function<Float64MatrixView()>& solve_cold);
 
 }  // namespace coreset

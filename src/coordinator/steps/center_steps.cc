@@ -202,17 +202,21 @@ proto::JobResult recluster_coreset(JobOperation& operation, const proto::JobSetu
     return refine_locally([&](const RowVisitor& visit) { coreset.visit_rows(visit); }, solution.solution.clusters.means,
                           solution.mobility, options.is_cosine);
   };
+  // The merged centers have no labels to protect, so any gain replaces them.
   CoresetSolution start = solve_coreset(
-      coreset, options, {.centers = merge_source_centers(source, options, value_scale), .needs_comparison = true});
+      coreset, options, {.centers = merge_source_centers(source, options, value_scale), .min_restart_gain = 0});
   RefinedCenters refined = refine_solution(start);
   if (warm_start != nullptr) {
     CoresetSolution warm =
         solve_coreset(coreset, options, prepare_initial_centers(warm_start, job, result.transform()));
-    RefinedCenters warm_refined = refine_solution(warm);
-    if (warm.is_warm && warm_refined.estimated_cost <= (1 + kMinRestartGain) * refined.estimated_cost) {
-      start = std::move(warm);
-      refined = std::move(warm_refined);
-      result.mutable_solver()->set_is_warm_start_kept(true);
+    // With Mobility::kAll no labels are stable, and the centers overfit the coreset, so their cost is not comparable.
+    if (warm.is_warm && warm.mobility != Mobility::kAll) {
+      RefinedCenters warm_refined = refine_solution(warm);
+      if (warm_refined.estimated_cost <= (1 + kMinRestartGain) * refined.estimated_cost) {
+        start = std::move(warm);
+        refined = std::move(warm_refined);
+        result.mutable_solver()->set_is_warm_start_kept(true);
+      }
     }
   }
 

@@ -10,7 +10,8 @@ constexpr std::uint32_t kLikelyWarmRoundCount = 2;
 }  // namespace
 
 RefineOutcome run_refine_step(JobOperation& operation, const RegionClients& regions, const proto::JobSetup& job,
-                              const proto::CenterCandidates& candidates, MatrixView shared_centers, double max_overfit,
+                              const proto::CenterCandidates& candidates, MatrixView shared_centers,
+                              OverfitBound overfit_bound,
                               const std::function<void(Float64MatrixView)>& propose_partition) {
   const auto run_round = [&](const CenterRefinement& refinement, std::uint32_t round) {
     if (refinement.is_warm() && round < kLikelyWarmRoundCount) propose_partition(refinement.get_partition_centers());
@@ -29,7 +30,7 @@ RefineOutcome run_refine_step(JobOperation& operation, const RegionClients& regi
   operation.progress.start_step("refine");
   const RefinementOptions options{job.dimension(), regions.size(), job.epsilon(),
                                   operation.specification.parameters().is_cosine(), shared_centers};
-  RefineOutcome chosen = choose_centers(candidates, options, max_overfit, run_round);
+  RefineOutcome chosen = choose_centers(candidates, options, overfit_bound, run_round);
   operation.progress.finish_step("refine");
   return chosen;
 }

@@ -14,7 +14,7 @@ namespace coreset {
 // each round that is likely to give the result.
 [[nodiscard]] RefineOutcome run_refine_step(JobOperation& operation, const RegionClients& regions,
                                             const proto::JobSetup& job, const proto::CenterCandidates& candidates,
-                                            MatrixView shared_centers, double max_overfit,
+                                            MatrixView shared_centers, OverfitBound overfit_bound,
                                             const std::function<void(Float64MatrixView)>& propose_partition);
 
 }  // namespace coreset

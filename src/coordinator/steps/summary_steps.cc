@@ -57,13 +57,13 @@ proto::JobResult summarize_reservoirs(JobOperation& operation, RegionClients& re
   request.plans = is_complete ? plan_complete_coreset(plan, row_counts) : plan_coreset(plan, summaries, planned_cost);
   std::optional<CoresetTransfer> transfer(std::in_place, operation, regions, request);
   std::optional<CalibrateStep> calibration(std::in_place, operation, *transfer);
-  const double max_overfit =
+  const OverfitBound overfit_bound =
       bound_overfit(merge_explained_shares(summaries), reservoirs.reservoir_row_count, reservoirs.row_count, plan.k);
   RefineOutcome refined;
   operation.run_task([&] {
     refined = run_refine_step(operation, regions, job,
                               run_solve_step(operation, job, *transfer, initial_centers, is_complete),
-                              decode_anchors(shared_centers, plan.dimension), max_overfit,
+                              decode_anchors(shared_centers, plan.dimension), overfit_bound,
                               [&](Float64MatrixView centers) { calibration->start_labeling(centers); });
   });
   const RefinedCenters& clusters = refined.clusters;

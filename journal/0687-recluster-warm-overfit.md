@@ -1,0 +1,12 @@
+# `recluster` kept a warm start that only overfit the coreset
+
+**Found by** an independent test of accuracy.
+
+**Symptom.** On weak topics, `recluster` with rows as initial centers, or from a job with a much smaller k, cost 1.011 to 1.014 times the baseline.
+
+**Cause.** Most of those centers change, so all converge on the coreset and seem about 1% better than they are. They were compared on those rows with the
+source job's centers, which barely move.
+
+**Fix.** Such a start has no stable labels, and is dropped. The jobs now cost 1.000 and 1.001, and report `is_warm_start_kept` as false.
+
+**Test.** `test_recluster_drops_a_warm_start_only_if_most_centers_change`.
