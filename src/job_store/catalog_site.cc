@@ -28,13 +28,15 @@ bool is_same_commit(const proto::SiteVersion& left, const proto::SiteVersion& ri
          left.commit_unix_ms() == right.commit_unix_ms();
 }
 
-// Whether `version` is the holder's last one, or a later one of the same store. The holder checks its ancestry.
-bool is_successor(const proto::SiteVersion& version, const proto::CatalogHolder& holder) {
+// Whether the record has the holder's last version, or a later one of the same store. The holder checks its ancestry.
+bool is_successor(const proto::SiteRecord& record, const proto::CatalogHolder& holder) {
+  const proto::SiteVersion& version = record.version();
   const proto::SiteVersion& recorded = holder.version();
   if (is_same_commit(version, recorded)) return true;
   // A disk whose loss was accepted descends from the accepted version too, but its rows may have been ingested again.
   if (holder.has_discarded_version() &&
-      (version.version() > recorded.version() + 1 || is_same_commit(version, holder.discarded_version()))) {
+      (version.version() > recorded.version() + 1 || is_same_commit(version, holder.discarded_version()) ||
+       (record.is_acknowledged() && is_ancestor(version, holder.discarded_version())))) {
     return false;
   }
   return version.version() > recorded.version() &&
@@ -235,6 +237,12 @@ const proto::CatalogHolder* find_holder(const proto::CatalogSite& site, std::str
   return holder == site.holders().end() ? nullptr : &*holder;
 }
 
+bool is_ancestor(const proto::SiteVersion& version, const proto::SiteVersion& recorded) {
+  // A disk that was rolled back and written again repeats version numbers, but not commit times.
+  return version.store_id() == recorded.store_id() && version.version() <= recorded.version() &&
+         version.commit_unix_ms() <= recorded.commit_unix_ms();
+}
+
 bool is_unlisted(const proto::CatalogHolder& holder) {
   return holder.partitions().empty() && holder.version().row_count() > 0;
 }
@@ -298,7 +306,7 @@ proto::CatalogSite apply_record(const proto::CatalogSite& site, const proto::Sit
   if (found == nullptr && site.is_rebuilt() && !site.is_retired() && (is_damaged(site) || record.is_acknowledged())) {
     throw Error(ErrorCode::kConflict, "the site {}", kDamagedSiteReason);
   }
-  if (!is_successor(record.version(), holder)) {
+  if (!is_successor(record, holder)) {
     throw Error(ErrorCode::kConflict,
                 "version={} (store_id={:016x}) does not follow the recorded version={} (store_id={:016x}); restore the "
                 "site's disk, or confirm its contents with `coreset site-accept`",

@@ -24,6 +24,9 @@ using HistoryLoader = std::function<std::vector<PartitionLifetime>()>;
 // Returns null if the site has no such holder.
 [[nodiscard]] const proto::CatalogHolder* find_holder(const proto::CatalogSite& site, std::string_view name);
 
+// Whether `version` can be `recorded` or one of its ancestors.
+[[nodiscard]] bool is_ancestor(const proto::SiteVersion& version, const proto::SiteVersion& recorded);
+
 // Whether the holder has rows that job store version 1 recorded, and has not yet listed their partitions.
 [[nodiscard]] bool is_unlisted(const proto::CatalogHolder& holder);
 

@@ -290,6 +290,45 @@ def test_ingest_reveals_that_the_job_store_is_empty(deployment):
     deployment.expect_refusal(RESTORE_MESSAGE, excluded_sites=["b"])
 
 
+@pytest.mark.parametrize("deployment", ["postgresql"], indirect=True)
+def test_promotion_of_a_replica_that_became_synchronous_while_idle_needs_no_confirmation(deployment):
+    primary = deployment.server
+    identity_query = "SELECT identity FROM catalog_identity"
+    timeline_identity = primary.run_statement(identity_query)
+    with PostgresqlServer(primary) as replica:
+        primary.set_parameter("synchronous_standby_names", "*")
+        wait_until(lambda: replica.run_statement(identity_query) != timeline_identity)
+        deployment.stop_node("main")
+        replica.promote_replica()
+        deployment.job_store = f'postgresql_url = "{replica.url}"'
+        deployment.write_config("ab")
+        deployment.restart_nodes("main")
+        assert deployment.count_clustered_rows() == 300
+
+
+@with_sqlite
+@pytest.mark.parametrize("is_accepted_disk_empty", [True, False])
+def test_backup_of_a_discarded_disk_needs_an_acceptance_and_no_confirmation(deployment, is_accepted_disk_empty):
+    disk = deployment.directory / "data/a"
+    accepted_disk = deployment.directory / "accepted"
+    if is_accepted_disk_empty:
+        accepted_disk.mkdir()
+    else:
+        shutil.copytree(disk, accepted_disk)
+        deployment.ingest_rows("a", make_rows(10), partition="day1")
+    deployment.back_up_directory("a", disk)
+    deployment.ingest_rows("a", make_rows(20), partition="day2")
+    deployment.stop_node("a")
+    shutil.rmtree(disk)
+    accepted_disk.rename(disk)
+    deployment.run_site_command("site-accept", "a")
+    deployment.restore_directory("a", disk)
+    with pytest.raises(coreset.CoresetError, match="site-accept"):
+        deployment.ingest_rows("a", make_rows(30), partition="day3")
+    deployment.run_site_command("site-accept", "a")
+    assert deployment.count_clustered_rows() == (300 if is_accepted_disk_empty else 310)
+
+
 @with_sqlite
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no node that saw the later ingest keeps any evidence")
 def test_volume_snapshots_of_the_job_store_and_the_only_later_writer_need_a_confirmation(deployment):

@@ -110,6 +110,8 @@ void LeaderElection::update_term() {
   term->get_lifecycle().purge_deleted_jobs();
   if (config_.coordinators.size() > 1) check_service(*epoch);
   database_.reserve_space();
+  // The recorded identity depends on synchronous_standby_names, which can change while no job or ingest runs.
+  std::ignore = term->get_lifecycle().is_restore_unconfirmed();
 }
 
 void LeaderElection::check_service(std::uint64_t epoch) {

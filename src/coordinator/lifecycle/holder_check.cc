@@ -17,13 +17,6 @@ const proto::CatalogHolder& get_holder(const CatalogSnapshot& catalog, const Hol
   return holder == nullptr ? proto::CatalogHolder::default_instance() : *holder;
 }
 
-// Whether `reply` can be `recorded` or one of its ancestors.
-bool is_ancestor(const proto::SiteVersion& reply, const proto::SiteVersion& recorded) {
-  // A disk that was rolled back and written again repeats version numbers, but not commit times.
-  return reply.store_id() == recorded.store_id() && reply.version() <= recorded.version() &&
-         reply.commit_unix_ms() <= recorded.commit_unix_ms();
-}
-
 bool is_unrecorded(const proto::SiteVersion& reply, const proto::CatalogHolder& holder) {
   // A disk may return after an operator has accepted its loss.
   if (reply.version() == 0 || is_ancestor(reply, holder.version()) || is_ancestor(reply, holder.discarded_version())) {
