@@ -8,7 +8,7 @@ of their row held 0.
 **Cause.** [0754](0754-total-line-without-a-label.md) tested only the last row, only in CSV, and counted a 0 as a mismatch.
 
 **Fix.** Every table of scalar columns is tested, except a file that is already registered. Each of the last 8 rows is compared
-with the sums up to each earlier one of them. The new cases need 16 terms, so that small tables do not match by chance. The
+with the sums up to each earlier one of them. The new cases need 16 terms, and the evidence of [0880](0880-chance-sums-were-refused.md). The
 first 0 of a column does not count. Powers of two, each of which is the sum of those above, are no longer refused.
 
 **Test.** `tests/interfaces/test_ambiguous_files.py`: `test_row_of_sums_is_refused` and `test_powers_of_two_are_no_sums`.

@@ -79,6 +79,30 @@ def test_powers_of_two_are_no_sums(tmp_path, extension):
     np.testing.assert_array_equal(model.predict(write_frame(frame, tmp_path / f"rows.{extension}")), model.labels_)
 
 
+@pytest.mark.parametrize("extension", ["csv", "parquet"])
+@pytest.mark.parametrize(("row_count", "is_sorted"), [(50, False), (2000, True)])
+def test_random_rows_are_no_sums(tmp_path, extension, row_count, is_sorted):
+    generator = np.random.default_rng(0)
+    for index in range(300):
+        frame = pd.DataFrame(generator.standard_t(3, size=(row_count, 2)), columns=["x", "y"])
+        write_frame(frame.sort_values("x") if is_sorted else frame, tmp_path / f"part-{index}.{extension}")
+    assert len(coreset.CoresetKMeans(2).fit(frame).predict(tmp_path)) == 300 * row_count
+
+
+@pytest.mark.xfail(strict=True, reason="in sorted data with a heavy tail, one column matches its sum by chance")
+def test_sum_of_a_single_parquet_column_is_refused(tmp_path):
+    frame = pd.DataFrame({"x": np.random.default_rng(0).gamma(2, size=200)})
+    model = coreset.CoresetKMeans(3).fit(frame)
+    with pytest.raises(coreset.InvalidArgumentError, match="may hold sums"):
+        model.predict(write_frame(pd.concat([frame, frame.agg(["sum"])]), tmp_path / "rows.parquet"))
+
+
+@pytest.mark.xfail(strict=True, reason="the same bytes are a table with a line of totals for one column")
+def test_last_csv_line_that_equals_a_sum_by_chance_is_read(tmp_path):
+    frame = pd.DataFrame({"x": [1.5, 2.5, 2.0, 3.0, 9.0], "y": [0.5, 0.25, 0.75, 0.25, 0.5]})
+    assert len(coreset.CoresetKMeans(2).fit(frame).predict(write_frame(frame, tmp_path / "rows.csv"))) == len(frame)
+
+
 @pytest.mark.xfail(strict=True, reason="keys that repeat have the same values as incomes, pixel coordinates or counts")
 @pytest.mark.parametrize("distribution", ["uniform", "geometric"])
 def test_keys_under_a_neutral_name_are_refused(frame, distribution):

@@ -10,6 +10,8 @@ namespace {
 
 // A spreadsheet sums the values before it rounds them for the file.
 constexpr double kSumTolerance = 1e-3;
+// A new maximum is common in sorted data. A sum of same-signed terms exceeds them by this factor.
+constexpr double kMinSumRatio = 4;
 
 }  // namespace
 
@@ -45,6 +47,8 @@ std::optional<std::size_t> TotalDetector::find_total_column(std::span<const Term
                                                             std::size_t row_index, std::uint64_t min_term_count) const {
   std::size_t column_count = 0;
   std::size_t total_count = 0;
+  std::size_t evidence_count = 0;
+  bool has_far_outlier = false;
   std::optional<std::size_t> outlier_index;
   for (std::size_t index = 0; index < terms.size(); ++index) {
     const Terms& column = terms[index];
@@ -52,16 +56,28 @@ std::optional<std::size_t> TotalDetector::find_total_column(std::span<const Term
     // The first zero of a column is a placeholder for a sum that was not computed.
     const bool is_placeholder =
         value == 0 && column.nonzero_count + kTailRowCount - end_index == columns_[index].value_count;
-    if (column.nonzero_count < min_term_count || is_placeholder) continue;
+    if (column.nonzero_count < min_term_count) continue;
+    if (is_placeholder) {
+      ++evidence_count;
+      continue;
+    }
     ++column_count;
     const double tolerance = kSumTolerance * column.magnitude_sum;
     if (std::abs(value - column.sum) > tolerance) continue;
     ++total_count;
+    // Where terms cancel, `tolerance` is as large as the values, and a match within it is no evidence.
+    if (std::abs(value - column.sum) > kSumTolerance * std::abs(column.sum)) continue;
+    ++evidence_count;
     // Among powers of two, every value is the sum of those above.
     const bool is_doubling = std::abs(column.sum - 2.0 * column.last_value) <= tolerance;
-    if (!outlier_index && !is_doubling && std::abs(value) > column.max_magnitude + tolerance) outlier_index = index;
+    if (is_doubling || std::abs(value) <= column.max_magnitude + tolerance) continue;
+    if (!outlier_index) outlier_index = index;
+    const double min_ratio = std::min(kMinSumRatio, static_cast<double>(column.nonzero_count) / kMinSumRatio);
+    has_far_outlier |= std::abs(value) > min_ratio * column.max_magnitude;
   }
-  return 2 * total_count >= column_count ? outlier_index : std::nullopt;
+  const bool has_evidence =
+      min_term_count < kMinTermCount ? has_far_outlier || evidence_count >= 2 : has_far_outlier && evidence_count >= 2;
+  return has_evidence && 2 * total_count >= column_count ? outlier_index : std::nullopt;
 }
 
 }  // namespace coreset

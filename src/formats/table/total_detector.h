@@ -23,7 +23,8 @@ class TotalDetector {
   explicit TotalDetector(std::size_t column_count = 0) : columns_(column_count) {}
 
   void add_value(std::size_t column_index, float value);
-  // `min_last_term_count` replaces kMinTermCount for a last row that sums all other rows.
+  // `min_last_term_count` replaces kMinTermCount for a last row that sums all other rows. Below kMinTermCount, that
+  // row needs a value far above its terms or two matching columns; every other row needs both.
   [[nodiscard]] std::optional<Total> find_total(std::uint64_t min_last_term_count) const;
 
  private:
