@@ -9,7 +9,8 @@
 manifest, and a job took it only if a whole later version had the job's digest.
 
 **Fix.** With `--replace`, a skipped partition's files in the store are verified, and a damaged one is ingested again. A snapshot
-reads each partition from the newest entry with its name and digest.
+reads each partition from the newest entry with its name and digest, unless that entry's registered files have changed
+([0881](0881-rerun-preferred-a-missing-file.md)).
 
 **Tests.** `test_ingest_repairs_a_damaged_row_for_new_jobs_and_reruns`, both cases.
 

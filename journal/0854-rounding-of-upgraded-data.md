@@ -16,3 +16,4 @@ it, such a job is trusted.
 
 **Cost.** A job on upgraded float32 rows is refused too if its clusters are a few dozen float32 values wide, or if far outliers
 dominate a column's sum of squares. The message names the remedy: an ingest with `--replace` measures the errors.
+See [0882](0882-fill-values-in-upgraded-rows.md) for fill values.

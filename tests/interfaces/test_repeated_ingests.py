@@ -132,3 +132,16 @@ def test_repeated_append_applies_allow_precision_loss(fleet, tmp_path):
         fleet.run_job(40, allow_empty_sites=True)
     fleet.run_command("ingest", tmp_path / "times.npy", site=A, allow_precision_loss=True)
     assert fleet.run_job(40, allow_empty_sites=True)["point_count"] == 400
+
+
+@pytest.mark.parametrize("has_later_partition", [False, True])
+def test_rerun_reads_its_copy_if_a_later_registered_file_is_missing(fleet, tmp_path, has_later_partition):
+    write_rows(tmp_path / "data", 100)
+    fleet.run_command("ingest", tmp_path / "data", site=A, partition="1")
+    job = fleet.run_job(allow_empty_sites=True)
+    if has_later_partition:
+        fleet.ingest_rows(A, make_rows(20), partition="2")
+    fleet.run_command("ingest", tmp_path / "data", site=A, partition="1", register=True)
+    fleet.run_command("drop-partition", "1", site=A)
+    (tmp_path / "data/rows.npy").unlink()
+    assert fleet.finish_job(fleet.client.rerun_job(job["job_id"]))["digest"] == job["digest"]

@@ -2,6 +2,7 @@
 
 skipped        make_skipped_rows(), with --skip-invalid-rows
 times          make_time_rows()
+fill-values    make_fill_value_rows()
 replaced-disk  three ingests and a job on version 3; an empty disk and site-accept; the same rows as version 1
 """
 
@@ -28,6 +29,12 @@ def make_time_rows():
     random = np.random.default_rng(0)
     rows = random.normal(size=(400, 2))
     rows[:, 0] = 1.7e9 + 86400 * random.integers(40, size=400) + 20 * rows[:, 0]
+    return rows
+
+
+def make_fill_value_rows():
+    rows = np.random.default_rng(0).normal(size=(300, 2)).astype(np.float32)
+    rows[:3, 0] = 9999999
     return rows
 
 
@@ -74,6 +81,16 @@ def test_job_is_refused_if_the_unrecorded_rounding_may_exceed_its_clusters(clust
         run_job(cluster, "times", 40)
     ingest_rows(cluster, "times", make_time_rows().astype(np.float32), replace=True)
     run_job(cluster, "times", 40)
+
+
+def test_repeated_append_applies_allow_precision_loss_to_upgraded_rows(cluster):
+    ingest_rows(cluster, "fill-values", make_fill_value_rows(), allow_precision_loss=True)
+    assert cluster.client.fetch_report(run_job(cluster, "fill-values", 10))["point_count"] == 300
+
+
+@pytest.mark.xfail(strict=True, reason="format 1 stores the same bytes for exact fill values and for rounded ones")
+def test_job_on_exact_fill_values_is_done(cluster):
+    run_job(cluster, "fill-values", 10)
 
 
 def purge_partition(cluster, dataset, name):

@@ -320,11 +320,16 @@ class Ingest {
       return extent.row_count() == 0 || input_checksums.contains(extent.content_checksum());
     };
     for (const proto::PartitionEntry* stored : partitions) {
-      if (stored->layout().column_rounding().empty() || !std::ranges::all_of(stored->layout().extents(), is_in_input))
-        continue;
+      const proto::PartitionLayout& layout = stored->layout();
+      if (!std::ranges::all_of(layout.extents(), is_in_input)) continue;
       proto::PartitionEntry updated = *stored;
-      updated.mutable_layout()->clear_column_rounding();
-      draft_.update_layout(updated);
+      proto::PartitionLayout& updated_layout = *updated.mutable_layout();
+      updated_layout.clear_column_rounding();
+      // Errors of 0 replace the estimate.
+      if (has_format_1_copy(layout)) {
+        for (std::uint32_t index = 0; index < layout.dimension(); ++index) updated_layout.add_column_rounding();
+      }
+      if (updated_layout.column_rounding_size() != layout.column_rounding_size()) draft_.update_layout(updated);
     }
   }
 

@@ -105,11 +105,16 @@ const proto::PartitionEntry* find_unavailable_partition(const PartitionList& par
   return match == partitions.end() ? nullptr : *match;
 }
 
-PartitionList find_newest_copies(const proto::Manifest& manifest, PartitionList partitions) {
+PartitionList find_newest_copies(const proto::Manifest& manifest, PartitionList partitions,
+                                 const std::function<bool(const proto::PartitionEntry&)>& is_readable) {
   for (const proto::PartitionEntry*& partition : partitions) {
     for (const proto::PartitionEntry& entry :
          std::ranges::equal_range(manifest.partitions(), partition->name(), {}, &proto::PartitionEntry::name)) {
-      if (entry.has_layout() && !entry.is_purged() && entry.digest() == partition->digest()) partition = &entry;
+      if (&entry == partition || !entry.has_layout() || entry.is_purged() || entry.digest() != partition->digest())
+        continue;
+      const bool is_preferred = entry.added_version() > partition->added_version() ||
+                                (partition->removed_version() != 0 && !is_readable(*partition));
+      if (is_preferred && is_readable(entry)) partition = &entry;
     }
   }
   return partitions;

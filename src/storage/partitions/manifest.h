@@ -1,7 +1,9 @@
 // Queries on a manifest. None performs I/O.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <ranges>
 #include <set>
@@ -62,11 +64,17 @@ inline bool is_format_1_copy(const proto::PartitionLayout& layout, const proto::
   return !layout.has_reader_options() && extent.has_copy_offset_bytes();
 }
 
+inline bool has_format_1_copy(const proto::PartitionLayout& layout) {
+  return std::ranges::any_of(layout.extents(), std::bind_front(is_format_1_copy, std::cref(layout)));
+}
+
 // Returns the first partition that is garbage collected, or null. A purged one is collected once the purge is recorded.
 const proto::PartitionEntry* find_unavailable_partition(const PartitionList& partitions);
 
 // Replaces each partition by the newest available entry with its name and contents, which may repair a damaged one.
-PartitionList find_newest_copies(const proto::Manifest& manifest, PartitionList partitions);
+// Considers only entries that satisfy `is_readable`, and older ones only for a removed partition that does not.
+PartitionList find_newest_copies(const proto::Manifest& manifest, PartitionList partitions,
+                                 const std::function<bool(const proto::PartitionEntry&)>& is_readable);
 
 // Returns a version whose selected partitions have the digest of `selection`: the newest one in which they are all
 // available, if there is one.

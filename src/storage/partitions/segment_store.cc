@@ -4,11 +4,13 @@
 
 #include <algorithm>
 #include <exception>
+#include <functional>
 #include <set>
 #include <utility>
 
 #include "base/error.h"
 #include "storage/partitions/dataset_writer.h"
+#include "storage/partitions/decoded_file.h"
 #include "storage/partitions/ingest.h"
 
 namespace coreset {
@@ -38,6 +40,17 @@ std::string format_job_name(const std::string& job_id, std::uint64_t epoch) {
 
 bool is_empty_selection(const proto::SiteVersion& selection) {
   return selection.digest().empty() || selection.digest() == compute_list_digest({});
+}
+
+bool are_registered_files_unchanged(FileSystem& file_system, const proto::PartitionEntry& entry) {
+  try {
+    return std::ranges::all_of(entry.layout().extents(), [&](const proto::Extent& extent) {
+      return !extent.has_registered() || open_registered_file(file_system, extent.registered())->get_status() ==
+                                             get_recorded_status(extent.registered());
+    });
+  } catch (const Error&) {
+    return false;
+  }
 }
 
 // Returns a version of `manifest` in which the selected partitions are available.
@@ -183,7 +196,8 @@ std::shared_ptr<const Snapshot> SegmentStore::open_snapshot(const std::string& d
   const std::uint64_t version = is_empty_selection(selection) ? 0 : resolve_selection(context, manifest, selection);
   return std::make_shared<Snapshot>(
       context, selection, manifest.schema(),
-      find_newest_copies(manifest, list_selected_partitions(manifest, version, selection)));
+      find_newest_copies(manifest, list_selected_partitions(manifest, version, selection),
+                         std::bind_front(are_registered_files_unchanged, std::ref(file_system_))));
 }
 
 void SegmentStore::check_epoch(std::uint64_t epoch) {

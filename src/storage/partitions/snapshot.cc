@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <functional>
 #include <map>
 #include <numeric>
 
@@ -142,7 +141,7 @@ std::vector<ColumnRounding> Snapshot::get_column_rounding() const {
   }
   for (const SnapshotSegment& segment : list_segments()) {
     const proto::PartitionLayout& layout = partitions_[find_partition(segment.first_row)]->get_entry().layout();
-    if (std::ranges::none_of(layout.extents(), std::bind_front(is_format_1_copy, std::cref(layout)))) continue;
+    if (!has_format_1_copy(layout) || !layout.column_rounding().empty()) continue;
     SegmentSummary summary = decode_summary(segment.summary);
     merge_moments(summary.inliers, summary.outliers);
     columns.resize(version_.dimension());
