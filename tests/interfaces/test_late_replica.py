@@ -3,6 +3,7 @@
 import pytest
 from fleet import Fleet, make_rows
 
+import coreset
 from polling import wait_until
 
 A, B, C = Fleet.SITES
@@ -35,3 +36,27 @@ def test_blocked_job_continues_at_it(fleet, has_site_changed):
         fleet.ingest_rows(A, make_rows(40), partition="day2")
     ingest_replica(fleet, 30, "day1")
     assert fleet.finish_job(job)["digest"] == expected_digest
+
+
+def test_assign_uses_it_after_a_drop_of_a_selected_partition(fleet):
+    fleet.ingest_everywhere(30, partition="day1")
+    fleet.ingest_everywhere(40, partition="day2")
+    ingest_replica(fleet, 30, "day1")
+    source = fleet.run_job()
+    ingest_replica(fleet, 40, "day2")
+    coreset.drop_partitions("day1", site=A, config_path=fleet.config_path)
+    fleet.run_command("site-collect", site=B)
+    fleet.set_node_state(A, "cut")
+    labels = fleet.finish_job(fleet.client.assign_labels(source["job_id"], site_timeout_seconds=30))
+    assert labels["point_count"] == 210
+
+
+@pytest.mark.xfail(strict=True, raises=coreset.CoresetError, reason="the replica has no version with only those rows")
+def test_assign_uses_it_if_it_ingested_a_later_partition_first(fleet):
+    fleet.ingest_everywhere(30, partition="day1")
+    source = fleet.run_job()
+    fleet.ingest_rows(A, make_rows(40), partition="day2")
+    ingest_replica(fleet, 40, "day2")
+    ingest_replica(fleet, 30, "day1")
+    fleet.set_node_state(A, "cut")
+    fleet.finish_job(fleet.client.assign_labels(source["job_id"], site_timeout_seconds=5))

@@ -16,8 +16,10 @@ proto::VersionList add_late_holders(Catalog& catalog, const std::string& dataset
     const auto has_selection = [&](const proto::CatalogHolder& holder) {
       if (newest.digest() == version.digest()) return std::ranges::contains(newest.holders(), holder.name());
       if (!earlier_partitions) earlier_partitions = catalog.load_partitions(dataset, versions);
-      return std::ranges::all_of((*earlier_partitions)[version.site()],
-                                 std::bind_front(contains_partition, std::cref(holder.partitions())));
+      // The catalog does not list a holder's dropped or replaced partitions. The holder checks the selection's digest.
+      return std::ranges::all_of((*earlier_partitions)[version.site()], [&](const proto::Partition& partition) {
+        return contains_partition(holder.partitions(), partition) || !contains_partition(site->partitions(), partition);
+      });
     };
     for (const proto::CatalogHolder& holder : site->holders()) {
       if (!std::ranges::contains(version.holders(), holder.name()) && has_selection(holder)) {

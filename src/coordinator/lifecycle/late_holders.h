@@ -6,7 +6,7 @@
 
 namespace coreset {
 
-// Returns `versions` with the holders appended that have stored all of the selected partitions since the selection.
+// Returns `versions` with the holders appended that list every selected partition that the site still has.
 // Reads the job store only for a site that has changed within the selected range and has another holder.
 [[nodiscard]] proto::VersionList add_late_holders(Catalog& catalog, const std::string& dataset,
                                                   proto::VersionList versions);
