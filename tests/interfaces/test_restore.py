@@ -58,6 +58,18 @@ class RestorableDeployment(Deployment):
         directory.with_suffix(".backup").rename(directory)
         self.restart_nodes(node)
 
+    def create_volume_snapshot(self, site):
+        self.back_up_job_store()
+        self.commits = self.sqlite_path.with_name("jobs.sqlite.commits").read_bytes()
+        self.back_up_directory(site, self.directory / "data" / site)
+
+    def restore_volume_snapshot(self, site):
+        """Leaves the coordinator stopped. Call restore_job_store next."""
+        self.stop_node("main")
+        # Keeps the file's creation time, as a snapshot of the volume does.
+        self.sqlite_path.with_name("jobs.sqlite.commits").write_bytes(self.commits)
+        self.restore_directory(site, self.directory / "data" / site)
+
     def run_site_command(self, command, site, **options):
         return run_command(command, config=self.config_path, site=site, **options)
 
@@ -210,18 +222,13 @@ def test_disk_that_was_rolled_back_and_written_again_blocks_jobs_after_a_restore
 def test_another_site_reveals_a_volume_snapshot_of_the_job_store_and_a_site(
     deployment, later_write, expected_row_count
 ):
-    deployment.back_up_job_store()
-    commits_path = deployment.sqlite_path.with_name("jobs.sqlite.commits")
-    commits = commits_path.read_bytes()
-    deployment.back_up_directory("a", deployment.directory / "data/a")
+    deployment.create_volume_snapshot("a")
     deployment.ingest_rows("a", make_rows(30))
     if later_write == "job":
         assert deployment.count_clustered_rows() == 330
     else:
         deployment.ingest_rows("b", make_rows(4))
-    deployment.stop_node("main")
-    commits_path.write_bytes(commits)  # Keeps the file's creation time, as a snapshot of the volume does.
-    deployment.restore_directory("a", deployment.directory / "data/a")
+    deployment.restore_volume_snapshot("a")
     deployment.restore_job_store()
     deployment.expect_refusal(RESTORE_MESSAGE)
     deployment.run_site_command("site-accept", "b")
@@ -332,14 +339,9 @@ def test_backup_of_a_discarded_disk_needs_an_acceptance_and_no_confirmation(depl
 @with_sqlite
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no node that saw the later ingest keeps any evidence")
 def test_volume_snapshots_of_the_job_store_and_the_only_later_writer_need_a_confirmation(deployment):
-    deployment.back_up_job_store()
-    commits_path = deployment.sqlite_path.with_name("jobs.sqlite.commits")
-    commits = commits_path.read_bytes()
-    deployment.back_up_directory("a", deployment.directory / "data/a")
+    deployment.create_volume_snapshot("a")
     deployment.ingest_rows("a", make_rows(30))
-    deployment.stop_node("main")
-    commits_path.write_bytes(commits)
-    deployment.restore_directory("a", deployment.directory / "data/a")
+    deployment.restore_volume_snapshot("a")
     deployment.restore_job_store()
     deployment.expect_refusal(RESTORE_MESSAGE)
 

@@ -16,15 +16,10 @@ def deployment(tmp_path):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node keeps only the jobs of its last two epochs")
 def test_lost_job_is_reported_after_an_unfinished_pin_step_and_a_restart(deployment):
-    deployment.back_up_job_store()
-    commits_path = deployment.sqlite_path.with_name("jobs.sqlite.commits")
-    commits = commits_path.read_bytes()
-    deployment.back_up_directory("a", deployment.directory / "data/a")
+    deployment.create_volume_snapshot("a")
     deployment.ingest_rows("a", make_rows(30))
     deployment.count_clustered_rows()
-    deployment.stop_node("main")
-    commits_path.write_bytes(commits)  # Keeps the file's creation time, as a snapshot of the volume does.
-    deployment.restore_directory("a", deployment.directory / "data/a")
+    deployment.restore_volume_snapshot("a")
     deployment.stop_node("a")
     deployment.restore_job_store()
     client = deployment.create_client()
