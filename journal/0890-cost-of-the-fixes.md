@@ -1,0 +1,57 @@
+# 0890: What the bug fixes cost
+
+`make build && bench/nights --nights ordinary ordinary` on `6a70870` (algorithm version 6) and `67f13ad` (version 7), alternately, three times
+each, on one otherwise idle virtual machine with 32 AMD EPYC cores. There were no warm-up runs, and no run is omitted. All six passed their checks.
+`docs/performance.md` has the method.
+
+**Result.** By the medians, the first night takes 1.28 times as long, and the two ordinary nights 2.22 and 2.56 times. They send 1.47, 1.57 and 1.88 times the
+bytes between regions. The centers cost 0.2% less, and fewer labels change. Nothing was tuned.
+
+Cells with three values are the runs in order; one value holds for all three.
+
+| Night | Measure | `6a70870` | `67f13ad` |
+|---|---|---|---|
+| 1, first | Job, s | 23.62, 23.64, 23.23 | 30.11, 30.31, 31.11 |
+| | Roofline, s | 15.58 | 22.10, 22.10, 22.11 |
+| | Ingest, s | 7.21, 8.41, 7.64 | 8.46, 8.86, 8.35 |
+| | Between regions, MB | 100.39, 100.36, 100.43 | 147.87, 147.81, 147.93 |
+| | All links, MB | 1,614 | 1,728 |
+| | Cost | 0.9039 | 0.9016 |
+| | Coordinator, MiB | 1,185, 1,224, 1,188 | 1,345, 1,334, 1,305 |
+| | Relay, MiB | 1,962, 1,957, 1,952 | 2,004, 1,997, 1,991 |
+| | Site, MiB | 52, 52, 53 | 53 |
+| 2, ordinary | Job, s | 11.85, 11.42, 11.37 | 25.36, 25.78, 25.11 |
+| | Roofline, s | 4.20, 4.19, 4.20 | 5.47 |
+| | Ingest, s | 4.21, 4.21, 4.33 | 4.67, 4.86, 4.61 |
+| | Between regions, MB | 20.39, 20.39, 20.40 | 32.06, 32.04, 32.04 |
+| | All links, MB | 1,508 | 1,574 |
+| | Reused rows, % | 86.9 | 87.3 |
+| | Cost | 0.9036 | 0.9015 |
+| | Changed labels, % | 0.118 | 0.054 |
+| | Coordinator, MiB | 1,393, 1,373, 1,379 | 1,560, 1,594, 1,619 |
+| | Relay, MiB | 1,898, 1,929, 1,919 | 2,068, 2,064, 2,068 |
+| | Site, MiB | 52 | 52, 53, 52 |
+| 3, ordinary | Job, s | 10.32, 10.75, 10.33 | 25.74, 26.42, 26.84 |
+| | Roofline, s | 3.04 | 4.10 |
+| | Ingest, s | 4.19, 4.21, 4.11 | 4.69, 4.73, 4.82 |
+| | Between regions, MB | 12.22, 12.21, 12.22 | 23.03, 23.03, 23.02 |
+| | All links, MB | 1,496 | 1,564 |
+| | Reused rows, % | 95.3 | 93.1 |
+| | Cost | 0.9035 | 0.9015 |
+| | Changed labels, % | 0.025 | 0.021 |
+| | Coordinator, MiB | 1,387, 1,410, 1,397 | 1,659, 1,596, 1,592 |
+| | Relay, MiB | 1,898, 1,927, 1,905 | 2,082, 2,088, 2,097 |
+| | Site, MiB | 51, 54, 54 | 52, 53, 53 |
+| | Coreset rows | 1,243,699 | 1,904,301 |
+| | Coreset error on the job's centers, % | -0.12 ± 0.09 | -0.10 ± 0.09 |
+| | `anchors`, s | 1.24, 1.32, 1.29 | 2.99, 3.35, 3.42 |
+| | `solve`, s | 2.47, 2.47, 2.27 | 14.11, 14.15, 14.40 |
+| | `refine`, s | 1.48, 1.50, 1.43 | 3.66, 3.61, 3.70 |
+| Whole command | Wall time, s | 114.9, 119.2, 118.3 | 160.9, 167.7, 165.9 |
+| | CPU time, s | 1,912, 1,980, 1,922 | 3,182, 3,285, 3,229 |
+
+`solve` accounts for 12 of the third night's 16 additional seconds. The likely cause is that a warm job [also solves from scratch](0681-cold-comparison.md); the fixes
+were not timed separately. That night's coreset has 53% more rows.
+
+**Not run:** `embeddings`, the later nights, the crashes, the peers, and any commit after `67f13ad`, including the [measured overfit](0686-measured-overfit.md),
+which can add a refinement to a warm job. The step times of the first two nights were not kept.
