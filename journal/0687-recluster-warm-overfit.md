@@ -7,6 +7,8 @@
 **Cause.** Most of those centers change, so all converge on the coreset and seem about 1% better than they are. They were compared on those rows with the
 source job's centers, which barely move.
 
-**Fix.** Such a start has no stable labels, and is dropped. The jobs now cost 1.000 and 1.001, and report `is_warm_start_kept` as false.
+**Fix.** Such a start is dropped if most rows change their label. The jobs now cost 1.000 and 1.001, and report `is_warm_start_kept` as false.
 
-**Test.** `test_recluster_drops_a_warm_start_only_if_most_centers_change`.
+The first fix dropped every start whose centers mostly move. An independent test showed that a small shift of all rows then changed up to 41% of the labels.
+
+**Tests.** `tests/test_recluster_overfit.py`.

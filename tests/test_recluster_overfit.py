@@ -6,7 +6,7 @@ import pytest
 
 from harness.evaluation import MAX_COST_RATIO
 from harness.oracle import compute_cost
-from test_analytics import fetch_job, submit_job, write_sites
+from test_analytics import fetch_job, replace_rows, submit_job, write_sites
 from test_job_commands import cluster  # noqa: F401 (a fixture)
 from test_warm_accuracy import generate_mixture
 
@@ -41,3 +41,17 @@ def test_recluster_drops_a_warm_start_only_if_most_centers_change(cluster, tmp_p
 
         assert compute_cost(rows, output.centers) / direct_cost <= MAX_COST_RATIO, options
         assert output.report["solver"]["is_warm_start_kept"] == expected_is_kept, options
+
+
+def test_recluster_keeps_a_warm_start_whose_centers_all_move_with_their_rows(cluster, tmp_path):
+    random = np.random.default_rng(2)
+    means = 5 * random.normal(size=(20, 128))
+    replace_rows(cluster, tmp_path / "first", generate_mixture(random, means, 20_000, 1).astype(np.float32))
+    first_id = submit_job(cluster, k=20)
+    replace_rows(cluster, tmp_path / "next", generate_mixture(random, means + 0.7, 20_000, 1).astype(np.float32))
+    source_id = submit_job(cluster, k=30)
+
+    report = fetch_job(cluster, cluster.run_json("recluster", source_id, k=20, warm_start=first_id)["job_id"]).report
+
+    assert report["solver"]["is_warm_start_kept"]
+    assert report["drift"]["changed_row_share"] == 0

@@ -209,10 +209,14 @@ proto::JobResult recluster_coreset(JobOperation& operation, const proto::JobSetu
   if (warm_start != nullptr) {
     CoresetSolution warm =
         solve_coreset(coreset, options, prepare_initial_centers(warm_start, job, result.transform()));
-    // With Mobility::kAll no labels are stable, and the centers overfit the coreset, so their cost is not comparable.
-    if (warm.is_warm && warm.mobility != Mobility::kAll) {
+    if (warm.is_warm) {
       RefinedCenters warm_refined = refine_solution(warm);
-      if (warm_refined.estimated_cost <= (1 + kMinRestartGain) * refined.estimated_cost) {
+      // With Mobility::kAll the centers overfit the coreset, which is worthwhile only if most rows keep their labels.
+      const bool has_stable_labels = warm.mobility != Mobility::kAll ||
+                                     estimate_changed_share(coreset, convert_centers(*warm_start, result.transform()),
+                                                            scale_centers(warm_refined.centers, 1 / value_scale),
+                                                            result.transform(), result.transform()) < 0.5;
+      if (has_stable_labels && warm_refined.estimated_cost <= (1 + kMinRestartGain) * refined.estimated_cost) {
         start = std::move(warm);
         refined = std::move(warm_refined);
         result.mutable_solver()->set_is_warm_start_kept(true);
