@@ -161,3 +161,153 @@ those of the entry's commit; the [manual](../README.md#documentation) describes 
 | [0330](0330-upgrade-check.md) | The upgrade from 0.1.0, and each feature's time | |
 | [0360](0360-sanitizers-and-fuzzers.md) | Sanitizers and fuzzers after the redesign | |
 | [0370](0370-one-host-measurements.md) | Measurements on one host | |
+
+## Bugs
+
+One entry per bug: who found it, its cause, the fix and its test.
+
+| Entry | Subject |
+|---|---|
+| [0600](0600-order-of-commands.md) | The order of commands across a site's holders |
+| [0601](0601-append-replaced-an-append.md) | An append at a second holder replaced another |
+| [0602](0602-keyed-retry-dropped-a-partition.md) | A repeated `--replace --key` dropped another holder's partition |
+| [0603](0603-stale-duplicate.md) | An ingest was ignored as the duplicate of a stale partition |
+| [0604](0604-late-retry-without-a-key.md) | A late retry without a key undid a replacement |
+| [0605](0605-restore-with-a-replica.md) | A restore of the job store deleted a replicated site's newer partitions |
+| [0606](0606-restored-purge.md) | A restored purge erased rows that were ingested again |
+| [0607](0607-second-restore-of-a-site.md) | A site's second restore refused a rerun |
+| [0608](0608-interrupted-command-recorded-late.md) | A killed command took effect over a later one |
+| [0609](0609-interrupted-ingest-blocked-others.md) | An interrupted ingest after an accepted loss blocked all others |
+| [0610](0610-acceptance-and-other-holders.md) | `site-accept` misjudged a site's other holders |
+| [0611](0611-acceptance-with-an-unmounted-volume.md) | `site-accept` dropped a partition whose registered file was only away |
+| [0612](0612-retirement-purge.md) | `site-retire --purge` left rows |
+| [0613](0613-purge-after-a-move.md) | A purge never reached a replica after its site had moved |
+| [0614](0614-purge-of-a-lost-partition.md) | A purge did not know a lost partition |
+| [0615](0615-older-store-collected-pins.md) | An ingest against an older job store deleted pinned rows |
+| [0616](0616-late-commit-of-a-first-record.md) | A site's first ingest failed after a stalled commit |
+| [0617](0617-fifo-as-a-registered-file.md) | A FIFO in place of a registered file blocked the site |
+| [0618](0618-damaged-catalog-entry.md) | One damaged catalog entry stopped its whole dataset |
+| [0619](0619-retries-that-equal-new-commands.md) | Open: two retries that equal a new command |
+| [0620](0620-drop-of-format-2-replayed-too-late.md) | A restore replayed an old drop after a later ingest |
+| [0621](0621-converted-catalog-without-orders.md) | After an upgrade, any older contents replaced a partition |
+| [0622](0622-purge-on-no-disk.md) | A restore undid a purge that had changed no partition |
+| [0623](0623-key-known-to-one-holder.md) | A late copy with the original key brought back purged rows |
+| [0624](0624-keyed-append-after-a-copy.md) | A keyed append doubled the rows that the holder had copied without the key |
+| [0625](0625-replica-refused-after-a-schema-change.md) | A replica kept purged rows after the columns had changed |
+| [0626](0626-purge-of-a-dropped-append.md) | A purge did not know a dropped append |
+| [0627](0627-job-waits-for-an-accepted-loss.md) | Jobs waited for a partition whose loss was accepted |
+| [0628](0628-purge-misses-an-interrupted-ingest.md) | A purge left the rows of an ingest that was killed at another holder |
+| [0629](0629-unknown-replica-restores-column-names.md) | A replica brought back corrected column names after an upgrade or a restore |
+| [0630](0630-acceptance-refused-after-a-schema-change.md) | Open: after a change of the schema, the sequence of the acceptances matters |
+| [0640](0640-restored-retirement.md) | A restored retirement deleted the rows of a site that had returned |
+| [0641](0641-holders-that-a-job-did-not-ask.md) | A job after a restore omitted the rows of holders that it did not ask |
+| [0642](0642-undetected-rollbacks.md) | Rollbacks of the job store went undetected |
+| [0643](0643-repeated-restores.md) | A second restore, and an empty store, went undetected |
+| [0644](0644-partition-missing-without-bounds.md) | A job without bounds was done although a site lacked a day |
+| [0645](0645-second-pin.md) | A repeated pin step left a second pin |
+| [0646](0646-holder-that-missed-drops.md) | A holder that missed two drops could not serve a job pinned between them |
+| [0647](0647-notification-bytes.md) | Bytes that carried drops to replicas were reported nowhere |
+| [0648](0648-release-gave-up.md) | A deleted job's pins and labels stayed at a site that was down for over a day |
+| [0660](0660-idle-synchronous-failover.md) | The promotion of a synchronous replica was reported as a restore |
+| [0661](0661-backup-of-a-discarded-disk.md) | A site's backup was reported as a restore of the job store |
+| [0662](0662-open-rollback-evidence.md) | Open: two rollbacks of the job store after which a job omits acknowledged rows |
+| [0663](0663-late-replica-after-a-drop.md) | A late replica could not serve a job after a drop |
+| [0664](0664-open-late-replica-with-later-partitions.md) | Open: a late replica that already has a later partition cannot serve a job |
+| [0680](0680-warm-start-beside-duplicates.md) | A warm start ignored new clusters beside duplicate rows |
+| [0681](0681-cold-comparison.md) | Warm centers stayed in optima far above a cold job's |
+| [0682](0682-cosine-search.md) | Cosine jobs searched on the wrong cost |
+| [0683](0683-groups-shared-by-two-clusters.md) | Many centers missed the cost floor on tight groups |
+| [0684](0684-sample-weights-per-anchor.md) | The solver's sample ranked tight groups by noisy weights |
+| [0685](0685-recluster-from-source-centers.md) | `recluster` missed the cost floor |
+| [0686](0686-measured-overfit.md) | A warm job stayed 1.5% above a cold one in few dimensions |
+| [0687](0687-recluster-warm-overfit.md) | `recluster` kept a warm start that only overfit the coreset |
+| [0688](0688-recluster-poor-merge.md) | `recluster` kept a poor merge of the source's centers |
+| [0710](0710-sampling-rate-beside-outliers.md) | The coreset broke ε beside outliers |
+| [0711](0711-calibration-before-rounding.md) | Rounding to float32 undid calibration |
+| [0712](0712-unbounded-stored-tables.md) | Stored values indexed tables without a bound |
+| [0713](0713-anchors-worse-than-their-cells.md) | Jobs on rare flags were refused with "cannot hold epsilon" |
+| [0714](0714-warm-anchors.md) | Warm starts ran out of reservoir rows |
+| [0715](0715-rows-in-the-null-space.md) | Rows in the projection's null space gave a wrong coreset |
+| [0716](0716-cosine-beside-a-common-offset.md) | Cosine jobs beside a large common offset are refused |
+| [0717](0717-one-job-that-did-not-end.md) | One job on near-duplicate rows did not end |
+| [0718](0718-calibrated-weights-of-a-whole-sample.md) | Reading a whole stored coreset lost its calibrated weights |
+| [0740](0740-rounded-in-process-coreset.md) | The coreset of a fit in the process was rounded |
+| [0741](0741-columns-of-initial-centers.md) | Initial centers with other columns were taken by position |
+| [0742](0742-masked-weights.md) | Masked weights and centers counted |
+| [0743](0743-stale-predictor.md) | `predict` ignored changed centers |
+| [0744](0744-failed-fit-and-point-count.md) | A failed fit kept its model, and its report counted zero vectors |
+| [0745](0745-header-zero.md) | `header=0` meant no header |
+| [0746](0746-fetch-removed-its-labels.md) | `fetch` of an assign job removed that job's labels |
+| [0747](0747-arrays-without-a-report.md) | `fetch` left another job's arrays beside its report |
+| [0748](0748-assign-compared-in-float32.md) | `assign` compared distances in float32 |
+| [0749](0749-labels-only-at-the-serving-holder.md) | Labels existed only at the holder that served `assign` |
+| [0750](0750-partly-committed-directory.md) | A partly committed directory was read as complete |
+| [0751](0751-label-block-bounds.md) | A label block could have more row indexes than rows |
+| [0752](0752-integers-of-synthetic-descriptions.md) | Integers of a synthetic description were truncated |
+| [0753](0753-keys-under-a-neutral-name.md) | Keys under a neutral name are clustered (open) |
+| [0754](0754-total-line-without-a-label.md) | A total line without a label was a row |
+| [0755](0755-thousands-point.md) | A thousands point was read as a decimal point |
+| [0756](0756-multiline-field.md) | A valid quoted field of several lines could not be read |
+| [0757](0757-truncated-csv.md) | A truncated CSV file is ingested (open) |
+| [0758](0758-pandas-index-levels.md) | The second level of a pandas index was a feature |
+| [0759](0759-single-column-with-a-decimal-comma.md) | One column with a decimal comma became two |
+| [0760](0760-concatenated-files.md) | Of two joined Parquet or Arrow files, one was read |
+| [0761](0761-data-file-named-like-a-document.md) | A data file with a name like a document's was skipped |
+| [0762](0762-order-of-sites-in-labels.md) | `run` and `predict` ordered the sites differently |
+| [0763](0763-predict-ignored-feature-names.md) | `predict` ignored the model's feature names |
+| [0764](0764-python-ignored-revocations.md) | Python accepted a revoked coordinator |
+| [0765](0765-changed-row-share-and-new-scales.md) | `changed_row_share` ignored new means and scales |
+| [0766](0766-another-vector-column.md) | Centers were applied to another vector column |
+| [0767](0767-value-range-of-assign.md) | `assign` on later rows overflowed, and ignored their rounding |
+| [0768](0768-outputs-of-profile.md) | `profile` overwrote one of its outputs with the other |
+| [0769](0769-export-overwrote-a-registered-file.md) | `export-labels` overwrote a registered file |
+| [0770](0770-changed-row-share-of-stored-jobs.md) | A stored job of release 0.1.0 reported that no row had changed |
+| [0771](0771-column-order-without-a-header.md) | One file's column order was applied to every CSV file without a header |
+| [0772](0772-assign-refused-an-exact-fit.md) | `assign` refused a standardized job that fits its rows exactly |
+| [0773](0773-uniform-integers-were-refused.md) | Uniformly distributed integer features were refused |
+| [0774](0774-three-decimal-places-were-refused.md) | Numbers with three decimal places were refused |
+| [0775](0775-short-last-number-was-refused.md) | A complete CSV file with a short last number was refused |
+| [0776](0776-unnamed-index-level.md) | An unnamed index level after a named one was a feature |
+| [0777](0777-sums-among-other-statistics.md) | A row of sums was read if it was not the last line of a CSV file |
+| [0778](0778-readme-blocked-a-directory.md) | `README.markdown` and `README.en.txt` blocked a directory |
+| [0779](0779-export-overwrote-another-sites-file.md) | `export-labels` overwrote another site's registered file |
+| [0800](0800-leaked-sockets-in-tests.md) | A test failed on another test's sockets |
+| [0801](0801-hanging-test.md) | A test hung for over an hour |
+| [0802](0802-connection-limit.md) | One host could take all of a node's connections |
+| [0803](0803-signals-during-blocked-work.md) | Signals did not stop a blocked process |
+| [0804](0804-idle-connections-after-rotation.md) | A live node was reported as down after a rotation |
+| [0805](0805-open-calls-at-a-replaced-relay.md) | A job was refused although one relay was healthy |
+| [0806](0806-window-collapse.md) | Random packet loss collapsed a long transfer |
+| [0807](0807-local-region-after-a-takeover.md) | Bytes between regions were under-reported after a takeover |
+| [0808](0808-isolated-leader.md) | An isolated leader kept its lease |
+| [0809](0809-relay-outage-across-leaders.md) | A dead relay's timeout restarted with each leader |
+| [0810](0810-repeated-relay-restarts.md) | Repeated restarts of one relay refuse a job (open) |
+| [0811](0811-stalled-site-and-hedges.md) | Two delays that are limits |
+| [0820](0820-assign-key-ignored-newest.md) | `assign --newest` with a used key returned the earlier job |
+| [0821](0821-late-commit-duplicated-a-job.md) | One idempotency key gave two jobs after a late commit |
+| [0822](0822-purge-omitted-a-damaged-job.md) | A purge did not list a job whose record was damaged |
+| [0823](0823-running-job-after-a-fleet-change.md) | A running job did not resume after a relay was replaced or a site moved |
+| [0824](0824-start-during-pg-dump.md) | A coordinator that started during `pg_dump` was not ready until the dump ended |
+| [0825](0825-row-cache-behind-256-jobs.md) | The row cache missed a job that 256 others had followed |
+| [0826](0826-range-with-a-dropped-partition.md) | A job was done without a partition of its range that had been dropped |
+| [0827](0827-deleted-job-outlived-its-dependent.md) | A deleted job's coreset and pins stayed after its only dependent was cancelled |
+| [0828](0828-late-replica-was-never-used.md) | A job never used a replica that ingested its rows after the selection |
+| [0829](0829-nightly-recipe-on-first-and-repeated-nights.md) | The nightly recipe failed on its first nights, and the example on a repeated one |
+| [0830](0830-retry-after-the-sites-changed.md) | A repeated request did not return its job after the sites had changed |
+| [0831](0831-report-omitted-a-partition.md) | A damaged job store made a report omit a partition |
+| [0850](0850-nested-partition-directories.md) | A subdirectory replaced the partition of its parent |
+| [0851](0851-corrected-column-names.md) | An ingest that corrected column names was acknowledged and ignored |
+| [0852](0852-repair-of-damaged-rows.md) | The documented remedies did not always repair a damaged row |
+| [0853](0853-file-rows-of-upgraded-data.md) | Labels of upgraded rows had a wrong file_row |
+| [0854](0854-rounding-of-upgraded-data.md) | The rounding check skipped upgraded rows |
+| [0855](0855-purge-revoked-upgraded-versions.md) | Any purge revoked every version from before the upgrade |
+| [0856](0856-purge-missed-reused-version.md) | A purge did not list a job whose version number was reused |
+| [0857](0857-reservation-after-retirement.md) | A killed ingest's reservation outlived its site |
+| [0858](0858-acceptance-against-outdated-sites.md) | A restore could not be completed after the columns had changed |
+| [0859](0859-drop-on-a-full-disk.md) | A drop failed on a full disk |
+| [0860](0860-precision-loss-on-a-repeated-append.md) | A repeated append ignored --allow-precision-loss |
+| [0880](0880-chance-sums-were-refused.md) | Ordinary tables were refused as holding sums |
+| [0881](0881-rerun-preferred-a-missing-file.md) | A rerun preferred a missing registered file to its copy |
+| [0882](0882-fill-values-in-upgraded-rows.md) | Fill values in upgraded rows block jobs |
+| [0890](0890-cost-of-the-fixes.md) | 0890: What the bug fixes cost |
+| [0891](0891-leads.md) | Suspected bugs that were not shown |
