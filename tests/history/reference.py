@@ -1,6 +1,7 @@
 """The rules that need the rows: identity with a fault-free run, the encodings, the analytics and the accuracy."""
 
 import io
+import uuid
 from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
@@ -109,7 +110,9 @@ class ReferenceCluster:
         self._contents[dataset][site] = batches
 
     def _ingest_batch(self, dataset: str, batch: Batch, *options: str) -> None:
-        result = try_ingest(self._workload, self._config_path, batch, "--dataset", dataset, *options)
+        # Without a new key, a return to earlier contents counts as a late retry.
+        options = ("--dataset", dataset, "--key", uuid.uuid4().hex, *options)
+        result = try_ingest(self._workload, self._config_path, batch, *options)
         if result["exit_status"] != 0:
             raise RuntimeError(f"the reference ingest of {batch} failed: {result}")
 
