@@ -22,6 +22,10 @@ MAX_LOG_LINE_COUNT = 15
 START_TIME = pytest.StashKey[float]()
 
 
+def is_log(path):
+    return "log" in path.name.split(".") and path.is_file()
+
+
 def format_thread_stacks():
     names = {thread.ident: thread.name for thread in threading.enumerate()}
     return "".join(
@@ -67,7 +71,7 @@ def pytest_runtest_makereport(item):
     report = yield
     if report.failed:
         with suppress(OSError):
-            paths = sorted(item.config._tmp_path_factory.getbasetemp().rglob("*.log"))
+            paths = sorted(filter(is_log, item.config._tmp_path_factory.getbasetemp().rglob("*log*")))
             for path in [path for path in paths if path.stat().st_mtime >= item.stash[START_TIME]][:MAX_LOG_COUNT]:
                 lines = path.read_text(errors="replace").splitlines()[-MAX_LOG_LINE_COUNT:]
                 report.sections.append((f"end of {path}", "\n".join(lines)))

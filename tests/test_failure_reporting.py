@@ -21,7 +21,7 @@ import pytest
 def child(tmp_path):
     with subprocess.Popen(["sleep", "1000"]) as process:
         Path("process_id").write_text(str(process.pid))
-        (tmp_path / "node.log").write_text("last log line")
+        (tmp_path / "log.jsonl").write_text("last log line")
         yield process
 
 
