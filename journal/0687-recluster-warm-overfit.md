@@ -12,3 +12,6 @@ source job's centers, which barely move.
 The first fix dropped every start whose centers mostly move. An independent test showed that a small shift of all rows then changed up to 41% of the labels.
 
 **Tests.** `tests/test_recluster_overfit.py`.
+
+**Still open.** Labels count by weight, so one tight cluster with most rows makes any start seem stable, and the job costs 1.0135. Weighting them by
+cost was not tried. `tests/interfaces/test_recluster_heavy_cluster.py` is expected to fail.

@@ -43,12 +43,15 @@ def test_recluster_drops_a_warm_start_only_if_most_centers_change(cluster, tmp_p
         assert output.report["solver"]["is_warm_start_kept"] == expected_is_kept, options
 
 
-def test_recluster_keeps_a_warm_start_whose_centers_all_move_with_their_rows(cluster, tmp_path):
+@pytest.mark.parametrize("scale", [1, 1e20])
+def test_recluster_keeps_a_warm_start_whose_centers_all_move_with_their_rows(cluster, tmp_path, scale):
     random = np.random.default_rng(2)
     means = 5 * random.normal(size=(20, 128))
-    replace_rows(cluster, tmp_path / "first", generate_mixture(random, means, 20_000, 1).astype(np.float32))
+    replace_rows(cluster, tmp_path / "first", (scale * generate_mixture(random, means, 20_000, 1)).astype(np.float32))
     first_id = submit_job(cluster, k=20)
-    replace_rows(cluster, tmp_path / "next", generate_mixture(random, means + 0.7, 20_000, 1).astype(np.float32))
+    replace_rows(
+        cluster, tmp_path / "next", (scale * generate_mixture(random, means + 0.7, 20_000, 1)).astype(np.float32)
+    )
     source_id = submit_job(cluster, k=30)
 
     report = fetch_job(cluster, cluster.run_json("recluster", source_id, k=20, warm_start=first_id)["job_id"]).report

@@ -211,11 +211,12 @@ proto::JobResult recluster_coreset(JobOperation& operation, const proto::JobSetu
         solve_coreset(coreset, options, prepare_initial_centers(warm_start, job, result.transform()));
     if (warm.is_warm) {
       RefinedCenters warm_refined = refine_solution(warm);
+      Float64Matrix warm_centers = warm_refined.centers;
+      scale_values(warm_centers.get_mutable_view(), 1 / value_scale);
       // With Mobility::kAll the centers overfit the coreset, which is worthwhile only if most rows keep their labels.
       const bool has_stable_labels = warm.mobility != Mobility::kAll ||
                                      estimate_changed_share(coreset, convert_centers(*warm_start, result.transform()),
-                                                            scale_centers(warm_refined.centers, 1 / value_scale),
-                                                            result.transform(), result.transform()) < 0.5;
+                                                            warm_centers, result.transform(), result.transform()) < 0.5;
       if (has_stable_labels && warm_refined.estimated_cost <= (1 + kMinRestartGain) * refined.estimated_cost) {
         start = std::move(warm);
         refined = std::move(warm_refined);
