@@ -282,7 +282,8 @@ One entry per bug: who found it, its cause, the fix and its test.
 | [0808](0808-isolated-leader.md) | An isolated leader kept its lease |
 | [0809](0809-relay-outage-across-leaders.md) | A dead relay's timeout restarted with each leader |
 | [0810](0810-repeated-relay-restarts.md) | Repeated restarts of one relay refuse a job (open) |
-| [0811](0811-stalled-site-and-hedges.md) | Two delays that are limits |
+| [0811](0811-stalled-site.md) | A site whose read blocks delays a refusal |
+| [0812](0812-denied-hedge.md) | A paused holder blocked a job although its replica was healthy |
 | [0820](0820-assign-key-ignored-newest.md) | `assign --newest` with a used key returned the earlier job |
 | [0821](0821-late-commit-duplicated-a-job.md) | One idempotency key gave two jobs after a late commit |
 | [0822](0822-purge-omitted-a-damaged-job.md) | A purge did not list a job whose record was damaged |

@@ -44,14 +44,18 @@ std::string make_reason(const std::string& message) {
 
 // Orders the failures of a site's holders; the lowest decides. An error that any holder would give ends the job.
 // Missing or damaged rows do so only if no other holder can recover.
-int rank_failure(const HolderOutcome& outcome) {
+enum class FailureKind : std::uint8_t { kFatal, kDenied, kRetryable, kMissingRows, kNone };
+
+FailureKind classify_failure(const std::exception_ptr& failure) {
+  if (!failure) return FailureKind::kNone;
   try {
-    std::rethrow_exception(outcome.failure);
+    std::rethrow_exception(failure);
   } catch (const DeniedCall&) {
-    return 1;
+    return FailureKind::kDenied;
   } catch (const Error& error) {
-    if (is_retryable(error)) return 2;
-    return error.get_code() == ErrorCode::kDataLoss || error.get_code() == ErrorCode::kNotFound ? 3 : 0;
+    if (is_retryable(error)) return FailureKind::kRetryable;
+    const bool lacks_rows = error.get_code() == ErrorCode::kDataLoss || error.get_code() == ErrorCode::kNotFound;
+    return lacks_rows ? FailureKind::kMissingRows : FailureKind::kFatal;
   }
 }
 
@@ -96,6 +100,7 @@ std::string SiteClient::exchange_bytes(const HolderCall& call, const std::string
     settle_call(0);
     ++state->reply_count;
     holder.first_failure_time.reset();
+    holder.was_silent = false;
     site.has_answered = true;
     return reply;
   } catch (const Error& error) {
@@ -156,9 +161,26 @@ std::vector<std::string> SiteClient::list_holders(const std::string& site, const
   // The byte limit may allow only the first call, so a failing holder must not stay first.
   std::ranges::stable_sort(holders, {}, [&](const std::string& name) {
     const HolderState& holder = state->sites[site].holders[name];
-    return holder.first_failure_time ? holder.next_attempt_time : Milliseconds::min();
+    return std::pair(holder.first_failure_time ? holder.next_attempt_time : Milliseconds::min(), holder.was_silent);
   });
   return holders;
+}
+
+bool SiteClient::is_holder_silent(const std::string& holder, Milliseconds call_time) {
+  const Milliseconds now = runtime_.get_monotonic_time();
+  const Milliseconds timeout = std::max(kHedgeDelay, 3 * compute_fast_heartbeat_interval(now - call_time));
+  if (now - call_time < timeout) return false;
+  const auto state = state_.lock();
+  const auto entry = state->receive_times.find(holder);
+  if (entry == state->receive_times.end() || now - entry->second.load() < timeout) return false;
+  // A congested link, or a pause of this process, silences the other nodes too.
+  int live_majority = 0;
+  for (const auto& [node, time] : state->receive_times) {
+    if (node != holder && state->called_holders.contains(node))
+      live_majority += now - time.load() <= timeout / 2 ? 1 : -1;
+  }
+  if (live_majority < 0) state->congestion_time = now;
+  return now - state->congestion_time >= timeout;
 }
 
 std::string SiteClient::call_site(SiteAccess& access, const std::string& step, const std::string& site,
@@ -168,19 +190,38 @@ std::string SiteClient::call_site(SiteAccess& access, const std::string& step, c
   const std::vector<std::string> holders = list_holders(site, request);
   const Milliseconds start_time = runtime_.get_monotonic_time();
   const auto call_indexed_holder = [&](std::size_t index, std::stop_token stop_token) {
-    return call_holder(
-        {access, step, site, holders[index], {max_payload_bytes + kEnvelopeSizeBytes, std::move(stop_token)}}, request);
+    CallOptions options{max_payload_bytes + kEnvelopeSizeBytes, std::move(stop_token)};
+    if (holders.size() > 1) {
+      options.on_receive = [this, &time = state_.lock()->receive_times[holders[index]]] {
+        time = runtime_.get_monotonic_time();
+      };
+    }
+    return call_holder({access, step, site, holders[index], std::move(options)}, request);
+  };
+  const auto is_silent = [&](std::size_t index, Milliseconds time) {
+    if (!is_holder_silent(holders[index], time)) return false;
+    state_.lock()->sites[site].holders[holders[index]].was_silent = true;
+    return true;
+  };
+  // The coordinator raises the byte limit only after this call has ended.
+  const auto is_deferred = [&](std::size_t index, const std::exception_ptr& failure) {
+    const auto state = state_.lock();
+    const HolderState& holder = state->sites[site].holders[holders[index]];
+    return !holder.first_failure_time && !holder.was_silent && classify_failure(failure) == FailureKind::kDenied;
   };
   const auto have_peers_answered = [&, initial_reply_count = state_.lock()->reply_count] {
     const auto state = state_.lock();
     const std::size_t peer_count = state->called_holders.size() - state->called_holders.count(holders.front());
     return state->reply_count - initial_reply_count >= peer_count;
   };
-  std::vector<HolderOutcome> outcomes =
-      run_holder_race(runtime_, stop_source_.get_token(),
-                      {holders.size(), call_indexed_holder, have_peers_answered, request.has_pin()});
+  std::vector<HolderOutcome> outcomes = run_holder_race(
+      runtime_, stop_source_.get_token(),
+      {holders.size(), call_indexed_holder, have_peers_answered, is_silent, is_deferred, request.has_pin()});
   const auto winner = std::ranges::find_if(outcomes, [](const auto& outcome) { return outcome.reply.has_value(); });
-  if (winner == outcomes.end()) std::rethrow_exception(std::ranges::min_element(outcomes, {}, rank_failure)->failure);
+  if (winner == outcomes.end()) {
+    std::rethrow_exception(
+        std::ranges::min(outcomes | std::views::transform(&HolderOutcome::failure), {}, classify_failure));
+  }
 
   const std::string& holder = holders[winner - outcomes.begin()];
   const auto state = state_.lock();

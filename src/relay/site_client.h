@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -90,6 +91,7 @@ class SiteClient {
     std::optional<Milliseconds> first_failure_time;
     std::string failure;
     Milliseconds next_attempt_time = Milliseconds::min();
+    bool was_silent = false;  // Since its last reply.
   };
 
   struct SiteState {
@@ -111,6 +113,8 @@ class SiteClient {
     bool is_upper_bound = false;
     std::multiset<std::string> called_holders;  // One entry per open call.
     std::uint64_t reply_count = 0;
+    std::map<std::string, std::atomic<Milliseconds>> receive_times;  // By node that holds a replicated site.
+    Milliseconds congestion_time{};  // When most of the called ones were last found silent.
   };
 
   struct HolderCall {
@@ -125,6 +129,7 @@ class SiteClient {
                       const std::function<std::string(std::size_t)>& get_site_name,
                       const std::function<void(std::size_t)>& run_task);
   [[nodiscard]] std::vector<std::string> list_holders(const std::string& site, const proto::SiteRequest& request);
+  [[nodiscard]] bool is_holder_silent(const std::string& holder, Milliseconds call_time);
   std::string call_holder(HolderCall call, proto::SiteRequest request);
   std::string exchange_bytes(const HolderCall& call, const std::string& request);
 

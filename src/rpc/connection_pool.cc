@@ -55,6 +55,7 @@ void ConnectionPool::run_exchange(const NodeConfig& server, const ExchangeOption
         if (server.role == NodeRole::kRelay) prefer_long_link_congestion_control(connection->socket.get_descriptor());
       }
       connection->socket.set_progress_timeout(options.progress_timeout);
+      connection->socket.set_receive_observer(options.on_receive);
       const std::stop_callback interruption(options.stop_token, [&] { connection->socket.interrupt(); });
       if (!is_reused) {
         connection->stream.connect(get_identity(server));

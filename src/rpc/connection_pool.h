@@ -23,6 +23,7 @@ struct ExchangeOptions {
   // See CallOptions.
   bool opens_connection = false;
   bool is_bulk = false;
+  std::function<void()> on_receive;
 };
 
 // Persistent client connections to the nodes of a cluster. Thread-safe.

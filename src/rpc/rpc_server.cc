@@ -29,8 +29,16 @@ class HeartbeatSender {
   std::shared_ptr<ProgressCounter> start_request() {
     const std::scoped_lock lock(mutex_);
     due_time_ = Clock::now() + interval_;
+    fast_due_time_ = Clock::time_point::max();
     progress_ = std::make_shared<ProgressCounter>();
     return progress_;
+  }
+
+  // Applies to the current request.
+  void enable_fast_heartbeats() {
+    const std::scoped_lock lock(mutex_);
+    start_time_ = Clock::now();
+    schedule_fast_heartbeat();
   }
 
   // For the thread that uses the connection.
@@ -49,11 +57,21 @@ class HeartbeatSender {
   }
 
  private:
+  void schedule_fast_heartbeat() {
+    const Clock::time_point now = Clock::now();
+    fast_due_time_ = now + compute_fast_heartbeat_interval(std::chrono::floor<Milliseconds>(now - start_time_));
+  }
+
+  [[nodiscard]] Clock::time_point get_wake_time() const { return std::min(due_time_, fast_due_time_); }
+
   void send_if_due_locked() {
-    if (Clock::now() < due_time_) return;
-    connection_.write_response(
-        {.status = kHeartbeatStatus, .headers = {{kProgressHeader, std::to_string(progress_->get_value())}}});
-    due_time_ = Clock::now() + interval_;
+    if (Clock::now() < get_wake_time()) return;
+    HttpResponse heartbeat{.status = kHeartbeatStatus};
+    const bool has_counter = Clock::now() >= due_time_;
+    if (has_counter) heartbeat.headers[kProgressHeader] = std::to_string(progress_->get_value());
+    connection_.write_response(heartbeat);
+    if (has_counter) due_time_ = Clock::now() + interval_;
+    if (fast_due_time_ != Clock::time_point::max()) schedule_fast_heartbeat();
   }
 
   void run_background(const std::stop_token& stop_token) {
@@ -62,8 +80,8 @@ class HeartbeatSender {
       while (background_enabled_.wait(lock, stop_token, [&] { return is_background_enabled_; }) &&
              !stop_token.stop_requested()) {
         send_if_due_locked();
-        const Clock::time_point wake_time = due_time_;
-        background_enabled_.wait_until(lock, stop_token, wake_time, [] { return false; });
+        const Clock::time_point wake_time = get_wake_time();
+        background_enabled_.wait_until(lock, stop_token, wake_time, [&] { return get_wake_time() < wake_time; });
       }
     } catch (const Error&) {  // Writing the reply fails too, and reports the failure.
     }
@@ -75,6 +93,8 @@ class HeartbeatSender {
   std::condition_variable_any background_enabled_;
   bool is_background_enabled_ = false;
   Clock::time_point due_time_;
+  Clock::time_point start_time_;
+  Clock::time_point fast_due_time_ = Clock::time_point::max();
   std::shared_ptr<ProgressCounter> progress_;
   std::jthread thread_{[this](const std::stop_token& stop_token) { run_background(stop_token); }};
 };
@@ -118,6 +138,7 @@ void RpcServer::serve_connection(Socket& socket, HttpConnection& connection) con
     HttpRequest request;
     try {
       request = connection.read_request_header();
+      if (request.headers.contains(kFastHeartbeatHeader)) heartbeats.enable_fast_heartbeats();
       // A request can spend longer than the timeout in a thin link's queues after the client has written all of it.
       request.body = connection.read_body(get_max_request_bytes(node_.role), [&] {
         report_progress();

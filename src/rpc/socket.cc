@@ -138,6 +138,7 @@ std::size_t Socket::receive(std::span<char> output) {
     const ssize_t size = ::recv(descriptor_.get(), output.data(), output.size(), 0);
     if (size >= 0) {
       byte_count_.received += size;
+      if (size > 0 && receive_observer_) receive_observer_();
       return size;
     }
     if (errno != EAGAIN) throw Error(ErrorCode::kUnavailable, "{}", describe_errno());

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstddef>
+#include <functional>
 #include <optional>
 #include <span>
 #include <stop_token>
@@ -45,6 +46,8 @@ class Socket {
   void set_progress_timeout(std::optional<Milliseconds> timeout) { progress_timeout_ = timeout; }
   // Limits the total duration of the following operations, whatever their progress. Nothing removes the limit.
   void set_time_limit(std::optional<Milliseconds> limit);
+  // `observer`, unless empty, is called after each receive that returns bytes.
+  void set_receive_observer(std::function<void()> observer) { receive_observer_ = std::move(observer); }
 
   // Returns at least one byte, or zero at the end of the stream.
   std::size_t receive(std::span<char> output);
@@ -74,6 +77,7 @@ class Socket {
   std::optional<Milliseconds> progress_timeout_;
   Clock::time_point deadline_ = Clock::time_point::max();
   ByteCount byte_count_;
+  std::function<void()> receive_observer_;
   bool has_timed_out_ = false;
 };
 

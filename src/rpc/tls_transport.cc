@@ -15,6 +15,7 @@ HttpResponse skip_heartbeats(HttpConnection& connection, Milliseconds progress_t
   for (int unchanged_count = 0; unchanged_count < kStallTimeoutFactor * kHeartbeatsPerTimeout;) {
     HttpResponse response = connection.read_response_header();
     if (response.status != kHeartbeatStatus) return response;
+    if (!response.headers.contains(kProgressHeader)) continue;
     // This node detects a stall of its peer, so it has not stalled itself while it waits.
     if (const auto& progress = get_task_context().progress) progress->record_progress();
     unchanged_count = response.headers[kProgressHeader] == counter ? unchanged_count + 1 : 0;
@@ -79,15 +80,18 @@ std::string TlsTransport::call(const std::string& node, std::string_view request
     throw Error(ErrorCode::kResourceExhausted, "cannot call {}: request_size_bytes={}, expected at most {}", node,
                 request.size(), limit);
   }
+  HttpRequest header{.method = "POST", .target = request_target_};
+  if (options.on_receive) header.headers[kFastHeartbeatHeader] = "1";
   HttpResponse response;
   pool_.run_exchange(server->second,
                      {.progress_timeout = progress_timeout_,
                       .stop_token = options.stop_token,
                       .opens_connection = options.opens_connection,
-                      .is_bulk = options.is_bulk},
+                      .is_bulk = options.is_bulk,
+                      .on_receive = options.on_receive},
                      byte_count, [&](HttpConnection& connection) {
                        byte_count.request_state = RequestState::kSent;
-                       connection.write_request({.method = "POST", .target = request_target_}, request);
+                       connection.write_request(header, request);
                        response = read_final_response(connection, node, options.max_reply_bytes, progress_timeout_,
                                                       byte_count);
                      });

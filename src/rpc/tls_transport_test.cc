@@ -76,6 +76,23 @@ TEST_F(TlsTransportTest, SecondCallReusesTheConnection) {
   EXPECT_LT(byte_count.sent + byte_count.received, 128);
 }
 
+TEST_F(TlsTransportTest, FastHeartbeatsArriveOnAReusedConnectionWhateverTheProgressTimeout) {
+  config.limits.progress_timeout = std::chrono::hours(1);
+  std::atomic<int> receive_count = 0;
+  std::promise<void> heartbeats_arrived;
+  start_server(site, [future = heartbeats_arrived.get_future().share()](std::string_view request) {
+    const auto timeout = request == "first" ? Milliseconds(10) : Milliseconds(60'000);
+    return future.wait_for(timeout) == std::future_status::ready ? "ready" : "timeout";
+  });
+  TlsTransport transport(config, relay);
+  call_site(transport, "first");
+  const auto count_receive = [&] {
+    if (++receive_count == 3) heartbeats_arrived.set_value();
+  };
+  EXPECT_EQ(transport.call(site.name, "second", {.max_reply_bytes = 7, .on_receive = count_receive}, byte_count),
+            "ready");
+}
+
 TEST_F(TlsTransportTest, ConcurrentCallsRunConcurrently) {
   constexpr std::size_t kCallCount = 250;
   std::latch all_arrived(kCallCount);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <cstdint>
 #include <functional>
@@ -39,7 +40,14 @@ struct CallOptions {
   // Bulk calls have their own connections. TCP learns a small share of the link on those, and would pace a later
   // single message at that rate.
   bool is_bulk = false;
+  // If set, it is called whenever bytes arrive, and the peer also sends heartbeats at compute_fast_heartbeat_interval.
+  std::function<void()> on_receive;
 };
+
+// Grows with the duration of a call, so that its heartbeats stay within compute_call_byte_bound.
+constexpr std::chrono::milliseconds compute_fast_heartbeat_interval(std::chrono::milliseconds call_duration) {
+  return std::max(std::chrono::milliseconds(125), call_duration / 16);
+}
 
 // Returns an upper bound on the bytes of a call in both directions, given the sum of its request and reply sizes.
 // It covers a TLS handshake and the heartbeats of a handler that runs for a minute.

@@ -4,6 +4,7 @@
 //
 //   POST /<protocol version>, with the request as its body
 //   102 with the handler's progress counter in a `count` header: a heartbeat, any number of times
+//   102 without that header: a fast heartbeat, if the request has a `fast` header
 //   200 with the reply, or 500 with an error message and the ErrorCode's value in a `code` header
 
 #include <cstdint>
@@ -20,6 +21,7 @@ inline constexpr int kReplyStatus = 200;
 inline constexpr int kErrorStatus = 500;
 inline constexpr const char* kErrorCodeHeader = "code";
 inline constexpr const char* kProgressHeader = "count";
+inline constexpr const char* kFastHeartbeatHeader = "fast";
 
 // A handler has stalled if its progress counter stays unchanged for this many progress timeouts.
 inline constexpr int kStallTimeoutFactor = 6;

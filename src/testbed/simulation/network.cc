@@ -204,8 +204,15 @@ std::string Network::run_exchange(Process& caller, const std::shared_ptr<Exchang
     return exchange->has_arrived || exchange->is_lost || is_reset() || options.stop_token.stop_requested();
   };
   const auto is_silent = [&] { return server->is_paused() || is_partitioned(); };
+  const Milliseconds send_time = scheduler_.get_time();
   while (!has_ended()) {
-    caller.wait_until([&] { return has_ended() || is_silent(); });
+    const auto is_interrupted = [&] { return has_ended() || is_silent(); };
+    while (options.on_receive && !is_interrupted()) {
+      options.on_receive();
+      const Milliseconds now = scheduler_.get_time();
+      caller.wait_until(is_interrupted, now + compute_fast_heartbeat_interval(now - send_time));
+    }
+    caller.wait_until(is_interrupted);
     const Milliseconds deadline = scheduler_.get_time() + config_.limits.progress_timeout;
     caller.wait_until([&] { return has_ended() || !is_silent(); }, deadline);
     if (!has_ended() && scheduler_.get_time() >= deadline) throw fail_call(false);
