@@ -47,6 +47,7 @@ dependencies:
   - pytest=9.1
   - pytest-xdist=3.8
   - pytest-timeout=2.4
+  - psutil=7.2
   - ruff=0.16
   - mypy=2.3
   - faiss-cpu=1.10
