@@ -284,6 +284,7 @@ One entry per bug: who found it, its cause, the fix and its test.
 | [0810](0810-repeated-relay-restarts.md) | Repeated restarts of one relay refuse a job (open) |
 | [0811](0811-stalled-site.md) | A site whose read blocks delays a refusal |
 | [0812](0812-denied-hedge.md) | A paused holder blocked a job although its replica was healthy |
+| [0813](0813-unreadable-commit-file.md) | A coordinator without free descriptors reported a restore |
 | [0820](0820-assign-key-ignored-newest.md) | `assign --newest` with a used key returned the earlier job |
 | [0821](0821-late-commit-duplicated-a-job.md) | One idempotency key gave two jobs after a late commit |
 | [0822](0822-purge-omitted-a-damaged-job.md) | A purge did not list a job whose record was damaged |

@@ -66,6 +66,7 @@ class SqliteRestoreDetector final : public RestoreDetector {
   // later release wrote that, and this one can open the store only after a restore.
   [[nodiscard]] std::optional<State> read_state() const {
     std::ifstream file(path_);
+    if (!file && errno != ENOENT) check_error_number(errno, "open", path_);
     State state;
     if (file.peek() != kHeader.front()) return file >> state.commit_count ? std::optional(state) : std::nullopt;
     std::string header;
