@@ -43,7 +43,7 @@ def test_recluster_drops_a_warm_start_only_if_most_centers_change(cluster, tmp_p
         assert output.report["solver"]["is_warm_start_kept"] == expected_is_kept, options
 
 
-@pytest.mark.parametrize("scale", [1, 1e20])
+@pytest.mark.parametrize("scale", [1, 1e30])
 def test_recluster_keeps_a_warm_start_whose_centers_all_move_with_their_rows(cluster, tmp_path, scale):
     random = np.random.default_rng(2)
     means = 5 * random.normal(size=(20, 128))
