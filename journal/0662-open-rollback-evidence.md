@@ -1,17 +1,16 @@
-# Open: two rollbacks of the job store after which a job omits acknowledged rows
+# An unfinished pin step erased the evidence of a rollback
 
-**Found by** an independent test of the jobs. Neither has a fix yet; the designs below were examined, not built.
+**Found by** an independent test of the jobs. The job store and one site were rolled back by a volume snapshot. The
+first job was refused in its pin step, and the coordinator restarted. The next job was done with 2,000 of 4,000 rows.
 
-**An unfinished pin step erases the evidence.** The store and one site were rolled back by a volume snapshot. The first
-job was refused in its pin step, and the coordinator restarted. The next job was done with 2,000 of 4,000 rows. The
-leader checks the replies only once all sites have answered, and a node keeps only the jobs of its last two epochs, so
-it then reports the refused job. Checking each region's reply on arrival is not enough, since a relay also withholds its
-replies while one site blocks. A node must keep a job until a leader says that it has checked it, and report several,
-which changes the pin messages and their size bounds.
+**Cause.** A node kept only the jobs of its last two epochs, whether or not a leader had received them. The leader checks
+the replies only once all sites have answered, and a relay withholds its replies while one site blocks.
 
-**A site that is retired in the backup is not probed.** It had returned since, and `confirm-restore` ran without
-`site-accept` there. The job was done with 500 of 1,500 rows. A retired site is not in the job's specification, and its
-region may be missing from the specification and the byte ledger too. A required probe alone would also make a lost node
-block jobs after `site-retire`, so a retirement after the restore must count as its holders' verification.
+**Fix.** A node keeps the last job of every epoch, and reports the oldest four. After a full reply, the leader repeats
+the pin step with the epoch up to which it has checked that node. Only then does the node remove older jobs, and it
+reports the next ones. A reply thus keeps its size bound, and the leader stores nothing.
 
-**Test.** The two expected failures in `tests/interfaces/test_restore_gaps.py`.
+**Test.** `test_lost_job_is_reported_after_an_unfinished_pin_step_and_a_restart` and
+`test_job_checks_more_epochs_than_one_reply_holds` in `tests/interfaces/test_restore_gaps.py`.
+
+**Cost.** Up to three more job IDs per pin reply, and one repeated pin step after every third change of leader.

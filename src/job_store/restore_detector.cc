@@ -16,6 +16,11 @@
 namespace coreset {
 namespace {
 
+void insert_verified_holder(Transaction& transaction, const std::string& dataset, const HolderKey& key) {
+  transaction.execute_deferred("INSERT INTO verified_holders VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",
+                               {dataset, key.site, key.holder});
+}
+
 class SqliteRestoreDetector final : public RestoreDetector {
  public:
   SqliteRestoreDetector(const Catalog& catalog, const std::filesystem::path& database_path)
@@ -182,6 +187,7 @@ void RestoreDetector::confirm_catalog() {
     transaction.execute("UPDATE restore_state SET is_restored = 0, confirmed_epoch = $1",
                         {static_cast<std::int64_t>(database_.get_epoch())});
     transaction.execute("DELETE FROM verified_holders");
+    for (const auto& [dataset, site] : retirements_) insert_verified_holder(transaction, dataset, {.site = site});
   });
   // Only after that write, which a former leader fails.
   reset_evidence();
@@ -204,11 +210,14 @@ RestoreConfirmation RestoreDetector::load_confirmation(const std::string& datase
 void RestoreDetector::add_verified_holders(const std::string& dataset, const std::set<HolderKey>& holders) const {
   if (holders.empty()) return;
   database_.run_write_transaction([&](Transaction& transaction) {
-    for (const auto& [site, holder] : holders) {
-      transaction.execute_deferred("INSERT INTO verified_holders VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",
-                                   {dataset, site, holder});
-    }
+    for (const HolderKey& key : holders) insert_verified_holder(transaction, dataset, key);
   });
+}
+
+void RestoreDetector::record_retirement(const std::string& dataset, const std::string& site) {
+  const std::scoped_lock lock(mutex_);
+  retirements_.emplace(dataset, site);
+  add_verified_holders(dataset, {HolderKey{.site = site}});
 }
 
 std::unique_ptr<RestoreDetector> create_sqlite_restore_detector(const Catalog& catalog,

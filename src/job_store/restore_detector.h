@@ -7,6 +7,7 @@
 #include <set>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "job_store/catalog.h"
 
@@ -23,7 +24,8 @@ struct HolderKey {
 struct RestoreConfirmation {
   // 0 if there was none. An epoch is at least the Unix time of its start in milliseconds.
   std::uint64_t epoch = 0;
-  // The holders that have since shown that they have no version that the catalog lacks.
+  // The holders that have since shown that they have no version that the catalog lacks. A key without a site stands for
+  // all replicas on that node, and one without a holder for a site that an operator has since retired.
   std::set<HolderKey> verified_holders;
 };
 
@@ -43,6 +45,8 @@ class RestoreDetector {
   void confirm_catalog();
   [[nodiscard]] RestoreConfirmation load_confirmation(const std::string& dataset) const;
   void add_verified_holders(const std::string& dataset, const std::set<HolderKey>& holders) const;
+  // Records that the site's retirement is newer than the last restore, even if this leader confirms that later.
+  void record_retirement(const std::string& dataset, const std::string& site);
   // Call it after each write to the catalog, before the write is acknowledged.
   virtual void record_commit() {}
 
@@ -58,6 +62,9 @@ class RestoreDetector {
 
  private:
   void mark_restored(std::string_view description) const;
+
+  // The dataset and site of each record_retirement. Guarded by mutex_.
+  std::set<std::pair<std::string, std::string>> retirements_;
 };
 
 // Keeps the catalog's commit count and the last confirmation's epoch in a file beside the database, and recognizes a

@@ -1,43 +1,100 @@
+#include <functional>
 #include <utility>
 
 #include "algorithm/plan/message_bounds.h"
 #include "base/message.h"
 #include "relay/step_handlers.h"
+#include "rpc/node_name.h"
 
 namespace coreset {
 
 struct PinState {
   // A job that is still pinning may select other versions.
   std::string request;
-  // The reply to each required version, then to each probe. Empty for a probe that had none.
-  std::vector<std::optional<std::string>> payloads;
+  // The replies to each required version, then to each probe, then to each listing of replicas.
+  std::vector<std::optional<proto::VersionList>> replies;
 };
+
+namespace {
+
+proto::SiteRequest make_site_request(const proto::PinRequest& request, const proto::SiteVersion& selection) {
+  proto::SiteRequest site_request;
+  proto::PinRequest& pin = *site_request.mutable_pin();
+  pin.set_dataset(request.dataset());
+  *pin.add_required() = selection;
+  for (const proto::CheckedEpoch& checked : request.checked_epochs()) {
+    if (checked.site() == selection.site()) *pin.add_checked_epochs() = checked;
+  }
+  return site_request;
+}
+
+// An empty payload gives an empty list.
+proto::VersionList parse_pin_reply(const std::string& payload) {
+  proto::VersionList reply;
+  if (!payload.empty()) *reply.add_versions() = parse_message<proto::SiteVersion>(payload);
+  return reply;
+}
+
+proto::VersionList send_pin(StepContext& context, const proto::SiteVersion& selection) {
+  return parse_pin_reply(context.client.call_site(context.access, "pin", selection.site(),
+                                                  make_site_request(context.request.pin(), selection),
+                                                  selection.ByteSizeLong() + kSiteEntrySizeBytes));
+}
+
+proto::VersionList send_probe(StepContext& context, const proto::HolderProbe& probe) {
+  proto::SiteVersion selection;
+  selection.set_site(probe.site());
+  return parse_pin_reply(context.client.probe_holder(context.access, probe,
+                                                     make_site_request(context.request.pin(), selection),
+                                                     probe.ByteSizeLong() + kSiteEntrySizeBytes));
+}
+
+// Makes one call per replica, since a reply's size needs a bound and the node's replica count is unknown.
+proto::VersionList list_replicas(StepContext& context, const std::string& node) {
+  proto::HolderProbe probe;
+  probe.set_site(node);
+  probe.set_holder(node);
+  probe.set_is_required(true);
+  proto::SiteRequest request = make_site_request(context.request.pin(), {});
+  proto::VersionList replicas;
+  for (std::string previous_site;;) {
+    request.mutable_pin()->set_previous_replica_site(previous_site);
+    const std::string payload = context.client.probe_holder(context.access, probe, request,
+                                                            node.size() + kMaxNameSizeBytes + kSiteEntrySizeBytes);
+    if (payload.empty()) return replicas;
+    auto replica = parse_message<proto::SiteVersion>(payload);
+    check_argument(replica.site() > previous_site, "cannot list the replicas: site={:?}, expected a name after {:?}",
+                   replica.site(), previous_site);
+    previous_site = replica.site();
+    // The node's own pin or probe reports the same jobs.
+    replica.clear_previous_jobs();
+    if (replica.version() > 0) *replicas.add_versions() = std::move(replica);
+  }
+}
+
+}  // namespace
 
 std::string handle_pin(StepContext& context) {
   const proto::PinRequest& request = context.request.pin();
-  std::vector<proto::SiteVersion> selections(request.required().begin(), request.required().end());
-  for (const proto::HolderProbe& probe : request.probes()) selections.emplace_back().set_site(probe.site());
+  // The site that a failure blocks, and the call.
+  std::vector<std::pair<std::string, std::function<proto::VersionList()>>> calls;
+  for (const proto::SiteVersion& selection : request.required()) {
+    calls.emplace_back(selection.site(), [&] { return send_pin(context, selection); });
+  }
+  for (const proto::HolderProbe& probe : request.probes()) {
+    calls.emplace_back(probe.site(), [&] { return send_probe(context, probe); });
+  }
+  for (const std::string& node : request.replica_listing_nodes()) {
+    calls.emplace_back(node, [&] { return list_replicas(context, node); });
+  }
   const auto state = context.states.pin.lock();
   if (std::string bytes = request.SerializeAsString(); bytes != state->request) *state = {.request = std::move(bytes)};
-  state->payloads.resize(selections.size());
+  state->replies.resize(calls.size());
   context.client.fill_slots(
-      context.access, state->payloads, [&](std::size_t index) { return selections[index].site(); },
-      [&](std::size_t index) {
-        const proto::SiteVersion& selection = selections[index];
-        proto::SiteRequest site_request;
-        site_request.mutable_pin()->set_dataset(request.dataset());
-        *site_request.mutable_pin()->add_required() = selection;
-        const std::uint64_t max_size_bytes = selection.ByteSizeLong() + kSiteEntrySizeBytes;
-        const int probe_index = static_cast<int>(index) - request.required_size();
-        return probe_index < 0
-                   ? context.client.call_site(context.access, "pin", selection.site(), site_request, max_size_bytes)
-                   : context.client.probe_holder(context.access, request.probes(probe_index), site_request,
-                                                 max_size_bytes);
-      });
+      context.access, state->replies, [&](std::size_t index) { return calls[index].first; },
+      [&](std::size_t index) { return calls[index].second(); });
   proto::VersionList reply;
-  for (const auto& payload : state->payloads) {
-    if (!payload.value().empty()) *reply.add_versions() = parse_message<proto::SiteVersion>(payload.value());
-  }
+  for (const auto& versions : state->replies) reply.MergeFrom(versions.value());
   return reply.SerializeAsString();
 }
 

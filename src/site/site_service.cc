@@ -1,8 +1,11 @@
 #include "site/site_service.h"
 
+#include <algorithm>
 #include <map>
 #include <mutex>
+#include <ranges>
 
+#include "algorithm/plan/message_bounds.h"
 #include "base/message.h"
 #include "base/task_context.h"
 #include "rpc/session_table.h"
@@ -70,16 +73,29 @@ struct SiteService::State {
                    pin.required_size());
     const std::lock_guard lock(pin_mutex);
     sessions.check_not_released(request.job_id(), request.epoch());
-    const proto::SiteVersion& selection = pin.required(0);
+    proto::SiteReply reply;
+    proto::SiteVersion selection = pin.required(0);
+    if (pin.has_previous_replica_site()) {
+      const std::vector<std::string> sites = store.list_replica_sites();
+      const auto next_site = std::ranges::upper_bound(sites, pin.previous_replica_site());
+      if (next_site == sites.end()) {
+        reply.set_payload("");
+        return reply;
+      }
+      selection.set_site(*next_site);
+    }
     proto::SiteVersion version = wait_on_error(ErrorCode::kDataLoss, [&] {
       return store.locate_site(selection.site())
           .pin_version(request.job_id(), pin.dataset(), selection, request.epoch());
     });
-    if (auto job = store.record_job(request.job_id(), request.epoch()))
-      *version.mutable_previous_job() = *std::move(job);
+    const auto checked = std::ranges::find(pin.checked_epochs(), store.get_site(), &proto::CheckedEpoch::holder);
+    const std::uint64_t checked_epoch = checked == pin.checked_epochs().end() ? 0 : checked->epoch();
+    for (const proto::PinnedJob& job :
+         store.record_job(request.job_id(), request.epoch(), checked_epoch) | std::views::take(kMaxPreviousJobCount)) {
+      *version.add_previous_jobs() = job;
+    }
     version.set_site(selection.site());
     version.add_holders(store.get_site());
-    proto::SiteReply reply;
     reply.set_payload(version.SerializeAsString());
     return reply;
   }

@@ -11,7 +11,6 @@ from history.postgresql import PostgresqlServer
 from polling import wait_until
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job asks only the holders that the catalog lists")
 def test_replica_that_the_backup_does_not_know_blocks_jobs_after_a_restore(tmp_path):
     with RestorableDeployment(tmp_path) as deployment:
         deployment.node_keys["b"] = ', replica_of = ["a"]'

@@ -52,6 +52,7 @@ void JobLifecycle::accept_version(const std::string& dataset, const proto::SiteR
 std::vector<std::string> JobLifecycle::retire_site(const std::string& dataset, const std::string& site,
                                                    bool should_purge) {
   get_catalog().retire_site(dataset, site, should_purge);
+  restore_detector_->record_retirement(dataset, site);
   spdlog::warn("an operator retired site={} from dataset={} (purge={})", site, dataset, should_purge);
   std::vector<std::string> job_ids = enforce_revocations(dataset, site);
   if (should_purge) store_.delete_cached_blobs(dataset);

@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
+#include "algorithm/plan/message_bounds.h"
 #include "coordinator/lifecycle/version_selection.h"
 
 namespace coreset {
@@ -25,33 +27,133 @@ bool is_unrecorded(const proto::SiteVersion& reply, const proto::CatalogHolder& 
   return reply.store_id() == holder.version().store_id() || reply.commit_unix_ms() > holder.version().commit_unix_ms();
 }
 
+// Adds to the result of locate_sites the retired sites whose return a restore may have undone.
+SiteRegions locate_probed_sites(const ClusterConfig& config, const CatalogSnapshot& catalog,
+                                const RestoreConfirmation& confirmation) {
+  SiteRegions sites = locate_all_sites(config, catalog);
+  for (const auto& [name, site] : catalog) {
+    if (site->is_retired() && (confirmation.epoch == 0 || confirmation.verified_holders.contains({.site = name})))
+      sites.erase(name);
+  }
+  return sites;
+}
+
+// A relay calls only the nodes of its region.
+bool is_holder_reachable(const SiteRegions& nodes, const SiteRegions& sites, const HolderKey& key) {
+  return nodes.contains(key.holder) && sites.contains(key.site) && nodes.at(key.holder) == sites.at(key.site);
+}
+
+// Maps each site to the nodes whose replica_of key names it.
+std::map<std::string, std::set<std::string>> index_configured_replicas(const ClusterConfig& config) {
+  std::map<std::string, std::set<std::string>> replicas;
+  for (const RegionConfig& region : config.regions) {
+    for (const NodeConfig& node : region.sites) {
+      for (const std::string& site : node.replicated_sites) replicas[site].insert(node.name);
+    }
+  }
+  return replicas;
+}
+
 }  // namespace
 
 std::vector<proto::HolderProbe> list_holder_probes(const ClusterConfig& config, const CatalogSnapshot& catalog,
                                                    const proto::VersionList& versions,
                                                    const RestoreConfirmation& confirmation) {
   const SiteRegions nodes = locate_sites(config, {});
-  const SiteRegions sites = locate_sites(config, catalog);
+  const SiteRegions sites = locate_probed_sites(config, catalog, confirmation);
+  auto configured_replicas = index_configured_replicas(config);
   std::vector<proto::HolderProbe> probes;
   for (const proto::SiteVersion& version : versions.versions()) {
-    if (!sites.contains(version.site())) continue;
-    std::set<std::string> names{version.site()};
+    std::set<std::string> names = configured_replicas[version.site()];
+    names.insert(version.site());
     if (const proto::CatalogSite* site = find_site(catalog, version.site())) {
       for (const proto::CatalogHolder& holder : site->holders()) names.insert(holder.name());
     }
     if (version.row_count() > 0 && version.holders_size() == 1) names.erase(version.holders(0));
     for (const std::string& name : names) {
-      // A relay calls only the nodes of its region.
-      if (!nodes.contains(name) || nodes.at(name) != sites.at(version.site())) continue;
       const HolderKey key{version.site(), name};
+      if (!is_holder_reachable(nodes, sites, key)) continue;
       proto::HolderProbe& probe = probes.emplace_back();
       probe.set_site(key.site);
       probe.set_holder(key.holder);
-      probe.set_is_required(!confirmation.verified_holders.contains(key) &&
-                            std::cmp_less(get_holder(catalog, key).version().commit_unix_ms(), confirmation.epoch));
+      probe.set_is_required(!is_holder_verified(catalog, confirmation, key));
     }
   }
   return probes;
+}
+
+HolderQueries make_holder_queries(const ClusterConfig& config, const CatalogSnapshot& catalog,
+                                  const proto::JobParameters& parameters, const proto::VersionList& versions,
+                                  const RestoreConfirmation& confirmation) {
+  SiteRegions retired_sites = locate_probed_sites(config, catalog, confirmation);
+  for (const auto& [name, region] : locate_sites(config, catalog)) retired_sites.erase(name);
+  for (const proto::SiteVersion& version : versions.versions()) retired_sites.erase(version.site());
+  for (const std::string& name : parameters.excluded_sites()) retired_sites.erase(name);
+  proto::VersionList probed_versions = versions;
+  for (const auto& [name, region] : retired_sites) probed_versions.add_versions()->set_site(name);
+  HolderQueries queries{.probes = list_holder_probes(config, catalog, probed_versions, confirmation),
+                        .retired_sites = group_sites(retired_sites)};
+  const SiteRegions nodes = locate_sites(config, {});
+  const SiteRegions sites = locate_probed_sites(config, catalog, confirmation);
+  for (const proto::SiteVersion& version : probed_versions.versions()) {
+    const std::string& name = version.site();
+    if (is_holder_reachable(nodes, sites, {name, name}) &&
+        !is_holder_verified(catalog, confirmation, {.holder = name})) {
+      queries.replica_listing_nodes.push_back(name);
+    }
+  }
+  return queries;
+}
+
+proto::VersionList select_relevant_replies(const ClusterConfig& config, const CatalogSnapshot& catalog,
+                                           const proto::JobParameters& parameters,
+                                           const RestoreConfirmation& confirmation, proto::VersionList pinned) {
+  const SiteRegions nodes = locate_sites(config, {});
+  SiteRegions sites = locate_probed_sites(config, catalog, confirmation);
+  for (const std::string& name : parameters.excluded_sites()) sites.erase(name);
+  google::protobuf::erase_if(*pinned.mutable_versions(), [&](const proto::SiteVersion& reply) {
+    return !is_holder_reachable(nodes, sites, get_holder_key(reply));
+  });
+  return pinned;
+}
+
+bool is_holder_verified(const CatalogSnapshot& catalog, const RestoreConfirmation& confirmation, const HolderKey& key) {
+  return confirmation.verified_holders.contains(key) ||
+         std::cmp_greater_equal(get_holder(catalog, key).version().commit_unix_ms(), confirmation.epoch);
+}
+
+std::set<HolderKey> list_verified_holders(const CatalogSnapshot& catalog, const HolderQueries& queries,
+                                          const proto::VersionList& pinned) {
+  std::set<HolderKey> keys;
+  for (const std::string& node : queries.replica_listing_nodes) keys.insert({.holder = node});
+  for (const proto::SiteVersion& reply : pinned.versions()) keys.insert(get_holder_key(reply));
+  for (const proto::SiteVersion& reply : pinned.versions()) {
+    const HolderKey key = get_holder_key(reply);
+    if (!is_unrecorded(reply, get_holder(catalog, key))) continue;
+    keys.erase(key);
+    keys.erase({.holder = key.holder});
+  }
+  return keys;
+}
+
+bool update_checked_epochs(const proto::VersionList& pinned, HolderQueries& queries) {
+  bool has_changed = false;
+  for (const proto::SiteVersion& reply : pinned.versions()) {
+    if (reply.previous_jobs_size() < kMaxPreviousJobCount) continue;
+    const HolderKey key = get_holder_key(reply);
+    const auto entry = std::ranges::find_if(queries.checked_epochs, [&](const proto::CheckedEpoch& checked) {
+      return checked.site() == key.site && checked.holder() == key.holder;
+    });
+    proto::CheckedEpoch& checked =
+        entry == queries.checked_epochs.end() ? queries.checked_epochs.emplace_back() : *entry;
+    const std::uint64_t epoch = reply.previous_jobs().rbegin()->epoch();
+    if (epoch <= checked.epoch()) continue;
+    checked.set_site(key.site);
+    checked.set_holder(key.holder);
+    checked.set_epoch(epoch);
+    has_changed = true;
+  }
+  return has_changed;
 }
 
 HolderKey get_holder_key(const proto::SiteVersion& reply) {
@@ -66,18 +168,23 @@ std::vector<proto::BlockingNode> list_unrecorded_holders(const std::string& data
     const HolderKey key = get_holder_key(reply);
     const proto::CatalogHolder& holder = get_holder(catalog, key);
     if (!is_unrecorded(reply, holder) || !listed_keys.insert(key).second) continue;
+    const proto::CatalogSite* site = find_site(catalog, key.site);
     nodes.push_back(make_blocking_node(
         key.holder,
         fmt::format("has version={} of site={}, but the job store has recorded {}version={}; confirm the "
-                    "disk's contents with `coreset site-accept --dataset {}`",
+                    "disk's contents with `coreset site-accept --dataset {}`{}",
                     reply.version(), key.site, reply.version() <= holder.version().version() ? "another disk's " : "",
-                    holder.version().version(), dataset)));
+                    holder.version().version(), dataset,
+                    site != nullptr && site->is_retired() ? ", or repeat `coreset site-retire`" : "")));
   }
   return nodes;
 }
 
 bool is_later_than_catalog(const CatalogSnapshot& catalog, const proto::SiteVersion& reply) {
   const proto::CatalogHolder& holder = get_holder(catalog, get_holder_key(reply));
+  // A rebuilt entry has lost its holders to damage.
+  const proto::CatalogSite* site = find_site(catalog, reply.site());
+  if (site != nullptr && site->is_rebuilt() && !holder.has_version()) return false;
   return is_unrecorded(reply, holder) && reply.commit_unix_ms() > std::max(holder.version().commit_unix_ms(),
                                                                            holder.discarded_version().commit_unix_ms());
 }

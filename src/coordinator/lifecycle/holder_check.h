@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "coordinator/steps/job_runner.h"
 #include "job_store/catalog.h"
 #include "job_store/restore_detector.h"
 #include "proto/pin.pb.h"
@@ -18,6 +19,31 @@ namespace coreset {
                                                                  const CatalogSnapshot& catalog,
                                                                  const proto::VersionList& versions,
                                                                  const RestoreConfirmation& confirmation);
+
+// Returns those probes, and what a confirmed restore adds until it is verified: the probes of the retired sites that
+// the job does not exclude, and a listing of the replicas at each node of these and of the job's sites.
+[[nodiscard]] HolderQueries make_holder_queries(const ClusterConfig& config, const CatalogSnapshot& catalog,
+                                                const proto::JobParameters& parameters,
+                                                const proto::VersionList& versions,
+                                                const RestoreConfirmation& confirmation);
+
+// Omits from `pinned` the sites that make_holder_queries would not probe, and replicas outside their site's region.
+[[nodiscard]] proto::VersionList select_relevant_replies(const ClusterConfig& config, const CatalogSnapshot& catalog,
+                                                         const proto::JobParameters& parameters,
+                                                         const RestoreConfirmation& confirmation,
+                                                         proto::VersionList pinned);
+
+// Whether no restore can have removed a version of the holder from `catalog`.
+[[nodiscard]] bool is_holder_verified(const CatalogSnapshot& catalog, const RestoreConfirmation& confirmation,
+                                      const HolderKey& key);
+
+// Returns the keys for RestoreConfirmation::verified_holders that follow from `pinned`, the replies to `queries`.
+[[nodiscard]] std::set<HolderKey> list_verified_holders(const CatalogSnapshot& catalog, const HolderQueries& queries,
+                                                        const proto::VersionList& pinned);
+
+// Raises the entry in `queries` of each reply in `pinned` whose previous_jobs may be truncated. Returns whether any has
+// changed, so that a repeated pin step can report further jobs.
+bool update_checked_epochs(const proto::VersionList& pinned, HolderQueries& queries);
 
 [[nodiscard]] HolderKey get_holder_key(const proto::SiteVersion& reply);
 

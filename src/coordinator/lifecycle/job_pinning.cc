@@ -88,35 +88,58 @@ VersionSelection JobLifecycle::store_versions(const proto::JobRecord& record) {
 }
 
 std::vector<proto::BlockingNode> JobLifecycle::try_pin_job(ActiveJob& job, const proto::JobRecord& record) {
-  const proto::JobSpecification& specification = record.specification();
+  const proto::JobParameters& parameters = record.specification().parameters();
+  const std::string& dataset = parameters.dataset();
+  CatalogSnapshot initial_catalog;  // No newer than the selection.
   VersionSelection selection;
-  job.context.retry_operation([&] { selection = store_versions(record); });
+  job.context.retry_operation([&] {
+    initial_catalog = get_catalog().get_snapshot(dataset);
+    selection = store_versions(record);
+  });
   if (!selection.late_sites.empty()) return selection.late_sites;
   job.set_late_nodes({});
-  check_memory(compute_job_size(specification, selection.versions), config_.limits);
-  const std::string& dataset = specification.parameters().dataset();
+  check_memory(compute_job_size(record.specification(), selection.versions), config_.limits);
   RestoreConfirmation confirmation;
-  std::vector<proto::HolderProbe> probes;
+  HolderQueries queries;
   if (!record.has_fixed_versions()) {
     job.context.retry_operation([&] { confirmation = restore_detector_->load_confirmation(dataset); });
-    probes = list_holder_probes(config_, get_catalog().get_snapshot(dataset), selection.versions, confirmation);
+    queries = make_holder_queries(config_, initial_catalog, parameters, selection.versions, confirmation);
   }
-  const proto::VersionList pinned = job.get_runner()->pin_versions(selection.versions, probes);
-  job.context.retry_operation([&] { report_lost_writes(dataset, pinned); });
+  proto::VersionList pinned;
+  for (bool has_further_jobs = true; has_further_jobs;) {
+    const proto::VersionList replies = job.get_runner()->pin_versions(selection.versions, queries);
+    job.context.retry_operation([&] { report_lost_writes(dataset, replies); });
+    pinned.MergeFrom(replies);
+    has_further_jobs = update_checked_epochs(replies, queries);
+  }
   if (record.has_fixed_versions()) return {};
+  RestoreConfirmation latest_confirmation;
   // A holder acknowledges a version after the catalog has it, so only a restored catalog can lack one.
   const auto list_nodes = [&] {
-    std::vector<proto::BlockingNode> nodes =
-        list_unrecorded_holders(dataset, get_catalog().get_snapshot(dataset), pinned);
     bool is_restored = false;
-    job.context.retry_operation([&] { is_restored = is_restore_unconfirmed(); });
+    job.context.retry_operation([&] {
+      is_restored = is_restore_unconfirmed();
+      latest_confirmation = restore_detector_->load_confirmation(dataset);
+    });
+    const CatalogSnapshot catalog = get_catalog().get_snapshot(dataset);
+    std::vector<proto::BlockingNode> nodes = list_unrecorded_holders(
+        dataset, catalog, select_relevant_replies(config_, catalog, parameters, latest_confirmation, pinned));
     if (is_restored) nodes.push_back(describe_restore());
     return nodes;
   };
   std::vector<proto::BlockingNode> nodes = list_nodes();
   for (auto remaining = nodes; !remaining.empty(); remaining = list_nodes()) wait_for_nodes(job, record, remaining);
+  // The selection and the queries precede a confirmation during the pin step.
+  if (nodes.empty() && latest_confirmation.epoch != confirmation.epoch) nodes.push_back(describe_restore());
   if (!nodes.empty() || confirmation.epoch == 0) return nodes;
-  std::set<HolderKey> holders(std::from_range, pinned.versions() | std::views::transform(get_holder_key));
+  // An acceptance during the pin step may have recorded rows that the selection lacks, so the job selects again.
+  proto::VersionList unverified = select_relevant_replies(config_, initial_catalog, parameters, confirmation, pinned);
+  google::protobuf::erase_if(*unverified.mutable_versions(), [&](const proto::SiteVersion& reply) {
+    return is_holder_verified(initial_catalog, confirmation, get_holder_key(reply));
+  });
+  nodes = list_unrecorded_holders(dataset, initial_catalog, unverified);
+  if (!nodes.empty()) return nodes;
+  std::set<HolderKey> holders = list_verified_holders(get_catalog().get_snapshot(dataset), queries, pinned);
   std::erase_if(holders, [&](const HolderKey& key) { return confirmation.verified_holders.contains(key); });
   job.context.retry_operation([&] { restore_detector_->add_verified_holders(dataset, holders); });
   return {};
@@ -132,15 +155,16 @@ void JobLifecycle::report_lost_writes(const std::string& dataset, const proto::V
           reply.commit_unix_ms(),
           fmt::format("it lacks version={} of dataset={} at node={}", reply.version(), dataset, holder));
     }
-    const proto::PinnedJob& job = reply.previous_job();
-    if (!reply.has_previous_job() || !checked_job_ids.insert(job.job_id()).second) continue;
-    try {
-      // Even a deleted job keeps a record.
-      std::ignore = store_.get_job(job.job_id());
-    } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::kNotFound) throw;
-      restore_detector_->report_lost_write(
-          job.epoch(), fmt::format("it lacks job_id={}, which node={} has served", job.job_id(), holder));
+    for (const proto::PinnedJob& job : reply.previous_jobs()) {
+      if (!checked_job_ids.insert(job.job_id()).second) continue;
+      try {
+        // Even a deleted job keeps a record.
+        std::ignore = store_.get_job(job.job_id());
+      } catch (const Error& error) {
+        if (error.get_code() != ErrorCode::kNotFound) throw;
+        restore_detector_->report_lost_write(
+            job.epoch(), fmt::format("it lacks job_id={}, which node={} has served", job.job_id(), holder));
+      }
     }
   }
 }

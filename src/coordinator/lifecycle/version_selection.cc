@@ -96,10 +96,11 @@ void check_sites_covered(const CatalogSnapshot& catalog, const proto::JobSpecifi
   for (const auto& [name, site] : catalog) {
     if (covered.contains(name)) continue;
     const std::uint64_t row_count = select_partitions(*site, "", "").row_count();
-    check_argument(row_count == 0,
-                   "site={} has row_count={} of dataset={}, but was not in the coordinator's configuration at submit; "
-                   "update the configuration, use --exclude-site, or run `coreset site-retire`",
-                   name, row_count, specification.parameters().dataset());
+    check_argument(
+        row_count == 0,
+        "site={} has row_count={} of dataset={}, but was retired or not in the coordinator's configuration at submit; "
+        "submit again with a configuration that has it, use --exclude-site, or run `coreset site-retire`",
+        name, row_count, specification.parameters().dataset());
   }
 }
 
@@ -189,13 +190,20 @@ const proto::CatalogSite* find_site(const CatalogSnapshot& catalog, std::string_
   return entry == catalog.end() ? nullptr : entry->second.get();
 }
 
-SiteRegions locate_sites(const ClusterConfig& config, const CatalogSnapshot& catalog) {
+SiteRegions locate_all_sites(const ClusterConfig& config, const CatalogSnapshot& catalog) {
   const SiteRegions nodes = locate_nodes(config);
   SiteRegions sites = nodes;
   for (const auto& [name, site] : catalog) {
     for (const proto::CatalogHolder& holder : site->holders()) {
       if (const auto node = nodes.find(holder.name()); node != nodes.end()) sites.try_emplace(name, node->second);
     }
+  }
+  return sites;
+}
+
+SiteRegions locate_sites(const ClusterConfig& config, const CatalogSnapshot& catalog) {
+  SiteRegions sites = locate_all_sites(config, catalog);
+  for (const auto& [name, site] : catalog) {
     if (site->is_retired()) sites.erase(name);
   }
   return sites;

@@ -21,6 +21,8 @@ using SiteRegions = std::map<std::string, const RegionConfig*>;
 // Maps each site that a job can read to its region: the configured sites, and the recorded ones that have a configured
 // holder. Leaves out retired sites. The values point into `config`.
 [[nodiscard]] SiteRegions locate_sites(const ClusterConfig& config, const CatalogSnapshot& catalog);
+// Likewise, but includes retired sites.
+[[nodiscard]] SiteRegions locate_all_sites(const ClusterConfig& config, const CatalogSnapshot& catalog);
 
 // Returns the regions that have any of `sites`, in ascending order of name.
 [[nodiscard]] std::vector<proto::Region> group_sites(const SiteRegions& sites);

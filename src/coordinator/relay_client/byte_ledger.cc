@@ -86,6 +86,15 @@ ByteBudget ByteLedger::State::get_free_bytes() const {
   return {.total = total, .cross_region = std::min(total, subtract_saturating(budget.cross_region, sums.cross_region))};
 }
 
+void ByteLedger::State::add_accounts(const proto::Region& region) {
+  for (const std::string& relay : region.relays()) {
+    proto::RelayAccount& account = accounts[relay].stored;
+    account.set_relay(relay);
+    account.set_region(region.name());
+    account.set_is_cross_region(!region.is_local());
+  }
+}
+
 void ByteLedger::State::replace_session(Account& account, std::uint64_t session_id) {
   account.charged.site = account.get_reserved().site;
   is_upper_bound |= !is_covered(account.charged, account.confirmed);
@@ -102,14 +111,7 @@ void ByteLedger::State::replace_session(Account& account, std::uint64_t session_
 ByteLedger::ByteLedger(const proto::JobSpecification& specification, JobContext& context, Runtime& runtime)
     : specification_(specification), context_(context), runtime_(runtime) {
   const auto state = state_.lock();
-  for (const proto::Region& region : specification.regions()) {
-    for (const std::string& relay : region.relays()) {
-      proto::RelayAccount& account = state->accounts[relay].stored;
-      account.set_relay(relay);
-      account.set_region(region.name());
-      account.set_is_cross_region(!region.is_local());
-    }
-  }
+  for (const proto::Region& region : specification.regions()) state->add_accounts(region);
 }
 
 ByteLedger::~ByteLedger() { wait_for_renewal(); }
@@ -168,8 +170,10 @@ void ByteLedger::set_budget(const ByteBudget& budget, const proto::VersionList& 
   for (const proto::LinkBytes& link : stored.links())
     state->links[{link.region(), link.is_site_link(), link.step(), link.is_cross_region()}] = link;
   for (const proto::RelayAccount& copy : stored.accounts()) {
-    Account& account = state->accounts[copy.relay()];
-    const bool is_cross_region = account.stored.is_cross_region();
+    // An account of add_probed_sites is not in the specification.
+    const auto [entry, is_new] = state->accounts.try_emplace(copy.relay());
+    Account& account = entry->second;
+    const bool is_cross_region = (is_new ? copy : account.stored).is_cross_region();
     account.stored = copy;
     account.awaits_report = copy.unconfirmed_payload_bytes() > 0;
     account.confirmed = {.payload = copy.received_payload_bytes(), .site = sum_traffic(copy.session_traffic())};
@@ -184,6 +188,14 @@ void ByteLedger::set_budget(const ByteBudget& budget, const proto::VersionList& 
       account.stored.set_is_cross_region(is_cross_region);
     }
   }
+}
+
+void ByteLedger::add_probed_sites(const proto::Region& region) {
+  const auto state = state_.lock();
+  state->add_accounts(region);
+  std::uint64_t& allowance = state->site_allowances[region.name()];
+  allowance =
+      std::min(allowance + region.sites_size() * kSiteOverheadBytes, state->budget.total / kSiteAllowanceDivisor);
 }
 
 std::uint64_t ByteLedger::get_site_allowance(const std::string& region) const {

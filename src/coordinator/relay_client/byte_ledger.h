@@ -64,6 +64,9 @@ class ByteLedger {
   ByteLedger(const proto::JobSpecification& specification, JobContext& context, Runtime& runtime);
   ~ByteLedger();
 
+  // Allows calls to sites that the specification lacks. Call it after set_budget; the budget stays the same.
+  void add_probed_sites(const proto::Region& region);
+
   // Loads the stored ledger on the first call. `versions` are those known so far.
   void set_budget(const ByteBudget& budget, const proto::VersionList& versions);
 
@@ -117,6 +120,7 @@ class ByteLedger {
   using LinkTable = std::map<LinkKey, proto::LinkBytes>;
 
   struct State {
+    void add_accounts(const proto::Region& region);
     void replace_session(Account& account, std::uint64_t session_id);
     [[nodiscard]] ByteBudget sum_bytes(bool includes_reservations) const;
     [[nodiscard]] ByteBudget get_free_bytes() const;

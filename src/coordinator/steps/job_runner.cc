@@ -1,6 +1,7 @@
 #include "coordinator/steps/job_runner.h"
 
 #include <algorithm>
+#include <set>
 
 #include "algorithm/plan/budget.h"
 #include "algorithm/plan/message_bounds.h"
@@ -50,6 +51,25 @@ ByteBudget derive_budget(const proto::JobSpecification& specification, const pro
   for (const proto::SiteVersion& version : versions.versions())
     shape.dimension = std::max(shape.dimension, version.dimension());
   return compute_job_budget(specification.parameters(), shape);
+}
+
+proto::PinRequest make_pin_request(const proto::Region& region, const proto::VersionList& versions,
+                                   const HolderQueries& queries) {
+  const std::set<std::string_view> sites(std::from_range, region.sites());
+  proto::PinRequest pin;
+  for (const proto::SiteVersion& version : versions.versions()) {
+    if (version.row_count() > 0 && sites.contains(version.site())) *pin.add_required() = version;
+  }
+  for (const proto::HolderProbe& probe : queries.probes) {
+    if (sites.contains(probe.site())) *pin.add_probes() = probe;
+  }
+  for (const proto::CheckedEpoch& checked : queries.checked_epochs) {
+    if (sites.contains(checked.site())) *pin.add_checked_epochs() = checked;
+  }
+  for (const std::string& node : queries.replica_listing_nodes) {
+    if (sites.contains(node)) pin.add_replica_listing_nodes(node);
+  }
+  return pin;
 }
 
 proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, std::vector<proto::RegionSetup>& setups,
@@ -104,29 +124,30 @@ JobRunner::JobRunner(proto::JobSpecification specification, JobDependencies depe
 
 JobRunner::~JobRunner() = default;
 
-proto::VersionList JobRunner::pin_versions(const proto::VersionList& versions,
-                                           std::span<const proto::HolderProbe> probes) {
+proto::VersionList JobRunner::pin_versions(const proto::VersionList& versions, const HolderQueries& queries) {
   const proto::JobSpecification& specification = state_->specification;
   state_->restore_steps();
   state_->ledger.set_budget(derive_budget(specification, versions), versions);
   JobOperation operation(specification, state_->dependencies, state_->ledger, state_->progress);
-  const auto required_versions = index_versions(versions);
+  std::vector<proto::Region> queried_regions(std::from_range, specification.regions());
+  for (const proto::Region& retired : queries.retired_sites) {
+    state_->ledger.add_probed_sites(retired);
+    const auto region = std::ranges::find(queried_regions, retired.name(), &proto::Region::name);
+    if (region == queried_regions.end()) {
+      queried_regions.push_back(retired);
+    } else {
+      region->mutable_sites()->MergeFrom(retired.sites());
+    }
+  }
   RegionClients regions;
   std::vector<proto::RelayRequest> requests;
-  for (const proto::Region& region : specification.regions()) {
-    proto::RelayRequest request;
-    request.mutable_pin()->set_dataset(specification.parameters().dataset());
-    for (const std::string& site : region.sites()) {
-      const proto::SiteVersion& version = *required_versions.at(site);
-      if (version.row_count() > 0) *request.mutable_pin()->add_required() = version;
-    }
-    for (const proto::HolderProbe& probe : probes) {
-      if (std::ranges::contains(region.sites(), probe.site())) *request.mutable_pin()->add_probes() = probe;
-    }
-    if (request.pin().required().empty() &&
-        std::ranges::none_of(request.pin().probes(), &proto::HolderProbe::is_required))
+  for (const proto::Region& region : queried_regions) {
+    proto::PinRequest pin = make_pin_request(region, versions, queries);
+    pin.set_dataset(specification.parameters().dataset());
+    if (pin.required().empty() && pin.replica_listing_nodes().empty() &&
+        std::ranges::none_of(pin.probes(), &proto::HolderProbe::is_required))
       continue;
-    requests.push_back(std::move(request));
+    *requests.emplace_back().mutable_pin() = std::move(pin);
     regions.push_back(std::make_unique<RegionClient>(operation, region));
   }
 

@@ -37,6 +37,16 @@ struct JobDependencies {
       [](const std::vector<std::string>&) { return std::vector<proto::SiteHolders>(); };
 };
 
+// What the pin step asks the nodes apart from the pins. See PinRequest.
+struct HolderQueries {
+  std::vector<proto::HolderProbe> probes;
+  std::vector<proto::CheckedEpoch> checked_epochs;
+  // Each has the name of a site of the job or of `retired_sites`.
+  std::vector<std::string> replica_listing_nodes;
+  // The probed sites that are not in the job's specification.
+  std::vector<proto::Region> retired_sites;
+};
+
 // Runs the protocol for one job. After a crash, a new runner with the same context resumes from the job's blobs.
 // Methods block and are called from one thread, except get_progress.
 //
@@ -55,8 +65,7 @@ class JobRunner {
 
   // Has a holder of each site with rows prove that it has the version in `versions`, and pin it. Returns, for each such
   // site and each answered probe, the holder and its newest acknowledged version.
-  [[nodiscard]] proto::VersionList pin_versions(const proto::VersionList& versions,
-                                                std::span<const proto::HolderProbe> probes);
+  [[nodiscard]] proto::VersionList pin_versions(const proto::VersionList& versions, const HolderQueries& queries);
 
   // Computes the job on the pinned `versions` and stores its coreset and centers as blobs. The caller commits the
   // result.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <exception>
 #include <functional>
+#include <map>
 #include <set>
 #include <utility>
 
@@ -227,29 +228,32 @@ void SegmentStore::check_epoch(std::uint64_t epoch) {
   for (const std::string& name : superseded_names) file_system_.remove_file(directory_ / name);
 }
 
-std::optional<proto::PinnedJob> SegmentStore::record_job(const std::string& job_id, std::uint64_t epoch) {
+std::vector<proto::PinnedJob> SegmentStore::record_job(const std::string& job_id, std::uint64_t epoch,
+                                                       std::uint64_t checked_epoch) {
   check_argument(job_id.size() <= kMaxJobIdSizeBytes && !job_id.contains('/') && !job_id.contains('\0'),
                  "job_id={:?} cannot be part of a file name", job_id);
-  if (!file_system_.has_directory(directory_)) return std::nullopt;
-  std::optional<proto::PinnedJob> previous_job;
+  if (!file_system_.has_directory(directory_)) return {};
+  std::map<std::uint64_t, proto::PinnedJob> previous_jobs;
   std::set<std::string> superseded_names;
   for (const std::string& name : file_system_.list_directory(directory_)) {
     std::string_view text = name;
     std::uint64_t stored_epoch = 0;
     if (!consume_number(text, kJobPrefix, stored_epoch) || !text.starts_with('-') || stored_epoch > epoch) continue;
     superseded_names.insert(name);
-    if (stored_epoch == epoch || (previous_job && stored_epoch < previous_job->epoch())) continue;
-    previous_job.emplace().set_epoch(stored_epoch);
-    previous_job->set_job_id(text.substr(1));
+    if (stored_epoch == epoch || stored_epoch < checked_epoch) continue;
+    previous_jobs[stored_epoch].set_epoch(stored_epoch);
+    previous_jobs[stored_epoch].set_job_id(text.substr(1));
   }
-  // The previous job stays for the whole epoch, since this reply may be lost.
-  if (previous_job) superseded_names.erase(format_job_name(previous_job->job_id(), previous_job->epoch()));
+  // A reported job stays, since the leader may never receive this reply.
+  for (const auto& [stored_epoch, job] : previous_jobs) {
+    superseded_names.erase(format_job_name(job.job_id(), stored_epoch));
+  }
   const std::string name = format_job_name(job_id, epoch);
   superseded_names.erase(name);
   file_system_.create_file(directory_ / name);
   file_system_.sync_directory(directory_);
   for (const std::string& superseded_name : superseded_names) file_system_.remove_file(directory_ / superseded_name);
-  return previous_job;
+  return {std::from_range, std::views::values(previous_jobs)};
 }
 
 std::unique_ptr<ScratchBuffer> SegmentStore::allocate_scratch(std::size_t size_bytes, std::size_t total_size_bytes) {

@@ -67,9 +67,9 @@ class SegmentStore {
   // Throws kFenced if `epoch` is below the highest seen. Remembers a higher one durably.
   void check_epoch(std::uint64_t epoch);
 
-  // Durably remembers the job as the last one of its epoch, and returns the last one of an earlier epoch. Call
-  // check_epoch first. Calls must not overlap.
-  std::optional<proto::PinnedJob> record_job(const std::string& job_id, std::uint64_t epoch);
+  // Durably remembers the job as the last one of its epoch, and removes the jobs of the epochs below `checked_epoch`.
+  // Returns those of the other earlier epochs, oldest first. Call check_epoch first. Calls must not overlap.
+  std::vector<proto::PinnedJob> record_job(const std::string& job_id, std::uint64_t epoch, std::uint64_t checked_epoch);
 
   // Returns uninitialized memory aligned to 64 bytes: anonymous when small, otherwise backed by an unnamed file.
   // A buffer that is one of several with `total_size_bytes` in all is small only if they are together.
