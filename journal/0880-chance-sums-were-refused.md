@@ -13,9 +13,5 @@ Parquet files (8 distributions; 30, 200 and 2,000 rows), none is refused.
 
 **Tests.** `test_random_rows_are_no_sums`.
 
-**Open.** Outside the last line of CSV, a sum in a table of one column, or sums that are all below 4 times their largest terms,
-are read as data: `test_sum_of_a_single_parquet_column_is_refused`. A last CSV line can still match by chance, mainly in a
-file of a few rows: `test_last_csv_line_that_equals_a_sum_by_chance_is_read`. Both are expected to fail.
-
-An independent test of this fix showed that rounded sums of signed values, and a row with one sum beside means, are among the open cases
-(`tests/interfaces/test_missed_sums.py`). Accepting one column whose sum is 16 times its largest term was not tried.
+**Open.** A last CSV line can still match by chance, mainly in a file of a few rows: `test_last_csv_line_that_equals_a_sum_by_chance_is_read`
+is expected to fail. [0970](0970-sum-in-one-column.md) has the sums that this fix let through.

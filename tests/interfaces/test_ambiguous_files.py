@@ -89,7 +89,6 @@ def test_random_rows_are_no_sums(tmp_path, extension, row_count, is_sorted):
     assert len(coreset.CoresetKMeans(2).fit(frame).predict(tmp_path)) == 300 * row_count
 
 
-@pytest.mark.xfail(strict=True, reason="in sorted data with a heavy tail, one column matches its sum by chance")
 def test_sum_of_a_single_parquet_column_is_refused(tmp_path):
     frame = pd.DataFrame({"x": np.random.default_rng(0).gamma(2, size=200)})
     model = coreset.CoresetKMeans(3).fit(frame)

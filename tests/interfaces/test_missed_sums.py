@@ -15,14 +15,24 @@ def make_table(case):
         frame = pd.DataFrame({"revenue": revenue, "change": random.normal(size=500)})
         return frame.round(2), frame.agg(["sum"]).round(2)
     frame = pd.DataFrame({"revenue": revenue, "margin": random.uniform(0.1, 0.4, 500)})
-    return frame, frame.agg({"revenue": "sum", "margin": "mean"}).to_frame().T
+    if case == "means":
+        frame[["age", "discount", "rating"]] = random.uniform(1, 5, (500, 3))
+    return frame, frame.agg(dict.fromkeys(frame, "mean") | {"revenue": "sum"}).to_frame().T
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only one column counts as evidence")
-@pytest.mark.parametrize("case", ["rounded", "mean"])
+@pytest.mark.parametrize("case", ["rounded", "mean", "means"])
 def test_sum_that_is_100_times_its_largest_term_is_refused(tmp_path, case):
     frame, summary = make_table(case)
     pd.concat([frame, summary]).to_parquet(tmp_path / "rows.parquet", index=False)
+    model = coreset.CoresetKMeans(3).fit(frame)
+    with pytest.raises(coreset.InvalidArgumentError, match="may hold sums"):
+        model.predict(tmp_path / "rows.parquet")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="sorted data matches a small sum by chance")
+def test_single_sum_that_is_10_times_its_largest_term_is_refused(tmp_path):
+    frame = pd.DataFrame({"revenue": np.linspace(0.5, 9.5, 19)})
+    pd.concat([frame, frame.agg(["sum"])]).to_parquet(tmp_path / "rows.parquet", index=False)
     model = coreset.CoresetKMeans(3).fit(frame)
     with pytest.raises(coreset.InvalidArgumentError, match="may hold sums"):
         model.predict(tmp_path / "rows.parquet")

@@ -12,6 +12,8 @@ namespace {
 constexpr double kSumTolerance = 1e-3;
 // A new maximum is common in sorted data. A sum of same-signed terms exceeds them by this factor.
 constexpr double kMinSumRatio = 4;
+// A match this far above its terms needs no other column: a tail heavy enough for such a maximum rarely has such a sum.
+constexpr double kConclusiveSumRatio = kMinSumRatio * kMinSumRatio;
 
 }  // namespace
 
@@ -71,6 +73,7 @@ std::optional<std::size_t> TotalDetector::find_total_column(std::span<const Term
     // Among powers of two, every value is the sum of those above.
     const bool is_doubling = std::abs(column.sum - 2.0 * column.last_value) <= tolerance;
     if (is_doubling || std::abs(value) <= column.max_magnitude + tolerance) continue;
+    if (std::abs(value) > kConclusiveSumRatio * column.max_magnitude) return index;
     if (!outlier_index) outlier_index = index;
     const double min_ratio = std::min(kMinSumRatio, static_cast<double>(column.nonzero_count) / kMinSumRatio);
     has_far_outlier |= std::abs(value) > min_ratio * column.max_magnitude;
