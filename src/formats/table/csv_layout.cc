@@ -50,6 +50,13 @@ bool is_ascending(const Row& row) {
          std::ranges::adjacent_find(row, std::greater_equal(), parse_any_number) == row.end();
 }
 
+// Whether `row` has ascending integers within 1% of each other, as years, months and dates are.
+bool is_period_sequence(const Row& row) {
+  constexpr double kMaxRatio = 1.01;
+  return is_ascending(row) && std::ranges::none_of(row, is_fractional) &&
+         parse_any_number(row.back()) <= kMaxRatio * parse_any_number(row.front()).value_or(0);
+}
+
 // Whether the first row could be numeric column names, such as years, item numbers or wavelengths: it ascends, and
 // differs in kind from the other rows.
 bool has_numeric_names(const std::vector<Row>& rows) {
@@ -58,8 +65,10 @@ bool has_numeric_names(const std::vector<Row>& rows) {
   const Row& first = rows.front();
   if (rows.size() == 1 || first.size() < kMinLengthAboveFractions || !is_ascending(first)) return false;
   const auto has_fraction = [](const Row& row) { return std::ranges::any_of(row, is_fractional); };
+  // A short row often ascends by chance.
+  const auto has_pattern = first.size() >= kMinLength ? is_ascending : is_period_sequence;
   return (!has_fraction(first) && has_fraction(rows[1])) ||
-         (first.size() >= kMinLength && std::ranges::none_of(rows | std::views::drop(1), is_ascending));
+         (has_pattern(first) && std::ranges::none_of(rows | std::views::drop(1), has_pattern));
 }
 
 // Returns nothing if the first row is ambiguous.
@@ -80,8 +89,11 @@ std::optional<bool> detect_header(const std::vector<Row>& rows, const ReaderOpti
     if (precedes_fractions && first.size() >= kMinSequenceLength) return true;
     if (precedes_fractions || first.size() > 1) return std::nullopt;
   }
-  if (has_numeric_names(rows)) return std::nullopt;
-  if (std::ranges::none_of(first, is_text)) return false;
+  const auto is_in_first_row = [&](const std::string& name) { return std::ranges::contains(first, name); };
+  const bool has_model_names =
+      !options.default_feature_columns.empty() && std::ranges::all_of(options.default_feature_columns, is_in_first_row);
+  if (has_numeric_names(rows)) return has_model_names ? std::optional(true) : std::nullopt;
+  if (std::ranges::none_of(first, is_text) && !has_model_names) return false;
   if (std::ranges::none_of(first, is_number)) return true;
   return std::nullopt;
 }

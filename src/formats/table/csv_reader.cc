@@ -49,8 +49,10 @@ class CsvReader final : public TableReader {
     check_first_line_is_no_title(sample.size());
     check_comma_is_delimiter();
     layout_ = infer_csv_layout(sample, options, path);
+    next_line_number_ = unread_records_.front().line_number;
     if (layout_.has_header) {
       header_ = std::move(unread_records_.front());
+      next_line_number_ += header_.line_count;
       unread_records_.pop_front();
     }
     select_table_columns(layout_.columns, layout_.has_header);
@@ -160,6 +162,13 @@ class CsvReader final : public TableReader {
       } else if (!tokenizer_.read_record(record)) {
         return false;
       }
+      // In a table of one column, Polars and databases write a missing value as a blank line.
+      if (field_count_ == 1 && record.line_number > next_line_number_) {
+        unread_records_.push_front(record);
+        split_csv_line("", tokenizer_.get_delimiter(), record);
+        record.line_number = next_line_number_;
+      }
+      next_line_number_ = record.line_number + record.line_count;
       if (record.line_count > 1 && !get_options().allow_multiline_fields) check_lines_are_one_row(record);
       if (!is_repeated_header(record)) return true;
     }
@@ -286,7 +295,8 @@ class CsvReader final : public TableReader {
   std::deque<CsvRecord> unread_records_;  // Tokenized ahead.
   CsvLayout layout_;
   std::size_t field_count_ = 0;
-  CsvRecord header_;  // Has no fields if there is none.
+  std::uint64_t next_line_number_ = 0;  // Of the line after the last record that was read.
+  CsvRecord header_;                    // Has no fields if there is none.
   CsvRecord empty_row_;
   std::uint64_t pending_empty_row_count_ = 0;  // Copies of empty_row_ that precede unread_records_.
   std::vector<CsvRecord> rows_;                // Of the current batch.

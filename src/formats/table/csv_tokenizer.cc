@@ -142,6 +142,8 @@ bool CsvTokenizer::read_record(CsvRecord& record) {
     parse_record(record);
     if (record.source_size > kMaxRecordSizeBytes) refuse_line("exceeds 1 MiB, or a quote is not closed");
     remainder_.remove_prefix(record.source_size);
+    // Python's csv module doubles the carriage return in a Windows text file.
+    if (remainder_.starts_with("\r\r\n")) remainder_.remove_prefix(1);
     remainder_.remove_prefix(remainder_.starts_with("\r\n") ? 2 : std::min<std::size_t>(1, remainder_.size()));
     record.line_number = std::exchange(line_number_, line_number_ + record.line_count);
     if (record.fields.size() > 1 || !trim_field(record.get_source()).empty()) return true;
