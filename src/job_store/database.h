@@ -59,6 +59,8 @@ struct SqlDialect {
   std::string_view abort_writers = "SELECT 1";
   // True if a deleted row's bytes stay in its table's file until the table is dropped.
   bool retains_deleted_rows = false;
+  // True if a commit becomes visible when its wait for a synchronous replica is interrupted.
+  bool shows_unreplicated_commits = false;
 };
 
 // Each kind has connections of its own where the back end allows, so that a long transfer delays no other kind.

@@ -25,6 +25,9 @@ class FencedDatabase {
   }
   // Runs one statement, which sees one snapshot.
   [[nodiscard]] std::vector<SqlRow> run_query(const std::string& statement, const SqlParameters& parameters = {}) const;
+  // Likewise, but returns rows only once no failover can undo them. Do not call it within a write transaction.
+  [[nodiscard]] std::vector<SqlRow> run_durable_query(const std::string& statement,
+                                                      const SqlParameters& parameters = {}) const;
   void truncate_log() const { database_.truncate_log(); }
 
  private:

@@ -95,12 +95,13 @@ proto::JobRecord JobStore::update_job(const std::string& job_id, const std::func
 }
 
 proto::JobRecord JobStore::get_job(const std::string& job_id) {
-  return parse_required_job(database_.run_query(fmt::format("{} WHERE job_id = $1", kSelectJobs), {job_id}), job_id);
+  return parse_required_job(database_.run_durable_query(fmt::format("{} WHERE job_id = $1", kSelectJobs), {job_id}),
+                            job_id);
 }
 
 std::optional<proto::JobRecord> JobStore::find_job_by_key(const std::string& idempotency_key) {
   return parse_optional_message<proto::JobRecord>(
-      database_.run_query(fmt::format("{} WHERE idempotency_key = $1", kSelectJobs), {idempotency_key}));
+      database_.run_durable_query(fmt::format("{} WHERE idempotency_key = $1", kSelectJobs), {idempotency_key}));
 }
 
 std::vector<proto::JobRecord> JobStore::list_jobs(std::int64_t before_sequence, std::int64_t limit,
@@ -116,8 +117,8 @@ std::vector<proto::JobRecord> JobStore::list_jobs(std::int64_t before_sequence, 
       "$4)"
       " ORDER BY sequence DESC LIMIT $2",
       kSelectJobs, "LIKE lower($3) ESCAPE '!'");
-  return parse_jobs(
-      database_.run_query(statement, {before_sequence, limit, pattern, is_state_name ? std::int64_t{state} : -1}));
+  return parse_jobs(database_.run_durable_query(
+      statement, {before_sequence, limit, pattern, is_state_name ? std::int64_t{state} : -1}));
 }
 
 std::map<std::string, std::int64_t> JobStore::get_last_success_times() {
@@ -143,7 +144,8 @@ void JobStore::visit_jobs(std::int64_t before_sequence, const std::function<bool
 }
 
 std::vector<proto::JobRecord> JobStore::list_unreleased_jobs() {
-  return parse_jobs(database_.run_query(fmt::format("{} WHERE is_released = 0 ORDER BY sequence", kSelectJobs)));
+  return parse_jobs(
+      database_.run_durable_query(fmt::format("{} WHERE is_released = 0 ORDER BY sequence", kSelectJobs)));
 }
 
 }  // namespace coreset

@@ -70,7 +70,8 @@ class PostgresqlDatabase final : public Database {
             .shared_row_lock = "FOR KEY SHARE",
             .lock_schema = "SELECT pg_advisory_xact_lock(hashtext('coreset job store'))",
             .abort_writers = kAbortWriters,
-            .retains_deleted_rows = true};
+            .retains_deleted_rows = true,
+            .shows_unreplicated_commits = true};
   }
 
   ProcessLock try_lock_process() override { return ProcessLock::kUnsupported; }
