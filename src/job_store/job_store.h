@@ -71,8 +71,9 @@ class JobStore {
   // Deletes the blobs of a job in a final state, except its result's and its cached ones, and the cached blobs that the
   // job supersedes. Removes every byte of a purged job's blobs from the database's files. Idempotent, but not atomic.
   void delete_checkpoints(const std::string& job_id);
-  // Likewise removes the blobs of every job of `dataset` that has ended without a result.
-  void delete_cached_blobs(const std::string& dataset);
+  // Likewise removes the blobs of every job of `dataset` that has ended without a result. Returns the jobs whose blobs
+  // may remain since their deletion is unavailable, as it is while a backup locks them.
+  std::vector<std::string> delete_cached_blobs(const std::string& dataset);
 
  private:
   // Returns the jobs that have blobs and ended without a result, newest first.

@@ -117,9 +117,18 @@ void JobStore::delete_checkpoints(const std::string& job_id) {
   }
 }
 
-void JobStore::delete_cached_blobs(const std::string& dataset) {
-  for (const proto::JobRecord& cached : list_cached_jobs(dataset)) delete_all_blobs(cached.specification().job_id());
+std::vector<std::string> JobStore::delete_cached_blobs(const std::string& dataset) {
+  std::vector<std::string> job_ids;
+  for (const proto::JobRecord& cached : list_cached_jobs(dataset))
+    job_ids.emplace_back(cached.specification().job_id());
+  try {
+    for (; !job_ids.empty(); job_ids.pop_back()) delete_all_blobs(job_ids.back());
+  } catch (const Error& error) {
+    // Only dropping a job's own table waits for a backup. Each further job would wait as long.
+    if (error.get_code() != ErrorCode::kUnavailable || !database_.get_dialect().retains_deleted_rows) throw;
+  }
   erase_deleted_bytes();
+  return job_ids;
 }
 
 void JobStore::erase_deleted_bytes() {

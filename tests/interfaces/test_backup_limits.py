@@ -1,12 +1,12 @@
-"""Known issues of backups and restores."""
+"""Commands during a backup, and holders that it lacks."""
 
+import json
 import subprocess
 
-import pytest
 from fleet import make_rows
 from test_restore import RestorableDeployment
 
-from harness.product import CommandError, run_command
+from harness.product import run_command
 from history.postgresql import PostgresqlServer
 from polling import wait_until
 
@@ -22,7 +22,6 @@ def test_replica_that_the_backup_does_not_know_blocks_jobs_after_a_restore(tmp_p
         deployment.expect_refusal("of site=a")
 
 
-@pytest.mark.xfail(strict=True, raises=CommandError, reason="dropping a job's table waits for the dump's lock")
 def test_purge_succeeds_during_a_dump(tmp_path):
     with PostgresqlServer() as server, RestorableDeployment(tmp_path, server) as deployment:
         deployment.start_nodes(make_rows(300))
@@ -38,4 +37,9 @@ def test_purge_succeeds_during_a_dump(tmp_path):
             dump.stdout.read(1)
             client.cancel_job(job_id)
             deployment.restart_nodes("b")
-            run_command("drop-partition", "day", config=deployment.config_path, site="a", purge=True, retry_seconds=1)
+            output = run_command(
+                "drop-partition", "day", config=deployment.config_path, site="a", purge=True, retry_seconds=1, json=True
+            )
+            assert json.loads(output)["affected_job_ids"].count(job_id) == 1
+            client.delete_job(job_id)
+        wait_until(lambda: not server.run_statement(f"SELECT to_regclass('coreset_chunks_{job_id.encode().hex()}')"))

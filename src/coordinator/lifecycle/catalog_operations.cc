@@ -37,7 +37,7 @@ std::vector<std::string> JobLifecycle::record_version(const std::string& dataset
         fmt::format("it lacked an acknowledged version of dataset={} at node={}", dataset, record.holder()));
   }
   std::vector<std::string> job_ids = enforce_revocations(dataset, site);
-  if (record.is_purge() || !record.purged().empty()) store_.delete_cached_blobs(dataset);
+  if (record.is_purge() || !record.purged().empty()) job_ids.append_range(store_.delete_cached_blobs(dataset));
   return job_ids;
 }
 
@@ -55,7 +55,7 @@ std::vector<std::string> JobLifecycle::retire_site(const std::string& dataset, c
   restore_detector_->record_retirement(dataset, site);
   spdlog::warn("an operator retired site={} from dataset={} (purge={})", site, dataset, should_purge);
   std::vector<std::string> job_ids = enforce_revocations(dataset, site);
-  if (should_purge) store_.delete_cached_blobs(dataset);
+  if (should_purge) job_ids.append_range(store_.delete_cached_blobs(dataset));
   return job_ids;
 }
 
