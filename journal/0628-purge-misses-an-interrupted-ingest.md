@@ -2,15 +2,21 @@
 
 **Found by** an independent test of the catalog.
 
-**Cause.** The holder erased only the digests that the catalog listed, and the catalog had never seen these.
+**Cause.** The holder erased only the digests that the catalog listed, and the catalog had never seen these. If the killed ingest
+was the holder's first, the catalog did not know the holder, and did not notify it.
 
-**Fix.** Once a site has purged contents, a holder records an interrupted version before it follows the catalog. The orders then
-decide whether the purge covers it.
+**Fix.** A holder's reservation is stored in the table `catalog_reservations`, and a first ingest makes one before it writes a
+row. Every purge, even one that covers nothing recorded, is sent to the nodes with a reservation too. Such a node records its
+interrupted version before it follows the catalog, and the orders decide whether the purge covers it. At a retired site it drops that version.
 
-**Test.** `test_purge_erases_the_rows_of_an_ingest_that_was_interrupted_at_another_holder`.
+| Option | Result |
+|---|---|
+| Notify every node of the region | Rejected: a nightly purge at each of 200 sites would cause up to 40,000 calls |
+| Add the holder to the site's entry | Rejected: after a restore, jobs would wait for a node that never had a version |
+| A table of its own | Kept |
 
-**Cost.** At such a site, a collection may complete an interrupted command, as the holder's next command would.
+**Tests.** Those in `test_holder_purges.py` whose names start with `test_purge_erases`.
 
-**Open.** If the killed ingest was a replica's first, the catalog does not know the holder and does not notify it. `site-collect`
-there erases the rows. A fix must store the holder before its first commit, without making jobs wait for it after a restore; it
-was not attempted. `test_purge_erases_the_rows_of_a_replica_whose_first_ingest_was_interrupted` is marked as expected to fail.
+**Cost.** One more commit in the job store for each command that changes a site, and two for a holder's first ingest; their time
+was not measured. At a site with purges, a collection may complete an interrupted command, as the holder's next command would.
+The job store has no reservation from before the upgrade, or from after the backup that it was restored from; `site-collect` erases those rows.

@@ -11,7 +11,4 @@ differ.
 
 **Test.** `tests/interfaces/test_damaged_report.py`.
 
-**Cost.** None. The same columns still decide, unverified, which earlier contents a purge revokes.
-
-**Still open.** A damaged key of `catalog_sites` makes `coreset partitions` show that site without rows. Nothing is at hand to
-compare it with, and there was no time to change the format. `test_list_of_partitions_never_omits_a_sites_rows` is expected to fail.
+**Cost.** None. [0910](0910-damaged-catalog-keys.md) covers the other readers of the key columns.

@@ -45,4 +45,12 @@ std::string compute_partition_list_digest(Partitions&& partitions) {
   return compute_digest(bytes);
 }
 
+// Both take a proto::DatasetSchema.
+bool has_column_names(const auto& schema) {
+  return schema.feature_name_checksum() != 0 || !schema.vector_column().empty();
+}
+std::uint64_t compute_column_name_checksum(const auto& schema) {
+  return compute_checksum(schema.vector_column(), schema.feature_name_checksum());
+}
+
 }  // namespace coreset

@@ -8,6 +8,7 @@
 #include <unordered_map>
 
 #include "base/error.h"
+#include "base/hash.h"
 #include "base/partition_digest.h"
 #include "job_store/partition_history.h"
 #include "job_store/stored_value.h"
@@ -15,15 +16,21 @@
 namespace coreset {
 namespace {
 
-constexpr std::string_view kSelectSites = "SELECT site, checksum, value FROM catalog_sites WHERE dataset = $1";
+constexpr std::string_view kSelectSites = "SELECT site, checksum, value, dataset FROM catalog_sites";
 
-// Reads a row of kSelectSites. Damage affects no other site.
-proto::CatalogSite parse_site(const std::string& dataset, const SqlRow& row, const PartitionHistory& history) {
+// Reads a row of kSelectSites. Its key columns count only if its value is damaged. Damage affects no other site.
+proto::CatalogSite parse_site(Transaction& transaction, const SqlRow& row) {
   try {
     return parse_stored_message<proto::CatalogSite>(row);
   } catch (const Error&) {
-    spdlog::error("site={} of dataset={} {}", row.get_string(0), dataset, kDamagedSiteReason);
-    return rebuild_site(row.get_string(0), history.load_lifetimes());
+    const std::string& name = row.get_string(0);
+    const std::string& dataset = row.get_string(3);
+    spdlog::error("site={} of dataset={} {}", name, dataset, kDamagedSiteReason);
+    const std::vector<PartitionLifetime> lifetimes = PartitionHistory(transaction, dataset, name).load_lifetimes();
+    proto::CatalogSite site = rebuild_site(name, lifetimes);
+    site.set_dataset(dataset);
+    site.set_history_checksum(compute_history_checksum(lifetimes));
+    return site;
   }
 }
 
@@ -101,6 +108,22 @@ class Catalog::DatasetState {
     }
   }
 
+  [[nodiscard]] ReservedOrders get_reserved_orders() const {
+    const std::scoped_lock lock(mutex_);
+    return reserved_orders_;
+  }
+
+  [[nodiscard]] std::uint64_t find_last_reserved_order(const std::string& site) const {
+    const std::scoped_lock lock(mutex_);
+    const auto entry = reserved_orders_.find(site);
+    return entry == reserved_orders_.end() ? 0 : std::ranges::max(entry->second | std::views::values);
+  }
+
+  void set_reserved_order(const proto::CatalogReservation& reservation) {
+    const std::scoped_lock lock(mutex_);
+    reserved_orders_[reservation.site()][reservation.holder()] = reservation.order();
+  }
+
   // Held across a site's write and the matching change in memory.
   [[nodiscard]] std::mutex& get_write_mutex(const std::string& site) {
     const std::scoped_lock lock(mutex_);
@@ -162,6 +185,7 @@ class Catalog::DatasetState {
   // Guards all other members, and is never held during I/O.
   mutable std::mutex mutex_;
   CatalogSnapshot sites_;
+  ReservedOrders reserved_orders_;
   std::set<std::string> changed_sites_;
   std::map<Owner, Claim> claims_;
   // Indexes the file checksums of claims_.
@@ -173,32 +197,62 @@ Catalog::Catalog(const FencedDatabase& database) : database_(database) {}
 
 Catalog::~Catalog() = default;
 
-Catalog::DatasetState& Catalog::load_dataset(const std::string& dataset) {
-  const std::scoped_lock lock(mutex_);
-  if (const auto entry = datasets_.find(dataset); entry != datasets_.end()) return *entry->second;
-  auto state = std::make_unique<DatasetState>();
+void Catalog::load_datasets_locked() {
+  if (is_loaded_) return;
+  decltype(datasets_) datasets;
+  const auto get_state = [&](const std::string& dataset) -> DatasetState& {
+    return *datasets.try_emplace(dataset, std::make_unique<DatasetState>()).first->second;
+  };
+  // A query for one dataset would miss a row whose key columns are damaged.
   database_.run_read_transaction([&](Transaction& transaction) {
-    for (const SqlRow& row : transaction.execute(std::string(kSelectSites), {dataset})) {
-      const PartitionHistory history(transaction, dataset, row.get_string(0));
-      state->set_site(row.get_string(0), parse_site(dataset, row, history));
+    for (const SqlRow& row : transaction.execute(std::string(kSelectSites))) {
+      const proto::CatalogSite site = parse_site(transaction, row);
+      DatasetState& state = get_state(site.dataset());
+      const auto other = state.find_site(site.version().site());
+      // A rebuilt entry has lost its write_count.
+      if (other &&
+          std::pair(other->is_rebuilt(), other->write_count()) > std::pair(site.is_rebuilt(), site.write_count()))
+        continue;
+      state.set_site(site.version().site(), site);
+    }
+    for (const SqlRow& row : transaction.execute("SELECT key, checksum, value FROM catalog_reservations")) {
+      try {
+        const auto reservation = parse_stored_message<proto::CatalogReservation>(row);
+        get_state(reservation.dataset()).set_reserved_order(reservation);
+      } catch (const Error& error) {
+        spdlog::error("a purge may miss an interrupted ingest until `coreset site-collect` runs at its holder: {}",
+                      error.what());
+      }
     }
   });
-  return *(datasets_[dataset] = std::move(state));
+  datasets_ = std::move(datasets);
+  is_loaded_ = true;
 }
 
-std::vector<std::string> Catalog::list_datasets() const {
+Catalog::DatasetState& Catalog::load_dataset(const std::string& dataset) {
+  const std::scoped_lock lock(mutex_);
+  load_datasets_locked();
+  std::unique_ptr<DatasetState>& state = datasets_[dataset];
+  if (!state) state = std::make_unique<DatasetState>();
+  return *state;
+}
+
+std::vector<std::string> Catalog::list_datasets() {
+  const std::scoped_lock lock(mutex_);
+  load_datasets_locked();
   std::vector<std::string> datasets;
-  for (const SqlRow& row : database_.run_query("SELECT DISTINCT dataset FROM catalog_sites")) {
-    datasets.push_back(row.get_string(0));
+  for (const auto& [dataset, state] : datasets_) {
+    if (!state->get_snapshot().empty()) datasets.push_back(dataset);
   }
-  // ORDER BY would depend on the database's collation.
-  std::ranges::sort(datasets);
   return datasets;
 }
 
-std::vector<std::string> Catalog::list_loaded_datasets() {
-  const std::scoped_lock lock(mutex_);
-  return {std::from_range, std::views::keys(datasets_)};
+ReservedOrders Catalog::get_reserved_orders(const std::string& dataset) {
+  return load_dataset(dataset).get_reserved_orders();
+}
+
+std::uint64_t Catalog::find_last_reserved_order(const std::string& dataset, const std::string& site) {
+  return load_dataset(dataset).find_last_reserved_order(site);
 }
 
 CatalogSnapshot Catalog::get_snapshot(const std::string& dataset) { return load_dataset(dataset).get_snapshot(); }
@@ -259,15 +313,28 @@ void Catalog::check_current() const {
   database_.run_write_transaction([](Transaction& /*transaction*/) {});
 }
 
-proto::CatalogSite Catalog::lock_site(Transaction& transaction, const std::string& dataset,
+proto::CatalogSite Catalog::lock_site(Transaction& transaction, const DatasetState& state, const std::string& dataset,
                                       const std::string& site) const {
   const std::vector<SqlRow> rows = transaction.execute(
-      fmt::format("{} AND site = $2 {}", kSelectSites, database_.get_dialect().exclusive_row_lock), {dataset, site});
-  return rows.empty() ? proto::CatalogSite() : parse_site(dataset, rows[0], {transaction, dataset, site});
+      fmt::format("{} WHERE dataset = $1 AND site = $2 {}", kSelectSites, database_.get_dialect().exclusive_row_lock),
+      {dataset, site});
+  proto::CatalogSite entry = rows.empty() ? proto::CatalogSite() : parse_site(transaction, rows[0]);
+  if (!entry.has_version()) {
+    const auto loaded = state.find_site(site);
+    return loaded ? *loaded : entry;
+  }
+  if (entry.dataset() != dataset || entry.version().site() != site) {
+    throw Error(ErrorCode::kDataLoss,
+                "the catalog's row for site={} of dataset={} has the entry of site={} of dataset={}; restore the job "
+                "store from a backup",
+                site, dataset, entry.version().site(), entry.dataset());
+  }
+  return entry;
 }
 
 void Catalog::write_site(const std::string& dataset, const std::string& site, const SiteUpdate& update,
                          const proto::SiteRecord& record) {
+  DatasetState& state = load_dataset(dataset);
   proto::CatalogSite result;
   bool has_new_partitions = false;
   database_.run_write_transaction([&](Transaction& transaction) {
@@ -275,21 +342,23 @@ void Catalog::write_site(const std::string& dataset, const std::string& site, co
     transaction.execute_deferred("INSERT INTO catalog_sites VALUES ($1, $2, 0, $3, $4) ON CONFLICT DO NOTHING",
                                  {dataset, site, compute_sql_checksum(""), SqlBytes{""}});
     // The copy in memory lacks a write that reported a failure and committed nevertheless.
-    const proto::CatalogSite previous = lock_site(transaction, dataset, site);
+    const proto::CatalogSite previous = lock_site(transaction, state, dataset, site);
     const PartitionHistory history(transaction, dataset, site);
-    result = update(previous, [&] { return history.load_lifetimes(); });
+    result = update(previous, [&] { return history.load_verified_lifetimes(previous, record); });
     has_new_partitions =
         compute_partition_list_digest(result.partitions()) != compute_partition_list_digest(previous.partitions());
     result.mutable_version()->set_site(site);
+    result.set_dataset(dataset);
+    if (result.SerializeAsString() == previous.SerializeAsString()) return;
+    result.set_write_count(previous.write_count() + 1);
+    result.set_history_checksum(history.write_changes(previous, result, record));
     const std::string value = result.SerializeAsString();
-    if (value == previous.SerializeAsString()) return;
     transaction.execute(
         "INSERT INTO catalog_sites VALUES ($1, $2, 1, $3, $4) ON CONFLICT (dataset, site) DO UPDATE"
         " SET commit_count = catalog_sites.commit_count + 1, checksum = excluded.checksum, value = excluded.value",
         {dataset, site, compute_sql_checksum(value), SqlBytes{value}});
-    history.write_changes(previous, result, record);
   });
-  load_dataset(dataset).set_site(site, result, has_new_partitions);
+  state.set_site(site, result, has_new_partitions);
 }
 
 void Catalog::reserve_record(const std::string& dataset, const proto::SiteRecord& record, const SiteUpdate& update) {
@@ -318,9 +387,34 @@ void Catalog::reserve_version(const std::string& dataset, const proto::SiteRecor
         if (record.order() == 0 || partition.order() != record.order()) continue;
         if (!contains_partition(result.partitions(), partition)) throw make_concurrent_change_error(partition.name());
       }
+      check_column_names_applied(site, record, result);
       return result;
     });
   });
+  try {
+    store_reservation(dataset, record);
+  } catch (const Error&) {
+    load_dataset(dataset).release_record(record);
+    throw;
+  }
+}
+
+void Catalog::store_reservation(const std::string& dataset, const proto::SiteRecord& record) {
+  DatasetState& state = load_dataset(dataset);
+  const std::scoped_lock lock(state.get_write_mutex(record.version().site()));
+  proto::CatalogReservation reservation;
+  reservation.set_dataset(dataset);
+  reservation.set_site(record.version().site());
+  reservation.set_holder(record.holder());
+  const std::string key = fmt::format("{:016x}", compute_checksum(reservation.SerializeAsString()));
+  // A delayed request must not lower the order.
+  reservation.set_order(std::max(record.order(), state.find_last_reserved_order(reservation.site())));
+  const std::string value = reservation.SerializeAsString();
+  database_.run_write_transaction([&](Transaction& transaction) {
+    transaction.insert_rows("catalog_reservations", {{key, compute_sql_checksum(value), SqlBytes{value}}},
+                            "ON CONFLICT (key) DO UPDATE SET checksum = excluded.checksum, value = excluded.value");
+  });
+  state.set_reserved_order(reservation);
 }
 
 void Catalog::commit_record(const std::string& dataset, const proto::SiteRecord& record, const SiteUpdate& update) {
@@ -340,9 +434,10 @@ void Catalog::record_version(const std::string& dataset, const proto::SiteRecord
 }
 
 void Catalog::accept_version(const std::string& dataset, const proto::SiteRecord& record) {
+  const DatasetState& state = load_dataset(dataset);
   database_.run_write_transaction([&](Transaction& transaction) {
     const std::string& site = record.version().site();
-    PartitionHistory(transaction, dataset, site).repair_lifetimes(lock_site(transaction, dataset, site), record);
+    PartitionHistory(transaction, dataset, site).repair_lifetimes(lock_site(transaction, state, dataset, site), record);
   });
   commit_record(dataset, record, [&](const proto::CatalogSite& site, const HistoryLoader& load_history) {
     return apply_acceptance(site, record, load_history);

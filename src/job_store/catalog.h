@@ -17,9 +17,12 @@ namespace coreset {
 // A dataset's sites at one instant, by name.
 using CatalogSnapshot = std::map<std::string, std::shared_ptr<const proto::CatalogSite>, std::less<>>;
 
+// By site and holder, an upper bound of the orders on its disk. Includes holders without any record.
+using ReservedOrders = std::map<std::string, std::map<std::string, std::uint64_t>>;
+
 // The job store's record of each dataset's sites, partitions and holders. Thread-safe. Errors are those of JobStore.
 //
-// Only the leader writes, so it reads each dataset's sites once and keeps them in memory. Writes are idempotent, and
+// Only the leader writes, so it reads all sites once and keeps them in memory. Writes are idempotent, and
 // those of different sites run concurrently. A damaged entry reads as rebuild_site describes.
 class Catalog {
  public:
@@ -27,11 +30,12 @@ class Catalog {
   ~Catalog();
 
   // In ascending order.
-  [[nodiscard]] std::vector<std::string> list_datasets() const;
-  // Omits those that this object has neither read nor written. Does not use the database.
-  [[nodiscard]] std::vector<std::string> list_loaded_datasets();
+  [[nodiscard]] std::vector<std::string> list_datasets();
   // Includes every write that has returned.
   [[nodiscard]] CatalogSnapshot get_snapshot(const std::string& dataset);
+  [[nodiscard]] ReservedOrders get_reserved_orders(const std::string& dataset);
+  // Returns the highest order that any holder of `site` has reserved, or 0.
+  [[nodiscard]] std::uint64_t find_last_reserved_order(const std::string& dataset, const std::string& site);
   // Returns null if the site has no version.
   [[nodiscard]] std::shared_ptr<const proto::CatalogSite> find_site(const std::string& dataset,
                                                                     const std::string& site);
@@ -49,6 +53,7 @@ class Catalog {
   void check_current() const;
 
   // Throws as record_version would. Until the holder's next call, this leader refuses what conflicts with `record`.
+  // The holder and the order of `record` are stored durably.
   void reserve_version(const std::string& dataset, const proto::SiteRecord& record);
   // Both throw kConflict if the schema differs from another site's, or if another site has one of the files with IDs.
   // A version that a restore has lost is compared only with what this leader has recorded. See also apply_record and
@@ -63,9 +68,13 @@ class Catalog {
   class DatasetState;
   using SiteUpdate = std::function<proto::CatalogSite(const proto::CatalogSite&, const HistoryLoader&)>;
 
+  // Requires mutex_.
+  void load_datasets_locked();
   DatasetState& load_dataset(const std::string& dataset);
-  // Reads the site's entry and locks it. A missing one is empty.
-  proto::CatalogSite lock_site(Transaction& transaction, const std::string& dataset, const std::string& site) const;
+  void store_reservation(const std::string& dataset, const proto::SiteRecord& record);
+  // Reads the site's entry and locks it. If no row has its key, returns the one in `state`, or an empty one.
+  proto::CatalogSite lock_site(Transaction& transaction, const DatasetState& state, const std::string& dataset,
+                               const std::string& site) const;
   void reserve_record(const std::string& dataset, const proto::SiteRecord& record, const SiteUpdate& update);
   void commit_record(const std::string& dataset, const proto::SiteRecord& record, const SiteUpdate& update);
   // `record` has the files of the partitions that `update` adds.
@@ -73,8 +82,9 @@ class Catalog {
                   const proto::SiteRecord& record);
 
   FencedDatabase database_;
-  // Guards datasets_, whose entries are never removed.
+  // Guards is_loaded_ and datasets_, whose entries are never removed.
   std::mutex mutex_;
+  bool is_loaded_ = false;
   std::map<std::string, std::unique_ptr<DatasetState>> datasets_;
 };
 

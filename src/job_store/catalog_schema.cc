@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/partition_digest.h"
+#include "job_store/partition_history.h"
 #include "job_store/stored_value.h"
 #include "proto/stored_catalog.pb.h"
 
@@ -69,6 +71,10 @@ void migrate_catalog_to_version_2(Transaction& transaction) {
 }
 
 void migrate_catalog_to_version_3(Transaction& transaction) {
+  // `value` is a CatalogReservation, and `key` is a checksum of its dataset, site and holder.
+  transaction.execute(
+      "CREATE TABLE IF NOT EXISTS catalog_reservations (key TEXT PRIMARY KEY, checksum BIGINT NOT NULL,"
+      " value BYTEA NOT NULL)");
   for (const SqlRow& row : transaction.execute("SELECT site, checksum, value, dataset FROM catalog_sites")) {
     // Damage stays as it is, and affects only its dataset.
     if (compute_sql_checksum(row.get_string(2)) != row.get_integer(1)) continue;
@@ -76,6 +82,11 @@ void migrate_catalog_to_version_3(Transaction& transaction) {
     SqlParameters parameters = {row.get_string(3), row.get_string(0)};
     const std::uint64_t order = find_last_commit_time(site);
     site.set_order(order);
+    if (has_column_names(site.schema())) site.add_column_name_checksums(compute_column_name_checksum(site.schema()));
+    site.set_dataset(row.get_string(3));
+    if (site.version().site().empty()) site.mutable_version()->set_site(row.get_string(0));
+    site.set_history_checksum(compute_history_checksum(
+        PartitionHistory(transaction, site.dataset(), site.version().site()).load_lifetimes()));
     for (proto::Partition& partition : *site.mutable_partitions()) partition.set_order(order);
     // Without their digests, the dropped partitions keep no ingest from adding them again.
     for (const SqlRow& dropped :

@@ -7,7 +7,7 @@ namespace coreset {
 // Converts the catalog's tables and rows from schema version 1 to version 2.
 void migrate_catalog_to_version_2(Transaction& transaction);
 
-// Adds the names of each site's dropped partitions to its superseded ones.
+// Adds the table of reservations, and the fields of each site's entry that version 2 lacks.
 void migrate_catalog_to_version_3(Transaction& transaction);
 
 }  // namespace coreset

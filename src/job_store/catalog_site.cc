@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <utility>
 
 #include "base/error.h"
-#include "base/hash.h"
 #include "base/partition_digest.h"
 #include "job_store/record_merge.h"
 
@@ -43,8 +43,15 @@ bool is_successor(const proto::SiteRecord& record, const proto::CatalogHolder& h
          (recorded.version() == 0 || version.store_id() == recorded.store_id());
 }
 
-std::uint64_t compute_column_name_checksum(const proto::DatasetSchema& schema) {
-  return compute_checksum(schema.vector_column(), schema.feature_name_checksum());
+bool has_unnamed_columns(const proto::CatalogHolder& holder) {
+  return holder.column_name_checksum() == compute_column_name_checksum(proto::DatasetSchema());
+}
+
+// Whether `site` has any of `partitions` that has rows.
+bool shares_rows(const proto::CatalogSite& site, const auto& partitions) {
+  return std::ranges::any_of(partitions, [&](const proto::Partition& partition) {
+    return partition.row_count() > 0 && contains_partition(site.partitions(), partition);
+  });
 }
 
 // Whether the holder repeats its names for stored rows whose columns an ingest at another holder has since renamed.
@@ -53,16 +60,27 @@ bool has_outdated_column_names(const proto::CatalogSite& site, const PartitionMa
   const proto::CatalogHolder* holder = find_holder(site, record.holder());
   const std::uint64_t checksum = compute_column_name_checksum(record.schema());
   const bool is_repeated = holder != nullptr && holder->column_name_checksum() == checksum;
-  return (is_repeated || record.column_name_order() < site.column_name_order()) &&
+  // Such a holder takes the names of its next input without comparing them with any.
+  const bool is_unverified =
+      holder != nullptr && has_unnamed_columns(*holder) && record.column_name_order() == site.column_name_order();
+  return (is_repeated || is_unverified || record.column_name_order() < site.column_name_order()) &&
          !describe_schema_difference(record.schema(), site.schema()).empty() &&
-         checksum != compute_column_name_checksum(site.schema()) &&
-         std::ranges::any_of(partitions | std::views::values, [&](const proto::Partition& partition) {
-           return partition.row_count() > 0 && contains_partition(site.partitions(), partition);
-         });
+         checksum != compute_column_name_checksum(site.schema()) && shares_rows(site, partitions | std::views::values);
 }
 
-void set_schema(proto::CatalogSite& site, const proto::SiteRecord& record) {
-  *site.mutable_schema() = record.schema();
+void set_schema(proto::CatalogSite& site, const proto::SiteRecord& record, bool keeps_rows) {
+  const proto::DatasetSchema previous = std::exchange(*site.mutable_schema(), record.schema());
+  // A copy without names says nothing about those of the stored rows.
+  if (keeps_rows && !has_column_names(record.schema())) {
+    *site.mutable_schema()->mutable_feature_names() = previous.feature_names();
+    site.mutable_schema()->set_feature_name_checksum(previous.feature_name_checksum());
+    site.mutable_schema()->set_vector_column(previous.vector_column());
+    return;
+  }
+  const std::uint64_t checksum = compute_column_name_checksum(record.schema());
+  if (has_column_names(record.schema()) && !std::ranges::contains(site.column_name_checksums(), checksum)) {
+    site.add_column_name_checksums(checksum);
+  }
   site.set_column_name_order(std::max(site.column_name_order(), record.column_name_order()));
 }
 
@@ -101,7 +119,7 @@ void set_partitions(proto::CatalogSite& site, const PartitionMap& partitions, co
   });
   const bool is_outdated = has_outdated_column_names(site, partitions, record);
   if (!has_rows_of_others && !is_outdated) {
-    set_schema(site, record);
+    set_schema(site, record, shares_rows(site, partitions | std::views::values));
   } else if (const auto difference = describe_schema_difference(record.schema(), site.schema());
              !difference.empty() && has_rows_of_holder && (adds_rows || !is_outdated)) {
     throw Error(
@@ -137,11 +155,31 @@ void add_revocation(proto::CatalogSite& site, proto::Revocation::Cause cause, co
   }
 }
 
+// No disk has a command for a retirement's purge, and that of another holder may be lost.
+void restore_followed_purges(proto::CatalogSite& site, const proto::SiteRecord& record,
+                             const HistoryLoader& load_history) {
+  if (record.followed_purges().empty()) return;
+  const std::vector<PartitionLifetime> history = load_history();
+  for (const proto::Partition& purge : record.followed_purges()) {
+    auto lifetimes =
+        history | std::views::filter([&](const PartitionLifetime& lifetime) {
+          return lifetime.partition.name() == purge.name() && lifetime.partition.digest() == purge.digest();
+        });
+    const auto is_later = [&](const PartitionLifetime& lifetime) {
+      return lifetime.partition.order() >= purge.order();
+    };
+    if (contains_partition(site.partitions(), purge) || std::ranges::any_of(lifetimes, is_later)) continue;
+    add_purged_partition(site, purge);
+    for (const PartitionLifetime& lifetime : lifetimes) add_revocation(site, proto::Revocation::CAUSE_PURGE, lifetime);
+  }
+}
+
 // A purge of a name also covers the earlier contents that only other holders have, or that were collected. It spares
 // contents that a later command stored.
 void apply_purges(proto::CatalogSite& site, const proto::SiteRecord& record, const HistoryLoader& load_history) {
   const auto is_current = [&](const auto& partition) { return contains_partition(site.partitions(), partition); };
   erase_elements(*site.mutable_purged(), is_current);
+  restore_followed_purges(site, record, load_history);
   // By name, the order of the last purge. The empty name stands for all.
   std::map<std::string, std::uint64_t> purge_orders;
   const auto add_purge = [&](const std::string& name, std::uint64_t order) {
@@ -211,10 +249,9 @@ void purge_unlisted_partitions(proto::CatalogSite& site, const proto::SiteRecord
 // The holder may be stale, and the others are unknown, so the site's partitions stay as they are.
 proto::CatalogSite restore_holder(proto::CatalogSite site, const proto::SiteRecord& record,
                                   const HistoryLoader& load_history) {
-  const bool has_current_rows = std::ranges::any_of(record.partitions(), [&](const auto& partition) {
-    return partition.row_count() > 0 && contains_partition(site.partitions(), partition);
-  });
-  if (has_current_rows && record.column_name_order() >= site.column_name_order()) set_schema(site, record);
+  if (shares_rows(site, record.partitions()) && record.column_name_order() >= site.column_name_order()) {
+    set_schema(site, record, true);
+  }
   if (site.holders().empty()) {
     const std::uint64_t version = std::max(site.version().version(), record.version().version());
     (*site.mutable_version() = record.version()).set_version(version);
@@ -267,6 +304,14 @@ bool is_damaged(const proto::CatalogSite& site) {
          (site.holders().empty() || std::ranges::any_of(site.partitions(), lacks_digest));
 }
 
+std::uint64_t find_last_purge_order(const proto::CatalogSite& site) {
+  std::uint64_t order = 0;
+  for (const proto::Removal& removal : site.removals()) {
+    if (removal.is_purge()) order = std::max(order, removal.order());
+  }
+  return order;
+}
+
 bool contains_partition(const google::protobuf::RepeatedPtrField<proto::Partition>& partitions,
                         const proto::Partition& partition) {
   return std::ranges::contains(std::ranges::equal_range(partitions, partition.name(), {}, &proto::Partition::name),
@@ -297,6 +342,15 @@ std::string describe_schema_difference(const proto::DatasetSchema& schema, const
                        expected.has_weights());
   }
   return {};
+}
+
+void check_column_names_applied(const proto::CatalogSite& site, const proto::SiteRecord& record,
+                                const proto::CatalogSite& result) {
+  const proto::CatalogHolder* holder = find_holder(site, record.holder());
+  if (record.is_acknowledged() || (holder != nullptr && !has_unnamed_columns(*holder))) return;
+  const std::string difference = describe_schema_difference(record.schema(), result.schema());
+  if (difference.empty() || !shares_rows(result, record.partitions())) return;
+  throw Error(ErrorCode::kConflict, "{} as the site has now", difference);
 }
 
 proto::CatalogSite apply_record(const proto::CatalogSite& site, const proto::SiteRecord& record,
@@ -446,7 +500,7 @@ proto::CatalogSite apply_retirement(const proto::CatalogSite& site, bool should_
   return result;
 }
 
-proto::SiteRetention describe_partitions(const proto::CatalogSite& site, std::uint64_t unix_ms) {
+proto::SiteRetention describe_partitions(const proto::CatalogSite& site, std::uint64_t min_order) {
   proto::SiteRetention retention;
   *retention.mutable_purged() = site.purged();
   for (const proto::Partition& partition : site.partitions()) (*retention.add_current() = partition).clear_files();
@@ -456,8 +510,14 @@ proto::SiteRetention describe_partitions(const proto::CatalogSite& site, std::ui
   for (const proto::Revocation& revocation : site.revocations()) former_names.insert(revocation.partition());
   former_names.erase("");
   retention.mutable_former_names()->Assign(former_names.begin(), former_names.end());
-  // The time also exceeds the orders that a restore has lost.
-  retention.set_order(std::max(site.order() + 1, unix_ms));
+  retention.set_order(std::max(site.order() + 1, min_order));
+  retention.set_has_purges(!site.purged().empty() || find_last_purge_order(site) > 0);
+  *retention.mutable_column_name_checksums() = site.column_name_checksums();
+  for (const proto::Removal& removal : site.removals()) {
+    const bool is_unnamed = removal.partition().empty() || removal.partition().starts_with(kUnnamedPrefix);
+    if (is_unnamed && !removal.holder().empty()) *retention.add_unnamed_removals() = removal;
+  }
+  retention.set_is_retired(site.is_retired());
   return retention;
 }
 

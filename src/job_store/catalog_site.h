@@ -39,6 +39,9 @@ using HistoryLoader = std::function<std::vector<PartitionLifetime>()>;
 inline constexpr std::string_view kDamagedSiteReason =
     "has a damaged entry in the job store; run `coreset site-accept` at each of its holders";
 
+// Returns the order of the site's last purge, or 0 if it has none.
+[[nodiscard]] std::uint64_t find_last_purge_order(const proto::CatalogSite& site);
+
 // Whether `partitions`, in ascending order of name, has one with the name and digest of `partition`.
 [[nodiscard]] bool contains_partition(const google::protobuf::RepeatedPtrField<proto::Partition>& partitions,
                                       const proto::Partition& partition);
@@ -52,6 +55,10 @@ inline constexpr std::string_view kDamagedSiteReason =
 [[nodiscard]] proto::CatalogSite apply_record(const proto::CatalogSite& site, const proto::SiteRecord& record,
                                               const HistoryLoader& load_history);
 
+// Throws kConflict if `record` has its holder's first column names, and `result`, from apply_record, has kept others.
+void check_column_names_applied(const proto::CatalogSite& site, const proto::SiteRecord& record,
+                                const proto::CatalogSite& result);
+
 // Returns `site` after an operator has confirmed that `record` is all that the holder has. Changes that the catalog
 // lacks are applied, and partitions that no holder has any more are dropped and revoked. A holder's first acceptance at
 // a rebuilt site changes no partition.
@@ -62,8 +69,8 @@ inline constexpr std::string_view kDamagedSiteReason =
 [[nodiscard]] proto::CatalogSite apply_retirement(const proto::CatalogSite& site, bool should_purge,
                                                   const HistoryLoader& load_history);
 
-// Returns the fields of a SiteRetention that depend on no job. `unix_ms` is the current time.
-[[nodiscard]] proto::SiteRetention describe_partitions(const proto::CatalogSite& site, std::uint64_t unix_ms);
+// Returns the fields of a SiteRetention that depend on no job. `min_order` is a lower bound of its order.
+[[nodiscard]] proto::SiteRetention describe_partitions(const proto::CatalogSite& site, std::uint64_t min_order);
 
 // Returns a revocation of a partition that `version` selects, preferably a purge, or null if there is none.
 [[nodiscard]] const proto::Revocation* find_revocation(const proto::CatalogSite& site,

@@ -70,6 +70,7 @@ TEST_P(CatalogTest, SitesOfVersion1WithDifferentIdTypesAreListedAndRepaired) {
   const std::array records{with_ids, make_site_record("b", 1, {"1:y"})};
   for (const proto::SiteRecord& record : records) {
     proto::CatalogSite site;
+    site.set_dataset("data");
     site.set_last_unlisted_version(1);
     site.add_holders()->set_name(record.holder());
     *site.mutable_version() = *site.mutable_holders(0)->mutable_version() = record.version();

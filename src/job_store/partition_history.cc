@@ -5,9 +5,31 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/hash.h"
+#include "job_store/record_merge.h"
 #include "job_store/stored_value.h"
 
 namespace coreset {
+namespace {
+
+// The history checksum is a sum of these, so that a write can extend it without reading any row.
+std::uint64_t hash_addition(std::string_view name, std::uint64_t version) {
+  return compute_checksum(fmt::format("{}+{}", version, name));
+}
+std::uint64_t hash_removal(std::string_view name, std::uint64_t version) {
+  return compute_checksum(fmt::format("{}-{}", version, name));
+}
+
+}  // namespace
+
+std::uint64_t compute_history_checksum(const std::vector<PartitionLifetime>& lifetimes) {
+  std::uint64_t checksum = 0;
+  for (const PartitionLifetime& lifetime : lifetimes) {
+    checksum += hash_addition(lifetime.partition.name(), lifetime.added_version);
+    if (lifetime.removed_version > 0) checksum += hash_removal(lifetime.partition.name(), lifetime.removed_version);
+  }
+  return checksum;
+}
 
 PartitionLifetime parse_lifetime(const SqlRow& row) {
   PartitionLifetime lifetime{.added_version = static_cast<std::uint64_t>(row.get_integer(3)),
@@ -26,6 +48,25 @@ std::vector<PartitionLifetime> PartitionHistory::load_lifetimes() const {
          std::views::transform(parse_lifetime) | std::ranges::to<std::vector>();
 }
 
+std::vector<PartitionLifetime> PartitionHistory::load_verified_lifetimes(const proto::CatalogSite& site,
+                                                                         const proto::SiteRecord& record) const {
+  std::vector<PartitionLifetime> stored = load_lifetimes();
+  if (compute_history_checksum(stored) == site.history_checksum()) return stored;
+  spdlog::error("the partition history of site={} of dataset={} is damaged; revocations cover all earlier versions",
+                site_, dataset_);
+  std::vector<PartitionLifetime> lifetimes;
+  const auto add_lifetime = [&](const proto::Partition& partition) {
+    if (partition.name().empty() || contains_partition(site.purged(), partition)) return;
+    const bool is_current = contains_partition(site.partitions(), partition);
+    lifetimes.push_back({.partition = partition, .removed_version = is_current ? 0 : site.version().version()});
+  };
+  std::ranges::for_each(stored, add_lifetime, &PartitionLifetime::partition);
+  std::ranges::for_each(site.partitions(), add_lifetime);
+  std::ranges::for_each(site.superseded(), add_lifetime);
+  std::ranges::for_each(record.purged(), add_lifetime, extract_identity);
+  return lifetimes;
+}
+
 void PartitionHistory::repair_lifetimes(const proto::CatalogSite& site, const proto::SiteRecord& record) const {
   for (const PartitionLifetime& lifetime : load_lifetimes()) {
     if (lifetime.removed_version > 0 || !lifetime.partition.digest().empty()) continue;
@@ -42,15 +83,17 @@ void PartitionHistory::repair_lifetimes(const proto::CatalogSite& site, const pr
   }
 }
 
-void PartitionHistory::write_changes(const proto::CatalogSite& previous, const proto::CatalogSite& site,
-                                     const proto::SiteRecord& record) const {
+std::uint64_t PartitionHistory::write_changes(const proto::CatalogSite& previous, const proto::CatalogSite& site,
+                                              const proto::SiteRecord& record) const {
   const auto version = static_cast<std::int64_t>(site.version().version());
+  std::uint64_t checksum = previous.history_checksum();
   constexpr std::size_t kNamesPerStatement = 1000;
   const auto is_removed = [&](const auto& partition) { return !contains_partition(site.partitions(), partition); };
   for (auto removed : previous.partitions() | std::views::filter(is_removed) | std::views::chunk(kNamesPerStatement)) {
     SqlParameters parameters = {dataset_, site_, version};
     std::string placeholders;
     for (const proto::Partition& partition : removed) {
+      checksum += hash_removal(partition.name(), version);
       parameters.emplace_back(partition.name());
       placeholders += fmt::format(",${}", parameters.size());
     }
@@ -65,10 +108,15 @@ void PartitionHistory::write_changes(const proto::CatalogSite& previous, const p
   for (const proto::Partition& partition : record.partitions()) {
     if (is_removed(partition) || contains_partition(previous.partitions(), partition)) continue;
     const std::string& value = values.emplace_back(partition.SerializeAsString());
+    checksum += hash_addition(partition.name(), version);
     rows.push_back(
         {dataset_, site_, partition.name(), version, std::int64_t{0}, compute_sql_checksum(value), SqlBytes{value}});
   }
-  transaction_.insert_rows("catalog_partitions", rows);
+  // Only a row with a damaged key can conflict.
+  transaction_.insert_rows("catalog_partitions", rows,
+                           "ON CONFLICT (dataset, site, name, added_version) DO UPDATE"
+                           " SET removed_version = 0, checksum = excluded.checksum, value = excluded.value");
+  return checksum;
 }
 
 }  // namespace coreset

@@ -1,6 +1,7 @@
 // The table that lists every partition that a site has or had, with its files.
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -16,6 +17,9 @@ inline constexpr std::string_view kSelectPartitions =
 // Reads a row of kSelectPartitions. A damaged one gives a partition that has only its name, and so can still be purged.
 [[nodiscard]] PartitionLifetime parse_lifetime(const SqlRow& row);
 
+// Covers each lifetime's name and versions, in any order.
+[[nodiscard]] std::uint64_t compute_history_checksum(const std::vector<PartitionLifetime>& lifetimes);
+
 // One site's rows of that table. The arguments must outlive it.
 class PartitionHistory {
  public:
@@ -23,14 +27,19 @@ class PartitionHistory {
       : transaction_(transaction), dataset_(dataset), site_(site) {}
 
   [[nodiscard]] std::vector<PartitionLifetime> load_lifetimes() const;
+  // If the rows contradict site.history_checksum, any of them may be wrong or missing. This then returns the longest
+  // possible lifetime of all unpurged contents that the rows, `site` or the purges of `record` name.
+  [[nodiscard]] std::vector<PartitionLifetime> load_verified_lifetimes(const proto::CatalogSite& site,
+                                                                       const proto::SiteRecord& record) const;
 
   // Rewrites the damaged rows of current partitions from `record`. `site` tells which contents are current; if it does
   // not know, those of `record` are.
   void repair_lifetimes(const proto::CatalogSite& site, const proto::SiteRecord& record) const;
 
   // Ends the lifetime of each partition that `site` no longer has, and starts that of each new one of `record`.
-  void write_changes(const proto::CatalogSite& previous, const proto::CatalogSite& site,
-                     const proto::SiteRecord& record) const;
+  // Returns the new history checksum.
+  [[nodiscard]] std::uint64_t write_changes(const proto::CatalogSite& previous, const proto::CatalogSite& site,
+                                            const proto::SiteRecord& record) const;
 
  private:
   Transaction& transaction_;

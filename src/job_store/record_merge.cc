@@ -38,9 +38,20 @@ std::vector<proto::Removal> list_removals(const proto::CatalogSite& site, const 
   }
   for (proto::Removal& removal : removals) {
     if (removal.order() == 0) removal.set_order(record_order);
-    removal.set_holder(record.holder());
+    if (removal.holder().empty()) removal.set_holder(record.holder());
   }
   return removals;
+}
+
+// Whether `partition` is an unacknowledged append whose rows another holder has since appended under another name.
+bool is_repeated_elsewhere(const proto::CatalogHolder& holder, const proto::SiteRecord& record,
+                           const proto::Partition& partition, const PartitionMap& partitions) {
+  if (record.is_acknowledged() || !partition.name().starts_with(kUnnamedPrefix)) return false;
+  return std::ranges::any_of(partitions | std::views::values, [&](const proto::Partition& other) {
+    return other.name().starts_with(kUnnamedPrefix) && other.digest() == partition.digest() &&
+           (partition.key_checksum() == 0 || partition.key_checksum() == other.key_checksum()) &&
+           !contains_partition(holder.partitions(), other) && !contains_partition(record.partitions(), other);
+  });
 }
 
 // Adds `partition`, which the holder has stored since its last record, unless a command of a higher order prevails.
@@ -66,7 +77,7 @@ void merge_partition(proto::CatalogSite& site, const proto::CatalogHolder& holde
     }
     is_outdated = true;
   }
-  if (is_outdated || is_removed) {
+  if (is_outdated || is_removed || is_repeated_elsewhere(holder, record, partition, partitions)) {
     add_superseded(site, partition);
   } else {
     partitions[partition.name()] = partition;
@@ -159,6 +170,12 @@ PartitionMap merge_record(proto::CatalogSite& site, const proto::SiteRecord& rec
     std::erase_if(partitions, [&](const auto& entry) { return is_removed_by(entry.second, removal); });
     store_removal(site, removal);
   }
+  std::erase_if(partitions, [&](const auto& entry) {
+    return std::ranges::any_of(record.followed_purges(), [&](const proto::Partition& purge) {
+      return purge.name() == entry.first && purge.digest() == entry.second.digest() &&
+             entry.second.order() < purge.order();
+    });
+  });
   for (const proto::Partition& partition : added) merge_partition(site, holder, record, partition, partitions);
   for (const proto::Partition& partition : site.partitions()) {
     const auto current = partitions.find(partition.name());

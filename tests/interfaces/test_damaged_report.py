@@ -1,9 +1,10 @@
-"""Reports from a job store whose history of partitions is damaged outside of its checksums."""
+"""Reports, listings and purges with a job store whose catalog has damaged key columns."""
 
 import sqlite3
-from contextlib import closing, suppress
+from contextlib import closing
 
 import pytest
+from fleet import make_rows
 
 import coreset
 
@@ -19,10 +20,34 @@ def test_report_never_omits_a_partition(fleet, damage):
         fleet.client.fetch_report(job_id)
 
 
-@pytest.mark.xfail(strict=True, reason="No checksum covers the key columns of catalog_sites")
-def test_list_of_partitions_never_omits_a_sites_rows(fleet):
-    fleet.ingest_everywhere(10, partition="day1")
+def damage_job_store(fleet, statement):
     with fleet.stop_nodes(), closing(sqlite3.connect(fleet.directory / "jobs.sqlite")) as database, database:
-        database.execute("UPDATE catalog_sites SET dataset = 'defaul|' WHERE site = ?", (fleet.A,))
-    with suppress(coreset.DataLossError):
-        assert sum(site["row_count"] for site in fleet.client.list_partitions()) == 30
+        assert database.execute(statement, (fleet.A,)).rowcount == 1
+
+
+@pytest.mark.parametrize("damage", ["dataset = 'defaul|'", "site = 'east/q'"])
+def test_list_of_partitions_never_omits_a_sites_rows(fleet, damage):
+    def list_row_counts():
+        return {site["site"]: site["row_count"] for site in fleet.client.list_partitions()}
+
+    fleet.ingest_everywhere(10, partition="day1")
+    damage_job_store(fleet, f"UPDATE catalog_sites SET {damage} WHERE site = ?")
+    assert list_row_counts() == dict.fromkeys(fleet.SITES, 10)
+    fleet.ingest_everywhere(5, partition="day2")
+    with fleet.stop_nodes():
+        pass
+    assert list_row_counts() == dict.fromkeys(fleet.SITES, 15)
+    assert fleet.client.list_datasets() == ["default"]
+    assert fleet.run_job()["point_count"] == 45
+
+
+@pytest.mark.parametrize(
+    "damage", ["dataset = 'defaul|'", "site = 'east/q'", "name = 'day9'", "added_version = 3", "removed_version = 1"]
+)
+def test_purge_lists_the_jobs_of_a_partition_with_a_damaged_key(fleet, damage):
+    fleet.ingest_everywhere(10, partition="day1")
+    job_id = fleet.run_job()["job_id"]
+    fleet.ingest_everywhere(20, partition="day1")
+    damage_job_store(fleet, f"UPDATE catalog_partitions SET {damage} WHERE added_version = 1 AND site = ?")
+    assert fleet.ingest_rows(fleet.A, make_rows(5), partition="day1", purge=True)["affected_job_ids"] == [job_id]
+    assert fleet.run_job()["point_count"] == 45

@@ -294,15 +294,14 @@ def test_appends_on_both_sides_of_a_restore_do_not_replace_each_other(site):
     assert site.has_stored_rows(A, 20)
 
 
-def test_append_that_reused_a_name_is_accepted_after_the_holder_that_dropped_it(site):
+@pytest.mark.parametrize("holders", [(A, B), (B, A)], ids=["site first", "replica first"])
+def test_append_that_reused_a_name_is_accepted_before_or_after_the_holder_that_dropped_it(site, holders):
     site.ingest_rows([A], 100)
     site.back_up_job_store()
     site.drop_partition(A, "+00000001")
     site.ingest_rows([B], 20)
     site.restore_job_store()
-    with pytest.raises(CommandError, match="at the other holders, and then here"):
-        site.accept_disk(B)
-    for holder in (A, B):
+    for holder in holders:
         site.accept_disk(holder)
     site.fleet.client.confirm_restore()
     assert site.count_job_rows() == 20
@@ -426,6 +425,66 @@ def test_fifo_in_place_of_a_registered_file_is_refused_at_once(site, tmp_path):
     os.mkfifo(path)
     with pytest.raises(coreset.DataLossError, match="it is not a regular file"):
         site.run_job()
+
+
+@pytest.mark.parametrize("key", [None, "load"])
+def test_interrupted_append_that_is_repeated_under_another_name_adds_its_rows_once(site, key):
+    site.ingest_rows([A, B], 100)
+    site.ingest_rows([A, B], 3)
+    site.interrupt_ingest(B, 20, key=key)
+    site.fleet.set_node_state(B, "cut")
+    site.drop_partition(A, "+00000002")
+    site.ingest_rows([A], 20, key=key)
+    site.ingest_rows([B], 20, key=key)
+    assert site.list_partitions() == {"+00000001": (100, [A, B]), "+00000002": (20, [A, B])}
+    assert site.count_job_rows() == 120
+
+
+def test_replica_takes_commands_after_the_sites_own_node_was_removed(site):
+    site.ingest_rows([A, B], 100, partition="1")
+    with site.fleet.stop_nodes(next_sites=(B, C)):
+        pass
+    site.ingest_rows([B], 20, partition="2")
+    site.drop_partition(B, "1", purge=True)
+    site.accept_disk(B)
+    assert site.count_job_rows() == 20
+    with pytest.raises(coreset.NotFoundError, match="site=east/z is not in"):
+        site.fleet.ingest_rows(B, make_rows(3), replica_of="east/z")
+
+
+@pytest.mark.parametrize("holders", [(A, B), (B, A)], ids=["site first", "replica first"])
+@pytest.mark.parametrize("is_replacement", [False, True])
+def test_reused_append_name_is_accepted_after_a_restore_and_a_rollback_have_lost_its_removal(
+    site, holders, is_replacement
+):
+    site.ingest_rows([A], 100)
+    site.back_up_job_store()
+    disk_copy = site.copy_disk(A, "copy")
+    if not is_replacement:
+        site.drop_partition(A, "+00000001")
+    site.ingest_rows([A], 20, replace=is_replacement)
+    site.ingest_rows([B], 20)
+    site.fleet.replace_disk(A, disk_copy)
+    site.restore_job_store()
+    for holder in holders:
+        site.accept_disk(holder)
+    site.fleet.client.confirm_restore()
+    assert site.count_job_rows() == 20
+
+
+@pytest.mark.xfail(strict=True, raises=CommandError, reason="two acknowledged appends have one name")
+def test_append_that_reused_a_lost_name_is_accepted_after_the_lost_rows_return(site):
+    site.ingest_rows([A], 100)
+    site.back_up_job_store()
+    disk_copy = site.copy_disk(A, "copy")
+    site.fleet.replace_disk(A)
+    site.accept_disk(A)
+    site.ingest_rows([B], 20)
+    site.fleet.replace_disk(A, disk_copy)
+    site.restore_job_store()
+    for holder in (A, B):
+        site.accept_disk(holder)
+    assert (20, [B]) in site.list_partitions().values()
 
 
 def damage_catalog(fleet, tables):

@@ -1,12 +1,13 @@
 """Purges that must reach rows which only another holder of the site has."""
 
-import time
+import shutil
 
 import pyarrow as pa
 import pytest
 from fleet import make_rows
 from test_holder_ingests import A, B, site  # noqa: F401 (a fixture)
 
+import coreset
 from polling import wait_until
 
 # ruff: noqa: F811
@@ -106,12 +107,69 @@ def test_purge_erases_the_rows_of_an_ingest_that_was_interrupted_at_another_hold
     assert site.list_partitions() == {"1": (100, [A, B])}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the catalog notifies only the holders that it has recorded"
-)
-def test_purge_erases_the_rows_of_a_replica_whose_first_ingest_was_interrupted(site):
+@pytest.mark.parametrize("holders", [(A, B), (B, A)], ids=["replica", "site"])
+def test_purge_erases_the_rows_of_a_replica_whose_first_ingest_was_interrupted(site, holders):
+    recorded_holder, unrecorded_holder = holders
+    site.ingest_rows([recorded_holder], 20, partition="1")
+    site.interrupt_ingest(unrecorded_holder, 20, partition="1")
+    with site.fleet.stop_nodes():
+        assert site.has_stored_rows(unrecorded_holder, 20)
+    site.drop_partition(recorded_holder, "1", purge=True)
+    wait_until(lambda: not site.has_stored_rows(unrecorded_holder, 20))
+
+
+def test_purge_erases_the_rows_of_a_first_ingest_that_has_no_manifest(site):
     site.ingest_rows([A], 20, partition="1")
-    site.interrupt_ingest(B, 20, partition="1")
+    with pytest.raises(coreset.CoresetError, match="finite"):
+        site.ingest_rows([B], make_rows(20) * float("nan"), partition="1")
+    # Unlike that refused ingest, one that is killed while it reads its input leaves its row file.
+    (row_file,) = site.fleet.get_disk(A).rglob("*.rows")
+    (dataset_directory,) = site.fleet.get_disk(B).glob("replica-*/dataset-*")
+    shutil.copy(row_file, dataset_directory)
     site.drop_partition(A, "1", purge=True)
-    time.sleep(3)
-    assert not site.has_stored_rows(B, 20)
+    wait_until(lambda: not site.has_stored_rows(B, 20))
+
+
+@pytest.mark.parametrize("command", ["ingest", "second drop", "retirement"])
+def test_purge_erases_interrupted_contents_that_no_other_holder_had(site, command):
+    site.ingest_rows([A], 100, partition="1")
+    if command == "second drop":
+        site.ingest_rows([B], 100, partition="1")
+        site.drop_partition(A, "1", purge=True)
+        wait_until(lambda: not site.has_stored_rows(B, 100))
+    site.interrupt_ingest(B, 20, partition="1")
+    if command == "ingest":
+        site.ingest_rows([A], 100, partition="1", purge=True)
+    elif command == "second drop":
+        site.drop_partition(A, "1", purge=True)
+    else:
+        site.fleet.run_command("site-retire", site=A, purge=True)
+    wait_until(lambda: not site.has_stored_rows(B, 20))
+
+
+def count_rows_after_restore(site, disk_copy=None):
+    site.restore_job_store()
+    site.accept_disk(A)
+    site.fleet.client.confirm_restore()
+    if disk_copy:
+        site.fleet.replace_disk(A, disk_copy)
+        site.accept_disk(A)
+    return sum(entry["row_count"] for entry in site.fleet.client.list_partitions())
+
+
+def test_purge_of_a_retirement_outlives_a_restore(site):
+    site.ingest_rows([A], 100, partition="1")
+    site.back_up_job_store()
+    disk_copy = site.copy_disk(A, "copy")
+    site.fleet.run_command("site-retire", site=A, purge=True)
+    wait_until(lambda: not site.has_stored_rows(A, 100))
+    assert count_rows_after_restore(site, disk_copy) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the lost job store had the retirement")
+def test_retirement_that_reached_no_holder_outlives_a_restore(site):
+    site.ingest_rows([A], 100, partition="1")
+    site.back_up_job_store()
+    site.fleet.set_node_state(A, "cut")
+    site.fleet.run_command("site-retire", site=A, purge=True)
+    assert count_rows_after_restore(site) == 0

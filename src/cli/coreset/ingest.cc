@@ -56,10 +56,13 @@ SegmentStore open_site_store(const ClusterConfig& config, const std::string& sit
 SegmentStore open_holder_store(const ClusterConfig& config, const std::string& site, const std::string& replica_of,
                                FileSystem& file_system) {
   const NodeConfig& holder = config.get_node(NodeRole::kSite, site);
-  const NodeConfig& original = replica_of.empty() ? holder : config.get_node(NodeRole::kSite, replica_of);
-  check_argument(holder.region == original.region, "site={} cannot hold a replica of site={}: region={}, expected {}",
-                 site, replica_of, holder.region, original.region);
-  return open_site_store(config, site, file_system).locate_site(original.name);
+  // Only the coordinator knows the sites whose own node has left the configuration.
+  for (const RegionConfig& region : config.regions) {
+    if (!std::ranges::contains(region.sites, replica_of, &NodeConfig::name)) continue;
+    check_argument(holder.region == region.name, "site={} cannot hold a replica of site={}: region={}, expected {}",
+                   site, replica_of, holder.region, region.name);
+  }
+  return open_site_store(config, site, file_system).locate_site(replica_of.empty() ? site : replica_of);
 }
 
 IngestReport ingest_site(const ClusterConfig& config, ApiClient& client, const std::string& site,

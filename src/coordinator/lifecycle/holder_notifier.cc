@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
+#include <set>
 #include <vector>
 
 #include "algorithm/plan/message_bounds.h"
@@ -30,9 +32,11 @@ std::uint64_t extend_required_digest(std::uint64_t digest, const proto::CatalogS
     if (!is_dropped && !contains_partition(site.purged(), partition)) continue;
     digest = compute_checksum(partition.name(), digest + holder.version().version());
   }
-  if (site.purged().empty() && !site.is_retired()) return digest;
+  // A purge may cover only the contents of an interrupted ingest, which site.purged lacks.
+  const std::uint64_t purge_order = find_last_purge_order(site);
+  if (site.purged().empty() && !site.is_retired() && purge_order == 0) return digest;
   // Contents can be purged, ingested and purged again, which adds a revocation.
-  return compute_checksum(compute_partition_list_digest(site.purged()), digest + site.revocations_size());
+  return compute_checksum(compute_partition_list_digest(site.purged()), digest + site.revocations_size() + purge_order);
 }
 
 }  // namespace
@@ -40,17 +44,23 @@ std::uint64_t extend_required_digest(std::uint64_t digest, const proto::CatalogS
 void HolderNotifier::update_notifications(const std::string& dataset) {
   DatasetState& state = datasets_[dataset];
   CatalogSnapshot snapshot = store_.get_catalog().get_snapshot(dataset);
-  if (snapshot == state.snapshot) return;
+  ReservedOrders reserved_orders = store_.get_catalog().get_reserved_orders(dataset);
+  if (snapshot == state.snapshot && reserved_orders == state.reserved_orders) return;
+  state.reserved_orders = reserved_orders;
   state.snapshot = std::move(snapshot);
   for (auto& [node, notification] : state.notifications) {
     notification.sites.clear();
     notification.required_digest = 0;
   }
   for (const auto& [name, site] : state.snapshot) {
-    if (site->holders_size() < 2 && !site->is_retired() && std::ranges::none_of(site->holders(), is_unlisted)) continue;
-    for (const proto::CatalogHolder& holder : site->holders()) {
-      Notification& notification = state.notifications[holder.name()];
-      const std::uint64_t digest = extend_required_digest(notification.required_digest, *site, holder);
+    std::set<std::string> nodes(std::from_range, reserved_orders[name] | std::views::keys);
+    for (const proto::CatalogHolder& holder : site->holders()) nodes.insert(holder.name());
+    if (nodes.size() < 2 && !site->is_retired() && std::ranges::none_of(site->holders(), is_unlisted)) continue;
+    for (const std::string& node : nodes) {
+      const proto::CatalogHolder* holder = find_holder(*site, node);
+      Notification& notification = state.notifications[node];
+      const std::uint64_t digest = extend_required_digest(
+          notification.required_digest, *site, holder != nullptr ? *holder : proto::CatalogHolder::default_instance());
       if (std::exchange(notification.required_digest, digest) != digest) notification.sites.push_back(name);
     }
   }
@@ -129,12 +139,11 @@ void HolderNotifier::send_notifications(const std::string& dataset, const std::s
 
 void HolderNotifier::notify_holders(const std::stop_token& stop_token) {
   Catalog& catalog = store_.get_catalog();
-  for (bool has_loaded_all = false; !stop_token.stop_requested(); runtime_.sleep_for(kCheckInterval, stop_token)) {
+  for (; !stop_token.stop_requested(); runtime_.sleep_for(kCheckInterval, stop_token)) {
     try {
-      for (const std::string& dataset : has_loaded_all ? catalog.list_loaded_datasets() : catalog.list_datasets()) {
+      for (const std::string& dataset : catalog.list_datasets()) {
         datasets_.try_emplace(dataset);
       }
-      has_loaded_all = true;
     } catch (const Error& error) {
       spdlog::debug("cannot list the datasets: {}", error.what());
     }

@@ -41,6 +41,7 @@ class HolderNotifier {
   };
   struct DatasetState {
     CatalogSnapshot snapshot;
+    ReservedOrders reserved_orders;
     std::map<std::string, Notification> notifications;  // By node.
   };
 

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "base/partition_digest.h"
 #include "storage/partitions/manifest_file.h"
 #include "storage/partitions/snapshot.h"
 
@@ -56,6 +57,30 @@ bool is_repeated_purge(const proto::Manifest& manifest, const proto::SiteRetenti
            !settled_keys.contains(make_partition_key(partition));
   };
   return std::ranges::any_of(manifest.versions(), has_purge) && std::ranges::none_of(catalog.superseded(), is_unpurged);
+}
+
+void add_followed_purges(const proto::Manifest& manifest, proto::SiteRecord& record) {
+  const std::set<PartitionKey> purged_keys = list_purged_partitions(manifest);
+  for (const proto::PartitionEntry& entry : manifest.partitions()) {
+    if (entry.purge_command_version() > 0 || !purged_keys.contains(make_partition_key(entry))) continue;
+    proto::Partition& purge = *record.add_followed_purges();
+    purge.set_name(entry.name());
+    purge.set_digest(entry.digest());
+    purge.set_order(get_order(manifest, entry.removed_version()));
+  }
+}
+
+// Without the removal that freed its name, a restored catalog takes an unnamed partition for a conflicting append.
+void copy_last_removal(const proto::SiteRetention& catalog, const std::string& name, proto::VersionEntry& version) {
+  auto removals = catalog.unnamed_removals() | std::views::filter([&](const proto::Removal& removal) {
+                    return removal.partition().empty() || removal.partition() == name;
+                  });
+  if (!name.starts_with(kUnnamedPrefix) || removals.empty()) return;
+  const proto::Removal& last_removal = *std::ranges::max_element(removals, {}, &proto::Removal::order);
+  proto::Removal& copy = *version.add_removals();
+  copy.set_partition(name);
+  copy.set_order(last_removal.order());
+  copy.set_holder(last_removal.holder());
 }
 
 PartitionFilter make_purge_filter(const proto::SiteRetention& retention) {
@@ -157,6 +182,10 @@ void DatasetWriter::complete_interrupted_command() {
   if (try_record_interrupted_version()) follow_catalog();
 }
 
+void DatasetWriter::register_holder() {
+  if (get_newest_version(manifest_) == 0) registry_.reserve_version(make_record(manifest_, {}));
+}
+
 bool DatasetWriter::try_record_interrupted_version() {
   if (recorded_version_ == get_newest_version(manifest_)) return false;
   try {
@@ -188,11 +217,12 @@ void DatasetWriter::apply_catalog_removals() {
   VersionDraft draft(manifest_, true);
   draft.drop_partitions([&](const proto::PartitionEntry& entry) {
     // Until a version is recorded, the catalog's list lacks its partitions.
-    return is_purged(entry) || (entry.added_version() <= recorded_version_ && !current_names.contains(entry.name()));
+    return is_purged(entry) || catalog_.is_retired() ||
+           (entry.added_version() <= recorded_version_ && !current_names.contains(entry.name()));
   });
   draft.purge_partitions(is_purged);
   // The interrupted command may be later than a purge, or have stored rows that the purge covers.
-  if ((draft.has_changes() || !catalog_.purged().empty()) && try_record_interrupted_version()) {
+  if ((draft.has_changes() || catalog_.has_purges()) && try_record_interrupted_version()) {
     follow_catalog();
     return;
   }
@@ -245,6 +275,7 @@ proto::SiteRecord DatasetWriter::make_record(const proto::Manifest& manifest, co
   proto::SiteRecord record = make_site_record(manifest, context_.site, recorded_version_);
   record.set_is_purge(intent.is_purge);
   record.set_is_acknowledged(acknowledged_version_ > recorded_version_);
+  if (record.is_acknowledged()) add_followed_purges(manifest, record);
   const bool has_committed = get_newest_version(manifest) != parent_version_;
   for (proto::Partition& partition : *record.mutable_partitions()) {
     if (!intent.ingested_partitions.contains(partition.name())) continue;
@@ -265,11 +296,15 @@ void DatasetWriter::complete_manifest(proto::Manifest& manifest) const {
   version.set_digest(compute_list_digest(list_current_partitions(manifest)));
   version.set_commit_unix_ms(context_.runtime.get_unix_time().count());
   version.set_order(get_next_order());
-  const proto::DatasetSchema& previous = manifest_.schema();
-  if (previous.dimension() > 0 && (previous.feature_name_checksum() != manifest.schema().feature_name_checksum() ||
-                                   previous.vector_column() != manifest.schema().vector_column())) {
-    manifest.set_column_name_order(version.order());
-  }
+}
+
+bool DatasetWriter::renames_columns(const proto::Manifest& manifest, const CommandIntent& intent) const {
+  if (!has_column_names(manifest.schema())) return false;
+  const std::uint64_t checksum = compute_column_name_checksum(manifest.schema());
+  if (has_column_names(manifest_.schema())) return checksum != compute_column_name_checksum(manifest_.schema());
+  // These are the holder's first names. If the site has had them, the input may be an outdated copy.
+  const auto& site_checksums = catalog_.column_name_checksums();
+  return intent.has_names_for_all_rows && !site_checksums.empty() && !std::ranges::contains(site_checksums, checksum);
 }
 
 void DatasetWriter::sync_partitions(const PartitionList& partitions) const {
@@ -342,9 +377,12 @@ void DatasetWriter::commit_version(VersionDraft draft, const CommandIntent& inte
   try_record_interrupted_version();
   proto::Manifest& manifest = draft.get_manifest();
   complete_manifest(manifest);
+  if (renames_columns(manifest, intent)) manifest.set_column_name_order(draft.get_version().order());
   for (proto::Removal& removal : list_removals(manifest, intent)) {
     *draft.get_version().add_removals() = std::move(removal);
   }
+  for (const proto::PartitionEntry* entry : new_partitions)
+    copy_last_removal(catalog_, entry->name(), draft.get_version());
   sync_partitions(new_partitions);
   registry_.reserve_version(make_record(manifest, intent));
   // Only a recorded removal frees space, so it must succeed on a full disk.

@@ -54,6 +54,8 @@ struct CommandIntent {
   // The partitions that have the ingest's rows. An interrupted command of another holder must not remove them, even if
   // they were stored before it.
   std::set<std::string> ingested_partitions;
+  // Whether the ingest has read column names for each of the holder's partitions that has rows.
+  bool has_names_for_all_rows = false;
   // If not 0, the command repeats the one that committed this version, and so spares whatever was stored since.
   std::uint64_t repeated_version = 0;
 };
@@ -74,6 +76,8 @@ class DatasetWriter {
   void synchronize_with_catalog();
   // Records a version whose command ended before it could, unless the catalog refuses it.
   void complete_interrupted_command();
+  // Ensures that later purges reach this holder even if it never records a version. Call before writing any row.
+  void register_holder();
 
   // The site as the two methods above found it. A command decides from this, and not from the manifest.
   [[nodiscard]] const proto::SiteRetention& get_catalog() const { return catalog_; }
@@ -107,6 +111,8 @@ class DatasetWriter {
   void follow_catalog();
   void apply_catalog_removals();
   void complete_manifest(proto::Manifest& manifest) const;
+  // Whether the command that commits `manifest` gives the site's columns other names.
+  [[nodiscard]] bool renames_columns(const proto::Manifest& manifest, const CommandIntent& intent) const;
   void sync_partitions(const PartitionList& partitions) const;
   // Returns the path of a new, synced file. While the disk is full, both remove one of `cache_paths` after another.
   [[nodiscard]] std::filesystem::path write_temporary_file(std::string_view bytes,

@@ -102,14 +102,16 @@ PartitionList find_keyed_partitions(const proto::Manifest& manifest, std::uint64
   return matches;
 }
 
+bool is_keyed_append(const proto::Partition& partition, std::string_view key) {
+  return partition.name().starts_with(kUnnamedPrefix) && partition.key_checksum() == compute_key_checksum(key);
+}
+
 // Returns the holder's copy of the rows that another holder has appended with the same key, or null.
 const proto::PartitionEntry* find_copy_of_keyed_append(const proto::SiteRetention& catalog, const PartitionList& held,
                                                        const proto::PartitionEntry& staged,
                                                        const IngestOptions& options) {
   for (const proto::Partition& original : catalog.current()) {
-    if (!original.name().starts_with(kUnnamedPrefix) || original.key_checksum() != compute_key_checksum(options.key)) {
-      continue;
-    }
+    if (!is_keyed_append(original, options.key)) continue;
     if (original.digest() != staged.digest()) {
       throw Error(ErrorCode::kConflict,
                   "cannot ingest into dataset={:?}: key={:?} was used for partition={} with other rows; use a new key",
@@ -155,6 +157,13 @@ std::optional<DuplicateIngest> find_duplicate_ingest(const proto::Manifest& mani
   std::vector<StoredExtent> matches;
   if (!options.key.empty()) {
     duplicate.version = find_keyed_version(manifest, partitions, options).value_or(0);
+    // Another holder may have repeated an interrupted append under another name.
+    if (duplicate.version > 0 && is_append &&
+        manifest.versions(static_cast<int>(duplicate.version - 1)).is_interrupted() &&
+        std::ranges::any_of(catalog.current(),
+                            [&](const auto& other) { return is_keyed_append(other, options.key); })) {
+      duplicate.version = 0;
+    }
     if (duplicate.version > 0) {
       matches = list_extents(find_keyed_partitions(manifest, duplicate.version, held, partitions, options));
     } else if (const auto* copy =

@@ -11,6 +11,7 @@
 
 #include "base/error.h"
 #include "base/parallel.h"
+#include "base/partition_digest.h"
 #include "storage/partitions/duplicate_detection.h"
 #include "storage/partitions/snapshot.h"
 #include "storage/partitions/staged_partition.h"
@@ -130,8 +131,10 @@ class Ingest {
   IngestReport run_steps() {
     stage_partitions();
     describe_inputs();
-    CommandIntent intent{
-        .is_replacement = options_.should_replace, .is_purge = options_.should_purge, .key = options_.key};
+    CommandIntent intent{.is_replacement = options_.should_replace,
+                         .is_purge = options_.should_purge,
+                         .key = options_.key,
+                         .has_names_for_all_rows = has_names_for_all_rows_};
     const PartitionList partitions = list_staged_partitions();
     const std::string input_digest = compute_input_digest(partitions);
     const std::optional<DuplicateIngest> duplicate =
@@ -281,6 +284,9 @@ class Ingest {
     for (const PartitionTask& task : tasks_) {
       merge_schema(task.staged.schema, "partition=" + task.input->name, options_.dataset, schema_);
     }
+    has_names_for_all_rows_ = !keeps_rows && std::ranges::all_of(tasks_, [](const PartitionTask& task) {
+      return task.staged.entry.row_count() == 0 || has_column_names(task.staged.schema);
+    });
   }
 
   void describe_inputs() {
@@ -464,6 +470,7 @@ class Ingest {
   std::vector<PartitionTask> tasks_;  // In ascending order of name.
   std::set<std::string_view> names_;
   proto::DatasetSchema schema_;
+  bool has_names_for_all_rows_ = false;
   VersionDraft draft_;
   PartitionList changed_partitions_;
   IngestReport report_;
@@ -492,6 +499,7 @@ void validate_ingest_request(const IngestRequest& request) {
 
 IngestReport run_ingest(const IngestRequest& request, DatasetWriter& writer) {
   writer.complete_interrupted_command();
+  writer.register_holder();
   // Frees the space of a crashed attempt before this one needs it.
   writer.try_collect_garbage();
   return Ingest(request, writer).run_steps();
