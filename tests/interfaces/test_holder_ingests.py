@@ -487,6 +487,19 @@ def test_append_that_reused_a_lost_name_is_accepted_after_the_lost_rows_return(s
     assert (20, [B]) in site.list_partitions().values()
 
 
+@pytest.mark.parametrize("damaged_copy", ["older", "newer"])
+def test_rerun_reads_the_intact_copy_of_a_dropped_partition(site, tmp_path, damaged_copy):
+    np.save(path := tmp_path / "rows.npy", make_rows(100))
+    site.ingest_rows([A], path, partition="1", register=damaged_copy == "newer")
+    job_id = site.run_job()["job_id"]
+    site.ingest_rows([A], path, partition="1", register=damaged_copy == "older")
+    site.drop_partition(A, "1")
+    (row_file,) = site.fleet.get_disk(A).rglob("*.rows")
+    os.truncate(row_file, 4096)
+    shutil.copy(path, tmp_path / "restored.npy").rename(path)
+    assert site.fleet.finish_job(site.fleet.client.rerun_job(job_id))["rerun"]["is_identical"]
+
+
 def damage_catalog(fleet, tables):
     with fleet.stop_nodes(), closing(sqlite3.connect(fleet.directory / "jobs.sqlite")) as store, store:
         for table in tables:

@@ -11,7 +11,6 @@
 
 #include "base/error.h"
 #include "storage/partitions/dataset_writer.h"
-#include "storage/partitions/decoded_file.h"
 #include "storage/partitions/ingest.h"
 
 namespace coreset {
@@ -43,12 +42,11 @@ bool is_empty_selection(const proto::SiteVersion& selection) {
   return selection.digest().empty() || selection.digest() == compute_list_digest({});
 }
 
-bool are_registered_files_unchanged(FileSystem& file_system, const proto::PartitionEntry& entry) {
+bool has_readable_files(const StoreContext& context, const proto::Manifest& manifest,
+                        const proto::PartitionEntry& entry) {
   try {
-    return std::ranges::all_of(entry.layout().extents(), [&](const proto::Extent& extent) {
-      return !extent.has_registered() || open_registered_file(file_system, extent.registered())->get_status() ==
-                                             get_recorded_status(extent.registered());
-    });
+    Snapshot(context, {}, manifest.schema(), {&entry}).check_files();
+    return true;
   } catch (const Error&) {
     return false;
   }
@@ -198,7 +196,7 @@ std::shared_ptr<const Snapshot> SegmentStore::open_snapshot(const std::string& d
   return std::make_shared<Snapshot>(
       context, selection, manifest.schema(),
       find_newest_copies(manifest, list_selected_partitions(manifest, version, selection),
-                         std::bind_front(are_registered_files_unchanged, std::ref(file_system_))));
+                         std::bind_front(has_readable_files, std::cref(context), std::cref(manifest))));
 }
 
 void SegmentStore::check_epoch(std::uint64_t epoch) {
