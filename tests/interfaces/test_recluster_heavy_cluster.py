@@ -1,7 +1,6 @@
 """`recluster` with a warm start, on rows of which most are duplicates of one row."""
 
 import numpy as np
-import pytest
 
 
 def compute_cost(rows, centers):
@@ -9,9 +8,6 @@ def compute_cost(rows, centers):
     return (rows**2).sum() + ((centers**2).sum(axis=1) - 2 * rows @ centers.T).min(axis=1).sum()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the duplicates keep their label, so the overfit start is kept"
-)
 def test_recluster_drops_an_overfit_start_despite_duplicate_rows(fleet):
     random = np.random.default_rng(0)
     means = 0.25 * random.normal(size=(60, 128))

@@ -129,4 +129,10 @@ double measure_changed_share(const WeightedPoints& rows, Float64MatrixView previ
   return changed_weight > 0 ? changed_weight / std::accumulate(rows.weights.begin(), rows.weights.end(), 0.0) : 0;
 }
 
+double measure_changed_cost_share(WeightedPoints rows, Float64MatrixView previous, Float64MatrixView centers) {
+  const Assignment assignment = find_nearest_centers(rows.points, centers);
+  for (std::size_t row = 0; row < rows.weights.size(); ++row) rows.weights[row] *= assignment.costs[row];
+  return measure_changed_share(rows, previous, centers);
+}
+
 }  // namespace coreset

@@ -25,4 +25,8 @@ struct CenterMatching {
 [[nodiscard]] double measure_changed_share(const WeightedPoints& rows, Float64MatrixView previous,
                                            Float64MatrixView centers, std::span<const double> column_factors = {});
 
+// Like measure_changed_share(), but each row counts with its weighted cost under `centers`.
+[[nodiscard]] double measure_changed_cost_share(WeightedPoints rows, Float64MatrixView previous,
+                                                Float64MatrixView centers);
+
 }  // namespace coreset

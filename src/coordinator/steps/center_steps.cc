@@ -91,6 +91,19 @@ Float64Matrix convert_centers(const SourceJob& source, const proto::RowTransform
   return has_same_units ? std::move(centers) : scale_centers(centers, 1);
 }
 
+WeightedPoints read_drift_sample(ScaledCoreset& coreset) {
+  WeightedPoints rows = coreset.read_sample(0, choose_sample_fraction(coreset.get_row_count(), kDriftRowCount));
+  const std::size_t stride = std::max<std::size_t>(1, rows.weights.size() / kDriftRowCount);
+  const std::size_t row_count = rows.weights.size() / stride;
+  for (std::size_t row = 1; stride > 1 && row < row_count; ++row) {
+    std::ranges::copy(rows.points.get_row(row * stride), rows.points.get_row(row).begin());
+    rows.weights[row] = rows.weights[row * stride];
+  }
+  rows.points.resize_rows(row_count);
+  rows.weights.resize(row_count);
+  return rows;
+}
+
 // `previous` is in the units of `transform`, but its own job measured distances in those of `previous_transform`.
 // Returns NaN if that needs the rows' lengths, which a coreset of unit rows lacks.
 double estimate_changed_share(ScaledCoreset& coreset, Float64MatrixView previous, Float64MatrixView centers,
@@ -105,16 +118,7 @@ double estimate_changed_share(ScaledCoreset& coreset, Float64MatrixView previous
       std::from_range, std::views::zip_transform(std::divides(), transform.scales(), previous_transform.scales()) |
                            std::views::take(has_same_scales ? 0 : transform.scales_size()));
   if (column_factors.empty() && std::ranges::equal(previous.get_values(), centers.get_values())) return 0;
-  WeightedPoints rows = coreset.read_sample(0, choose_sample_fraction(coreset.get_row_count(), kDriftRowCount));
-  const std::size_t stride = std::max<std::size_t>(1, rows.weights.size() / kDriftRowCount);
-  const std::size_t row_count = rows.weights.size() / stride;
-  for (std::size_t row = 1; stride > 1 && row < row_count; ++row) {
-    std::ranges::copy(rows.points.get_row(row * stride), rows.points.get_row(row).begin());
-    rows.weights[row] = rows.weights[row * stride];
-  }
-  rows.points.resize_rows(row_count);
-  rows.weights.resize(row_count);
-  return measure_changed_share(rows, scale_centers(previous, coreset.get_value_scale()),
+  return measure_changed_share(read_drift_sample(coreset), scale_centers(previous, coreset.get_value_scale()),
                                scale_centers(centers, coreset.get_value_scale()), column_factors);
 }
 
@@ -207,16 +211,14 @@ proto::JobResult recluster_coreset(JobOperation& operation, const proto::JobSetu
       coreset, options, {.centers = merge_source_centers(source, options, value_scale), .min_restart_gain = 0});
   RefinedCenters refined = refine_solution(start);
   if (warm_start != nullptr) {
-    CoresetSolution warm =
-        solve_coreset(coreset, options, prepare_initial_centers(warm_start, job, result.transform()));
+    const InitialCenters initial = prepare_initial_centers(warm_start, job, result.transform());
+    CoresetSolution warm = solve_coreset(coreset, options, initial);
     if (warm.is_warm) {
       RefinedCenters warm_refined = refine_solution(warm);
-      Float64Matrix warm_centers = warm_refined.centers;
-      scale_values(warm_centers.get_mutable_view(), 1 / value_scale);
-      // With Mobility::kAll the centers overfit the coreset, which is worthwhile only if most rows keep their labels.
-      const bool has_stable_labels = warm.mobility != Mobility::kAll ||
-                                     estimate_changed_share(coreset, convert_centers(*warm_start, result.transform()),
-                                                            warm_centers, result.transform(), result.transform()) < 0.5;
+      // With Mobility::kAll the centers overfit the coreset, in proportion to the cost of the rows that they relabel.
+      const bool has_stable_labels =
+          warm.mobility != Mobility::kAll ||
+          measure_changed_cost_share(read_drift_sample(coreset), initial.centers, warm_refined.centers) < 0.5;
       if (has_stable_labels && warm_refined.estimated_cost <= (1 + kMinRestartGain) * refined.estimated_cost) {
         start = std::move(warm);
         refined = std::move(warm_refined);
