@@ -13,6 +13,7 @@ namespace {
 // A cold start ends on a sample of this size, and a warm start divides it in two. Refinement does the rest.
 constexpr std::size_t kRowsPerCenter = 100;
 constexpr std::size_t kMinRowCount = 32768;
+constexpr std::size_t kMaxConvergenceIterationCount = 20;
 // A row's weights, its tracker's entries and its seeding candidates.
 constexpr std::size_t kRowOverheadBytes = 160;
 // Centers, means and split centers, in float64.
@@ -59,6 +60,17 @@ CoresetSolution solve_coreset(CoresetSampler& sampler, const SolverOptions& opti
   const double final_fraction = cold.cost == 0 ? 1 : choose_final_fraction(row_count, options.k);
   if (final_fraction <= fraction) return {std::move(cold)};
   return {solve_kmeans(sampler.read_sample(0, final_fraction), options, std::move(cold))};
+}
+
+std::optional<CoresetSolution> converge_centers(CoresetSampler& sampler, const SolverOptions& options,
+                                                Float64Matrix centers) {
+  const WeightedPoints rows = sampler.read_sample(0, choose_final_fraction(sampler.get_row_count(), options.k));
+  Solution solution = LocalSearch(rows, {.clusters = {.means = std::move(centers)}}, {options.seed}, options.is_cosine)
+                          .relocate_centers()
+                          .run_iterations(kMaxConvergenceIterationCount)
+                          .get_solution();
+  if (!are_centers_distinct(solution.clusters.means)) return std::nullopt;
+  return CoresetSolution{std::move(solution)};
 }
 
 double choose_sample_fraction(std::uint64_t coreset_row_count, std::size_t row_count) {

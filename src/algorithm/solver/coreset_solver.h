@@ -30,6 +30,11 @@ struct CoresetSolution {
 // Adapts the initial centers, or else solves from scratch.
 CoresetSolution solve_coreset(CoresetSampler& sampler, const SolverOptions& options, const InitialCenters& initial);
 
+// Moves and relocates all `centers` to a local optimum on the last sample of a cold start. Returns nothing if centers
+// coincide there.
+std::optional<CoresetSolution> converge_centers(CoresetSampler& sampler, const SolverOptions& options,
+                                                Float64Matrix centers);
+
 // Returns the smallest end_fraction of a sample that has `row_count` rows, or 1.
 double choose_sample_fraction(std::uint64_t coreset_row_count, std::size_t row_count);
 

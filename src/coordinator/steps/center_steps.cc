@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <memory>
+#include <optional>
 #include <ranges>
 #include <utility>
 
@@ -23,6 +24,11 @@ namespace {
 constexpr std::size_t kDriftRowCount = 30'000;
 // The values of a stored coreset that are in memory at once.
 constexpr std::size_t kBatchValueCount = std::size_t{128} << 20;
+// Fitting all centers to a small coreset always seems to gain, and can lose 1% on the rows. The real gain was measured
+// at up to about a fifth of what merging adds to the source job's cost. These are the ratios to that cost above which
+// converging the merged centers, and solving from scratch, which overfits more, gain more than they lose.
+constexpr double kMinConvergenceCostRatio = 1.04;
+constexpr double kMinColdStartCostRatio = 1.08;
 
 // A stored coreset, scaled for the solver.
 class ScaledCoreset final : public CoresetSampler {
@@ -206,10 +212,29 @@ proto::JobResult recluster_coreset(JobOperation& operation, const proto::JobSetu
     return refine_locally([&](const RowVisitor& visit) { coreset.visit_rows(visit); }, solution.solution.clusters.means,
                           solution.mobility, options.is_cosine);
   };
+  const auto unscale_cost = [&](double cost) {
+    return cost * (options.is_cosine ? 0.5 : 1) / value_scale / value_scale;
+  };
   // The merged centers have no labels to protect, so any gain replaces them.
-  CoresetSolution start = solve_coreset(
-      coreset, options, {.centers = merge_source_centers(source, options, value_scale), .min_restart_gain = 0});
+  const InitialCenters merged{.centers = merge_source_centers(source, options, value_scale), .min_restart_gain = 0};
+  CoresetSolution start = solve_coreset(coreset, options, merged);
   RefinedCenters refined = refine_solution(start);
+  // A warm start competes with this cost, since the overfit of the other candidates would reject a good one.
+  const double reference_cost = refined.estimated_cost;
+  const bool is_merge_kept = start.is_warm;
+  const auto try_candidate = [&](std::optional<CoresetSolution> candidate) {
+    if (!candidate) return;
+    RefinedCenters candidate_refined = refine_solution(*candidate);
+    if (candidate_refined.estimated_cost >= refined.estimated_cost) return;
+    start = std::move(*candidate);
+    refined = std::move(candidate_refined);
+  };
+  const double source_cost = source.result.estimated_cost();
+  if (merged.centers.get_row_count() == options.k &&
+      unscale_cost(reference_cost) > kMinConvergenceCostRatio * source_cost)
+    try_candidate(converge_centers(coreset, options, merged.centers));
+  if (is_merge_kept && unscale_cost(reference_cost) > kMinColdStartCostRatio * source_cost)
+    try_candidate(solve_coreset(coreset, options, {}));
   if (warm_start != nullptr) {
     const InitialCenters initial = prepare_initial_centers(warm_start, job, result.transform());
     CoresetSolution warm = solve_coreset(coreset, options, initial);
@@ -219,7 +244,7 @@ proto::JobResult recluster_coreset(JobOperation& operation, const proto::JobSetu
       const bool has_stable_labels =
           warm.mobility != Mobility::kAll ||
           measure_changed_cost_share(read_drift_sample(coreset), initial.centers, warm_refined.centers) < 0.5;
-      if (has_stable_labels && warm_refined.estimated_cost <= (1 + kMinRestartGain) * refined.estimated_cost) {
+      if (has_stable_labels && warm_refined.estimated_cost <= (1 + kMinRestartGain) * reference_cost) {
         start = std::move(warm);
         refined = std::move(warm_refined);
         result.mutable_solver()->set_is_warm_start_kept(true);
@@ -228,7 +253,7 @@ proto::JobResult recluster_coreset(JobOperation& operation, const proto::JobSetu
   }
 
   result.mutable_cluster_sizes()->Assign(refined.weights.begin(), refined.weights.end());
-  result.set_estimated_cost(refined.estimated_cost * (options.is_cosine ? 0.5 : 1) / value_scale / value_scale);
+  result.set_estimated_cost(unscale_cost(refined.estimated_cost));
   result.mutable_solver()->set_iteration_count(start.solution.iteration_count);
   result.mutable_solver()->set_relocation_count(start.solution.relocation_count);
   scale_values(refined.centers.get_mutable_view(), 1 / value_scale);
