@@ -7,11 +7,13 @@
 **Cause.** Most of those centers change, so all converge on the coreset and seem about 1% better than they are. They were compared on those rows with the
 source job's centers, which barely move.
 
-**Fix.** Such a start is dropped if most rows change their label. The jobs now cost 1.000 and 1.001, and report `is_warm_start_kept` as false.
+**Fix.** Such a start is dropped if the rows that change their label have most of the cost. The jobs now cost 1.000 and 1.001, and report
+`is_warm_start_kept` as false.
 
 The first fix dropped every start whose centers mostly move. An independent test showed that a small shift of all rows then changed up to 41% of the labels.
+The second counted labels by weight, so duplicates of one row made any start seem stable. On weak topics with 60% duplicates, 4 of 9 jobs cost
+over 1.01, and now none exceeds 1.002.
 
-**Tests.** `tests/test_recluster_overfit.py`.
+**Tests.** `tests/test_recluster_overfit.py` and `tests/interfaces/test_recluster_heavy_cluster.py`.
 
-**Still open.** Labels count by weight, so one tight cluster with most rows makes any start seem stable, and the job costs 1.0135. Weighting them by
-cost was not tried. `tests/interfaces/test_recluster_heavy_cluster.py` is expected to fail.
+**Cost.** Of 96 starts on shifted rows of 12 kinds, 62 are kept, against 64 by weight. The mean share of changed labels is 20.5% instead of 20.3%.
