@@ -12,3 +12,6 @@ their bytes in its files.
 **Test.** `test_purge_succeeds_during_a_dump` in `tests/interfaces/test_backup_limits.py`.
 
 **Cost.** Each request of such a purge still waits 3 s for the lock.
+
+**Still open.** `pg_dump` lists the tables before it locks them, and exits with an error if one is dropped in between. It
+holds no lock then for which a deletion could wait, so no fix was tried. The same file has the expected failure.

@@ -2,7 +2,9 @@
 
 import json
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from fleet import make_rows
 from test_restore import RestorableDeployment
 
@@ -20,6 +22,10 @@ def test_replica_that_the_backup_does_not_know_blocks_jobs_after_a_restore(tmp_p
         deployment.restore_job_store()
         deployment.create_client().confirm_restore()
         deployment.expect_refusal("of site=a")
+
+
+def wait_for_dropped_table(server, job_id):
+    wait_until(lambda: not server.run_statement(f"SELECT to_regclass('coreset_chunks_{job_id.encode().hex()}')"))
 
 
 def test_purge_succeeds_during_a_dump(tmp_path):
@@ -42,4 +48,28 @@ def test_purge_succeeds_during_a_dump(tmp_path):
             )
             assert json.loads(output)["affected_job_ids"].count(job_id) == 1
             client.delete_job(job_id)
-        wait_until(lambda: not server.run_statement(f"SELECT to_regclass('coreset_chunks_{job_id.encode().hex()}')"))
+        wait_for_dropped_table(server, job_id)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=subprocess.CalledProcessError, reason="pg_dump lists tables before it locks them"
+)
+def test_dump_succeeds_if_a_job_is_deleted_as_it_starts(tmp_path):
+    with PostgresqlServer() as server, RestorableDeployment(tmp_path, server) as deployment:
+        # A dump locks the oldest table first, so a lock on that suspends it after its listing.
+        server.run_statement("CREATE TABLE oldest_table ()")
+        deployment.start_nodes(make_rows(300))
+        client = deployment.create_client()
+        job_id = client.wait_for_job(client.submit_job(2)["job_id"])["job_id"]
+        lock_count_query = "SELECT count(*) FROM pg_locks WHERE relation = 'oldest_table'::regclass"
+        with (
+            ThreadPoolExecutor() as executor,
+            subprocess.Popen(["psql", "-Xq", server.url], stdin=subprocess.PIPE, bufsize=0) as session,
+        ):
+            session.stdin.write(b"BEGIN; LOCK oldest_table;\n")
+            wait_until(lambda: server.run_statement(lock_count_query) == "1")
+            dump = executor.submit(deployment.back_up_job_store)
+            wait_until(lambda: server.run_statement(lock_count_query) == "2")
+            client.delete_job(job_id)
+            wait_for_dropped_table(server, job_id)
+        dump.result()
