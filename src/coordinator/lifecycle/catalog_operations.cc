@@ -127,8 +127,10 @@ proto::SiteRetention JobLifecycle::get_retention(const std::string& dataset, con
   lock.unlock();
   store_.get_catalog().check_current();
   retention.set_is_restore_unconfirmed(is_restore_unconfirmed());
-  retention.MergeFrom(describe_partitions(site ? *site : proto::CatalogSite::default_instance(),
-                                          static_cast<std::uint64_t>(runtime_.get_unix_time().count())));
+  // The time exceeds the orders that a restore has lost, but after a step back not those of interrupted commands.
+  const std::uint64_t min_order = std::max(static_cast<std::uint64_t>(runtime_.get_unix_time().count()),
+                                           get_catalog().find_last_reserved_order(dataset, site_name) + 1);
+  retention.MergeFrom(describe_partitions(site ? *site : proto::CatalogSite::default_instance(), min_order));
   if (!site || !site->is_retired() || retention.is_restore_unconfirmed()) return retention;
   retention.clear_job_ids();
   // `purged` lacks the partitions that were replaced under job store version 1.

@@ -75,6 +75,15 @@ TEST_F(JobLifecycleTest, PurgeListsAJobWithADamagedRecordUntilItIsDeleted) {
   EXPECT_THAT(lifecycle->retire_site("default", "west/0", true), IsEmpty());
 }
 
+TEST_F(JobLifecycleTest, CommandFollowsAnInterruptedOneAfterTheClockHasSteppedBack) {
+  proto::SiteRecord interrupted = make_site_record("west/1", 1, {"1:x"}, "west/0");
+  interrupted.set_order((runtime.get_unix_time() + std::chrono::hours(1)).count());
+  lifecycle->get_catalog().reserve_version("data", interrupted);
+  EXPECT_GT(lifecycle->get_retention("data", "west/1").order(), interrupted.order());
+  restart_coordinator();
+  EXPECT_GT(lifecycle->get_retention("data", "west/1").order(), interrupted.order());
+}
+
 TEST_F(JobLifecycleTest, FormerLeaderDoesNotTellAHolderWhatToCollect) {
   ASSERT_TRUE(acquire_lease(database, "successor", Milliseconds(0)).epoch);
   EXPECT_THAT([&] { return lifecycle->get_retention("default", "west/0"); }, throws_error(ErrorCode::kFenced));
