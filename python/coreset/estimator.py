@@ -16,6 +16,7 @@ from coreset.client import Dataset
 from coreset.documents import JobOutput, Metric, ReaderOptions, Report, StrPath
 from coreset.errors import CoresetError, InvalidArgumentError
 from coreset.input_files import RowSource, check_is_not_masked, list_center_columns, list_paths
+from coreset.integer_rounding import check_integer_rounding
 from coreset.local_run import run_local_job
 from coreset.memory_input import MemoryInput
 from coreset.prediction import Predictor
@@ -302,6 +303,8 @@ class CoresetKMeans(ClassNamePrefixFeaturesOutMixin, TransformerMixin, ClusterMi
             output = run_local_job(rows, flags, self.show_progress, weights=weights, initial_model=initial_model).output
         output.report["feature_names"] = source.feature_names
         output.report["vector_column"] = source.vector_column or None
+        if not allow_precision_loss:
+            check_integer_rounding(chunk, output.report)
         self._store_output(output)
         if not computes_labels:
             return

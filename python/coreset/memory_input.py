@@ -25,6 +25,10 @@ class Chunk(NamedTuple):
     ids: NDArray[Any] | None = None
     weights: NDArray[np.float64] | None = None
     row_indexes: NDArray[np.uint64] | None = None  # In a table; skipped rows leave gaps.
+    errors: NDArray[np.float32] | None = None  # Source values minus `rows`, if float64 rounds an integer.
+
+    def get_errors(self) -> NDArray[np.float32]:
+        return np.zeros(self.rows.shape, np.float32) if self.errors is None else self.errors
 
 
 def concatenate_arrays(arrays: Sequence[NDArray[Any]]) -> NDArray[Any]:
@@ -35,11 +39,30 @@ def list_column_names(columns: str | Iterable[object] | None) -> list[str]:
     return [] if columns is None else [columns] if isinstance(columns, str) else [str(name) for name in columns]
 
 
-def convert_array(source: Any) -> NDArray[Any]:
+def compute_float64_errors(integers: NDArray[Any], rows: NDArray[np.float64]) -> NDArray[np.float32] | None:
+    """Returns integers - rows, or None if `rows` is exact."""
+    if max(rows.max(), -rows.min()) < 2**53:
+        return None
+    errors = np.empty(rows.shape, np.float32)
+    for index, column in enumerate(integers.T):
+        low_bits = column & 0x7FF  # float64 holds the other 53 bits.
+        errors[:, index] = (column - low_bits) - rows[:, index] + low_bits
+    return errors if errors.any() else None
+
+
+def convert_array(source: Any) -> Chunk:
     """The values are not checked: the native functions do that on all their threads."""
     check_is_not_masked("X", source)
     rows = check_array(source, dtype=[np.float64, np.float32], ensure_all_finite=False, input_name="X")
-    return np.require(rows, requirements=["C", "A"])
+    rows = np.require(rows, requirements=["C", "A"])
+    values = np.asarray(source)
+    if values.dtype.kind in "mM":
+        if len(indexes := np.argwhere(np.isnat(values))) > 0:
+            raise InvalidArgumentError(
+                f"X contains NaT at row_index={indexes[0, 0]}, column_index={indexes[0, 1]}, expected finite values"
+            )
+        values = values.astype(np.int64)
+    return Chunk(rows, errors=compute_float64_errors(values, rows) if values.dtype.kind in "iu" else None)
 
 
 def convert_sample_weight(sample_weight: ArrayLike) -> NDArray[np.float64]:
@@ -70,7 +93,7 @@ class MemoryInput:
         if sample_weight is not None and "weight_column" in given_options:
             raise InvalidArgumentError("sample_weight and weight_column are both set, expected at most one")
         self._sample_weight = None if sample_weight is None else convert_sample_weight(sample_weight)
-        self._source: NDArray[Any] | _native.RowReader
+        self._source: Chunk | _native.RowReader
         self.feature_names: list[str] = []
         self.vector_column = ""
         if not is_table(source):
@@ -95,20 +118,21 @@ class MemoryInput:
 
     def read_chunks(self) -> Iterator[Chunk]:
         """Yields at least one chunk, and no empty one."""
-        if isinstance(self._source, np.ndarray):
-            self._check_weight_count(len(self._source))
-            weights = None if self._sample_weight is None else np.full(len(self._source), self._sample_weight)
-            yield Chunk(self._source, weights=weights)
+        if isinstance(self._source, Chunk):
+            row_count = len(self._source.rows)
+            self._check_weight_count(row_count)
+            weights = None if self._sample_weight is None else np.full(row_count, self._sample_weight)
+            yield self._source._replace(weights=weights)
             return
         row_count = 0
         while True:
-            rows, ids, weights, row_indexes = self._source.read_rows(CHUNK_VALUE_COUNT)
+            rows, ids, weights, row_indexes, errors = self._source.read_rows(CHUNK_VALUE_COUNT)
             if len(rows) == 0:
                 break
             if self._sample_weight is not None and self._sample_weight.size > 0:
                 weights = self._sample_weight.take(row_indexes.astype(np.int64), mode="clip")
             row_count += len(rows)
-            yield Chunk(rows, ids, weights, row_indexes)
+            yield Chunk(rows, ids, weights, row_indexes, errors)
         skipped_row_count, cause = self._source.skipped_row_count, self._source.describe_skipped_row()
         self._check_weight_count(row_count + skipped_row_count)
         if row_count == 0:
@@ -117,8 +141,11 @@ class MemoryInput:
             warnings.warn(f"skipped {skipped_row_count} invalid rows, such as {cause}", stacklevel=1)
 
     def read_all(self) -> Chunk:
+        chunks = list(self.read_chunks())
+        if any(chunk.errors is not None for chunk in chunks):
+            chunks = [chunk._replace(errors=chunk.get_errors()) for chunk in chunks]
         members: list[Any] = [
-            None if parts[0] is None else concatenate_arrays(parts) for parts in zip(*self.read_chunks(), strict=True)
+            None if parts[0] is None else concatenate_arrays(parts) for parts in zip(*chunks, strict=True)
         ]
         return Chunk(*members)
 

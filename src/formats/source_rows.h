@@ -14,6 +14,8 @@ namespace coreset {
 // Consecutive batches, without their rounding to float32. The other members are as in RowBatch.
 struct SourceRows {
   std::variant<Matrix, Float64Matrix> rows;
+  // Source values minus `rows`. It has no rows unless float64 rounds a value, as it does integers above 2^53.
+  Matrix errors;
   std::vector<std::string> ids;
   std::vector<double> weights;
   std::vector<std::uint64_t> file_row_indexes;

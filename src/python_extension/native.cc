@@ -158,7 +158,8 @@ void bind_reader(nb::module_& module) {
         SourceRows source = run_computation(0, [&] { return read_source_rows(reader, min_value_count); });
         return nb::make_tuple(make_array(std::move(source.rows)), convert_ids(source.ids, reader.get_id_type()),
                               reader.has_weights() ? make_array(std::move(source.weights)) : nb::none(),
-                              make_array(std::move(source.file_row_indexes)));
+                              make_array(std::move(source.file_row_indexes)),
+                              source.errors.get_row_count() > 0 ? make_array(std::move(source.errors)) : nb::none());
       });
   module.def("open_arrow_stream", [](const nb::capsule& capsule, ReaderOptions options) {
     auto& stream = *static_cast<ArrowArrayStream*>(capsule.data("arrow_array_stream"));
@@ -168,6 +169,11 @@ void bind_reader(nb::module_& module) {
       if (options.feature_columns.empty()) check_column_order(stream, options.default_feature_columns);
       return open_arrow_stream_reader(stream, "the table", options);
     });
+  });
+  nb::class_<ColumnRounding>(module, "ColumnRounding").def(nb::init<double, double, bool>());
+  module.def("find_unresolved_column", [](const std::vector<ColumnRounding>& rounding, double total_weight,
+                                          const std::vector<double>& deviations, double cost, double max_error) {
+    return find_unresolved_column(rounding, total_weight, deviations, cost, max_error);
   });
   module.def("precedes_naturally", &precedes_naturally);
 }
