@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <cmath>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -10,6 +11,12 @@
 #include "formats/column_rounding.h"
 
 namespace coreset {
+
+// Whether source values near `value` that differ by `difference` count as equal, as 0.1 + 0.2 and 0.3 do. Distinct
+// integers never do.
+inline bool is_float64_noise(double difference, double value) {
+  return std::abs(difference) < 1 && std::abs(difference) <= 0x1p-50 * std::abs(value);
+}
 
 // Accumulates the ColumnRounding of one file. Not thread-safe.
 class RoundingMeter {
@@ -24,6 +31,9 @@ class RoundingMeter {
  private:
   void find_merged_values(std::span<const float> row, std::span<const double> errors);
 
+  // The sums are of the differences from the first row's errors, so that a constant column accumulates no noise.
+  std::vector<double> reference_errors_;
+  long double total_weight_ = 0;
   std::vector<double> error_sums_;
   std::vector<double> squared_error_sums_;
   std::vector<bool> has_merged_values_;

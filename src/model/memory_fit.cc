@@ -1,7 +1,9 @@
 #include "model/memory_fit.h"
 
+#include <limits>
 #include <numeric>
 
+#include "algorithm/analytics/original_units.h"
 #include "algorithm/solver/row_solver.h"
 #include "base/matrix_operations.h"
 #include "formats/rounding_meter.h"
@@ -11,7 +13,8 @@
 namespace coreset {
 namespace {
 
-// A constant column gets its value as mean, and the scale 1.
+// A constant column gets the scale 1. As in scikit-learn's StandardScaler, that is one whose deviation is within the
+// error bound of a float64 mean.
 template <typename T>
 void fit_standardization(BasicMatrixView<const T> rows, std::span<const double> weights, FeatureTransform& transform) {
   std::vector<double> means(rows.dimension);
@@ -27,8 +30,12 @@ void fit_standardization(BasicMatrixView<const T> rows, std::span<const double> 
     }
     total_weight += weight;
   }
+  const double relative_error = static_cast<double>(rows.row_count) * std::numeric_limits<double>::epsilon();
+  for (std::size_t column = 0; column < rows.dimension; ++column) {
+    const double deviation = std::sqrt(scatters[column] / total_weight);
+    transform.scales.push_back(deviation > relative_error * std::abs(means[column]) ? deviation : 1);
+  }
   transform.means = std::move(means);
-  for (const double scatter : scatters) transform.scales.push_back(scatter > 0 ? std::sqrt(scatter / total_weight) : 1);
 }
 
 // Transforms the rows, and omits skipped zero vectors with their weights.
@@ -44,12 +51,6 @@ Float64Matrix transform_rows(BasicMatrixView<const T> rows, const FeatureTransfo
   result.resize_rows(kept_count);
   weights.resize(kept_count);
   return result;
-}
-
-void translate_rows(Float64Matrix& rows, std::span<const double> origin, double sign) {
-  for (std::size_t row = 0; row < rows.get_row_count(); ++row) {
-    for (std::size_t column = 0; column < origin.size(); ++column) rows.get_row(row)[column] += sign * origin[column];
-  }
 }
 
 // Returns rows - origin.
@@ -68,6 +69,27 @@ Matrix round_rows(BasicMatrixView<const T> rows, std::span<const double> weights
     if constexpr (std::is_same_v<T, double>) meter.add_row(output, errors, weights[row]);
   }
   return rounded;
+}
+
+// Moves each center that has rows to their mean, and returns true, if the rows of every cluster are equal.
+template <typename T>
+bool restore_exact_centers(BasicMatrixView<const T> rows, std::span<const double> weights,
+                           std::span<const std::int64_t> labels, Float64Matrix& centers) {
+  Float64Matrix means = centers;
+  std::vector<double> cluster_weights(centers.get_row_count());
+  for (std::size_t row = 0; row < rows.row_count; ++row) {
+    const std::span<double> mean = means.get_row(labels[row]);
+    double& cluster_weight = cluster_weights[labels[row]];
+    if (cluster_weight == 0) std::ranges::copy(rows.get_row(row), mean.begin());
+    cluster_weight += weights[row];
+    for (std::size_t column = 0; column < rows.dimension; ++column) {
+      const double difference = rows.get_row(row)[column] - mean[column];
+      if (!is_float64_noise(difference, mean[column])) return false;
+      mean[column] += weights[row] / cluster_weight * difference;
+    }
+  }
+  centers = std::move(means);
+  return true;
 }
 
 // Sets the centers, the cluster weights and the cost of `fit`, which has its transform and weights. `rows` is
@@ -92,14 +114,23 @@ void solve_transformed_rows(BasicMatrixView<const T> rows, const FitOptions& opt
 
   Buffer<std::int64_t> labels(rows.row_count);
   Buffer<double> costs(rows.row_count);
-  Predictor({.centers = centers}).find_labels<T>({rows}, labels, costs);
+  const auto label_rows = [&] {
+    Predictor({.centers = centers}).find_labels<T>({rows}, labels, costs);
+    return std::inner_product(costs.begin(), costs.end(), weights.begin(), 0.0);
+  };
+  double cost = label_rows();
+  const std::vector<ColumnRounding> rounding = meter.get_column_rounding();
+  const double total_weight = std::accumulate(weights.begin(), weights.end(), 0.0);
+  const bool is_exact_fit = restore_exact_centers(rows, weights, labels, centers);
+  std::vector<double> offsets;
+  if (!is_exact_fit && !options.is_cosine) offsets = choose_rounding_offsets(rounding, total_weight, cost);
+  translate_rows(centers, offsets, 1);
+  if (is_exact_fit || !offsets.empty()) cost = label_rows();
   fit.cluster_weights.resize(centers.get_row_count());
   for (std::size_t row = 0; row < rows.row_count; ++row) fit.cluster_weights[labels[row]] += weights[row];
-  const double cost = std::inner_product(costs.begin(), costs.end(), weights.begin(), 0.0);
   fit.cost = options.is_cosine ? cost / 2 : cost;
   const auto column = options.max_rounding_error.and_then([&](double max_error) {
-    return find_unresolved_column(meter.get_column_rounding(), std::reduce(weights.begin(), weights.end()), {}, cost,
-                                  max_error);
+    return find_unresolved_column(rounding, total_weight, {}, is_exact_fit ? 0 : cost, max_error);
   });
   if (column) {
     throw Error(

@@ -21,4 +21,11 @@ inline void restore_original_units(std::span<const double> means, std::span<cons
   }
 }
 
+// Adds sign * offsets to every row. Empty `offsets` change nothing.
+inline void translate_rows(Float64Matrix& rows, std::span<const double> offsets, double sign) {
+  for (std::size_t row = 0; row < rows.get_row_count(); ++row) {
+    for (std::size_t column = 0; column < offsets.size(); ++column) rows.get_row(row)[column] += sign * offsets[column];
+  }
+}
+
 }  // namespace coreset

@@ -49,6 +49,14 @@ void set_column_rounding(proto::RowMeasurement& measurement, std::span<const Col
   }
 }
 
+std::vector<ColumnRounding> get_column_rounding(const proto::RowMeasurement& measurement) {
+  std::vector<ColumnRounding> rounding;
+  for (const proto::RoundedColumn& column : measurement.columns()) {
+    rounding.push_back({column.error_sum(), column.squared_error_sum(), column.has_merged_values()});
+  }
+  return rounding;
+}
+
 void check_rounding_errors(const proto::JobSetup& job, const MeasureOutcome& measured, const ReservoirOutcome& sampled,
                            double cost) {
   check_argument(sampled.sketch_rounding_cost <= kMaxSketchRoundingShare * cost || !sampled.has_shared_cell,
@@ -58,10 +66,7 @@ void check_rounding_errors(const proto::JobSetup& job, const MeasureOutcome& mea
                  job.max_magnitude(), sampled.sketch_rounding_cost, kMaxSketchRoundingShare * cost);
 
   const auto& columns = measured.measurement.columns();
-  std::vector<ColumnRounding> rounding;
-  for (const proto::RoundedColumn& column : columns) {
-    rounding.push_back({column.error_sum(), column.squared_error_sum(), column.has_merged_values()});
-  }
+  std::vector<ColumnRounding> rounding = get_column_rounding(measured.measurement);
   rounding.resize(job.dimension());
   const ColumnMoments moments = merge_all_moments(measured.measurement);
   const proto::RowTransform& transform = measured.index_plan.transform();

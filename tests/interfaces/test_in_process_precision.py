@@ -1,0 +1,56 @@
+"""Arrays and tables whose values are at the limits of float32 or float64."""
+
+import numpy as np
+import pandas as pd
+import pytest
+from sklearn.preprocessing import StandardScaler
+
+import coreset
+
+CONVERTERS = [np.asarray, lambda rows: pd.DataFrame(rows).add_prefix("feature_")]
+
+
+def test_column_with_only_float64_noise_is_not_scaled():
+    amounts = np.random.default_rng(0).random((3000, 3)) + 0.1
+    share_sums = (amounts / amounts.sum(axis=1, keepdims=True)).sum(axis=1)
+    rows = np.c_[amounts, share_sums, 1.8e9 + amounts[:, 0]]
+    model = coreset.CoresetKMeans(3, standardize=True).fit(rows)
+    np.testing.assert_allclose(model.feature_scale_, StandardScaler().fit(rows).scale_, rtol=1e-4)
+
+
+@pytest.mark.parametrize("options", [{}, {"standardize": True}, {"metric": "cosine"}], ids=str)
+@pytest.mark.parametrize("k", [3, 5])
+def test_at_most_k_distinct_float64_rows_are_solved_exactly(k, options):
+    for seed in range(20):
+        rows = np.repeat(np.random.default_rng(seed).random((3, 4)), 5, axis=0)
+        model = coreset.CoresetKMeans(k, **options).fit(rows, sample_weight=np.linspace(0.1, 2, 15))
+        assert (len(model.cluster_centers_), model.inertia_) == (3, 0)
+
+
+@pytest.mark.parametrize("convert_rows", CONVERTERS, ids=["array", "table"])
+@pytest.mark.parametrize("offset", [np.int64(2**62), np.int64(-(2**62)), np.uint64(2**64 - 300)])
+def test_integers_that_float64_merges_are_refused(convert_rows, offset):
+    rows = convert_rows(offset + np.tile([[0], [100], [200]], (100, 1)).astype(offset.dtype))
+    with pytest.raises(coreset.InvalidArgumentError, match="float64 cannot resolve the spread of column"):
+        coreset.CoresetKMeans(3).fit(rows)
+    assert len(coreset.CoresetKMeans(3).fit(rows, allow_precision_loss=True).cluster_centers_) == 1
+
+
+@pytest.mark.parametrize("convert_rows", CONVERTERS, ids=["array", "table"])
+@pytest.mark.parametrize("spread", [1, 10**12])
+def test_nanosecond_times_in_distant_groups_are_accepted(convert_rows, spread):
+    times = (
+        1800000003333333333 + np.arange(300) % 3 * (10**14 + 1) + np.random.default_rng(0).integers(spread, size=300)
+    )
+    rows = convert_rows(np.repeat(times, 2)[:, None])
+    assert coreset.CoresetKMeans(3).fit(rows).cluster_sizes_.tolist() == [200] * 3
+
+
+@pytest.mark.parametrize("dtype", ["datetime64[D]", "timedelta64[s]"])
+def test_nat_is_refused_with_its_row(dtype):
+    rows = np.array([[1], [20], [300]]).astype(dtype)
+    model = coreset.CoresetKMeans(2).fit(rows)
+    rows[1] = "NaT"
+    for method in (model.predict, model.fit):
+        with pytest.raises(coreset.InvalidArgumentError, match="NaT at row_index=1, column_index=0"):
+            method(rows)
