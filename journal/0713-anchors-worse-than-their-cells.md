@@ -13,11 +13,4 @@ weighted duplicates missed ε afterwards.
 
 **Test.** `test_rare_flags_hold_epsilon`.
 
-## Still open
-
-One of the four reported jobs had another cause. With log-normal weights of σ = 5 on 200 distinct rows, a few heavy rows get rates far
-above 1, which buys no samples. A region's share of a heavy value can then rest on one sample. The estimates are near the reservoir's
-nominal 0.75 ε, and exceeded ε in 2 of 60 such jobs. Those are refused, and another seed usually succeeds.
-
-Raising the rates until the reservoir is full would fix that, but needs further round trips and enlarges every job with outliers. It
-was not built. `test_weights_that_span_many_orders_of_magnitude_hold_epsilon` is expected to fail.
+One of the four reported jobs had [another cause](0930-underfilled-reservoir.md).

@@ -38,11 +38,6 @@ def test_rare_flags_hold_epsilon(seed):
     assert_cost_within_epsilon(output, rows, weights, 0.02)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=coreset.ResourceExhaustedError,
-    reason="Rows of dominant weight use up the reservoir's rates, and a job cannot enlarge its reservoir",
-)
 def test_weights_that_span_many_orders_of_magnitude_hold_epsilon():
     random = np.random.default_rng(5)
     distinct_rows = random.normal(size=(200, 64)).astype(np.float32)

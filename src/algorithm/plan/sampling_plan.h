@@ -20,6 +20,8 @@ inline constexpr double kHeavySampleCount = 32;
 inline constexpr std::size_t kSampleHeaderSizeBytes = 14;
 // The depths that one check covers.
 inline constexpr std::size_t kCheckedDepthCount = 16;
+// The doublings of the sampling rates that it covers.
+inline constexpr int kMaxRateDoublingCount = 15;
 
 // The sizes of the measure, seed, count and sample steps.
 struct SamplingPlan {

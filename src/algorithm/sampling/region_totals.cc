@@ -39,7 +39,9 @@ void merge_depth_check(proto::DepthCheck& total, const proto::DepthCheck& part) 
                  part.variances_size(), kCheckedDepthCount);
   total.mutable_variances()->resize(kCheckedDepthCount, 0);
   std::ranges::transform(total.variances(), part.variances(), total.mutable_variances()->begin(), std::plus());
-  total.set_sample_size(total.sample_size() + part.sample_size());
+  auto& increments = *total.mutable_sample_size_increments();
+  increments.resize(std::max(increments.size(), part.sample_size_increments_size()), 0);
+  std::ranges::transform(increments, part.sample_size_increments(), increments.begin(), std::plus());
 }
 
 std::string fetch_region_total(const SamplingPlan& plan, const proto::SamplingRequest& request, SiteChannel& sites,
@@ -66,7 +68,7 @@ std::string fetch_region_total(const SamplingPlan& plan, const proto::SamplingRe
   check_argument(request.has_check_depth(), "cannot sample: operation={} is not for a relay",
                  std::to_underlying(request.operation_case()));
   proto::DepthCheck total;
-  for (const auto& reply : fetch_replies((kCheckedDepthCount + 1) * sizeof(double))) {
+  for (const auto& reply : fetch_replies((kCheckedDepthCount + kMaxRateDoublingCount + 1) * sizeof(double))) {
     merge_depth_check(total, parse_message<proto::DepthCheck>(reply.value()));
   }
   return total.SerializeAsString();

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <limits>
 #include <numeric>
+#include <ranges>
 
 #include "algorithm/sampling/cell_factors.h"
 #include "algorithm/sampling/measurement.h"
@@ -22,6 +24,8 @@ constexpr double kAllRows = std::numeric_limits<double>::infinity();
 // In units of the reservoir's size.
 constexpr double kFirstDepth = 4;
 constexpr double kMaxAddedVariance = 0.02;
+// A sample below this share of the index sample is enlarged up to this share of the reservoir's size.
+constexpr double kMaxOversampledShare = 0.5;
 // If a deeper sample costs this many times more against the same seeds, it has rows that need seeds of their own.
 constexpr double kMaxCostGrowth = 1.25;
 // Of the squared norms to the inliers' variance. The rounding of float32 sketches then costs about 2^-30 of the
@@ -85,7 +89,7 @@ class SamplingDriver {
     count_rows(counts);
     outcome_.mean_cost = counts.compute_cost() / outcome_.total_weight;
     check_underflow();
-    regions_.reserve_reservoirs(sample_sizes_, outcome_.mean_cost);
+    regions_.reserve_reservoirs(fill_reservoirs(counts), outcome_.mean_cost);
     collect_reservoirs(counts);
     return outcome_;
   }
@@ -116,18 +120,47 @@ class SamplingDriver {
     proto::SamplingEntry entry;
     *entry.mutable_rates() = compute_sampling_rates(counts, index_plan_, reservoir_size_);
     regions_.append_entry(entry);
-    sample_sizes_.clear();
+    depth_checks_ = call_all<proto::DepthCheck>(regions_, &proto::SamplingRequest::set_check_depth);
     proto::DepthCheck total;
-    for (const auto& part : call_all<proto::DepthCheck>(regions_, &proto::SamplingRequest::set_check_depth)) {
-      merge_depth_check(total, part);
-      sample_sizes_.push_back(static_cast<double>(part.sample_size()));
-    }
+    for (const proto::DepthCheck& part : depth_checks_) merge_depth_check(total, part);
     double depth = depth_;
     for (const double variance : total.variances()) {
       if (variance <= kMaxAddedVariance * reservoir_size_) break;
       depth *= 2;
     }
     return depth;
+  }
+
+  // Returns each region's sample size if the rates are doubled `doubling_count` times.
+  [[nodiscard]] std::vector<double> list_sample_sizes(int doubling_count) const {
+    std::vector<double> sample_sizes;
+    sample_sizes.reserve(depth_checks_.size());
+    for (const proto::DepthCheck& check : depth_checks_) {
+      sample_sizes.push_back(static_cast<double>(std::ranges::fold_left(
+          check.sample_size_increments() | std::views::take(doubling_count + 1), std::uint64_t{0}, std::plus())));
+    }
+    return sample_sizes;
+  }
+
+  // A rate above 1 yields only one sample, so rows of dominant weight leave few samples for the rest of their cells.
+  // Raises the other rates then. Returns each region's sample size.
+  std::vector<double> fill_reservoirs(const CellCountSums& counts) {
+    const auto count_samples = [&](int doubling_count) {
+      return std::ranges::fold_left(list_sample_sizes(doubling_count), 0.0, std::plus());
+    };
+    int doubling_count = 0;
+    if (count_samples(0) < kMaxOversampledShare * static_cast<double>(counts.index_row_count)) {
+      while (doubling_count < kMaxRateDoublingCount &&
+             count_samples(doubling_count + 1) <= kMaxOversampledShare * reservoir_size_)
+        ++doubling_count;
+    }
+    if (doubling_count > 0) {
+      proto::SamplingEntry entry;
+      *entry.mutable_rates() = compute_sampling_rates(counts, index_plan_, reservoir_size_);
+      entry.mutable_rates()->set_oversampling_factor(std::uint64_t{1} << doubling_count);
+      regions_.append_entry(entry);
+    }
+    return list_sample_sizes(doubling_count);
   }
 
   void draw_seeds() {
@@ -214,7 +247,7 @@ class SamplingDriver {
   double cost_scale_;
   double depth_ = 0;  // In rows.
   std::size_t separated_seed_count_ = 0;
-  std::vector<double> sample_sizes_;  // Per region, at the last rates.
+  std::vector<proto::DepthCheck> depth_checks_;  // Per region, at the last rates.
   ReservoirOutcome outcome_;
 };
 

@@ -371,7 +371,7 @@ TEST(SamplingTest, DepthCheckPredictsTheVarianceOfADeeperRead) {
   EXPECT_NEAR(first.variances(0), expected_variance, 0.1 * expected_variance);
   EXPECT_NEAR(first.variances(2), second.variances(0), 0.1 * second.variances(0));
   EXPECT_EQ(first.variances(5), 0);
-  EXPECT_NEAR(first.sample_size(), 0.92 * 5000, 300);
+  EXPECT_NEAR(first.sample_size_increments(0), 0.92 * 5000, 300);
 }
 
 // Returns the share of the second night's reservoir that the first night's has too.

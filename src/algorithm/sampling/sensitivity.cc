@@ -119,7 +119,8 @@ RateTable::RateTable(const proto::SamplingRates& rates, std::size_t cell_count)
       mean_costs_(decode_cell_table(rates.mean_costs(), cell_count)),
       cost_rate_(rates.cost_rate()),
       inlier_rate_(rates.inlier_rate()),
-      outlier_rate_(rates.outlier_rate()) {}
+      outlier_rate_(rates.outlier_rate()),
+      oversampling_factor_(static_cast<double>(rates.oversampling_factor())) {}
 
 double decode_rate(std::uint32_t code) {
   const std::uint64_t power_bits = std::bit_cast<std::uint64_t>(kMinRate) + (std::uint64_t{code / 4} << 52);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <vector>
@@ -40,7 +41,9 @@ class RateTable {
   // `share` is the row's share among the outliers if it is one, and otherwise among the inliers.
   [[nodiscard]] double compute_rate(std::uint32_t cell, double cost, double weight, double share,
                                     bool is_outlier) const {
-    return weight * (cell_rates_[cell] + cost_rate_ * cost) + share * (is_outlier ? outlier_rate_ : inlier_rate_);
+    const double rate =
+        weight * (cell_rates_[cell] + cost_rate_ * cost) + share * (is_outlier ? outlier_rate_ : inlier_rate_);
+    return std::max(rate, std::min(1.0, oversampling_factor_ * rate));
   }
 
   // Returns the part of a rate that follows the row's cost and its cell's mean cost.
@@ -56,6 +59,7 @@ class RateTable {
   double cost_rate_;
   double inlier_rate_;
   double outlier_rate_;
+  double oversampling_factor_;
 };
 
 // A rate code is 11 bits, and stands for a power of 2^(1/4).

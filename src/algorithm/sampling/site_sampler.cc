@@ -1,6 +1,7 @@
 #include "algorithm/sampling/site_sampler.h"
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 #include <utility>
 
@@ -32,6 +33,15 @@ RowSelection select_row(const IndexSample& rows, const RateTable& rates, const I
   const std::uint32_t rate_code =
       encode_rate(rates.compute_rate(cell, cost, row.weight, row.share, row.is_outlier), rows.get_probability(row));
   return {rate_code, rows.get_key(row) / std::min(1.0, decode_rate(rate_code))};
+}
+
+// Counts a row at the first doubling of the rates that samples it.
+void count_sample(double relative_key, proto::DepthCheck& check) {
+  const int doubling_count = relative_key < 1 ? 0 : std::ilogb(relative_key) + 1;
+  if (doubling_count > kMaxRateDoublingCount) return;
+  auto& increments = *check.mutable_sample_size_increments();
+  if (increments.size() <= doubling_count) increments.resize(doubling_count + 1, 0);
+  ++increments[doubling_count];
 }
 
 void clear_negative_zeros(std::span<float> values) {
@@ -141,7 +151,7 @@ proto::DepthCheck SiteSampler::check_depth() {
   const auto check_chunk = [&](const IndexSample::Chunk& chunk) {
     proto::DepthCheck part = reply;
     for (const auto& [row, cell, cost] : std::views::zip(chunk.rows, chunk.cells.cells, chunk.cells.costs)) {
-      part.set_sample_size(part.sample_size() + (select_row(rows, rates, row, cell, cost).relative_key < 1 ? 1 : 0));
+      count_sample(select_row(rows, rates, row, cell, cost).relative_key, part);
       const double rate = rates.compute_cost_rate(cell, cost, row.weight);
       double probability = rows.get_probability(row);
       for (double& variance : *part.mutable_variances()) {
