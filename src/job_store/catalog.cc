@@ -361,11 +361,12 @@ void Catalog::write_site(const std::string& dataset, const std::string& site, co
   state.set_site(site, result, has_new_partitions);
 }
 
-void Catalog::reserve_record(const std::string& dataset, const proto::SiteRecord& record, const SiteUpdate& update) {
+void Catalog::reserve_record(const std::string& dataset, const proto::SiteRecord& record, const SiteUpdate& update,
+                             const std::vector<PartitionLifetime>& history) {
   DatasetState& state = load_dataset(dataset);
   const auto site = state.find_site(record.version().site());
   const proto::CatalogSite result =
-      update(site ? *site : proto::CatalogSite::default_instance(), [] { return std::vector<PartitionLifetime>(); });
+      update(site ? *site : proto::CatalogSite::default_instance(), [&] { return history; });
   // A holder may still list partitions that the site has dropped, and that another site has since ingested.
   proto::SiteRecord current = record;
   current.clear_partitions();
@@ -417,11 +418,12 @@ void Catalog::store_reservation(const std::string& dataset, const proto::SiteRec
   state.set_reserved_order(reservation);
 }
 
-void Catalog::commit_record(const std::string& dataset, const proto::SiteRecord& record, const SiteUpdate& update) {
+void Catalog::commit_record(const std::string& dataset, const proto::SiteRecord& record, const SiteUpdate& update,
+                            const std::vector<PartitionLifetime>& history) {
   DatasetState& state = load_dataset(dataset);
   const std::scoped_lock lock(state.get_write_mutex(record.version().site()));
   name_conflicts(dataset, record, [&] {
-    reserve_record(dataset, record, update);
+    reserve_record(dataset, record, update, history);
     write_site(dataset, record.version().site(), update, record);
   });
   state.release_record(record);
@@ -435,13 +437,19 @@ void Catalog::record_version(const std::string& dataset, const proto::SiteRecord
 
 void Catalog::accept_version(const std::string& dataset, const proto::SiteRecord& record) {
   const DatasetState& state = load_dataset(dataset);
+  // At a rebuilt site, the history decides which of the record's partitions need a reservation.
+  std::vector<PartitionLifetime> lifetimes;
   database_.run_write_transaction([&](Transaction& transaction) {
     const std::string& site = record.version().site();
-    PartitionHistory(transaction, dataset, site).repair_lifetimes(lock_site(transaction, state, dataset, site), record);
+    const proto::CatalogSite entry = lock_site(transaction, state, dataset, site);
+    const PartitionHistory history(transaction, dataset, site);
+    history.repair_lifetimes(entry, record);
+    if (entry.is_rebuilt()) lifetimes = history.load_verified_lifetimes(entry, record);
   });
-  commit_record(dataset, record, [&](const proto::CatalogSite& site, const HistoryLoader& load_history) {
+  const auto accept_record = [&](const proto::CatalogSite& site, const HistoryLoader& load_history) {
     return apply_acceptance(site, record, load_history);
-  });
+  };
+  commit_record(dataset, record, accept_record, lifetimes);
 }
 
 void Catalog::retire_site(const std::string& dataset, const std::string& site, bool should_purge) {

@@ -75,8 +75,10 @@ class Catalog {
   // Reads the site's entry and locks it. If no row has its key, returns the one in `state`, or an empty one.
   proto::CatalogSite lock_site(Transaction& transaction, const DatasetState& state, const std::string& dataset,
                                const std::string& site) const;
-  void reserve_record(const std::string& dataset, const proto::SiteRecord& record, const SiteUpdate& update);
-  void commit_record(const std::string& dataset, const proto::SiteRecord& record, const SiteUpdate& update);
+  void reserve_record(const std::string& dataset, const proto::SiteRecord& record, const SiteUpdate& update,
+                      const std::vector<PartitionLifetime>& history = {});
+  void commit_record(const std::string& dataset, const proto::SiteRecord& record, const SiteUpdate& update,
+                     const std::vector<PartitionLifetime>& history = {});
   // `record` has the files of the partitions that `update` adds.
   void write_site(const std::string& dataset, const std::string& site, const SiteUpdate& update,
                   const proto::SiteRecord& record);

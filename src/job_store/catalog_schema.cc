@@ -85,8 +85,13 @@ void migrate_catalog_to_version_3(Transaction& transaction) {
     if (has_column_names(site.schema())) site.add_column_name_checksums(compute_column_name_checksum(site.schema()));
     site.set_dataset(row.get_string(3));
     if (site.version().site().empty()) site.mutable_version()->set_site(row.get_string(0));
-    site.set_history_checksum(compute_history_checksum(
-        PartitionHistory(transaction, site.dataset(), site.version().site()).load_lifetimes()));
+    const auto lifetimes = PartitionHistory(transaction, site.dataset(), site.version().site()).load_lifetimes();
+    site.set_history_checksum(compute_history_checksum(lifetimes));
+    for (const PartitionLifetime& lifetime : lifetimes) {
+      if (!site.is_retired() || lifetime.removed_version != site.version().version()) continue;
+      (*site.add_retired_partitions() = lifetime.partition).set_order(order);
+    }
+    std::ranges::sort(*site.mutable_retired_partitions(), {}, &proto::Partition::name);
     for (proto::Partition& partition : *site.mutable_partitions()) partition.set_order(order);
     // Without their digests, the dropped partitions keep no ingest from adding them again.
     for (const SqlRow& dropped :

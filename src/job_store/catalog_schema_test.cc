@@ -30,6 +30,8 @@ class CatalogSchemaTest : public JobStoreFixture {
     site.clear_superseded();
     site.clear_removals();
     site.clear_order();
+    site.clear_retired_partitions();
+    site.clear_retired_schema();
     for (proto::Partition& partition : *site.mutable_partitions()) partition.clear_order();
     for (proto::CatalogHolder& holder : *site.mutable_holders()) holder.clear_order();
     const std::string value = site.SerializeAsString();
@@ -91,6 +93,16 @@ TEST_P(CatalogSchemaTest, BackupOfTheOnlyHolderUndoesItsDropOfVersion2) {
   migrate_from_version_2();
   accept_version(backup);
   EXPECT_THAT(list_contents(), ElementsAre("1:x", "2:x"));
+}
+
+TEST_P(CatalogSchemaTest, SiteRetiredUnderVersion2ReturnsWithThePartitionsOfAllHolders) {
+  const proto::SiteRecord stale = set_commit_time(make_site_record("a", 1, {"1:x", "2:old"}, "b"), 10);
+  record_version(stale);
+  record_version(set_commit_time(make_site_record("a", 1, {"1:x", "2:new", "3:x"}), 20));
+  store->get_catalog().retire_site("data", "a", false);
+  migrate_from_version_2();
+  accept_version(stale);
+  EXPECT_THAT(list_contents(), ElementsAre("1:x", "2:new", "3:x"));
 }
 
 TEST_P(CatalogSchemaTest, PartitionLostUnderVersion2ReturnsWithItsDisk) {

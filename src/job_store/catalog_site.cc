@@ -100,13 +100,17 @@ proto::CatalogHolder& update_holder(proto::CatalogSite& site, const proto::SiteR
   return holder;
 }
 
+bool has_other_partitions(const proto::CatalogSite& site, const PartitionMap& partitions) {
+  return compute_partition_list_digest(site.partitions()) !=
+         compute_partition_list_digest(partitions | std::views::values);
+}
+
 // Makes `partitions` the site's newest version. A site with one holder keeps that holder's version numbers.
 void set_partitions(proto::CatalogSite& site, const PartitionMap& partitions, const proto::SiteRecord& record) {
   const proto::SiteVersion previous = site.version();
   const bool is_first_listing = previous.version() == site.last_unlisted_version() && previous.version() > 0 &&
                                 is_same_commit(previous, record.version());
-  const bool is_changed = compute_partition_list_digest(site.partitions()) !=
-                          compute_partition_list_digest(partitions | std::views::values);
+  const bool is_changed = has_other_partitions(site, partitions);
   const bool has_rows_of_others = std::ranges::any_of(partitions | std::views::values, [&](const auto& partition) {
     return partition.row_count() > 0 && !contains_partition(record.partitions(), partition);
   });
@@ -246,21 +250,105 @@ void purge_unlisted_partitions(proto::CatalogSite& site, const proto::SiteRecord
   }
 }
 
-// The holder may be stale, and the others are unknown, so the site's partitions stay as they are.
-proto::CatalogSite restore_holder(proto::CatalogSite site, const proto::SiteRecord& record,
-                                  const HistoryLoader& load_history) {
-  if (shares_rows(site, record.partitions()) && record.column_name_order() >= site.column_name_order()) {
-    set_schema(site, record, true);
+bool has_other_holder(const proto::CatalogSite& site, const proto::SiteRecord& record,
+                      const proto::Partition& partition) {
+  return std::ranges::any_of(site.holders(), [&](const proto::CatalogHolder& holder) {
+    return holder.name() != record.holder() && !std::ranges::contains(record.removed_holders(), holder.name()) &&
+           contains_partition(holder.partitions(), partition);
+  });
+}
+
+// Returns `site` with those partitions from before its retirement that any holder still has.
+proto::CatalogSite undo_retirement(proto::CatalogSite site, const proto::SiteRecord& record) {
+  for (const proto::Partition& partition : site.retired_partitions()) {
+    if ((has_other_holder(site, record, partition) || contains_partition(record.partitions(), partition)) &&
+        !contains_partition(site.purged(), partition) &&
+        std::ranges::none_of(site.removals(), std::bind_front(is_removed_by, std::cref(partition)))) {
+      *site.add_partitions() = summarize_files(partition);
+    }
   }
-  if (site.holders().empty()) {
-    const std::uint64_t version = std::max(site.version().version(), record.version().version());
-    (*site.mutable_version() = record.version()).set_version(version);
-  }
-  // Restores the holder's removals.
-  std::ignore = merge_record(site, record);
-  update_holder(site, record);
-  apply_purges(site, record, load_history);
+  if (!site.partitions().empty()) *site.mutable_schema() = site.retired_schema();
+  site.set_is_retired(false);
+  site.clear_retired_partitions();
+  site.clear_retired_schema();
   return site;
+}
+
+// Whether a removal that the rebuilt `site` has lost covers `partition`, which `record` has and the site lacks.
+bool is_removed_before_rebuild(const proto::CatalogSite& site, const proto::SiteRecord& record,
+                               const std::vector<PartitionLifetime>& history, const proto::Partition& partition) {
+  auto lifetimes = history | std::views::filter([&](const PartitionLifetime& lifetime) {
+                     return lifetime.partition.name() == partition.name();
+                   });
+  if (lifetimes.empty()) return false;
+  const PartitionLifetime& last = *std::ranges::max_element(lifetimes, {}, &PartitionLifetime::added_version);
+  if (std::max(last.added_version, last.removed_version) > site.rebuilt_version()) return false;
+  const std::uint64_t last_order = last.partition.order();
+  const auto has_contents = [&](const PartitionLifetime& other) {
+    return other.partition.digest() == partition.digest();
+  };
+  if (!last.partition.digest().empty() && !has_contents(last)) {
+    // Job store version 2 stored no orders.
+    if (last_order == 0) return std::ranges::any_of(lifetimes, has_contents);
+    return last.removed_version > 0 && partition.order() <= last_order;
+  }
+  // A copy has a higher order than the original, so its order alone does not show that it was stored again.
+  const auto is_intermediate = [&](const proto::Removal& removal) {
+    return last_order > 0 && is_removed_by(last.partition, removal) && !is_removed_by(partition, removal) &&
+           std::ranges::none_of(history, [&](const PartitionLifetime& other) {
+             // The lifetime continued after that command, which thus spared these contents.
+             return other.partition.order() >= removal.order() && other.added_version < last.removed_version;
+           });
+  };
+  const bool follows_removal =
+      std::ranges::any_of(site.removals(), is_intermediate) || std::ranges::any_of(record.removals(), is_intermediate);
+  const bool follows_own_copy = std::ranges::any_of(record.former_partitions(), [&](const proto::Partition& former) {
+    return former.name() == partition.name() && former.digest() == partition.digest() && former.order() >= last_order;
+  });
+  // A version without partitions may be a retirement or the loss of a disk, which an acceptance undoes.
+  const bool has_remaining_partitions = std::ranges::any_of(history, [&](const PartitionLifetime& other) {
+    return other.added_version <= last.removed_version &&
+           (other.removed_version == 0 || other.removed_version > last.removed_version);
+  });
+  return !follows_removal && !follows_own_copy && has_remaining_partitions;
+}
+
+// merge_record for a holder that the rebuilt `site` lacks. Its record repeats all of its commands, and the history
+// tells which of them the site has already applied or undone.
+PartitionMap merge_unknown_holder(proto::CatalogSite& site, const proto::SiteRecord& record,
+                                  const std::vector<PartitionLifetime>& history) {
+  std::uint64_t applied_order = 0;
+  for (const PartitionLifetime& lifetime : history) {
+    if (lifetime.added_version > site.rebuilt_version()) continue;
+    applied_order = std::max(applied_order, lifetime.partition.order());
+  }
+  // The history has the order that first stored a partition, but not that of a removal that spared it.
+  for (proto::Partition& partition : *site.mutable_partitions()) {
+    const auto is_rebuilt = [&](const PartitionLifetime& lifetime) {
+      return lifetime.removed_version == 0 && lifetime.added_version <= site.rebuilt_version() &&
+             lifetime.partition.name() == partition.name();
+    };
+    const bool has_unknown_order =
+        partition.order() == 0 &&
+        !std::ranges::contains(record.former_partitions(), partition.digest(), &proto::Partition::digest);
+    for (const proto::Removal& removal : record.removals()) {
+      if ((has_unknown_order || removal.order() <= applied_order) && is_removed_by(partition, removal) &&
+          std::ranges::any_of(history, is_rebuilt)) {
+        partition.set_order(removal.order());
+      }
+    }
+  }
+  proto::SiteRecord current = record;
+  current.clear_partitions();
+  for (const proto::Partition& partition : record.partitions()) {
+    if (!contains_partition(site.partitions(), partition) &&
+        is_removed_before_rebuild(site, record, history, partition)) {
+      add_superseded(site, partition);
+    } else {
+      *current.add_partitions() = partition;
+    }
+  }
+  return merge_record(site, current);
 }
 
 std::string_view get_id_type_name(std::uint32_t id_type) {
@@ -295,6 +383,7 @@ proto::CatalogSite rebuild_site(const std::string& name, const std::vector<Parti
     if (lifetime.removed_version == 0) *site.add_partitions() = summarize_files(lifetime.partition);
   }
   std::ranges::sort(*site.mutable_partitions(), {}, &proto::Partition::name);
+  site.set_rebuilt_version(version.version());
   return site;
 }
 
@@ -391,19 +480,19 @@ proto::CatalogSite apply_record(const proto::CatalogSite& site, const proto::Sit
   return result;
 }
 
-proto::CatalogSite apply_acceptance(const proto::CatalogSite& site, const proto::SiteRecord& record,
-                                    const HistoryLoader& load_history) {
-  if (site.is_rebuilt() && !site.partitions().empty() && find_holder(site, record.holder()) == nullptr) {
-    return restore_holder(site, record, load_history);
-  }
+namespace {
+
+// apply_acceptance for a site that is not retired.
+proto::CatalogSite accept_record(const proto::CatalogSite& site, const proto::SiteRecord& record,
+                                 const HistoryLoader& load_history) {
+  const bool is_unknown_holder = site.is_rebuilt() && find_holder(site, record.holder()) == nullptr;
+  // A rebuilt entry may lack other holders too.
   const auto is_held_by_other = [&](const proto::Partition& partition) {
-    return std::ranges::any_of(site.holders(), [&](const proto::CatalogHolder& holder) {
-      return holder.name() != record.holder() && !std::ranges::contains(record.removed_holders(), holder.name()) &&
-             contains_partition(holder.partitions(), partition);
-    });
+    return is_unknown_holder || has_other_holder(site, record, partition);
   };
   proto::CatalogSite result = site;
-  PartitionMap partitions = merge_record(result, record);
+  PartitionMap partitions =
+      is_unknown_holder ? merge_unknown_holder(result, record, load_history()) : merge_record(result, record);
   std::erase_if(partitions, [&](const auto& entry) {
     if (is_held_by_other(entry.second) || contains_partition(record.partitions(), entry.second)) return false;
     // The lost commands may be repeated, so they are no late retries.
@@ -415,7 +504,7 @@ proto::CatalogSite apply_acceptance(const proto::CatalogSite& site, const proto:
   purge_unlisted_partitions(result, record, load_history);
   // Where another holder has part of the newest version, an older disk must not bring back what was since removed.
   // Otherwise it undoes its holder's lost commands, but no purge and no other holder's removal.
-  const bool has_replica = std::ranges::any_of(site.partitions(), is_held_by_other);
+  const bool has_replica = is_unknown_holder || std::ranges::any_of(site.partitions(), is_held_by_other);
   for (const proto::Partition& partition : record.partitions()) {
     const auto is_lost_earlier = [&](const proto::Revocation& revocation) {
       return revocation.cause() == proto::Revocation::CAUSE_ACCEPTANCE && revocation.partition() == partition.name() &&
@@ -443,8 +532,17 @@ proto::CatalogSite apply_acceptance(const proto::CatalogSite& site, const proto:
       add_superseded(result, removed);
     }
   }
-  result.set_is_retired(false);
-  set_partitions(result, partitions, record);
+  // Damage loses the schema, and so did a retirement under job store version 2.
+  if ((is_unknown_holder || site.schema().dimension() == 0) && shares_rows(site, record.partitions()) &&
+      record.column_name_order() >= site.column_name_order()) {
+    set_schema(result, record, true);
+  }
+  if (!is_unknown_holder || has_other_partitions(site, partitions)) {
+    set_partitions(result, partitions, record);
+  } else if (site.holders().empty()) {
+    (*result.mutable_version() = record.version())
+        .set_version(std::max(site.version().version(), record.version().version()));
+  }
   proto::CatalogHolder& holder = update_holder(result, record);
   apply_purges(result, record, load_history);
   erase_elements(*result.mutable_revocations(), [&](const proto::Revocation& revocation) {
@@ -476,11 +574,28 @@ proto::CatalogSite apply_acceptance(const proto::CatalogSite& site, const proto:
   return result;
 }
 
+}  // namespace
+
+proto::CatalogSite apply_acceptance(const proto::CatalogSite& site, const proto::SiteRecord& record,
+                                    const HistoryLoader& load_history) {
+  if (site.is_retired()) {
+    proto::CatalogSite result = accept_record(undo_retirement(site, record), record, load_history);
+    // The retirement's version has no partitions.
+    if (!result.partitions().empty() && result.version().version() == site.version().version()) {
+      result.mutable_version()->set_version(site.version().version() + 1);
+    }
+    return result;
+  }
+  return accept_record(site, record, load_history);
+}
+
 proto::CatalogSite apply_retirement(const proto::CatalogSite& site, bool should_purge,
                                     const HistoryLoader& load_history) {
   proto::CatalogSite result = site;
   if (!site.is_retired()) {
     result.set_is_retired(true);
+    *result.mutable_retired_partitions() = site.partitions();
+    *result.mutable_retired_schema() = site.schema();
     result.clear_partitions();
     result.clear_schema();
     result.mutable_version()->set_row_count(0);

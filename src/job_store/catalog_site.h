@@ -60,8 +60,8 @@ void check_column_names_applied(const proto::CatalogSite& site, const proto::Sit
                                 const proto::CatalogSite& result);
 
 // Returns `site` after an operator has confirmed that `record` is all that the holder has. Changes that the catalog
-// lacks are applied, and partitions that no holder has any more are dropped and revoked. A holder's first acceptance at
-// a rebuilt site changes no partition.
+// lacks are applied, and partitions that no holder has any more are dropped and revoked. A retired site returns with
+// the partitions that any holder still has. A holder's first acceptance at a rebuilt site accepts no loss.
 [[nodiscard]] proto::CatalogSite apply_acceptance(const proto::CatalogSite& site, const proto::SiteRecord& record,
                                                   const HistoryLoader& load_history);
 

@@ -102,11 +102,25 @@ std::uint64_t PartitionHistory::write_changes(const proto::CatalogSite& previous
                                      placeholders.substr(1)),
                          parameters);
   }
+  const auto is_added = [&](const proto::Partition& partition) {
+    return !is_removed(partition) && !contains_partition(previous.partitions(), partition);
+  };
+  PartitionMap added;
+  const auto describe_added = [&](const proto::Partition& partition) {
+    if (is_added(partition)) added[partition.name()] = partition;
+  };
+  // A retired site also returns with the partitions of other holders, whose files only the history lists.
+  if (previous.is_retired() && !site.partitions().empty()) {
+    std::ranges::for_each(site.partitions(), describe_added);
+    std::vector<PartitionLifetime> lifetimes = load_lifetimes();
+    std::ranges::sort(lifetimes, {}, &PartitionLifetime::added_version);
+    std::ranges::for_each(lifetimes, describe_added, &PartitionLifetime::partition);
+  }
+  std::ranges::for_each(record.partitions(), describe_added);
   std::vector<std::string> values;
-  values.reserve(record.partitions_size());  // `rows` points into it.
+  values.reserve(added.size());  // `rows` points into it.
   std::vector<SqlParameters> rows;
-  for (const proto::Partition& partition : record.partitions()) {
-    if (is_removed(partition) || contains_partition(previous.partitions(), partition)) continue;
+  for (const proto::Partition& partition : added | std::views::values) {
     const std::string& value = values.emplace_back(partition.SerializeAsString());
     checksum += hash_addition(partition.name(), version);
     rows.push_back(

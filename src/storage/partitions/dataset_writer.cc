@@ -481,7 +481,7 @@ proto::SiteVersion DatasetWriter::accept_state() {
   });
   // The return of a retired site must be on its disk, so that it outlives a restore of the job store.
   const bool returns_partitions = recorded_version_ == get_newest_version(manifest_) && catalog_.current().empty() &&
-                                  !list_current_partitions(manifest_).empty();
+                                  (catalog_.is_retired() || !list_current_partitions(manifest_).empty());
   if (draft.has_changes() || returns_partitions) {
     complete_manifest(draft.get_manifest());
     write_manifest(std::move(draft.get_manifest()));
