@@ -178,6 +178,46 @@ void restore_followed_purges(proto::CatalogSite& site, const proto::SiteRecord& 
   }
 }
 
+// Returns the digest of `partition` and the checksums of its files. Partitions with a common element share rows.
+std::vector<std::string> list_content_keys(const proto::Partition& partition) {
+  if (partition.row_count() == 0) return {};
+  std::vector<std::string> keys = {partition.digest()};
+  for (const proto::PartitionFile& file : partition.files()) {
+    const std::uint64_t checksum = std::max(file.id_file_checksum(), file.row_file_checksum());
+    if (checksum != 0) keys.push_back(std::to_string(checksum));
+  }
+  return keys;
+}
+
+// Returns the name and digest of the contents that `purge_orders` does not cover. The purge of a named partition also
+// covers the appends that had any of its files, as after the conversion of a site to named partitions.
+std::set<std::pair<std::string, std::string>> list_spared_contents(const proto::CatalogSite& site,
+                                                                   const std::vector<PartitionLifetime>& history,
+                                                                   std::map<std::string, std::uint64_t> purge_orders) {
+  std::map<std::string, std::uint64_t> content_purge_orders;
+  for (const PartitionLifetime& lifetime : history) {
+    const proto::Partition& partition = lifetime.partition;
+    const std::uint64_t order = purge_orders[partition.name()];
+    if (partition.order() >= order || partition.name().starts_with(kUnnamedPrefix) ||
+        contains_partition(site.partitions(), partition)) {
+      continue;
+    }
+    for (const std::string& key : list_content_keys(partition)) {
+      content_purge_orders[key] = std::max(content_purge_orders[key], order);
+    }
+  }
+  std::set<std::pair<std::string, std::string>> contents;
+  for (const PartitionLifetime& lifetime : history) {
+    const proto::Partition& partition = lifetime.partition;
+    std::uint64_t order = std::max(purge_orders[partition.name()], purge_orders[""]);
+    if (partition.name().starts_with(kUnnamedPrefix)) {
+      for (const std::string& key : list_content_keys(partition)) order = std::max(order, content_purge_orders[key]);
+    }
+    if (partition.order() >= order) contents.emplace(partition.name(), partition.digest());
+  }
+  return contents;
+}
+
 // A purge of a name also covers the earlier contents that only other holders have, or that were collected. It spares
 // contents that a later command stored.
 void apply_purges(proto::CatalogSite& site, const proto::SiteRecord& record, const HistoryLoader& load_history) {
@@ -196,12 +236,7 @@ void apply_purges(proto::CatalogSite& site, const proto::SiteRecord& record, con
   if (purge_orders.empty()) return;
 
   const std::vector<PartitionLifetime> history = load_history();
-  std::set<std::pair<std::string, std::string>> spared_contents;
-  for (const PartitionLifetime& lifetime : history) {
-    const proto::Partition& partition = lifetime.partition;
-    if (partition.order() < std::max(purge_orders[partition.name()], purge_orders[""])) continue;
-    spared_contents.emplace(partition.name(), partition.digest());
-  }
+  const auto spared_contents = list_spared_contents(site, history, purge_orders);
   const auto is_purged = [&](const proto::Partition& partition) {
     return !is_current(partition) && !spared_contents.contains({partition.name(), partition.digest()});
   };

@@ -447,6 +447,10 @@ CommitReport DatasetWriter::publish_version(const CommandIntent& intent) {
     try_collect_garbage();
     return report;
   }
+  // The catalog extends a purge to the removed appends with the same files.
+  const PartitionFilter is_purged = make_purge_filter(registry_.get_retention());
+  const auto is_pending = [&](const proto::PartitionEntry& entry) { return !entry.is_purged() && is_purged(entry); };
+  if (std::ranges::any_of(manifest_.partitions(), is_pending)) follow_catalog();
   CollectionReport collection;
   collect_garbage(collection);
   report.affected_job_ids = std::move(affected_job_ids);

@@ -26,7 +26,12 @@ proto::Partition describe_partition(const proto::Manifest& manifest, const proto
     proto::PartitionFile& file = *partition.add_files();
     file.set_name(extent.name());
     file.set_row_count(extent.row_count());
-    if (entry.layout().id_type() != 0 && extent.row_count() > 0) file.set_id_file_checksum(extent.content_checksum());
+    if (extent.row_count() == 0) continue;
+    if (entry.layout().id_type() != 0) {
+      file.set_id_file_checksum(extent.content_checksum());
+    } else {
+      file.set_row_file_checksum(extent.content_checksum());
+    }
   }
   return partition;
 }
