@@ -293,12 +293,15 @@ bool has_other_holder(const proto::CatalogSite& site, const proto::SiteRecord& r
   });
 }
 
+bool has_removal(const proto::CatalogSite& site, const proto::Partition& partition) {
+  return std::ranges::any_of(site.removals(), std::bind_front(is_removed_by, std::cref(partition)));
+}
+
 // Returns `site` with those partitions from before its retirement that any holder still has.
 proto::CatalogSite undo_retirement(proto::CatalogSite site, const proto::SiteRecord& record) {
   for (const proto::Partition& partition : site.retired_partitions()) {
     if ((has_other_holder(site, record, partition) || contains_partition(record.partitions(), partition)) &&
-        !contains_partition(site.purged(), partition) &&
-        std::ranges::none_of(site.removals(), std::bind_front(is_removed_by, std::cref(partition)))) {
+        !contains_partition(site.purged(), partition) && !has_removal(site, partition)) {
       *site.add_partitions() = summarize_files(partition);
     }
   }
@@ -379,11 +382,21 @@ PartitionMap merge_unknown_holder(proto::CatalogSite& site, const proto::SiteRec
     if (!contains_partition(site.partitions(), partition) &&
         is_removed_before_rebuild(site, record, history, partition)) {
       add_superseded(site, partition);
+      *site.add_withheld_partitions() = summarize_files(partition);
     } else {
       *current.add_partitions() = partition;
     }
   }
-  return merge_record(site, current);
+  PartitionMap partitions = merge_record(site, current);
+  erase_elements(*site.mutable_withheld_partitions(), [&](const proto::Partition& partition) {
+    // The earlier versions of this holder say nothing about another's copy.
+    if (is_removed_before_rebuild(site, {}, history, partition)) return false;
+    if (has_other_holder(site, record, partition) && !has_removal(site, partition)) {
+      partitions.try_emplace(partition.name(), partition);
+    }
+    return true;
+  });
+  return partitions;
 }
 
 std::string_view get_id_type_name(std::uint32_t id_type) {

@@ -109,8 +109,11 @@ std::uint64_t PartitionHistory::write_changes(const proto::CatalogSite& previous
   const auto describe_added = [&](const proto::Partition& partition) {
     if (is_added(partition)) added[partition.name()] = partition;
   };
-  // A retired site also returns with the partitions of other holders, whose files only the history lists.
-  if (previous.is_retired() && !site.partitions().empty()) {
+  // An acceptance may return the partitions of other holders, whose files only the history lists.
+  const auto is_returned = [&](const proto::Partition& partition) {
+    return is_added(partition) && !contains_partition(record.partitions(), partition);
+  };
+  if (std::ranges::any_of(site.partitions(), is_returned)) {
     std::ranges::for_each(site.partitions(), describe_added);
     std::vector<PartitionLifetime> lifetimes = load_lifetimes();
     std::ranges::sort(lifetimes, {}, &PartitionLifetime::added_version);

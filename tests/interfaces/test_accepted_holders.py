@@ -95,10 +95,7 @@ def test_repair_at_only_a_stale_holder_returns_no_purged_rows(site, has_other_pa
     assert "2" not in site.list_partitions()
 
 
-@pytest.mark.parametrize(
-    "holders",
-    [(A, B), pytest.param((B, A), marks=pytest.mark.xfail(strict=True, reason="only A has the order of the drop"))],
-)
+@each_sequence
 def test_restore_of_a_damaged_entry_keeps_dropped_rows_that_another_holder_ingested_again(site, holders):
     site.ingest_rows([A, B], 100, partition="1")
     site.ingest_rows([A], 20, partition="2")
