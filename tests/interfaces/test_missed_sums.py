@@ -36,3 +36,12 @@ def test_single_sum_that_is_10_times_its_largest_term_is_refused(tmp_path):
     model = coreset.CoresetKMeans(3).fit(frame)
     with pytest.raises(coreset.InvalidArgumentError, match="may hold sums"):
         model.predict(tmp_path / "rows.parquet")
+
+
+def test_outlier_that_matches_one_of_many_columns_is_no_sum(tmp_path):
+    rows = np.random.default_rng(0).exponential(size=(500, 256))
+    rows[-1] *= 500
+    rows[-1, 7] = rows[:-1, 7].sum()
+    frame = pd.DataFrame(rows).add_prefix("feature_")
+    frame.to_parquet(tmp_path / "rows.parquet")
+    assert len(coreset.CoresetKMeans(3).fit(frame).predict(tmp_path / "rows.parquet")) == len(rows)

@@ -12,8 +12,10 @@ namespace {
 constexpr double kSumTolerance = 1e-3;
 // A new maximum is common in sorted data. A sum of same-signed terms exceeds them by this factor.
 constexpr double kMinSumRatio = 4;
-// A match this far above its terms needs no other column: a tail heavy enough for such a maximum rarely has such a sum.
+// A match this far above its terms needs no second sum: a tail heavy enough for such a maximum rarely has such a sum.
 constexpr double kConclusiveSumRatio = kMinSumRatio * kMinSumRatio;
+// A mean may be rounded to two significant digits.
+constexpr double kMeanTolerance = 0.05;
 
 }  // namespace
 
@@ -50,7 +52,9 @@ std::optional<std::size_t> TotalDetector::find_total_column(std::span<const Term
   std::size_t column_count = 0;
   std::size_t total_count = 0;
   std::size_t evidence_count = 0;
+  std::size_t mean_count = 0;
   bool has_far_outlier = false;
+  bool has_conclusive_sum = false;
   std::optional<std::size_t> outlier_index;
   for (std::size_t index = 0; index < terms.size(); ++index) {
     const Terms& column = terms[index];
@@ -65,7 +69,11 @@ std::optional<std::size_t> TotalDetector::find_total_column(std::span<const Term
     }
     ++column_count;
     const double tolerance = kSumTolerance * column.magnitude_sum;
-    if (std::abs(value - column.sum) > tolerance) continue;
+    if (std::abs(value - column.sum) > tolerance) {
+      const auto term_count = static_cast<double>(columns_[index].value_count + end_index - kTailRowCount);
+      mean_count += std::abs(value * term_count - column.sum) <= kMeanTolerance * column.magnitude_sum ? 1 : 0;
+      continue;
+    }
     ++total_count;
     // Where terms cancel, `tolerance` is as large as the values, and a match within it is no evidence.
     if (std::abs(value - column.sum) > kSumTolerance * std::abs(column.sum)) continue;
@@ -73,11 +81,12 @@ std::optional<std::size_t> TotalDetector::find_total_column(std::span<const Term
     // Among powers of two, every value is the sum of those above.
     const bool is_doubling = std::abs(column.sum - 2.0 * column.last_value) <= tolerance;
     if (is_doubling || std::abs(value) <= column.max_magnitude + tolerance) continue;
-    if (std::abs(value) > kConclusiveSumRatio * column.max_magnitude) return index;
+    has_conclusive_sum |= std::abs(value) > kConclusiveSumRatio * column.max_magnitude;
     if (!outlier_index) outlier_index = index;
     const double min_ratio = std::min(kMinSumRatio, static_cast<double>(column.nonzero_count) / kMinSumRatio);
     has_far_outlier |= std::abs(value) > min_ratio * column.max_magnitude;
   }
+  if (has_conclusive_sum && 2 * (total_count + mean_count) > column_count) return outlier_index;
   const bool has_evidence =
       min_term_count < kMinTermCount ? has_far_outlier || evidence_count >= 2 : has_far_outlier && evidence_count >= 2;
   return has_evidence && 2 * total_count >= column_count ? outlier_index : std::nullopt;

@@ -25,7 +25,7 @@ class TotalDetector {
   void add_value(std::size_t column_index, float value);
   // `min_last_term_count` replaces kMinTermCount for a last row that sums all other rows. Below kMinTermCount, that
   // row needs a value far above its terms or two matching columns; every other row needs both. A column whose sum
-  // exceeds 16 times its largest term always suffices.
+  // exceeds 16 times its largest term suffices if most columns hold sums or means.
   [[nodiscard]] std::optional<Total> find_total(std::uint64_t min_last_term_count) const;
 
  private:
