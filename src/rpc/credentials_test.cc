@@ -9,7 +9,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-class CredentialsTest : public testing::Test, public TestCluster {
+class CredentialsTest : public testing::Test, public LoopbackCluster {
  protected:
   Certificate load_certificate(const NodeConfig& node) {
     return parse_certificate(read_small_file(get_node_credentials_path(config, node)));

@@ -12,7 +12,7 @@ namespace {
 using testing::HasSubstr;
 using testing::StartsWith;
 
-class HttpTest : public testing::Test, public TestCluster {
+class HttpTest : public testing::Test, public LoopbackCluster {
  protected:
   void start_server(HttpHandler handler, const HttpServerOptions& options = {}) {
     server.emplace(config, coordinator, std::move(handler), options);

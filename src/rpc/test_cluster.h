@@ -20,7 +20,7 @@ struct TestDirectory : TemporaryDirectory {
 
 // The configuration and credentials of a coordinator and two regions with one relay and one site each. Every address
 // is on loopback with port 0; a test that starts a server stores its port in the node's address.
-struct TestCluster {
+struct LoopbackCluster {
   static NodeConfig make_node(const std::string& name, NodeRole role, const std::string& region) {
     const Address address{.host = "127.0.0.1"};
     return {.name = name, .role = role, .region = region, .address = address, .listen_address = address};
@@ -32,7 +32,7 @@ struct TestCluster {
             .sites = {make_node(name + "/Zürich 1", NodeRole::kSite, name)}};
   }
 
-  TestCluster() {
+  LoopbackCluster() {
     // Creates the logger before any server thread, as both programs do. ThreadSanitizer cannot see the guard under
     // which the prebuilt spdlog creates it on first use.
     spdlog::default_logger();

@@ -15,7 +15,7 @@ namespace {
 
 constexpr std::uint64_t kMaxReplyBytes = 1 << 26;
 
-class TlsTransportTest : public testing::Test, public TestCluster {
+class TlsTransportTest : public testing::Test, public LoopbackCluster {
  protected:
   // Keeps the port of an earlier server.
   void start_server(NodeConfig& node, RequestHandler handler = {}) {
@@ -206,7 +206,7 @@ TEST_F(TlsTransportTest, AnotherNodeAtTheAddressIsRefused) {
 
 TEST_F(TlsTransportTest, NodeOfAnotherClusterIsRefused) {
   start_server(site);
-  TestCluster other_cluster;
+  LoopbackCluster other_cluster;
   other_cluster.site.address = site.address;
   TlsTransport transport(other_cluster.config, other_cluster.relay);
   EXPECT_THAT([&] { call_site(transport, ""); }, throws_error(ErrorCode::kUnavailable, "this cluster's CA"));

@@ -11,7 +11,7 @@
 namespace coreset {
 namespace {
 
-class LinkEmulatorTest : public testing::Test, public TestCluster {
+class LinkEmulatorTest : public testing::Test, public LoopbackCluster {
  protected:
   // Puts a relay that echoes its requests behind link 0 and route 0.
   void start_relay(const LinkShape& shape, Milliseconds progress_timeout = Milliseconds(10'000)) {

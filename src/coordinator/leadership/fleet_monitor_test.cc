@@ -8,7 +8,7 @@
 namespace coreset {
 namespace {
 
-class FleetMonitorTest : public testing::Test, protected TestCluster, protected Transport, protected Runtime {
+class FleetMonitorTest : public testing::Test, protected LoopbackCluster, protected Transport, protected Runtime {
  protected:
   std::string call(const std::string& /*node*/, std::string_view /*request*/, const CallOptions& /*options*/,
                    ByteCount& /*byte_count*/) override {

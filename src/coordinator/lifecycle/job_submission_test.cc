@@ -48,8 +48,8 @@ TEST_F(JobSubmissionTest, InsertThatCommitsAfterTheLookupOfItsRetryKeepsTheKey) 
   const auto commit_after_lookup = [&](const char* key) {
     late.mutable_specification()->set_job_id(key);
     late.set_idempotency_key(key);
-    database.before_write = [&, is_committed = false]() mutable {
-      if (!std::exchange(is_committed, true)) store->insert_job(late);
+    database.before_write = [&, is_committed = std::make_shared<std::atomic<bool>>()] {
+      if (!is_committed->exchange(true)) store->insert_job(late);
     };
   };
   commit_after_lookup("first");
