@@ -23,7 +23,16 @@ void JobStore::store_blob(const std::string& job_id, const std::string& key, std
     // Only now with a lock, which would delay the job's updates for the whole transfer.
     check_job_is_active(transaction, dialect.shared_row_lock);
   };
-  database_.run_write_transaction(write_blob, value.size() > kBlobChunkSizeBytes ? Access::kBulkWrite : Access::kWrite);
+  try {
+    database_.run_write_transaction(write_blob,
+                                    value.size() > kBlobChunkSizeBytes ? Access::kBulkWrite : Access::kWrite);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kCancelled) throw;
+    // The check may have seen a commit that the replicas lack, and its rollback did not wait for them.
+    const auto rows = database_.run_durable_query("SELECT is_final FROM jobs WHERE job_id = $1", {job_id});
+    if (rows.empty() || rows[0].get_integer(0) != 0) throw;
+    throw Error(ErrorCode::kUnavailable, "cannot store blob key={}: a failover has reactivated job_id={}", key, job_id);
+  }
 }
 
 std::optional<std::string> JobStore::load_blob(const std::string& job_id, const std::string& key) {

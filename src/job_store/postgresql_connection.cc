@@ -73,6 +73,15 @@ int count_unacknowledged_bytes(int socket) {
   return size_bytes;
 }
 
+// After pg_cancel_backend, a commit stops waiting for the synchronous replicas and succeeds with a warning. That has no
+// SQLSTATE of its own and its text is translated, so only the server's function identifies it.
+void receive_notice(void* is_replication_cancelled, const PGresult* notice) {
+  const char* function = PQresultErrorField(notice, PG_DIAG_SOURCE_FUNCTION);
+  if (function != nullptr && std::string_view(function).starts_with("SyncRepWait")) {
+    *static_cast<bool*>(is_replication_cancelled) = true;
+  }
+}
+
 }  // namespace
 
 PostgresqlConnection::PostgresqlConnection(const PostgresqlOptions& options, std::chrono::seconds progress_timeout)
@@ -87,7 +96,7 @@ PostgresqlConnection::PostgresqlConnection(const PostgresqlOptions& options, std
   values.push_back(nullptr);
   handle_.reset(PQconnectdbParams(keywords.data(), values.data(), 0));
   check_connection(PQstatus(handle_.get()) == CONNECTION_OK);
-  PQsetNoticeProcessor(handle_.get(), [](void*, const char*) {}, nullptr);
+  PQsetNoticeReceiver(handle_.get(), receive_notice, is_replication_cancelled_.get());
   // An error's details can quote stored rows.
   PQsetErrorVerbosity(handle_.get(), PQERRORS_TERSE);
   check_connection(PQsetnonblocking(handle_.get(), 1) == 0 && PQenterPipelineMode(handle_.get()) == 1);
@@ -159,6 +168,9 @@ void PostgresqlConnection::commit_transaction() {
   if (std::ranges::any_of(row_handlers_, [](const RowHandler& handler) { return handler != nullptr; }))
     execute("SELECT");
   execute("COMMIT");
+  if (*is_replication_cancelled_) {
+    throw_error(ErrorCode::kUnavailable, "the commit's wait for synchronous replication was cancelled");
+  }
 }
 
 std::vector<SqlRow> PostgresqlConnection::execute(const std::string& statement, const SqlParameters& parameters) {

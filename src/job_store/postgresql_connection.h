@@ -42,6 +42,8 @@ class PostgresqlConnection final : public Transaction {
   void flush_output() const;
   [[nodiscard]] Result receive_result() const;
 
+  // Set by the notice receiver of handle_, which needs a stable address.
+  std::unique_ptr<bool> is_replication_cancelled_ = std::make_unique<bool>(false);
   std::unique_ptr<PGconn, decltype(&PQfinish)> handle_{nullptr, PQfinish};
   std::chrono::seconds progress_timeout_;
   std::stop_token stop_token_;

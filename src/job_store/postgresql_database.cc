@@ -24,10 +24,10 @@ constexpr Timeouts kDefaultTimeouts{std::chrono::seconds(60), std::chrono::secon
 
 // Settings last for one transaction, since a pooler such as PgBouncer may run the next one in another session. A commit
 // at level `local` does not wait for synchronous replicas. Any other level is set too, so that reloading the server's
-// configuration cannot lower it.
+// configuration cannot lower it. Only a warning reports that a commit's wait for the replicas was cancelled.
 constexpr const char* kApplySettings =
     "SELECT set_config('idle_in_transaction_session_timeout', $1 || 's', true),"
-    " set_config('lock_timeout', $2 || 's', true),"
+    " set_config('lock_timeout', $2 || 's', true), set_config('client_min_messages', 'warning', true),"
     " set_config('synchronous_commit', CASE WHEN level IN ('off', 'local') THEN 'on' ELSE level END, true)"
     " FROM current_setting('synchronous_commit') AS level";
 
