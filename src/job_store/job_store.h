@@ -74,13 +74,14 @@ class JobStore {
   // Likewise removes the blobs of every job of `dataset` that has ended without a result. Returns the jobs whose blobs
   // may remain since their deletion is unavailable, as it is while a backup locks them.
   std::vector<std::string> delete_cached_blobs(const std::string& dataset);
+  // Drops the tables of the jobs that a restore has removed, and truncates the database's log.
+  void erase_deleted_bytes();
 
  private:
   // Returns the jobs that have blobs and ended without a result, newest first.
   std::vector<proto::JobRecord> list_cached_jobs(const std::string& dataset);
   void delete_blobs(const std::string& job_id, const std::function<bool(const std::string&)>& is_kept);
   void delete_all_blobs(const std::string& job_id);
-  void erase_deleted_bytes();
 
   FencedDatabase database_;
   Catalog catalog_;

@@ -51,6 +51,23 @@ def test_purge_succeeds_during_a_dump(tmp_path):
         wait_for_dropped_table(server, job_id)
 
 
+def test_purge_succeeds_during_a_dump_after_a_restore_has_removed_a_job(tmp_path):
+    with PostgresqlServer() as server, RestorableDeployment(tmp_path, server) as deployment:
+        deployment.start_nodes(make_rows(300))
+        deployment.ingest_rows("a", make_rows(30), partition="day")
+        deployment.back_up_job_store()
+        deployment.count_clustered_rows()
+        deployment.restore_job_store()
+        client = deployment.create_client()
+        client.confirm_restore()
+        # Exceeds the pipe's buffer, so that the dump keeps its locks.
+        server.run_statement("CREATE TABLE padding AS SELECT md5(i::text) FROM generate_series(1, 100000) i")
+        with subprocess.Popen(["pg_dump", server.url], stdout=subprocess.PIPE) as dump:
+            dump.stdout.read(1)
+            run_command("drop-partition", "day", config=deployment.config_path, site="a", purge=True, retry_seconds=1)
+        assert sum(version["row_count"] for version in client.list_versions()) == 300
+
+
 @pytest.mark.xfail(
     strict=True, raises=subprocess.CalledProcessError, reason="pg_dump lists tables before it locks them"
 )

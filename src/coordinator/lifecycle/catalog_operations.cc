@@ -68,7 +68,16 @@ bool JobLifecycle::is_restore_unconfirmed() {
   }
 }
 
-void JobLifecycle::confirm_restore() { restore_detector_->confirm_catalog(); }
+void JobLifecycle::confirm_restore() {
+  restore_detector_->confirm_catalog();
+  try {
+    // Otherwise the next purge must do this, and fails if a backup has locked the tables.
+    store_.erase_deleted_bytes();
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kUnavailable) throw;
+    spdlog::warn("the blobs of the jobs that the restore removed remain until the next purge: {}", error.what());
+  }
+}
 
 std::vector<std::string> JobLifecycle::enforce_revocations(const std::string& dataset, const std::string& site_name,
                                                            const proto::CatalogSite* acknowledged) {
