@@ -63,7 +63,11 @@ class SqliteRestoreDetector final : public RestoreDetector {
   // Returns 0 if the file system does not record it. No program can set it, so a copy of the file has another.
   [[nodiscard]] std::int64_t get_creation_unix_ns() const {
     struct statx status{};
-    if (statx(AT_FDCWD, path_.c_str(), 0, STATX_BTIME, &status) != 0 || (status.stx_mask & STATX_BTIME) == 0) return 0;
+    // A seccomp filter that lacks statx returns EPERM.
+    if (statx(AT_FDCWD, path_.c_str(), 0, STATX_BTIME, &status) != 0 && errno != EPERM && errno != ENOSYS) {
+      check_error_number(errno, "stat", path_);
+    }
+    if ((status.stx_mask & STATX_BTIME) == 0) return 0;
     return status.stx_btime.tv_sec * 1'000'000'000 + status.stx_btime.tv_nsec;
   }
 
@@ -73,10 +77,16 @@ class SqliteRestoreDetector final : public RestoreDetector {
     std::ifstream file(path_);
     if (!file && errno != ENOENT) check_error_number(errno, "open", path_);
     State state;
-    if (file.peek() != kHeader.front()) return file >> state.commit_count ? std::optional(state) : std::nullopt;
     std::string header;
     std::int64_t creation_unix_ns = 0;
-    std::getline(file, header) >> state.commit_count >> state.confirmed_epoch >> creation_unix_ns;
+    const bool has_header = file.peek() == kHeader.front();
+    if (has_header) {
+      std::getline(file, header) >> state.commit_count >> state.confirmed_epoch >> creation_unix_ns;
+    } else {
+      file >> state.commit_count;
+    }
+    if (file.bad()) check_error_number(EIO, "read", path_);
+    if (!has_header) return file ? std::optional(state) : std::nullopt;
     return header == kHeader && creation_unix_ns == get_creation_unix_ns() ? state : State{kCopiedCount};
   }
 

@@ -4,6 +4,8 @@ import pytest
 from fleet import Fleet, make_rows
 from test_restore import RESTORE_MESSAGE, RestorableDeployment, expect_blocked_job
 
+import coreset
+from harness.product import CommandError
 from polling import wait_until
 
 
@@ -37,16 +39,20 @@ def test_lost_job_is_reported_after_an_unfinished_pin_step_and_a_restart(deploym
     deployment.expect_refusal(RESTORE_MESSAGE)
 
 
-@pytest.mark.parametrize("is_last_job_lost", [True, False])
-def test_job_checks_more_epochs_than_one_reply_holds(deployment, is_last_job_lost):
+@pytest.mark.parametrize("is_ninth_job_lost", [True, False])
+def test_job_checks_more_epochs_than_one_reply_holds(deployment, is_ninth_job_lost):
     deployment.stop_node("a")
     for _ in range(9):
         deployment.back_up_job_store()
         deployment.create_client().cancel_job(start_blocked_pin_step(deployment))
         deployment.restart_nodes("main")
-    deployment.restart_nodes("a")
-    if is_last_job_lost:
+    if is_ninth_job_lost:
         deployment.restore_job_store()
+    # The store has the node's last job, so only the second reply can reveal the restore.
+    deployment.create_client().cancel_job(start_blocked_pin_step(deployment))
+    deployment.restart_nodes("main", "a")
+    assert len(list((deployment.directory / "data/b").glob("job1-*"))) >= 10
+    if is_ninth_job_lost:
         deployment.expect_refusal(RESTORE_MESSAGE)
         deployment.create_client().confirm_restore()
     assert deployment.count_clustered_rows() == 300
@@ -77,7 +83,9 @@ def test_lost_site_that_is_retired_after_the_restore_blocks_no_job(deployment, i
         client.retire_site("b")
     client.confirm_restore()
     if not is_retirement_first:
-        deployment.expect_refusal("b ")
+        job_id = client.submit_job(2)["job_id"]
+        wait_until(lambda: [node["node"] for node in client.get_job(job_id)["blocking_nodes"]] == ["b"])
+        client.cancel_job(job_id)
         assert client.wait_for_job(client.submit_job(2, excluded_sites=["b"])["job_id"])["state"] == "done"
         client.retire_site("b")
     deployment.restart_nodes("main")
@@ -138,3 +146,112 @@ def test_job_includes_rows_that_are_accepted_during_its_pin_step(deployment, is_
         client.confirm_restore()
     deployment.restart_nodes("a")
     assert client.wait_for_job(job_id)["result"]["point_count"] == 330
+
+
+def configure_sites(deployment, sites):
+    deployment.write_config(sites)
+    deployment.restart_nodes(*sites, "relay", "main")
+
+
+def ingest_at_node(deployment, node, row_count, **options):
+    coreset.ingest_rows(make_rows(row_count), site=node, config_path=deployment.config_path, **options)
+
+
+def count_rows_unless_blocked(client, **options):
+    """Returns the point_count of a new job, or None as soon as a node blocks it."""
+    job_id = client.submit_job(2, **options)["job_id"]
+    wait_until(lambda: (job := client.get_job(job_id))["state"] == "done" or job["blocking_nodes"])
+    job = client.get_job(job_id)
+    return job["result"]["point_count"] if job["state"] == "done" else None
+
+
+@pytest.fixture
+def three_site_deployment(tmp_path):
+    with RestorableDeployment(tmp_path) as deployment:
+        configure_sites(deployment, "abc")
+        ingest_at_node(deployment, "a", 100, partition="day1")
+        ingest_at_node(deployment, "b", 200, partition="day1")
+        yield deployment
+
+
+def test_replica_of_a_site_that_the_backup_and_the_configuration_lack_blocks_jobs(three_site_deployment):
+    deployment = three_site_deployment
+    deployment.back_up_job_store()
+    ingest_at_node(deployment, "b", 500, replica_of="c")
+    deployment.stop_node("c")
+    configure_sites(deployment, "ab")
+    deployment.restore_job_store()
+    deployment.create_client().confirm_restore()
+    deployment.expect_refusal("b has version=1 of site=c")
+    deployment.write_config("abc")
+    deployment.restart_nodes("main")
+    deployment.run_site_command("site-accept", "b", replica_of="c")
+    configure_sites(deployment, "ab")
+    assert deployment.count_clustered_rows() == 800
+
+
+def test_replica_of_a_site_that_is_retired_again_does_not_keep_its_node_required(three_site_deployment):
+    deployment = three_site_deployment
+    ingest_at_node(deployment, "a", 200, partition="day1", replica_of="b")
+    ingest_at_node(deployment, "c", 50, partition="day1")
+    ingest_at_node(deployment, "b", 50, partition="day1", replica_of="c")
+    deployment.back_up_job_store()
+    ingest_at_node(deployment, "b", 60, partition="day2", replica_of="c")
+    deployment.restore_job_store()
+    client = deployment.create_client()
+    client.retire_site("c")
+    client.confirm_restore()
+    assert deployment.count_clustered_rows() == 300
+    deployment.stop_node("b")
+    assert client.wait_for_job(client.submit_job(2, site_timeout_seconds=60)["job_id"])["result"]["point_count"] == 300
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the nodes of probed sites list their replicas")
+@pytest.mark.parametrize("is_retired", [True, False])
+def test_replica_at_the_node_of_an_excluded_or_retired_site_is_not_omitted(three_site_deployment, is_retired):
+    deployment = three_site_deployment
+    ingest_at_node(deployment, "c", 7, partition="day1")
+    deployment.back_up_job_store()
+    ingest_at_node(deployment, "c", 100, partition="day1", replica_of="a")
+    ingest_at_node(deployment, "c", 30, partition="day2", replica_of="a")
+    deployment.restore_job_store()
+    client = deployment.create_client()
+    if is_retired:
+        client.retire_site("c")
+    client.confirm_restore()
+    assert count_rows_unless_blocked(client, excluded_sites=[] if is_retired else ["c"]) in {None, 330}
+
+
+@pytest.mark.xfail(strict=True, raises=coreset.CoresetError, reason="each node must list its replicas once per dataset")
+def test_replica_serves_the_first_job_of_a_dataset_that_is_newer_than_the_restore(deployment):
+    deployment.back_up_job_store()
+    deployment.restore_job_store()
+    client = deployment.create_client()
+    client.confirm_restore()
+    ingest_at_node(deployment, "a", 100, dataset="new")
+    ingest_at_node(deployment, "b", 200, dataset="new")
+    ingest_at_node(deployment, "a", 200, dataset="new", replica_of="b")
+    deployment.stop_node("b")
+    job_id = client.submit_job(2, dataset="new", site_timeout_seconds=6)["job_id"]
+    assert client.wait_for_job(job_id)["result"]["point_count"] == 300
+
+
+def test_read_error_on_the_commit_file_is_no_evidence_of_a_restore(deployment):
+    commits_path = deployment.sqlite_path.with_name("jobs.sqlite.commits")
+
+    def replace_symlink(target_path):
+        link_path = commits_path.with_name("link")
+        link_path.symlink_to(target_path)
+        link_path.replace(commits_path)
+
+    deployment.stop_node("main")
+    file_path = commits_path.rename(commits_path.with_name("commits"))
+    replace_symlink(file_path)
+    deployment.restart_nodes("main")
+    deployment.run_site_command("site-collect", "a")
+    # A directory can be opened, but not read.
+    replace_symlink(deployment.directory)
+    with pytest.raises(CommandError, match="cannot read"):
+        deployment.run_site_command("site-collect", "a", retry_seconds=0)
+    replace_symlink(file_path)
+    assert deployment.count_clustered_rows() == 300

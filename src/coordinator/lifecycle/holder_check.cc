@@ -27,13 +27,20 @@ bool is_unrecorded(const proto::SiteVersion& reply, const proto::CatalogHolder& 
   return reply.store_id() == holder.version().store_id() || reply.commit_unix_ms() > holder.version().commit_unix_ms();
 }
 
+// Whether the site is retired, and no restore can have undone its return.
+bool is_retirement_verified(const CatalogSnapshot& catalog, const RestoreConfirmation& confirmation,
+                            const std::string& name) {
+  const proto::CatalogSite* site = find_site(catalog, name);
+  return site != nullptr && site->is_retired() &&
+         (confirmation.epoch == 0 || confirmation.verified_holders.contains({.site = name}));
+}
+
 // Adds to the result of locate_sites the retired sites whose return a restore may have undone.
 SiteRegions locate_probed_sites(const ClusterConfig& config, const CatalogSnapshot& catalog,
                                 const RestoreConfirmation& confirmation) {
   SiteRegions sites = locate_all_sites(config, catalog);
   for (const auto& [name, site] : catalog) {
-    if (site->is_retired() && (confirmation.epoch == 0 || confirmation.verified_holders.contains({.site = name})))
-      sites.erase(name);
+    if (is_retirement_verified(catalog, confirmation, name)) sites.erase(name);
   }
   return sites;
 }
@@ -109,10 +116,14 @@ proto::VersionList select_relevant_replies(const ClusterConfig& config, const Ca
                                            const proto::JobParameters& parameters,
                                            const RestoreConfirmation& confirmation, proto::VersionList pinned) {
   const SiteRegions nodes = locate_sites(config, {});
-  SiteRegions sites = locate_probed_sites(config, catalog, confirmation);
-  for (const std::string& name : parameters.excluded_sites()) sites.erase(name);
+  const SiteRegions sites = locate_probed_sites(config, catalog, confirmation);
   google::protobuf::erase_if(*pinned.mutable_versions(), [&](const proto::SiteVersion& reply) {
-    return !is_holder_reachable(nodes, sites, get_holder_key(reply));
+    if (std::ranges::contains(parameters.excluded_sites(), reply.site()) ||
+        is_retirement_verified(catalog, confirmation, reply.site())) {
+      return true;
+    }
+    // A site has no region if its node has left the configuration and the restored catalog lacks its replicas.
+    return sites.contains(reply.site()) && !is_holder_reachable(nodes, sites, get_holder_key(reply));
   });
   return pinned;
 }

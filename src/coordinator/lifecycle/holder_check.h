@@ -27,7 +27,7 @@ namespace coreset {
                                                 const proto::VersionList& versions,
                                                 const RestoreConfirmation& confirmation);
 
-// Omits from `pinned` the sites that make_holder_queries would not probe, and replicas outside their site's region.
+// Omits from `pinned` the sites that are excluded or verifiably retired, and replicas outside their site's region.
 [[nodiscard]] proto::VersionList select_relevant_replies(const ClusterConfig& config, const CatalogSnapshot& catalog,
                                                          const proto::JobParameters& parameters,
                                                          const RestoreConfirmation& confirmation,
