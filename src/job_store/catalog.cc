@@ -91,7 +91,7 @@ class Catalog::DatasetState {
     const auto entry = sites_.find(site);
     for (const proto::Partition& partition : record.partitions()) {
       if (entry != sites_.end() && contains_partition(entry->second->partitions(), partition)) continue;
-      for (const proto::PartitionFile& file : partition.files()) check_file_unclaimed(file, is_binding);
+      for (const proto::PartitionFile& file : partition.files()) check_file_unclaimed(partition, file, is_binding);
     }
     set_claim({site, record.holder()}, schema, record.partitions());
   }
@@ -149,13 +149,14 @@ class Catalog::DatasetState {
     }
   }
 
-  void check_file_unclaimed(const proto::PartitionFile& file,
+  void check_file_unclaimed(const proto::Partition& partition, const proto::PartitionFile& file,
                             const std::function<bool(const Owner&)>& is_binding) const {
     for (auto [entry, end] = file_owners_.equal_range(file.id_file_checksum()); entry != end; ++entry) {
       if (!is_binding(*entry->second)) continue;
       throw Error(ErrorCode::kConflict,
-                  "site={} has the rows and IDs of file={} already; remove them there first, or use --replica-of",
-                  entry->second->first, file.name());
+                  "site={} has the rows and IDs of {} already; remove them there first, or use --replica-of",
+                  entry->second->first,
+                  file.name().empty() ? "a file of partition=" + partition.name() : "file=" + file.name());
     }
   }
 
@@ -253,6 +254,12 @@ ReservedOrders Catalog::get_reserved_orders(const std::string& dataset) {
 
 std::uint64_t Catalog::find_last_reserved_order(const std::string& dataset, const std::string& site) {
   return load_dataset(dataset).find_last_reserved_order(site);
+}
+
+std::uint64_t Catalog::compute_min_order(const std::string& dataset, const std::string& site,
+                                         std::chrono::milliseconds unix_time) {
+  // The time exceeds the orders that a restore has lost, but after a step back not those of interrupted commands.
+  return std::max(static_cast<std::uint64_t>(unix_time.count()), find_last_reserved_order(dataset, site) + 1);
 }
 
 CatalogSnapshot Catalog::get_snapshot(const std::string& dataset) { return load_dataset(dataset).get_snapshot(); }
@@ -373,11 +380,31 @@ void Catalog::reserve_record(const std::string& dataset, const proto::SiteRecord
   for (const proto::Partition& partition : record.partitions()) {
     if (contains_partition(result.partitions(), partition)) *current.add_partitions() = partition;
   }
+  // An acceptance may return partitions that only other holders have.
+  bool returns_other_rows = false;
+  for (const proto::Partition& partition : result.partitions()) {
+    if (!site || partition.row_count() == 0 || contains_partition(site->partitions(), partition) ||
+        contains_partition(record.partitions(), partition)) {
+      continue;
+    }
+    returns_other_rows = true;
+    *current.add_partitions() = partition;
+  }
+  if (returns_other_rows) *current.mutable_schema() = result.schema();
   // Rows that job store version 1 accepted may contradict another site's. Refusing their list would prevent the repair.
   const bool is_first_listing = site && result.version().version() == site->last_unlisted_version();
   const proto::CatalogHolder* holder = site ? find_holder(*site, record.holder()) : nullptr;
   const bool is_lost_record = record.is_acknowledged() && (holder == nullptr || !holder->has_discarded_version());
-  if (!result.is_retired() && !is_first_listing) state.reserve_record(current, is_lost_record);
+  if (result.is_retired() || is_first_listing) return;
+  try {
+    state.reserve_record(current, is_lost_record);
+  } catch (const Error& error) {
+    if (!returns_other_rows || !site->is_retired()) throw;
+    throw Error(error.get_code(),
+                "{}; another holder still has rows of the retired site, so to return the site without them, first run "
+                "`coreset site-collect` at that holder or remove it from the configuration",
+                error.what());
+  }
 }
 
 void Catalog::reserve_version(const std::string& dataset, const proto::SiteRecord& record) {
@@ -435,7 +462,8 @@ void Catalog::record_version(const std::string& dataset, const proto::SiteRecord
   });
 }
 
-void Catalog::accept_version(const std::string& dataset, const proto::SiteRecord& record) {
+void Catalog::accept_version(const std::string& dataset, const proto::SiteRecord& record,
+                             std::chrono::milliseconds unix_time) {
   const DatasetState& state = load_dataset(dataset);
   // At a rebuilt site, the history decides which of the record's partitions need a reservation.
   std::vector<PartitionLifetime> lifetimes;
@@ -446,16 +474,19 @@ void Catalog::accept_version(const std::string& dataset, const proto::SiteRecord
     history.repair_lifetimes(entry, record);
     if (entry.is_rebuilt()) lifetimes = history.load_verified_lifetimes(entry, record);
   });
+  const std::uint64_t min_order = compute_min_order(dataset, record.version().site(), unix_time);
   const auto accept_record = [&](const proto::CatalogSite& site, const HistoryLoader& load_history) {
-    return apply_acceptance(site, record, load_history);
+    return apply_acceptance(site, record, min_order, load_history);
   };
   commit_record(dataset, record, accept_record, lifetimes);
 }
 
-void Catalog::retire_site(const std::string& dataset, const std::string& site, bool should_purge) {
+void Catalog::retire_site(const std::string& dataset, const std::string& site, bool should_purge,
+                          std::chrono::milliseconds unix_time) {
   const std::scoped_lock lock(load_dataset(dataset).get_write_mutex(site));
+  const std::uint64_t min_order = compute_min_order(dataset, site, unix_time);
   const auto retire = [&](const proto::CatalogSite& previous, const HistoryLoader& load_history) {
-    return apply_retirement(previous, should_purge, load_history);
+    return apply_retirement(previous, should_purge, min_order, load_history);
   };
   write_site(dataset, site, retire, {});
   load_dataset(dataset).release_reservations(site);

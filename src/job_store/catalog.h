@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -59,8 +60,13 @@ class Catalog {
   // A version that a restore has lost is compared only with what this leader has recorded. See also apply_record and
   // apply_acceptance. The second also repairs damaged entries.
   void record_version(const std::string& dataset, const proto::SiteRecord& record);
-  void accept_version(const std::string& dataset, const proto::SiteRecord& record);
-  void retire_site(const std::string& dataset, const std::string& site, bool should_purge);
+  void accept_version(const std::string& dataset, const proto::SiteRecord& record,
+                      std::chrono::milliseconds unix_time = {});
+  void retire_site(const std::string& dataset, const std::string& site, bool should_purge,
+                   std::chrono::milliseconds unix_time = {});
+  // Returns a lower bound of the order of a command that starts at `unix_time`.
+  [[nodiscard]] std::uint64_t compute_min_order(const std::string& dataset, const std::string& site,
+                                                std::chrono::milliseconds unix_time);
 
   [[nodiscard]] const FencedDatabase& get_database() const { return database_; }
 

@@ -189,19 +189,30 @@ std::vector<std::string> list_content_keys(const proto::Partition& partition) {
   return keys;
 }
 
-// Returns the name and digest of the contents that `purge_orders` does not cover. The purge of a named partition also
+// Returns the name and digest of the contents that `purge_orders` does not cover. The purge of a partition also
 // covers the appends that had any of its files, as after the conversion of a site to named partitions.
 std::set<std::pair<std::string, std::string>> list_spared_contents(const proto::CatalogSite& site,
+                                                                   const proto::SiteRecord& record,
                                                                    const std::vector<PartitionLifetime>& history,
                                                                    std::map<std::string, std::uint64_t> purge_orders) {
   std::map<std::string, std::uint64_t> content_purge_orders;
+  // A restored `history` lacks the partitions that were added and removed after the backup.
+  std::set<std::pair<std::string_view, std::string_view>> recorded_contents;
   for (const PartitionLifetime& lifetime : history) {
-    const proto::Partition& partition = lifetime.partition;
-    const std::uint64_t order = purge_orders[partition.name()];
-    if (partition.order() >= order || partition.name().starts_with(kUnnamedPrefix) ||
+    recorded_contents.emplace(lifetime.partition.name(), lifetime.partition.digest());
+  }
+  for (const proto::Partition& partition : record.purged()) {
+    if (recorded_contents.contains({partition.name(), partition.digest()}) ||
         contains_partition(site.partitions(), partition)) {
       continue;
     }
+    std::uint64_t& order = content_purge_orders[partition.digest()];
+    order = std::max(order, purge_orders[partition.name()]);
+  }
+  for (const PartitionLifetime& lifetime : history) {
+    const proto::Partition& partition = lifetime.partition;
+    const std::uint64_t order = purge_orders[partition.name()];
+    if (partition.order() >= order || contains_partition(site.partitions(), partition)) continue;
     for (const std::string& key : list_content_keys(partition)) {
       content_purge_orders[key] = std::max(content_purge_orders[key], order);
     }
@@ -236,7 +247,7 @@ void apply_purges(proto::CatalogSite& site, const proto::SiteRecord& record, con
   if (purge_orders.empty()) return;
 
   const std::vector<PartitionLifetime> history = load_history();
-  const auto spared_contents = list_spared_contents(site, history, purge_orders);
+  const auto spared_contents = list_spared_contents(site, record, history, purge_orders);
   const auto is_purged = [&](const proto::Partition& partition) {
     return !is_current(partition) && !spared_contents.contains({partition.name(), partition.digest()});
   };
@@ -315,6 +326,7 @@ proto::CatalogSite undo_retirement(proto::CatalogSite site, const proto::SiteRec
 // Whether a removal that the rebuilt `site` has lost covers `partition`, which `record` has and the site lacks.
 bool is_removed_before_rebuild(const proto::CatalogSite& site, const proto::SiteRecord& record,
                                const std::vector<PartitionLifetime>& history, const proto::Partition& partition) {
+  if (site.repair_order() > 0 && partition.order() >= site.repair_order()) return false;
   auto lifetimes = history | std::views::filter([&](const PartitionLifetime& lifetime) {
                      return lifetime.partition.name() == partition.name();
                    });
@@ -625,24 +637,29 @@ proto::CatalogSite accept_record(const proto::CatalogSite& site, const proto::Si
 }  // namespace
 
 proto::CatalogSite apply_acceptance(const proto::CatalogSite& site, const proto::SiteRecord& record,
-                                    const HistoryLoader& load_history) {
-  if (site.is_retired()) {
-    proto::CatalogSite result = accept_record(undo_retirement(site, record), record, load_history);
-    // The retirement's version has no partitions.
-    if (!result.partitions().empty() && result.version().version() == site.version().version()) {
-      result.mutable_version()->set_version(site.version().version() + 1);
-    }
-    return result;
+                                    std::uint64_t min_order, const HistoryLoader& load_history) {
+  proto::CatalogSite result =
+      accept_record(site.is_retired() ? undo_retirement(site, record) : site, record, load_history);
+  // The retirement's version has no partitions.
+  if (site.is_retired() && !result.partitions().empty() && result.version().version() == site.version().version()) {
+    result.mutable_version()->set_version(site.version().version() + 1);
   }
-  return accept_record(site, record, load_history);
+  if (site.is_rebuilt() && site.repair_order() == 0) result.set_repair_order(std::max(result.order() + 1, min_order));
+  return result;
 }
 
-proto::CatalogSite apply_retirement(const proto::CatalogSite& site, bool should_purge,
+proto::CatalogSite apply_retirement(const proto::CatalogSite& site, bool should_purge, std::uint64_t min_order,
                                     const HistoryLoader& load_history) {
   proto::CatalogSite result = site;
   if (!site.is_retired()) {
     result.set_is_retired(true);
     *result.mutable_retired_partitions() = site.partitions();
+    // An acceptance may have undone a stored removal, which undo_retirement must not apply again.
+    for (proto::Partition& partition : *result.mutable_retired_partitions()) {
+      for (const proto::Removal& removal : site.removals()) {
+        if (is_removed_by(partition, removal)) partition.set_order(removal.order());
+      }
+    }
     *result.mutable_retired_schema() = site.schema();
     result.clear_partitions();
     result.clear_schema();
@@ -654,7 +671,7 @@ proto::CatalogSite apply_retirement(const proto::CatalogSite& site, bool should_
     for (const PartitionLifetime& lifetime : load_history()) add_purged_partition(result, lifetime.partition);
     proto::Removal removal;
     removal.set_is_purge(true);
-    removal.set_order(site.order() + 1);
+    removal.set_order(std::max(site.order() + 1, min_order));
     for (const proto::CatalogHolder& holder : site.holders()) {
       removal.set_order(std::max(removal.order(), get_recorded_order(holder) + 1));
     }

@@ -62,12 +62,14 @@ void check_column_names_applied(const proto::CatalogSite& site, const proto::Sit
 // Returns `site` after an operator has confirmed that `record` is all that the holder has. Changes that the catalog
 // lacks are applied, and partitions that no holder has any more are dropped and revoked. A retired site returns with
 // the partitions that any holder still has. A holder's first acceptance at a rebuilt site accepts no loss.
+// `min_order` is a lower bound of the order of a command that starts now.
 [[nodiscard]] proto::CatalogSite apply_acceptance(const proto::CatalogSite& site, const proto::SiteRecord& record,
-                                                  const HistoryLoader& load_history);
+                                                  std::uint64_t min_order, const HistoryLoader& load_history);
 
-// Returns `site` without partitions, and with all of its versions revoked.
+// Returns `site` without partitions, and with all of its versions revoked. `min_order` is a lower bound of the purge's
+// order.
 [[nodiscard]] proto::CatalogSite apply_retirement(const proto::CatalogSite& site, bool should_purge,
-                                                  const HistoryLoader& load_history);
+                                                  std::uint64_t min_order, const HistoryLoader& load_history);
 
 // Returns the fields of a SiteRetention that depend on no job. `min_order` is a lower bound of its order.
 [[nodiscard]] proto::SiteRetention describe_partitions(const proto::CatalogSite& site, std::uint64_t min_order);

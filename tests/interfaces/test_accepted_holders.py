@@ -1,7 +1,10 @@
 """`site-accept` at the holders of a site that was retired, or whose entry in the catalog was damaged."""
 
 import pytest
-from test_holder_ingests import A, B, damage_catalog, site  # noqa: F401 (a fixture)
+from test_holder_ingests import A, B, C, damage_catalog, site  # noqa: F401 (a fixture)
+from test_holder_purges import make_table
+
+from harness.product import CommandError
 
 # ruff: noqa: F811
 
@@ -106,3 +109,89 @@ def test_restore_of_a_damaged_entry_keeps_dropped_rows_that_another_holder_inges
     site.ingest_rows([B], 20, partition="2")
     restore_and_accept(site, holders)
     assert site.count_job_rows() == 120
+
+
+@each_sequence
+def test_retired_site_returns_with_a_partition_whose_drop_was_undone(site, holders):
+    site.ingest_rows([A], 100, partition="1")
+    site.ingest_rows([A], 20, partition="2")
+    disk_copy = site.copy_disk(A, "copy")
+    site.drop_partition(A, "2")
+    site.fleet.replace_disk(A, disk_copy)
+    site.accept_disk(A)
+    site.ingest_rows([B], 100, partition="1")
+    set_holder_states(site, "cut")
+    site.fleet.run_command("site-retire", site=A)
+    accept_holders(site, holders)
+    set_holder_states(site, "up")
+    assert site.count_job_rows() == 120
+
+
+def retire_without_replica(site):
+    site.fleet.set_node_state(B, "cut")
+    site.fleet.run_command("site-retire", site=A)
+    site.fleet.run_command("site-collect", site=A)
+
+
+@pytest.mark.parametrize(
+    ("column_prefix", "expected_message"), [("x", "rows and IDs of a file of partition=1"), ("y", "columns differ")]
+)
+def test_retired_site_does_not_return_replica_rows_that_conflict(site, column_prefix, expected_message):
+    site.ingest_rows([A, B], make_table(100, "x"), partition="1", id_column="id")
+    retire_without_replica(site)
+    site.fleet.ingest_rows(site=C, source=make_table(100, column_prefix), id_column="id")
+    with pytest.raises(CommandError, match=f"{expected_message}.*site-collect"):
+        site.accept_disk(A)
+    site.fleet.run_command("site-collect", site=B)
+    assert site.accept_disk(A)["site_row_count"] == 0
+    site.fleet.set_node_state(B, "up")
+    assert site.count_job_rows() == 100
+
+
+def test_acceptance_reports_the_returned_rows_of_a_replica(site):
+    site.ingest_rows([A, B], 100, partition="1")
+    retire_without_replica(site)
+    report = site.accept_disk(A)
+    assert (report["accepted"]["row_count"], report["site_row_count"]) == (0, 100)
+
+
+@each_sequence
+@pytest.mark.parametrize(
+    "has_repaired_backup",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the history equals that of a drop"),
+        ),
+    ],
+)
+def test_restore_of_a_repaired_entry_keeps_lost_rows_that_a_new_holder_ingested_again(
+    site, holders, has_repaired_backup
+):
+    site.ingest_rows([A], 100, partition="1")
+    disk_copy = site.copy_disk(A, "copy")
+    site.ingest_rows([A], 20, partition="2")
+    site.fleet.replace_disk(A, disk_copy)
+    site.accept_disk(A)
+    damage_catalog(site.fleet, ["catalog_sites"])
+    site.back_up_job_store()
+    site.accept_disk(A)
+    if has_repaired_backup:
+        site.back_up_job_store()
+    site.ingest_rows([B], 100, partition="1")
+    site.ingest_rows([B], 20, partition="2")
+    restore_and_accept(site, holders)
+    assert site.count_job_rows() == 120
+
+
+@pytest.mark.parametrize("holder", [A, B])
+def test_retirement_purge_covers_an_interrupted_ingest_after_the_site_returns(site, holder):
+    site.ingest_rows([A, B], 100, partition="1")
+    set_holder_states(site, "cut")
+    site.interrupt_ingest(holder, 20, partition="2")
+    site.fleet.run_command("site-retire", site=A, purge=True)
+    site.accept_disk(A)
+    site.ingest_rows([A, B], 30, partition="3")
+    assert site.list_partitions() == {"3": (30, [A, B])}
+    assert not site.has_stored_rows(holder, 20)

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 from fleet import make_rows
+from test_accepted_holders import restore_and_accept
 from test_holder_ingests import A, site  # noqa: F401 (a fixture)
 
 # ruff: noqa: F811
@@ -22,3 +23,43 @@ def test_purge_covers_the_replaced_appends_of_the_same_files(site, tmp_path, pur
     assert site.drop_partition(A, "2", purge=True)["affected_job_ids"] == job_ids[1:]
     assert not any(site.has_stored_rows(A, row_count) for row_count in purged_row_counts)
     assert site.fleet.finish_job(site.fleet.client.rerun_job(job_ids[0]))["rerun"]["is_identical"]
+
+
+def write_files(directory, row_counts):
+    directory.mkdir()
+    for row_count in row_counts:
+        np.save(directory / f"{row_count}.npy", make_rows(row_count))
+    return directory
+
+
+def test_purge_of_an_unnamed_partition_covers_the_replaced_appends_of_its_files(site, tmp_path):
+    for row_count in (100, 20):
+        site.ingest_rows([A], row_count)
+    site.drop_partition(A, "+00000001")
+    job_id = site.run_job()["job_id"]
+    site.ingest_rows([A], write_files(tmp_path / "input", [20, 30]), replace=True)
+    assert site.drop_partition(A, "+00000001", purge=True)["affected_job_ids"] == [job_id]
+    assert not site.has_stored_rows(A, 20)
+
+
+@pytest.mark.parametrize(
+    "row_counts",
+    [
+        [20],
+        pytest.param(
+            [20, 30],
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="only the lost job store had the file checksums"
+            ),
+        ),
+    ],
+)
+def test_purge_of_a_partition_that_the_backup_lacks_covers_the_replaced_appends(site, tmp_path, row_counts):
+    site.ingest_rows([A], 20)
+    job_id = site.run_job()["job_id"]
+    site.back_up_job_store()
+    site.ingest_rows([A], write_files(tmp_path / "input", row_counts), partition="1", replace=True)
+    site.drop_partition(A, "1")
+    restore_and_accept(site, [A])
+    assert site.drop_partition(A, "1", purge=True)["affected_job_ids"] == [job_id]
+    assert not site.has_stored_rows(A, 20)

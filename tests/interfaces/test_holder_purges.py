@@ -173,3 +173,22 @@ def test_retirement_that_reached_no_holder_outlives_a_restore(site):
     site.fleet.set_node_state(A, "cut")
     site.fleet.run_command("site-retire", site=A, purge=True)
     assert count_rows_after_restore(site) == 0
+
+
+@pytest.mark.parametrize(
+    "should_collect",
+    [
+        True,
+        pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="the backup lacks the replica's reservation")),
+    ],
+)
+def test_purge_erases_an_interrupted_first_ingest_that_the_backup_lacks(site, should_collect):
+    site.ingest_rows([A], 20, partition="1")
+    site.back_up_job_store()
+    site.interrupt_ingest(B, 20, partition="1")
+    site.restore_job_store()
+    site.fleet.client.confirm_restore()
+    site.drop_partition(A, "1", purge=True)
+    if should_collect:
+        site.fleet.run_command("site-collect", site=B)
+    wait_until(lambda: not site.has_stored_rows(B, 20))

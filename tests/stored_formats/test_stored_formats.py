@@ -142,3 +142,27 @@ def test_stored_profile_model_and_initial_centers_are_readable(cluster, expected
     assert labels.tolist() == expected["labels"][profile["job_id"]]["label"]
     rerun = client.wait_for_job(client.rerun_job(model.job_id_)["job_id"])
     assert rerun["initial_centers_digest"] == client.get_job(model.job_id_)["initial_centers_digest"]
+
+
+@pytest.mark.parametrize("fixture_directory", ["fixture-3"], indirect=True)
+@pytest.mark.parametrize(
+    "file_count",
+    [
+        1,
+        pytest.param(
+            2,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="job store version 2 has no checksums of files without IDs"
+            ),
+        ),
+    ],
+)
+def test_purge_covers_a_stored_append_without_ids(cluster, expected, tmp_path, file_count):
+    directory = tmp_path / "input"
+    directory.mkdir()
+    for index in range(file_count):
+        np.save(directory / f"{index}.npy", np.float32(1.7e9 + 128 * np.arange(12 + index))[:, None])
+    options = {"site": expected["site"], "dataset": "times", "config_path": cluster.config_path}
+    coreset.ingest_rows(directory, partition="day", replace=True, **options)
+    report = coreset.drop_partitions("day", purge=True, **options)
+    assert report["affected_job_ids"] == [expected["jobs"]["float64-centers"]["job_id"]]

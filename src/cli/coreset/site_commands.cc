@@ -65,14 +65,22 @@ void accept_state(const SiteCommandOptions& options) {
   proto::SiteVersion previous = registry.get_recorded_version().value_or(proto::SiteVersion());
   const proto::SiteVersion accepted = store.accept_state(options.dataset, registry);
   previous.set_site(store.get_site());
+  const proto::SiteRetention retention = registry.get_retention();
+  std::uint64_t site_row_count = 0;
+  for (const proto::Partition& partition : retention.current()) site_row_count += partition.row_count();
   if (options.client.is_json) {
-    fmt::print("{}\n",
-               Json{{"previous", encode_site_version(previous)}, {"accepted", encode_site_version(accepted)}}.dump(2));
+    const Json document{{"previous", encode_site_version(previous)},
+                        {"accepted", encode_site_version(accepted)},
+                        {"site_row_count", site_row_count}};
+    fmt::print("{}\n", document.dump(2));
     return;
   }
   fmt::print("site {}, dataset {}: accepted version {} with {} rows; the record was version {} with {} rows\n",
              store.get_site(), options.dataset, accepted.version(), accepted.row_count(), previous.version(),
              previous.row_count());
+  if (site_row_count != accepted.row_count()) {
+    fmt::print("the site now has {} rows across its holders; `coreset partitions` lists them\n", site_row_count);
+  }
 }
 
 void collect_garbage(const SiteCommandOptions& options) {
