@@ -252,14 +252,11 @@ ReservedOrders Catalog::get_reserved_orders(const std::string& dataset) {
   return load_dataset(dataset).get_reserved_orders();
 }
 
-std::uint64_t Catalog::find_last_reserved_order(const std::string& dataset, const std::string& site) {
-  return load_dataset(dataset).find_last_reserved_order(site);
-}
-
 std::uint64_t Catalog::compute_min_order(const std::string& dataset, const std::string& site,
                                          std::chrono::milliseconds unix_time) {
   // The time exceeds the orders that a restore has lost, but after a step back not those of interrupted commands.
-  return std::max(static_cast<std::uint64_t>(unix_time.count()), find_last_reserved_order(dataset, site) + 1);
+  return std::max(static_cast<std::uint64_t>(unix_time.count()),
+                  load_dataset(dataset).find_last_reserved_order(site) + 1);
 }
 
 CatalogSnapshot Catalog::get_snapshot(const std::string& dataset) { return load_dataset(dataset).get_snapshot(); }

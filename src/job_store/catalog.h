@@ -35,8 +35,6 @@ class Catalog {
   // Includes every write that has returned.
   [[nodiscard]] CatalogSnapshot get_snapshot(const std::string& dataset);
   [[nodiscard]] ReservedOrders get_reserved_orders(const std::string& dataset);
-  // Returns the highest order that any holder of `site` has reserved, or 0.
-  [[nodiscard]] std::uint64_t find_last_reserved_order(const std::string& dataset, const std::string& site);
   // Returns null if the site has no version.
   [[nodiscard]] std::shared_ptr<const proto::CatalogSite> find_site(const std::string& dataset,
                                                                     const std::string& site);

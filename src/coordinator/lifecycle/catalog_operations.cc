@@ -43,7 +43,7 @@ std::vector<std::string> JobLifecycle::record_version(const std::string& dataset
 
 void JobLifecycle::accept_version(const std::string& dataset, const proto::SiteRecord& record) {
   const auto previous = get_catalog().find_site(dataset, record.version().site());
-  get_catalog().accept_version(dataset, record);
+  get_catalog().accept_version(dataset, record, runtime_.get_unix_time());
   spdlog::warn("an operator accepted version={} of dataset={} at site={} (holder={})", record.version().version(),
                dataset, record.version().site(), record.holder());
   enforce_revocations(dataset, record.version().site(), previous.get());
@@ -51,7 +51,7 @@ void JobLifecycle::accept_version(const std::string& dataset, const proto::SiteR
 
 std::vector<std::string> JobLifecycle::retire_site(const std::string& dataset, const std::string& site,
                                                    bool should_purge) {
-  get_catalog().retire_site(dataset, site, should_purge);
+  get_catalog().retire_site(dataset, site, should_purge, runtime_.get_unix_time());
   restore_detector_->record_retirement(dataset, site);
   spdlog::warn("an operator retired site={} from dataset={} (purge={})", site, dataset, should_purge);
   std::vector<std::string> job_ids = enforce_revocations(dataset, site);
@@ -136,9 +136,7 @@ proto::SiteRetention JobLifecycle::get_retention(const std::string& dataset, con
   lock.unlock();
   store_.get_catalog().check_current();
   retention.set_is_restore_unconfirmed(is_restore_unconfirmed());
-  // The time exceeds the orders that a restore has lost, but after a step back not those of interrupted commands.
-  const std::uint64_t min_order = std::max(static_cast<std::uint64_t>(runtime_.get_unix_time().count()),
-                                           get_catalog().find_last_reserved_order(dataset, site_name) + 1);
+  const std::uint64_t min_order = get_catalog().compute_min_order(dataset, site_name, runtime_.get_unix_time());
   retention.MergeFrom(describe_partitions(site ? *site : proto::CatalogSite::default_instance(), min_order));
   if (!site || !site->is_retired() || retention.is_restore_unconfirmed()) return retention;
   retention.clear_job_ids();
