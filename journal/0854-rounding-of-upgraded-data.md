@@ -8,8 +8,7 @@ its coreset had 0.034 of the data's cost. The same file is refused after a new i
 **Cause.** Format 1 has no rounding errors, and a layout without them counted as exact.
 
 **Fix.** The source's type is lost, so a site estimates the errors of rows that format 1 copied from the moments in their index:
-2⁻⁵⁰ of each column's sum of squares. A column that is constant in a segment counts as exact, because that release refused a
-varying column that rounds to one value. From a spacing above 1, values count as merged, which matters to a job of cost 0. Below
+2⁻⁵⁰ of each column's sum of squares. That includes [constant columns](0946-upgraded-constant-column.md). From a spacing above 1, values count as merged, which matters to a job of cost 0. Below
 it, such a job is trusted.
 
 **Tests.** `test_job_is_refused_if_the_unrecorded_rounding_may_exceed_its_clusters`.

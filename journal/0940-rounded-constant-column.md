@@ -8,12 +8,10 @@ nanoseconds, 2,005 of 3,000 labels differed from those of `assign`. The coreset 
 **Cause.** The rounding check omitted each column's mean error as a mere translation, but nothing translated the results back.
 `solve`, a fit in the process and `assign` on later rows had the same omission.
 
-**Fix.** A mean error that is most of a column's squared error is added to the centers and the downloaded coreset, or to
-`feature_mean`. Any other now counts in the check. Stored centers describe the source rows, so a warm start and `recluster` subtract
-the offsets, and in `assign` each site subtracts its own. The meter sums differences from the first row's errors, and a scatter
-within the sums' cancellation error counts as 0; otherwise that noise refuses a constant in nanoseconds.
+**Fix.** The check counts the whole squared error, so such a job is refused with the column's name. Only cosine on raw vectors still
+omits the mean. Adding the mean error to the results was tried first, and [undone](0945-rounding-offsets-changed-results.md).
 
 **Test.** `tests/interfaces/test_rounding_offsets.py`.
 
-**Cost.** Such a job's downloaded coreset is float64, and twice as large. It stores one more blob of d values. Parquet output has
-format 4. Rows from `--allow-precision-loss` or release 0.1.0 have no recorded errors, and are not corrected.
+**Cost.** Such a column must be omitted or translated, or ingested with `--allow-precision-loss`. The check is a worst-case bound: at
+ε = 0.05 it refuses a mean error above 1/80 of the rows' distance to their centers, which adds far less than ε to those centers' cost.

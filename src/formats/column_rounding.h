@@ -5,7 +5,6 @@
 #include <cstddef>
 #include <optional>
 #include <span>
-#include <vector>
 
 namespace coreset {
 
@@ -35,30 +34,25 @@ struct ColumnRounding {
     return has_merged_values ? cancellation_error : 0;
   }
 
-  // Returns the column's rounding offset: the mean error if it is most of the squared error, as in a constant column,
-  // and otherwise 0. Adding it to a result converts that from the rounded rows to the source rows.
-  [[nodiscard]] double compute_offset(double total_weight) const {
-    return 2 * compute_scatter(total_weight) < squared_error_sum ? error_sum / total_weight : 0;
-  }
-
-  // Returns the weighted sum of the errors' squared differences from compute_offset().
-  [[nodiscard]] double compute_residual_error(double total_weight) const {
-    return compute_offset(total_weight) == 0 ? squared_error_sum : compute_scatter(total_weight);
+  // For callers whose results a translation by the mean error does not change.
+  void remove_mean_error(double total_weight) {
+    squared_error_sum = compute_scatter(total_weight);
+    error_sum = 0;
   }
 };
 
-// Returns a bound, by the triangle inequality, on how much rounding errors of that scatter can change `cost`.
-inline double bound_cost_change(double error_scatter, double cost) {
-  return 2 * std::sqrt(error_scatter * cost) + error_scatter;
+// Returns a bound, by the triangle inequality, on how much rounding errors with `squared_error_sum` can change `cost`.
+inline double bound_cost_change(double squared_error_sum, double cost) {
+  return 2 * std::sqrt(squared_error_sum * cost) + squared_error_sum;
 }
 
 // Returns the column with the largest rounding error if `cost`, the weighted sum of the rounded rows' squared distances
 // to their centers, may differ from that of the source rows by more than `max_relative_error`. `deviations` holds the
 // columns' standard deviations if the rows were standardized, and is otherwise empty.
 //
-// The caller adds choose_rounding_offsets() to its result, so those are left out. A cost of 0 is right unless distinct
-// values were merged.
-inline std::optional<std::size_t> find_unresolved_column(std::span<const ColumnRounding> rounding, double total_weight,
+// A column's mean error counts too: it translates the centers and the coreset against the source rows. A cost of 0 is
+// right unless distinct values were merged.
+inline std::optional<std::size_t> find_unresolved_column(std::span<const ColumnRounding> rounding,
                                                          std::span<const double> deviations, double cost,
                                                          double max_relative_error) {
   double total_error = 0;
@@ -71,7 +65,7 @@ inline std::optional<std::size_t> find_unresolved_column(std::span<const ColumnR
       if (column.has_merged_values) return index;
       continue;
     }
-    const double error = column.compute_residual_error(total_weight) / (deviation * deviation);
+    const double error = column.squared_error_sum / (deviation * deviation);
     total_error += error;
     if (error > max_error) {
       max_error = error;
@@ -79,21 +73,6 @@ inline std::optional<std::size_t> find_unresolved_column(std::span<const ColumnR
     }
   }
   return bound_cost_change(total_error, cost) > max_relative_error * cost ? worst_index : std::nullopt;
-}
-
-// Returns each column's rounding offset for centers that have `cost` on the rounded rows, or none if they are
-// negligible. Centers with a cost of 0 remain rows: only a column whose errors are all equal has an offset.
-inline std::vector<double> choose_rounding_offsets(std::span<const ColumnRounding> rounding, double total_weight,
-                                                   std::optional<double> cost = std::nullopt) {
-  constexpr double kNegligibleCostChange = 1e-3;  // A tenth of the least epsilon.
-  std::vector<double> offsets;
-  double offset_cost = 0;
-  for (const ColumnRounding& column : rounding) {
-    offsets.push_back(cost == 0 && column.compute_scatter(total_weight) > 0 ? 0 : column.compute_offset(total_weight));
-    offset_cost += total_weight * offsets.back() * offsets.back();
-  }
-  if (bound_cost_change(offset_cost, cost.value_or(0)) <= kNegligibleCostChange * cost.value_or(0)) offsets.clear();
-  return offsets;
 }
 
 }  // namespace coreset

@@ -30,7 +30,7 @@ bool is_refused(const std::function<double(double)>& make_value, int row_count =
     cost += values[0] * values[0] + difference * (rounded[1] - means[cluster]);
   }
   const std::optional<std::size_t> column =
-      find_unresolved_column(meter.get_column_rounding(), row_count, {}, cost, 0.025);
+      find_unresolved_column(meter.get_column_rounding(), {}, cost, 0.025);
   EXPECT_EQ(column.value_or(1), 1);
   return column.has_value();
 }
@@ -40,7 +40,7 @@ bool is_zero_cost_refused(std::initializer_list<double> values) {
   RoundingMeter meter(1);
   for (const double value : values)
     meter.add_row(std::array{static_cast<float>(value)}, std::array{value - static_cast<float>(value)}, 1);
-  return find_unresolved_column(meter.get_column_rounding(), static_cast<double>(values.size()), {}, 0, 0.025)
+  return find_unresolved_column(meter.get_column_rounding(), {}, 0, 0.025)
       .has_value();
 }
 
@@ -54,9 +54,13 @@ TEST(RoundingMeterTest, OrdinaryColumnsAreAccepted) {
   EXPECT_FALSE(is_refused([](double uniform) { return 1.7e9 + 86'400 * uniform; }));
   EXPECT_FALSE(is_refused([](double uniform) { return std::round(1.7e12 + 86'400e3 * uniform); }));
   EXPECT_FALSE(is_refused([](double uniform) { return 1.7e9 + 86'401 * std::floor(7 * uniform); }));
-  EXPECT_FALSE(is_refused([](double /*uniform*/) { return 1.7e9 + 0.1; }));
   EXPECT_FALSE(is_refused([](double uniform) { return std::floor(10 * uniform) / 10; }));
   EXPECT_FALSE(is_refused([](double uniform) { return 1e-30 * uniform; }));
+}
+
+TEST(RoundingMeterTest, ConstantColumnIsRefusedOnlyIfItsErrorIsLarge) {
+  EXPECT_TRUE(is_refused([](double /*uniform*/) { return 1.7e9 + 0.1; }));
+  EXPECT_FALSE(is_refused([](double /*uniform*/) { return 1.7e9 + 0.001; }));
 }
 
 TEST(RoundingMeterTest, Float64NoiseAroundAConstantIsAccepted) {

@@ -119,19 +119,19 @@ void solve_transformed_rows(BasicMatrixView<const T> rows, const FitOptions& opt
     return std::inner_product(costs.begin(), costs.end(), weights.begin(), 0.0);
   };
   double cost = label_rows();
-  const std::vector<ColumnRounding> rounding = meter.get_column_rounding();
-  const double total_weight = std::accumulate(weights.begin(), weights.end(), 0.0);
+  std::vector<ColumnRounding> rounding = meter.get_column_rounding();
+  if (options.is_cosine) {
+    // As in a job: the mean error turns a vector by at most 2^-24.
+    const double total_weight = std::accumulate(weights.begin(), weights.end(), 0.0);
+    for (ColumnRounding& column : rounding) column.remove_mean_error(total_weight);
+  }
   const bool is_exact_fit = restore_exact_centers(rows, weights, labels, centers);
-  std::vector<double> offsets;
-  if (!is_exact_fit && !options.is_cosine) offsets = choose_rounding_offsets(rounding, total_weight, cost);
-  translate_rows(centers, offsets, 1);
-  if (is_exact_fit || !offsets.empty()) cost = label_rows();
+  if (is_exact_fit) cost = label_rows();
   fit.cluster_weights.resize(centers.get_row_count());
   for (std::size_t row = 0; row < rows.row_count; ++row) fit.cluster_weights[labels[row]] += weights[row];
   fit.cost = options.is_cosine ? cost / 2 : cost;
-  const auto column = options.max_rounding_error.and_then([&](double max_error) {
-    return find_unresolved_column(rounding, total_weight, {}, is_exact_fit ? 0 : cost, max_error);
-  });
+  const auto column = options.max_rounding_error.and_then(
+      [&](double max_error) { return find_unresolved_column(rounding, {}, is_exact_fit ? 0 : cost, max_error); });
   if (column) {
     throw Error(
         ErrorCode::kInvalidArgument,

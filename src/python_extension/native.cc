@@ -171,9 +171,11 @@ void bind_reader(nb::module_& module) {
     });
   });
   nb::class_<ColumnRounding>(module, "ColumnRounding").def(nb::init<double, double, bool>());
-  module.def("find_unresolved_column", [](const std::vector<ColumnRounding>& rounding, double total_weight,
+  module.def("find_unresolved_column", [](std::vector<ColumnRounding> rounding, double total_weight,
                                           const std::vector<double>& deviations, double cost, double max_error) {
-    return find_unresolved_column(rounding, total_weight, deviations, cost, max_error);
+    // These are errors of rounding to float64. Prediction has the same mean error, so that changes no distance.
+    for (ColumnRounding& column : rounding) column.remove_mean_error(total_weight);
+    return find_unresolved_column(rounding, deviations, cost, max_error);
   });
   module.def("precedes_naturally", &precedes_naturally);
 }

@@ -7,14 +7,11 @@
 #include <limits>
 #include <numeric>
 #include <optional>
-#include <utility>
 
 #include "algorithm/analytics/label_summary.h"
-#include "algorithm/analytics/original_units.h"
 #include "base/hash.h"
 #include "base/matrix_operations.h"
 #include "model/predictor.h"
-#include "sample_index/index_format.h"
 #include "site/row_scan.h"
 
 namespace coreset {
@@ -24,37 +21,15 @@ namespace {
 constexpr std::size_t kMinBatchRowCount = 8192;
 constexpr std::size_t kMaxBatchValueCount = std::size_t{8} << 20;
 
-// Returns the offsets of the snapshot's own rows, which may differ from those of the job that computed the centers.
-std::vector<double> compute_rounding_offsets(const Snapshot& snapshot, std::span<const ColumnRounding> rounding) {
-  if (rounding.empty()) return {};
-  double total_weight = 0;
-  for (const SnapshotSegment& segment : snapshot.list_segments()) {
-    const SegmentSummary summary = decode_summary(segment.summary);
-    total_weight += summary.inliers.weight + summary.outliers.weight;
-  }
-  return choose_rounding_offsets(rounding, total_weight);
-}
-
-// Returns the model that gives a rounded row the label and distance that the job's model gives row + offsets.
-Model make_model(Float64Matrix centers, const proto::RowTransform& transform, std::span<const double> offsets) {
-  std::vector<double> means(std::from_range, transform.means());
-  std::ranges::transform(means, offsets, means.begin(), std::minus());
-  if (means.empty() && !transform.should_normalize()) translate_rows(centers, offsets, -1);
-  return {.centers = std::move(centers),
-          .transform = {.means = std::move(means),
-                        .scales = {std::from_range, transform.scales()},
-                        .is_cosine = transform.should_normalize(),
-                        .skips_zero_vectors = true}};
-}
-
 // Labels rows with one job's centers, in that job's units.
 class Labeler {
  public:
-  Labeler(const proto::JobSetup& setup, const proto::RowTransform& transform, std::string_view centers, bool is_float64,
-          std::span<const double> offsets)
-      : predictor_(make_model(parse_as_float64(centers, is_float64, setup.dimension(), "centers"), transform, offsets)),
-        offsets_(offsets),
-        last_costs_(get_center_count(), -1) {}
+  Labeler(const proto::JobSetup& setup, const proto::RowTransform& transform, std::string_view centers, bool is_float64)
+      : predictor_({.centers = parse_as_float64(centers, is_float64, setup.dimension(), "centers"),
+                    .transform = {.means = {std::from_range, transform.means()},
+                                  .scales = {std::from_range, transform.scales()},
+                                  .is_cosine = transform.should_normalize(),
+                                  .skips_zero_vectors = true}}) {}
 
   [[nodiscard]] int get_center_count() const {
     return static_cast<int>(predictor_.get_model().centers.get_row_count());
@@ -70,7 +45,7 @@ class Labeler {
   // Fills the labels and distances of `output`, and adds the rows to `summary`. Batch sizes depend on the holder's
   // files, so `summary` must not depend on them.
   void label_batch(const RowBatch& batch, std::uint64_t first_row_index, LabelBatch& output,
-                   proto::LabelSummary& summary) {
+                   proto::LabelSummary& summary) const {
     Buffer<double> costs(batch.rows.get_row_count());
     label_rows(batch.rows, output.labels, costs);
     const bool is_cosine = predictor_.get_model().transform.is_cosine;
@@ -79,8 +54,6 @@ class Labeler {
     for (std::size_t row = 0; row < costs.size(); ++row) {
       const std::int32_t label = output.labels[row];
       if (label == kNoLabel) continue;
-      const double last_cost = std::exchange(last_costs_[label], costs[row]);
-      has_uniform_costs_ &= last_cost < 0 || last_cost == costs[row];
       const double weight = batch.weights.empty() ? 1 : batch.weights[row];
       output.distances[row] = static_cast<float>(is_cosine ? costs[row] : std::sqrt(costs[row]));
       ++(*summary.mutable_cluster_sizes())[label];
@@ -94,30 +67,21 @@ class Labeler {
   }
 
   // Whether every row of `summary` is a center. Standardized centers are rounded to float32 and the rows are not, so
-  // the cost of such rows is that rounding error instead of 0. Rounding offsets that the centers lack give all copies
-  // of a row one cost.
+  // the cost of such rows is that rounding error instead of 0.
   [[nodiscard]] bool is_exact_fit(const proto::LabelSummary& summary) const {
     constexpr double kRelativeError = 2 * std::numeric_limits<float>::epsilon();
     const auto& model = predictor_.get_model();
-    const std::vector<double>& scales = model.transform.scales;
-    double squared_offset = 0;
-    for (std::size_t column = 0; has_uniform_costs_ && column < offsets_.size(); ++column)
-      squared_offset += std::pow(offsets_[column] / (scales.empty() ? 1 : scales[column]), 2);
-    double max_cost = 0;
+    if (model.transform.scales.empty()) return summary.cost() == 0;
+    double square_sum = 0;
     for (int label = 0; label < get_center_count(); ++label) {
-      const std::span<const double> center = model.centers.get_row(label);
-      const double norm = std::sqrt(std::inner_product(center.begin(), center.end(), center.begin(), 0.0));
-      const double max_distance = (scales.empty() ? 0 : kRelativeError * norm) + 2 * std::sqrt(squared_offset);
-      max_cost += summary.cluster_weights(label) * max_distance * max_distance;
+      for (const double value : model.centers.get_row(label))
+        square_sum += summary.cluster_weights(label) * value * value;
     }
-    return summary.cost() <= max_cost;
+    return summary.cost() <= kRelativeError * kRelativeError * square_sum;
   }
 
  private:
   Predictor predictor_;
-  std::span<const double> offsets_;
-  std::vector<double> last_costs_;  // Of each cluster's latest row, or -1.
-  bool has_uniform_costs_ = true;   // Whether all rows of each cluster had one cost.
 };
 
 // Divides consecutive batches at the ends of the input files, and adds each row's file, index in it and ID.
@@ -149,15 +113,13 @@ class FileSplitter {
   LabelBatch part_;
 };
 
-// As in a clustering job, the rounding offsets are corrected, and so left out.
-double compute_rounding_cost(std::span<const ColumnRounding> columns, const proto::RowTransform& transform,
-                             double total_weight) {
+double compute_rounding_cost(std::span<const ColumnRounding> columns, const proto::RowTransform& transform) {
   // Rounding turns a raw vector by at most 2^-24, which is the precision of the labels' distances.
-  if (total_weight == 0 || (transform.should_normalize() && transform.scales().empty())) return 0;
+  if (transform.should_normalize() && transform.scales().empty()) return 0;
   double cost = 0;
   for (std::size_t index = 0; index < columns.size(); ++index) {
     const double scale = transform.scales().empty() ? 1 : transform.scales(static_cast<int>(index));
-    cost += columns[index].compute_residual_error(total_weight) / (scale * scale);
+    cost += columns[index].squared_error_sum / (scale * scale);
   }
   // The mean squared length of standardized rows is their dimension, and a cosine distance is half a squared one.
   return transform.should_normalize() ? cost / (2 * transform.scales_size()) : cost;
@@ -168,11 +130,7 @@ double compute_rounding_cost(std::span<const ColumnRounding> columns, const prot
 proto::LabelSummary label_rows(const Snapshot& snapshot, const LabelingTask& task, const LabelDirectory& directory,
                                const std::stop_token& stop_token) {
   const proto::AssignCenters& centers = task.centers;
-  const std::vector<ColumnRounding> rounding = snapshot.get_column_rounding();
-  const std::vector<double> offsets = compute_rounding_offsets(snapshot, rounding);
-  check_argument(offsets.empty() || offsets.size() == task.setup.dimension(),
-                 "cannot label rows of dimension={}, expected {}", offsets.size(), task.setup.dimension());
-  Labeler labeler(task.setup, task.transform, centers.centers(), task.setup.has_float64_centers(), offsets);
+  const Labeler labeler(task.setup, task.transform, centers.centers(), task.setup.has_float64_centers());
   proto::LabelSummary summary;
   summary.mutable_cluster_sizes()->resize(labeler.get_center_count(), 0);
   summary.mutable_cluster_weights()->resize(labeler.get_center_count(), 0);
@@ -181,7 +139,7 @@ proto::LabelSummary label_rows(const Snapshot& snapshot, const LabelingTask& tas
   MoveCounter moves(labeler.get_center_count());
   if (centers.has_previous_transform()) {
     previous_labeler.emplace(task.setup, centers.previous_transform(), centers.previous_centers(),
-                             centers.has_float64_previous_centers(), offsets);
+                             centers.has_float64_previous_centers());
     check_argument(previous_labeler->get_center_count() <= labeler.get_center_count(),
                    "the comparison job has center_count={}, expected at most {}", previous_labeler->get_center_count(),
                    labeler.get_center_count());
@@ -210,10 +168,10 @@ proto::LabelSummary label_rows(const Snapshot& snapshot, const LabelingTask& tas
     throw Error(ErrorCode::kCancelled, "job_id={} was cancelled", task.job_id);
   }
   summary.set_cost(std::accumulate(summary.cluster_costs().begin(), summary.cluster_costs().end(), 0.0));
-  const double total_weight = std::accumulate(summary.cluster_weights().begin(), summary.cluster_weights().end(), 0.0);
   // As in a clustering job, an exact fit is right unless distinct values were merged.
+  const std::vector<ColumnRounding> rounding = snapshot.get_column_rounding();
   if (!labeler.is_exact_fit(summary) || std::ranges::any_of(rounding, &ColumnRounding::has_merged_values))
-    summary.set_rounding_cost(compute_rounding_cost(rounding, task.transform, total_weight));
+    summary.set_rounding_cost(compute_rounding_cost(rounding, task.transform));
   if (previous_labeler) *summary.mutable_moves() = moves.get_moves();
   return summary;
 }

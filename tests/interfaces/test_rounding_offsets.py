@@ -1,11 +1,11 @@
-"""Results describe the source rows if float32 rounds all values of a column by about the same amount."""
+"""If float32 rounds all values of a column by about the same amount, a result is accurate or refused."""
 
 import numpy as np
 import pandas as pd
 import pytest
 
 import coreset
-from harness.product import run_command
+from harness.product import CommandError, run_command
 
 DATE, SECONDS, NANOSECONDS = 20300131, 1800000033, 1800000003333333333
 
@@ -16,78 +16,129 @@ def make_frame(snapshot, row_count=3000):
     return pd.DataFrame(rows, columns=["x", "y"]).assign(snapshot=snapshot)
 
 
-def compute_costs(rows, centers):
-    return ((np.asarray(rows, np.float64)[:, None] - centers) ** 2).sum(axis=2).min(axis=1)
+@pytest.fixture
+def cluster():
+    with coreset.LocalCluster(site_count=1, region_count=1, thread_count=2) as cluster:
+        yield cluster
+
+
+def replace_rows(cluster, rows, **options):
+    site = {"site": cluster.site_names[0], "config_path": cluster.config_path}
+    coreset.ingest_rows(rows, partition="current", replace=True, **site, **options)
+
+
+def finish_job(cluster, job):
+    return cluster.client.fetch_output(cluster.client.wait_for_job(job["job_id"])["job_id"])
 
 
 @pytest.mark.parametrize("options", [{}, {"standardize": True}, {"standardize": True, "metric": "cosine"}], ids=str)
-@pytest.mark.parametrize("value", [DATE, SECONDS, NANOSECONDS, NANOSECONDS + 7_654_321_987])
-def test_constant_column_changes_no_cost_or_label(tmp_path, value, options):
-    frame, path = make_frame(value), tmp_path / "rows.parquet"
-    frame.to_parquet(path)
-    model = coreset.CoresetKMeans(3, thread_count=2, **options).fit(path)
-    expected_cost = pytest.approx(coreset.CoresetKMeans(3, **options).fit(frame[["x", "y"]]).inertia_, rel=0.01)
-    assert model.inertia_ == expected_cost
-    assert -model.score(path) == expected_cost
-    np.testing.assert_array_equal(model.predict(frame), model.labels_)
-    for rows in (model.cluster_centers_, model.coreset_points_):
-        np.testing.assert_allclose(rows[:, 2].astype(float), 0 if options else float(value), rtol=0, atol=0.1)
-
-
-def test_weighted_constant_column_changes_no_cost(tmp_path):
-    frame, path = make_frame(NANOSECONDS, 100_000), tmp_path / "rows.parquet"
-    frame["spend"] = np.random.default_rng(1).choice([0.1, 0.7, 19.99], len(frame))
-    frame.to_parquet(path)
-    model = coreset.CoresetKMeans(3, thread_count=2).fit(path, weight_column="spend")
-    for cost in (model.inertia_, -model.score(path, weight_column="spend")):
-        assert cost == pytest.approx(2 * frame["spend"].sum(), rel=0.03)
+@pytest.mark.parametrize("value", [DATE, SECONDS, NANOSECONDS])
+def test_job_is_refused_if_a_constant_column_would_shift_its_results(tmp_path, value, options):
+    make_frame(value).to_parquet(tmp_path / "rows.parquet")
+    with pytest.raises(coreset.InvalidArgumentError, match='float32 rounds column="snapshot"'):
+        coreset.CoresetKMeans(3, thread_count=2, **options).fit(tmp_path / "rows.parquet")
 
 
 @pytest.mark.parametrize(
-    "snapshot", [SECONDS + np.arange(3000) % 7 / 1000, SECONDS + np.arange(3000) % 3 * 86400], ids=["jitter", "days"]
+    ("value", "scale", "options"),
+    [
+        (0.1, 1, {}),
+        (0.1, 1, {"standardize": True}),
+        (DATE + 1, 1, {}),
+        (DATE, 1e3, {}),
+        (DATE, 50, {"metric": "cosine"}),
+    ],
+    ids=str,
 )
-def test_every_output_has_the_source_values(tmp_path, snapshot):
-    frame = make_frame(snapshot)
-    means = frame.groupby(frame.index % 3).mean()
-    expected_cost = pytest.approx(compute_costs(frame, means.to_numpy()).sum(), rel=0.01)
-    with coreset.LocalCluster(site_count=1, region_count=1, thread_count=2) as cluster:
-        client, site = cluster.client, {"site": cluster.site_names[0], "config_path": cluster.config_path}
-
-        def finish_job(job):
-            return client.fetch_output(client.wait_for_job(job["job_id"])["job_id"])
-
-        coreset.ingest_rows(frame, **site)
-        first = finish_job(client.submit_job(3, initial_centers=means))
-        job_id = first.report["job_id"]
-        warm = finish_job(client.submit_job(3, seed=1, warm_start_job_id=job_id))
-        reclustered = finish_job(client.recluster_job(job_id, 3, warm_start_job_id=job_id))
-        for output in (first, warm, reclustered):
-            assert compute_costs(frame, output.centers).sum() == expected_cost
-            assert compute_costs(output.coreset_points, means.to_numpy()) @ output.coreset_weights == expected_cost
-            assert max(output.report["drift"]["distances"]) < 0.1
-
-        later_frame = make_frame(snapshot + 5)
-        coreset.ingest_rows(later_frame, dataset="later", **site)
-        later_cost = finish_job(client.assign_labels(job_id, dataset="later")).report["exact_cost"]
-        assert later_cost == pytest.approx(compute_costs(later_frame, first.centers).sum(), rel=1e-4)
-
-        run_command("fetch", job_id, config=cluster.config_path, output_directory=tmp_path, format="parquet")
-    points = np.stack(pd.read_parquet(tmp_path / "coreset.parquet")["vector"])
-    np.testing.assert_array_equal(points, first.coreset_points)
+def test_negligible_mean_error_is_accepted(tmp_path, value, scale, options):
+    frame, path = make_frame(value) * [scale, scale, 1], tmp_path / "rows.parquet"
+    frame.to_parquet(path)
+    model = coreset.CoresetKMeans(3, thread_count=2, **options).fit(path)
+    assert -model.score(path) == pytest.approx(model.inertia_, rel=1e-3)
+    np.testing.assert_array_equal(model.predict(frame), model.labels_)
 
 
-def test_negligible_offset_leaves_the_coreset_float32(tmp_path):
-    make_frame(0.1).to_parquet(tmp_path / "rows.parquet")
-    assert coreset.CoresetKMeans(3, thread_count=2).fit(tmp_path / "rows.parquet").coreset_points_.dtype == np.float32
+def test_assign_is_refused_if_a_constant_column_would_shift_its_cost(cluster):
+    replace_rows(cluster, make_frame(DATE + 1))
+    job_id = finish_job(cluster, cluster.client.submit_job(3)).report["job_id"]
+    replace_rows(cluster, make_frame(DATE), dataset="later")
+    with pytest.raises(coreset.CoresetError, match="rounding the rows to float32"):
+        finish_job(cluster, cluster.client.assign_labels(job_id, dataset="later"))
 
 
-def test_local_solvers_return_the_source_values(tmp_path):
-    values = [1200000033, 1500000033, SECONDS]
-    rows = make_frame(np.tile(values, 1000)).to_numpy()
+def test_local_solvers_refuse_a_large_mean_error(tmp_path):
+    rows = make_frame(np.tile([1200000033, 1500000033, SECONDS], 1000)).to_numpy()
     np.save(tmp_path / "rows.npy", rows)
-    run_command("solve", points=tmp_path / "rows.npy", k=3, output=tmp_path / "centers.npy")
-    for centers in (np.load(tmp_path / "centers.npy"), coreset.CoresetKMeans(3).fit(rows).cluster_centers_):
-        np.testing.assert_allclose(np.sort(centers[:, 2]), values, rtol=0, atol=1e-3)
+    with pytest.raises(CommandError, match="float32 cannot resolve"):
+        run_command("solve", points=tmp_path / "rows.npy", k=3, output=tmp_path / "centers.npy")
+    with pytest.raises(coreset.InvalidArgumentError, match="float32 cannot resolve"):
+        coreset.CoresetKMeans(3).fit(rows)
+
+
+@pytest.mark.parametrize("value", [DATE, SECONDS, NANOSECONDS])
+def test_fit_in_memory_returns_the_source_value_of_a_constant_column(value):
+    assert coreset.CoresetKMeans(3).fit(make_frame(value)).cluster_centers_[:, 2].tolist() == [float(value)] * 3
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        make_frame(np.where(np.arange(3000) % 10 > 0, 9.99, 0)),
+        make_frame(DATE) * [1e4, 1e4, 1],
+        np.tile([[9.99], [19.99], [9.99], [0]], (100, 1)),
+    ],
+    ids=["price", "date", "exact_fit"],
+)
+def test_warm_start_on_the_same_rows_changes_no_center(cluster, rows):
+    replace_rows(cluster, rows)
+    first = finish_job(cluster, cluster.client.submit_job(3))
+    warm = finish_job(cluster, cluster.client.submit_job(3, warm_start_job_id=first.report["job_id"]))
+    np.testing.assert_array_equal(warm.centers, first.centers)
+
+
+@pytest.mark.parametrize(
+    "scale",
+    [
+        100,
+        pytest.param(
+            1, marks=pytest.mark.xfail(strict=True, raises=coreset.CoresetError, reason="no digest covers the errors")
+        ),
+    ],
+)
+def test_replacement_with_equal_float32_values_changes_no_earlier_job(cluster, scale):
+    replace_rows(cluster, make_frame(DATE + 1) * [scale, scale, 1])
+    job_id = finish_job(cluster, cluster.client.submit_job(3)).report["job_id"]
+    expected_cost = finish_job(cluster, cluster.client.assign_labels(job_id)).report["exact_cost"]
+    replace_rows(cluster, make_frame(DATE + 2) * [scale, scale, 1])
+    assert finish_job(cluster, cluster.client.assign_labels(job_id)).report["exact_cost"] == expected_cost
+    assert finish_job(cluster, cluster.client.rerun_job(job_id)).report["rerun"]["is_identical"]
+
+
+def test_digest_does_not_depend_on_the_division_of_weighted_rows_into_files(cluster, tmp_path):
+    generator = np.random.default_rng(0)
+    frame = make_frame(DATE) * [100, 100, 1]
+    frame["price"] = np.where(generator.random(len(frame)) < 0.8, 19.99, 0)
+    frame["spend"] = generator.random(len(frame)) + 0.1
+    digests = []
+    for file_count in (1, 7):
+        directory = tmp_path / str(file_count)
+        directory.mkdir()
+        for index, row_indexes in enumerate(np.array_split(np.arange(len(frame)), file_count)):
+            frame.iloc[row_indexes].to_parquet(directory / f"{index}.parquet", index=False)
+        replace_rows(cluster, directory, weight_column="spend")
+        digests.append(finish_job(cluster, cluster.client.submit_job(3)).report["digest"])
+    assert digests[0] == digests[1]
+
+
+@pytest.mark.parametrize(
+    "file_count", [1, pytest.param(3, marks=pytest.mark.xfail(strict=True, reason="merged values are sought per file"))]
+)
+def test_cost_of_zero_is_refused_if_rounding_merged_values(tmp_path, file_count):
+    rows = np.c_[np.arange(900) % 2, np.repeat([20300111, 20300112, 20300113], 300)]
+    for index, file_rows in enumerate(np.split(rows, file_count)):
+        np.save(tmp_path / f"{index}.npy", file_rows)
+    with pytest.raises(coreset.InvalidArgumentError, match="float32 rounds"):
+        coreset.CoresetKMeans(6, thread_count=2).fit(tmp_path)
 
 
 @pytest.mark.parametrize("standardize", [False, True])

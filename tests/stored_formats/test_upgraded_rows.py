@@ -3,6 +3,7 @@
 skipped        make_skipped_rows(), with --skip-invalid-rows
 times          make_time_rows()
 fill-values    make_fill_value_rows()
+constant       100 float64 rows of a standard normal value and the Unix time 1800000033
 replaced-disk  three ingests and a job on version 3; an empty disk and site-accept; the same rows as version 1
 """
 
@@ -81,6 +82,11 @@ def test_job_is_refused_if_the_unrecorded_rounding_may_exceed_its_clusters(clust
         run_job(cluster, "times", 40)
     ingest_rows(cluster, "times", make_time_rows().astype(np.float32), replace=True)
     run_job(cluster, "times", 40)
+
+
+def test_job_is_refused_if_a_constant_column_may_have_been_rounded(cluster):
+    with pytest.raises(coreset.CoresetError, match="float32 rounds column_index=1"):
+        run_job(cluster, "constant", 3)
 
 
 def test_repeated_append_applies_allow_precision_loss_to_upgraded_rows(cluster):

@@ -49,14 +49,6 @@ void set_column_rounding(proto::RowMeasurement& measurement, std::span<const Col
   }
 }
 
-std::vector<ColumnRounding> get_column_rounding(const proto::RowMeasurement& measurement) {
-  std::vector<ColumnRounding> rounding;
-  for (const proto::RoundedColumn& column : measurement.columns()) {
-    rounding.push_back({column.error_sum(), column.squared_error_sum(), column.has_merged_values()});
-  }
-  return rounding;
-}
-
 void check_rounding_errors(const proto::JobSetup& job, const MeasureOutcome& measured, const ReservoirOutcome& sampled,
                            double cost) {
   check_argument(sampled.sketch_rounding_cost <= kMaxSketchRoundingShare * cost || !sampled.has_shared_cell,
@@ -66,10 +58,17 @@ void check_rounding_errors(const proto::JobSetup& job, const MeasureOutcome& mea
                  job.max_magnitude(), sampled.sketch_rounding_cost, kMaxSketchRoundingShare * cost);
 
   const auto& columns = measured.measurement.columns();
-  std::vector<ColumnRounding> rounding = get_column_rounding(measured.measurement);
+  std::vector<ColumnRounding> rounding;
+  for (const proto::RoundedColumn& column : columns) {
+    rounding.push_back({column.error_sum(), column.squared_error_sum(), column.has_merged_values()});
+  }
   rounding.resize(job.dimension());
   const ColumnMoments moments = merge_all_moments(measured.measurement);
   const proto::RowTransform& transform = measured.index_plan.transform();
+  if (transform.should_normalize() && transform.means().empty()) {
+    // The mean error turns a raw vector by at most 2^-24.
+    for (ColumnRounding& column : rounding) column.remove_mean_error(moments.weight);
+  }
   std::vector<double> units(std::from_range, transform.scales());
   units.resize(job.dimension(), 1);
   std::vector<double> square_sums;  // In standardized units.
@@ -85,7 +84,7 @@ void check_rounding_errors(const proto::JobSetup& job, const MeasureOutcome& mea
   const double mean_squared_norm = std::accumulate(square_sums.begin(), square_sums.end(), 0.0) / moments.weight;
   for (double& unit : units) unit *= transform.should_normalize() ? std::sqrt(mean_squared_norm) : 1;
 
-  const auto index = find_unresolved_column(rounding, moments.weight, units, cost, kRoundingShare * job.epsilon());
+  const auto index = find_unresolved_column(rounding, units, cost, kRoundingShare * job.epsilon());
   if (!index) return;
   const std::string name = columns.empty() ? "" : columns[static_cast<int>(*index)].name();
   throw Error(

@@ -2,7 +2,6 @@
 
 #include <span>
 #include <string>
-#include <vector>
 
 #include "algorithm/sampling/sampling_driver.h"
 #include "formats/column_rounding.h"
@@ -13,9 +12,6 @@ namespace coreset {
 // Sets the measurement's rounding errors. `names` is empty if the columns have none.
 void set_column_rounding(proto::RowMeasurement& measurement, std::span<const ColumnRounding> rounding,
                          std::span<const std::string> names);
-
-// Returns one entry per column, or none if ingest rounded no value.
-[[nodiscard]] std::vector<ColumnRounding> get_column_rounding(const proto::RowMeasurement& measurement);
 
 // Throws kInvalidArgument, naming the cause, unless the rounding errors of the rows and of their sketches are small
 // against `cost`, the unscaled cost of the job's centers.

@@ -6,7 +6,6 @@
 #include <utility>
 #include <vector>
 
-#include "algorithm/analytics/original_units.h"
 #include "algorithm/solver/row_solver.h"
 #include "base/error.h"
 #include "base/parallel.h"
@@ -63,23 +62,20 @@ WeightedPoints read_problem(const SolveArguments& arguments, std::vector<ColumnR
   return problem;
 }
 
-// Adds the rounding offsets to `centers`. Throws kInvalidArgument if the remaining errors are too large.
-void correct_rounding(const std::filesystem::path& points_path, std::span<const ColumnRounding> rounding,
-                      Float64Matrix& centers) {
+void check_rounding(const std::filesystem::path& points_path, std::span<const ColumnRounding> rounding,
+                    const Float64Matrix& centers) {
   constexpr double kMaxRelativeError = 0.025;  // As in a job with the default epsilon.
   if (rounding.empty()) return;
   const Matrix points = read_npy_matrix(points_path);
   Buffer<std::int64_t> labels(points.get_row_count());
   Buffer<double> costs(labels.size());
   Predictor({.centers = centers}).find_labels<float>({points}, labels, costs);
-  const auto total_weight = static_cast<double>(costs.size());
-  const double cost = std::reduce(costs.begin(), costs.end());
-  const std::optional<std::size_t> column = find_unresolved_column(rounding, total_weight, {}, cost, kMaxRelativeError);
+  const std::optional<std::size_t> column =
+      find_unresolved_column(rounding, {}, std::reduce(costs.begin(), costs.end()), kMaxRelativeError);
   check_argument(!column,
                  "cannot solve k-means on {}: float32 cannot resolve the spread of column {} within the clusters; "
                  "subtract an offset from it, or lower --k",
                  points_path.string(), column.value_or(0));
-  translate_rows(centers, choose_rounding_offsets(rounding, total_weight, cost), 1);
 }
 
 void run_solve(const SolveArguments& arguments) {
@@ -93,8 +89,8 @@ void run_solve(const SolveArguments& arguments) {
                  "cannot solve k-means on {}: k={} exceeds row_count={} (rows of positive weight); lower --k",
                  arguments.points_path.string(), k, problem.weights.size());
 
-  Float64Matrix centers = solve_rows(std::move(problem), {.k = k, .seed = arguments.seed});
-  correct_rounding(arguments.points_path, rounding, centers);
+  const Float64Matrix centers = solve_rows(std::move(problem), {.k = k, .seed = arguments.seed});
+  check_rounding(arguments.points_path, rounding, centers);
   write_npy(arguments.output_path, centers.get_view());
   if (centers.get_row_count() < k) {
     fmt::print(stderr, "warning: distinct_row_count={} is below k={}; the centers are those rows, and the cost is 0\n",

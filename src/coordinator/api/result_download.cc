@@ -4,10 +4,8 @@
 #include <future>
 #include <map>
 
-#include "algorithm/analytics/original_units.h"
 #include "base/bytes.h"
 #include "base/guarded.h"
-#include "base/matrix_operations.h"
 #include "coordinator/api/job_blobs.h"
 #include "coordinator/results/result_reader.h"
 #include "coordinator/results/stored_centers.h"
@@ -37,20 +35,14 @@ std::shared_ptr<const StoredCoreset> open_coreset(const std::shared_ptr<JobStore
   return coreset;
 }
 
-// Writes float32 values if `offsets` is empty, and otherwise float64 values.
-void write_points(const ResultReader& reader, std::span<const double> offsets, const BodySink& sink) {
+void write_points(const ResultReader& reader, const BodySink& sink) {
   // If the sink throws, each future's destructor waits for its task.
   std::deque<std::future<PartVisitor>> parts;
   for (std::size_t next_index = 0; next_index < reader.get_part_count() || !parts.empty(); parts.pop_front()) {
     for (; next_index < reader.get_part_count() && parts.size() < kPipelinedPartCount; ++next_index) {
       parts.push_back(std::async(std::launch::async, &ResultReader::decode_part, &reader, next_index));
     }
-    parts.front().get()([&](MatrixView rows) {
-      if (offsets.empty()) return sink(view_bytes(rows.get_values()));
-      Float64Matrix points = convert_matrix<double>(rows);
-      translate_rows(points, offsets, 1);
-      sink(view_bytes(points.get_view().get_values()));
-    });
+    parts.front().get()([&](MatrixView rows) { sink(view_bytes(rows.get_values())); });
   }
 }
 
@@ -68,25 +60,20 @@ HttpResponse make_download_response(std::shared_ptr<JobStore> store, const proto
     response.body += view_bytes(centers.get_view().get_values());
     return response;
   }
-  const std::string& coreset_job_id = result.coreset_job_id().empty() ? job_id : result.coreset_job_id();
-  const auto coreset = open_coreset(store, coreset_job_id);
-  JobBlobs blobs(std::move(store), coreset_job_id);
-  const std::vector<double> offsets = load_rounding_offsets(blobs, result.dimension());
-  const auto [point_dtype, value_size_bytes] =
-      offsets.empty() ? std::pair("<f4", sizeof(float)) : std::pair("<f8", sizeof(double));
+  const auto coreset = open_coreset(store, result.coreset_job_id().empty() ? job_id : result.coreset_job_id());
   const std::uint64_t row_count = coreset->reader->get_row_count();
   const bool is_weights = array == ResultArray::kWeights;
   const std::string header =
-      is_weights ? make_npy_header("<f8", {row_count}) : make_npy_header(point_dtype, {row_count, result.dimension()});
+      is_weights ? make_npy_header("<f8", {row_count}) : make_npy_header("<f4", {row_count, result.dimension()});
   response.content_length =
-      header.size() + row_count * (is_weights ? sizeof(double) : result.dimension() * value_size_bytes);
-  response.write_body = [coreset, is_weights, header, offsets](const BodySink& sink) {
+      header.size() + row_count * (is_weights ? sizeof(double) : result.dimension() * sizeof(float));
+  response.write_body = [coreset, is_weights, header](const BodySink& sink) {
     sink(header);
     if (is_weights) {
       for (std::size_t index = 0; index < coreset->reader->get_part_count(); ++index)
         sink(view_bytes(coreset->reader->decode_weights(index)));
     } else {
-      write_points(*coreset->reader, offsets, sink);
+      write_points(*coreset->reader, sink);
     }
   };
   return response;

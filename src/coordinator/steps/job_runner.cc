@@ -3,16 +3,13 @@
 #include <algorithm>
 #include <set>
 
-#include "algorithm/analytics/original_units.h"
 #include "algorithm/plan/budget.h"
 #include "algorithm/plan/message_bounds.h"
 #include "algorithm/plan/scan_budget.h"
-#include "algorithm/sampling/measurement.h"
 #include "algorithm/sampling/rounding_check.h"
 #include "base/message.h"
 #include "coordinator/lifecycle/job_admission.h"
 #include "coordinator/relay_client/site_reports.h"
-#include "coordinator/results/stored_centers.h"
 #include "coordinator/steps/assign_step.h"
 #include "coordinator/steps/center_steps.h"
 #include "coordinator/steps/reservoir_steps.h"
@@ -75,63 +72,13 @@ proto::PinRequest make_pin_request(const proto::Region& region, const proto::Ver
   return pin;
 }
 
-// A job's stored centers describe the source rows. This is a copy whose centers describe rounded rows with `offsets`.
-class RoundedSource {
- public:
-  RoundedSource(const SourceJob* source, std::span<const double> offsets) {
-    if (source != nullptr) translate_rows(job_.emplace(*source).centers, offsets, -1);
-  }
-
-  [[nodiscard]] const SourceJob* get_job() const { return job_ ? &*job_ : nullptr; }
-
- private:
-  std::optional<SourceJob> job_;
-};
-
-void translate_stored_centers(JobContext& context, std::span<const double> offsets, proto::JobResult& result) {
-  if (offsets.empty()) return;
-  Float64Matrix centers = load_centers(context, result);
-  translate_rows(centers, offsets, 1);
-  store_centers(context, centers, result);
-}
-
-// The relation of the source rows to the rows that a job clusters: those are transform(source row) - offsets.
-struct SourceMapping {
-  proto::RowTransform transform;
-  std::vector<double> offsets;
-};
-
-// `cost` is that of the job's centers, once it is known.
-SourceMapping make_source_mapping(const MeasureOutcome& measured, std::optional<double> cost) {
-  SourceMapping mapping{.transform = measured.index_plan.transform()};
-  const std::vector<ColumnRounding> rounding = get_column_rounding(measured.measurement);
-  const double total_weight = merge_all_moments(measured.measurement).weight;
-  if (auto& means = *mapping.transform.mutable_means(); !means.empty()) {
-    // An offset in the means takes no space, so none is negligible.
-    const auto offsets = choose_rounding_offsets(rounding, total_weight, cost == 0 ? cost : std::nullopt);
-    std::ranges::transform(offsets, means, means.begin(), std::plus());
-  } else if (!mapping.transform.should_normalize()) {  // An offset turns a vector by at most 2^-24.
-    mapping.offsets = choose_rounding_offsets(rounding, total_weight, cost);
-  }
-  return mapping;
-}
-
-proto::JobResult recluster_source(JobOperation& operation, const proto::JobSetup& job, const JobSources& sources) {
-  const auto offsets = load_rounding_offsets(sources.source->coreset_blobs, job.dimension());
-  proto::JobResult result = recluster_coreset(operation, job, *RoundedSource(sources.source, offsets).get_job(),
-                                              RoundedSource(sources.warm_start, offsets).get_job());
-  translate_stored_centers(operation.dependencies.context, offsets, result);
-  return result;
-}
-
 proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, std::vector<proto::RegionSetup>& setups,
                               const JobSources& sources) {
   const proto::JobSetup& job = setups.front().job();
   ReservoirSteps steps(operation, regions, setups);
   const MeasureOutcome measured = measure_rows(steps, job, operation.specification.parameters());
-  const SourceMapping initial_mapping = make_source_mapping(measured, std::nullopt);
-  InitialCenters initial_centers = prepare_initial_centers(
-      RoundedSource(sources.warm_start, initial_mapping.offsets).get_job(), job, initial_mapping.transform);
+  const proto::RowTransform& transform = measured.index_plan.transform();
+  InitialCenters initial_centers = prepare_initial_centers(sources.warm_start, job, transform);
   // Centers that no job has refined, as those of a recluster job, may be far from converged.
   initial_centers.is_final =
       sources.is_warm_start_final && sources.warm_start->result.solver().refinement_round_count() > 0;
@@ -141,7 +88,6 @@ proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, s
   proto::JobResult result =
       summarize_reservoirs(operation, regions, job, outcome, initial_centers, steps.get_shared_centers());
   check_rounding_errors(job, measured, outcome, result.estimated_cost());
-  const auto [transform, offsets] = make_source_mapping(measured, result.estimated_cost());
   *result.mutable_seeding() = outcome.seeding;
   result.set_reservoir_row_count(outcome.reservoir_row_count);
   *result.mutable_transform() = transform;
@@ -150,9 +96,7 @@ proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, s
   result.set_zero_vector_count(job.row_count() - outcome.row_count);
   // Between unit vectors, the squared distance is twice the cosine distance.
   if (transform.should_normalize()) result.set_estimated_cost(result.estimated_cost() / 2);
-  finish_centers(operation, job, RoundedSource(sources.warm_start, offsets).get_job(), result);
-  translate_stored_centers(operation.dependencies.context, offsets, result);
-  store_rounding_offsets(operation.dependencies.context, offsets, result);
+  finish_centers(operation, job, sources.warm_start, result);
   return result;
 }
 
@@ -227,7 +171,7 @@ proto::JobResult JobRunner::compute_result(const proto::VersionList& versions, c
   state_->ledger.set_budget(derive_budget(specification, versions), versions);
   JobOperation operation(specification, state_->dependencies, state_->ledger, state_->progress);
   const proto::JobKind kind = specification.parameters().kind();
-  if (kind == proto::JOB_KIND_RECLUSTER) return recluster_source(operation, job, sources);
+  if (kind == proto::JOB_KIND_RECLUSTER) return recluster_coreset(operation, job, *sources.source, sources.warm_start);
 
   // Sites and regions without rows take no further part.
   RegionClients regions;

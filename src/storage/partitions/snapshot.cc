@@ -29,14 +29,13 @@ IdType find_id_type(Partitions partitions) {
   return static_cast<IdType>(id_type);
 }
 
-// Adds the errors that the rows have if their source had more digits than float32. A constant column is only
-// translated.
+// Adds the errors that the rows have if their source had more digits than float32.
 void add_estimated_rounding(const ColumnMoments& moments, std::span<ColumnRounding> columns) {
   for (std::size_t index = 0; index < moments.scatters.size(); ++index) {
-    if (moments.scatters[index] == 0) continue;
     const double square_sum = moments.scatters[index] + moments.weight * moments.means[index] * moments.means[index];
     // At this spacing even distinct integers merge.
-    const bool has_merged_values = get_float_spacing(static_cast<float>(std::sqrt(square_sum / moments.weight))) > 1;
+    const bool has_merged_values = moments.scatters[index] > 0 &&
+                                   get_float_spacing(static_cast<float>(std::sqrt(square_sum / moments.weight))) > 1;
     columns[index] += {.squared_error_sum = kFloat32Distortion * square_sum, .has_merged_values = has_merged_values};
   }
 }
