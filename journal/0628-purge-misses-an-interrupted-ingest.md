@@ -18,5 +18,5 @@ interrupted version before it follows the catalog, and the orders decide whether
 **Tests.** Those in `test_holder_purges.py` whose names start with `test_purge_erases`.
 
 **Cost.** One more commit in the job store for each command that changes a site, and two for a holder's first ingest; their time
-was not measured. At a site with purges, a collection may complete an interrupted command, as the holder's next command would.
+was not measured. A purge that concerns a holder completes its interrupted command, as the holder's next command would.
 The job store has no reservation from before the upgrade, or from after the backup that it was restored from; `site-collect` erases those rows.

@@ -105,6 +105,21 @@ TEST_P(CatalogSchemaTest, SiteRetiredUnderVersion2ReturnsWithThePartitionsOfAllH
   EXPECT_THAT(list_contents(), ElementsAre("1:x", "2:new", "3:x"));
 }
 
+TEST_P(CatalogSchemaTest, SiteRetiredUnderVersion2ReturnsWithTheSchemaOfAHolderThatCollectedIt) {
+  const proto::SiteRecord original = set_commit_time(make_site_record("a", 1, {"1:x"}), 10);
+  record_version(original);
+  record_version(set_commit_time(make_site_record("a", 1, {"1:x"}, "b"), 20));
+  store->get_catalog().retire_site("data", "a", false);
+  proto::SiteRecord collected = set_commit_time(make_site_record("a", 2, {}), 30);
+  *collected.mutable_schema() = original.schema();
+  record_version(collected);
+  migrate_from_version_2();
+  *collected.mutable_former_partitions() = original.partitions();
+  accept_version(collected);
+  EXPECT_THAT(list_contents(), ElementsAre("1:x"));
+  EXPECT_EQ(store->get_catalog().find_site("data", "a")->schema().dimension(), original.schema().dimension());
+}
+
 TEST_P(CatalogSchemaTest, PartitionLostUnderVersion2ReturnsWithItsDisk) {
   const proto::SiteRecord backup = set_commit_time(make_site_record("a", 1, {"1:x", "2:x"}), 10);
   record_version(backup);

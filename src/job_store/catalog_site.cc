@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <limits>
 #include <map>
 #include <set>
 #include <utility>
@@ -317,6 +318,12 @@ proto::CatalogSite undo_retirement(proto::CatalogSite site, const proto::SiteRec
     }
   }
   if (!site.partitions().empty()) *site.mutable_schema() = site.retired_schema();
+  // Job store version 2 kept no schema, but a holder that has collected the returned partitions still has it.
+  const auto is_returned = [&](const auto& partition) { return contains_partition(site.partitions(), partition); };
+  if (site.schema().dimension() == 0 && record.partitions().empty() &&
+      std::ranges::any_of(record.former_partitions(), is_returned)) {
+    *site.mutable_schema() = record.schema();
+  }
   site.set_is_retired(false);
   site.clear_retired_partitions();
   site.clear_retired_schema();
@@ -691,7 +698,21 @@ proto::SiteRetention describe_partitions(const proto::CatalogSite& site, std::ui
   former_names.erase("");
   retention.mutable_former_names()->Assign(former_names.begin(), former_names.end());
   retention.set_order(std::max(site.order() + 1, min_order));
-  retention.set_has_purges(!site.purged().empty() || find_last_purge_order(site) > 0);
+  std::map<std::string, std::uint64_t> purge_orders;
+  for (const proto::Removal& removal : site.removals() | std::views::filter(&proto::Removal::is_purge)) {
+    purge_orders[removal.partition()] = std::max(purge_orders[removal.partition()], removal.order());
+  }
+  if (!purge_orders.contains("")) {
+    // Job store version 2 stored no removal for a purge.
+    for (const proto::Partition& partition : site.purged()) {
+      purge_orders.try_emplace(partition.name(), std::numeric_limits<std::uint64_t>::max());
+    }
+  }
+  for (const auto& [name, order] : purge_orders) {
+    proto::Removal& purge = *retention.add_purges();
+    purge.set_partition(name);
+    purge.set_order(order);
+  }
   *retention.mutable_column_name_checksums() = site.column_name_checksums();
   for (const proto::Removal& removal : site.removals()) {
     const bool is_unnamed = removal.partition().empty() || removal.partition().starts_with(kUnnamedPrefix);

@@ -195,3 +195,27 @@ def test_retirement_purge_covers_an_interrupted_ingest_after_the_site_returns(si
     site.ingest_rows([A, B], 30, partition="3")
     assert site.list_partitions() == {"3": (30, [A, B])}
     assert not site.has_stored_rows(holder, 20)
+
+
+def parametrize_damage(reason, error_type):
+    mark = pytest.mark.xfail(strict=True, raises=error_type, reason=reason)
+    return pytest.mark.parametrize("damaged_tables", [[], pytest.param(["catalog_sites"], marks=mark)])
+
+
+@parametrize_damage("the history does not tell that the replacement was never recorded", AssertionError)
+def test_acceptance_applies_all_or_none_of_an_interrupted_replacement(site, damaged_tables):
+    site.ingest_rows([A, B], 100, partition="1")
+    site.interrupt_ingest(B, 20, partition="2", replace=True, purge=True)
+    site.ingest_rows([A], 30, partition="3")
+    damage_catalog(site.fleet, damaged_tables)
+    accept_holders(site, [A, B])
+    assert set(site.list_partitions()) in ({"1", "3"}, {"2", "3"})
+
+
+@parametrize_damage("only the other holder has the removal that freed the name", CommandError)
+def test_holder_with_a_replaced_append_can_be_accepted_first(site, damaged_tables):
+    site.ingest_rows([A], 20)
+    site.ingest_rows([B], 100, replace=True)
+    damage_catalog(site.fleet, damaged_tables)
+    accept_holders(site, [A, B])
+    assert site.count_job_rows() == 100

@@ -192,3 +192,12 @@ def test_purge_erases_an_interrupted_first_ingest_that_the_backup_lacks(site, sh
     if should_collect:
         site.fleet.run_command("site-collect", site=B)
     wait_until(lambda: not site.has_stored_rows(B, 20))
+
+
+def test_purge_of_another_partition_completes_no_interrupted_first_ingest(site):
+    site.ingest_rows([A], 30, partition="0")
+    site.ingest_rows([A], 100, partition="1")
+    site.interrupt_ingest(B, 20, partition="1")
+    site.drop_partition(A, "0", purge=True)
+    site.fleet.run_command("site-collect", site=B)
+    assert site.list_partitions() == {"1": (100, [A])}

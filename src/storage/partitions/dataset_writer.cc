@@ -221,8 +221,15 @@ void DatasetWriter::apply_catalog_removals() {
            (entry.added_version() <= recorded_version_ && !current_names.contains(entry.name()));
   });
   draft.purge_partitions(is_purged);
+  const auto precedes_purge = [&](const proto::PartitionEntry& entry) {
+    return entry.added_version() > recorded_version_ && std::ranges::any_of(catalog_.purges(), [&](const auto& purge) {
+             return (purge.partition().empty() || purge.partition() == entry.name()) &&
+                    get_order(manifest_, entry.added_version()) < purge.order();
+           });
+  };
   // The interrupted command may be later than a purge, or have stored rows that the purge covers.
-  if ((draft.has_changes() || catalog_.has_purges()) && try_record_interrupted_version()) {
+  if ((draft.has_changes() || std::ranges::any_of(manifest_.partitions(), precedes_purge)) &&
+      try_record_interrupted_version()) {
     follow_catalog();
     return;
   }
