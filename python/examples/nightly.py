@@ -7,6 +7,7 @@ import argparse
 import datetime
 import itertools
 import json
+import re
 import sys
 from collections.abc import Callable
 from pathlib import Path
@@ -85,10 +86,11 @@ def export_site_labels(options: argparse.Namespace) -> None:
 
 
 def expire_days(options: argparse.Namespace) -> None:
-    """Runs on each site's host. Drops the partitions before the window."""
+    """Runs on each site's host. Drops the days before the window, and keeps partitions with other names."""
     sites = {site["site"]: site for site in coreset.Client.from_config().list_partitions(options.dataset)}
     names = [partition["name"] for partition in sites[options.site]["partitions"]]
-    if expired_names := [name for name in names if name < get_first_day(options)]:
+    days = [name for name in names if re.match(r"\d{4}-\d{2}-\d{2}", name)]
+    if expired_names := [day for day in days if day < get_first_day(options)]:
         coreset.drop_partitions(expired_names, site=options.site, dataset=options.dataset)
 
 

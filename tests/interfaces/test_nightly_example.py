@@ -6,20 +6,25 @@ import subprocess
 import sys
 
 import pyarrow.parquet as pq
-from fleet import Fleet, write_table
+from fleet import Fleet, make_rows, write_table
 from interface_support import REPOSITORY
 
 from polling import wait_until
 
 A, B, C = Fleet.SITES
+SCRIPT_PATH = REPOSITORY / "python/examples/nightly.py"
+
+
+def make_environment(fleet):
+    return {**os.environ, "CORESET_CONFIG": str(fleet.config_path), "PYTHONPATH": str(REPOSITORY / "python")}
 
 
 def test_nights_survive_a_late_site_and_a_backfill_and_keep_the_segment_ids(fleet, rows, tmp_path):
-    environment = {**os.environ, "CORESET_CONFIG": str(fleet.config_path), "PYTHONPATH": str(REPOSITORY / "python")}
+    environment = make_environment(fleet)
 
     def start_step(day, *arguments):
         options = [f"--date=2030-01-0{day}", "--window-days=2", f"--output-directory={tmp_path / 'nights'}"]
-        command = [sys.executable, REPOSITORY / "python/examples/nightly.py", *options, *arguments]
+        command = [sys.executable, SCRIPT_PATH, *options, *arguments]
         return subprocess.Popen(command, env=environment)
 
     def run_step(day, *arguments):
@@ -65,3 +70,12 @@ def test_nights_survive_a_late_site_and_a_backfill_and_keep_the_segment_ids(flee
     assert names == ["2030-01-02", "2030-01-03"]
     ingest_day(2, B, row_count=60)
     assert finish_night(3, "--revision=1") == (560, expected_labels)
+
+
+def test_expire_keeps_partitions_whose_names_are_not_days(fleet):
+    for index, name in enumerate([None, "1-reference", "2029-12-31", "2030-01-31"]):
+        fleet.ingest_rows(A, make_rows(10, index), partition=name)
+    command = [sys.executable, SCRIPT_PATH, "--date=2030-01-31", "expire", f"--site={A}"]
+    subprocess.run(command, env=make_environment(fleet), check=True)
+    names = [partition["name"] for partition in fleet.client.list_partitions()[0]["partitions"]]
+    assert names == ["+00000001", "1-reference", "2030-01-31"]
