@@ -78,3 +78,15 @@ def test_model_without_names_refuses_files_whose_columns_differ(frame, rows, tmp
     with pytest.raises(coreset.InvalidArgumentError, match='column="f" where an earlier file has "a"'):
         model.predict(tmp_path)
     np.testing.assert_array_equal(model.predict(tmp_path, feature_columns=COLUMN_NAMES), np.tile(model.labels_, 2))
+
+
+@pytest.mark.parametrize("is_reordered", [False, True])
+def test_initial_centers_are_checked_against_rows_that_arrive_after_the_submission(fleet, frame, is_reordered):
+    job = fleet.client.submit_job(4, initial_centers=frame[:4], last_partition="1", excluded_sites=[fleet.B, fleet.C])
+    fleet.ingest_rows(fleet.A, frame[COLUMN_NAMES[::-1]] if is_reordered else frame, partition="1")
+    if is_reordered:
+        with pytest.raises(coreset.InvalidArgumentError, match='initial centers have column="a" at index=0'):
+            fleet.finish_job(job)
+        assert fleet.client.get_job(job["job_id"])["state"] == "refused"
+    else:
+        assert fleet.finish_job(job)["point_count"] == len(frame)

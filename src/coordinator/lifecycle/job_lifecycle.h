@@ -132,10 +132,11 @@ class JobLifecycle {
   void cache_record(const proto::JobRecord& record);
   const PinIndex& load_pin_index();
 
-  // `check_new_job` runs under write_mutex_, so no deletion can come between it and the insert. `initial_centers` is
-  // the blob of that name, or empty.
+  // `check_new_job` runs under write_mutex_, so no deletion can come between it and the insert. `blobs` are stored
+  // with the record.
   proto::JobRecord insert_job(proto::JobRecord record, const std::string& idempotency_key,
-                              const std::string& initial_centers, const RecordUpdate& check_new_job);
+                              const std::map<std::string, std::string>& blobs, const RecordUpdate& check_new_job);
+  // `initial_centers` is the blob of that name, or empty.
   proto::JobRecord insert_derived_job(const std::string& parent_job_id, proto::JobRecord record,
                                       const std::string& idempotency_key, const std::string& initial_centers);
   // Returns the job that the same request has created under the key. Building its record again may fail or differ once

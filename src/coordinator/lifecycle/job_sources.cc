@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/feature_names.h"
 #include "base/matrix_operations.h"
 #include "base/message.h"
 #include "coordinator/lifecycle/derived_jobs.h"
@@ -28,6 +29,17 @@ std::string describe_problem(const proto::JobRecord& record) {
 }
 
 }  // namespace
+
+std::string encode_initial_feature_names(const std::vector<std::string>& names) {
+  proto::DatasetSchema schema;
+  schema.mutable_feature_names()->Assign(names.begin(), names.end());
+  return schema.SerializeAsString();
+}
+
+std::vector<std::string> list_feature_columns(const proto::DatasetSchema& schema) {
+  if (!schema.vector_column().empty()) return {schema.vector_column()};
+  return {std::from_range, schema.feature_names()};
+}
 
 std::string encode_initial_centers(Float64MatrixView centers, std::uint32_t k) {
   check_argument(centers.row_count >= 1 && centers.row_count <= k,
@@ -64,6 +76,9 @@ LoadedSources::LoadedSources(JobStore& store, Runtime& runtime, StoredJobContext
     sources_.is_warm_start_final =
         parameters.kind() == proto::JOB_KIND_CLUSTER && describe_problem(record) == describe_problem(start);
   } else if (!parameters.initial_centers_digest().empty()) {
+    const auto initial_schema =
+        parse_message<proto::DatasetSchema>(context_.load_blob(kInitialFeatureNamesKey).value_or(""));
+    check_initial_feature_names(list_feature_columns(initial_schema), list_feature_columns(record.schema()));
     sources_.warm_start =
         load_initial_centers(compute_job_size(record.specification(), record.versions()).shape.dimension);
   }

@@ -3,6 +3,7 @@
 #include <list>
 #include <stop_token>
 #include <string>
+#include <vector>
 
 #include "coordinator/lifecycle/stored_job_context.h"
 
@@ -11,7 +12,15 @@ namespace coreset {
 // The blob with a client's centers, in the rows' original units. It stays with the result, for reruns.
 inline constexpr const char* kInitialCentersKey = "initial_centers";
 
-// Returns that blob. Throws kInvalidArgument unless `centers` has 1 to `k` finite rows.
+// The blob with their column names, for a job whose rows arrive after its submission.
+inline constexpr const char* kInitialFeatureNamesKey = "initial_feature_names";
+
+[[nodiscard]] std::string encode_initial_feature_names(const std::vector<std::string>& names);
+
+// Returns the name of the vector column, or else those of the features.
+[[nodiscard]] std::vector<std::string> list_feature_columns(const proto::DatasetSchema& schema);
+
+// Returns the centers' blob. Throws kInvalidArgument unless `centers` has 1 to `k` finite rows.
 [[nodiscard]] std::string encode_initial_centers(Float64MatrixView centers, std::uint32_t k);
 
 // Loads and owns what a job takes from earlier jobs and from its client. Not thread-safe.

@@ -45,9 +45,13 @@ std::uint64_t compute_request_checksum(const std::string& source_job_id, const A
                             first_partition, last_partition, allow_empty_sites, comparison_job_id)));
 }
 
-std::vector<std::string> list_feature_columns(const proto::DatasetSchema& schema) {
-  if (!schema.vector_column().empty()) return {schema.vector_column()};
-  return {std::from_range, schema.feature_names()};
+// Omits the empty ones.
+std::map<std::string, std::string> make_initial_blobs(const std::string& centers,
+                                                      const std::vector<std::string>& feature_names = {}) {
+  std::map<std::string, std::string> blobs;
+  if (!centers.empty()) blobs.emplace(kInitialCentersKey, centers);
+  if (!feature_names.empty()) blobs.emplace(kInitialFeatureNamesKey, encode_initial_feature_names(feature_names));
+  return blobs;
 }
 
 // Returns the blob of `centers`, which may be null, and adds its digest to the job's parameters.
@@ -74,8 +78,8 @@ proto::JobRecord JobLifecycle::submit_job(const proto::JobParameters& parameters
   proto::JobRecord record;
   record.set_request_checksum(checksum);
   *record.mutable_specification() = make_specification(config_, catalog, parameters);
-  const std::string blob = attach_initial_centers(initial_centers, record);
-  return insert_job(std::move(record), idempotency_key, blob, [&](proto::JobRecord& job) {
+  const auto blobs = make_initial_blobs(attach_initial_centers(initial_centers, record), initial_feature_names);
+  return insert_job(std::move(record), idempotency_key, blobs, [&](proto::JobRecord& job) {
     // The job as it would be if it pinned now.
     proto::JobRecord pinned = job;
     const VersionSelection selection = select_versions(config_, catalog, job.specification());
@@ -150,7 +154,8 @@ proto::JobRecord JobLifecycle::get_parent_job(const std::string& job_id) {
 proto::JobRecord JobLifecycle::insert_derived_job(const std::string& parent_job_id, proto::JobRecord record,
                                                   const std::string& idempotency_key,
                                                   const std::string& initial_centers) {
-  return insert_job(std::move(record), idempotency_key, initial_centers, [&](const proto::JobRecord& job) {
+  const auto blobs = make_initial_blobs(initial_centers);
+  return insert_job(std::move(record), idempotency_key, blobs, [&](const proto::JobRecord& job) {
     std::ignore = get_job(parent_job_id);
     check_memory(compute_job_size(job.specification(), job.versions()), config_.limits);
     // The original keeps what its rerun needs stored, even if a client has deleted that.
@@ -166,7 +171,8 @@ proto::JobRecord JobLifecycle::insert_derived_job(const std::string& parent_job_
 }
 
 proto::JobRecord JobLifecycle::insert_job(proto::JobRecord record, const std::string& idempotency_key,
-                                          const std::string& initial_centers, const RecordUpdate& check_new_job) {
+                                          const std::map<std::string, std::string>& blobs,
+                                          const RecordUpdate& check_new_job) {
   if (!idempotency_key.empty()) validate_name("idempotency_key", idempotency_key);
   record.set_idempotency_key(idempotency_key);
   const std::scoped_lock lock(write_mutex_);
@@ -193,8 +199,6 @@ proto::JobRecord JobLifecycle::insert_job(proto::JobRecord record, const std::st
   record.mutable_specification()->set_job_id(fmt::format("{:016x}", runtime_.generate_identifier()));
   record.set_state(proto::JOB_STATE_PINNING);
   record.set_submit_unix_ms(runtime_.get_unix_time().count());
-  std::map<std::string, std::string> blobs;
-  if (!initial_centers.empty()) blobs.emplace(kInitialCentersKey, initial_centers);
   // An insert that reported a failure may have committed since the lookup.
   proto::JobRecord stored = write_record([&] { return store_.insert_job(record, blobs); });
   check_same_request(stored, record);
