@@ -111,6 +111,15 @@ std::optional<std::set<PartitionKey>> list_labelled_partitions(const LabelFile& 
   return keys;
 }
 
+// Labels outlive a lost manifest, so they can cover purged partitions that only the catalog knows.
+std::set<PartitionKey> list_lost_purged_partitions(const proto::Manifest& manifest,
+                                                   const proto::SiteRetention& retention) {
+  if (retention.is_restore_unconfirmed()) return {};
+  std::set<PartitionKey> keys = collect_partition_keys(retention.purged());
+  for (const proto::PartitionEntry& entry : manifest.partitions()) keys.erase(make_partition_key(entry));
+  return keys;
+}
+
 void remove_job_files(const StoreContext& context, const proto::Manifest& manifest,
                       const proto::SiteRetention& retention, const std::vector<Pin>& pins,
                       std::vector<LabelFile> label_files, CollectionReport& report) {
@@ -120,7 +129,8 @@ void remove_job_files(const StoreContext& context, const proto::Manifest& manife
   const auto is_deleted = [&](const std::string& job_digest) {
     return !retention.is_restore_unconfirmed() && !job_digests.contains(job_digest);
   };
-  const std::set<PartitionKey> purged = list_purged_partitions(manifest);
+  std::set<PartitionKey> purged = list_purged_partitions(manifest);
+  purged.merge(list_lost_purged_partitions(manifest, retention));
   std::erase_if(label_files, [&](const LabelFile& file) {
     const std::optional<std::set<PartitionKey>> keys = list_labelled_partitions(file, manifest, pins);
     return !keys || (!is_deleted(file.job_digest) &&
