@@ -1,5 +1,6 @@
 """A site with a replica, on both job store back ends and across a change of regions."""
 
+import pytest
 from fleet import make_rows
 from test_restore import deployment, with_sqlite  # noqa: F401 (a fixture)
 
@@ -55,4 +56,25 @@ def test_purge_reaches_a_replica_after_its_site_has_moved_to_another_region(depl
             sites = [{{ name = "a", address = "{deployment.get_address("a")}", directory = "{directory}" }}]""")
     deployment.restart_nodes("main", "relay", "b")
     purge_partition(deployment, "erased")
+    wait_until(lambda: deployment.count_row_files("b") == 1)
+
+
+@with_sqlite
+def test_replica_that_was_ingested_with_the_api_token_follows_a_purge_without_it(deployment):
+    for name, row_count in (("erased", 10), ("kept", 20)):
+        deployment.ingest_rows("a", make_rows(row_count), partition=name)
+        coreset.ingest_rows(
+            make_rows(row_count), site="b", replica_of="a", partition=name, config_path=deployment.config_path
+        )
+    assert deployment.count_row_files("b") == 3
+    purge_partition(deployment, "erased")
+    wait_until(lambda: deployment.count_row_files("b") == 2)
+
+    config_path = deployment.get_host_directory("b") / "cluster.toml"
+    with pytest.raises(coreset.PermissionDeniedError, match="replica_of"):
+        coreset.drop_partitions("kept", site="b", replica_of="a", config_path=config_path)
+    with pytest.raises(coreset.PermissionDeniedError, match="replica_of"):
+        deployment.ingest_rows("b", make_rows(40), partition="kept", replica_of="a")
+    assert deployment.count_clustered_rows() == 320
+    deployment.create_client().retire_site("a", purge=True)
     wait_until(lambda: deployment.count_row_files("b") == 1)
