@@ -235,6 +235,7 @@ class Report(JobSummary, JobResult):
     versions: list[ReportVersion]
     feature_names: list[str]
     vector_column: str | None
+    id_type: str | None
     cluster_sizes: list[float]
     feature_mean: list[float] | None
     feature_scale: list[float] | None

@@ -57,3 +57,14 @@ def test_export_never_overwrites_a_registered_file(fleet, tmp_path, owner):
     with pytest.raises(coreset.InvalidArgumentError, match="it is an input file"):
         coreset.export_labels(assign_job_id, path, site=fleet.A, config_path=fleet.config_path)
     assert pq.read_table(path).column_names == ["vector"]
+
+
+@pytest.mark.parametrize("id_type", [int, str])
+def test_site_without_rows_exports_the_same_schema(fleet, tmp_path, id_type):
+    path = write_table(tmp_path / "rows.parquet", id=list(map(id_type, range(100))), vector=list(make_rows(100)))
+    fleet.ingest_rows(fleet.A, path, id_column="id")
+    job_id = fleet.run_job(allow_empty_sites=True)["job_id"]
+    assign_job_id = fleet.finish_job(fleet.client.assign_labels(job_id))["job_id"]
+    for site, name in ((fleet.A, "expected.parquet"), (fleet.B, "empty.parquet")):
+        coreset.export_labels(assign_job_id, tmp_path / name, site=site, config_path=fleet.config_path)
+    assert pq.read_schema(tmp_path / "empty.parquet") == pq.read_schema(tmp_path / "expected.parquet")

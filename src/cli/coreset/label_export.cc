@@ -44,6 +44,11 @@ std::uint64_t get_row_count(const Json& report, const std::string& site) {
   return get_version(report, site).at("row_count");
 }
 
+IdType get_id_type(const Json& report) {
+  const Json name = report.value("id_type", Json());
+  return name.is_null() ? IdType::kNone : name == "integer" ? IdType::kInteger : IdType::kString;
+}
+
 LabelReader open_site_labels(SegmentStore& store, const Json& report) {
   const Json& version = get_version(report, store.get_site());
   LabelReader reader = store.locate_labels().open_labels(report.at("job_id"));
@@ -69,6 +74,7 @@ std::uint64_t write_labels(const Json& report, const std::vector<std::string>& s
     total_row_count += row_count;
     id_type = std::max(id_type, open_labels(site).get_id_type());
   }
+  if (sites_with_rows.empty()) id_type = get_id_type(report);
 
   AssignmentWriter writer(path, id_type,
                           {{"job_id", report.at("job_id")},

@@ -165,6 +165,7 @@ HttpResponse get_report(const Call& call) {
                              {"kind", report["kind"]},
                              {"source_job_id", report["source_job_id"]},
                              {"parameters", report["parameters"]},
+                             {"id_type", report["id_type"]},
                              {"versions", report["versions"]}});
 }
 

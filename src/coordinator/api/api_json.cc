@@ -8,6 +8,7 @@
 
 #include "coordinator/lifecycle/derived_jobs.h"
 #include "coordinator/lifecycle/job_admission.h"
+#include "formats/row_reader.h"
 #include "job_store/job_store.h"
 
 namespace coreset {
@@ -380,6 +381,8 @@ Json encode_report(const proto::JobRecord& record) {
   report["versions"] = encode_array(record.versions().versions(), encode_site_version);
   report["feature_names"] = encode_array(record.schema().feature_names(), std::identity());
   report["vector_column"] = encode_name(record.schema().vector_column());
+  const auto id_type = static_cast<IdType>(record.schema().id_type());
+  report["id_type"] = id_type == IdType::kNone ? Json() : Json(id_type == IdType::kInteger ? "integer" : "string");
   report["cluster_sizes"] = encode_array(record.result().cluster_sizes(), std::identity());
   const proto::RowTransform& transform = record.result().transform();
   report["feature_mean"] = transform.means().empty() ? Json() : encode_array(transform.means(), std::identity());
