@@ -150,3 +150,16 @@ def test_site_that_returns_after_an_exclusion_keeps_its_segments(fleet):
     report = fleet.run_job(9, warm_start_job_id=job_id)
     assert report["start_job_id"] == first_id
     np.testing.assert_array_equal(fleet.client.fetch_centers(report["job_id"]), fleet.client.fetch_centers(first_id))
+
+
+@pytest.mark.parametrize("bounds", [{}, {"first_partition": "1", "last_partition": "3"}], ids=["all", "range"])
+def test_assign_at_one_site_waits_for_a_partition_that_the_clustered_sites_have(fleet, bounds):
+    fleet.ingest_everywhere(100, partition="1")
+    fleet.ingest_everywhere(3, partition="3")
+    for index, site in enumerate((A, B)):
+        fleet.ingest_rows(site, make_rows(20, index), partition="2")
+    job_id = fleet.run_job(excluded_sites=[C], **bounds)["job_id"]
+    with pytest.raises(coreset.DeadlineExceededError, match="lacks partition=2"):
+        fleet.finish_job(fleet.client.assign_labels(job_id, sites=[C], newest=True, site_timeout_seconds=1))
+    fleet.ingest_rows(C, make_rows(20, 2), partition="2")
+    assert fleet.finish_job(fleet.client.assign_labels(job_id, sites=[C], newest=True))["point_count"] == 123

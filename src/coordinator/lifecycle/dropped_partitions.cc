@@ -32,17 +32,12 @@ bool has_skipped(const proto::CatalogSite& site, const std::string& name) {
 }  // namespace
 
 std::vector<proto::BlockingNode> list_sites_with_dropped_partitions(const CatalogSnapshot& catalog,
-                                                                    const proto::JobSpecification& specification) {
+                                                                    const proto::JobSpecification& specification,
+                                                                    const proto::JobSpecification& source) {
   const proto::JobParameters& parameters = specification.parameters();
   const std::string& first = parameters.first_partition();
   if (first.empty()) return {};
-  std::vector<const proto::CatalogSite*> sites;
-  for (const proto::Region& region : specification.regions()) {
-    for (const std::string& name : region.sites()) {
-      const proto::CatalogSite* site = find_site(catalog, name);
-      if (site != nullptr && !site->is_retired()) sites.push_back(site);
-    }
-  }
+  std::vector<const proto::CatalogSite*> sites = list_reference_sites(catalog, specification, source);
   std::map<std::string_view, bool> required_names;
   const auto is_required = [&](const std::string& name) {
     const auto [entry, is_new] = required_names.try_emplace(name, true);
@@ -52,7 +47,7 @@ std::vector<proto::BlockingNode> list_sites_with_dropped_partitions(const Catalo
     return entry->second;
   };
   std::vector<proto::BlockingNode> nodes;
-  for (const proto::CatalogSite* site : sites) {
+  for (const proto::CatalogSite* site : list_reference_sites(catalog, specification, {})) {
     if (site->partitions().empty() && parameters.allow_empty_sites()) continue;
     const auto dropped = std::ranges::find_if(site->superseded(), [&](const proto::Partition& partition) {
       const std::string& name = partition.name();

@@ -17,6 +17,14 @@ namespace {
 constexpr Milliseconds kCatalogPollInterval{200};
 constexpr std::size_t kMaxNamedNodeCount = 20;
 
+// Returns the cluster job behind an assign job's centers, or an empty specification for another kind of job.
+proto::JobSpecification load_cluster_specification(JobStore& store, const proto::JobParameters& parameters) {
+  if (parameters.kind() != proto::JOB_KIND_ASSIGN) return {};
+  const proto::JobRecord source = store.get_job(parameters.source_job_id());
+  const std::string& coreset_job_id = source.result().coreset_job_id();
+  return coreset_job_id.empty() ? source.specification() : store.get_job(coreset_job_id).specification();
+}
+
 proto::BlockingNode describe_restore() {
   return make_blocking_node("job store",
                             "was restored from a backup and may lack acknowledged ingests; run `coreset site-accept "
@@ -67,10 +75,11 @@ VersionSelection JobLifecycle::store_versions(const proto::JobRecord& record) {
   const std::scoped_lock lock(write_mutex_);
   const std::string& dataset = specification.parameters().dataset();
   const CatalogSnapshot catalog = store_.get_catalog().get_snapshot(dataset);
+  const proto::JobSpecification source = load_cluster_specification(store_, specification.parameters());
   VersionSelection selection = record.has_fixed_versions() ? select_current_holders(dataset, record.versions())
-                                                           : select_versions(config_, catalog, specification);
+                                                           : select_versions(config_, catalog, specification, source);
   if (!record.has_fixed_versions() && selection.late_sites.empty()) {
-    selection.late_sites = list_sites_with_dropped_partitions(catalog, specification);
+    selection.late_sites = list_sites_with_dropped_partitions(catalog, specification, source);
   }
   // A misspelled dataset is refused at once, unless the job names a partition to wait for.
   const bool is_dataset_expected = !catalog.empty() || !specification.parameters().last_partition().empty();

@@ -33,7 +33,8 @@ bool is_named(const proto::Partition& partition) { return !partition.name().star
 // Returns the partitions that every site must have: with bounds, those that any site has. Without them, the sites may
 // use names of their own, so it takes more than half of the sites that have named partitions.
 std::set<std::string_view> list_required_partitions(const CatalogSnapshot& catalog,
-                                                    const proto::JobSpecification& specification) {
+                                                    const proto::JobSpecification& specification,
+                                                    const proto::JobSpecification& source) {
   const proto::JobParameters& parameters = specification.parameters();
   const std::string& last = parameters.last_partition();
   std::set<std::string_view> names;
@@ -41,15 +42,11 @@ std::set<std::string_view> list_required_partitions(const CatalogSnapshot& catal
   if (!last.empty()) names.insert(last);
   std::map<std::string_view, std::size_t> site_counts;
   std::size_t named_site_count = 0;
-  for (const proto::Region& region : specification.regions()) {
-    for (const std::string& name : region.sites()) {
-      const proto::CatalogSite* site = find_site(catalog, name);
-      if (site == nullptr || std::ranges::none_of(site->partitions(), is_named)) continue;
-      ++named_site_count;
-      for (const proto::Partition& partition : site->partitions() | std::views::filter(is_named)) {
-        if (is_partition_selected(partition.name(), parameters.first_partition(), last))
-          ++site_counts[partition.name()];
-      }
+  for (const proto::CatalogSite* site : list_reference_sites(catalog, specification, source)) {
+    if (std::ranges::none_of(site->partitions(), is_named)) continue;
+    ++named_site_count;
+    for (const proto::Partition& partition : site->partitions() | std::views::filter(is_named)) {
+      if (is_partition_selected(partition.name(), parameters.first_partition(), last)) ++site_counts[partition.name()];
     }
   }
   for (const auto& [name, site_count] : site_counts) {
@@ -275,11 +272,26 @@ proto::SiteVersion select_partitions(const proto::CatalogSite& site, const std::
   return version;
 }
 
+std::vector<const proto::CatalogSite*> list_reference_sites(const CatalogSnapshot& catalog,
+                                                            const proto::JobSpecification& specification,
+                                                            const proto::JobSpecification& source) {
+  std::set<std::string_view> names;
+  for (const proto::JobSpecification* job : {&specification, &source}) {
+    for (const proto::Region& region : job->regions()) names.insert_range(region.sites());
+  }
+  std::vector<const proto::CatalogSite*> sites;
+  for (const std::string_view name : names) {
+    const proto::CatalogSite* site = find_site(catalog, name);
+    if (site != nullptr && !site->is_retired()) sites.push_back(site);
+  }
+  return sites;
+}
+
 VersionSelection select_versions(const ClusterConfig& config, const CatalogSnapshot& catalog,
-                                 const proto::JobSpecification& specification) {
+                                 const proto::JobSpecification& specification, const proto::JobSpecification& source) {
   check_sites_covered(catalog, specification);
   const proto::JobParameters& parameters = specification.parameters();
-  const std::set<std::string_view> required_partitions = list_required_partitions(catalog, specification);
+  const std::set<std::string_view> required_partitions = list_required_partitions(catalog, specification, source);
   VersionSelection selection;
   for (const proto::Region& region : specification.regions()) {
     for (const std::string& name : region.sites()) {

@@ -42,9 +42,16 @@ struct VersionSelection {
   std::vector<proto::BlockingNode> late_sites;
 };
 
-// Throws kInvalidArgument if the catalog has rows of a site that the job neither includes nor excludes.
+// Returns the sites whose partitions show which ones a job must wait for: its own, and those of `source`.
+[[nodiscard]] std::vector<const proto::CatalogSite*> list_reference_sites(const CatalogSnapshot& catalog,
+                                                                          const proto::JobSpecification& specification,
+                                                                          const proto::JobSpecification& source);
+
+// Throws kInvalidArgument if the catalog has rows of a site that the job neither includes nor excludes. `source` is
+// the cluster job behind an assign job's centers, and empty for other jobs.
 [[nodiscard]] VersionSelection select_versions(const ClusterConfig& config, const CatalogSnapshot& catalog,
-                                               const proto::JobSpecification& specification);
+                                               const proto::JobSpecification& specification,
+                                               const proto::JobSpecification& source = {});
 
 // Returns an earlier job's `versions` with their current holders. Throws as check_not_revoked does.
 [[nodiscard]] VersionSelection select_holders(const ClusterConfig& config, const CatalogSnapshot& catalog,
