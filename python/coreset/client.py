@@ -254,7 +254,7 @@ class Client:
         self._request_json("POST", "/v1/restore/confirm")
 
     def _create_job(self, target: str, idempotency_key: str | None, **members: Any) -> Job:
-        members["idempotency_key"] = idempotency_key or uuid.uuid4().hex
+        members["idempotency_key"] = uuid.uuid4().hex if idempotency_key is None else idempotency_key
         return cast(Job, self._request_json("POST", target, members))
 
     def _request_json(self, method: str, target: str, body: dict[str, Any] | None = None) -> Any:

@@ -163,3 +163,15 @@ def test_assign_at_one_site_waits_for_a_partition_that_the_clustered_sites_have(
         fleet.finish_job(fleet.client.assign_labels(job_id, sites=[C], newest=True, site_timeout_seconds=1))
     fleet.ingest_rows(C, make_rows(20, 2), partition="2")
     assert fleet.finish_job(fleet.client.assign_labels(job_id, sites=[C], newest=True))["point_count"] == 123
+
+
+def test_empty_site_list_and_empty_idempotency_key_are_refused(fleet):
+    fleet.ingest_everywhere(10)
+    job_id = fleet.run_job()["job_id"]
+    with pytest.raises(coreset.InvalidArgumentError, match="sites is empty"):
+        fleet.client.assign_labels(job_id, sites=[])
+    with pytest.raises(coreset.InvalidArgumentError, match="idempotency_key"):
+        fleet.client.submit_job(2, idempotency_key="")
+    with pytest.raises(CommandError, match="idempotency_key is empty"):
+        fleet.run_command("submit", "--idempotency-key", "", k=2)
+    assert len(fleet.client.list_jobs()) == 1

@@ -50,8 +50,10 @@ void add_wait_option(CLI::App& command, JobCommandOptions& options) {
 
 void add_submission_options(CLI::App& command, JobCommandOptions& options) {
   add_wait_option(command, options);
-  command.add_option("--idempotency-key", options.idempotency_key,
-                     "Repeating the command with this key returns the same job, unless that was refused or has failed");
+  command
+      .add_option("--idempotency-key", options.idempotency_key,
+                  "Repeating the command with this key returns the same job, unless that was refused or has failed")
+      ->check(make_name_validator("idempotency_key"));
 }
 
 void add_start_options(CLI::App& command, JobOptions& options) {
@@ -139,7 +141,7 @@ const CommandRegistration kAssign("assign", [](CLI::App& command) {
     const JobOptions& job = options->job;
     create_job(make_job_target(options->job_id) + "/assign",
                {{"site_timeout_seconds", job.site_timeout_seconds},
-                {"sites", options->sites},
+                {"sites", options->sites.empty() ? Json() : Json(options->sites)},
                 {"excluded_sites", job.excluded_sites},
                 {"newest", options->uses_newest_versions},
                 {"dataset", encode_name(job.dataset)},

@@ -87,7 +87,7 @@ HttpResponse submit_job(const Call& call) {
                           "last_partition", "initial_centers", "initial_feature_names", "idempotency_key"});
   const std::unique_ptr<Float64Matrix> centers = body.get_matrix("initial_centers");
   return make_json_response(
-      encode_job(call.get_lifecycle().submit_job(decode_parameters(body), body.get_string("idempotency_key", ""),
+      encode_job(call.get_lifecycle().submit_job(decode_parameters(body), body.get_name("idempotency_key"),
                                                  centers.get(), body.get_strings("initial_feature_names"))));
 }
 
@@ -122,7 +122,7 @@ HttpResponse delete_job(const Call& call) {
 HttpResponse rerun_job(const Call& call) {
   const JsonRequest body(call.request.body, {"idempotency_key"});
   return make_json_response(
-      encode_job(call.get_lifecycle().rerun_job(call.get_job_id(), body.get_string("idempotency_key", ""))));
+      encode_job(call.get_lifecycle().rerun_job(call.get_job_id(), body.get_name("idempotency_key"))));
 }
 
 HttpResponse submit_assign_job(const Call& call) {
@@ -139,8 +139,10 @@ HttpResponse submit_assign_job(const Call& call) {
       .last_partition = body.get_name("last_partition"),
       .allow_empty_sites = body.get_boolean("allow_empty_sites"),
       .comparison_job_id = body.get_name("comparison_job_id")};
-  return make_json_response(encode_job(
-      call.get_lifecycle().submit_assign_job(call.get_job_id(), options, body.get_string("idempotency_key", ""))));
+  check_argument(!body.has_member("sites") || !options.sites.empty(),
+                 "sites is empty, expected at least one site; omit it to label all sites");
+  return make_json_response(
+      encode_job(call.get_lifecycle().submit_assign_job(call.get_job_id(), options, body.get_name("idempotency_key"))));
 }
 
 HttpResponse submit_recluster_job(const Call& call) {
@@ -150,7 +152,7 @@ HttpResponse submit_recluster_job(const Call& call) {
                                  .seed = body.get_uint64("seed", 0),
                                  .warm_start_job_id = body.get_name("warm_start_job_id")};
   return make_json_response(encode_job(call.get_lifecycle().submit_recluster_job(
-      call.get_job_id(), options, body.get_string("idempotency_key", ""), body.get_matrix("initial_centers").get(),
+      call.get_job_id(), options, body.get_name("idempotency_key"), body.get_matrix("initial_centers").get(),
       body.get_strings("initial_feature_names"))));
 }
 
