@@ -30,6 +30,7 @@ from coreset.documents import (
 )
 from coreset.errors import (
     ERROR_CLASSES_BY_CODE,
+    ConflictError,
     CoresetError,
     InvalidArgumentError,
     NotFoundError,
@@ -146,9 +147,14 @@ class Client:
         """Returns the estimated cost for each of `k_values`, from the job's stored coreset. Leaves no job behind."""
         costs = {}
         for k in sorted(set(k_values), reverse=True):
-            recluster_job_id = self.wait_for_job(self.recluster_job(job_id, k, seed=seed)["job_id"])["job_id"]
-            costs[k] = self.fetch_report(recluster_job_id)["estimated_cost"]
-            self.delete_job(recluster_job_id)
+            recluster_job_id = self.recluster_job(job_id, k, seed=seed)["job_id"]
+            try:
+                self.wait_for_job(recluster_job_id)
+                costs[k] = self.fetch_report(recluster_job_id)["estimated_cost"]
+            finally:
+                with suppress(ConflictError):  # A job that has ended cannot be cancelled.
+                    self.cancel_job(recluster_job_id)
+                self.delete_job(recluster_job_id)
         return dict(reversed(costs.items()))
 
     def rerun_job(self, job_id: str, *, idempotency_key: str | None = None) -> Job:

@@ -1,5 +1,7 @@
 """Labels on other rows, segment profiles, the cost curve, and the sources of a warm start."""
 
+import signal
+import subprocess
 from collections import Counter
 
 import numpy as np
@@ -9,7 +11,8 @@ from fleet import Fleet, make_rows, write_table
 from interface_support import compute_squared_distances
 
 import coreset
-from harness.product import CommandError
+from harness.product import CommandError, build_command
+from polling import wait_until
 
 A, B, C = Fleet.SITES
 
@@ -175,3 +178,27 @@ def test_empty_site_list_and_empty_idempotency_key_are_refused(fleet):
     with pytest.raises(CommandError, match="idempotency_key is empty"):
         fleet.run_command("submit", "--idempotency-key", "", k=2)
     assert len(fleet.client.list_jobs()) == 1
+
+
+def test_interrupted_cost_curve_command_leaves_no_job(fleet):
+    fleet.ingest_everywhere(5000)
+    job_id = fleet.run_job(500)["job_id"]
+    command = build_command("cost-curve", job_id, config=fleet.config_path, k=",".join(map(str, range(1, 500))))
+    with subprocess.Popen(command) as process:
+        try:
+            wait_until(lambda: fleet.client.list_jobs()[0]["kind"] == "recluster")
+        finally:
+            process.send_signal(signal.SIGINT)
+    assert [job["job_id"] for job in fleet.client.list_jobs()] == [job_id]
+
+
+def test_interrupted_compute_cost_curve_leaves_no_job(fleet, monkeypatch):
+    def raise_interrupt(_job_id):
+        raise KeyboardInterrupt
+
+    fleet.ingest_everywhere(100)
+    job_id = fleet.run_job(4)["job_id"]
+    monkeypatch.setattr(fleet.client, "wait_for_job", raise_interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        fleet.client.compute_cost_curve(job_id, [2])
+    assert [job["job_id"] for job in fleet.client.list_jobs()] == [job_id]
