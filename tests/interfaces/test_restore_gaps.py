@@ -190,6 +190,7 @@ def test_replica_of_a_site_that_the_backup_and_the_configuration_lack_blocks_job
     assert deployment.count_clustered_rows() == 800
 
 
+@pytest.mark.xfail(strict=True, raises=coreset.CoresetError, reason="the replica matters if its site returns")
 def test_replica_of_a_site_that_is_retired_again_does_not_keep_its_node_required(three_site_deployment):
     deployment = three_site_deployment
     ingest_at_node(deployment, "a", 200, partition="day1", replica_of="b")
@@ -255,3 +256,51 @@ def test_read_error_on_the_commit_file_is_no_evidence_of_a_restore(deployment):
         deployment.run_site_command("site-collect", "a", retry_seconds=0)
     replace_symlink(file_path)
     assert deployment.count_clustered_rows() == 300
+
+
+@pytest.mark.parametrize("should_run_job", [False, True])
+def test_returned_site_does_not_omit_a_replica_that_the_backup_lacks(three_site_deployment, should_run_job):
+    deployment = three_site_deployment
+    ingest_at_node(deployment, "c", 50, partition="day1")
+    deployment.back_up_job_store()
+    ingest_at_node(deployment, "b", 50, partition="day1", replica_of="c")
+    ingest_at_node(deployment, "b", 60, partition="day2", replica_of="c")
+    deployment.stop_node("c")
+    deployment.restore_job_store()
+    client = deployment.create_client()
+    client.retire_site("c")
+    client.confirm_restore()
+    if should_run_job:
+        assert deployment.count_clustered_rows() == 300
+    deployment.run_site_command("site-accept", "c")
+    deployment.restart_nodes("c")
+    assert count_rows_unless_blocked(client) in {None, 410}
+
+
+@pytest.mark.parametrize(
+    "has_replica",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the replica's empty version counts as unrecorded"
+            ),
+        ),
+    ],
+)
+def test_site_that_was_added_and_removed_after_the_backup_blocks_no_job(three_site_deployment, has_replica):
+    deployment = three_site_deployment
+    deployment.back_up_job_store()
+    ingest_at_node(deployment, "c", 50)
+    if has_replica:
+        ingest_at_node(deployment, "b", 50, replica_of="c")
+    client = deployment.create_client()
+    client.retire_site("c")
+    for node in "bc":
+        deployment.run_site_command("site-collect", node)
+    deployment.stop_node("c")
+    configure_sites(deployment, "ab")
+    deployment.restore_job_store()
+    client.confirm_restore()
+    assert count_rows_unless_blocked(client) == 300

@@ -109,9 +109,6 @@ HolderQueries make_holder_queries(const ClusterConfig& config, const CatalogSnap
       queries.replica_listing_nodes.push_back(name);
     }
   }
-  for (const auto& [name, site] : catalog) {
-    if (is_retirement_verified(catalog, confirmation, name)) queries.ignored_sites.push_back(name);
-  }
   return queries;
 }
 
@@ -145,7 +142,7 @@ std::set<HolderKey> list_verified_holders(const CatalogSnapshot& catalog, const 
     const HolderKey key = get_holder_key(reply);
     if (!is_unrecorded(reply, get_holder(catalog, key))) continue;
     keys.erase(key);
-    if (!std::ranges::contains(queries.ignored_sites, key.site)) keys.erase({.holder = key.holder});
+    keys.erase({.holder = key.holder});
   }
   return keys;
 }

@@ -43,8 +43,6 @@ struct HolderQueries {
   std::vector<proto::CheckedEpoch> checked_epochs;
   // Each has the name of a site of the job or of `retired_sites`.
   std::vector<std::string> replica_listing_nodes;
-  // Sites that were retired after the last restore, so that their listed replicas do not matter.
-  std::vector<std::string> ignored_sites;
   // The probed sites that are not in the job's specification.
   std::vector<proto::Region> retired_sites;
 };
