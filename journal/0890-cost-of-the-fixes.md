@@ -53,5 +53,16 @@ Cells with three values are the runs in order; one value holds for all three.
 `solve` accounts for 12 of the third night's 16 additional seconds. The likely cause is that a warm job [also solves from scratch](0681-cold-comparison.md); the fixes
 were not timed separately. That night's coreset has 53% more rows.
 
-**Not run:** `embeddings`, the later nights, the crashes, the peers, and any commit after `67f13ad`, including the [measured overfit](0686-measured-overfit.md),
-which can add a refinement to a warm job. The step times of the first two nights were not kept.
+**Repeated on `e6057ec`**, by the same method. All six runs passed. Bytes, costs and changed labels are as above. Ingest is slower, probably by
+the additional commits of [0628](0628-purge-misses-an-interrupted-ingest.md).
+
+| Night | Measure | `6a70870` | `e6057ec` |
+|---|---|---|---|
+| 1, first | Job, s | 24.65, 23.46, 23.75 | 30.38, 31.53, 30.43 |
+| | Ingest, s | 7.61, 8.11, 8.70 | 10.43, 10.49, 10.54 |
+| 2, ordinary | Job, s | 11.58, 11.29, 11.28 | 26.09, 25.90, 25.75 |
+| | Ingest, s | 4.19, 4.25, 4.17 | 5.24, 5.20, 5.23 |
+| 3, ordinary | Job, s | 11.18, 10.88, 10.73 | 27.61, 26.66, 26.40 |
+| | Ingest, s | 4.26, 4.29, 4.35 | 5.60, 5.32, 5.19 |
+
+**Not run:** `embeddings`, the later nights, the crashes, the peers, and any commit after `e6057ec`. The step times of the first two nights were not kept.

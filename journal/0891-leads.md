@@ -10,15 +10,15 @@
 | Converting the centers to float32 can double their cost | Not changed: results are float64, and no float32 value lies between two adjacent ones |
 | One-hot fields miss the cost limit above k = 2,048 | Run: cost ratios of 0.97 to 0.994 before any fix |
 | FAISS on the exported coreset costs 1.029 times its run on all rows | Run: 0.991 to 1.004 over seven seeds, with equal initial centers |
+| A short site timeout refuses a job during a takeover on a stalled link | Run: of 24 jobs, those with short stalls were done, and the others were refused with the relay's name, after up to 27 s |
+| A hedged `assign` with four holders reaches its budget | Run: 35 jobs used at most 75% of it |
+| A site's clock that steps back misorders commands | Run: no effect |
 
 Not examined:
 
-- A takeover on a stalled link takes about 31 s, so a shorter site timeout may refuse the job first.
-- A commit that a restarted PostgreSQL primary shows, but never replicated, could be lost in a promotion.
+- A replica without the API token or `replica_of` cannot record an interrupted command, which may delay a purge there.
+- After a restore, accepting a killed append before its acknowledged repetition may count it twice.
+- Integers near 2⁶² in object arrays and mixed lists were merged in one run, which was not repeated.
 - Releases may wait behind many jobs that wait for a silent node, or behind `pg_dump`.
-- A hedged `assign` with four or more holders may reach its budget.
-- Clock skew between a site's earlier commit times and the coordinator's orders.
-- A killed append that is repeated at another holder, after a drop has changed its name, may add its rows twice.
 - Rows that are searched for by their hash, or that keep the column moments unchanged, can avoid the sample index.
-- In-memory int64 values near 2⁶² may be merged without an error.
 - The labels of the run on 103 GB of Parquet ([0202](0202-thirty-billion-rows.md)) were not verified on this code.

@@ -16,4 +16,4 @@ One multiplication by the missing factor was tried first. The sample grows much 
 **Test.** `test_weights_that_span_many_orders_of_magnitude_hold_epsilon`.
 
 **Cost.** Jobs whose weight or cost lies almost wholly in a few rows sample more, also without weights. The measured ones sent up to 5.3 times the
-total bytes, and up to 27% more between regions, within an unchanged budget. `DepthCheck` and `SamplingRates` changed within protocol 5.
+total bytes, and up to 27% more between regions, within an unchanged budget. An independent test measured 20 and 33 times the bytes on small jobs. `DepthCheck` and `SamplingRates` changed within protocol 5.

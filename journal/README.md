@@ -210,7 +210,7 @@ One entry per bug: who found it, its cause, the fix and its test.
 | [0648](0648-release-gave-up.md) | A deleted job's pins and labels stayed at a site that was down for over a day |
 | [0660](0660-idle-synchronous-failover.md) | The promotion of a synchronous replica was reported as a restore |
 | [0661](0661-backup-of-a-discarded-disk.md) | A site's backup was reported as a restore of the job store |
-| [0662](0662-open-rollback-evidence.md) | Open: two rollbacks of the job store after which a job omits acknowledged rows |
+| [0662](0662-open-rollback-evidence.md) | An unfinished pin step erased the evidence of a rollback |
 | [0663](0663-late-replica-after-a-drop.md) | A late replica could not serve a job after a drop |
 | [0664](0664-open-late-replica-with-later-partitions.md) | Open: a late replica that already has a later partition cannot serve a job |
 | [0680](0680-warm-start-beside-duplicates.md) | A warm start ignored new clusters beside duplicate rows |
@@ -311,5 +311,66 @@ One entry per bug: who found it, its cause, the fix and its test.
 | [0880](0880-chance-sums-were-refused.md) | Ordinary tables were refused as holding sums |
 | [0881](0881-rerun-preferred-a-missing-file.md) | A rerun preferred a missing registered file to its copy |
 | [0882](0882-fill-values-in-upgraded-rows.md) | Fill values in upgraded rows block jobs |
-| [0890](0890-cost-of-the-fixes.md) | 0890: What the bug fixes cost |
+| [0890](0890-cost-of-the-fixes.md) | What the bug fixes cost |
 | [0891](0891-leads.md) | Suspected bugs that were not shown |
+| [0900](0900-holders-that-a-backup-lacks.md) | After a restore, jobs omitted the rows of a returned site or of a new replica |
+| [0901](0901-acceptance-during-pin-step.md) | A job omitted rows that were accepted during its pin step |
+| [0902](0902-unreplicated-commits.md) | The leader reported commits that the synchronous replica lacked |
+| [0903](0903-purge-during-dump.md) | A purge exited with 5 while `pg_dump` ran |
+| [0904](0904-cancelled-replication-wait.md) | A commit whose wait for the replica was cancelled counted as durable |
+| [0905](0905-undone-cancellation.md) | A cancellation that a failover undid left the job failed |
+| [0906](0906-replica-of-a-removed-site.md) | After a restore, jobs omitted a site that only a replica served |
+| [0907](0907-open-replicas-at-excluded-nodes.md) | Open: after a restore, a job omits a newer replica at the node of an excluded or retired site |
+| [0908](0908-open-new-dataset-after-restore.md) | Open: after a restore, the first job of a new dataset needs every node |
+| [0909](0909-node-required-for-retired-replica.md) | Open: after a restore, a dead node blocked jobs although a replica had its rows |
+| [0910](0910-damaged-catalog-keys.md) | A damaged key column hid a site's rows, or a purged job |
+| [0911](0911-column-names-at-other-holders.md) | A copy erased a site's column names, and a new disk's names were ignored |
+| [0912](0912-append-repeated-under-another-name.md) | A killed append that was repeated at another holder counted twice |
+| [0913](0913-acceptance-of-a-reused-name.md) | An acceptance stayed refused after a restore and a disk's rollback |
+| [0914](0914-replica-of-a-removed-node.md) | No command could name a site whose own node was removed |
+| [0915](0915-retirement-lost-by-a-restore.md) | A restore lost a retirement's purge |
+| [0916](0916-damaged-copy-preferred.md) | A rerun read a damaged copy of a partition beside an intact one |
+| [0917](0917-clock-stepped-back.md) | After the coordinator's clock stepped back, a killed ingest undid a purge |
+| [0930](0930-underfilled-reservoir.md) | Jobs with extreme weights were refused with "cannot hold epsilon" |
+| [0940](0940-rounded-constant-column.md) | A rounded constant column shifted the results |
+| [0941](0941-standardized-float64-noise.md) | A fit in the process standardized float64 noise |
+| [0942](0942-refused-exact-in-process-fit.md) | A fit in the process refused at most k distinct rows |
+| [0943](0943-integers-merged-by-float64.md) | A fit in memory merged large integers |
+| [0944](0944-nat-clustered-as-a-number.md) | NaT was clustered as a number |
+| [0945](0945-rounding-offsets-changed-results.md) | Rounding offsets broke warm starts and reruns |
+| [0946](0946-upgraded-constant-column.md) | The rounding check skipped constant columns of release 0.1.0 |
+| [0947](0947-values-merged-across-files.md) | Values that float32 merges across files pass as an exact fit (open) |
+| [0948](0948-later-rounding-errors-refuse-a-rerun.md) | A replacement's rounding errors refuse an earlier job's rerun (open) |
+| [0949](0949-exact-fit-with-a-rounded-constant.md) | Open: an exact fit with a rounded constant column has shifted centers |
+| [0950](0950-assign-without-a-day.md) | `assign --site --newest` was done without a day of the window |
+| [0951](0951-expire-dropped-appends.md) | The nightly example dropped unnamed appends |
+| [0952](0952-early-initial-centers.md) | Initial centers were not checked against rows that arrived later |
+| [0953](0953-purge-after-a-lost-manifest.md) | A purge left labels after a lost manifest |
+| [0954](0954-purge-of-a-replica-without-a-token.md) | A purge never reached a replica that was ingested with the API token |
+| [0955](0955-schema-of-empty-exports.md) | A site without rows exported another schema |
+| [0956](0956-empty-arguments.md) | Empty arguments selected the defaults |
+| [0957](0957-interrupted-cost-curve.md) | An interrupted cost curve left a job behind |
+| [0970](0970-sum-in-one-column.md) | A row of sums was read if only one column showed it |
+| [0971](0971-years-above-counts.md) | A header of years above counts was read as a row |
+| [0972](0972-nulls-of-a-single-column.md) | Missing values of a one-column CSV file vanished |
+| [0973](0973-sanitizer-reports-in-tests.md) | Two C++ tests had undefined behavior |
+| [0975](0975-return-of-a-retired-site.md) | A retired site returned with only the rows of the holder that was accepted first |
+| [0976](0976-acceptance-at-a-rebuilt-entry.md) | A restore lost rows at a site whose catalog entry was once damaged |
+| [0977](0977-repair-of-a-site-without-partitions.md) | The repair of a site without partitions returned purged rows |
+| [0978](0978-purge-after-a-conversion.md) | A purge missed the same rows in replaced appends |
+| [0979](0979-retirement-after-an-undone-drop.md) | A retired site returned without a partition whose drop had been undone |
+| [0980](0980-unchecked-rows-of-a-returned-site.md) | `site-accept` returned a stopped replica's rows unchecked, and printed 0 rows |
+| [0981](0981-retirement-purge-and-an-interrupted-ingest.md) | The rows of a killed ingest survived `site-retire --purge` |
+| [0982](0982-lost-rows-ingested-after-a-repair.md) | A restore at a repaired entry dropped lost rows that were ingested again |
+| [0983](0983-purge-of-an-unnamed-partition.md) | The purge of an unnamed partition missed replaced appends with the same file |
+| [0984](0984-purge-of-a-partition-that-the-backup-lacks.md) | After a restore, the purge of a converted partition missed its replaced append |
+| [0985](0985-commit-file-read-error.md) | A read error on `FILE.commits` counted as a restore |
+| [0986](0986-purge-during-dump-after-restore.md) | After `pg_restore`, a purge exited with 5 while `pg_dump` ran |
+| [0987](0987-replica-of-a-removed-site.md) | Open: after a restore, the replica of a removed site blocks jobs |
+| [0990](0990-purge-misses-a-replica-that-the-backup-lacks.md) | A purge misses an interrupted first ingest that a restored backup lacks |
+| [0991](0991-purge-of-appends-from-job-store-2.md) | A purge misses some replaced appends without IDs from job store version 2 |
+| [0992](0992-purge-completed-an-unrelated-ingest.md) | The purge of another partition completed a replica's interrupted first ingest |
+| [0993](0993-interrupted-replacement-at-a-rebuilt-entry.md) | The repair of a site's entry applies half of an interrupted replacement |
+| [0994](0994-schema-of-a-site-retired-before-the-upgrade.md) | A site that was retired under job store version 2 returned without a schema |
+| [0995](0995-replaced-append-at-a-rebuilt-entry.md) | At a damaged entry, `site-accept` is refused at a holder with a replaced append |
+| [0996](0996-purge-misses-an-interrupted-append.md) | Open: a purge misses an interrupted append of the same file |

@@ -8,7 +8,7 @@ import pytest
 from fleet import make_rows
 from test_restore import RestorableDeployment
 
-from harness.product import run_command
+from harness.product import CommandError, run_command
 from history.postgresql import PostgresqlServer
 from polling import wait_until
 
@@ -51,7 +51,17 @@ def test_purge_succeeds_during_a_dump(tmp_path):
         wait_for_dropped_table(server, job_id)
 
 
-def test_purge_succeeds_during_a_dump_after_a_restore_has_removed_a_job(tmp_path):
+@pytest.mark.parametrize(
+    "is_confirmed",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=CommandError, reason="the dump locks the lost job's table"),
+        ),
+    ],
+)
+def test_purge_succeeds_during_a_dump_after_a_restore_has_removed_a_job(tmp_path, is_confirmed):
     with PostgresqlServer() as server, RestorableDeployment(tmp_path, server) as deployment:
         deployment.start_nodes(make_rows(300))
         deployment.ingest_rows("a", make_rows(30), partition="day")
@@ -59,7 +69,8 @@ def test_purge_succeeds_during_a_dump_after_a_restore_has_removed_a_job(tmp_path
         deployment.count_clustered_rows()
         deployment.restore_job_store()
         client = deployment.create_client()
-        client.confirm_restore()
+        if is_confirmed:
+            client.confirm_restore()
         # Exceeds the pipe's buffer, so that the dump keeps its locks.
         server.run_statement("CREATE TABLE padding AS SELECT md5(i::text) FROM generate_series(1, 100000) i")
         with subprocess.Popen(["pg_dump", server.url], stdout=subprocess.PIPE) as dump:

@@ -201,3 +201,26 @@ def test_purge_of_another_partition_completes_no_interrupted_first_ingest(site):
     site.drop_partition(A, "0", purge=True)
     site.fleet.run_command("site-collect", site=B)
     assert site.list_partitions() == {"1": (100, [A])}
+
+
+@pytest.mark.parametrize(
+    "is_interrupted",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the holder matches purges only by name"
+            ),
+        ),
+    ],
+)
+def test_purge_erases_an_interrupted_append_of_the_same_file_that_was_replaced(site, is_interrupted):
+    if is_interrupted:
+        site.interrupt_ingest(B, 20)
+    else:
+        site.ingest_rows([B], 20)
+    site.ingest_rows([A], 20, partition="1", replace=True)
+    site.drop_partition(A, "1", purge=True)
+    site.fleet.run_command("site-collect", site=B)
+    assert not site.has_stored_rows(B, 20)

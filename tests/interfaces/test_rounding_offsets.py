@@ -149,3 +149,40 @@ def test_assign_accepts_an_exact_fit_with_one_constant_per_site(tmp_path, standa
         np.save(directory / "rows.npy", np.tile([[value, 1009.99], [value, 1019.97]], (50, 1)))
     model = coreset.CoresetKMeans(6, standardize=standardize, thread_count=1).fit(tmp_path)
     assert model.cluster_sizes_.tolist() == [50] * 6
+
+
+@pytest.mark.parametrize("standardize", [False, True])
+@pytest.mark.parametrize(
+    "value",
+    [
+        DATE + 1,
+        *(
+            pytest.param(
+                value,
+                marks=pytest.mark.xfail(
+                    strict=True, raises=AssertionError, reason="a cost of 0 skips the rounding check"
+                ),
+            )
+            for value in (SECONDS, NANOSECONDS)
+        ),
+    ],
+)
+def test_exact_fit_with_a_constant_column_is_accurate_or_refused(tmp_path, value, standardize):
+    frame, path = pd.DataFrame({"x": np.arange(300) % 3 * 0.5, "snapshot": value}), tmp_path / "rows.parquet"
+    frame.to_parquet(path)
+    try:
+        model = coreset.CoresetKMeans(3, thread_count=2, standardize=standardize).fit(path)
+    except coreset.InvalidArgumentError as error:
+        if "float32 rounds" not in str(error):
+            raise
+        return
+    np.testing.assert_array_equal(model.predict(frame), model.labels_)
+    assert -model.score(path) == pytest.approx(model.inertia_, abs=1e-6)
+
+
+@pytest.mark.xfail(strict=True, raises=coreset.InvalidArgumentError, reason="results are not corrected for rounding")
+def test_constant_date_column_changes_no_cost(tmp_path):
+    frame, path = make_frame(DATE), tmp_path / "rows.parquet"
+    frame.to_parquet(path)
+    expected_cost = coreset.CoresetKMeans(3).fit(frame[["x", "y"]]).inertia_
+    assert -coreset.CoresetKMeans(3, thread_count=2).fit(path).score(path) == pytest.approx(expected_cost, rel=0.01)
