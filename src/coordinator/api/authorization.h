@@ -16,8 +16,6 @@ enum class Audience : std::uint8_t {
   kReaders,
   // The site in the path parameter `holder`.
   kHolder,
-  // Likewise, but also without `site` in its replica_of key. The handler must check it against the catalog.
-  kRecordedHolder,
   // The handler must show a site only what concerns it.
   kReadersAndSites,
 };

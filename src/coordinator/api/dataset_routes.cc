@@ -19,31 +19,6 @@ const NodeConfig& get_holder(const Call& call) {
   return call.context.config.get_node(NodeRole::kSite, call.parameters.at("holder"));
 }
 
-// Whether `record` changes only its holder's copy, as when it follows the site's drops and purges.
-bool is_holder_update(const proto::CatalogSite& site, const proto::SiteRecord& record) {
-  if (record.is_purge() || !record.purged().empty() || !record.removals().empty()) return false;
-  const auto encode_contents = [](const proto::CatalogSite& source) {
-    proto::CatalogSite contents;
-    *contents.mutable_partitions() = source.partitions();
-    *contents.mutable_schema() = source.schema();
-    contents.set_is_retired(source.is_retired());
-    return contents.SerializeAsString();
-  };
-  return encode_contents(apply_record(site, record, [] { return std::vector<PartitionLifetime>(); })) ==
-         encode_contents(site);
-}
-
-// A replica that was ingested with the API token must follow drops and purges with only its node's certificate.
-// `record` is null for a read.
-void check_holder_permission(const Call& call, const proto::SiteRecord* record = nullptr) {
-  const Caller& caller = call.context.caller;
-  if (caller.is_operator || caller.can_hold_site(get_site(call))) return;
-  const auto site = get_catalog(call).find_site(call.get_dataset(), get_site(call));
-  const bool is_recorded = site && find_holder(*site, get_holder(call).name) != nullptr;
-  if (is_recorded && (record == nullptr || is_holder_update(*site, *record))) return;
-  caller.check_permission(Audience::kHolder, call.parameters);
-}
-
 // A site whose own node has left the configuration continues at its other holders.
 void check_holder_region(const Call& call) {
   const NodeConfig& holder = get_holder(call);
@@ -64,7 +39,6 @@ void check_holder_region(const Call& call) {
 }
 
 proto::SiteRecord parse_record(const Call& call) {
-  check_holder_permission(call);
   check_holder_region(call);
   auto record = parse_message<proto::SiteRecord>(call.request.body);
   check_argument(record.has_version(), "the request body has no version, expected a SiteRecord message");
@@ -80,7 +54,6 @@ proto::SiteRecord parse_record(const Call& call) {
                    partition.max_magnitude(), partition.total_weight());
     previous_name = partition.name();
   }
-  check_holder_permission(call, &record);
   return record;
 }
 
@@ -172,7 +145,6 @@ HttpResponse confirm_restore(const Call& call) {
 }
 
 HttpResponse get_holder_version(const Call& call) {
-  check_holder_permission(call);
   check_holder_region(call);
   proto::VersionList list;
   if (auto version = get_catalog(call).find_holder_version(call.get_dataset(), get_site(call), get_holder(call).name)) {
@@ -207,7 +179,6 @@ HttpResponse accept_holder_version(const Call& call) {
 }
 
 HttpResponse get_holder_retention(const Call& call) {
-  check_holder_permission(call);
   return make_response("application/x-protobuf",
                        call.get_lifecycle().get_retention(call.get_dataset(), get_site(call)).SerializeAsString());
 }
