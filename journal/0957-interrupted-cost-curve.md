@@ -9,3 +9,6 @@ coreset stored.
 learn the job's ID. In Python, an interruption during that one request can still leave the job.
 
 **Test.** `test_interrupted_cost_curve_command_leaves_no_job` and `test_interrupted_compute_cost_curve_leaves_no_job`.
+
+**Open.** An independent test showed that SIGTERM does not end the submission's retries while no coordinator answers.
+`test_sigterm_ends_cost_curve_without_a_coordinator` is expected to fail.

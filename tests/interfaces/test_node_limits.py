@@ -98,3 +98,13 @@ def test_second_sigint_ends_a_command_that_cannot_react_to_the_first(deployment,
     process = start_blocked_process(deployment, *build_command("fetch", "job", output_directory=tmp_path / "output"))
     wait_until(lambda: process.send_signal(signal.SIGINT) or process.poll())
     assert process.returncode == -signal.SIGINT
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="the submission's retries ignore signals")
+def test_sigterm_ends_cost_curve_without_a_coordinator(deployment):
+    deployment.stop_node("main")
+    command = build_command("cost-curve", "job", config=deployment.config_path, retry_seconds=600, k="1,2")
+    process = deployment.processes["main"] = subprocess.Popen(command)
+    wait_until(lambda: catches_signal(process, signal.SIGTERM))
+    process.terminate()
+    assert process.wait(5) == 128 + signal.SIGTERM

@@ -32,12 +32,11 @@ bool has_skipped(const proto::CatalogSite& site, const std::string& name) {
 }  // namespace
 
 std::vector<proto::BlockingNode> list_sites_with_dropped_partitions(const CatalogSnapshot& catalog,
-                                                                    const proto::JobSpecification& specification,
-                                                                    const proto::JobSpecification& source) {
+                                                                    const proto::JobSpecification& specification) {
   const proto::JobParameters& parameters = specification.parameters();
   const std::string& first = parameters.first_partition();
   if (first.empty()) return {};
-  std::vector<const proto::CatalogSite*> sites = list_reference_sites(catalog, specification, source);
+  const std::vector<const proto::CatalogSite*> sites = list_reference_sites(catalog, specification, {});
   std::map<std::string_view, bool> required_names;
   const auto is_required = [&](const std::string& name) {
     const auto [entry, is_new] = required_names.try_emplace(name, true);
@@ -47,7 +46,7 @@ std::vector<proto::BlockingNode> list_sites_with_dropped_partitions(const Catalo
     return entry->second;
   };
   std::vector<proto::BlockingNode> nodes;
-  for (const proto::CatalogSite* site : list_reference_sites(catalog, specification, {})) {
+  for (const proto::CatalogSite* site : sites) {
     if (site->partitions().empty() && parameters.allow_empty_sites()) continue;
     const auto dropped = std::ranges::find_if(site->superseded(), [&](const proto::Partition& partition) {
       const std::string& name = partition.name();

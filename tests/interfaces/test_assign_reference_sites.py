@@ -1,0 +1,46 @@
+"""A site that an assign job excludes neither blocks it nor hides a dropped partition."""
+
+import pytest
+from fleet import Fleet, make_rows
+
+import coreset
+
+A, B, C = Fleet.SITES
+
+
+@pytest.mark.parametrize("is_late_site_clustered", [False, True])
+def test_assign_that_excludes_a_late_site_waits_for_a_dropped_partition(fleet, is_late_site_clustered):
+    fleet.ingest_everywhere(50, partition="1")
+    job_id = fleet.run_job(excluded_sites=[] if is_late_site_clustered else [C])["job_id"]
+    for index, site in enumerate((A, B)):
+        for day in (2, 3, 4):
+            fleet.ingest_rows(site, make_rows(10 * day, index), partition=str(day))
+        coreset.drop_partitions("3", site=site, config_path=fleet.config_path)
+    selection = {"first_partition": "2", "last_partition": "4", "excluded_sites": [C]}
+    fleet.expect_refusal("which was dropped", **selection)
+    with pytest.raises(coreset.DeadlineExceededError, match="which was dropped"):
+        fleet.finish_job(fleet.client.assign_labels(job_id, site_timeout_seconds=2, **selection))
+
+
+@pytest.mark.parametrize(
+    "has_mistaken_name",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=coreset.DeadlineExceededError, reason="the excluded site's partition is required"
+            ),
+        ),
+    ],
+)
+def test_assign_ignores_a_mistaken_partition_of_an_excluded_site(fleet, has_mistaken_name):
+    fleet.ingest_everywhere(10, partition="1")
+    fleet.ingest_everywhere(30, partition="3")
+    bounds = {"first_partition": "1", "last_partition": "3"}
+    job_id = fleet.run_job(**bounds)["job_id"]
+    if has_mistaken_name:
+        fleet.ingest_rows(C, make_rows(7), partition="2-mistake")
+    assert fleet.run_job(excluded_sites=[C], **bounds)["point_count"] == 80
+    job = fleet.client.assign_labels(job_id, newest=True, excluded_sites=[C], site_timeout_seconds=20)
+    assert fleet.finish_job(job)["point_count"] == 80
