@@ -346,7 +346,7 @@ One entry per bug: who found it, its cause, the fix and its test.
 | [0951](0951-expire-dropped-appends.md) | The nightly example dropped unnamed appends |
 | [0952](0952-early-initial-centers.md) | Initial centers were not checked against rows that arrived later |
 | [0953](0953-purge-after-a-lost-manifest.md) | A purge left labels after a lost manifest |
-| [0954](0954-purge-of-a-replica-without-a-token.md) | A purge never reached a replica that was ingested with the API token |
+| [0954](0954-purge-of-a-replica-without-a-token.md) | Open: a purge never reaches a replica that was ingested with the API token |
 | [0955](0955-schema-of-empty-exports.md) | A site without rows exported another schema |
 | [0956](0956-empty-arguments.md) | Empty arguments selected the defaults |
 | [0957](0957-interrupted-cost-curve.md) | An interrupted cost curve left a job behind |
