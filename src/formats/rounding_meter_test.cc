@@ -29,8 +29,7 @@ bool is_refused(const std::function<double(double)>& make_value, int row_count =
     means[cluster] += difference / ++counts[cluster];
     cost += values[0] * values[0] + difference * (rounded[1] - means[cluster]);
   }
-  const std::optional<std::size_t> column =
-      find_unresolved_column(meter.get_column_rounding(), {}, cost, 0.025);
+  const std::optional<std::size_t> column = find_unresolved_column(meter.get_column_rounding(), {}, cost, 0.025);
   EXPECT_EQ(column.value_or(1), 1);
   return column.has_value();
 }
@@ -40,8 +39,7 @@ bool is_zero_cost_refused(std::initializer_list<double> values) {
   RoundingMeter meter(1);
   for (const double value : values)
     meter.add_row(std::array{static_cast<float>(value)}, std::array{value - static_cast<float>(value)}, 1);
-  return find_unresolved_column(meter.get_column_rounding(), {}, 0, 0.025)
-      .has_value();
+  return find_unresolved_column(meter.get_column_rounding(), {}, 0, 0.025).has_value();
 }
 
 TEST(RoundingMeterTest, CostOfZeroIsRefusedOnlyIfValuesWereMerged) {
