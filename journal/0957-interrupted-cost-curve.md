@@ -5,10 +5,9 @@ coreset stored.
 
 **Cause.** The command and `compute_cost_curve` deleted each job only on success.
 
-**Fix.** Both cancel and delete it after an interruption or an error. The command lets a submission finish first, to
-learn the job's ID. In Python, an interruption during that one request can still leave the job.
+**Fix.** Both cancel and delete it after an interruption or an error. If the submission itself was interrupted, they repeat it with its
+idempotency key to learn the job's ID. Letting the submission finish instead made the command ignore SIGTERM while no coordinator answered.
+A failed cleanup is reported beside the original error.
 
-**Test.** `test_interrupted_cost_curve_command_leaves_no_job` and `test_interrupted_compute_cost_curve_leaves_no_job`.
-
-**Open.** An independent test showed that SIGTERM does not end the submission's retries while no coordinator answers.
-`test_sigterm_ends_cost_curve_without_a_coordinator` is expected to fail.
+**Tests.** `test_interrupted_cost_curve_command_leaves_no_job`, `test_sigterm_ends_cost_curve_without_a_coordinator`, and the three tests
+of `compute_cost_curve` beside the first.

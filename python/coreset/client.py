@@ -147,14 +147,21 @@ class Client:
         """Returns the estimated cost for each of `k_values`, from the job's stored coreset. Leaves no job behind."""
         costs = {}
         for k in sorted(set(k_values), reverse=True):
-            recluster_job_id = self.recluster_job(job_id, k, seed=seed)["job_id"]
+            submit_job = partial(self.recluster_job, job_id, k, seed=seed, idempotency_key=uuid.uuid4().hex)
+            job = None
             try:
-                self.wait_for_job(recluster_job_id)
-                costs[k] = self.fetch_report(recluster_job_id)["estimated_cost"]
-            finally:
-                with suppress(ConflictError):  # A job that has ended cannot be cancelled.
-                    self.cancel_job(recluster_job_id)
-                self.delete_job(recluster_job_id)
+                job = submit_job()
+                self.wait_for_job(job["job_id"])
+                costs[k] = self.fetch_report(job["job_id"])["estimated_cost"]
+                self.delete_job(job["job_id"])
+            except BaseException as error:
+                # An interrupted submission may have created the job. Repeating it returns that job.
+                if job or not isinstance(error, Exception):
+                    try:
+                        self._discard_job((job or submit_job())["job_id"])
+                    except CoresetError as cleanup_error:
+                        error.add_note(f"cannot delete the recluster job of k={k}: {cleanup_error}")
+                raise
         return dict(reversed(costs.items()))
 
     def rerun_job(self, job_id: str, *, idempotency_key: str | None = None) -> Job:
@@ -258,6 +265,11 @@ class Client:
     def confirm_restore(self) -> None:
         """Confirms that a restored job store's versions are complete, so that jobs may use them."""
         self._request_json("POST", "/v1/restore/confirm")
+
+    def _discard_job(self, job_id: str) -> None:
+        with suppress(ConflictError, NotFoundError):  # A job that has ended or was deleted cannot be cancelled.
+            self.cancel_job(job_id)
+        self.delete_job(job_id)
 
     def _create_job(self, target: str, idempotency_key: str | None, **members: Any) -> Job:
         members["idempotency_key"] = uuid.uuid4().hex if idempotency_key is None else idempotency_key

@@ -100,7 +100,6 @@ def test_second_sigint_ends_a_command_that_cannot_react_to_the_first(deployment,
     assert process.returncode == -signal.SIGINT
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="the submission's retries ignore signals")
 def test_sigterm_ends_cost_curve_without_a_coordinator(deployment):
     deployment.stop_node("main")
     command = build_command("cost-curve", "job", config=deployment.config_path, retry_seconds=600, k="1,2")

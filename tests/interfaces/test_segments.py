@@ -3,6 +3,7 @@
 import signal
 import subprocess
 from collections import Counter
+from unittest.mock import Mock
 
 import numpy as np
 import pyarrow.parquet as pq
@@ -202,3 +203,29 @@ def test_interrupted_compute_cost_curve_leaves_no_job(fleet, monkeypatch):
     with pytest.raises(KeyboardInterrupt):
         fleet.client.compute_cost_curve(job_id, [2])
     assert [job["job_id"] for job in fleet.client.list_jobs()] == [job_id]
+
+
+def test_compute_cost_curve_leaves_no_job_if_its_submission_is_interrupted(fleet, monkeypatch):
+    interrupts = [KeyboardInterrupt]
+
+    def submit_and_raise_interrupt(*arguments, **options):
+        job = coreset.Client.recluster_job(fleet.client, *arguments, **options)
+        if interrupts:
+            raise interrupts.pop()
+        return job
+
+    fleet.ingest_everywhere(100)
+    job_id = fleet.run_job(4)["job_id"]
+    monkeypatch.setattr(fleet.client, "recluster_job", submit_and_raise_interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        fleet.client.compute_cost_curve(job_id, [2])
+    assert [job["job_id"] for job in fleet.client.list_jobs()] == [job_id]
+
+
+def test_failed_cleanup_does_not_replace_the_error_of_compute_cost_curve(fleet, monkeypatch):
+    fleet.ingest_everywhere(100)
+    job_id = fleet.run_job(4)["job_id"]
+    monkeypatch.setattr(fleet.client, "wait_for_job", Mock(side_effect=KeyboardInterrupt))
+    monkeypatch.setattr(fleet.client, "cancel_job", Mock(side_effect=coreset.UnavailableError("no coordinator")))
+    with pytest.raises(KeyboardInterrupt, match="no coordinator"):
+        fleet.client.compute_cost_curve(job_id, [2])

@@ -1,5 +1,6 @@
 // The command cost-curve, which gives the cost for several values of k from one stored coreset.
 #include <boost/scope/scope_fail.hpp>
+#include <functional>
 #include <memory>
 #include <ranges>
 #include <set>
@@ -28,13 +29,18 @@ std::set<std::uint64_t> list_default_k_values(std::uint64_t max_k) {
   return values;
 }
 
-// Cancels and deletes the job. Only prints a failure, so that the caller's own error is reported.
-void discard_job(ApiClient& client, const std::string& job_id) {
+// Cancels and deletes the job, with one attempt per coordinator. Only prints a failure, so that the caller's own error
+// is reported. `job_id` is empty after an interrupted submission; repeating `submit_job` returns the job's ID.
+void discard_job(ClientOptions options, std::string job_id, const std::function<std::string(ApiClient&)>& submit_job) {
   try {
+    options.retry_seconds = 0;
+    ApiClient client = options.create_client();
+    if (job_id.empty()) job_id = submit_job(client);
     try {
       client.send_request("POST", make_job_target(job_id) + "/cancel");
     } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::kConflict) throw;  // A job that has ended cannot be cancelled.
+      if (error.get_code() == ErrorCode::kNotFound) return;  // The interrupted request was its deletion.
+      if (error.get_code() != ErrorCode::kConflict) throw;   // A job that has ended cannot be cancelled.
     }
     client.send_request("DELETE", make_job_target(job_id));
   } catch (const std::exception& error) {
@@ -43,19 +49,22 @@ void discard_job(ApiClient& client, const std::string& job_id) {
 }
 
 void print_cost_curve(const CostCurveOptions& options) {
-  ApiClient client = options.client.create_client();
+  ApiClient client = options.client.create_client(watch_interrupts());
   std::set<std::uint64_t> k_values(options.k_values.begin(), options.k_values.end());
   if (k_values.empty()) k_values = list_default_k_values(client.get_job(options.job_id).at("parameters").at("k"));
-  // A signal aborts only the wait: an aborted submission could create a job whose ID is unknown.
-  ApiClient interruptible_client = options.client.create_client(watch_interrupts());
   Json points = Json::array();
   // The largest comes first, so that a k above the coreset's is refused before any work.
   for (const std::uint64_t k : k_values | std::views::reverse) {
     const Json body = {{"k", k}, {"seed", options.job.seed}, {"idempotency_key", generate_idempotency_key()}};
-    const std::string job_id =
-        client.send_request("POST", make_job_target(options.job_id) + "/recluster", body).at("job_id");
-    const boost::scope::scope_fail discard_on_failure([&] { discard_job(client, job_id); });
-    const Json job = wait_for_job(interruptible_client, job_id);
+    const auto submit_job = [&](ApiClient& sender) -> std::string {
+      return sender.send_request("POST", make_job_target(options.job_id) + "/recluster", body).at("job_id");
+    };
+    std::string job_id;
+    const boost::scope::scope_fail discard_on_failure([&] {
+      if (!job_id.empty() || get_interrupt_signal() != 0) discard_job(options.client, job_id, submit_job);
+    });
+    job_id = submit_job(client);
+    const Json job = wait_for_job(client, job_id);
     throw_job_error(job);
     points.insert(points.begin(), Json{{"k", k}, {"estimated_cost", job.at("result").at("estimated_cost")}});
     // It would keep the coreset stored after its source is deleted.
