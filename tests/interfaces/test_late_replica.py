@@ -51,7 +51,6 @@ def test_assign_uses_it_after_a_drop_of_a_selected_partition(fleet):
     assert labels["point_count"] == 210
 
 
-@pytest.mark.xfail(strict=True, raises=coreset.CoresetError, reason="the replica has no version with only those rows")
 def test_assign_uses_it_if_it_ingested_a_later_partition_first(fleet):
     fleet.ingest_everywhere(30, partition="day1")
     source = fleet.run_job()
@@ -60,3 +59,47 @@ def test_assign_uses_it_if_it_ingested_a_later_partition_first(fleet):
     ingest_replica(fleet, 30, "day1")
     fleet.set_node_state(A, "cut")
     fleet.finish_job(fleet.client.assign_labels(source["job_id"], site_timeout_seconds=5))
+
+
+@pytest.mark.parametrize(
+    ("later_days", "has_drop"),
+    [
+        ((1, 5), True),
+        ((3,), False),
+        ((1, 3, 5), False),
+        pytest.param(
+            (3,),
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=coreset.CoresetError, reason="the source job's selection does not omit day3"
+            ),
+        ),
+    ],
+)
+def test_assign_reads_only_the_selected_partitions_of_it(fleet, later_days, has_drop):
+    for day in (2, 4):
+        fleet.ingest_everywhere(10 * day, partition=f"day{day}")
+    source = fleet.run_job()
+    for day in later_days:
+        fleet.ingest_rows(A, make_rows(10 * day), partition=f"day{day}")
+    for day in (*later_days, 2, 4):
+        ingest_replica(fleet, 10 * day, f"day{day}")
+    if has_drop:
+        coreset.drop_partitions("day2", site=A, config_path=fleet.config_path)
+    fleet.run_command("site-collect", site=B)
+    fleet.set_node_state(A, "cut")
+    labels = fleet.finish_job(fleet.client.assign_labels(source["job_id"], site_timeout_seconds=15))
+    assert labels["point_count"] == 180
+
+
+@pytest.mark.parametrize("later_days", [(1, 5)])
+def test_blocked_job_reads_only_the_selected_partitions_of_it(fleet, later_days):
+    for day in (2, 4):
+        fleet.ingest_everywhere(10 * day, partition=f"day{day}")
+    expected_digest = fleet.run_job()["digest"]
+    fleet.set_node_state(A, "cut")
+    job = fleet.client.submit_job(2, site_timeout_seconds=60)
+    wait_until(lambda: fleet.client.get_job(job["job_id"])["blocking_nodes"])
+    for day in (*later_days, 2, 4):
+        ingest_replica(fleet, 10 * day, f"day{day}")
+    assert fleet.finish_job(job)["digest"] == expected_digest

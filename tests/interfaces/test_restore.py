@@ -351,16 +351,18 @@ TOO_MANY_NAME_BYTES = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("name_size", [10, pytest.param(100, marks=TOO_MANY_NAME_BYTES)])
-def test_holder_that_missed_many_drops_serves_a_job_pinned_between_them(fleet, name_size):
+@pytest.mark.parametrize(
+    ("name_size", "first_index"), [(10, 0), (100, 0), (10, 1), pytest.param(100, 1, marks=TOO_MANY_NAME_BYTES)]
+)
+def test_holder_that_missed_many_drops_serves_a_job_pinned_between_them(fleet, name_size, first_index):
     names = [str(day) * name_size for day in range(8)]
     for day, name in enumerate(names):
         fleet.ingest_rows(Fleet.A, make_rows(10, day), partition=name)
         fleet.ingest_rows(Fleet.B, make_rows(10, day), partition=name, replica_of=Fleet.A)
     fleet.set_node_state(Fleet.B, "cut")
-    coreset.drop_partitions(names[:6], site=Fleet.A, config_path=fleet.config_path)
+    coreset.drop_partitions(names[first_index : first_index + 6], site=Fleet.A, config_path=fleet.config_path)
     job_id = fleet.run_job(allow_empty_sites=True)["job_id"]
-    coreset.drop_partitions(names[6], site=Fleet.A, config_path=fleet.config_path)
+    coreset.drop_partitions(names[first_index + 6], site=Fleet.A, config_path=fleet.config_path)
     fleet.run_command("site-collect", site=Fleet.B)
     assert len(list(fleet.get_disk(Fleet.B).rglob("*.rows"))) == 2
     fleet.set_node_state(Fleet.B, "up")

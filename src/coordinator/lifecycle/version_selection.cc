@@ -141,21 +141,6 @@ void check_files_distinct(const CatalogSnapshot& catalog, const proto::VersionLi
   }
 }
 
-// A holder that has missed drops applies them in one version, so it may never have exactly the selected list.
-void omit_pending_drops(const proto::CatalogSite& site, const proto::CatalogHolder& holder,
-                        proto::SiteVersion& version) {
-  std::set<std::string> names(version.omitted_partitions().begin(), version.omitted_partitions().end());
-  for (const proto::Partition& partition : holder.partitions()) {
-    if (is_partition_selected(partition.name(), version.first_partition(), version.last_partition()) &&
-        !contains_partition(site.partitions(), partition)) {
-      names.emplace(partition.name());
-    }
-  }
-  if (std::cmp_less_equal(std::ranges::distance(names | std::views::join), kMaxOmittedNameBytes)) {
-    version.mutable_omitted_partitions()->Assign(names.begin(), names.end());
-  }
-}
-
 // A relay calls only the nodes of its region.
 void keep_reachable_holders(const ClusterConfig& config, const CatalogSnapshot& catalog, VersionSelection& selection) {
   const SiteRegions nodes = locate_nodes(config);
@@ -238,6 +223,21 @@ std::vector<proto::Region> locate_job_nodes(const ClusterConfig& config, const C
   return group_sites(nodes);
 }
 
+void omit_unselected_partitions(const proto::CatalogHolder& holder, std::span<const std::string_view> selected_names,
+                                proto::SiteVersion& version) {
+  if (selected_names.empty()) return;
+  std::set<std::string> names(version.omitted_partitions().begin(), version.omitted_partitions().end());
+  for (const proto::Partition& partition : holder.partitions()) {
+    if (is_partition_selected(partition.name(), selected_names.front(), selected_names.back()) &&
+        !std::ranges::binary_search(selected_names, partition.name())) {
+      names.emplace(partition.name());
+    }
+  }
+  if (std::cmp_less_equal(std::ranges::distance(names | std::views::join), kMaxOmittedNameBytes)) {
+    version.mutable_omitted_partitions()->Assign(names.begin(), names.end());
+  }
+}
+
 proto::SiteVersion select_partitions(const proto::CatalogSite& site, const std::string& first_partition,
                                      const std::string& last_partition) {
   proto::SiteVersion version = site.version();
@@ -247,10 +247,11 @@ proto::SiteVersion select_partitions(const proto::CatalogSite& site, const std::
   auto selected = site.partitions() | std::views::filter([&](const proto::Partition& partition) {
                     return is_partition_selected(partition.name(), first_partition, last_partition);
                   });
+  const std::vector<std::string_view> names(std::from_range, selected | std::views::transform(&proto::Partition::name));
   for (const proto::CatalogHolder& holder : site.holders()) {
     if (std::ranges::all_of(selected, std::bind_front(contains_partition, std::cref(holder.partitions())))) {
       version.add_holders(holder.name());
-      omit_pending_drops(site, holder, version);
+      omit_unselected_partitions(holder, names, version);
     }
   }
   std::ranges::stable_partition(*version.mutable_holders(), [&](const auto& name) { return name == version.site(); });

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -30,6 +31,11 @@ using SiteRegions = std::map<std::string, const RegionConfig*>;
 // Returns the configured nodes that may hold pins, labels or memory of the job, in their current regions.
 [[nodiscard]] std::vector<proto::Region> locate_job_nodes(const ClusterConfig& config, const CatalogSnapshot& catalog,
                                                           const proto::JobSpecification& specification);
+
+// Adds to version.omitted_partitions the holder's other names between `selected_names`, which are in ascending order.
+// The holder needs no list of those before or after them, since it searches consecutive partitions by their digest.
+void omit_unselected_partitions(const proto::CatalogHolder& holder, std::span<const std::string_view> selected_names,
+                                proto::SiteVersion& version);
 
 // Returns the site's partitions in the range, with every holder that has them all.
 [[nodiscard]] proto::SiteVersion select_partitions(const proto::CatalogSite& site, const std::string& first_partition,

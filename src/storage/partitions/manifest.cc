@@ -44,6 +44,37 @@ bool is_dropped_without_removal(const proto::Manifest& manifest, const proto::Pa
              entry.removed_version(), &proto::PartitionEntry::added_version);
 }
 
+// Returns the partitions of `version` within the range of `selection`, without those that it omits.
+PartitionList list_candidate_partitions(const proto::Manifest& manifest, std::uint64_t version,
+                                        const proto::SiteVersion& selection) {
+  PartitionList partitions =
+      list_partitions(manifest, version, selection.first_partition(), selection.last_partition());
+  std::erase_if(partitions, [&](const proto::PartitionEntry* entry) {
+    return std::ranges::contains(selection.omitted_partitions(), entry->name());
+  });
+  return partitions;
+}
+
+// Returns the consecutive `candidates` that have the digest of `selection`. Versions share most of their sublists, so
+// `rejected_checksums` memoizes those with another digest.
+std::optional<PartitionList> find_selected_sublist(const PartitionList& candidates, const proto::SiteVersion& selection,
+                                                   std::set<std::uint64_t>& rejected_checksums) {
+  const std::size_t count = selection.partition_count();
+  if (count == 0 || candidates.size() <= count) return std::nullopt;
+  std::vector<std::uint64_t> prefix_sums = {0};
+  for (const proto::PartitionEntry* entry : candidates) {
+    prefix_sums.push_back(prefix_sums.back() + compute_checksum(entry->name(), compute_checksum(entry->digest())));
+  }
+  for (std::size_t offset = 0; offset + count <= candidates.size(); ++offset) {
+    const std::uint64_t checksum = prefix_sums[offset + count] - prefix_sums[offset];
+    if (rejected_checksums.contains(checksum)) continue;
+    PartitionList sublist(std::from_range, std::span(candidates).subspan(offset, count));
+    if (compute_list_digest(sublist) == selection.digest()) return sublist;
+    rejected_checksums.insert(checksum);
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::string format_digest(std::string_view digest) {
@@ -80,12 +111,9 @@ PartitionList list_partitions(const proto::Manifest& manifest, std::uint64_t ver
 
 PartitionList list_selected_partitions(const proto::Manifest& manifest, std::uint64_t version,
                                        const proto::SiteVersion& selection) {
-  PartitionList partitions =
-      list_partitions(manifest, version, selection.first_partition(), selection.last_partition());
-  std::erase_if(partitions, [&](const proto::PartitionEntry* entry) {
-    return std::ranges::contains(selection.omitted_partitions(), entry->name());
-  });
-  return partitions;
+  const PartitionList candidates = list_candidate_partitions(manifest, version, selection);
+  std::set<std::uint64_t> rejected_checksums;
+  return find_selected_sublist(candidates, selection, rejected_checksums).value_or(candidates);
 }
 
 PartitionList list_current_partitions(const proto::Manifest& manifest) {
@@ -130,13 +158,22 @@ std::optional<std::uint64_t> find_selected_version(const proto::Manifest& manife
   const bool has_range = !selection.first_partition().empty() || !selection.last_partition().empty();
   std::optional<std::uint64_t> match;
   for (std::uint64_t version = get_newest_version(manifest); version > 0; --version) {
-    const PartitionList partitions = list_selected_partitions(manifest, version, selection);
+    const PartitionList partitions = list_candidate_partitions(manifest, version, selection);
     // A version of format 1 has two digests: that of its manifest, and that of its partition list.
     if ((has_range || manifest.versions(static_cast<int>(version - 1)).digest() != selection.digest()) &&
         compute_list_digest(partitions) != selection.digest()) {
       continue;
     }
     if (find_unavailable_partition(partitions) == nullptr) return version;
+    if (!match) match = version;
+  }
+  // A pin retains its whole version, so one with further partitions in the range has a lower priority.
+  std::set<std::uint64_t> rejected_checksums;
+  for (std::uint64_t version = get_newest_version(manifest); version > 0; --version) {
+    const std::optional<PartitionList> partitions =
+        find_selected_sublist(list_candidate_partitions(manifest, version, selection), selection, rejected_checksums);
+    if (!partitions) continue;
+    if (find_unavailable_partition(*partitions) == nullptr) return version;
     if (!match) match = version;
   }
   return match;

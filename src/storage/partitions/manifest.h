@@ -51,7 +51,8 @@ bool includes_version(const proto::Manifest& manifest, const proto::SiteVersion&
 // Returns the partitions of `version` within the range of names.
 PartitionList list_partitions(const proto::Manifest& manifest, std::uint64_t version, std::string_view first_name = {},
                               std::string_view last_name = {});
-// Returns the partitions of `version` within the range of `selection`, without those that it omits.
+// Returns the partitions of `version` within the range of `selection`, without those that it omits. If consecutive
+// ones among them have its digest, returns only those.
 PartitionList list_selected_partitions(const proto::Manifest& manifest, std::uint64_t version,
                                        const proto::SiteVersion& selection);
 PartitionList list_current_partitions(const proto::Manifest& manifest);
