@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "base/partition_digest.h"
+#include "job_store/holder_removals.h"
 #include "job_store/partition_history.h"
 #include "job_store/stored_value.h"
 
@@ -457,6 +458,14 @@ void Catalog::record_version(const std::string& dataset, const proto::SiteRecord
   commit_record(dataset, record, [&](const proto::CatalogSite& site, const HistoryLoader& load_history) {
     return apply_record(site, record, load_history);
   });
+}
+
+void Catalog::record_followed_removals(const std::string& dataset, const proto::SiteRecord& record) {
+  const std::scoped_lock lock(load_dataset(dataset).get_write_mutex(record.version().site()));
+  const auto update_site = [&](const proto::CatalogSite& site, const HistoryLoader& /*load_history*/) {
+    return apply_followed_removals(site, record);
+  };
+  write_site(dataset, record.version().site(), update_site, {});
 }
 
 void Catalog::accept_version(const std::string& dataset, const proto::SiteRecord& record,

@@ -62,6 +62,8 @@ class Catalog {
                       std::chrono::milliseconds unix_time = {});
   void retire_site(const std::string& dataset, const std::string& site, bool should_purge,
                    std::chrono::milliseconds unix_time = {});
+  // See apply_followed_removals.
+  void record_followed_removals(const std::string& dataset, const proto::SiteRecord& record);
   // Returns a lower bound of the order of a command that starts at `unix_time`.
   [[nodiscard]] std::uint64_t compute_min_order(const std::string& dataset, const std::string& site,
                                                 std::chrono::milliseconds unix_time);

@@ -60,7 +60,6 @@ def test_purge_reaches_a_replica_after_its_site_has_moved_to_another_region(depl
 
 
 @with_sqlite
-@pytest.mark.xfail(strict=True, reason="the replica's daemon may not read its site's purges")
 def test_replica_that_was_ingested_with_the_api_token_follows_a_purge_without_it(deployment):
     for name, row_count in (("erased", 10), ("kept", 20)):
         deployment.ingest_rows("a", make_rows(row_count), partition=name)

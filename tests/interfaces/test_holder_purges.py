@@ -203,18 +203,7 @@ def test_purge_of_another_partition_completes_no_interrupted_first_ingest(site):
     assert site.list_partitions() == {"1": (100, [A])}
 
 
-@pytest.mark.parametrize(
-    "is_interrupted",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the holder matches purges only by name"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_interrupted", [False, True])
 def test_purge_erases_an_interrupted_append_of_the_same_file_that_was_replaced(site, is_interrupted):
     if is_interrupted:
         site.interrupt_ingest(B, 20)
@@ -224,3 +213,45 @@ def test_purge_erases_an_interrupted_append_of_the_same_file_that_was_replaced(s
     site.drop_partition(A, "1", purge=True)
     site.fleet.run_command("site-collect", site=B)
     assert not site.has_stored_rows(B, 20)
+
+
+@pytest.mark.parametrize("is_dropped", [False, True])
+def test_purge_erases_an_interrupted_append_whose_name_was_taken(site, is_dropped):
+    site.interrupt_ingest(B, 20)
+    site.ingest_rows([A], 100)
+    if is_dropped:
+        site.drop_partition(A, "+00000001")
+    site.ingest_rows([A], 20, partition="1")
+    site.drop_partition(A, "1", purge=True)
+    wait_until(lambda: not site.has_stored_rows(B, 20))
+    assert site.list_partitions() == ({} if is_dropped else {"+00000001": (100, [A])})
+
+
+def test_purge_erases_stale_contents_that_no_version_of_the_site_had(site):
+    site.interrupt_ingest(B, 20, partition="1")
+    site.ingest_rows([A], 100, partition="1")
+    site.ingest_rows([B, A], 3, partition="2")
+    assert site.has_stored_rows(B, 20)
+    site.ingest_rows([A], 30, partition="1", purge=True)
+    wait_until(lambda: not site.has_stored_rows(B, 20))
+    assert site.count_job_rows() == 33
+
+
+def test_purge_of_other_files_spares_a_stale_append_that_a_job_retains(site):
+    site.ingest_rows([A, B], 20)
+    job_id = site.run_job()["job_id"]
+    site.ingest_rows([A], 100, replace=True)
+    site.ingest_rows([A, B], 3, partition="1")
+    site.drop_partition(A, "1", purge=True)
+    wait_until(lambda: not site.has_stored_rows(B, 3))
+    site.fleet.set_node_state(A, "cut")
+    assert site.fleet.finish_job(site.fleet.client.rerun_job(job_id))["rerun"]["is_identical"]
+
+
+def test_purge_of_another_partition_completes_no_interrupted_replacement(site):
+    site.ingest_rows([A], 100)
+    site.ingest_rows([A], 30, partition="0")
+    site.interrupt_ingest(B, 20, replace=True)
+    site.drop_partition(A, "0", purge=True)
+    site.fleet.run_command("site-collect", site=B)
+    assert site.list_partitions() == {"+00000001": (100, [A])}

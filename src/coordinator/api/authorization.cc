@@ -17,11 +17,12 @@ void Caller::check_permission(Audience audience, const std::map<std::string, std
     throw Error(ErrorCode::kPermissionDenied, "the Authorization header does not hold the cluster's bearer token");
   }
   if (audience == Audience::kReadersAndSites || (audience == Audience::kReaders && is_reader)) return;
-  if (audience != Audience::kHolder || site == nullptr || site->name != parameters.at("holder")) {
+  const bool is_holder_route = audience == Audience::kHolder || audience == Audience::kRestrictedHolder;
+  if (!is_holder_route || site == nullptr || site->name != parameters.at("holder")) {
     throw Error(ErrorCode::kPermissionDenied, "this request needs the API token, but has only {}",
                 site != nullptr ? "the certificate of site=" + site->name : "the read-only token");
   }
-  if (can_hold_site(parameters.at("site"))) return;
+  if (audience == Audience::kRestrictedHolder || can_hold_site(parameters.at("site"))) return;
   throw Error(ErrorCode::kPermissionDenied,
               "holder={} may not use the records of site={} without the API token; list that site in the holder's "
               "replica_of key in the coordinators' configuration",

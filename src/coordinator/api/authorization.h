@@ -16,6 +16,8 @@ enum class Audience : std::uint8_t {
   kReaders,
   // The site in the path parameter `holder`.
   kHolder,
+  // That site, even without write permission for the path's `site`. The handler must restrict what it may do.
+  kRestrictedHolder,
   // The handler must show a site only what concerns it.
   kReadersAndSites,
 };

@@ -8,6 +8,7 @@
 #include "base/partition_digest.h"
 #include "coordinator/lifecycle/job_admission.h"
 #include "coordinator/lifecycle/version_selection.h"
+#include "job_store/holder_removals.h"
 
 namespace coreset {
 namespace {
@@ -17,6 +18,22 @@ Catalog& get_catalog(const Call& call) { return call.get_store().get_catalog(); 
 
 const NodeConfig& get_holder(const Call& call) {
   return call.context.config.get_node(NodeRole::kSite, call.parameters.at("holder"));
+}
+
+bool has_write_permission(const Call& call) {
+  return call.context.caller.is_operator || call.context.caller.can_hold_site(get_site(call));
+}
+
+// Every node that is notified of a site's purges may read them. Its record or reservation needed write permission.
+void check_read_permission(const Call& call) {
+  if (has_write_permission(call)) return;
+  const std::string& holder = get_holder(call).name;
+  const auto site = get_catalog(call).find_site(call.get_dataset(), get_site(call));
+  if (site && (find_holder(*site, holder) != nullptr ||
+               get_catalog(call).get_reserved_orders(call.get_dataset())[get_site(call)].contains(holder))) {
+    return;
+  }
+  call.context.caller.check_permission(Audience::kHolder, call.parameters);
 }
 
 // A site whose own node has left the configuration continues at its other holders.
@@ -39,6 +56,7 @@ void check_holder_region(const Call& call) {
 }
 
 proto::SiteRecord parse_record(const Call& call) {
+  check_read_permission(call);
   check_holder_region(call);
   auto record = parse_message<proto::SiteRecord>(call.request.body);
   check_argument(record.has_version(), "the request body has no version, expected a SiteRecord message");
@@ -53,6 +71,10 @@ proto::SiteRecord parse_record(const Call& call) {
                    "partition={} has max_magnitude={} and total_weight={}, expected finite values", partition.name(),
                    partition.max_magnitude(), partition.total_weight());
     previous_name = partition.name();
+  }
+  const auto site = get_catalog(call).find_site(call.get_dataset(), get_site(call));
+  if (!site || !has_only_followed_removals(*site, record)) {
+    call.context.caller.check_permission(Audience::kHolder, call.parameters);
   }
   return record;
 }
@@ -145,6 +167,7 @@ HttpResponse confirm_restore(const Call& call) {
 }
 
 HttpResponse get_holder_version(const Call& call) {
+  check_read_permission(call);
   check_holder_region(call);
   proto::VersionList list;
   if (auto version = get_catalog(call).find_holder_version(call.get_dataset(), get_site(call), get_holder(call).name)) {
@@ -154,13 +177,20 @@ HttpResponse get_holder_version(const Call& call) {
 }
 
 HttpResponse reserve_holder_version(const Call& call) {
-  get_catalog(call).reserve_version(call.get_dataset(), parse_record(call));
+  const proto::SiteRecord record = parse_record(call);
+  if (has_write_permission(call)) get_catalog(call).reserve_version(call.get_dataset(), record);
   return make_json_response(Json::object());
 }
 
 HttpResponse record_holder_version(const Call& call) {
-  return make_json_response(
-      {{"affected_job_ids", call.get_lifecycle().record_version(call.get_dataset(), parse_record(call))}});
+  const proto::SiteRecord record = parse_record(call);
+  std::vector<std::string> job_ids;
+  if (has_write_permission(call)) {
+    job_ids = call.get_lifecycle().record_version(call.get_dataset(), record);
+  } else {
+    get_catalog(call).record_followed_removals(call.get_dataset(), record);
+  }
+  return make_json_response({{"affected_job_ids", job_ids}});
 }
 
 HttpResponse accept_holder_version(const Call& call) {
@@ -179,6 +209,7 @@ HttpResponse accept_holder_version(const Call& call) {
 }
 
 HttpResponse get_holder_retention(const Call& call) {
+  check_read_permission(call);
   return make_response("application/x-protobuf",
                        call.get_lifecycle().get_retention(call.get_dataset(), get_site(call)).SerializeAsString());
 }

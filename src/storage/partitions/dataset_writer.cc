@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <limits>
 #include <set>
 
 #include "base/error.h"
@@ -88,6 +89,30 @@ PartitionFilter make_purge_filter(const proto::SiteRetention& retention) {
   for (const proto::Partition& partition : retention.current()) keys.erase(make_partition_key(partition));
   return
       [keys = std::move(keys)](const proto::PartitionEntry& entry) { return keys.contains(make_partition_key(entry)); };
+}
+
+// Whether the catalog would leave out the unrecorded, unnamed `entry`, and its command would remove no other partition.
+bool is_superseded_append(const proto::Manifest& manifest, const proto::SiteRetention& catalog,
+                          const proto::PartitionEntry& entry) {
+  const auto has_later_removal = [&](std::string_view name) {
+    return std::ranges::any_of(catalog.unnamed_removals(), [&](const proto::Removal& removal) {
+      return removal.partition() == name && get_order(manifest, entry.added_version()) < removal.order();
+    });
+  };
+  if (has_later_removal("")) return true;
+  const proto::VersionEntry& version = manifest.versions(static_cast<int>(entry.added_version() - 1));
+  if (version.is_replacement() || std::ranges::contains(version.removals(), "", &proto::Removal::partition)) {
+    return false;
+  }
+  return has_later_removal(entry.name()) || std::ranges::any_of(catalog.current(), [&](const proto::Partition& other) {
+           return other.name() == entry.name() && other.digest() != entry.digest();
+         });
+}
+
+bool is_covered_by_purge(const proto::Manifest& manifest, const proto::PartitionEntry& entry,
+                         const proto::Removal& purge, bool matches_any_name = false) {
+  return (matches_any_name || purge.partition().empty() || purge.partition() == entry.name()) &&
+         get_order(manifest, entry.added_version()) < purge.order();
 }
 
 }  // namespace
@@ -206,26 +231,65 @@ void DatasetWriter::follow_catalog() {
     record_version({});
     catalog_ = registry_.get_retention();
   }
-  if (!catalog_.is_restore_unconfirmed()) apply_catalog_removals();
+  try {
+    if (!catalog_.is_restore_unconfirmed()) apply_catalog_removals();
+  } catch (const Error& error) {
+    // The record of an interrupted command needs write permission for the site.
+    if (error.get_code() != ErrorCode::kPermissionDenied) throw;
+    spdlog::warn("{}", error.what());
+    apply_purges_without_record();
+  }
   parent_version_ = get_newest_version(manifest_);
+}
+
+PartitionFilter DatasetWriter::make_stale_content_filter() const {
+  return [this, current_keys = collect_partition_keys(catalog_.current())](const proto::PartitionEntry& entry) {
+    if (current_keys.contains(make_partition_key(entry))) return false;
+    // A purge of any name covers the removed appends that have one of its files.
+    const bool is_removed_append =
+        entry.name().starts_with(kUnnamedPrefix) &&
+        (entry.added_version() <= recorded_version_ || is_superseded_append(manifest_, catalog_, entry));
+    return std::ranges::any_of(catalog_.purges(), [&](const proto::Removal& purge) {
+      return purge.order() < std::numeric_limits<std::uint64_t>::max() &&
+             is_covered_by_purge(manifest_, entry, purge, is_removed_append);
+    });
+  };
+}
+
+bool DatasetWriter::is_interrupted_before_purge(const proto::PartitionEntry& entry) const {
+  return entry.added_version() > recorded_version_ && std::ranges::any_of(catalog_.purges(), [&](const auto& purge) {
+           return is_covered_by_purge(manifest_, entry, purge);
+         });
+}
+
+void DatasetWriter::apply_purges_without_record() {
+  const PartitionFilter is_purged = make_purge_filter(catalog_);
+  const PartitionFilter is_stale = make_stale_content_filter();
+  VersionDraft draft(manifest_, true);
+  draft.drop_partitions([&](const proto::PartitionEntry& entry) { return is_purged(entry) || is_stale(entry); });
+  draft.purge_partitions([&](const proto::PartitionEntry& entry) {
+    return is_purged(entry) || (is_interrupted_before_purge(entry) && is_stale(entry));
+  });
+  if (!draft.has_changes()) return;
+  complete_manifest(draft.get_manifest());
+  const auto cache_paths = list_expendable_indexes(context_.directory, draft.get_manifest());
+  write_manifest(std::move(draft.get_manifest()), cache_paths);
 }
 
 void DatasetWriter::apply_catalog_removals() {
   std::set<std::string_view> current_names;
   for (const proto::Partition& partition : catalog_.current()) current_names.insert(partition.name());
   const PartitionFilter is_purged = make_purge_filter(catalog_);
+  const PartitionFilter is_stale = make_stale_content_filter();
   VersionDraft draft(manifest_, true);
   draft.drop_partitions([&](const proto::PartitionEntry& entry) {
     // Until a version is recorded, the catalog's list lacks its partitions.
     return is_purged(entry) || catalog_.is_retired() ||
-           (entry.added_version() <= recorded_version_ && !current_names.contains(entry.name()));
+           (entry.added_version() <= recorded_version_ && (!current_names.contains(entry.name()) || is_stale(entry)));
   });
   draft.purge_partitions(is_purged);
   const auto precedes_purge = [&](const proto::PartitionEntry& entry) {
-    return entry.added_version() > recorded_version_ && std::ranges::any_of(catalog_.purges(), [&](const auto& purge) {
-             return (purge.partition().empty() || purge.partition() == entry.name()) &&
-                    get_order(manifest_, entry.added_version()) < purge.order();
-           });
+    return is_interrupted_before_purge(entry) || (entry.added_version() > recorded_version_ && is_stale(entry));
   };
   // The interrupted command may be later than a purge, or have stored rows that the purge covers.
   if ((draft.has_changes() || std::ranges::any_of(manifest_.partitions(), precedes_purge)) &&

@@ -110,6 +110,13 @@ class DatasetWriter {
   // Reads catalog_, and applies its removals unless it comes from a backup.
   void follow_catalog();
   void apply_catalog_removals();
+  // Commits the catalog's purges, which the holder's next command with write permission records.
+  void apply_purges_without_record();
+  // Selects the contents that the site lacks and that a later purge may cover. The catalog cannot list them as purged
+  // if no version of the site had them, but then no job retains them either, so a drop erases them.
+  [[nodiscard]] PartitionFilter make_stale_content_filter() const;
+  // Whether `entry` is unrecorded, and its name has a purge of a later or unknown order.
+  [[nodiscard]] bool is_interrupted_before_purge(const proto::PartitionEntry& entry) const;
   void complete_manifest(proto::Manifest& manifest) const;
   // Whether the command that commits `manifest` gives the site's columns other names.
   [[nodiscard]] bool renames_columns(const proto::Manifest& manifest, const CommandIntent& intent) const;

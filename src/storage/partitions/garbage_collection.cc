@@ -40,9 +40,22 @@ std::size_t count_complete_versions(const proto::Manifest& manifest) {
   return static_cast<std::size_t>(std::ranges::count(is_complete, true));
 }
 
-// Marks the partitions that are in none of `needed`, the pinned versions and the versions from `recorded_version` on.
-void mark_unneeded_partitions(const StoreContext& context, std::set<PartitionKey> needed,
+// Whether `entry` is removed, and either that is recorded or the catalog has purged or never listed it.
+bool is_removal_final(const proto::PartitionEntry& entry, const proto::SiteRetention& retention,
+                      std::uint64_t recorded_version) {
+  if (entry.removed_version() <= recorded_version) return entry.removed_version() > 0;
+  if (retention.is_restore_unconfirmed()) return false;
+  if (entry.added_version() > recorded_version && entry.follows_drop()) return true;
+  return entry.is_purged() &&
+         std::ranges::contains(retention.purged(), make_partition_key(entry), make_partition_key<proto::Partition>);
+}
+
+// Marks the removed partitions that are purged, or that neither a job in `retention` nor a pin selects.
+void mark_unneeded_partitions(const StoreContext& context, const proto::SiteRetention& retention,
                               std::uint64_t recorded_version, proto::Manifest& manifest, CollectionReport& report) {
+  // The manifest that removed a marked partition must survive a crash. A recorded one is already durable.
+  if (recorded_version < get_newest_version(manifest)) context.directory.sync_entries();
+  std::set<PartitionKey> needed = list_retained_partitions(manifest, retention);
   const DatasetDirectory& directory = context.directory;
   const Milliseconds expiry_unix_time = context.runtime.get_unix_time() - context.options.retention;
   const std::unique_ptr<FileLock> lock = directory.lock_pins();
@@ -57,9 +70,8 @@ void mark_unneeded_partitions(const StoreContext& context, std::set<PartitionKey
   }
   for (const std::uint64_t version : pinned_versions) insert_keys(list_partitions(manifest, version), needed);
   for (proto::PartitionEntry& entry : *manifest.mutable_partitions()) {
-    // A recorded version is durable, so the manifest that removed a marked partition survives a crash.
-    const bool is_removed = entry.removed_version() > 0 && entry.removed_version() <= recorded_version;
-    if (!entry.has_layout() || !is_removed || (!entry.is_purged() && needed.contains(make_partition_key(entry)))) {
+    if (!entry.has_layout() || !is_removal_final(entry, retention, recorded_version) ||
+        (!entry.is_purged() && needed.contains(make_partition_key(entry)))) {
       continue;
     }
     context.get_file_system().create_file(directory.get_data_path(entry.file_id(), kCollectedExtension));
@@ -168,8 +180,7 @@ void collect_dataset_garbage(const StoreContext& context, VersionRegistry& regis
     const proto::SiteRetention retention = registry.get_retention();
     remove_job_files(context, manifest, retention, listing.pins, std::move(label_files), report);
     const std::size_t complete_version_count = count_complete_versions(manifest);
-    mark_unneeded_partitions(context, list_retained_partitions(manifest, retention), recorded_version, manifest,
-                             report);
+    mark_unneeded_partitions(context, retention, recorded_version, manifest, report);
     report.collected_version_count += complete_version_count - count_complete_versions(manifest);
   }
   report.removed_file_count += remove_data_files(directory, manifest);

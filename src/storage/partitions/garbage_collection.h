@@ -20,9 +20,9 @@ LabelDirectory locate_label_directory(const StoreContext& context);
 
 // Removes pins that have expired, the pins and labels of jobs that `registry` does not list, the labels of purged
 // partitions, and then every data file that nothing needs. Needed are the partitions of the versions from
-// `recorded_version` on and, unless purged, those that a pin or a job in `registry` selects. Adds the counts to
-// `report` and clears the layouts of the collected partitions. The removal of purged rows is durable on return. Safe to
-// interrupt.
+// `recorded_version` on, except those removed for a purge in the catalog, and, unless purged, those that a pin or a job
+// in `registry` selects. Adds the counts to `report` and clears the layouts of the collected partitions. The removal of
+// purged rows is durable on return. Safe to interrupt.
 //
 // The caller holds the writer lock. The rows of a lost manifest look like those of a crashed ingest, so the caller must
 // have checked that `manifest` includes the job store's record.
