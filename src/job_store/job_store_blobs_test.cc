@@ -61,7 +61,10 @@ class BlobTest : public JobStoreFixture {
     if (GetParam() == "postgresql") run_statement("CHECKPOINT");
     const auto path =
         GetParam() == "sqlite" ? directory.get_path() : PostgresqlServer::get_instance().get_table_directory();
-    return std::ranges::any_of(std::filesystem::directory_iterator(path), [&](const auto& entry) {
+    std::vector entries(std::from_range, std::filesystem::directory_iterator(path));
+    // A concurrent checkpoint moves pages from SQLite's log to the database file, so the log is read first.
+    std::ranges::sort(entries, std::greater());
+    return std::ranges::any_of(entries, [&](const auto& entry) {
       return (std::ostringstream() << std::ifstream(entry.path()).rdbuf()).view().contains(marker);
     });
   }
