@@ -12,6 +12,7 @@
 #include "base/partition_digest.h"
 #include "job_store/holder_removals.h"
 #include "job_store/partition_history.h"
+#include "job_store/record_merge.h"
 #include "job_store/stored_value.h"
 
 namespace coreset {
@@ -412,6 +413,16 @@ void Catalog::reserve_version(const std::string& dataset, const proto::SiteRecor
       for (const proto::Partition& partition : record.partitions()) {
         if (record.order() == 0 || partition.order() != record.order()) continue;
         if (!contains_partition(result.partitions(), partition)) throw make_concurrent_change_error(partition.name());
+      }
+      // A restore would replay a stored replacement, even if an overlapping command prevailed over it.
+      for (const proto::Removal& removal : record.removals()) {
+        if (removal.digest().empty() || removal.order() != record.order()) continue;
+        for (const proto::Partition& partition : site.partitions()) {
+          if (is_removed_by(partition, removal) && contains_partition(result.partitions(), partition) &&
+              !contains_partition(record.partitions(), partition)) {
+            throw make_concurrent_change_error(partition.name());
+          }
+        }
       }
       check_column_names_applied(site, record, result);
       return result;

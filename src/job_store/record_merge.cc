@@ -54,6 +54,45 @@ bool is_repeated_elsewhere(const proto::CatalogHolder& holder, const proto::Site
   });
 }
 
+// Whether a command with `key_checksum` repeats the earlier one that stored the superseded `name` and `digest`.
+bool is_repetition(const proto::CatalogSite& site, const std::string& name, const std::string& digest,
+                   std::uint64_t key_checksum) {
+  return std::ranges::contains(std::ranges::equal_range(site.superseded(), name, {}, &proto::Partition::name), digest,
+                               &proto::Partition::digest) &&
+         (key_checksum == 0 ||
+          std::ranges::contains(site.partitions(), key_checksum, &proto::Partition::key_checksum) ||
+          std::ranges::contains(site.superseded(), key_checksum, &proto::Partition::key_checksum));
+}
+
+// A holder refuses a repetition that would change the site as it was when the command started. One that would change it
+// now has overlapped another holder's command, which prevails although its order is lower.
+void preserve_overlapping_commands(const proto::CatalogSite& site, const proto::SiteRecord& record,
+                                   const std::vector<proto::Removal>& removals, std::vector<proto::Partition>& added,
+                                   PartitionMap& partitions) {
+  for (const proto::Removal& removal : removals) {
+    if (removal.digest().empty() || !is_repetition(site, "", removal.digest(), removal.key_checksum())) continue;
+    for (auto& [name, partition] : partitions) {
+      if (!is_removed_by(partition, removal)) continue;
+      partition.set_order(removal.order());
+      std::erase_if(added, [&](const proto::Partition& other) { return other.order() == removal.order(); });
+    }
+  }
+  std::erase_if(added, [&](const proto::Partition& partition) {
+    // apply_record refuses such a record.
+    const bool is_purged_copy =
+        record.holder() != record.version().site() && contains_partition(site.purged(), partition);
+    if (is_purged_copy || partition.name().starts_with(kUnnamedPrefix) ||
+        !is_repetition(site, partition.name(), partition.digest(), partition.key_checksum())) {
+      return false;
+    }
+    const auto current = partitions.find(partition.name());
+    // Without a key, a dropped partition may be ingested again.
+    if (current == partitions.end()) return partition.key_checksum() != 0;
+    current->second.set_order(std::max(current->second.order(), partition.order()));
+    return false;
+  });
+}
+
 // Adds `partition`, which the holder has stored since its last record, unless a command of a higher order prevails.
 void merge_partition(proto::CatalogSite& site, const proto::CatalogHolder& holder, const proto::SiteRecord& record,
                      const proto::Partition& partition, PartitionMap& partitions) {
@@ -166,6 +205,7 @@ PartitionMap merge_record(proto::CatalogSite& site, const proto::SiteRecord& rec
     if (partition.order() > get_recorded_order(holder) || (is_new && !contains_partition(site.purged(), partition)))
       added.push_back(std::move(partition));
   }
+  if (!record.is_acknowledged()) preserve_overlapping_commands(site, record, removals, added, partitions);
   for (const proto::Removal& removal : removals) {
     std::erase_if(partitions, [&](const auto& entry) { return is_removed_by(entry.second, removal); });
     store_removal(site, removal);
