@@ -7,8 +7,10 @@ site's entry was damaged. After `site-accept` at the replica and then at the fir
 
 **Fix.** It does, [like its other commands](0976-acceptance-at-a-rebuilt-entry.md).
 
-**Test.** `test_repair_of_a_site_without_partitions_returns_no_purged_rows`.
+The rows were still in the catalog between the two acceptances. [The entry's copy](0993-interrupted-replacement-at-a-rebuilt-entry.md) now keeps the purge.
 
-**Open.** The rows are in the catalog between the two acceptances. Withholding them was rejected: the history of such a
+**Test.** `test_repair_of_a_site_without_partitions_returns_no_purged_rows` and `test_repair_at_only_a_stale_holder_keeps_a_purged_site_empty`.
+
+**Open.** That interval remains if both copies are damaged. Withholding the rows was rejected: the history of such a
 purge equals that of a retirement or a lost disk, whose rows an acceptance must return and the holder would then delete.
-One case of `test_repair_at_only_a_stale_holder_returns_no_purged_rows` is marked as expected to fail.
+That case of the second test is marked as expected to fail.

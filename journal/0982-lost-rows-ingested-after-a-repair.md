@@ -13,5 +13,8 @@ partition was [withheld](0976-acceptance-at-a-rebuilt-entry.md).
 
 **Cost.** One field in a site's entry.
 
-**Open.** A backup from between the damage and the repair lacks that order, and its history does not tell the new copy from
-a stale replica's copy of purged rows. That case of the test is marked as expected to fail.
+A backup from between the damage and the repair lacks that order, but has [the entry's copy](0993-interrupted-replacement-at-a-rebuilt-entry.md):
+`test_restore_of_a_damaged_entry_keeps_lost_rows_that_a_new_holder_ingested_again`.
+
+**Open.** If that backup has both copies damaged, its history does not tell the new rows from a stale replica's copy of purged rows.
+That case of the test is marked as expected to fail.

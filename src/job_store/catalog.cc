@@ -13,6 +13,7 @@
 #include "job_store/holder_removals.h"
 #include "job_store/partition_history.h"
 #include "job_store/record_merge.h"
+#include "job_store/site_copies.h"
 #include "job_store/stored_value.h"
 
 namespace coreset {
@@ -27,6 +28,13 @@ proto::CatalogSite parse_site(Transaction& transaction, const SqlRow& row) {
   } catch (const Error&) {
     const std::string& name = row.get_string(0);
     const std::string& dataset = row.get_string(3);
+    if (std::optional<proto::CatalogSite> copy = load_site_copy(transaction, dataset, name)) {
+      spdlog::warn(
+          "the catalog's entry of site={} of dataset={} is damaged; using its copy until the site's next ingest "
+          "or `coreset site-accept` repairs it",
+          name, dataset);
+      return *std::move(copy);
+    }
     spdlog::error("site={} of dataset={} {}", name, dataset, kDamagedSiteReason);
     const std::vector<PartitionLifetime> lifetimes = PartitionHistory(transaction, dataset, name).load_lifetimes();
     proto::CatalogSite site = rebuild_site(name, lifetimes);
@@ -358,6 +366,7 @@ void Catalog::write_site(const std::string& dataset, const std::string& site, co
     if (result.SerializeAsString() == previous.SerializeAsString()) return;
     result.set_write_count(previous.write_count() + 1);
     result.set_history_checksum(history.write_changes(previous, result, record));
+    write_site_copy(transaction, result);
     const std::string value = result.SerializeAsString();
     transaction.execute(
         "INSERT INTO catalog_sites VALUES ($1, $2, 1, $3, $4) ON CONFLICT (dataset, site) DO UPDATE"
@@ -488,6 +497,7 @@ void Catalog::accept_version(const std::string& dataset, const proto::SiteRecord
     const std::string& site = record.version().site();
     const proto::CatalogSite entry = lock_site(transaction, state, dataset, site);
     const PartitionHistory history(transaction, dataset, site);
+    repair_site_entry(transaction, dataset, site);
     history.repair_lifetimes(entry, record);
     if (entry.is_rebuilt()) lifetimes = history.load_verified_lifetimes(entry, record);
   });

@@ -113,4 +113,16 @@ void migrate_catalog_to_version_3(Transaction& transaction) {
   }
 }
 
+void migrate_catalog_to_version_4(Transaction& transaction) {
+  // pg_restore keeps a table that its dump lacks.
+  transaction.execute("DROP TABLE IF EXISTS catalog_site_copies");
+  transaction.execute(
+      "CREATE TABLE catalog_site_copies (dataset TEXT NOT NULL, site TEXT NOT NULL, checksum BIGINT NOT NULL,"
+      " value BYTEA NOT NULL, PRIMARY KEY (dataset, site))");
+  // Damaged key columns may repeat another row's. SQLite needs a WHERE clause to parse ON CONFLICT here.
+  transaction.execute(
+      "INSERT INTO catalog_site_copies SELECT dataset, site, checksum, value FROM catalog_sites"
+      " WHERE value IS NOT NULL ON CONFLICT DO NOTHING");
+}
+
 }  // namespace coreset

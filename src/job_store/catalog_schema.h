@@ -10,4 +10,7 @@ void migrate_catalog_to_version_2(Transaction& transaction);
 // Adds the table of reservations, and the fields of each site's entry that version 2 lacks.
 void migrate_catalog_to_version_3(Transaction& transaction);
 
+// Adds the table of site_copies.h, with a copy of each entry.
+void migrate_catalog_to_version_4(Transaction& transaction);
+
 }  // namespace coreset

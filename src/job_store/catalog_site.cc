@@ -347,7 +347,10 @@ bool is_removed_before_rebuild(const proto::CatalogSite& site, const proto::Site
   if (!last.partition.digest().empty() && !has_contents(last)) {
     // Job store version 2 stored no orders.
     if (last_order == 0) return std::ranges::any_of(lifetimes, has_contents);
-    return last.removed_version > 0 && partition.order() <= last_order;
+    // The history has no lifetime of an append that only a restore has lost, which merge_record must refuse.
+    const bool is_replaced_append =
+        partition.name().starts_with(kUnnamedPrefix) && std::ranges::any_of(lifetimes, has_contents);
+    return (last.removed_version > 0 || is_replaced_append) && partition.order() <= last_order;
   }
   // A copy has a higher order than the original, so its order alone does not show that it was stored again.
   const auto is_intermediate = [&](const proto::Removal& removal) {

@@ -274,6 +274,7 @@ TEST_P(CatalogTest, StaleHolderDoesNotRollBackASiteWhoseEntryWasDamaged) {
   record_version(stale);
   record_version(current);
   run_statement("UPDATE catalog_sites SET checksum = 0");
+  run_statement("UPDATE catalog_site_copies SET checksum = 0");
   restart_leader();
   EXPECT_TRUE(is_damaged(*get_catalog().find_site("data", "a")));
   expect_conflict(stale, "site-accept");
@@ -286,6 +287,20 @@ TEST_P(CatalogTest, StaleHolderDoesNotRollBackASiteWhoseEntryWasDamaged) {
   EXPECT_THAT(list_files(select_newest()), ElementsAre("1:new", "2:x"));
   record_version(make_site_record("a", 3, {"2:x", "3:y"}));
   EXPECT_THAT(list_files(select_newest()), ElementsAre("2:x", "3:y"));
+}
+
+TEST_P(CatalogTest, DamagedEntryIsReadAndRepairedFromItsCopy) {
+  record_version(make_site_record("a", 1, {"1:x", "2:x"}));
+  const proto::SiteRecord record = make_site_record("a", 2, {"2:x"});
+  get_catalog().accept_version("data", record);
+  const std::string expected = get_catalog().find_site("data", "a")->SerializeAsString();
+  run_statement("UPDATE catalog_sites SET checksum = 0");
+  restart_leader();
+  EXPECT_EQ(get_catalog().find_site("data", "a")->SerializeAsString(), expected);
+  get_catalog().accept_version("data", record);
+  run_statement("UPDATE catalog_site_copies SET checksum = 0");
+  restart_leader();
+  EXPECT_EQ(get_catalog().find_site("data", "a")->SerializeAsString(), expected);
 }
 
 TEST_P(CatalogTest, EveryWriteOfAnEarlierEpochIsFenced) {

@@ -47,8 +47,12 @@ void migrate_to_version_3(const SqlDialect& /*dialect*/, Transaction& transactio
       " PRIMARY KEY (dataset, site, holder))");
 }
 
+void migrate_to_version_4(const SqlDialect& /*dialect*/, Transaction& transaction) {
+  migrate_catalog_to_version_4(transaction);
+}
+
 // Element i converts version i to version i + 1. A released migration never changes.
-constexpr std::array kMigrations = {create_version_1, migrate_to_version_2, migrate_to_version_3};
+constexpr std::array kMigrations = {create_version_1, migrate_to_version_2, migrate_to_version_3, migrate_to_version_4};
 static_assert(kMigrations.size() == kSchemaVersion);
 
 }  // namespace

@@ -1,7 +1,7 @@
 """`site-accept` at the holders of a site that was retired, or whose entry in the catalog was damaged."""
 
 import pytest
-from test_holder_ingests import A, B, C, damage_catalog, site  # noqa: F401 (a fixture)
+from test_holder_ingests import ENTRY_TABLES, A, B, C, damage_catalog, site  # noqa: F401 (a fixture)
 from test_holder_purges import make_table
 
 from harness.product import CommandError
@@ -9,6 +9,13 @@ from harness.product import CommandError
 # ruff: noqa: F811
 
 each_sequence = pytest.mark.parametrize("holders", [(A, B), (B, A)], ids=["replica_last", "replica_first"])
+
+
+def parametrize_damage(reason):
+    """Damages no copy of the entry, each one, and both, which is expected to fail for `reason`."""
+    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+    cases = [[], *([table] for table in ENTRY_TABLES), pytest.param(ENTRY_TABLES, marks=mark)]
+    return pytest.mark.parametrize("damaged_tables", cases, ids="+".join)
 
 
 def set_holder_states(site, state):
@@ -48,7 +55,7 @@ def test_retired_site_returns_with_the_rows_that_a_replica_lacks(site, holders, 
 @each_sequence
 def test_restore_keeps_the_rows_of_a_new_holder_of_a_repaired_site(site, holders):
     site.ingest_rows([A], 100, partition="1")
-    damage_catalog(site.fleet, ["catalog_sites"])
+    damage_catalog(site.fleet, ENTRY_TABLES)
     site.accept_disk(A)
     site.back_up_job_store()
     site.ingest_rows([B], 100, partition="1")
@@ -61,7 +68,7 @@ def test_restore_of_a_damaged_entry_keeps_later_commands(site):
     for name, row_count in (("kept", 100), ("replaced", 200), ("dropped", 400), ("repeated", 8)):
         site.ingest_rows([A], row_count, partition=name)
     site.drop_partition(A, "repeated")
-    damage_catalog(site.fleet, ["catalog_sites"])
+    damage_catalog(site.fleet, ENTRY_TABLES)
     site.back_up_job_store()
     site.accept_disk(A)
     for name, row_count in (("added", 20), ("replaced", 40), ("repeated", 8)):
@@ -71,11 +78,11 @@ def test_restore_of_a_damaged_entry_keeps_later_commands(site):
     assert site.count_job_rows() == 168
 
 
-def purge_without_replica_and_damage_entry(site):
+def purge_without_replica_and_damage_entry(site, damaged_tables=ENTRY_TABLES):
     site.ingest_rows([A, B], 20, partition="2")
     stale_disk = site.copy_disk(B, "stale")
     site.drop_partition(A, "2", purge=True)
-    damage_catalog(site.fleet, ["catalog_sites"])
+    damage_catalog(site.fleet, damaged_tables)
     site.fleet.replace_disk(B, stale_disk)
 
 
@@ -86,16 +93,18 @@ def test_repair_of_a_site_without_partitions_returns_no_purged_rows(site, holder
     assert site.list_partitions() == {}
 
 
-@pytest.mark.parametrize(
-    "has_other_partition",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="the history equals that of a retirement"))],
-)
-def test_repair_at_only_a_stale_holder_returns_no_purged_rows(site, has_other_partition):
-    if has_other_partition:
-        site.ingest_rows([A, B], 100, partition="1")
+def test_repair_at_only_a_stale_holder_returns_no_purged_rows(site):
+    site.ingest_rows([A, B], 100, partition="1")
     purge_without_replica_and_damage_entry(site)
     site.accept_disk(B)
     assert "2" not in site.list_partitions()
+
+
+@parametrize_damage("the history equals that of a retirement")
+def test_repair_at_only_a_stale_holder_keeps_a_purged_site_empty(site, damaged_tables):
+    purge_without_replica_and_damage_entry(site, damaged_tables)
+    site.accept_disk(B)
+    assert site.list_partitions() == {}
 
 
 @each_sequence
@@ -103,7 +112,7 @@ def test_restore_of_a_damaged_entry_keeps_dropped_rows_that_another_holder_inges
     site.ingest_rows([A, B], 100, partition="1")
     site.ingest_rows([A], 20, partition="2")
     site.drop_partition(A, "2")
-    damage_catalog(site.fleet, ["catalog_sites"])
+    damage_catalog(site.fleet, ENTRY_TABLES)
     site.back_up_job_store()
     accept_holders(site, [A, B])
     site.ingest_rows([B], 20, partition="2")
@@ -155,33 +164,38 @@ def test_acceptance_reports_the_returned_rows_of_a_replica(site):
     assert (report["accepted"]["row_count"], report["site_row_count"]) == (0, 100)
 
 
-@each_sequence
-@pytest.mark.parametrize(
-    "has_repaired_backup",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the history equals that of a drop"),
-        ),
-    ],
-)
-def test_restore_of_a_repaired_entry_keeps_lost_rows_that_a_new_holder_ingested_again(
-    site, holders, has_repaired_backup
-):
+def accept_loss_of_partition(site):
     site.ingest_rows([A], 100, partition="1")
     disk_copy = site.copy_disk(A, "copy")
     site.ingest_rows([A], 20, partition="2")
     site.fleet.replace_disk(A, disk_copy)
     site.accept_disk(A)
-    damage_catalog(site.fleet, ["catalog_sites"])
-    site.back_up_job_store()
-    site.accept_disk(A)
-    if has_repaired_backup:
-        site.back_up_job_store()
+
+
+def ingest_at_new_holder_and_restore(site, holders):
     site.ingest_rows([B], 100, partition="1")
     site.ingest_rows([B], 20, partition="2")
     restore_and_accept(site, holders)
+
+
+@each_sequence
+def test_restore_of_a_repaired_entry_keeps_lost_rows_that_a_new_holder_ingested_again(site, holders):
+    accept_loss_of_partition(site)
+    damage_catalog(site.fleet, ENTRY_TABLES)
+    site.accept_disk(A)
+    site.back_up_job_store()
+    ingest_at_new_holder_and_restore(site, holders)
+    assert site.count_job_rows() == 120
+
+
+@each_sequence
+@parametrize_damage("the history equals that of a drop")
+def test_restore_of_a_damaged_entry_keeps_lost_rows_that_a_new_holder_ingested_again(site, holders, damaged_tables):
+    accept_loss_of_partition(site)
+    damage_catalog(site.fleet, damaged_tables)
+    site.back_up_job_store()
+    site.accept_disk(A)
+    ingest_at_new_holder_and_restore(site, holders)
     assert site.count_job_rows() == 120
 
 
@@ -197,12 +211,7 @@ def test_retirement_purge_covers_an_interrupted_ingest_after_the_site_returns(si
     assert not site.has_stored_rows(holder, 20)
 
 
-def parametrize_damage(reason, error_type):
-    mark = pytest.mark.xfail(strict=True, raises=error_type, reason=reason)
-    return pytest.mark.parametrize("damaged_tables", [[], pytest.param(["catalog_sites"], marks=mark)])
-
-
-@parametrize_damage("the history does not tell that the replacement was never recorded", AssertionError)
+@parametrize_damage("the history does not tell that the replacement was never recorded")
 def test_acceptance_applies_all_or_none_of_an_interrupted_replacement(site, damaged_tables):
     site.ingest_rows([A, B], 100, partition="1")
     site.interrupt_ingest(B, 20, partition="2", replace=True, purge=True)
@@ -212,7 +221,7 @@ def test_acceptance_applies_all_or_none_of_an_interrupted_replacement(site, dama
     assert set(site.list_partitions()) in ({"1", "3"}, {"2", "3"})
 
 
-@parametrize_damage("only the other holder has the removal that freed the name", CommandError)
+@pytest.mark.parametrize("damaged_tables", [[], ["catalog_sites"], ENTRY_TABLES], ids="+".join)
 def test_holder_with_a_replaced_append_can_be_accepted_first(site, damaged_tables):
     site.ingest_rows([A], 20)
     site.ingest_rows([B], 100, replace=True)

@@ -500,13 +500,16 @@ def test_rerun_reads_the_intact_copy_of_a_dropped_partition(site, tmp_path, dama
     assert site.fleet.finish_job(site.fleet.client.rerun_job(job_id))["rerun"]["is_identical"]
 
 
+ENTRY_TABLES = ["catalog_sites", "catalog_site_copies"]
+
+
 def damage_catalog(fleet, tables):
     with fleet.stop_nodes(), closing(sqlite3.connect(fleet.directory / "jobs.sqlite")) as store, store:
         for table in tables:
             store.execute(f"UPDATE {table} SET value = substr(value, 2) WHERE site = ?", [A])
 
 
-@pytest.mark.parametrize("tables", [["catalog_sites"], ["catalog_partitions"], ["catalog_sites", "catalog_partitions"]])
+@pytest.mark.parametrize("tables", [ENTRY_TABLES, ["catalog_partitions"], [*ENTRY_TABLES, "catalog_partitions"]])
 def test_damaged_catalog_rows_affect_only_their_site_until_it_is_accepted(fleet, tables):
     fleet.ingest_everywhere(100, partition="day1")
     expected = fleet.run_job()
@@ -527,7 +530,7 @@ def test_stale_holder_does_not_roll_back_a_site_whose_catalog_entry_was_damaged(
     site.fleet.set_node_state(B, "cut")
     site.ingest_rows([A], 20, partition="1")
     site.drop_partition(A, "2")
-    damage_catalog(site.fleet, ["catalog_sites"])
+    damage_catalog(site.fleet, ENTRY_TABLES)
     site.accept_disk(B)
     with pytest.raises(coreset.ConflictError, match="damaged entry"):
         site.ingest_rows([A], 3, partition="3")
