@@ -18,7 +18,6 @@ Not examined:
 
 - A replica without the API token or `replica_of` cannot record an interrupted command, which may delay a purge there.
 - After a restore, accepting a killed append before its acknowledged repetition may count it twice.
-- Integers near 2⁶² in object arrays and mixed lists were merged in one run, which was not repeated.
 - Releases may wait behind many jobs that wait for a silent node, or behind `pg_dump`.
 - Rows that are searched for by their hash, or that keep the column moments unchanged, can avoid the sample index.
 - The labels of the run on 103 GB of Parquet ([0202](0202-thirty-billion-rows.md)) were not verified on this code.

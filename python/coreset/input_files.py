@@ -8,7 +8,7 @@ from types import SimpleNamespace
 from typing import Any, Protocol, TypeAlias
 
 import numpy as np
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, NDArray
 
 from coreset.documents import StrPath
 from coreset.errors import InvalidArgumentError
@@ -96,6 +96,34 @@ def list_paths(source: object) -> list[Path] | None:
     return [Path(item).expanduser().absolute() for item in items]
 
 
+def compute_item_errors(source: Any, rows: NDArray[Any]) -> NDArray[np.float32] | None:
+    """Returns source - rows for nested lists or an object array, or None if `rows` holds their integers exactly."""
+    if isinstance(source, np.ndarray) and source.dtype != object:
+        return None
+    is_large = np.isfinite(rows) & (np.abs(rows) >= np.float64(2**53))
+    if rows.dtype.kind != "f" or not is_large.any():
+        return None
+    errors = np.zeros(rows.shape, np.float32)
+    errors[is_large] = [
+        int(item) - int(value) if isinstance(item, int | np.integer) else 0
+        for item, value in zip(np.asarray(source, dtype=object)[is_large], rows[is_large], strict=True)
+    ]
+    return errors if errors.any() else None
+
+
+def check_merged_integers(source: Any, array: NDArray[Any]) -> None:
+    """Refuses integers that `array` has merged, unless a job's check of their column's float32 errors covers them."""
+    errors = compute_item_errors(source, array)
+    if errors is None:
+        return
+    for index, column in enumerate(array.T):
+        has_merged_values = len(np.unique(column + 1j * errors[:, index])) > len(np.unique(column))
+        if has_merged_values and np.ptp(column - column.astype(np.float32)) == 0:
+            raise InvalidArgumentError(
+                f"float64 merges distinct integers in column_index={index}; subtract an offset from the column"
+            )
+
+
 def write_rows(rows: Any, directory: Path) -> Path:
     """Keeps the data types, so that the program can check that float32 resolves the values."""
     if is_table(rows):
@@ -106,5 +134,6 @@ def write_rows(rows: Any, directory: Path) -> Path:
         raise InvalidArgumentError(
             f"the rows have shape={array.shape} and dtype={array.dtype}, expected a dense 2-D array of real numbers"
         )
+    check_merged_integers(rows, array)
     np.save(directory / "array.npy", array)
     return directory / "array.npy"

@@ -11,7 +11,7 @@ from sklearn.utils import check_array
 from coreset import _native
 from coreset.documents import ReaderOptions
 from coreset.errors import InvalidArgumentError
-from coreset.input_files import check_is_not_masked, export_arrow_stream, is_table
+from coreset.input_files import check_is_not_masked, compute_item_errors, export_arrow_stream, is_table
 from coreset.program import check_boolean, check_reader_options
 
 CHUNK_VALUE_COUNT = 1 << 22
@@ -62,7 +62,8 @@ def convert_array(source: Any) -> Chunk:
                 f"X contains NaT at row_index={indexes[0, 0]}, column_index={indexes[0, 1]}, expected finite values"
             )
         values = values.astype(np.int64)
-    return Chunk(rows, errors=compute_float64_errors(values, rows) if values.dtype.kind in "iu" else None)
+    errors = compute_float64_errors(values, rows) if values.dtype.kind in "iu" else compute_item_errors(source, rows)
+    return Chunk(rows, errors=errors)
 
 
 def convert_sample_weight(sample_weight: ArrayLike) -> NDArray[np.float64]:

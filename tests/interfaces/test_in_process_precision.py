@@ -54,3 +54,22 @@ def test_nat_is_refused_with_its_row(dtype):
     for method in (model.predict, model.fit):
         with pytest.raises(coreset.InvalidArgumentError, match="NaT at row_index=1, column_index=0"):
             method(rows)
+
+
+def make_mixed_rows(step):
+    return [[2**62 + index % 3 * step, 0.5] for index in range(300)]
+
+
+@pytest.mark.parametrize("convert_rows", [list, lambda rows: np.array(rows, dtype=object)], ids=["list", "object"])
+def test_merged_integers_beside_floats_are_refused(convert_rows):
+    with pytest.raises(coreset.InvalidArgumentError, match="float64 cannot resolve the spread of column 0"):
+        coreset.CoresetKMeans(3).fit(convert_rows(make_mixed_rows(100)))
+    assert coreset.CoresetKMeans(3).fit(convert_rows(make_mixed_rows(10**14 + 1))).cluster_sizes_.tolist() == [100] * 3
+
+
+def test_ingest_refuses_merged_integers_beside_floats():
+    with coreset.LocalCluster(site_count=1, region_count=1, thread_count=1) as cluster:
+        site = {"site": cluster.site_names[0], "config_path": cluster.config_path}
+        with pytest.raises(coreset.InvalidArgumentError, match="float64 merges distinct integers in column_index=0"):
+            coreset.ingest_rows(make_mixed_rows(100), **site)
+        assert coreset.ingest_rows(make_mixed_rows(10**14 + 1), **site)["row_count"] == 300
