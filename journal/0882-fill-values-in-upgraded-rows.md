@@ -8,11 +8,14 @@ refused for rounding. Repeating the append with `--allow-precision-loss` changed
 **Cause.** Format 1 has no rounding errors, so a site estimates them from each column's sum of squares, which the fill values
 dominate. The option removed only recorded errors.
 
-**Fix, in part.** The repeated append records errors of 0, which replace the estimate.
+**Fix.** The repeated append records errors of 0, which replace the estimate. If a partition has a magnitude of 2¹³ or more, the
+estimate reads its rows and takes integers below 2²³ as exact. From there to 2²⁴ every float32 value is an integer, so only a column's
+minimum and maximum count as exact. Estimating from the inliers alone was rejected: it would also trust far values that have merged.
 
-**Open.** Without the input files, the job stays refused. Estimating from the inliers alone was rejected: format 1 stores the same
-bytes for a repeated fill value and for float64 values that round to it, whose lost scatter can exceed the cost of all other rows.
-That would turn a refusal into a wrong answer.
+**Cost.** Each job reads all rows of such a partition until it is ingested again. Format 1 stores the same bytes for the constants 9999999
+and 9999999.3, so the latter now passes as the former, as it did in 0.1.0.
 
-**Tests.** `test_repeated_append_applies_allow_precision_loss_to_upgraded_rows`; `test_job_on_exact_fill_values_is_done` is
-expected to fail. Release 0.1.0 added their dataset to the fixture `upgrade-1`.
+**Open.** Constants and fill values above 2²⁴ stay refused. Distinct integers merge there, and nothing stored tells 20300112 from 20300113.
+
+**Tests.** `tests/stored_formats/test_upgraded_rows.py`: `test_repeated_append_applies_allow_precision_loss_to_upgraded_rows`,
+`test_job_on_exact_fill_values_is_done`. `test_job_on_a_large_constant_has_its_source_value` is expected to fail.

@@ -11,4 +11,4 @@ upgrade, a job on those rows was done.
 
 **Test.** `tests/stored_formats/test_upgraded_rows.py`: `test_job_is_refused_if_a_constant_column_may_have_been_rounded`.
 
-**Cost.** A large constant that float32 holds exactly is refused too, until an ingest with `--replace` measures its error.
+**Cost.** A constant above 2²⁴ that float32 holds exactly is refused too, until an ingest with `--replace` measures its error.

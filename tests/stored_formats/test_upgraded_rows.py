@@ -90,13 +90,19 @@ def test_job_is_refused_if_a_constant_column_may_have_been_rounded(cluster):
 
 
 def test_repeated_append_applies_allow_precision_loss_to_upgraded_rows(cluster):
+    ingest_rows(cluster, "times", make_time_rows(), allow_precision_loss=True)
+    assert cluster.client.fetch_report(run_job(cluster, "times", 40))["point_count"] == 400
     ingest_rows(cluster, "fill-values", make_fill_value_rows(), allow_precision_loss=True)
     assert cluster.client.fetch_report(run_job(cluster, "fill-values", 10))["point_count"] == 300
 
 
-@pytest.mark.xfail(strict=True, reason="format 1 stores the same bytes for exact fill values and for rounded ones")
 def test_job_on_exact_fill_values_is_done(cluster):
     run_job(cluster, "fill-values", 10)
+
+
+@pytest.mark.xfail(strict=True, raises=coreset.CoresetError, reason="format 1 does not store the rounding errors")
+def test_job_on_a_large_constant_has_its_source_value(cluster):
+    assert set(cluster.client.fetch_centers(run_job(cluster, "constant", 3))[:, 1]) == {1800000033}
 
 
 def purge_partition(cluster, dataset, name):

@@ -19,6 +19,8 @@ namespace {
 constexpr std::size_t kBatchSizeBytes = std::size_t{4} << 20;
 // Bounds memory: an index that is being rebuilt holds one segment's rows.
 constexpr std::size_t kMaxConcurrentLoadCount = 2;
+// From this magnitude on, the estimate of unrecorded rounding errors reads the rows instead of their moments.
+constexpr float kMinScannedMagnitude = 0x1p13F;
 
 using Partitions = std::span<const std::unique_ptr<StoredPartition>>;
 
@@ -38,6 +40,30 @@ void add_estimated_rounding(const ColumnMoments& moments, std::span<ColumnRoundi
                                    get_float_spacing(static_cast<float>(std::sqrt(square_sum / moments.weight))) > 1;
     columns[index] += {.squared_error_sum = kFloat32Distortion * square_sum, .has_merged_values = has_merged_values};
   }
+}
+
+// Returns the moments of `rows` with 0 for each value that counts as exact: an integer that float32 distinguishes from
+// its neighbors. At a spacing of 1 every value is an integer, so only a column's extremes count, which is where
+// constants and fill values are.
+ColumnMoments measure_inexact_values(MatrixView rows) {
+  std::vector<float> minima(std::from_range, rows.get_row(0));
+  std::vector<float> maxima = minima;
+  for (std::size_t row = 0; row < rows.row_count; ++row) {
+    std::ranges::transform(minima, rows.get_row(row), minima.begin(), std::ranges::min);
+    std::ranges::transform(maxima, rows.get_row(row), maxima.begin(), std::ranges::max);
+  }
+  ColumnMoments moments;
+  ColumnMoments point{1, std::vector<double>(rows.dimension), std::vector<double>(rows.dimension)};
+  for (std::size_t row = 0; row < rows.row_count; ++row) {
+    for (std::size_t column = 0; column < rows.dimension; ++column) {
+      const float value = rows.get_row(row)[column];
+      const bool is_extreme = value == minima[column] || value == maxima[column];
+      const bool is_exact = value == std::trunc(value) && std::abs(value) < (is_extreme ? 0x1p24F : 0x1p23F);
+      point.means[column] = is_exact ? 0 : value;
+    }
+    merge_moments(moments, point);
+  }
+  return moments;
 }
 
 class SnapshotReader final : public RowReader {
@@ -139,12 +165,20 @@ std::vector<ColumnRounding> Snapshot::get_column_rounding() const {
     }
   }
   for (const SnapshotSegment& segment : list_segments()) {
-    const proto::PartitionLayout& layout = partitions_[find_partition(segment.first_row)]->get_entry().layout();
-    if (!has_format_1_copy(layout) || !layout.column_rounding().empty()) continue;
-    SegmentSummary summary = decode_summary(segment.summary);
-    merge_moments(summary.inliers, summary.outliers);
+    const proto::PartitionEntry& entry = partitions_[find_partition(segment.first_row)]->get_entry();
+    if (!has_format_1_copy(entry.layout()) || !entry.layout().column_rounding().empty()) continue;
     columns.resize(version_.dimension());
-    add_estimated_rounding(summary.inliers, columns);
+    if (entry.max_magnitude() < kMinScannedMagnitude) {
+      SegmentSummary summary = decode_summary(segment.summary);
+      merge_moments(summary.inliers, summary.outliers);
+      add_estimated_rounding(summary.inliers, columns);
+    } else {
+      Matrix rows(segment.row_count, version_.dimension());
+      std::vector<std::uint64_t> row_indexes(segment.row_count);
+      std::ranges::iota(row_indexes, segment.first_row);
+      read_rows(row_indexes, rows.get_mutable_view());
+      add_estimated_rounding(measure_inexact_values(rows), columns);
+    }
   }
   return columns;
 }
