@@ -8,10 +8,7 @@ nanoseconds, 2,005 of 3,000 labels differed from those of `assign`. The coreset 
 **Cause.** The rounding check omitted each column's mean error as a mere translation, but nothing translated the results back.
 `solve`, a fit in the process and `assign` on later rows had the same omission.
 
-**Fix.** The check counts the whole squared error, so such a job is refused with the column's name. Only cosine on raw vectors still
-omits the mean. Adding the mean error to the results was tried first, and [undone](0945-rounding-offsets-changed-results.md).
+**Fix.** Results are [corrected by recorded offsets](1000-refused-constant-column.md). An earlier correction was
+[undone](0945-rounding-offsets-changed-results.md), and such jobs were refused in between.
 
-**Test.** `tests/interfaces/test_rounding_offsets.py`.
-
-**Cost.** Such a column must be omitted or translated, or ingested with `--allow-precision-loss`. The check is a worst-case bound: at
-ε = 0.05 it refuses a mean error above 1/80 of the rows' distance to their centers, which adds far less than ε to those centers' cost.
+**Test.** `tests/interfaces/test_rounding_offsets.py`: `test_constant_column_changes_no_cost_or_label`.

@@ -12,6 +12,7 @@ omitted it as negligible. No partition digest covers the errors, and the last bi
 **Fix.** The offsets are removed, and the rounding check counts the mean error instead. Downloaded coresets are float32 again, and Parquet
 output has format 3. Sound offsets need exact sums that the partition digest covers. Sites find versions and holders by that digest, so
 rows that a release has stored would no longer match the same rows in a new ingest. That was not built.
+[Recorded offsets](1000-refused-constant-column.md) have since replaced the refusal.
 
 **Test.** `tests/interfaces/test_rounding_offsets.py`: `test_warm_start_on_the_same_rows_changes_no_center`,
 `test_replacement_with_equal_float32_values_changes_no_earlier_job`, `test_digest_does_not_depend_on_the_division_of_weighted_rows_into_files`.

@@ -1,14 +1,18 @@
-# Values that float32 merges across files pass as an exact fit (open)
+# Values that float32 merged across files passed as an exact fit
 
 **Found by.** an independent test of the fix in [0940](0940-rounded-constant-column.md)
 
 **Symptom.** Three files with a flag and the dates 20300111 to 20300113 gave 2 centers and a cost of 0 for k = 6. Their true cost is 600.
 The same rows in one file are refused.
 
-**Cause.** A cost of 0 is accepted unless ingest saw two values merge, and it compares values only within a file.
+**Cause.** A cost of 0 was accepted unless ingest saw two values merge, and it compares values only within a file.
 
-**Attempt.** Two rules on the recorded sums were considered, and neither was built. Refusing a cost of 0 whenever a column's errors differ
-also refuses the prices 9.99 and 19.99 with k = 2. Refusing it only if the rounded column is constant misses a fourth date. A fix needs each
-distinct value's error in the manifest and in the sites' measurements.
+**Fix.** The recorded sums cannot show which values merged, so a job, `assign` and `solve` judge the errors' size. A cost of 0 is refused if
+a column's errors differ, and either a center reaches 2²⁴ there, where integers merge, or the errors exceed 1% of the rows' spread.
+The prices 9.99 and 19.99 pass. Comparing with the least distance between centers was rejected: among 1,000 uniform values in one column,
+two are expected to be about 10⁻⁶ apart.
 
-**Test.** `tests/interfaces/test_rounding_offsets.py`: `test_cost_of_zero_is_refused_if_rounding_merged_values[3]`, expected to fail.
+**Test.** `tests/interfaces/test_rounding_offsets.py`: `test_cost_of_zero_is_refused_if_rounding_merged_values`.
+
+**Cost.** At most k distinct Unix times with unequal errors are refused even if none merged; their centers would be off by up to 64.
+Fractions of different files that merge below both limits still count as one value.

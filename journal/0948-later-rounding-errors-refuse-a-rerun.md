@@ -1,4 +1,4 @@
-# A replacement's rounding errors refuse an earlier job's rerun (open)
+# A replacement's rounding errors refused an earlier job's rerun
 
 **Found by.** an independent test of the fix in [0940](0940-rounded-constant-column.md); this is what [0945](0945-rounding-offsets-changed-results.md) leaves of it
 
@@ -7,7 +7,10 @@
 
 **Cause.** Both partitions have one digest, and a site serves the newest copy of a digest, with that copy's recorded errors.
 
-**Attempt.** Taking the errors from the selected version instead of the newest copy cannot work: `find_selected_version` selects by digest
-too, since holders number their versions differently. Adding the errors to the digest would change the digests of released data.
+**Fix.** A done job's record has its rows' [offsets](1000-refused-constant-column.md). A job on the same versions copies them when it is
+submitted, and does not repeat the check that those rows have passed. Adding the errors to the digest would change the digests of released data.
 
-**Test.** `tests/interfaces/test_rounding_offsets.py`: `test_replacement_with_equal_float32_values_changes_no_earlier_job[1]`, expected to fail.
+**Test.** `tests/interfaces/test_rounding_offsets.py`: `test_replacement_with_equal_float32_values_changes_no_earlier_job`.
+
+**Limits.** The newest copy's errors still apply to jobs of an earlier algorithm version, to `assign` on some of a job's sites, and to the
+rerun of an `assign` whose sites had different offsets. That rerun fails on its digest if the replacement changed an offset.

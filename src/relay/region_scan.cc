@@ -39,8 +39,9 @@ void RegionScan::confirm_labels(SiteAccess& access, std::uint64_t round_id,
 proto::LabelSummary RegionScan::assign_rows(SiteAccess& access, std::span<const std::string_view> center_chunks) {
   const auto centers =
       parse_message<proto::AssignCenters>(center_chunks | std::views::join | std::ranges::to<std::string>());
+  const std::uint64_t max_offset_bytes = sites_.get_plan().dimension * sizeof(double);
   const std::uint64_t max_summary_bytes =
-      bound_label_summary_bytes(sites_.get_plan().k, centers.has_previous_transform());
+      bound_label_summary_bytes(sites_.get_plan().k, centers.has_previous_transform()) + max_offset_bytes;
   sites_.fill_slots(access, summaries_, [&](std::size_t site) {
     return request_labels(access, site, center_chunks, false, max_summary_bytes);
   });

@@ -9,9 +9,12 @@
 #include <optional>
 
 #include "algorithm/analytics/label_summary.h"
+#include "algorithm/analytics/rounding_offsets.h"
+#include "algorithm/sampling/rounding_check.h"
 #include "base/hash.h"
 #include "base/matrix_operations.h"
 #include "model/predictor.h"
+#include "sample_index/index_format.h"
 #include "site/row_scan.h"
 
 namespace coreset {
@@ -21,15 +24,48 @@ namespace {
 constexpr std::size_t kMinBatchRowCount = 8192;
 constexpr std::size_t kMaxBatchValueCount = std::size_t{8} << 20;
 
-// Labels rows with one job's centers, in that job's units.
+ColumnMoments merge_segment_moments(const Snapshot& snapshot) {
+  ColumnMoments moments;
+  for (const SnapshotSegment& segment : snapshot.list_segments()) {
+    const SegmentSummary summary = decode_summary(segment.summary);
+    merge_moments(moments, summary.inliers);
+    merge_moments(moments, summary.outliers);
+  }
+  return moments;
+}
+
+Model make_model(Float64Matrix centers, proto::RowTransform transform, std::span<const double> row_offsets) {
+  rebase_centers(transform, centers, row_offsets);
+  return {.centers = std::move(centers),
+          .transform = {.means = {std::from_range, transform.means()},
+                        .scales = {std::from_range, transform.scales()},
+                        .is_cosine = transform.should_normalize(),
+                        .skips_zero_vectors = true}};
+}
+
+// Returns the squared distance, in the units of `transform`, between its rounding offsets and `row_offsets`.
+double compute_shift_cost(const proto::RowTransform& transform, std::span<const double> row_offsets) {
+  const std::span<const double> offsets = transform.rounding_offsets();
+  const std::span<const double> scales = transform.scales();
+  double cost = 0;
+  for (std::size_t index = 0; index < std::max(offsets.size(), row_offsets.size()); ++index) {
+    double shift = (offsets.empty() ? 0 : offsets[index]) - (row_offsets.empty() ? 0 : row_offsets[index]);
+    if (!scales.empty()) shift /= scales[index];
+    cost += shift * shift;
+  }
+  return cost;
+}
+
+// Labels rows that have `row_offsets` with one job's centers, in that job's units.
 class Labeler {
  public:
-  Labeler(const proto::JobSetup& setup, const proto::RowTransform& transform, std::string_view centers, bool is_float64)
-      : predictor_({.centers = parse_as_float64(centers, is_float64, setup.dimension(), "centers"),
-                    .transform = {.means = {std::from_range, transform.means()},
-                                  .scales = {std::from_range, transform.scales()},
-                                  .is_cosine = transform.should_normalize(),
-                                  .skips_zero_vectors = true}}) {}
+  Labeler(const proto::JobSetup& setup, const proto::RowTransform& transform, std::string_view centers, bool is_float64,
+          std::span<const double> row_offsets)
+      : predictor_(
+            make_model(parse_as_float64(centers, is_float64, setup.dimension(), "centers"), transform, row_offsets)),
+        shift_cost_(compute_shift_cost(transform, row_offsets)) {}
+
+  [[nodiscard]] const Float64Matrix& get_centers() const { return predictor_.get_model().centers; }
 
   [[nodiscard]] int get_center_count() const {
     return static_cast<int>(predictor_.get_model().centers.get_row_count());
@@ -67,21 +103,23 @@ class Labeler {
   }
 
   // Whether every row of `summary` is a center. Standardized centers are rounded to float32 and the rows are not, so
-  // the cost of such rows is that rounding error instead of 0.
+  // the cost of such rows is that rounding error instead of 0. Offsets other than the centers' add their own cost.
   [[nodiscard]] bool is_exact_fit(const proto::LabelSummary& summary) const {
     constexpr double kRelativeError = 2 * std::numeric_limits<float>::epsilon();
     const auto& model = predictor_.get_model();
-    if (model.transform.scales.empty()) return summary.cost() == 0;
+    const auto& weights = summary.cluster_weights();
+    const double shift_norm = std::sqrt(shift_cost_ * std::accumulate(weights.begin(), weights.end(), 0.0));
     double square_sum = 0;
-    for (int label = 0; label < get_center_count(); ++label) {
+    for (int label = 0; !model.transform.scales.empty() && label < get_center_count(); ++label) {
       for (const double value : model.centers.get_row(label))
         square_sum += summary.cluster_weights(label) * value * value;
     }
-    return summary.cost() <= kRelativeError * kRelativeError * square_sum;
+    return std::abs(std::sqrt(summary.cost()) - shift_norm) <= kRelativeError * (std::sqrt(square_sum) + shift_norm);
   }
 
  private:
   Predictor predictor_;
+  double shift_cost_;
 };
 
 // Divides consecutive batches at the ends of the input files, and adds each row's file, index in it and ID.
@@ -115,7 +153,7 @@ class FileSplitter {
 
 double compute_rounding_cost(std::span<const ColumnRounding> columns, const proto::RowTransform& transform) {
   // Rounding turns a raw vector by at most 2^-24, which is the precision of the labels' distances.
-  if (transform.should_normalize() && transform.scales().empty()) return 0;
+  if (normalizes_raw_rows(transform)) return 0;
   double cost = 0;
   for (std::size_t index = 0; index < columns.size(); ++index) {
     const double scale = transform.scales().empty() ? 1 : transform.scales(static_cast<int>(index));
@@ -130,8 +168,15 @@ double compute_rounding_cost(std::span<const ColumnRounding> columns, const prot
 proto::LabelSummary label_rows(const Snapshot& snapshot, const LabelingTask& task, const LabelDirectory& directory,
                                const std::stop_token& stop_token) {
   const proto::AssignCenters& centers = task.centers;
-  const Labeler labeler(task.setup, task.transform, centers.centers(), task.setup.has_float64_centers());
+  std::vector<ColumnRounding> rounding = snapshot.get_column_rounding();
+  const ColumnMoments moments = rounding.empty() ? ColumnMoments() : merge_segment_moments(snapshot);
+  std::vector<double> offsets;
+  if (!normalizes_raw_rows(task.transform)) offsets = extract_rounding_offsets(rounding, moments);
+  if (centers.has_row_offsets() && !centers.row_offsets().varies_by_site())
+    offsets.assign_range(centers.row_offsets().values());
+  const Labeler labeler(task.setup, task.transform, centers.centers(), task.setup.has_float64_centers(), offsets);
   proto::LabelSummary summary;
+  summary.mutable_row_offsets()->mutable_values()->Assign(offsets.begin(), offsets.end());
   summary.mutable_cluster_sizes()->resize(labeler.get_center_count(), 0);
   summary.mutable_cluster_weights()->resize(labeler.get_center_count(), 0);
   summary.mutable_cluster_costs()->resize(labeler.get_center_count(), 0);
@@ -139,7 +184,7 @@ proto::LabelSummary label_rows(const Snapshot& snapshot, const LabelingTask& tas
   MoveCounter moves(labeler.get_center_count());
   if (centers.has_previous_transform()) {
     previous_labeler.emplace(task.setup, centers.previous_transform(), centers.previous_centers(),
-                             centers.has_float64_previous_centers());
+                             centers.has_float64_previous_centers(), offsets);
     check_argument(previous_labeler->get_center_count() <= labeler.get_center_count(),
                    "the comparison job has center_count={}, expected at most {}", previous_labeler->get_center_count(),
                    labeler.get_center_count());
@@ -169,8 +214,9 @@ proto::LabelSummary label_rows(const Snapshot& snapshot, const LabelingTask& tas
   }
   summary.set_cost(std::accumulate(summary.cluster_costs().begin(), summary.cluster_costs().end(), 0.0));
   // As in a clustering job, an exact fit is right unless distinct values were merged.
-  const std::vector<ColumnRounding> rounding = snapshot.get_column_rounding();
-  if (!labeler.is_exact_fit(summary) || std::ranges::any_of(rounding, &ColumnRounding::has_merged_values))
+  const bool is_exact_fit = labeler.is_exact_fit(summary);
+  if (is_exact_fit) infer_merged_values(rounding, moments, task.transform, labeler.get_centers());
+  if (!is_exact_fit || std::ranges::any_of(rounding, &ColumnRounding::has_merged_values))
     summary.set_rounding_cost(compute_rounding_cost(rounding, task.transform));
   if (previous_labeler) *summary.mutable_moves() = moves.get_moves();
   return summary;

@@ -1,4 +1,4 @@
-"""If float32 rounds all values of a column by about the same amount, a result is accurate or refused."""
+"""Results are corrected for a rounding error that all values of a column share. Other large errors refuse the job."""
 
 import numpy as np
 import pandas as pd
@@ -33,10 +33,46 @@ def finish_job(cluster, job):
 
 @pytest.mark.parametrize("options", [{}, {"standardize": True}, {"standardize": True, "metric": "cosine"}], ids=str)
 @pytest.mark.parametrize("value", [DATE, SECONDS, NANOSECONDS])
-def test_job_is_refused_if_a_constant_column_would_shift_its_results(tmp_path, value, options):
-    make_frame(value).to_parquet(tmp_path / "rows.parquet")
-    with pytest.raises(coreset.InvalidArgumentError, match='float32 rounds column="snapshot"'):
-        coreset.CoresetKMeans(3, thread_count=2, **options).fit(tmp_path / "rows.parquet")
+def test_constant_column_changes_no_cost_or_label(tmp_path, value, options):
+    frame, path = make_frame(value), tmp_path / "rows.parquet"
+    frame.to_parquet(path)
+    expected_cost = coreset.CoresetKMeans(3, **options).fit(frame[["x", "y"]]).inertia_
+    model = coreset.CoresetKMeans(3, thread_count=2, **options).fit(path)
+    assert model.inertia_ == pytest.approx(expected_cost, rel=0.01)
+    assert -model.score(path) == pytest.approx(model.inertia_, rel=1e-7)
+    np.testing.assert_array_equal(model.predict(frame), model.labels_)
+    if options:
+        assert model.feature_mean_[2] == float(value)
+    else:
+        assert set(model.cluster_centers_[:, 2]) == set(model.coreset_points_[:, 2].tolist()) == {float(value)}
+
+
+def compute_cost(rows, centers, weights=1):
+    return np.sum(weights * ((np.asarray(rows, np.float64)[:, None] - centers) ** 2).sum(axis=2).min(axis=1))
+
+
+@pytest.mark.parametrize("value", [DATE, SECONDS, NANOSECONDS])
+def test_every_output_has_the_source_value_of_a_constant_column(cluster, tmp_path, value):
+    frame = make_frame(value, row_count=60000)
+    replace_rows(cluster, frame)
+    output = finish_job(cluster, cluster.client.submit_job(3))
+    job_id = output.report["job_id"]
+    for centers in (output.centers, output.centers + np.array([0, 0, 1])):
+        coreset_cost = compute_cost(output.coreset_points, centers, output.coreset_weights)
+        assert coreset_cost == pytest.approx(compute_cost(frame, centers), rel=0.05)
+    reclustered = finish_job(cluster, cluster.client.recluster_job(job_id, 2))
+    np.testing.assert_array_equal(reclustered.coreset_points, output.coreset_points)
+    assigned = finish_job(cluster, cluster.client.assign_labels(reclustered.report["job_id"]))
+    assert assigned.report["exact_cost"] == pytest.approx(compute_cost(frame, reclustered.centers), rel=1e-7)
+    profile = cluster.client.fetch_profile(assigned.report["job_id"])
+
+    run_command("fetch", job_id, config=cluster.config_path, output_directory=tmp_path / "output", format="parquet")
+    points = np.stack(pd.read_parquet(tmp_path / "output/coreset.parquet")["vector"])
+    np.testing.assert_array_equal(points, output.coreset_points)
+    np.save(tmp_path / "points.npy", points)
+    run_command("solve", points=tmp_path / "points.npy", k=3, output=tmp_path / "centers.npy")
+    for centers in (output.centers, reclustered.centers, profile["centers"], np.load(tmp_path / "centers.npy")):
+        np.testing.assert_allclose(np.asarray(centers)[:, 2], float(value), rtol=0, atol=0.01)
 
 
 @pytest.mark.parametrize(
@@ -56,18 +92,44 @@ def test_negligible_mean_error_is_accepted(tmp_path, value, scale, options):
     model = coreset.CoresetKMeans(3, thread_count=2, **options).fit(path)
     assert -model.score(path) == pytest.approx(model.inertia_, rel=1e-3)
     np.testing.assert_array_equal(model.predict(frame), model.labels_)
+    assert model.coreset_points_.dtype == np.float32
 
 
-def test_assign_is_refused_if_a_constant_column_would_shift_its_cost(cluster):
-    replace_rows(cluster, make_frame(DATE + 1))
-    job_id = finish_job(cluster, cluster.client.submit_job(3)).report["job_id"]
-    replace_rows(cluster, make_frame(DATE), dataset="later")
-    with pytest.raises(coreset.CoresetError, match="rounding the rows to float32"):
-        finish_job(cluster, cluster.client.assign_labels(job_id, dataset="later"))
+@pytest.mark.parametrize("standardize", [False, True])
+@pytest.mark.parametrize(("value", "later_value"), [(DATE + 1, DATE), (DATE, DATE + 1), (DATE, DATE), (DATE, DATE + 4)])
+def test_assign_and_warm_start_use_the_source_value_of_later_rows(cluster, value, later_value, standardize):
+    replace_rows(cluster, make_frame(value))
+    job_id = finish_job(cluster, cluster.client.submit_job(3, standardize=standardize)).report["job_id"]
+    cost = finish_job(cluster, cluster.client.assign_labels(job_id)).report["exact_cost"]
+    replace_rows(cluster, make_frame(later_value), dataset="later")
+    report = finish_job(cluster, cluster.client.assign_labels(job_id, dataset="later")).report
+    assert report["exact_cost"] == pytest.approx(cost + 3000 * (later_value - value) ** 2, rel=1e-9)
+    warm = finish_job(
+        cluster, cluster.client.submit_job(3, dataset="later", standardize=standardize, warm_start_job_id=job_id)
+    )
+    assert set(warm.report["feature_mean"][2:] if standardize else warm.centers[:, 2]) == {later_value}
+    np.testing.assert_allclose(warm.report["drift"]["distances"], abs(later_value - value), atol=0.01)
+
+    replace_rows(cluster, make_frame(later_value + 0.5), dataset="later")
+    assert finish_job(cluster, cluster.client.rerun_job(report["job_id"])).report["rerun"]["is_identical"]
+
+
+def test_assign_uses_the_offsets_of_each_site():
+    rows = np.c_[np.random.default_rng(0).normal(size=(20, 2)), np.full((20, 4094), DATE)]
+    shifts = [0, np.r_[0, 0, np.full(4094, 2)]]
+    with coreset.LocalCluster(site_count=2, region_count=1, thread_count=2) as cluster:
+        for site, shift in zip(cluster.site_names, shifts, strict=True):
+            coreset.ingest_rows(rows, site=site, config_path=cluster.config_path)
+            coreset.ingest_rows(rows + shift, site=site, config_path=cluster.config_path, dataset="later")
+        job_id = finish_job(cluster, cluster.client.submit_job(1)).report["job_id"]
+        output = finish_job(cluster, cluster.client.assign_labels(job_id, dataset="later"))
+        expected_cost = sum(compute_cost(rows + shift, output.centers) for shift in shifts)
+        assert output.report["exact_cost"] == pytest.approx(expected_cost, rel=1e-9)
+        assert finish_job(cluster, cluster.client.rerun_job(output.report["job_id"])).report["rerun"]["is_identical"]
 
 
 def test_local_solvers_refuse_a_large_mean_error(tmp_path):
-    rows = make_frame(np.tile([1200000033, 1500000033, SECONDS], 1000)).to_numpy()
+    rows = make_frame(np.tile([1200000031, 1500000032, SECONDS], 1000)).to_numpy()
     np.save(tmp_path / "rows.npy", rows)
     with pytest.raises(CommandError, match="float32 cannot resolve"):
         run_command("solve", points=tmp_path / "rows.npy", k=3, output=tmp_path / "centers.npy")
@@ -86,30 +148,30 @@ def test_fit_in_memory_returns_the_source_value_of_a_constant_column(value):
         make_frame(np.where(np.arange(3000) % 10 > 0, 9.99, 0)),
         make_frame(DATE) * [1e4, 1e4, 1],
         np.tile([[9.99], [19.99], [9.99], [0]], (100, 1)),
+        make_frame(DATE),
+        make_frame(NANOSECONDS),
+        np.tile([[9.99, SECONDS], [19.99, SECONDS], [0, SECONDS]], (100, 1)),
     ],
-    ids=["price", "date", "exact_fit"],
+    ids=["price", "date", "exact_fit", "date_and_tight_clusters", "nanoseconds", "exact_fit_with_seconds"],
 )
 def test_warm_start_on_the_same_rows_changes_no_center(cluster, rows):
     replace_rows(cluster, rows)
     first = finish_job(cluster, cluster.client.submit_job(3))
     warm = finish_job(cluster, cluster.client.submit_job(3, warm_start_job_id=first.report["job_id"]))
     np.testing.assert_array_equal(warm.centers, first.centers)
+    warm = finish_job(cluster, cluster.client.submit_job(3, initial_centers=first.centers))
+    np.testing.assert_array_equal(warm.centers, first.centers)
 
 
+@pytest.mark.parametrize("scale", [100, 1])
 @pytest.mark.parametrize(
-    "scale",
-    [
-        100,
-        pytest.param(
-            1, marks=pytest.mark.xfail(strict=True, raises=coreset.CoresetError, reason="no digest covers the errors")
-        ),
-    ],
+    ("value", "new_values"), [(DATE + 1, DATE + 2), (DATE, DATE + 1), (DATE, DATE + np.arange(3000) % 3)]
 )
-def test_replacement_with_equal_float32_values_changes_no_earlier_job(cluster, scale):
-    replace_rows(cluster, make_frame(DATE + 1) * [scale, scale, 1])
+def test_replacement_with_equal_float32_values_changes_no_earlier_job(cluster, scale, value, new_values):
+    replace_rows(cluster, make_frame(value) * [scale, scale, 1])
     job_id = finish_job(cluster, cluster.client.submit_job(3)).report["job_id"]
     expected_cost = finish_job(cluster, cluster.client.assign_labels(job_id)).report["exact_cost"]
-    replace_rows(cluster, make_frame(DATE + 2) * [scale, scale, 1])
+    replace_rows(cluster, make_frame(new_values) * [scale, scale, 1])
     assert finish_job(cluster, cluster.client.assign_labels(job_id)).report["exact_cost"] == expected_cost
     assert finish_job(cluster, cluster.client.rerun_job(job_id)).report["rerun"]["is_identical"]
 
@@ -130,11 +192,12 @@ def test_digest_does_not_depend_on_the_division_of_weighted_rows_into_files(clus
     assert digests[0] == digests[1]
 
 
+@pytest.mark.parametrize("file_count", [1, 3])
 @pytest.mark.parametrize(
-    "file_count", [1, pytest.param(3, marks=pytest.mark.xfail(strict=True, reason="merged values are sought per file"))]
+    "values", [[20300111, 20300112, 20300113], [20300111, 20300112, 0], [1000000.01, 1000000.02, 1000000.03]], ids=str
 )
-def test_cost_of_zero_is_refused_if_rounding_merged_values(tmp_path, file_count):
-    rows = np.c_[np.arange(900) % 2, np.repeat([20300111, 20300112, 20300113], 300)]
+def test_cost_of_zero_is_refused_if_rounding_merged_values(tmp_path, file_count, values):
+    rows = np.c_[np.arange(900) % 2, np.repeat(values, 300)]
     for index, file_rows in enumerate(np.split(rows, file_count)):
         np.save(tmp_path / f"{index}.npy", file_rows)
     with pytest.raises(coreset.InvalidArgumentError, match="float32 rounds"):
@@ -152,37 +215,31 @@ def test_assign_accepts_an_exact_fit_with_one_constant_per_site(tmp_path, standa
 
 
 @pytest.mark.parametrize("standardize", [False, True])
-@pytest.mark.parametrize(
-    "value",
-    [
-        DATE + 1,
-        *(
-            pytest.param(
-                value,
-                marks=pytest.mark.xfail(
-                    strict=True, raises=AssertionError, reason="a cost of 0 skips the rounding check"
-                ),
-            )
-            for value in (SECONDS, NANOSECONDS)
-        ),
-    ],
-)
-def test_exact_fit_with_a_constant_column_is_accurate_or_refused(tmp_path, value, standardize):
+@pytest.mark.parametrize("value", [DATE + 1, SECONDS, NANOSECONDS])
+def test_exact_fit_with_a_constant_column_is_accurate(tmp_path, value, standardize):
     frame, path = pd.DataFrame({"x": np.arange(300) % 3 * 0.5, "snapshot": value}), tmp_path / "rows.parquet"
     frame.to_parquet(path)
-    try:
-        model = coreset.CoresetKMeans(3, thread_count=2, standardize=standardize).fit(path)
-    except coreset.InvalidArgumentError as error:
-        if "float32 rounds" not in str(error):
-            raise
-        return
+    model = coreset.CoresetKMeans(3, thread_count=2, standardize=standardize).fit(path)
     np.testing.assert_array_equal(model.predict(frame), model.labels_)
     assert -model.score(path) == pytest.approx(model.inertia_, abs=1e-6)
 
 
-@pytest.mark.xfail(strict=True, raises=coreset.InvalidArgumentError, reason="results are not corrected for rounding")
-def test_constant_date_column_changes_no_cost(tmp_path):
-    frame, path = make_frame(DATE), tmp_path / "rows.parquet"
-    frame.to_parquet(path)
-    expected_cost = coreset.CoresetKMeans(3).fit(frame[["x", "y"]]).inertia_
-    assert -coreset.CoresetKMeans(3, thread_count=2).fit(path).score(path) == pytest.approx(expected_cost, rel=0.01)
+@pytest.mark.parametrize("standardize", [False, True])
+def test_assign_on_newest_rows_accepts_an_exact_fit_whose_sites_have_other_offsets(standardize):
+    with coreset.LocalCluster(site_count=2, region_count=1, thread_count=2) as cluster:
+        for site, value in zip(cluster.site_names, [1000.1, 1000.2], strict=True):
+            coreset.ingest_rows([[value, 1009.99], [value, 1019.97]], site=site, config_path=cluster.config_path)
+        job_id = finish_job(cluster, cluster.client.submit_job(4, standardize=standardize)).report["job_id"]
+        report = finish_job(cluster, cluster.client.assign_labels(job_id, dataset="default")).report
+        assert report["cluster_sizes"] == [1] * 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no partition digest covers the rounding errors")
+def test_holder_that_missed_a_replacement_with_equal_float32_values_does_not_answer():
+    with coreset.LocalCluster(site_count=2, region_count=1, thread_count=2) as cluster:
+        site, replica = cluster.site_names
+        replace_rows(cluster, make_frame(DATE + 1))
+        options = {"site": replica, "replica_of": site, "config_path": cluster.config_path}
+        coreset.ingest_rows(make_frame(DATE + 2), partition="current", replace=True, **options)
+        centers = finish_job(cluster, cluster.client.submit_job(3, allow_empty_sites=True)).centers
+        assert set(centers[:, 2]) == {DATE + 2}

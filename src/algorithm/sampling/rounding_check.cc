@@ -3,16 +3,24 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <tuple>
 #include <vector>
 
+#include "algorithm/analytics/original_units.h"
+#include "algorithm/analytics/rounding_offsets.h"
 #include "algorithm/sampling/measurement.h"
 #include "base/error.h"
+#include "base/float_rounding.h"
 
 namespace coreset {
 namespace {
 
 // The share of ε that rounding may take if all errors point at the centers. Independent errors take ε²/16.
 constexpr double kRoundingShare = 0.5;
+// The share of ε that offsets may take without being added to the coreset. With kRoundingShare, that is 0.51 in all.
+constexpr double kOffsetShare = 0.1;
+// Rows count as their rounded values if the error is at most this fraction of their distance from their mean.
+constexpr double kMaxExactFitError = 0.01;
 // Sketches only steer the sampling, so their errors may be this share of the cost.
 constexpr double kMaxSketchRoundingShare = 0.5;
 constexpr std::size_t kMaxNameSizeBytes = 48;
@@ -22,7 +30,7 @@ std::vector<double> estimate_transform_errors(const std::vector<double>& square_
                                               const proto::RowTransform& transform) {
   std::vector<double> errors = square_sums;
   for (double& error : errors) error *= kFloat32Distortion;
-  if (!transform.should_normalize() || !transform.means().empty()) return errors;
+  if (!normalizes_raw_rows(transform)) return errors;
   const auto largest = std::ranges::max_element(square_sums);
   const auto index = static_cast<std::size_t>(largest - square_sums.begin());
   // The sums describe typical rows only if the largest comes from the column's mean, and not from a few rows.
@@ -33,6 +41,14 @@ std::vector<double> estimate_transform_errors(const std::vector<double>& square_
       std::accumulate(square_sums.begin(), largest, 0.0) + std::accumulate(largest + 1, square_sums.end(), 0.0);
   errors[index] = std::min(errors[index], 0x1p-25 * other_sum);
   return errors;
+}
+
+std::vector<ColumnRounding> get_column_rounding(const proto::RowMeasurement& measurement) {
+  std::vector<ColumnRounding> rounding;
+  for (const proto::RoundedColumn& column : measurement.columns()) {
+    rounding.push_back({column.error_sum(), column.squared_error_sum(), column.has_merged_values()});
+  }
+  return rounding;
 }
 
 }  // namespace
@@ -49,8 +65,40 @@ void set_column_rounding(proto::RowMeasurement& measurement, std::span<const Col
   }
 }
 
+std::vector<double> compute_rounding_offsets(const MeasureOutcome& measured) {
+  if (normalizes_raw_rows(measured.index_plan.transform())) return {};
+  std::vector<ColumnRounding> rounding = get_column_rounding(measured.measurement);
+  return extract_rounding_offsets(rounding, merge_all_moments(measured.measurement));
+}
+
+bool needs_float64_coreset(const proto::RowTransform& transform, double total_weight, double cost, double epsilon) {
+  const auto& offsets = transform.rounding_offsets();
+  const double error = total_weight * std::inner_product(offsets.begin(), offsets.end(), offsets.begin(), 0.0);
+  return transform.means().empty() && bound_cost_change(error, cost) > kOffsetShare * epsilon * cost;
+}
+
+void infer_merged_values(std::span<ColumnRounding> rounding, const ColumnMoments& moments,
+                         const proto::RowTransform& transform, Float64Matrix centers) {
+  if (normalizes_raw_rows(transform)) return;
+  restore_original_units(transform.means(), transform.scales(), centers);
+  std::vector<double> units(std::from_range, transform.scales());
+  units.resize(rounding.size(), 1);
+  double total_scatter = 0;
+  for (std::size_t index = 0; index < rounding.size(); ++index)
+    total_scatter += moments.scatters.at(index) / (units[index] * units[index]);
+  for (std::size_t index = 0; index < rounding.size(); ++index) {
+    ColumnRounding& column = rounding[index];
+    const double error = column.compute_scatter(moments.weight) / (units[index] * units[index]);
+    if (error == 0) continue;
+    column.has_merged_values |= total_scatter > 0 && std::sqrt(error / total_scatter) > kMaxExactFitError;
+    // At this spacing even distinct integers merge.
+    for (std::size_t row = 0; row < centers.get_row_count(); ++row)
+      column.has_merged_values |= get_float_spacing(static_cast<float>(centers.get_row(row)[index])) > 1;
+  }
+}
+
 void check_rounding_errors(const proto::JobSetup& job, const MeasureOutcome& measured, const ReservoirOutcome& sampled,
-                           double cost) {
+                           const Float64Matrix& centers, double cost) {
   check_argument(sampled.sketch_rounding_cost <= kMaxSketchRoundingShare * cost || !sampled.has_shared_cell,
                  "cannot sample accurately: beside max_magnitude={:.3g}, sketches do not resolve the differences in "
                  "other columns (rounding_cost={:.3g}, expected at most {:.3g}); remove fill values and ID columns, "
@@ -58,17 +106,16 @@ void check_rounding_errors(const proto::JobSetup& job, const MeasureOutcome& mea
                  job.max_magnitude(), sampled.sketch_rounding_cost, kMaxSketchRoundingShare * cost);
 
   const auto& columns = measured.measurement.columns();
-  std::vector<ColumnRounding> rounding;
-  for (const proto::RoundedColumn& column : columns) {
-    rounding.push_back({column.error_sum(), column.squared_error_sum(), column.has_merged_values()});
-  }
+  std::vector<ColumnRounding> rounding = get_column_rounding(measured.measurement);
   rounding.resize(job.dimension());
   const ColumnMoments moments = merge_all_moments(measured.measurement);
   const proto::RowTransform& transform = measured.index_plan.transform();
-  if (transform.should_normalize() && transform.means().empty()) {
-    // The mean error turns a raw vector by at most 2^-24.
+  if (normalizes_raw_rows(transform)) {
     for (ColumnRounding& column : rounding) column.remove_mean_error(moments.weight);
+  } else {
+    std::ignore = extract_rounding_offsets(rounding, moments);
   }
+  if (cost == 0) infer_merged_values(rounding, moments, transform, centers);
   std::vector<double> units(std::from_range, transform.scales());
   units.resize(job.dimension(), 1);
   std::vector<double> square_sums;  // In standardized units.

@@ -2,9 +2,12 @@
 
 #include <span>
 #include <string>
+#include <vector>
 
 #include "algorithm/sampling/sampling_driver.h"
+#include "base/matrix.h"
 #include "formats/column_rounding.h"
+#include "sample_index/column_moments.h"
 
 // A job clusters float32 rows. Ingest and the job's transform both round to them.
 namespace coreset {
@@ -13,9 +16,21 @@ namespace coreset {
 void set_column_rounding(proto::RowMeasurement& measurement, std::span<const ColumnRounding> rounding,
                          std::span<const std::string> names);
 
+// Returns the rounding offsets of the measured rows.
+[[nodiscard]] std::vector<double> compute_rounding_offsets(const MeasureOutcome& measured);
+
+// Whether the coreset of a job whose centers have the unscaled `cost` is inaccurate without the offsets of `transform`.
+[[nodiscard]] bool needs_float64_coreset(const proto::RowTransform& transform, double total_weight, double cost,
+                                         double epsilon);
+
+// For rows with `moments` that each equal one of `centers`, which have `transform`. Ingest compares only some values of
+// each file, so this sets has_merged_values wherever unequal errors are large enough to have merged distinct values.
+void infer_merged_values(std::span<ColumnRounding> rounding, const ColumnMoments& moments,
+                         const proto::RowTransform& transform, Float64Matrix centers);
+
 // Throws kInvalidArgument, naming the cause, unless the rounding errors of the rows and of their sketches are small
-// against `cost`, the unscaled cost of the job's centers.
+// against `cost`, the unscaled cost of the job's `centers`. Rounding offsets do not count.
 void check_rounding_errors(const proto::JobSetup& job, const MeasureOutcome& measured, const ReservoirOutcome& sampled,
-                           double cost);
+                           const Float64Matrix& centers, double cost);
 
 }  // namespace coreset

@@ -468,7 +468,8 @@ TEST(SamplingTest, TransformIsRefusedOnlyIfItsRoundingMatters) {
       const TestRun run(make_sites(data), data.parameters);
       RowTransformer(run.measured.index_plan.transform(), kDimension).transform_rows(data.centers.get_mutable_view());
       const auto check_cost = [&] {
-        check_rounding_errors(run.job, run.measured, run.outcome, run.estimate_cost(data.centers));
+        check_rounding_errors(run.job, run.measured, run.outcome, convert_matrix<double>(data.centers.get_view()),
+                              run.estimate_cost(data.centers));
       };
       // From 1e8 on, the far rows are all equal.
       if (distance == 1e4F || (is_cosine && distance >= 1e8F)) {

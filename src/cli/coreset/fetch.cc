@@ -6,6 +6,8 @@
 #include <fstream>
 #include <memory>
 #include <numeric>
+#include <optional>
+#include <variant>
 #include <vector>
 
 #include "base/file_descriptor.h"
@@ -41,7 +43,7 @@ void download_array(ApiClient& client, const std::string& job_id, const std::str
         write_bytes(offset, bytes);
         offset += bytes.size();
         if (offset % kProgressIntervalBytes < bytes.size()) {
-          progress.show_progress(static_cast<double>(offset) / static_cast<double>(expected_size_bytes),
+          progress.show_progress(std::min(1.0, static_cast<double>(offset) / static_cast<double>(expected_size_bytes)),
                                  fmt::format("{}, {}", name, format_size(offset)));
         }
       });
@@ -55,36 +57,69 @@ void download_file(ApiClient& client, const std::string& job_id, const std::file
                  [&](std::uint64_t offset, std::string_view bytes) { file->write_at(offset, bytes); });
 }
 
-// Converts the points as they arrive, one batch at a time.
+// Converts a .npy file of points of type T to Parquet as it arrives, one batch at a time.
+template <typename T>
+class PointConverter {
+ public:
+  PointConverter(const std::filesystem::path& path, std::span<const double> weights, std::size_t dimension,
+                 const ParquetMetadata& metadata)
+      : writer_(path, dimension, metadata, std::is_same_v<T, double>),
+        weights_(weights),
+        row_size_bytes_(dimension * sizeof(T)),
+        batch_(kBatchSizeBytes / row_size_bytes_ + 1, dimension) {}
+
+  // `offset` counts from the end of the header.
+  void write_bytes(std::uint64_t offset, std::string_view bytes) {
+    if (offset + bytes.size() > weights_.size() * row_size_bytes_) {
+      throw Error(ErrorCode::kDataLoss, "cannot convert {}: it exceeds row_count={}", kPointsFile, weights_.size());
+    }
+    // This skips what an earlier attempt has delivered.
+    while (next_offset_ < offset + bytes.size()) {
+      const std::size_t first_row = next_offset_ / row_size_bytes_ / batch_.get_row_count() * batch_.get_row_count();
+      const std::size_t row_count = std::min(batch_.get_row_count(), weights_.size() - first_row);
+      const std::size_t batch_offset = next_offset_ - first_row * row_size_bytes_;
+      const std::size_t missing_size = row_count * row_size_bytes_ - batch_offset;
+      const std::size_t copied_size = bytes.copy(reinterpret_cast<char*>(batch_.get_mutable_view().data) + batch_offset,
+                                                 missing_size, next_offset_ - offset);
+      next_offset_ += copied_size;
+      if (copied_size == missing_size)
+        writer_.append_rows(batch_.get_view().slice_rows(0, row_count), weights_.subspan(first_row, row_count));
+    }
+  }
+
+  void commit_file() { writer_.commit(); }
+
+ private:
+  CoresetWriter writer_;
+  std::span<const double> weights_;
+  std::size_t row_size_bytes_;
+  BasicMatrix<T> batch_;
+  std::uint64_t next_offset_ = 0;
+};
+
 void download_coreset_parquet(ApiClient& client, const std::string& job_id, const std::filesystem::path& path,
                               std::span<const double> weights, std::size_t dimension, const ParquetMetadata& metadata) {
-  const std::string header = make_npy_header("<f4", {weights.size(), dimension});
-  const std::size_t row_size_bytes = dimension * sizeof(float);
-  const std::uint64_t size_bytes = header.size() + weights.size() * row_size_bytes;
-  CoresetWriter writer(path, dimension, metadata);
-  Matrix batch(kBatchSizeBytes / row_size_bytes + 1, dimension);
-  std::uint64_t next_offset = header.size();
-  download_array(client, job_id, kPointsFile, size_bytes, [&](std::uint64_t offset, std::string_view bytes) {
-    if (offset + bytes.size() > size_bytes ||
-        (offset < header.size() && !bytes.starts_with(header.substr(offset, bytes.size())))) {
-      throw Error(ErrorCode::kDataLoss, "cannot convert {}: expected float32 values of shape=({}, {})", kPointsFile,
-                  weights.size(), dimension);
+  const std::string float32_header = make_npy_header("<f4", {weights.size(), dimension});
+  const std::string float64_header = make_npy_header("<f8", {weights.size(), dimension});
+  std::string header(float32_header.size(), '\0');
+  std::optional<std::variant<PointConverter<float>, PointConverter<double>>> converter;
+  const auto get_converter = [&]() -> auto& {
+    if (converter) return *converter;
+    if (header == float32_header) return converter.emplace(std::in_place_index<0>, path, weights, dimension, metadata);
+    if (header == float64_header) return converter.emplace(std::in_place_index<1>, path, weights, dimension, metadata);
+    throw Error(ErrorCode::kDataLoss, "cannot convert {}: expected float32 or float64 values of shape=({}, {})",
+                kPointsFile, weights.size(), dimension);
+  };
+  const auto write_bytes = [&](std::uint64_t offset, std::string_view bytes) {
+    if (offset < header.size()) {
+      bytes.remove_prefix(bytes.copy(&header[offset], header.size() - offset));
+      offset = header.size();
     }
-    // This skips the header, and what an earlier attempt has delivered.
-    while (next_offset < offset + bytes.size()) {
-      const std::size_t first_row =
-          (next_offset - header.size()) / row_size_bytes / batch.get_row_count() * batch.get_row_count();
-      const std::size_t row_count = std::min(batch.get_row_count(), weights.size() - first_row);
-      const std::size_t batch_offset = next_offset - header.size() - first_row * row_size_bytes;
-      const std::size_t missing_size = row_count * row_size_bytes - batch_offset;
-      const std::size_t copied_size = bytes.copy(reinterpret_cast<char*>(batch.get_mutable_view().data) + batch_offset,
-                                                 missing_size, next_offset - offset);
-      next_offset += copied_size;
-      if (copied_size == missing_size)
-        writer.append_rows(batch.get_view().slice_rows(0, row_count), weights.subspan(first_row, row_count));
-    }
-  });
-  writer.commit();
+    if (bytes.empty()) return;
+    std::visit([&](auto& points) { points.write_bytes(offset - header.size(), bytes); }, get_converter());
+  };
+  download_array(client, job_id, kPointsFile, weights.size() * dimension * sizeof(float), write_bytes);
+  std::visit([](auto& points) { points.commit_file(); }, get_converter());
 }
 
 // Needs the weights and the centers as .npy files in `directory`. Returns the names of the files that it wrote there.

@@ -6,6 +6,9 @@
 #include <utility>
 #include <vector>
 
+#include "algorithm/analytics/original_units.h"
+#include "algorithm/analytics/rounding_offsets.h"
+#include "algorithm/sampling/rounding_check.h"
 #include "algorithm/solver/row_solver.h"
 #include "base/error.h"
 #include "base/parallel.h"
@@ -62,16 +65,30 @@ WeightedPoints read_problem(const SolveArguments& arguments, std::vector<ColumnR
   return problem;
 }
 
-void check_rounding(const std::filesystem::path& points_path, std::span<const ColumnRounding> rounding,
-                    const Float64Matrix& centers) {
+ColumnMoments measure_points(const Matrix& points) {
+  ColumnMoments moments;
+  ColumnMoments point{.weight = 1, .scatters = std::vector<double>(points.get_dimension())};
+  for (std::size_t row = 0; row < points.get_row_count(); ++row) {
+    point.means.assign_range(points.get_row(row));
+    merge_moments(moments, point);
+  }
+  return moments;
+}
+
+// Adds the rounding offsets to `centers`. Throws kInvalidArgument if the remaining errors are too large.
+void correct_rounding(const std::filesystem::path& points_path, std::span<ColumnRounding> rounding,
+                      Float64Matrix& centers) {
   constexpr double kMaxRelativeError = 0.025;  // As in a job with the default epsilon.
   if (rounding.empty()) return;
   const Matrix points = read_npy_matrix(points_path);
   Buffer<std::int64_t> labels(points.get_row_count());
   Buffer<double> costs(labels.size());
   Predictor({.centers = centers}).find_labels<float>({points}, labels, costs);
-  const std::optional<std::size_t> column =
-      find_unresolved_column(rounding, {}, std::reduce(costs.begin(), costs.end()), kMaxRelativeError);
+  const double cost = std::reduce(costs.begin(), costs.end());
+  const ColumnMoments moments = measure_points(points);
+  translate_rows(centers, extract_rounding_offsets(rounding, moments), 1);
+  if (cost == 0) infer_merged_values(rounding, moments, {}, centers);
+  const std::optional<std::size_t> column = find_unresolved_column(rounding, {}, cost, kMaxRelativeError);
   check_argument(!column,
                  "cannot solve k-means on {}: float32 cannot resolve the spread of column {} within the clusters; "
                  "subtract an offset from it, or lower --k",
@@ -89,8 +106,8 @@ void run_solve(const SolveArguments& arguments) {
                  "cannot solve k-means on {}: k={} exceeds row_count={} (rows of positive weight); lower --k",
                  arguments.points_path.string(), k, problem.weights.size());
 
-  const Float64Matrix centers = solve_rows(std::move(problem), {.k = k, .seed = arguments.seed});
-  check_rounding(arguments.points_path, rounding, centers);
+  Float64Matrix centers = solve_rows(std::move(problem), {.k = k, .seed = arguments.seed});
+  correct_rounding(arguments.points_path, rounding, centers);
   write_npy(arguments.output_path, centers.get_view());
   if (centers.get_row_count() < k) {
     fmt::print(stderr, "warning: distinct_row_count={} is below k={}; the centers are those rows, and the cost is 0\n",

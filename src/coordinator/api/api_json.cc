@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <cmath>
 
+#include "algorithm/analytics/rounding_offsets.h"
 #include "coordinator/lifecycle/derived_jobs.h"
 #include "coordinator/lifecycle/job_admission.h"
 #include "formats/row_reader.h"
@@ -384,7 +385,9 @@ Json encode_report(const proto::JobRecord& record) {
   const auto id_type = static_cast<IdType>(record.schema().id_type());
   report["id_type"] = id_type == IdType::kNone ? Json() : Json(id_type == IdType::kInteger ? "integer" : "string");
   report["cluster_sizes"] = encode_array(record.result().cluster_sizes(), std::identity());
-  const proto::RowTransform& transform = record.result().transform();
+  proto::RowTransform transform = record.result().transform();
+  Float64Matrix no_centers(0, record.result().dimension());
+  rebase_centers(transform, no_centers, {});
   report["feature_mean"] = transform.means().empty() ? Json() : encode_array(transform.means(), std::identity());
   report["feature_scale"] = transform.means().empty() ? Json() : encode_array(transform.scales(), std::identity());
   report["drift"] = record.result().has_drift() ? encode_drift(record.result()) : Json();

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "algorithm/analytics/original_units.h"
+#include "algorithm/analytics/rounding_offsets.h"
 #include "base/message.h"
 #include "coordinator/api/job_blobs.h"
 #include "coordinator/results/stored_centers.h"
@@ -40,7 +41,9 @@ Json encode_spreads(const proto::LabelSummary& summary, bool is_cosine) {
 
 Json encode_centers(BlobReader& blobs, const proto::JobResult& result) {
   Float64Matrix centers = load_centers(blobs, result);
-  restore_original_units(result.transform().means(), result.transform().scales(), centers);
+  proto::RowTransform transform = result.transform();
+  rebase_centers(transform, centers, {});
+  restore_original_units(transform.means(), transform.scales(), centers);
   Json rows = Json::array();
   for (std::size_t row = 0; row < centers.get_row_count(); ++row) rows.push_back(centers.get_row(row));
   return rows;

@@ -25,6 +25,8 @@ proto::JobRecord copy_inputs(const proto::JobRecord& source) {
   record.mutable_specification()->set_algorithm_version(kAlgorithmVersion);
   *record.mutable_versions() = source.versions();
   record.set_has_fixed_versions(true);
+  if (source.result().has_row_offsets())
+    *record.mutable_specification()->mutable_row_offsets() = source.result().row_offsets();
   *record.mutable_schema() = source.schema();
   return record;
 }
@@ -139,6 +141,8 @@ proto::JobRecord make_assign_record(const ClusterConfig& config, Catalog& catalo
     *specification.mutable_regions() = make_specification(config, snapshot, parameters).regions();
     record.clear_versions();
   }
+  // The rounding check of `source` covered neither other rows nor a part of its own.
+  if (record.versions().versions_size() != source.versions().versions_size()) specification.clear_row_offsets();
   return record;
 }
 

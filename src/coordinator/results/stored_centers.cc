@@ -14,7 +14,8 @@ namespace {
 
 constexpr const char* kCentersKey = "centers";
 constexpr std::uint32_t kFloat32FormatVersion = 1;
-constexpr std::uint32_t kCentersFormatVersion = 2;
+// Format 3 has the bytes of format 2, but a reader must apply the rounding offsets of the job's record.
+constexpr std::uint32_t kCentersFormatVersion = 3;
 
 }  // namespace
 
@@ -34,8 +35,8 @@ Float64Matrix load_centers(BlobReader& blobs, const proto::JobResult& result) {
     return convert_matrix<double>(
         decode_version1_centers(parse_message<proto::StoredResult>(load_required_blob(blobs, kResultKey))).get_view());
   const auto stored = parse_message<proto::StoredCenters>(load_required_blob(blobs, kCentersKey));
-  const bool is_float64 = stored.format_version() == kCentersFormatVersion;
-  check_argument(is_float64 || stored.format_version() == kFloat32FormatVersion,
+  const bool is_float64 = stored.format_version() > kFloat32FormatVersion;
+  check_argument(stored.format_version() >= kFloat32FormatVersion && stored.format_version() <= kCentersFormatVersion,
                  "cannot read the stored centers: format_version={}, expected 1 to {}; upgrade this program",
                  stored.format_version(), kCentersFormatVersion);
   check_stored_fields(result.dimension() > 0, "dimensions");

@@ -23,6 +23,7 @@ void deliver_centers(JobOperation& operation, const RegionClients& regions,
   operation.progress.start_step("centers");
   proto::AssignCenters centers;
   centers.set_centers(encode_centers(sources.source->result, sources.source->centers));
+  if (operation.specification.has_row_offsets()) *centers.mutable_row_offsets() = operation.specification.row_offsets();
   if (sources.comparison != nullptr) {
     centers.set_previous_centers(encode_centers(sources.comparison->result, sources.comparison->centers));
     centers.set_has_float64_previous_centers(sources.comparison->result.has_float64_centers());
@@ -88,6 +89,7 @@ proto::LabelingInput make_labeling_input(const proto::JobRecord& record, const F
   *input.mutable_version() = version;
   *input.mutable_transform() = record.result().transform();
   input.mutable_centers()->set_centers(encode_centers(record.result(), centers));
+  *input.mutable_centers()->mutable_row_offsets() = record.result().row_offsets();
   return input;
 }
 
@@ -105,7 +107,8 @@ proto::JobResult assign_rows(JobOperation& operation, const RegionClients& regio
   }
   // Twice a clustering job's limit, so that rows which their own job accepted by its estimated cost are not refused.
   check_argument(
-      bound_cost_change(total.rounding_cost(), total.cost()) <= setups.front().job().epsilon() * total.cost(),
+      operation.specification.has_row_offsets() ||
+          bound_cost_change(total.rounding_cost(), total.cost()) <= setups.front().job().epsilon() * total.cost(),
       "cannot label accurately: rounding the rows to float32 has rounding_cost={:.3g}, which is too much for "
       "cost={:.3g} and epsilon={}; subtract a large offset from the columns, or ingest with --allow-precision-loss",
       total.rounding_cost(), total.cost(), setups.front().job().epsilon());

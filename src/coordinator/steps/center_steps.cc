@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "algorithm/analytics/center_matching.h"
+#include "algorithm/analytics/rounding_offsets.h"
 #include "algorithm/clusters/center_arithmetic.h"
 #include "algorithm/solver/coreset_solver.h"
 #include "algorithm/solver/row_solver.h"
@@ -81,6 +82,7 @@ Float64Matrix convert_centers(const SourceJob& source, const proto::RowTransform
   proto::RowTransform previous = source.result.transform();
   // Normalization has discarded the length that the conversion needs, so directions are compared as they are.
   if (previous.should_normalize()) return centers;
+  rebase_centers(previous, centers, transform.rounding_offsets());
   // Centers from a file have no transform, and are in the original units.
   previous.mutable_means()->resize(transform.means_size(), 0);
   previous.mutable_scales()->resize(transform.scales_size(), 1);
@@ -177,6 +179,7 @@ proto::JobResult inherit_result(const SourceJob& source) {
   result.clear_drift();
   result.clear_solver();
   result.clear_exact_cost();
+  result.clear_row_offsets();
   result.set_coreset_job_id(source.coreset_job_id);
   return result;
 }
@@ -205,6 +208,7 @@ proto::JobResult recluster_coreset(JobOperation& operation, const proto::JobSetu
                                    const SourceJob* warm_start) {
   operation.progress.start_step("solve");
   proto::JobResult result = inherit_result(source);
+  if (operation.specification.has_row_offsets()) *result.mutable_row_offsets() = operation.specification.row_offsets();
   ScaledCoreset coreset(source.coreset_blobs, job);
   const SolverOptions options = make_solver_options(operation, job);
   const double value_scale = coreset.get_value_scale();
@@ -267,6 +271,7 @@ proto::JobResult store_assignment(JobOperation& operation, const SourceJob& sour
                                   const proto::LabelSummary& summary) {
   proto::JobResult result = inherit_result(source);
   result.set_exact_cost(summary.cost());
+  *result.mutable_row_offsets() = summary.row_offsets();
   result.clear_cluster_sizes();
   for (const std::uint64_t size : summary.cluster_sizes()) result.add_cluster_sizes(static_cast<double>(size));
   result.set_digest(fmt::format("{:016x}", summary.digest()));

@@ -7,9 +7,11 @@
 #include "algorithm/plan/message_bounds.h"
 #include "algorithm/plan/scan_budget.h"
 #include "algorithm/sampling/rounding_check.h"
+#include "base/hash.h"
 #include "base/message.h"
 #include "coordinator/lifecycle/job_admission.h"
 #include "coordinator/relay_client/site_reports.h"
+#include "coordinator/results/stored_centers.h"
 #include "coordinator/steps/assign_step.h"
 #include "coordinator/steps/center_steps.h"
 #include "coordinator/steps/reservoir_steps.h"
@@ -77,17 +79,31 @@ proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, s
   const proto::JobSetup& job = setups.front().job();
   ReservoirSteps steps(operation, regions, setups);
   const MeasureOutcome measured = measure_rows(steps, job, operation.specification.parameters());
-  const proto::RowTransform& transform = measured.index_plan.transform();
+  const bool has_recorded_offsets = operation.specification.has_row_offsets();
+  const std::vector<double> offsets = has_recorded_offsets
+                                          ? std::vector(std::from_range, operation.specification.row_offsets().values())
+                                          : compute_rounding_offsets(measured);
+  proto::RowTransform transform = measured.index_plan.transform();
+  transform.mutable_rounding_offsets()->Assign(offsets.begin(), offsets.end());
   InitialCenters initial_centers = prepare_initial_centers(sources.warm_start, job, transform);
   // Centers that no job has refined, as those of a recluster job, may be far from converged.
-  initial_centers.is_final =
-      sources.is_warm_start_final && sources.warm_start->result.solver().refinement_round_count() > 0;
+  initial_centers.is_final = sources.is_warm_start_final &&
+                             sources.warm_start->result.solver().refinement_round_count() > 0 &&
+                             std::ranges::equal(sources.warm_start->result.transform().rounding_offsets(), offsets);
   steps.set_initial_centers(initial_centers.centers);
 
   const ReservoirOutcome outcome = sample_reservoirs(steps, job, measured);
   proto::JobResult result =
       summarize_reservoirs(operation, regions, job, outcome, initial_centers, steps.get_shared_centers());
-  check_rounding_errors(job, measured, outcome, result.estimated_cost());
+  if (!has_recorded_offsets) {
+    check_rounding_errors(job, measured, outcome, load_centers(operation.dependencies.context, result),
+                          result.estimated_cost());
+  }
+  *result.mutable_row_offsets()->mutable_values() = transform.rounding_offsets();
+  result.set_has_float64_coreset(
+      needs_float64_coreset(transform, outcome.total_weight, result.estimated_cost(), job.epsilon()));
+  if (!offsets.empty())
+    result.set_digest(fmt::format("{:016x}", compute_checksum(offsets, compute_checksum(result.digest()))));
   *result.mutable_seeding() = outcome.seeding;
   result.set_reservoir_row_count(outcome.reservoir_row_count);
   *result.mutable_transform() = transform;

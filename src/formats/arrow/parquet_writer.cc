@@ -20,7 +20,7 @@
 namespace coreset {
 namespace {
 
-constexpr int kFormatVersion = 3;
+constexpr int kFormatVersion = 4;
 constexpr std::size_t kRowGroupValueCount = std::size_t{1} << 22;
 
 // Adapts OutputFile to Arrow, which expects a status instead of an exception.
@@ -138,16 +138,20 @@ struct CoresetWriter::State {
   TableWriter table;
 };
 
-CoresetWriter::CoresetWriter(const std::filesystem::path& path, std::size_t dimension,
-                             const ParquetMetadata& metadata) {
-  const arrow::FieldVector fields = {make_field("vector", make_vector_type<float>(dimension)),
-                                     make_field("weight", arrow::float64())};
+CoresetWriter::CoresetWriter(const std::filesystem::path& path, std::size_t dimension, const ParquetMetadata& metadata,
+                             bool is_float64) {
+  const auto vector_type = is_float64 ? make_vector_type<double>(dimension) : make_vector_type<float>(dimension);
+  const arrow::FieldVector fields = {make_field("vector", vector_type), make_field("weight", arrow::float64())};
   state_ = std::make_unique<State>(TableWriter(path, fields, dimension + fields.size(), metadata));
 }
 
 CoresetWriter::~CoresetWriter() = default;
 
 void CoresetWriter::append_rows(MatrixView points, std::span<const double> weights) {
+  state_->table.append_columns({wrap_rows(points), wrap_values(weights)});
+}
+
+void CoresetWriter::append_rows(Float64MatrixView points, std::span<const double> weights) {
   state_->table.append_columns({wrap_rows(points), wrap_values(weights)});
 }
 

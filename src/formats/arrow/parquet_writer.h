@@ -18,14 +18,18 @@ namespace coreset {
 // Stored as the file's key-value metadata, for example the version list.
 using ParquetMetadata = std::map<std::string, std::string>;
 
-// Streams the columns vector (fixed-size list of float32) and weight (float64) with bounded memory. Not thread-safe.
+// Streams the columns vector (fixed-size list of float32 or float64) and weight (float64) with bounded memory. Not
+// thread-safe.
 class CoresetWriter {
  public:
-  CoresetWriter(const std::filesystem::path& path, std::size_t dimension, const ParquetMetadata& metadata);
+  CoresetWriter(const std::filesystem::path& path, std::size_t dimension, const ParquetMetadata& metadata,
+                bool is_float64 = false);
   // Leaves no file unless commit() has succeeded.
   ~CoresetWriter();
 
+  // The type of `points` must agree with `is_float64`.
   void append_rows(MatrixView points, std::span<const double> weights);
+  void append_rows(Float64MatrixView points, std::span<const double> weights);
   void commit();
 
  private:
