@@ -14,4 +14,7 @@ their bytes in its files.
 **Cost.** Each request of such a purge still waits 3 s for the lock.
 
 **Still open.** `pg_dump` lists the tables before it locks them, and exits with an error if one is dropped in between. It
-holds no lock then for which a deletion could wait, so no fix was tried. The same file has the expected failure.
+holds no lock on any of them then for which a deletion could wait. Two alternatives to the drop were run against a suspended dump:
+`TRUNCATE`, and dropping and creating the table in one transaction. With both the dump succeeded, but had the job's row without its
+chunks, and a damaged backup is worse than a failed one. Waiting for sessions named `pg_dump` would only shorten the race. The same file
+has the expected failure.

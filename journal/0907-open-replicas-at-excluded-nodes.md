@@ -1,12 +1,17 @@
-# Open: after a restore, a job omits a newer replica at the node of an excluded or retired site
+# After a restore, a job omitted a newer replica at the node of an excluded or retired site
 
 **Found by** an independent test of the fixes. The replica was ingested with the API token after the backup, and
 `confirm-restore` ran without `site-accept` for it. The job had 300 of 330 rows.
 
-**Cause.** Only the nodes of probed sites list their replicas.
+**Cause.** Only the nodes of probed sites listed their replicas.
 
-**Why it is open.** A listing is always required, and excluding or retiring a site is how an operator runs jobs without
-its dead node, so asking every node would block those jobs. A fix needs an optional listing in the relay's protocol, with
-bytes for nodes outside the job. That was considered from the code, but not implemented for lack of time.
+**Fix.** Every node in a job's regions does. Excluding or retiring a site is how an operator runs jobs without its dead
+node, so such a node gets one attempt per job until it has answered. The relay marks each complete listing in its reply.
 
-**Test.** `test_replica_at_the_node_of_an_excluded_or_retired_site_is_not_omitted`, an expected failure.
+**Tests.** `test_replica_at_the_node_of_an_excluded_or_retired_site_is_not_omitted` and
+`test_excluded_node_that_fails_its_listing_is_asked_again`.
+
+**Cost.** A change of the protocol. After a restore, such a node that is silent delays each job by a call's timeout.
+
+**Open.** While that node stays down, jobs omit the replica: only its disk knows of it. The one alternative is to require the
+node, which `test_lost_site_that_is_retired_after_the_restore_blocks_no_job` forbids. One case of the second test is expected to fail.

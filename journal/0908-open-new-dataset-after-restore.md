@@ -1,12 +1,13 @@
-# Open: after a restore, the first job of a new dataset needs every node
+# After a restore, the first job of a new dataset needed every node
 
-**Found by** an independent test of the fixes. A dead node blocked the job although a replica had all of its rows. This
-is a regression from the listing of replicas, which prevents partial results and therefore stays.
+**Found by** an independent test of the fixes. A dead node blocked the job although a replica had all of its rows.
 
-**Cause.** Each node must list its replicas once per dataset after a confirmed restore.
+**Cause.** Each node must list its replicas once per dataset after a confirmed restore, and only a job asked for that.
 
-**Why it is open.** Exempting a dataset whose recorded versions all follow the confirmation was considered and rejected:
-a dataset that the restore removed, and that has had ingests since, looks the same, and its jobs would omit the rows of
-unrecorded replicas. A fix needs a node to report its replicas when it ingests. None was implemented.
+**Fix.** An ingest's record names the dataset's replicas at its node. If all of them are verified, it counts as the listing.
+Exempting new datasets was rejected: one that the restore removed, and that has had ingests since, looks the same.
 
-**Test.** `test_replica_serves_the_first_job_of_a_dataset_that_is_newer_than_the_restore`, an expected failure.
+**Tests.** `test_replica_serves_the_first_job_of_a_dataset_that_is_newer_than_the_restore` and
+`test_ingest_does_not_verify_an_unrecorded_replica_at_its_node`.
+
+**Cost.** An ingest reads its node's other manifests of the dataset, and the leader reads the confirmation.

@@ -12,5 +12,4 @@ the catalog. They are purged again, unless a later command stored them.
 
 **Cost.** One field in a holder's record.
 
-**Open.** The retirement itself is lost, so jobs wait for the site. If no holder had followed it, every file equals that of a
-cluster without the retirement, and no fix is possible. `test_retirement_that_reached_no_holder_outlives_a_restore` is marked as expected to fail.
+The retirement itself is kept by a [later fix](1040-restore-undid-a-retirement.md).

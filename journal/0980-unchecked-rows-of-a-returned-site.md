@@ -9,9 +9,10 @@ ingested at another site. After `site-accept`, jobs were refused for duplicate I
 
 **Fix.** The checks cover those partitions and their schema, and the error tells how to return the site without them. The
 command prints the site's row count if it differs from the holder's; `--json` has `site_row_count`. Several sites may have
-the same file without IDs, so such rows still return and count at both sites.
+the same file without IDs, so its return is ambiguous: the acceptance is refused if another site has the digest or a file of a partition
+that only other holders have. `site-collect` at that holder discards the rows, and `site-accept` there counts them at both sites.
 
-**Tests.** `test_retired_site_does_not_return_replica_rows_that_conflict` and
-`test_acceptance_reports_the_returned_rows_of_a_replica`.
+**Tests.** `test_retired_site_does_not_return_replica_rows_that_conflict`,
+`test_acceptance_reports_the_returned_rows_of_a_replica` and `tests/interfaces/test_returned_rows.py`.
 
-**Cost.** One more request per acceptance.
+**Cost.** One more request per acceptance. A return of other holders' rows reads the dataset's partitions from the history.

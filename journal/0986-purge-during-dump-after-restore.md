@@ -4,9 +4,10 @@
 
 **Cause.** `pg_restore --clean` leaves the tables of later jobs. The next purge dropped them, which a dump's locks prevent.
 
-**Fix.** `confirm-restore` drops them.
+**Fix.** A leader drops them before it serves a restored store, and tries again at `confirm-restore`.
 
-**Test.** `test_purge_succeeds_during_a_dump_after_a_restore_has_removed_a_job`.
+**Test.** `test_purge_succeeds_during_a_dump_after_a_restore_has_removed_a_job`. It now waits for the leader before the dump;
+its unconfirmed case could fail only because no coordinator led yet.
 
-**Limit.** Before the confirmation, or if a dump also ran during it, the purge must still drop them, and fails until the
-dump ends. It cannot succeed earlier: the tables may hold purged rows, and there is no job to list as affected.
+**Limit.** If the dump started before the leader, a purge fails until it ends. It cannot succeed earlier: the tables may hold
+purged rows, and there is no job to list as affected.

@@ -16,6 +16,9 @@
 namespace coreset {
 namespace {
 
+// Marks an element of unrecorded_replicas in the site column of verified_holders. No name has a control character.
+constexpr std::string_view kUnrecordedPrefix = "unrecorded\t";
+
 void insert_verified_holder(Transaction& transaction, const std::string& dataset, const HolderKey& key) {
   transaction.execute_deferred("INSERT INTO verified_holders VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",
                                {dataset, key.site, key.holder});
@@ -24,7 +27,7 @@ void insert_verified_holder(Transaction& transaction, const std::string& dataset
 class SqliteRestoreDetector final : public RestoreDetector {
  public:
   SqliteRestoreDetector(const Catalog& catalog, const std::filesystem::path& database_path)
-      : RestoreDetector(catalog.get_database()),
+      : RestoreDetector(catalog.get_database(), create_sqlite_retirement_log(database_path)),
         catalog_(catalog),
         path_(std::filesystem::absolute(database_path) += ".commits") {}
 
@@ -113,7 +116,8 @@ class SqliteRestoreDetector final : public RestoreDetector {
 
 class PostgresqlRestoreDetector final : public RestoreDetector {
  public:
-  using RestoreDetector::RestoreDetector;
+  explicit PostgresqlRestoreDetector(const FencedDatabase& database)
+      : RestoreDetector(database, create_postgresql_retirement_log(database)) {}
 
  private:
   struct Identities {
@@ -212,15 +216,24 @@ RestoreConfirmation RestoreDetector::load_confirmation(const std::string& datase
   if (confirmation.epoch == 0) return confirmation;
   for (const SqlRow& row :
        database_.run_query("SELECT site, holder FROM verified_holders WHERE dataset = $1", {dataset})) {
-    confirmation.verified_holders.insert({row.get_string(0), row.get_string(1)});
+    const std::string& site = row.get_string(0);
+    if (site.starts_with(kUnrecordedPrefix)) {
+      confirmation.unrecorded_replicas.insert({site.substr(kUnrecordedPrefix.size()), row.get_string(1)});
+    } else {
+      confirmation.verified_holders.insert({site, row.get_string(1)});
+    }
   }
   return confirmation;
 }
 
-void RestoreDetector::add_verified_holders(const std::string& dataset, const std::set<HolderKey>& holders) const {
-  if (holders.empty()) return;
+void RestoreDetector::add_verified_holders(const std::string& dataset, const std::set<HolderKey>& holders,
+                                           const std::set<HolderKey>& unrecorded_replicas) const {
+  if (holders.empty() && unrecorded_replicas.empty()) return;
   database_.run_write_transaction([&](Transaction& transaction) {
     for (const HolderKey& key : holders) insert_verified_holder(transaction, dataset, key);
+    for (const HolderKey& key : unrecorded_replicas) {
+      insert_verified_holder(transaction, dataset, {std::string(kUnrecordedPrefix) + key.site, key.holder});
+    }
   });
 }
 

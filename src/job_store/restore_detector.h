@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "job_store/catalog.h"
+#include "job_store/retirement_log.h"
 
 namespace coreset {
 
@@ -27,6 +28,8 @@ struct RestoreConfirmation {
   // The holders that have since shown that they have no version that the catalog lacks. A key without a site stands for
   // all replicas on that node, and one without a holder for a site that an operator has since retired.
   std::set<HolderKey> verified_holders;
+  // The replicas that had such a version when their node listed them. That node's other replicas are verified.
+  std::set<HolderKey> unrecorded_replicas;
 };
 
 // Tells whether the job store was rolled back, so that it may lack acknowledged ingests and jobs. The evidence must lie
@@ -34,7 +37,9 @@ struct RestoreConfirmation {
 // Thread-safe. Errors are those of JobStore.
 class RestoreDetector {
  public:
-  explicit RestoreDetector(const FencedDatabase& database) : database_(database) {}
+  explicit RestoreDetector(const FencedDatabase& database,
+                           std::unique_ptr<RetirementLog> retirement_log = std::make_unique<RetirementLog>())
+      : database_(database), retirement_log_(std::move(retirement_log)) {}
   virtual ~RestoreDetector() = default;
 
   // Stays true, also across restarts, until confirm_catalog. Call it before a leader's first write to the catalog.
@@ -44,11 +49,13 @@ class RestoreDetector {
   void report_lost_write(std::uint64_t write_time, std::string_view description);
   void confirm_catalog();
   [[nodiscard]] RestoreConfirmation load_confirmation(const std::string& dataset) const;
-  void add_verified_holders(const std::string& dataset, const std::set<HolderKey>& holders) const;
+  void add_verified_holders(const std::string& dataset, const std::set<HolderKey>& holders,
+                            const std::set<HolderKey>& unrecorded_replicas = {}) const;
   // Records that the site's retirement is newer than the last restore, even if this leader confirms that later.
   void record_retirement(const std::string& dataset, const std::string& site);
   // Call it after each write to the catalog, before the write is acknowledged.
   virtual void record_commit() {}
+  [[nodiscard]] RetirementLog& get_retirement_log() { return *retirement_log_; }
 
  protected:
   // Both are called with mutex_ locked. The second makes the first return false.
@@ -63,6 +70,7 @@ class RestoreDetector {
  private:
   void mark_restored(std::string_view description) const;
 
+  std::unique_ptr<RetirementLog> retirement_log_;
   // The dataset and site of each record_retirement. Guarded by mutex_.
   std::set<std::pair<std::string, std::string>> retirements_;
 };

@@ -11,7 +11,7 @@ namespace coreset {
 struct PinState {
   // A job that is still pinning may select other versions.
   std::string request;
-  // The replies to each required version, then to each probe, then to each listing of replicas.
+  // The replies to each required version, then to each probe.
   std::vector<std::optional<proto::VersionList>> replies;
 };
 
@@ -41,27 +41,18 @@ proto::VersionList send_pin(StepContext& context, const proto::SiteVersion& sele
                                                   selection.ByteSizeLong() + kSiteEntrySizeBytes));
 }
 
-proto::VersionList send_probe(StepContext& context, const proto::HolderProbe& probe) {
-  proto::SiteVersion selection;
-  selection.set_site(probe.site());
-  return parse_pin_reply(context.client.probe_holder(context.access, probe,
-                                                     make_site_request(context.request.pin(), selection),
-                                                     probe.ByteSizeLong() + kSiteEntrySizeBytes));
-}
-
 // Makes one call per replica, since a reply's size needs a bound and the node's replica count is unknown.
-proto::VersionList list_replicas(StepContext& context, const std::string& node) {
+void list_replicas(StepContext& context, const std::string& node, proto::VersionList& replicas) {
   proto::HolderProbe probe;
   probe.set_site(node);
   probe.set_holder(node);
   probe.set_is_required(true);
   proto::SiteRequest request = make_site_request(context.request.pin(), {});
-  proto::VersionList replicas;
   for (std::string previous_site;;) {
     request.mutable_pin()->set_previous_replica_site(previous_site);
     const std::string payload = context.client.probe_holder(context.access, probe, request,
                                                             node.size() + kMaxNameSizeBytes + kSiteEntrySizeBytes);
-    if (payload.empty()) return replicas;
+    if (payload.empty()) break;
     auto replica = parse_message<proto::SiteVersion>(payload);
     check_argument(replica.site() > previous_site, "cannot list the replicas: site={:?}, expected a name after {:?}",
                    replica.site(), previous_site);
@@ -70,6 +61,24 @@ proto::VersionList list_replicas(StepContext& context, const std::string& node) 
     replica.clear_previous_jobs();
     if (replica.version() > 0) *replicas.add_versions() = std::move(replica);
   }
+  replicas.add_versions()->add_holders(node);
+}
+
+proto::VersionList send_probe(StepContext& context, const proto::HolderProbe& probe) {
+  if (probe.is_replica_listing()) {
+    proto::VersionList replicas;
+    try {
+      list_replicas(context, probe.holder(), replicas);
+    } catch (const Error&) {
+      if (probe.is_required()) throw;
+    }
+    return replicas;
+  }
+  proto::SiteVersion selection;
+  selection.set_site(probe.site());
+  return parse_pin_reply(context.client.probe_holder(context.access, probe,
+                                                     make_site_request(context.request.pin(), selection),
+                                                     probe.ByteSizeLong() + kSiteEntrySizeBytes));
 }
 
 }  // namespace
@@ -83,9 +92,6 @@ std::string handle_pin(StepContext& context) {
   }
   for (const proto::HolderProbe& probe : request.probes()) {
     calls.emplace_back(probe.site(), [&] { return send_probe(context, probe); });
-  }
-  for (const std::string& node : request.replica_listing_nodes()) {
-    calls.emplace_back(node, [&] { return list_replicas(context, node); });
   }
   const auto state = context.states.pin.lock();
   if (std::string bytes = request.SerializeAsString(); bytes != state->request) *state = {.request = std::move(bytes)};

@@ -8,7 +8,7 @@ import pytest
 from fleet import make_rows
 from test_restore import RestorableDeployment
 
-from harness.product import CommandError, run_command
+from harness.product import run_command
 from history.postgresql import PostgresqlServer
 from polling import wait_until
 
@@ -51,16 +51,27 @@ def test_purge_succeeds_during_a_dump(tmp_path):
         wait_for_dropped_table(server, job_id)
 
 
-@pytest.mark.parametrize(
-    "is_confirmed",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(strict=True, raises=CommandError, reason="the dump locks the lost job's table"),
-        ),
-    ],
-)
+def add_dump_padding(server):
+    """Makes a dump exceed its pipe's buffer, so that it keeps its locks while nothing reads its output."""
+    server.run_statement("CREATE TABLE padding AS SELECT md5(i::text) FROM generate_series(1, 100000) i")
+
+
+def test_cancelled_job_is_released_during_a_dump(tmp_path):
+    with PostgresqlServer() as server, RestorableDeployment(tmp_path, server) as deployment:
+        deployment.start_nodes(make_rows(300))
+        deployment.stop_node("b")
+        client = deployment.create_client()
+        job_id = client.submit_job(2)["job_id"]
+        wait_until(lambda: list((tmp_path / "data/a").rglob("pin2-*")))
+        add_dump_padding(server)
+        with subprocess.Popen(["pg_dump", server.url], stdout=subprocess.PIPE) as dump:
+            dump.stdout.read(1)
+            client.cancel_job(job_id)
+            wait_until(lambda: not list((tmp_path / "data/a").rglob("pin2-*")))
+        wait_for_dropped_table(server, job_id)
+
+
+@pytest.mark.parametrize("is_confirmed", [True, False])
 def test_purge_succeeds_during_a_dump_after_a_restore_has_removed_a_job(tmp_path, is_confirmed):
     with PostgresqlServer() as server, RestorableDeployment(tmp_path, server) as deployment:
         deployment.start_nodes(make_rows(300))
@@ -69,10 +80,10 @@ def test_purge_succeeds_during_a_dump_after_a_restore_has_removed_a_job(tmp_path
         deployment.count_clustered_rows()
         deployment.restore_job_store()
         client = deployment.create_client()
+        assert sum(version["row_count"] for version in client.list_versions()) == 330
         if is_confirmed:
             client.confirm_restore()
-        # Exceeds the pipe's buffer, so that the dump keeps its locks.
-        server.run_statement("CREATE TABLE padding AS SELECT md5(i::text) FROM generate_series(1, 100000) i")
+        add_dump_padding(server)
         with subprocess.Popen(["pg_dump", server.url], stdout=subprocess.PIPE) as dump:
             dump.stdout.read(1)
             run_command("drop-partition", "day", config=deployment.config_path, site="a", purge=True, retry_seconds=1)

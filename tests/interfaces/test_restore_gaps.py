@@ -190,7 +190,6 @@ def test_replica_of_a_site_that_the_backup_and_the_configuration_lack_blocks_job
     assert deployment.count_clustered_rows() == 800
 
 
-@pytest.mark.xfail(strict=True, raises=coreset.CoresetError, reason="the replica matters if its site returns")
 def test_replica_of_a_site_that_is_retired_again_does_not_keep_its_node_required(three_site_deployment):
     deployment = three_site_deployment
     ingest_at_node(deployment, "a", 200, partition="day1", replica_of="b")
@@ -207,23 +206,66 @@ def test_replica_of_a_site_that_is_retired_again_does_not_keep_its_node_required
     assert client.wait_for_job(client.submit_job(2, site_timeout_seconds=60)["job_id"])["result"]["point_count"] == 300
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the nodes of probed sites list their replicas")
-@pytest.mark.parametrize("is_retired", [True, False])
-def test_replica_at_the_node_of_an_excluded_or_retired_site_is_not_omitted(three_site_deployment, is_retired):
-    deployment = three_site_deployment
+def restore_without_replica(deployment):
+    """Leaves node c with a replica of site a that has 30 more rows, and that the job store lacks."""
     ingest_at_node(deployment, "c", 7, partition="day1")
     deployment.back_up_job_store()
     ingest_at_node(deployment, "c", 100, partition="day1", replica_of="a")
     ingest_at_node(deployment, "c", 30, partition="day2", replica_of="a")
     deployment.restore_job_store()
-    client = deployment.create_client()
+    return deployment.create_client()
+
+
+@pytest.mark.parametrize("is_retired", [True, False])
+def test_replica_at_the_node_of_an_excluded_or_retired_site_is_not_omitted(three_site_deployment, is_retired):
+    client = restore_without_replica(three_site_deployment)
     if is_retired:
         client.retire_site("c")
     client.confirm_restore()
     assert count_rows_unless_blocked(client, excluded_sites=[] if is_retired else ["c"]) in {None, 330}
 
 
-@pytest.mark.xfail(strict=True, raises=coreset.CoresetError, reason="each node must list its replicas once per dataset")
+@pytest.mark.parametrize(
+    "has_returned",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the dead node knows its replica"),
+        ),
+    ],
+)
+def test_excluded_node_that_fails_its_listing_is_asked_again(three_site_deployment, has_returned):
+    deployment = three_site_deployment
+    client = restore_without_replica(deployment)
+    deployment.stop_node("c")
+    client.confirm_restore()
+    client.wait_for_job(client.submit_job(2, excluded_sites=["c"])["job_id"])
+    if has_returned:
+        deployment.restart_nodes("c")
+    deployment.expect_refusal("c has version=2 of site=a", excluded_sites=["c"])
+    deployment.run_site_command("site-accept", "c", replica_of="a")
+    assert client.wait_for_job(client.submit_job(2, excluded_sites=["c"])["job_id"])["result"]["point_count"] == 330
+
+
+def test_listed_replica_blocks_only_jobs_of_its_site_once_its_node_is_dead(three_site_deployment):
+    deployment = three_site_deployment
+    client = restore_without_replica(deployment)
+    client.confirm_restore()
+    ingest_at_node(deployment, "b", 7, partition="day1", replica_of="c")
+    client.wait_for_job(client.submit_job(2, excluded_sites=["a"])["job_id"])
+    deployment.stop_node("c")
+    deployment.restart_nodes("main")
+    assert client.wait_for_job(client.submit_job(2, excluded_sites=["a"])["job_id"])["result"]["point_count"] == 207
+    assert count_rows_unless_blocked(client, excluded_sites=["c"]) is None
+
+
+def test_ingest_does_not_verify_an_unrecorded_replica_at_its_node(three_site_deployment):
+    restore_without_replica(three_site_deployment).confirm_restore()
+    ingest_at_node(three_site_deployment, "c", 8, partition="day1")
+    three_site_deployment.expect_refusal("c has version=2 of site=a")
+
+
 def test_replica_serves_the_first_job_of_a_dataset_that_is_newer_than_the_restore(deployment):
     deployment.back_up_job_store()
     deployment.restore_job_store()
@@ -277,19 +319,11 @@ def test_returned_site_does_not_omit_a_replica_that_the_backup_lacks(three_site_
     assert count_rows_unless_blocked(client) in {None, 410}
 
 
-@pytest.mark.parametrize(
-    "has_replica",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the replica's empty version counts as unrecorded"
-            ),
-        ),
-    ],
-)
-def test_site_that_was_added_and_removed_after_the_backup_blocks_no_job(three_site_deployment, has_replica):
+@pytest.mark.parametrize("has_replica", [False, True])
+@pytest.mark.parametrize("has_retirement_log", [False, True])
+def test_site_that_was_added_and_removed_after_the_backup_blocks_no_job(
+    three_site_deployment, has_replica, has_retirement_log
+):
     deployment = three_site_deployment
     deployment.back_up_job_store()
     ingest_at_node(deployment, "c", 50)
@@ -301,6 +335,8 @@ def test_site_that_was_added_and_removed_after_the_backup_blocks_no_job(three_si
         deployment.run_site_command("site-collect", node)
     deployment.stop_node("c")
     configure_sites(deployment, "ab")
+    if not has_retirement_log:
+        deployment.sqlite_path.with_name("jobs.sqlite.retirements").unlink()
     deployment.restore_job_store()
     client.confirm_restore()
     assert count_rows_unless_blocked(client) == 300

@@ -1,5 +1,7 @@
 #include "cli/coreset/ingest.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/error.h"
 #include "cli/coreset/site_registry.h"
 #include "formats/arrow/open_row_reader.h"
@@ -32,12 +34,36 @@ std::vector<IngestInput> make_inputs(const std::vector<std::filesystem::path>& f
   return inputs;
 }
 
+// Adds SiteRecord.replicas to each recorded version.
+class IngestRegistry final : public SiteRegistry {
+ public:
+  // `node_store` must outlive the registry.
+  IngestRegistry(ApiClient& client, const std::string& dataset, const std::string& site, const SegmentStore& node_store)
+      : SiteRegistry(client, dataset, site, node_store.get_site()), dataset_(dataset), node_store_(node_store) {}
+
+  std::vector<std::string> record_version(const proto::SiteRecord& record) override {
+    proto::SiteRecord extended = record;
+    try {
+      const std::vector<std::string> sites = node_store_.list_replica_sites(dataset_);
+      extended.mutable_replicas()->mutable_sites()->Assign(sites.begin(), sites.end());
+    } catch (const Error& error) {
+      spdlog::warn("cannot list the replicas of dataset={:?}: {}", dataset_, error.what());
+    }
+    return SiteRegistry::record_version(extended);
+  }
+
+ private:
+  std::string dataset_;
+  const SegmentStore& node_store_;
+};
+
 IngestReport run_request(const ClusterConfig& config, ApiClient& client, const std::string& site, IngestRequest request,
                          const SiteIngestOptions& options) {
   SegmentStore store = open_holder_store(config, site, options.replica_of,
                                          options.is_temporary ? get_unsynced_file_system() : get_system_file_system());
   request.options = static_cast<const IngestOptions&>(options);
-  SiteRegistry registry(client, options.dataset, store.get_site(), site);
+  const SegmentStore node_store = open_site_store(config, site);
+  IngestRegistry registry(client, options.dataset, store.get_site(), node_store);
   return store.ingest_rows(request, registry);
 }
 

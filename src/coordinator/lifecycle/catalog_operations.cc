@@ -5,7 +5,9 @@
 #include <limits>
 
 #include "coordinator/lifecycle/active_job.h"
+#include "coordinator/lifecycle/holder_check.h"
 #include "coordinator/lifecycle/job_lifecycle.h"
+#include "coordinator/lifecycle/returned_rows.h"
 #include "coordinator/lifecycle/version_selection.h"
 
 namespace coreset {
@@ -26,6 +28,27 @@ proto::SiteVersion find_needed_version(const proto::JobRecord& record, const std
   return select_partitions(*acknowledged, parameters.first_partition(), parameters.last_partition());
 }
 
+// Otherwise the next purge must do this, and fails if a backup has locked the tables.
+void try_erase_lost_jobs(JobStore& store) {
+  try {
+    store.erase_deleted_bytes();
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kUnavailable) throw;
+    spdlog::warn("the blobs of the jobs that the restore removed remain until the next purge: {}", error.what());
+  }
+}
+
+// Has no effect after a leader's first success.
+void try_complete_restore(JobStore& store, RetirementLog& retirement_log) {
+  try {
+    if (retirement_log.replay_retirements(store.get_catalog())) try_erase_lost_jobs(store);
+  } catch (const Error& error) {
+    // A coordinator must lead on a full store, so that jobs can be deleted.
+    if (error.get_code() != ErrorCode::kResourceExhausted) throw;
+    spdlog::warn("cannot yet repeat the retirements that the backup lacks: {}", error.what());
+  }
+}
+
 }  // namespace
 
 std::vector<std::string> JobLifecycle::record_version(const std::string& dataset, const proto::SiteRecord& record) {
@@ -37,13 +60,22 @@ std::vector<std::string> JobLifecycle::record_version(const std::string& dataset
         fmt::format("it lacked an acknowledged version of dataset={} at node={}", dataset, record.holder()));
   }
   std::vector<std::string> job_ids = enforce_revocations(dataset, site);
+  if (record.has_replicas()) {
+    const RestoreConfirmation confirmation = restore_detector_->load_confirmation(dataset);
+    const HolderKey listing{.holder = record.holder()};
+    if (confirmation.epoch > 0 && !confirmation.verified_holders.contains(listing) &&
+        has_only_verified_replicas(get_catalog().get_snapshot(dataset), confirmation, record)) {
+      restore_detector_->add_verified_holders(dataset, {listing});
+    }
+  }
   if (record.is_purge() || !record.purged().empty()) job_ids.append_range(store_.delete_cached_blobs(dataset));
   return job_ids;
 }
 
 void JobLifecycle::accept_version(const std::string& dataset, const proto::SiteRecord& record) {
+  check_returned_rows_distinct(get_catalog(), dataset, record);
   const auto previous = get_catalog().find_site(dataset, record.version().site());
-  get_catalog().accept_version(dataset, record, runtime_.get_unix_time());
+  restore_detector_->get_retirement_log().accept_version(get_catalog(), dataset, record, runtime_.get_unix_time());
   spdlog::warn("an operator accepted version={} of dataset={} at site={} (holder={})", record.version().version(),
                dataset, record.version().site(), record.holder());
   enforce_revocations(dataset, record.version().site(), previous.get());
@@ -51,7 +83,8 @@ void JobLifecycle::accept_version(const std::string& dataset, const proto::SiteR
 
 std::vector<std::string> JobLifecycle::retire_site(const std::string& dataset, const std::string& site,
                                                    bool should_purge) {
-  get_catalog().retire_site(dataset, site, should_purge, runtime_.get_unix_time());
+  restore_detector_->get_retirement_log().retire_site(get_catalog(), dataset, site, should_purge,
+                                                      runtime_.get_unix_time());
   restore_detector_->record_retirement(dataset, site);
   spdlog::warn("an operator retired site={} from dataset={} (purge={})", site, dataset, should_purge);
   std::vector<std::string> job_ids = enforce_revocations(dataset, site);
@@ -61,7 +94,9 @@ std::vector<std::string> JobLifecycle::retire_site(const std::string& dataset, c
 
 bool JobLifecycle::is_restore_unconfirmed() {
   try {
-    return restore_detector_->is_restored();
+    if (!restore_detector_->is_restored()) return false;
+    try_complete_restore(store_, restore_detector_->get_retirement_log());
+    return true;
   } catch (const Error& error) {
     if (error.get_code() == ErrorCode::kFenced) stop();
     throw;
@@ -69,14 +104,9 @@ bool JobLifecycle::is_restore_unconfirmed() {
 }
 
 void JobLifecycle::confirm_restore() {
+  if (is_restore_unconfirmed()) restore_detector_->get_retirement_log().replay_retirements(get_catalog());
   restore_detector_->confirm_catalog();
-  try {
-    // Otherwise the next purge must do this, and fails if a backup has locked the tables.
-    store_.erase_deleted_bytes();
-  } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kUnavailable) throw;
-    spdlog::warn("the blobs of the jobs that the restore removed remain until the next purge: {}", error.what());
-  }
+  try_erase_lost_jobs(store_);
 }
 
 std::vector<std::string> JobLifecycle::enforce_revocations(const std::string& dataset, const std::string& site_name,

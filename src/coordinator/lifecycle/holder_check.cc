@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <utility>
 
 #include "algorithm/plan/message_bounds.h"
@@ -48,6 +49,18 @@ SiteRegions locate_probed_sites(const ClusterConfig& config, const CatalogSnapsh
 // A relay calls only the nodes of its region.
 bool is_holder_reachable(const SiteRegions& nodes, const SiteRegions& sites, const HolderKey& key) {
   return nodes.contains(key.holder) && sites.contains(key.site) && nodes.at(key.holder) == sites.at(key.site);
+}
+
+// Whether a version of the holder can concern a job. `sites` is the result of locate_probed_sites.
+bool is_holder_relevant(const SiteRegions& nodes, const SiteRegions& sites, const CatalogSnapshot& catalog,
+                        const proto::JobParameters& parameters, const RestoreConfirmation& confirmation,
+                        const HolderKey& key) {
+  if (std::ranges::contains(parameters.excluded_sites(), key.site) ||
+      is_retirement_verified(catalog, confirmation, key.site)) {
+    return false;
+  }
+  // A site has no region if its node has left the configuration and the restored catalog lacks its replicas.
+  return !sites.contains(key.site) || is_holder_reachable(nodes, sites, key);
 }
 
 // Maps each site to the nodes whose replica_of key names it.
@@ -98,18 +111,46 @@ HolderQueries make_holder_queries(const ClusterConfig& config, const CatalogSnap
   for (const std::string& name : parameters.excluded_sites()) retired_sites.erase(name);
   proto::VersionList probed_versions = versions;
   for (const auto& [name, region] : retired_sites) probed_versions.add_versions()->set_site(name);
-  HolderQueries queries{.probes = list_holder_probes(config, catalog, probed_versions, confirmation),
-                        .retired_sites = group_sites(retired_sites)};
+  HolderQueries queries{.probes = list_holder_probes(config, catalog, probed_versions, confirmation)};
   const SiteRegions nodes = locate_sites(config, {});
   const SiteRegions sites = locate_probed_sites(config, catalog, confirmation);
+  std::set<std::string_view> probed_sites;
+  std::set<std::string_view> probed_regions;
   for (const proto::SiteVersion& version : probed_versions.versions()) {
-    const std::string& name = version.site();
-    if (is_holder_reachable(nodes, sites, {name, name}) &&
-        !is_holder_verified(catalog, confirmation, {.holder = name})) {
-      queries.replica_listing_nodes.push_back(name);
-    }
+    if (!sites.contains(version.site())) continue;
+    probed_sites.insert(version.site());
+    probed_regions.insert(sites.at(version.site())->name);
   }
+  const auto needs_verification = [&](const HolderKey& key) {
+    return is_holder_relevant(nodes, sites, catalog, parameters, confirmation, key) &&
+           !is_holder_verified(catalog, confirmation, key);
+  };
+  for (const auto& [node, region] : nodes) {
+    if (!probed_regions.contains(region->name) || is_holder_verified(catalog, confirmation, {.holder = node})) continue;
+    auto replicas =
+        confirmation.unrecorded_replicas | std::views::filter([&](const HolderKey& key) { return key.holder == node; });
+    if (!replicas.empty() && std::ranges::none_of(replicas, needs_verification)) continue;
+    proto::HolderProbe& listing = queries.probes.emplace_back();
+    listing.set_site(node);
+    listing.set_holder(node);
+    listing.set_is_replica_listing(true);
+    // An operator excludes or retires a site to run jobs without its node.
+    listing.set_is_required(probed_sites.contains(node) || !replicas.empty());
+    if (!std::ranges::contains(probed_versions.versions(), node, &proto::SiteVersion::site))
+      retired_sites.emplace(node, region);
+  }
+  queries.retired_sites = group_sites(retired_sites);
   return queries;
+}
+
+void erase_empty_removed_sites(const ClusterConfig& config, const CatalogSnapshot& catalog,
+                               proto::VersionList& pinned) {
+  const SiteRegions nodes = locate_sites(config, {});
+  google::protobuf::erase_if(*pinned.mutable_versions(), [&](const proto::SiteVersion& reply) {
+    const proto::CatalogSite* site = find_site(catalog, reply.site());
+    return reply.version() > 0 && reply.partition_count() == 0 && !nodes.contains(reply.site()) &&
+           (site == nullptr || site->is_retired());
+  });
 }
 
 proto::VersionList select_relevant_replies(const ClusterConfig& config, const CatalogSnapshot& catalog,
@@ -118,12 +159,7 @@ proto::VersionList select_relevant_replies(const ClusterConfig& config, const Ca
   const SiteRegions nodes = locate_sites(config, {});
   const SiteRegions sites = locate_probed_sites(config, catalog, confirmation);
   google::protobuf::erase_if(*pinned.mutable_versions(), [&](const proto::SiteVersion& reply) {
-    if (std::ranges::contains(parameters.excluded_sites(), reply.site()) ||
-        is_retirement_verified(catalog, confirmation, reply.site())) {
-      return true;
-    }
-    // A site has no region if its node has left the configuration and the restored catalog lacks its replicas.
-    return sites.contains(reply.site()) && !is_holder_reachable(nodes, sites, get_holder_key(reply));
+    return !is_holder_relevant(nodes, sites, catalog, parameters, confirmation, get_holder_key(reply));
   });
   return pinned;
 }
@@ -133,18 +169,28 @@ bool is_holder_verified(const CatalogSnapshot& catalog, const RestoreConfirmatio
          std::cmp_greater_equal(get_holder(catalog, key).version().commit_unix_ms(), confirmation.epoch);
 }
 
-std::set<HolderKey> list_verified_holders(const CatalogSnapshot& catalog, const HolderQueries& queries,
-                                          const proto::VersionList& pinned) {
-  std::set<HolderKey> keys;
-  for (const std::string& node : queries.replica_listing_nodes) keys.insert({.holder = node});
-  for (const proto::SiteVersion& reply : pinned.versions()) keys.insert(get_holder_key(reply));
+RestoreConfirmation verify_holders(const CatalogSnapshot& catalog, const RestoreConfirmation& confirmation,
+                                   const proto::VersionList& pinned) {
+  const std::set<HolderKey> keys(std::from_range, pinned.versions() | std::views::transform(get_holder_key));
+  RestoreConfirmation added{.verified_holders = keys};
   for (const proto::SiteVersion& reply : pinned.versions()) {
     const HolderKey key = get_holder_key(reply);
     if (!is_unrecorded(reply, get_holder(catalog, key))) continue;
-    keys.erase(key);
-    keys.erase({.holder = key.holder});
+    added.verified_holders.erase(key);
+    added.verified_holders.erase({.holder = key.holder});
+    if (keys.contains({.holder = key.holder})) added.unrecorded_replicas.insert(key);
   }
-  return keys;
+  for (const HolderKey& key : confirmation.verified_holders) added.verified_holders.erase(key);
+  return added;
+}
+
+bool has_only_verified_replicas(const CatalogSnapshot& catalog, const RestoreConfirmation& confirmation,
+                                const proto::SiteRecord& record) {
+  // An earlier record may be the retry of a request that precedes the restore.
+  return record.has_replicas() && std::cmp_greater_equal(record.version().commit_unix_ms(), confirmation.epoch) &&
+         std::ranges::all_of(record.replicas().sites(), [&](const std::string& site) {
+           return is_holder_verified(catalog, confirmation, {site, record.holder()});
+         });
 }
 
 bool update_checked_epochs(const proto::VersionList& pinned, HolderQueries& queries) {

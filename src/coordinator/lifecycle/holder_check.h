@@ -21,11 +21,15 @@ namespace coreset {
                                                                  const RestoreConfirmation& confirmation);
 
 // Returns those probes, and what a confirmed restore adds until it is verified: the probes of the retired sites that
-// the job does not exclude, and a listing of the replicas at each node of these and of the job's sites.
+// the job does not exclude, and a listing of the replicas at each node in the regions of these and of the job's sites.
 [[nodiscard]] HolderQueries make_holder_queries(const ClusterConfig& config, const CatalogSnapshot& catalog,
                                                 const proto::JobParameters& parameters,
                                                 const proto::VersionList& versions,
                                                 const RestoreConfirmation& confirmation);
+
+// Erases the replicas without partitions whose site has left `config`, and is retired or not in `catalog`. No job lacks
+// rows of theirs.
+void erase_empty_removed_sites(const ClusterConfig& config, const CatalogSnapshot& catalog, proto::VersionList& pinned);
 
 // Omits from `pinned` the sites that are excluded or verifiably retired, and replicas outside their site's region.
 [[nodiscard]] proto::VersionList select_relevant_replies(const ClusterConfig& config, const CatalogSnapshot& catalog,
@@ -37,9 +41,14 @@ namespace coreset {
 [[nodiscard]] bool is_holder_verified(const CatalogSnapshot& catalog, const RestoreConfirmation& confirmation,
                                       const HolderKey& key);
 
-// Returns the keys for RestoreConfirmation::verified_holders that follow from `pinned`, the replies to `queries`.
-[[nodiscard]] std::set<HolderKey> list_verified_holders(const CatalogSnapshot& catalog, const HolderQueries& queries,
-                                                        const proto::VersionList& pinned);
+// Returns what the replies in `pinned` add to the sets of `confirmation`.
+[[nodiscard]] RestoreConfirmation verify_holders(const CatalogSnapshot& catalog,
+                                                 const RestoreConfirmation& confirmation,
+                                                 const proto::VersionList& pinned);
+
+// Whether `record` shows that no restore can have removed a version of any replica at its node.
+[[nodiscard]] bool has_only_verified_replicas(const CatalogSnapshot& catalog, const RestoreConfirmation& confirmation,
+                                              const proto::SiteRecord& record);
 
 // Raises the entry in `queries` of each reply in `pinned` whose previous_jobs may be truncated. Returns whether any has
 // changed, so that a repeated pin step can report further jobs.

@@ -122,6 +122,7 @@ std::vector<proto::BlockingNode> JobLifecycle::try_pin_job(ActiveJob& job, const
     has_further_jobs = update_checked_epochs(replies, queries);
   }
   if (record.has_fixed_versions()) return {};
+  erase_empty_removed_sites(config_, initial_catalog, pinned);
   RestoreConfirmation latest_confirmation;
   // A holder acknowledges a version after the catalog has it, so only a restored catalog can lack one.
   const auto list_nodes = [&] {
@@ -148,9 +149,9 @@ std::vector<proto::BlockingNode> JobLifecycle::try_pin_job(ActiveJob& job, const
   });
   nodes = list_unrecorded_holders(dataset, initial_catalog, unverified);
   if (!nodes.empty()) return nodes;
-  std::set<HolderKey> holders = list_verified_holders(get_catalog().get_snapshot(dataset), queries, pinned);
-  std::erase_if(holders, [&](const HolderKey& key) { return confirmation.verified_holders.contains(key); });
-  job.context.retry_operation([&] { restore_detector_->add_verified_holders(dataset, holders); });
+  const RestoreConfirmation added = verify_holders(get_catalog().get_snapshot(dataset), confirmation, pinned);
+  job.context.retry_operation(
+      [&] { restore_detector_->add_verified_holders(dataset, added.verified_holders, added.unrecorded_replicas); });
   return {};
 }
 

@@ -117,7 +117,6 @@ void JobLifecycle::run_stage(ActiveJob& job, const proto::JobRecord& record) {
                         .find_late_holders = std::bind_front(&JobLifecycle::find_late_holders, this, std::ref(job))}));
   };
   if (is_final_state(record.state())) {
-    store_.delete_checkpoints(job.job_id);
     create_runner();
     release_job(job, record);
     return;
@@ -131,6 +130,10 @@ void JobLifecycle::run_stage(ActiveJob& job, const proto::JobRecord& record) {
     job.context.retry_operation([&] {
       const CatalogSnapshot catalog = get_catalog().get_snapshot(record.specification().parameters().dataset());
       check_sites_unmoved(record, locate_sites(config_, catalog));
+      // A crash or a restore can separate a revocation from the refusal of its jobs.
+      for (const proto::SiteVersion& version : record.versions().versions()) {
+        if (const proto::CatalogSite* site = find_site(catalog, version.site())) check_not_revoked(*site, version);
+      }
     });
     if (record.state() == proto::JOB_STATE_PINNING) {
       pin_job(job, record);
@@ -232,6 +235,15 @@ void JobLifecycle::fail_job(ActiveJob& job, const Error& error) {
 }
 
 void JobLifecycle::release_job(ActiveJob& job, const proto::JobRecord& record) {
+  bool has_checkpoints = false;
+  try {
+    store_.delete_checkpoints(job.job_id);
+  } catch (const Error& error) {
+    // A backup locks the job's table for as long as it runs, while the next job needs the nodes' memory.
+    if (error.get_code() != ErrorCode::kUnavailable || record.has_purge_unix_ms()) throw;
+    spdlog::warn("cannot yet delete the checkpoints of job_id={}: {}", job.job_id, error.what());
+    has_checkpoints = true;
+  }
   // A done job keeps its pins for the retention period, so that it can be rerun.
   const bool is_purged = record.has_purge_unix_ms();
   const std::vector<proto::Region> nodes = locate_job_nodes(
@@ -239,6 +251,7 @@ void JobLifecycle::release_job(ActiveJob& job, const proto::JobRecord& record) {
   const bool should_remove_files = record.state() != proto::JOB_STATE_DONE || is_purged;
   const bool is_confirmed = record.specification().parameters().kind() == proto::JOB_KIND_RECLUSTER ||
                             job.get_runner()->release_nodes(nodes, should_remove_files);
+  if (has_checkpoints) return;
   const Milliseconds start_unix_time(is_purged ? record.purge_unix_ms() : record.finish_unix_ms());
   if (!is_confirmed && runtime_.get_unix_time() - start_unix_time <= kReleaseTimeout) return;
   if (!is_confirmed && should_remove_files) {

@@ -120,9 +120,11 @@ std::vector<DatasetDirectory> SegmentStore::list_replica_datasets() const {
   return directories;
 }
 
-std::vector<std::string> SegmentStore::list_replica_sites() const {
+std::vector<std::string> SegmentStore::list_replica_sites(const std::string& dataset) const {
   std::set<std::string> sites;
   for (const DatasetDirectory& directory : list_replica_datasets()) {
+    if (!dataset.empty() && directory.get_path().filename() != locate_dataset(dataset).directory.get_path().filename())
+      continue;
     try {
       sites.emplace(directory.load_manifest().site());
     } catch (const Error& error) {
@@ -155,7 +157,10 @@ proto::SiteVersion SegmentStore::pin_version(const std::string& job_id, const st
     acknowledged.set_version(version);
     acknowledged.set_commit_unix_ms(manifest.versions(static_cast<int>(version - 1)).commit_unix_ms());
   }
-  if (is_empty_selection(selection)) return acknowledged;
+  if (is_empty_selection(selection)) {
+    acknowledged.set_partition_count(list_partitions(manifest, acknowledged.version()).size());
+    return acknowledged;
+  }
 
   const Milliseconds now = runtime_.get_unix_time();
   Pin pin{.job_digest = get_job_digest(job_id),

@@ -45,11 +45,13 @@ class SegmentStore {
 
   // Returns the store for this node's copy of `site`: this one's directory, or a subdirectory for another site.
   [[nodiscard]] SegmentStore locate_site(const std::string& site) const;
-  // Returns the other sites of which this node holds a readable dataset, in ascending order.
-  [[nodiscard]] std::vector<std::string> list_replica_sites() const;
+  // Returns the other sites of which this node holds a readable dataset, in ascending order. An empty `dataset` matches
+  // any.
+  [[nodiscard]] std::vector<std::string> list_replica_sites(const std::string& dataset = {}) const;
 
   // Durably protects the selected partitions from garbage collection. Throws like open_snapshot. Returns the store_id
-  // and the version, or 0, with its commit time, that the job store has last acknowledged.
+  // and the version, or 0, with its commit time, that the job store has last acknowledged. For an empty
+  // `selection`, it also returns that version's partition_count.
   //
   // A job has one pin: that of its highest `epoch` and, within it, of the highest selection.version. A delayed request
   // for an earlier selection therefore has no effect.
