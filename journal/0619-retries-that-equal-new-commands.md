@@ -12,5 +12,9 @@ No rule can separate them. The histories "ingest, drop, deliberate ingest" and "
 commands on the same files, and differ only in what the caller saw after the first process had exited. The same holds for
 "drop, ingest, drop". A time limit would refuse the usual correction, a drop and an ingest within seconds, and miss a later retry.
 
+The tests show the contradiction: `test_restored_purge_spares_the_rows_that_were_ingested_again` needs the third command of "ingest, purge, ingest"
+to add the rows, and the first test below needs the same command not to. Only the caller can supply the difference. Requiring a key for both commands
+would break every program that follows the released documents, and a generated key differs in each process.
+
 **Test.** `test_retry_of_a_completed_ingest_brings_no_purged_rows_back` and `test_late_retry_of_a_drop_spares_a_later_ingest`
 are marked as expected to fail.

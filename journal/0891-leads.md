@@ -12,12 +12,12 @@
 | FAISS on the exported coreset costs 1.029 times its run on all rows | Run: 0.991 to 1.004 over seven seeds, with equal initial centers |
 | A short site timeout refuses a job during a takeover on a stalled link | Run: of 24 jobs, those with short stalls were done, and the others were refused with the relay's name, after up to 27 s |
 | A hedged `assign` with four holders reaches its budget | Run: 35 jobs used at most 75% of it |
+| A replica without the API token or `replica_of` cannot record an interrupted command, which delays a purge | Run: a bug, and [fixed](1020-purge-behind-an-unrecordable-command.md) |
+| After a restore, a killed append and its acknowledged repetition count twice | Run: a bug, and [fixed](1021-repeated-append-counted-twice-after-a-restore.md) |
 | A site's clock that steps back misorders commands | Run: no effect |
 
 Not examined:
 
-- A replica without the API token or `replica_of` cannot record an interrupted command, which may delay a purge there.
-- After a restore, accepting a killed append before its acknowledged repetition may count it twice.
 - Releases may wait behind many jobs that wait for a silent node, or behind `pg_dump`.
 - Rows that are searched for by their hash, or that keep the column moments unchanged, can avoid the sample index.
 - The labels of the run on 103 GB of Parquet ([0202](0202-thirty-billion-rows.md)) were not verified on this code.

@@ -43,14 +43,30 @@ std::vector<proto::Removal> list_removals(const proto::CatalogSite& site, const 
   return removals;
 }
 
-// Whether `partition` is an unacknowledged append whose rows another holder has since appended under another name.
+// Whether `repetition` appends the rows of the append `attempt`, with its key if it has one.
+bool is_same_append(const proto::Partition& attempt, const proto::Partition& repetition) {
+  return attempt.name().starts_with(kUnnamedPrefix) && repetition.name().starts_with(kUnnamedPrefix) &&
+         attempt.digest() == repetition.digest() &&
+         (attempt.key_checksum() == 0 || attempt.key_checksum() == repetition.key_checksum());
+}
+
+bool is_absent_from_holder(const proto::CatalogHolder& holder, const proto::SiteRecord& record,
+                           const proto::Partition& partition) {
+  const auto is_former_copy = [&](const proto::Partition& former) {
+    return former.name() == partition.name() && former.digest() == partition.digest() &&
+           former.order() >= partition.order();
+  };
+  return !contains_partition(holder.partitions(), partition) && !contains_partition(record.partitions(), partition) &&
+         std::ranges::none_of(record.former_partitions(), is_former_copy);
+}
+
+// Whether `partition` is an interrupted append whose rows another holder has since appended under another name. Had the
+// catalog listed `partition` then, that later append would have been its copy.
 bool is_repeated_elsewhere(const proto::CatalogHolder& holder, const proto::SiteRecord& record,
                            const proto::Partition& partition, const PartitionMap& partitions) {
-  if (record.is_acknowledged() || !partition.name().starts_with(kUnnamedPrefix)) return false;
   return std::ranges::any_of(partitions | std::views::values, [&](const proto::Partition& other) {
-    return other.name().starts_with(kUnnamedPrefix) && other.digest() == partition.digest() &&
-           (partition.key_checksum() == 0 || partition.key_checksum() == other.key_checksum()) &&
-           !contains_partition(holder.partitions(), other) && !contains_partition(record.partitions(), other);
+    return is_same_append(partition, other) && is_absent_from_holder(holder, record, other) &&
+           (!record.is_acknowledged() || partition.order() < other.order());
   });
 }
 
@@ -119,6 +135,11 @@ void merge_partition(proto::CatalogSite& site, const proto::CatalogHolder& holde
   if (is_outdated || is_removed || is_repeated_elsewhere(holder, record, partition, partitions)) {
     add_superseded(site, partition);
   } else {
+    // After a restore, an interrupted attempt may have been accepted before this repetition.
+    std::erase_if(partitions, [&](const auto& entry) {
+      return record.is_acknowledged() && entry.second.order() < partition.order() &&
+             is_same_append(entry.second, partition) && is_absent_from_holder(holder, record, entry.second);
+    });
     partitions[partition.name()] = partition;
   }
 }

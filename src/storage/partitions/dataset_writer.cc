@@ -189,10 +189,7 @@ void DatasetWriter::synchronize_with_catalog() {
                 context_.directory.get_path().string(), context_.dataset, context_.site);
   }
   find_acknowledged_version();
-  for (std::uint64_t version = std::max(acknowledged_version_, manifest_.migrated_version_count());
-       version < get_newest_version(manifest_); ++version) {
-    manifest_.mutable_versions(static_cast<int>(version))->set_is_interrupted(true);
-  }
+  mark_interrupted_versions();
   if (is_format_1) record_version({});
   follow_catalog();
 }
@@ -201,6 +198,14 @@ void DatasetWriter::find_acknowledged_version() {
   for (const std::uint64_t version : context_.directory.list_files().acknowledged_versions) {
     if (version <= get_newest_version(manifest_)) acknowledged_version_ = version;
   }
+}
+
+bool DatasetWriter::mark_interrupted_versions() {
+  const std::uint64_t completed_version = std::max(acknowledged_version_, manifest_.migrated_version_count());
+  for (std::uint64_t version = completed_version; version < get_newest_version(manifest_); ++version) {
+    manifest_.mutable_versions(static_cast<int>(version))->set_is_interrupted(true);
+  }
+  return completed_version < get_newest_version(manifest_);
 }
 
 void DatasetWriter::complete_interrupted_command() {
@@ -547,6 +552,8 @@ proto::SiteVersion DatasetWriter::accept_state() {
   if (has_recorded_version) {
     recorded_version_ = recorded.version();
     find_acknowledged_version();
+    // The acceptance acknowledges these versions, but their commands may still be retried.
+    if (mark_interrupted_versions()) write_manifest(manifest_);
   }
   catalog_ = registry_.get_retention();
   VersionDraft draft(manifest_, true);

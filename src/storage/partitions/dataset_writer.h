@@ -105,6 +105,8 @@ class DatasetWriter {
   [[nodiscard]] std::vector<proto::Removal> list_removals(const proto::Manifest& manifest,
                                                           const CommandIntent& intent) const;
   void find_acknowledged_version();
+  // Marks those after the acknowledged version, in memory. Returns whether there are any.
+  bool mark_interrupted_versions();
   // Returns whether there was one, and the catalog has taken it.
   bool try_record_interrupted_version();
   // Reads catalog_, and applies its removals unless it comes from a backup.
