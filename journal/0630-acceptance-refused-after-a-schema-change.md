@@ -6,6 +6,10 @@ with other columns. After the restore, the second holder's acceptance was refuse
 **Cause.** Only the first holder's disk has the drop. Until it is accepted, the site would have rows of two schemas, and dropping
 the old ones on a guess could lose acknowledged rows.
 
+**Attempt.** The acceptance dropped the earlier partitions of the other schema. That ended the refusal, but lost acknowledged rows in two
+cases that give the catalog the same evidence: the first holder had only renamed its columns, or an earlier restore had hidden its rows.
+The tests named `test_acceptance_of_other_column*` show both. Deferring the record until the first holder is accepted would only hide the wait.
+
 **Change.** The refusal stays, and says to accept the other holders first. Nothing is lost.
 
 **Test.** `test_refused_acceptance_of_another_schema_names_the_remedy`.

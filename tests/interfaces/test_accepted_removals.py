@@ -1,5 +1,7 @@
 """Losses and drops that the catalog learns from `site-accept`."""
 
+from contextlib import suppress
+
 import pytest
 from fleet import Fleet, make_rows, write_table
 
@@ -58,3 +60,36 @@ def test_refused_acceptance_of_another_schema_names_the_remedy(fleet, tmp_path):
 def test_holders_are_accepted_in_any_sequence_after_a_change_of_the_schema(fleet, tmp_path):
     change_schema_and_restore(fleet, tmp_path)
     fleet.run_command("site-accept", site=B, replica_of=A)
+
+
+def accept_replica_first(fleet):
+    """Returns the names of site A's partitions after `site-accept` at B, A and B, of which B's may be refused."""
+    with suppress(CommandError):
+        fleet.run_command("site-accept", site=B, replica_of=A)
+    fleet.run_command("site-accept", site=A)
+    with suppress(CommandError):
+        fleet.run_command("site-accept", site=B, replica_of=A)
+    site = next(site for site in fleet.client.list_partitions() if site["site"] == A)
+    return [partition["name"] for partition in site["partitions"]]
+
+
+def test_acceptance_of_other_column_names_keeps_the_rows_that_another_holder_renamed(fleet, tmp_path):
+    def write_rows(row_count, names):
+        return write_table(tmp_path / f"{row_count}.parquet", **dict(zip(names, make_rows(row_count).T, strict=True)))
+
+    fleet.ingest_rows(A, write_rows(100, "abc"), partition="1")
+    fleet.back_up_job_store(tmp_path / "backup.sqlite")
+    fleet.ingest_rows(A, write_rows(100, "xyz"), partition="1")
+    fleet.ingest_rows(B, write_rows(20, "xyz"), replica_of=A, partition="2")
+    fleet.restore_job_store(tmp_path / "backup.sqlite")
+    assert accept_replica_first(fleet) == ["1", "2"]
+
+
+def test_acceptance_of_other_columns_keeps_the_rows_from_before_an_earlier_restore(fleet, tmp_path):
+    fleet.back_up_job_store(tmp_path / "empty.sqlite")
+    fleet.ingest_rows(A, make_rows(100), partition="1")
+    fleet.back_up_job_store(tmp_path / "backup.sqlite")
+    fleet.restore_job_store(tmp_path / "empty.sqlite")
+    fleet.ingest_rows(B, make_rows(20)[:, :2], replica_of=A, partition="2")
+    fleet.restore_job_store(tmp_path / "backup.sqlite")
+    assert "1" in accept_replica_first(fleet)
