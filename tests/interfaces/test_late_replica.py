@@ -103,3 +103,16 @@ def test_blocked_job_reads_only_the_selected_partitions_of_it(fleet, later_days)
     for day in (*later_days, 2, 4):
         ingest_replica(fleet, 10 * day, f"day{day}")
     assert fleet.finish_job(job)["digest"] == expected_digest
+
+
+def test_job_continues_at_it_if_the_first_holder_lacks_a_file(fleet):
+    fleet.ingest_everywhere(30, partition="day1")
+    expected_digest = fleet.run_job()["digest"]
+    fleet.set_node_state(C, "cut")
+    job = fleet.client.submit_job(2, site_timeout_seconds=60)
+    wait_until(lambda: fleet.client.get_job(job["job_id"])["blocking_nodes"])
+    ingest_replica(fleet, 30, "day1")
+    (row_path,) = fleet.get_disk(A).rglob("*.rows")
+    row_path.unlink()
+    fleet.set_node_state(C, "up")
+    assert fleet.finish_job(job)["digest"] == expected_digest

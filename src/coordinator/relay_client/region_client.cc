@@ -88,6 +88,8 @@ struct RegionClient::Request {
   bool has_reported_blocking_nodes = false;
   Milliseconds site_wait = kMinSiteWait;
   proto::BlockedStatus blocked_status;  // Of the last reply.
+  // Of all sites of the region, once the holders of one have reported missing rows.
+  std::vector<proto::SiteHolders> late_holders;
   // Accumulated while sites fail, because the calls to them may hold all of the previous limit again.
   std::uint64_t denied_bytes = 0;
 };
@@ -277,6 +279,7 @@ void RegionClient::prepare_payload(Request& request) {
         {std::from_range, request.blocked_status.sites() | std::views::transform(&proto::BlockingNode::node)});
     prepare.mutable_late_holders()->Assign(late_holders.begin(), late_holders.end());
   }
+  prepare.mutable_late_holders()->Add(request.late_holders.begin(), request.late_holders.end());
   if (request.upload.id == 0 && request.operation.ByteSizeLong() <= upload_window_.get_inline_limit()) {
     *prepare.mutable_request() = request.operation;
   } else {
@@ -369,6 +372,7 @@ std::string RegionClient::call_relay(const std::string& step, proto::RelayReques
     request.relay = channel_.get_relay();
     request.attempt_time = runtime_.get_monotonic_time();
     std::optional<RelayFailure> failure;
+    std::exception_ptr missing_rows_error;
     try {
       if (request.payload.relay_index == request.relay.index) {
         download_ranges(request);
@@ -377,8 +381,15 @@ std::string RegionClient::call_relay(const std::string& step, proto::RelayReques
       }
     } catch (const RelayFailure& caught) {
       failure = caught;
+    } catch (const Error& error) {
+      const bool lacks_rows = error.get_code() == ErrorCode::kDataLoss || error.get_code() == ErrorCode::kNotFound;
+      if (!lacks_rows || !request.late_holders.empty()) throw;
+      missing_rows_error = std::current_exception();
     }
     if (failure) handle_relay_failure(request, *failure);
+    if (!missing_rows_error) continue;
+    request.late_holders = operation_.dependencies.find_late_holders({std::from_range, region_.sites()});
+    if (request.late_holders.empty()) std::rethrow_exception(missing_rows_error);
   }
   return std::move(request.payload.bytes);
 }
