@@ -297,11 +297,14 @@ void purge_unlisted_partitions(proto::CatalogSite& site, const proto::SiteRecord
   }
 }
 
+bool is_other_holder(const proto::SiteRecord& record, const proto::CatalogHolder& holder) {
+  return holder.name() != record.holder() && !std::ranges::contains(record.removed_holders(), holder.name());
+}
+
 bool has_other_holder(const proto::CatalogSite& site, const proto::SiteRecord& record,
                       const proto::Partition& partition) {
   return std::ranges::any_of(site.holders(), [&](const proto::CatalogHolder& holder) {
-    return holder.name() != record.holder() && !std::ranges::contains(record.removed_holders(), holder.name()) &&
-           contains_partition(holder.partitions(), partition);
+    return is_other_holder(record, holder) && contains_partition(holder.partitions(), partition);
   });
 }
 
@@ -633,9 +636,11 @@ proto::CatalogSite accept_record(const proto::CatalogSite& site, const proto::Si
   const std::uint64_t last_kept_version = is_same_store ? record.version().version() : 0;
   add_revocation(result, proto::Revocation::CAUSE_ACCEPTANCE,
                  {.added_version = last_kept_version + 1, .removed_version = site.last_unlisted_version() + 1});
+  // The catalog does not list the removed partitions that another holder retains for jobs.
+  const bool is_only_holder = std::ranges::none_of(site.holders(), std::bind_front(is_other_holder, std::cref(record)));
   for (const PartitionLifetime& lifetime : load_history()) {
     const bool is_lost = lifetime.removed_version == 0 ||
-                         (!has_replica && !contains_partition(record.former_partitions(), lifetime.partition) &&
+                         (is_only_holder && !contains_partition(record.former_partitions(), lifetime.partition) &&
                           !contains_partition(record.partitions(), lifetime.partition));
     if (is_lost && !contains_partition(result.partitions(), lifetime.partition)) {
       add_revocation(result, proto::Revocation::CAUSE_ACCEPTANCE, lifetime);

@@ -37,6 +37,16 @@ def test_job_runs_after_an_acceptance_has_replayed_an_ingest_and_its_drop(fleet,
     assert fleet.run_job()["point_count"] == 340
 
 
+def test_accepted_loss_spares_the_replaced_rows_that_a_replica_retains(fleet):
+    fleet.ingest_rows(A, make_rows(100), partition="1")
+    fleet.ingest_rows(B, make_rows(100), partition="1", replica_of=A)
+    job_id = fleet.run_job(allow_empty_sites=True)["job_id"]
+    fleet.ingest_rows(A, make_rows(20), partition="2", replace=True)
+    fleet.replace_disk(A)
+    fleet.run_command("site-accept", site=A)
+    assert fleet.finish_job(fleet.client.rerun_job(job_id))["rerun"]["is_identical"]
+
+
 def change_schema_and_restore(fleet, tmp_path):
     fleet.ingest_rows(A, make_rows(100), partition="1")
     fleet.back_up_job_store(tmp_path / "backup.sqlite")
