@@ -1,4 +1,4 @@
-"""A holder's copy of earlier rows that starts during another holder's command, and is recorded after it."""
+"""A holder's copy of earlier rows that starts during another holder's command."""
 
 import subprocess
 from contextlib import ExitStack
@@ -8,6 +8,7 @@ import pytest
 from fleet import make_rows
 from test_holder_ingests import A, B, site  # noqa: F401 (a fixture)
 
+import coreset
 from harness.product import BINARY_DIRECTORY
 
 # ruff: noqa: F811
@@ -99,3 +100,21 @@ def test_restore_keeps_the_ingest_that_a_copy_overlapped(site, start_ingest, old
     for holder in (B, A):
         site.accept_disk(holder)
     assert list_row_counts(site) == expected
+
+
+@pytest.mark.parametrize("new_flags", ["--partition 1", "--partition 2 --replace"])
+def test_purge_covers_a_copy_that_was_recorded_during_it(site, start_ingest, new_flags):
+    old_flags = ["--partition", "1", "--key", "old"]
+    assert finish_ingest(start_ingest(A, OLD_ROW_COUNT, *old_flags)) == 0
+    job_id = site.run_job()["job_id"]
+    site.back_up_job_store()
+    ingest = start_ingest(A, NEW_ROW_COUNT, *new_flags.split(), "--purge")
+    assert finish_ingest(start_ingest(B, OLD_ROW_COUNT, *old_flags)) == 0
+    assert finish_ingest(ingest) == 0
+    assert list(list_row_counts(site).values()) == [NEW_ROW_COUNT]
+    with pytest.raises(coreset.NotFoundError, match="purged"):
+        site.fleet.finish_job(site.fleet.client.rerun_job(job_id))
+    site.restore_job_store()
+    for holder in (A, B):
+        site.accept_disk(holder)
+    assert list(list_row_counts(site).values()) == [NEW_ROW_COUNT]

@@ -115,6 +115,21 @@ bool is_covered_by_purge(const proto::Manifest& manifest, const proto::Partition
          get_order(manifest, entry.added_version()) < purge.order();
 }
 
+// Returns the current partitions of `catalog` that the command which leads to `manifest` replaces or drops.
+std::set<PartitionKey> list_removed_partitions(const proto::SiteRetention& catalog, const proto::Manifest& manifest,
+                                               const CommandIntent& intent) {
+  if (intent.repeated_version > 0) return {};
+  std::set<PartitionKey> keys;
+  for (const proto::Partition& partition : catalog.current()) {
+    if (intent.is_replacement || intent.ingested_partitions.contains(partition.name()) ||
+        std::ranges::contains(intent.dropped_partitions, partition.name())) {
+      keys.insert(make_partition_key(partition));
+    }
+  }
+  for (const proto::PartitionEntry* entry : list_current_partitions(manifest)) keys.erase(make_partition_key(*entry));
+  return keys;
+}
+
 }  // namespace
 
 VersionDraft::VersionDraft(proto::Manifest parent, bool follows_catalog)
@@ -447,11 +462,28 @@ void DatasetWriter::write_manifest(proto::Manifest manifest, std::span<const std
   }
 }
 
+void DatasetWriter::renew_overtaken_order(const proto::Manifest& manifest, const CommandIntent& intent) {
+  const std::set<PartitionKey> removed_keys = list_removed_partitions(catalog_, manifest, intent);
+  if (removed_keys.empty()) return;
+  const proto::SiteRetention latest = registry_.get_retention();
+  const auto copied = std::ranges::find_if(latest.current(), [&](const proto::Partition& partition) {
+    return partition.order() >= get_next_order() && removed_keys.contains(make_partition_key(partition));
+  });
+  if (copied == latest.current().end()) return;
+  // The command's checks hold only for the partitions that it has read.
+  if (collect_partition_keys(latest.current()) != collect_partition_keys(catalog_.current())) {
+    throw make_concurrent_change_error(copied->name());
+  }
+  catalog_.set_order(latest.order());
+}
+
 void DatasetWriter::commit_version(VersionDraft draft, const CommandIntent& intent,
                                    const PartitionList& new_partitions) {
   // After an acceptance, the catalog takes only the version that directly follows the recorded one.
   try_record_interrupted_version();
   proto::Manifest& manifest = draft.get_manifest();
+  sync_partitions(new_partitions);
+  renew_overtaken_order(manifest, intent);
   complete_manifest(manifest);
   if (renames_columns(manifest, intent)) manifest.set_column_name_order(draft.get_version().order());
   for (proto::Removal& removal : list_removals(manifest, intent)) {
@@ -459,7 +491,6 @@ void DatasetWriter::commit_version(VersionDraft draft, const CommandIntent& inte
   }
   for (const proto::PartitionEntry* entry : new_partitions)
     copy_last_removal(catalog_, entry->name(), draft.get_version());
-  sync_partitions(new_partitions);
   registry_.reserve_version(make_record(manifest, intent));
   // Only a recorded removal frees space, so it must succeed on a full disk.
   const auto cache_paths = new_partitions.empty() ? list_expendable_indexes(context_.directory, manifest)
@@ -495,18 +526,13 @@ std::vector<std::string> DatasetWriter::record_version(const CommandIntent& inte
 }
 
 CommitReport DatasetWriter::publish_version(const CommandIntent& intent) {
-  const std::set<PartitionKey> held_keys = collect_partition_keys(make_record(manifest_, {}).partitions());
-  const bool removes_other_contents = std::ranges::any_of(catalog_.current(), [&](const proto::Partition& partition) {
-    return (intent.is_replacement || std::ranges::contains(intent.dropped_partitions, partition.name())) &&
-           !held_keys.contains(make_partition_key(partition));
-  });
+  const std::set<PartitionKey> removed_keys = list_removed_partitions(catalog_, manifest_, intent);
   // Every change of the site must be on a disk, so that it outlives a restore of the job store.
   const auto is_new_purge = [&](const proto::Removal& removal) {
     return removal.is_purge() && !is_repeated_purge(manifest_, catalog_, removal);
   };
   if (get_newest_version(manifest_) == parent_version_ &&
-      ((removes_other_contents && intent.repeated_version == 0) ||
-       std::ranges::any_of(list_removals(manifest_, intent), is_new_purge))) {
+      (!removed_keys.empty() || std::ranges::any_of(list_removals(manifest_, intent), is_new_purge))) {
     commit_version(VersionDraft(manifest_), intent);
   }
   CommitReport report{.version = make_site_version(manifest_, context_.site, get_newest_version(manifest_))};
@@ -517,6 +543,16 @@ CommitReport DatasetWriter::publish_version(const CommandIntent& intent) {
     const std::set<PartitionKey> current_keys = collect_partition_keys(registry_.get_retention().current());
     for (const proto::PartitionEntry* entry : added) {
       if (!current_keys.contains(make_partition_key(*entry))) throw make_concurrent_change_error(entry->name());
+    }
+  }
+  if (!removed_keys.empty() && (intent.is_replacement || intent.is_purge)) {
+    for (const proto::SiteRetention latest = registry_.get_retention();
+         const proto::Partition& partition : latest.current()) {
+      if (!removed_keys.contains(make_partition_key(partition))) continue;
+      throw Error(ErrorCode::kConflict,
+                  "partition={} was not removed, because another holder ingested it during this command; remove it "
+                  "with `coreset drop-partition`, and repeat this command",
+                  partition.name());
     }
   }
   if (!intent.is_purge) {

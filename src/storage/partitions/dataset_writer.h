@@ -119,6 +119,9 @@ class DatasetWriter {
   [[nodiscard]] PartitionFilter make_stale_content_filter() const;
   // Whether `entry` is unrecorded, and its name has a purge of a later or unknown order.
   [[nodiscard]] bool is_interrupted_before_purge(const proto::PartitionEntry& entry) const;
+  // Takes a new order if another holder has since copied contents that the command removes, and so raised their order.
+  // Throws kConflict if the site's partitions have changed too.
+  void renew_overtaken_order(const proto::Manifest& manifest, const CommandIntent& intent);
   void complete_manifest(proto::Manifest& manifest) const;
   // Whether the command that commits `manifest` gives the site's columns other names.
   [[nodiscard]] bool renames_columns(const proto::Manifest& manifest, const CommandIntent& intent) const;
