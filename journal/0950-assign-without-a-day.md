@@ -13,5 +13,5 @@ block all jobs.
 The first fix counted those sites for dropped partitions too. An independent test showed that a late, excluded site then hid a dropped day:
 `test_assign_that_excludes_a_late_site_waits_for_a_dropped_partition`.
 
-**Open.** A mistaken name at a clustered site blocks an assign job that excludes that site, since the job cannot tell `--exclude-site` from
-`--site`. `test_assign_ignores_a_mistaken_partition_of_an_excluded_site` is expected to fail.
+A mistaken name at a clustered site blocked an assign job that excluded that site. The job's record now tells `--exclude-site` from
+`--site`, and such a site does not count: `test_assign_ignores_a_mistaken_partition_of_an_excluded_site`.

@@ -22,18 +22,7 @@ def test_assign_that_excludes_a_late_site_waits_for_a_dropped_partition(fleet, i
         fleet.finish_job(fleet.client.assign_labels(job_id, site_timeout_seconds=2, **selection))
 
 
-@pytest.mark.parametrize(
-    "has_mistaken_name",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=coreset.DeadlineExceededError, reason="the excluded site's partition is required"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_mistaken_name", [False, True])
 def test_assign_ignores_a_mistaken_partition_of_an_excluded_site(fleet, has_mistaken_name):
     fleet.ingest_everywhere(10, partition="1")
     fleet.ingest_everywhere(30, partition="3")
@@ -44,3 +33,17 @@ def test_assign_ignores_a_mistaken_partition_of_an_excluded_site(fleet, has_mist
     assert fleet.run_job(excluded_sites=[C], **bounds)["point_count"] == 80
     job = fleet.client.assign_labels(job_id, newest=True, excluded_sites=[C], site_timeout_seconds=20)
     assert fleet.finish_job(job)["point_count"] == 80
+
+
+@pytest.mark.parametrize("missing_day", [1, 2])
+def test_assign_at_one_site_waits_for_a_clustered_partition_that_the_others_dropped(fleet, missing_day):
+    for index, site in enumerate(Fleet.SITES):
+        for day in {1, 2, 3} - ({missing_day} if site == C else set()):
+            fleet.ingest_rows(site, make_rows(10 * day, index), partition=str(day))
+    job_id = fleet.run_job(first_partition="1", last_partition="3", excluded_sites=[C])["job_id"]
+    for site in (A, B):
+        coreset.drop_partitions(str(missing_day), site=site, config_path=fleet.config_path)
+    with pytest.raises(coreset.DeadlineExceededError, match=f"lacks partition={missing_day}"):
+        fleet.finish_job(fleet.client.assign_labels(job_id, newest=True, sites=[C], site_timeout_seconds=1))
+    fleet.ingest_rows(C, make_rows(10 * missing_day), partition=str(missing_day))
+    assert fleet.finish_job(fleet.client.assign_labels(job_id, newest=True, sites=[C]))["point_count"] == 60

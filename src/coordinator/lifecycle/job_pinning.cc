@@ -17,12 +17,35 @@ namespace {
 constexpr Milliseconds kCatalogPollInterval{200};
 constexpr std::size_t kMaxNamedNodeCount = 20;
 
-// Returns the cluster job behind an assign job's centers, or an empty specification for another kind of job.
-proto::JobSpecification load_cluster_specification(JobStore& store, const proto::JobParameters& parameters) {
-  if (parameters.kind() != proto::JOB_KIND_ASSIGN) return {};
-  const proto::JobRecord source = store.get_job(parameters.source_job_id());
-  const std::string& coreset_job_id = source.result().coreset_job_id();
-  return coreset_job_id.empty() ? source.specification() : store.get_job(coreset_job_id).specification();
+// Returns an empty value unless `record` is an assign job that selects its own versions.
+ClusteredRows load_clustered_rows(JobStore& store, const CatalogSnapshot& catalog, const proto::JobRecord& record) {
+  const proto::JobParameters& parameters = record.specification().parameters();
+  if (parameters.kind() != proto::JOB_KIND_ASSIGN || record.has_fixed_versions()) return {};
+  proto::JobRecord source = store.get_job(parameters.source_job_id());
+  if (!source.result().coreset_job_id().empty()) source = store.get_job(source.result().coreset_job_id());
+  ClusteredRows clustered;
+  for (const proto::Region& region : source.specification().regions()) clustered.sites.insert_range(region.sites());
+  for (const std::string& site : record.explicitly_excluded_sites()) clustered.sites.erase(site);
+
+  // Only a job with first_partition waits for a dropped partition. One on all sites sees the drop itself.
+  const proto::JobParameters& source_parameters = source.specification().parameters();
+  if (parameters.first_partition().empty() || source_parameters.dataset() != parameters.dataset()) return clustered;
+  // With bounds, every site had the same named partitions, so one tells.
+  const auto version = std::ranges::find_if(source.versions().versions(), [&](const proto::SiteVersion& other) {
+    return other.partition_count() > 0 && (!other.first_partition().empty() || !other.last_partition().empty()) &&
+           clustered.sites.contains(other.site()) && std::ranges::contains(parameters.excluded_sites(), other.site());
+  });
+  const proto::CatalogSite* site =
+      version == source.versions().versions().end() ? nullptr : find_site(catalog, version->site());
+  if (site == nullptr ||
+      select_partitions(*site, version->first_partition(), version->last_partition()).digest() == version->digest()) {
+    return clustered;
+  }
+  proto::VersionList versions;
+  *versions.add_versions() = *version;
+  auto partitions = store.get_catalog().load_partitions(parameters.dataset(), versions);
+  clustered.partitions = std::move(partitions[version->site()]);
+  return clustered;
 }
 
 proto::BlockingNode describe_restore() {
@@ -75,7 +98,7 @@ VersionSelection JobLifecycle::store_versions(const proto::JobRecord& record) {
   const std::scoped_lock lock(write_mutex_);
   const std::string& dataset = specification.parameters().dataset();
   const CatalogSnapshot catalog = store_.get_catalog().get_snapshot(dataset);
-  const proto::JobSpecification source = load_cluster_specification(store_, specification.parameters());
+  const ClusteredRows source = load_clustered_rows(store_, catalog, record);
   VersionSelection selection = record.has_fixed_versions() ? select_current_holders(dataset, record.versions())
                                                            : select_versions(config_, catalog, specification, source);
   if (!record.has_fixed_versions() && selection.late_sites.empty()) {

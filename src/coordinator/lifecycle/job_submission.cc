@@ -112,6 +112,7 @@ proto::JobRecord JobLifecycle::submit_assign_job(const std::string& source_job_i
   const std::uint64_t checksum = compute_request_checksum(source_job_id, options);
   if (auto job = find_repeated_job(idempotency_key, checksum)) return *std::move(job);
   proto::JobRecord record = make_assign_record(config_, get_catalog(), get_parent_job(source_job_id), options);
+  record.mutable_explicitly_excluded_sites()->Assign(options.excluded_sites.begin(), options.excluded_sites.end());
   record.set_request_checksum(checksum);
   return insert_derived_job(source_job_id, std::move(record), idempotency_key, "");
 }

@@ -34,12 +34,15 @@ bool is_named(const proto::Partition& partition) { return !partition.name().star
 // use names of their own, so it takes more than half of the sites that have named partitions.
 std::set<std::string_view> list_required_partitions(const CatalogSnapshot& catalog,
                                                     const proto::JobSpecification& specification,
-                                                    const proto::JobSpecification& source) {
+                                                    const ClusteredRows& source) {
   const proto::JobParameters& parameters = specification.parameters();
   const std::string& last = parameters.last_partition();
   std::set<std::string_view> names;
   if (!has_bounds(parameters) && parameters.allow_empty_sites()) return names;
   if (!last.empty()) names.insert(last);
+  for (const proto::Partition& partition : source.partitions | std::views::filter(is_named)) {
+    if (is_partition_selected(partition.name(), parameters.first_partition(), last)) names.insert(partition.name());
+  }
   std::map<std::string_view, std::size_t> site_counts;
   std::size_t named_site_count = 0;
   for (const proto::CatalogSite* site : list_reference_sites(catalog, specification, source)) {
@@ -275,11 +278,9 @@ proto::SiteVersion select_partitions(const proto::CatalogSite& site, const std::
 
 std::vector<const proto::CatalogSite*> list_reference_sites(const CatalogSnapshot& catalog,
                                                             const proto::JobSpecification& specification,
-                                                            const proto::JobSpecification& source) {
-  std::set<std::string_view> names;
-  for (const proto::JobSpecification* job : {&specification, &source}) {
-    for (const proto::Region& region : job->regions()) names.insert_range(region.sites());
-  }
+                                                            const ClusteredRows& source) {
+  std::set<std::string_view> names(source.sites.begin(), source.sites.end());
+  for (const proto::Region& region : specification.regions()) names.insert_range(region.sites());
   std::vector<const proto::CatalogSite*> sites;
   for (const std::string_view name : names) {
     const proto::CatalogSite* site = find_site(catalog, name);
@@ -289,7 +290,7 @@ std::vector<const proto::CatalogSite*> list_reference_sites(const CatalogSnapsho
 }
 
 VersionSelection select_versions(const ClusterConfig& config, const CatalogSnapshot& catalog,
-                                 const proto::JobSpecification& specification, const proto::JobSpecification& source) {
+                                 const proto::JobSpecification& specification, const ClusteredRows& source) {
   check_sites_covered(catalog, specification);
   const proto::JobParameters& parameters = specification.parameters();
   const std::set<std::string_view> required_partitions = list_required_partitions(catalog, specification, source);

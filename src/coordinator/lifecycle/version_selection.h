@@ -48,16 +48,24 @@ struct VersionSelection {
   std::vector<proto::BlockingNode> late_sites;
 };
 
+// What the cluster job behind an assign job's centers has read.
+struct ClusteredRows {
+  // Without those that the assign request excludes by name.
+  std::set<std::string> sites;
+  // The assign job requires their names, even if those sites have since dropped them.
+  std::vector<proto::Partition> partitions;
+};
+
 // Returns the sites whose partitions show which ones a job must wait for: its own, and those of `source`.
 [[nodiscard]] std::vector<const proto::CatalogSite*> list_reference_sites(const CatalogSnapshot& catalog,
                                                                           const proto::JobSpecification& specification,
-                                                                          const proto::JobSpecification& source);
+                                                                          const ClusteredRows& source);
 
 // Throws kInvalidArgument if the catalog has rows of a site that the job neither includes nor excludes. `source` is
-// the cluster job behind an assign job's centers, and empty for other jobs.
+// empty except for an assign job.
 [[nodiscard]] VersionSelection select_versions(const ClusterConfig& config, const CatalogSnapshot& catalog,
                                                const proto::JobSpecification& specification,
-                                               const proto::JobSpecification& source = {});
+                                               const ClusteredRows& source = {});
 
 // Returns an earlier job's `versions` with their current holders. Throws as check_not_revoked does.
 [[nodiscard]] VersionSelection select_holders(const ClusterConfig& config, const CatalogSnapshot& catalog,
