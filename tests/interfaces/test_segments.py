@@ -156,6 +156,16 @@ def test_site_that_returns_after_an_exclusion_keeps_its_segments(fleet):
     np.testing.assert_array_equal(fleet.client.fetch_centers(report["job_id"]), fleet.client.fetch_centers(first_id))
 
 
+def test_retirement_of_an_excluded_site_keeps_the_segments_of_the_last_job(fleet):
+    for index, site in enumerate(Fleet.SITES):
+        fleet.ingest_rows(site, make_rows(300, index) + 20 * index)
+    job_id = fleet.run_job(9, excluded_sites=[C], warm_start_job_id=fleet.run_job(9)["job_id"])["job_id"]
+    fleet.client.retire_site(C)
+    report = fleet.run_job(9, warm_start_job_id=job_id)
+    assert report["start_job_id"] == job_id
+    np.testing.assert_array_equal(fleet.client.fetch_centers(report["job_id"]), fleet.client.fetch_centers(job_id))
+
+
 @pytest.mark.parametrize("bounds", [{}, {"first_partition": "1", "last_partition": "3"}], ids=["all", "range"])
 def test_assign_at_one_site_waits_for_a_partition_that_the_clustered_sites_have(fleet, bounds):
     fleet.ingest_everywhere(100, partition="1")

@@ -170,11 +170,15 @@ const std::string& get_start_job_id(const proto::JobRecord& record) {
 }
 
 std::string choose_start_job(JobStore& store, const proto::JobRecord& record, const proto::JobRecord& source) {
+  const auto is_included = [&](const std::string& site) {
+    return std::ranges::any_of(record.specification().regions(), [&](const proto::Region& region) {
+      return std::ranges::contains(region.sites(), site);
+    });
+  };
   for (proto::JobRecord job = source;
        !job.is_deleted() && job.result().center_count() == source.result().center_count();
        job = store.get_job(get_start_job_id(job))) {
-    if (std::ranges::includes(record.specification().parameters().excluded_sites(),
-                              job.specification().parameters().excluded_sites())) {
+    if (std::ranges::none_of(job.specification().parameters().excluded_sites(), is_included)) {
       return job.specification().job_id();
     }
     if (get_start_job_id(job).empty()) break;
