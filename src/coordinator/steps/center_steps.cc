@@ -100,22 +100,20 @@ Float64Matrix convert_centers(const SourceJob& source, const proto::RowTransform
 }
 
 WeightedPoints read_drift_sample(ScaledCoreset& coreset) {
-  WeightedPoints rows = coreset.read_sample(0, choose_sample_fraction(coreset.get_row_count(), kDriftRowCount));
-  const std::size_t stride = std::max<std::size_t>(1, rows.weights.size() / kDriftRowCount);
-  const std::size_t row_count = rows.weights.size() / stride;
-  for (std::size_t row = 1; stride > 1 && row < row_count; ++row) {
-    std::ranges::copy(rows.points.get_row(row * stride), rows.points.get_row(row).begin());
-    rows.weights[row] = rows.weights[row * stride];
-  }
-  rows.points.resize_rows(row_count);
-  rows.weights.resize(row_count);
-  return rows;
+  return coreset.read_sample(0, choose_sample_fraction(coreset.get_row_count(), kDriftRowCount));
 }
 
-// `previous` is in the units of `transform`, but its own job measured distances in those of `previous_transform`.
-// Returns NaN if that needs the rows' lengths, which a coreset of unit rows lacks.
+double get_mean_cost(const proto::JobResult& result) {
+  return (result.has_exact_cost() ? result.exact_cost() : result.estimated_cost()) / result.total_weight();
+}
+
+// `previous` is in the units of `result`, but its own job measured distances in those of `previous_result`. Returns NaN
+// if the coreset cannot give the previous labels: they need the rows' lengths, which unit rows lack, or a column's
+// quantization noise in the previous units exceeds the previous clusters' variance per column.
 double estimate_changed_share(ScaledCoreset& coreset, Float64MatrixView previous, Float64MatrixView centers,
-                              const proto::RowTransform& previous_transform, const proto::RowTransform& transform) {
+                              const proto::JobResult& previous_result, const proto::JobResult& result) {
+  const proto::RowTransform& previous_transform = previous_result.transform();
+  const proto::RowTransform& transform = result.transform();
   const bool has_same_scales = std::ranges::equal(previous_transform.scales(), transform.scales());
   if (previous_transform.should_normalize() &&
       !(has_same_scales && std::ranges::equal(previous_transform.means(), transform.means()))) {
@@ -126,6 +124,12 @@ double estimate_changed_share(ScaledCoreset& coreset, Float64MatrixView previous
       std::from_range, std::views::zip_transform(std::divides(), transform.scales(), previous_transform.scales()) |
                            std::views::take(has_same_scales ? 0 : transform.scales_size()));
   if (column_factors.empty() && std::ranges::equal(previous.get_values(), centers.get_values())) return 0;
+  const double max_factor = column_factors.empty() ? 1 : std::ranges::max(column_factors);
+  const double noise_cost = result.accuracy().distortion() * get_mean_cost(result) * max_factor * max_factor;
+  // Centers from a file have no cost.
+  if (previous_result.total_weight() > 0 && noise_cost > get_mean_cost(previous_result)) {
+    return std::numeric_limits<double>::quiet_NaN();
+  }
   return measure_changed_share(read_drift_sample(coreset), scale_centers(previous, coreset.get_value_scale()),
                                scale_centers(centers, coreset.get_value_scale()), column_factors);
 }
@@ -150,8 +154,7 @@ Float64Matrix keep_segment_ids(Float64MatrixView centers, const SourceJob& sourc
     if (!source.result.cluster_sizes().empty())
       drift.add_previous_cluster_sizes(source.result.cluster_sizes(static_cast<int>(id)));
   }
-  drift.set_changed_row_share(
-      estimate_changed_share(coreset, all_previous, ordered, source.result.transform(), result.transform()));
+  drift.set_changed_row_share(estimate_changed_share(coreset, all_previous, ordered, source.result, result));
   return ordered;
 }
 
