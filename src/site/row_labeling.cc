@@ -181,14 +181,11 @@ proto::LabelSummary label_rows(const Snapshot& snapshot, const LabelingTask& tas
   summary.mutable_cluster_weights()->resize(labeler.get_center_count(), 0);
   summary.mutable_cluster_costs()->resize(labeler.get_center_count(), 0);
   std::optional<Labeler> previous_labeler;
-  MoveCounter moves(labeler.get_center_count());
   if (centers.has_previous_transform()) {
     previous_labeler.emplace(task.setup, centers.previous_transform(), centers.previous_centers(),
                              centers.has_float64_previous_centers(), offsets);
-    check_argument(previous_labeler->get_center_count() <= labeler.get_center_count(),
-                   "the comparison job has center_count={}, expected at most {}", previous_labeler->get_center_count(),
-                   labeler.get_center_count());
   }
+  MoveCounter moves(std::max(labeler.get_center_count(), previous_labeler ? previous_labeler->get_center_count() : 0));
   const std::size_t min_batch_row_count = std::min(
       {kMinBatchRowCount, std::size_t{8} * labeler.get_center_count(), kMaxBatchValueCount / task.setup.dimension()});
 

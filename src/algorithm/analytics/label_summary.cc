@@ -90,7 +90,7 @@ proto::LabelSummary merge_label_summaries(std::span<const proto::LabelSummary> p
       total.mutable_row_offsets()->set_varies_by_site(true);
     }
     if (!part.has_moves()) continue;
-    if (!moves) moves.emplace(total.cluster_sizes_size());
+    if (!moves) moves.emplace(part.moves().previous_sizes_size());
     moves->add_moves(part.moves());
   }
   if (moves) *total.mutable_moves() = moves->get_moves();

@@ -54,7 +54,9 @@ std::vector<TableColumn> make_segment_columns(const Json& profile) {
   if (const Json& moves = profile.at("moves"); !moves.is_null()) {
     const Counts unmoved_counts = moves.at("unmoved_row_counts");
     columns.emplace_back("moved_in_count", subtract_counts(profile.at("row_counts"), unmoved_counts));
-    columns.emplace_back("moved_out_count", subtract_counts(moves.at("previous_row_counts"), unmoved_counts));
+    Counts moved_out_counts = subtract_counts(moves.at("previous_row_counts"), unmoved_counts);
+    moved_out_counts.resize(labels.size());  // The comparison job may have more centers.
+    columns.emplace_back("moved_out_count", std::move(moved_out_counts));
   }
   const Json& centers = profile.at("centers");
   const Json& feature_names = profile.at("feature_names");
