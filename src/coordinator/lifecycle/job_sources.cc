@@ -70,9 +70,14 @@ LoadedSources::LoadedSources(JobStore& store, Runtime& runtime, StoredJobContext
     sources_.source = load_job(needs_coreset_job ? load_record(source.result().coreset_job_id()) : source);
   }
   if (const std::string& job_id = get_start_job_id(record); !job_id.empty()) {
-    const proto::JobRecord start = load_record(job_id);
+    proto::JobRecord start = load_record(job_id);
     check_earlier_centers("warm start from", record, start);
     sources_.warm_start = load_job(start);
+    // An assign job has the centers of its source, which may have solved another problem.
+    while (start.specification().parameters().kind() == proto::JOB_KIND_ASSIGN) {
+      start = load_record(start.specification().parameters().source_job_id());
+    }
+    *jobs_.back().result.mutable_solver() = start.result().solver();
     sources_.is_warm_start_final =
         parameters.kind() == proto::JOB_KIND_CLUSTER && describe_problem(record) == describe_problem(start);
   } else if (!parameters.initial_centers_digest().empty()) {
