@@ -13,7 +13,7 @@
 #include "base/buffer.h"
 #include "sample_index/column_moments.h"
 
-// Version 1 of a segment's sample index. All values are little-endian. The store adds checksums.
+// Version 2 of a segment's sample index. All values are little-endian. The store adds checksums.
 //
 //   summary   SummaryHeader
 //             inliers' moments, then outliers': float64 weight, and unless it is 0, d means and d scatters
@@ -24,7 +24,7 @@
 //   record    RecordHeader, d float32 values
 namespace coreset {
 
-inline constexpr std::uint32_t kIndexFormatVersion = 1;
+inline constexpr std::uint32_t kIndexFormatVersion = 2;
 
 // A row's score is weight * (constant + distance * a + z_score * z), where a is its squared distance to the inliers'
 // mean and z its largest squared z-score. Each term has the same sum, and the scores sum to the segment's row count.
@@ -45,7 +45,7 @@ struct SummaryHeader {
   std::uint32_t zero_vector_count = 0;
   std::uint32_t first_zero_vector_index = 0;
   std::uint32_t row_table_size_bytes = 0;
-  double zero_vector_weight = 0;
+  double nonzero_weight = 0;  // Of the rows that are not zero vectors.
   double priority_limit = 0;  // The prefix has every inlier of lower priority. May be infinite.
   ScoreFactors score_factors;
 };

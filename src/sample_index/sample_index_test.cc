@@ -165,8 +165,8 @@ TEST(SampleIndexTest, SummaryHasExactMomentsAndSetsOutliersAside) {
   }
   EXPECT_EQ(summary.outliers.weight, 8 + 34 + 502 + 503);
   const SummaryHeader& header = summary.header;
-  EXPECT_EQ(std::tuple(header.zero_vector_count, header.first_zero_vector_index, header.zero_vector_weight),
-            std::tuple(1U, 33U, 34.0));
+  EXPECT_EQ(std::tuple(header.zero_vector_count, header.first_zero_vector_index, header.nonzero_weight),
+            std::tuple(1U, 33U, expected.weight + 8 + 502 + 503));
 }
 
 TEST(SampleIndexTest, ExtremeMagnitudesGiveScoresThatSumToTheRowCount) {
@@ -191,7 +191,7 @@ TEST(SampleIndexTest, IndexTakesUnderFourPercentOfDistinctRows) {
   }
 }
 
-TEST(SampleIndexTest, FormatVersionOneIsUnchangedAndOthersAreRefused) {
+TEST(SampleIndexTest, FormatVersionTwoIsUnchangedAndOthersAreRefused) {
   const Matrix rows = make_irregular_rows(3000, 21);
   MemorySegmentSource source("a");
   source.add_partition("1", rows);
@@ -199,7 +199,7 @@ TEST(SampleIndexTest, FormatVersionOneIsUnchangedAndOthersAreRefused) {
   const std::string body =
       source.read_index(std::vector{IndexRange{0, 0, source.list_segments()[0].index_size_bytes}})[0];
 
-  EXPECT_EQ(compute_checksum(summary + body), 7123084129512577881U)
+  EXPECT_EQ(compute_checksum(summary + body), 14205881602784944861U)
       << "increase kIndexFormatVersion and the algorithm version";
   EXPECT_THROW(std::ignore = decode_summary(summary.substr(0, summary.size() - 1)), Error);
   SegmentSummary without_row_table = decode_summary(summary);

@@ -143,9 +143,10 @@ class IndexBuilder {
     });
     ScoreTerms sums{};
     for (std::uint32_t row = 0; row < rows_.row_count; ++row) {
-      if (is_zero[row] != 0) {
-        if (header_.zero_vector_count++ == 0) header_.first_zero_vector_index = row;
-        header_.zero_vector_weight += get_weight(row);
+      if (is_zero[row] == 0) {
+        header_.nonzero_weight += get_weight(row);
+      } else if (header_.zero_vector_count++ == 0) {
+        header_.first_zero_vector_index = row;
       }
       if (is_outlier(row)) continue;
       sums.distance += get_weight(row) * terms[row].distance;

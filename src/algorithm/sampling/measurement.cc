@@ -63,7 +63,7 @@ proto::RowMeasurement measure_segments(std::span<const SegmentSummary> summaries
     merge_moments(outliers, summary.outliers);
     total.set_row_count(total.row_count() + summary.header.row_count);
     total.set_zero_vector_count(total.zero_vector_count() + summary.header.zero_vector_count);
-    total.set_zero_vector_weight(total.zero_vector_weight() + summary.header.zero_vector_weight);
+    total.set_nonzero_weight(total.nonzero_weight() + summary.header.nonzero_weight);
   }
   *total.mutable_inliers() = encode_moments(inliers);
   *total.mutable_outliers() = encode_moments(outliers);
@@ -75,7 +75,7 @@ void merge_measurement(proto::RowMeasurement& total, const proto::RowMeasurement
   merge_message(*total.mutable_outliers(), part.outliers(), dimension);
   total.set_row_count(total.row_count() + part.row_count());
   total.set_zero_vector_count(total.zero_vector_count() + part.zero_vector_count());
-  total.set_zero_vector_weight(total.zero_vector_weight() + part.zero_vector_weight());
+  total.set_nonzero_weight(total.nonzero_weight() + part.nonzero_weight());
   check_argument(part.columns().empty() || std::cmp_equal(part.columns_size(), dimension),
                  "cannot merge rounding errors: column_count={}, expected 0 or {}", part.columns_size(), dimension);
   for (int index = 0; index < part.columns_size(); ++index) {
@@ -124,7 +124,7 @@ proto::IndexPlan make_index_plan(const proto::RowMeasurement& total, const proto
 
 double compute_total_weight(const proto::RowMeasurement& total, const proto::RowTransform& transform) {
   const bool skips_stored_zeros = transform.should_normalize() && transform.means().empty();
-  return total.inliers().weight() + total.outliers().weight() - (skips_stored_zeros ? total.zero_vector_weight() : 0);
+  return skips_stored_zeros ? total.nonzero_weight() : total.inliers().weight() + total.outliers().weight();
 }
 
 bool can_create_zero_vectors(const proto::RowTransform& transform) {
