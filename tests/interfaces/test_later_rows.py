@@ -2,6 +2,7 @@
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from fleet import make_rows
 
@@ -102,3 +103,56 @@ def test_profile_refuses_outputs_that_would_lose_or_mislabel_a_file(site, tmp_pa
         run_command("profile", "job", moves_output=f"{tmp_path}/./profile.parquet", **options)
     with pytest.raises(CommandError, match="written as Parquet"):
         run_command("profile", "job", moves_output=tmp_path / "moves.csv", **options)
+
+
+def test_changed_row_share_is_null_if_quantization_noise_decides_the_earlier_labels(site):
+    rows = np.random.default_rng(0).normal(size=(100_000, 64)).astype(np.float32)
+    ingest_rows(site, rows)
+    first_id = finish_job(site, site.client.submit_job(20, standardize=True))["job_id"]
+    rows[0, 3] = 999_999
+    ingest_rows(site, rows[:1])
+    report = finish_job(site, site.client.submit_job(21, standardize=True, warm_start_job_id=first_id))
+    assert report["drift"]["changed_row_share"] is None
+
+
+def test_moves_are_counted_from_a_segment_whose_id_was_dropped(site, tmp_path):
+    rows = np.float32([[0], [10], [20]])
+    ingest_rows(site, rows.repeat(5, axis=0))
+    first_id = finish_job(site, site.client.submit_job(4, initial_centers=rows))["job_id"]
+    ingest_rows(site, rows[[0, 2]].repeat(5, axis=0), replace=True)
+    second_id = finish_job(site, site.client.submit_job(4, warm_start_job_id=first_id))["job_id"]
+    assign_id = finish_job(site, site.client.assign_labels(second_id, comparison_job_id=first_id))["job_id"]
+    paths = {"output": tmp_path / "segments.parquet", "moves_output": tmp_path / "moves.parquet"}
+    run_command("profile", assign_id, config=site.config_path, **paths)
+    assert pq.read_table(paths["moves_output"]).to_pylist() == [{"from_label": 2, "to_label": 1, "row_count": 5}]
+    segments = pq.read_table(paths["output"]).to_pydict()
+    assert (segments["moved_in_count"], segments["moved_out_count"]) == ([0, 5], [0, 0])
+
+
+def test_warm_start_from_an_assign_job_on_the_same_rows_changes_no_center(site):
+    ingest_rows(site, np.exp(np.random.default_rng(0).normal(size=(30_000, 4)).astype(np.float32)))
+    for seed in range(8):
+        first_id = finish_job(site, site.client.submit_job(50, seed=seed))["job_id"]
+        assign_id = finish_job(site, site.client.assign_labels(first_id))["job_id"]
+        second_id = finish_job(site, site.client.submit_job(50, seed=seed, warm_start_job_id=assign_id))["job_id"]
+        np.testing.assert_array_equal(site.client.fetch_centers(second_id), site.client.fetch_centers(first_id))
+
+
+def test_heavy_zero_vectors_do_not_change_the_weight_of_the_other_rows(site):
+    rows = make_rows(1_500_000)
+    weights = 1 + np.random.default_rng(0).random(len(rows))
+    rows[::10], weights[::10] = 0, 1e12
+    ingest_rows(site, pa.table([*rows.T, weights], names=["x", "y", "z", "weight"]), weight_column="weight")
+    report = finish_job(site, site.client.submit_job(2, metric="cosine", skip_zero_vectors=True))
+    assert report["total_weight"] == pytest.approx(weights[rows.any(axis=1)].sum(), rel=1e-9)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_changed_row_share_counts_a_heavy_row_of_a_large_coreset(site, seed):
+    rows = np.random.default_rng(seed).normal(size=(200_000, 2)).astype(np.float32)
+    rows[::2] = 5
+    ingest_rows(site, rows)
+    previous = rows[:1]
+    report = finish_job(site, site.client.submit_job(40, epsilon=0.02, initial_centers=previous))
+    labels = np.square(rows[:, None] - site.client.fetch_centers(report["job_id"])).sum(axis=2).argmin(axis=1)
+    assert report["drift"]["changed_row_share"] == pytest.approx((labels != 0).mean(), abs=0.02)
