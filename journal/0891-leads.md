@@ -14,10 +14,10 @@
 | A hedged `assign` with four holders reaches its budget | Run: 35 jobs used at most 75% of it |
 | A replica without the API token or `replica_of` cannot record an interrupted command, which delays a purge | Run: a bug, and [fixed](1020-purge-behind-an-unrecordable-command.md) |
 | After a restore, a killed append and its acknowledged repetition count twice | Run: a bug, and [fixed](1021-repeated-append-counted-twice-after-a-restore.md) |
+| A read error on `FILE.commits` follows a write to the catalog | Run: `site-retire --purge` exits with 5, a waiting job on those rows is refused at its next stage, and the repeated command succeeds |
 | A site's clock that steps back misorders commands | Run: no effect |
 
 Not examined:
 
-- Releases may wait behind many jobs that wait for a silent node, or behind `pg_dump`.
 - Rows that are searched for by their hash, or that keep the column moments unchanged, can avoid the sample index.
 - The labels of the run on 103 GB of Parquet ([0202](0202-thirty-billion-rows.md)) were not verified on this code.

@@ -104,6 +104,19 @@ def test_retired_site_in_a_region_without_other_sites_is_asked_once_and_its_byte
         assert {link["region"] for link in report["links"]} == expected_regions
 
 
+def test_silent_excluded_node_is_asked_again_in_a_region_without_selected_rows(fleet, tmp_path):
+    fleet.ingest_rows(Fleet.C, make_rows(100))
+    fleet.back_up_job_store(tmp_path / "backup.sqlite")
+    fleet.ingest_rows(Fleet.A, make_rows(30), replica_of=Fleet.B)
+    fleet.restore_job_store(tmp_path / "backup.sqlite")
+    fleet.client.confirm_restore()
+    options = {"excluded_sites": [Fleet.A], "allow_empty_sites": True}
+    fleet.set_node_state(Fleet.A, "stalled")
+    assert fleet.run_job(**options)["point_count"] == 100
+    fleet.set_node_state(Fleet.A, "up")
+    expect_blocked_job(fleet.client, f"{Fleet.A} has version=1 of site={Fleet.B}", **options)
+
+
 class SingleRegionFleet(Fleet):
     A, B, C = SITES = ("east/a", "east/b", "east/c")
 

@@ -274,6 +274,8 @@ std::vector<std::string> JobLifecycle::list_ready_jobs_locked() const {
     ready_jobs.push_back(job->job_id);
   }
   const Milliseconds now = runtime_.get_monotonic_time();
+  // By sequence, the repeated releases of earlier jobs could occupy every slot while a node is silent.
+  std::ranges::stable_sort(idle_jobs, {}, &ActiveJob::next_release_time);
   for (const ActiveJob* job : idle_jobs) {
     if (!is_final_state(job->record.state())) continue;
     const bool is_due = now >= job->next_release_time;

@@ -110,6 +110,20 @@ TEST_F(JobLifecycleTest, UnreachableSiteRefusesTheJobAndIsReleasedWhenItReturns)
   EXPECT_FALSE(lifecycle->has_unreleased_jobs());
 }
 
+TEST_F(JobLifecycleTest, RepeatedReleasesDoNotStarveThoseOfLaterJobs) {
+  constexpr int kJobCount = 12;
+  std::vector<std::string> job_ids(kJobCount);
+  for (std::string& job_id : job_ids) {
+    job_id = submit_job();
+    lifecycle->advance_job(job_id);
+  }
+  ASSERT_EQ(cluster.count_pins(), 4 * kJobCount);
+  cluster.set_reachable("west/1", false);
+  for (const std::string& job_id : job_ids) lifecycle->cancel_job(job_id);
+  run_jobs();
+  EXPECT_EQ(cluster.count_pins(), kJobCount);
+}
+
 TEST_F(JobLifecycleTest, ExcludedSitesAreNotContactedAndAreRecorded) {
   cluster.set_reachable("west-relay", false);
   proto::JobParameters parameters = make_parameters();

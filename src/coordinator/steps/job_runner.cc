@@ -68,9 +68,6 @@ proto::PinRequest make_pin_request(const proto::Region& region, const proto::Ver
   for (const proto::CheckedEpoch& checked : queries.checked_epochs) {
     if (sites.contains(checked.site())) *pin.add_checked_epochs() = checked;
   }
-  for (const std::string& node : queries.replica_listing_nodes) {
-    if (sites.contains(node)) pin.add_replica_listing_nodes(node);
-  }
   return pin;
 }
 
@@ -160,7 +157,7 @@ proto::VersionList JobRunner::pin_versions(const proto::VersionList& versions, c
   for (const proto::Region& region : queried_regions) {
     proto::PinRequest pin = make_pin_request(region, versions, queries);
     pin.set_dataset(specification.parameters().dataset());
-    if (pin.required().empty() && pin.replica_listing_nodes().empty() &&
+    if (pin.required().empty() && std::ranges::none_of(pin.probes(), &proto::HolderProbe::is_replica_listing) &&
         std::ranges::none_of(pin.probes(), &proto::HolderProbe::is_required))
       continue;
     *requests.emplace_back().mutable_pin() = std::move(pin);

@@ -41,9 +41,7 @@ struct JobDependencies {
 struct HolderQueries {
   std::vector<proto::HolderProbe> probes;
   std::vector<proto::CheckedEpoch> checked_epochs;
-  // Each has the name of a site of the job or of `retired_sites`.
-  std::vector<std::string> replica_listing_nodes;
-  // The probed sites that are not in the job's specification.
+  // The probed sites that are not in the job's specification, including excluded ones whose nodes list replicas.
   std::vector<proto::Region> retired_sites;
 };
 
