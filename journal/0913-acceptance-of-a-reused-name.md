@@ -15,3 +15,6 @@ Never reusing a name was rejected: repeating a lost append would then change the
 **Open.** In that random sequence, an accepted loss had freed the name, and the restore brought the lost rows back. No command
 removed either append, so letting one win loses acknowledged rows, and a partition cannot be renamed. The refusal gives the remedy.
 `test_append_that_reused_a_lost_name_is_accepted_after_the_lost_rows_return` is marked as expected to fail.
+
+One fix is untried: reuse a lost name only for the same digest, so that other rows take a new name and a repeated append keeps its own.
+`SiteRetention` would have to list the lost contents, which the site's revocations already have.
