@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <boost/scope/scope_fail.hpp>
+#include <exception>
 #include <ranges>
 #include <set>
 #include <vector>
@@ -19,7 +21,9 @@ namespace {
 // Each check reads only memory.
 constexpr Milliseconds kCheckInterval{1000};
 constexpr Milliseconds kMaxRetryDelay{60'000};
+// Excludes calls older than kCheckInterval, so that unresponsive nodes do not block the others.
 constexpr std::size_t kMaxConcurrentCallCount = 16;
+constexpr Milliseconds kAttemptPollInterval{20};
 
 // Extends `digest` by what `holder` must apply. The catalog does not know which earlier partitions a holder still has,
 // so that includes every purge.
@@ -113,49 +117,90 @@ bool HolderNotifier::try_notify_node(const std::string& dataset, const std::stri
   return false;
 }
 
-void HolderNotifier::send_notifications(const std::string& dataset, const std::stop_token& stop_token) {
+std::size_t HolderNotifier::count_recent_attempts() const {
+  const Milliseconds min_start_time = runtime_.get_monotonic_time() - kCheckInterval;
+  return std::ranges::count_if(attempts_, [&](const auto& entry) { return entry.second.start_time > min_start_time; });
+}
+
+void HolderNotifier::start_attempts(const std::string& dataset, const std::stop_token& stop_token) {
+  const std::size_t recent_count = count_recent_attempts();
   std::vector<std::pair<const std::string, Notification>*> due;
   for (auto& entry : datasets_[dataset].notifications) {
     const Notification& notification = entry.second;
+    if (recent_count + due.size() >= kMaxConcurrentCallCount) break;
     if (notification.required_digest != 0 && notification.required_digest != notification.confirmed_digest &&
-        notification.retry_time <= runtime_.get_monotonic_time()) {
+        notification.retry_time <= runtime_.get_monotonic_time() && !attempts_.contains(entry.first)) {
       due.push_back(&entry);
     }
   }
   if (due.empty() || lifecycle_.is_restore_unconfirmed()) return;
-  run_concurrently(runtime_, due.size(), kMaxConcurrentCallCount, [&](std::size_t index) {
-    auto& [node, notification] = *due[index];
-    if (stop_token.stop_requested()) return;
-    // A node applies nothing if a restore was detected during the call.
-    if (try_notify_node(dataset, node, notification.sites, stop_token) && !lifecycle_.is_restore_unconfirmed()) {
-      notification.confirmed_digest = notification.required_digest;
+  for (auto* entry : due) {
+    auto& [node, notification] = *entry;
+    Attempt& attempt = attempts_[node];
+    const boost::scope::scope_fail erase_attempt([&] { attempts_.erase(node); });
+    attempt.notification = &notification;
+    attempt.required_digest = notification.required_digest;
+    attempt.start_time = runtime_.get_monotonic_time();
+    attempt.task = runtime_.start_task([this, &attempt, dataset, node, sites = notification.sites, stop_token] {
+      try {
+        // A node applies nothing if a restore was detected during the call.
+        attempt.is_confirmed =
+            try_notify_node(dataset, node, sites, stop_token) && !lifecycle_.is_restore_unconfirmed();
+      } catch (const std::exception& error) {
+        spdlog::debug("cannot notify node={} of dataset={}: {}", node, dataset, error.what());
+      }
+      attempt.is_finished = true;
+    });
+  }
+}
+
+void HolderNotifier::collect_finished_attempts() {
+  std::erase_if(attempts_, [&](const auto& entry) {
+    const Attempt& attempt = entry.second;
+    if (!attempt.is_finished) return false;
+    attempt.task.wait();
+    Notification& notification = *attempt.notification;
+    if (attempt.is_confirmed) {
+      notification.confirmed_digest = attempt.required_digest;
       notification.retry_delay = {};
-      return;
+    } else {
+      notification.retry_delay = std::clamp(2 * notification.retry_delay, kCheckInterval, kMaxRetryDelay);
+      notification.retry_time = runtime_.get_monotonic_time() + notification.retry_delay;
     }
-    notification.retry_delay = std::clamp(2 * notification.retry_delay, kCheckInterval, kMaxRetryDelay);
-    notification.retry_time = runtime_.get_monotonic_time() + notification.retry_delay;
+    return true;
   });
 }
 
-void HolderNotifier::notify_holders(const std::stop_token& stop_token) {
-  Catalog& catalog = store_.get_catalog();
-  for (; !stop_token.stop_requested(); runtime_.sleep_for(kCheckInterval, stop_token)) {
+void HolderNotifier::poll_datasets(const std::stop_token& stop_token) {
+  try {
+    for (const std::string& dataset : store_.get_catalog().list_datasets()) datasets_.try_emplace(dataset);
+  } catch (const Error& error) {
+    spdlog::debug("cannot list the datasets: {}", error.what());
+  }
+  for (const auto& [dataset, state] : datasets_) {
     try {
-      for (const std::string& dataset : catalog.list_datasets()) {
-        datasets_.try_emplace(dataset);
-      }
-    } catch (const Error& error) {
-      spdlog::debug("cannot list the datasets: {}", error.what());
-    }
-    for (const auto& [dataset, state] : datasets_) {
-      try {
-        update_notifications(dataset);
-        send_notifications(dataset, stop_token);
-      } catch (const std::exception& error) {
-        spdlog::debug("cannot notify the holders of dataset={}: {}", dataset, error.what());
-      }
+      update_notifications(dataset);
+      start_attempts(dataset, stop_token);
+    } catch (const std::exception& error) {
+      spdlog::debug("cannot notify the holders of dataset={}: {}", dataset, error.what());
     }
   }
+}
+
+void HolderNotifier::notify_holders(const std::stop_token& stop_token) {
+  std::exception_ptr failure;
+  try {
+    while (!stop_token.stop_requested()) {
+      collect_finished_attempts();
+      poll_datasets(stop_token);
+      runtime_.sleep_for(count_recent_attempts() > 0 ? kAttemptPollInterval : kCheckInterval, stop_token);
+    }
+  } catch (...) {
+    failure = std::current_exception();
+  }
+  // The tasks refer to this object.
+  for (const auto& [node, attempt] : attempts_) attempt.task.wait();
+  if (failure) std::rethrow_exception(failure);
 }
 
 }  // namespace coreset

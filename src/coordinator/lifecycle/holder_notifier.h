@@ -1,6 +1,8 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
+#include <future>
 #include <map>
 #include <stop_token>
 #include <string>
@@ -44,9 +46,21 @@ class HolderNotifier {
     ReservedOrders reserved_orders;
     std::map<std::string, Notification> notifications;  // By node.
   };
+  // One call of try_notify_node in its own task, which writes only `is_confirmed` and then `is_finished`.
+  struct Attempt {
+    Notification* notification = nullptr;
+    std::uint64_t required_digest = 0;
+    Milliseconds start_time{};
+    std::shared_future<void> task;
+    bool is_confirmed = false;
+    std::atomic<bool> is_finished = false;
+  };
 
+  void poll_datasets(const std::stop_token& stop_token);
   void update_notifications(const std::string& dataset);
-  void send_notifications(const std::string& dataset, const std::stop_token& stop_token);
+  void start_attempts(const std::string& dataset, const std::stop_token& stop_token);
+  void collect_finished_attempts();
+  [[nodiscard]] std::size_t count_recent_attempts() const;
   // Returns whether the node has confirmed.
   bool try_notify_node(const std::string& dataset, const std::string& node, const std::vector<std::string>& sites,
                        const std::stop_token& stop_token);
@@ -60,6 +74,7 @@ class HolderNotifier {
   Transport& transport_;
   Runtime& runtime_;
   std::map<std::string, DatasetState> datasets_;
+  std::map<std::string, Attempt> attempts_;  // By node.
 };
 
 }  // namespace coreset
