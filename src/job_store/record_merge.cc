@@ -70,14 +70,17 @@ bool is_repeated_elsewhere(const proto::CatalogHolder& holder, const proto::Site
   });
 }
 
+bool contains_key(const auto& partitions, std::uint64_t key_checksum) {
+  return std::ranges::contains(partitions, key_checksum, &proto::Partition::key_checksum);
+}
+
 // Whether a command with `key_checksum` repeats the earlier one that stored the superseded `name` and `digest`.
 bool is_repetition(const proto::CatalogSite& site, const std::string& name, const std::string& digest,
                    std::uint64_t key_checksum) {
   return std::ranges::contains(std::ranges::equal_range(site.superseded(), name, {}, &proto::Partition::name), digest,
                                &proto::Partition::digest) &&
-         (key_checksum == 0 ||
-          std::ranges::contains(site.partitions(), key_checksum, &proto::Partition::key_checksum) ||
-          std::ranges::contains(site.superseded(), key_checksum, &proto::Partition::key_checksum));
+         (key_checksum == 0 || contains_key(site.partitions(), key_checksum) ||
+          contains_key(site.superseded(), key_checksum));
 }
 
 // A holder refuses a repetition that would change the site as it was when the command started. One that would change it
@@ -241,6 +244,14 @@ PartitionMap merge_record(proto::CatalogSite& site, const proto::SiteRecord& rec
   for (const proto::Partition& partition : site.partitions()) {
     const auto current = partitions.find(partition.name());
     if (current == partitions.end() || current->second.digest() != partition.digest()) add_superseded(site, partition);
+  }
+  for (const std::uint64_t key_checksum : record.key_checksums()) {
+    if (contains_key(partitions | std::views::values, key_checksum) || contains_key(site.superseded(), key_checksum)) {
+      continue;
+    }
+    proto::Partition used_key;
+    used_key.set_key_checksum(key_checksum);
+    add_superseded(site, used_key);
   }
   site.set_order(std::max(site.order(), record.order()));
   return partitions;

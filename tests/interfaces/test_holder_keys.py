@@ -1,7 +1,7 @@
 """An ingest's key has the same effect at every holder of the site."""
 
 import pytest
-from test_holder_ingests import A, B, site  # noqa: F401 (a fixture)
+from test_holder_ingests import A, B, site, write_day  # noqa: F401 (a fixture)
 
 import coreset
 
@@ -40,3 +40,47 @@ def test_keyed_append_adds_nothing_at_a_holder_that_stored_its_rows_without_the_
         with pytest.raises(coreset.ConflictError, match="with other rows"):
             site.ingest_rows([holder], 20, key="night-1")
     assert site.list_partitions() == {"+00000001": (100, [A, B])}
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+@pytest.mark.parametrize("second_day", [(2, 20), (1, 100)], ids=["new_day", "no_change"])
+def test_late_copy_of_a_keyed_directory_undoes_no_replacement(site, second_day, is_restored):
+    def ingest_night(holder, night):
+        day, row_count = [(1, 100), second_day, (1, 3), (1, 100)][night]
+        site.ingest_rows([holder], write_day(site.directory / "input" / holder, day, row_count), key=f"night-{night}")
+
+    for holder in (A, B):
+        ingest_night(holder, 0)
+    site.back_up_job_store()
+    for night in (1, 2):
+        ingest_night(A, night)
+    expected_row_count = site.count_job_rows()
+    if is_restored:
+        site.restore_job_store()
+        for holder in (A, B):
+            site.accept_disk(holder)
+        site.fleet.client.confirm_restore()
+    with pytest.raises(coreset.ConflictError, match="replaced or dropped"):
+        ingest_night(B, 1)
+    ingest_night(B, 2)
+    assert site.list_partitions()["1"] == (3, [A, B])
+    assert site.count_job_rows() == expected_row_count
+    for holder in (B, A):
+        ingest_night(holder, 3)
+    assert site.list_partitions()["1"] == (100, [A, B])
+
+
+def test_late_copy_of_a_keyed_ingest_of_unchanged_rows_undoes_no_purge(site):
+    site.ingest_rows([A, B], 100, partition="1", key="night-1")
+    site.ingest_rows([B], 100, partition="1", key="night-2")
+    site.drop_partition(B, "1", purge=True)
+    with pytest.raises(coreset.ConflictError, match="replaced or dropped"):
+        site.ingest_rows([A], 100, partition="1", key="night-2")
+    assert site.list_partitions() == {}
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the catalog stores no input digest for a key")
+def test_key_of_a_named_partition_is_refused_for_other_rows_at_another_holder(site):
+    site.ingest_rows([A], 100, partition="1", key="night-1")
+    with pytest.raises(coreset.ConflictError, match="with other rows"):
+        site.ingest_rows([B], 20, partition="2", key="night-1")

@@ -30,8 +30,8 @@ std::optional<DuplicateIngest> find_duplicate_ingest(const proto::Manifest& mani
 
 // Throws kConflict if an ingest of `partitions` repeats an earlier one, and would undo a later command: if it replaces
 // a partition's contents by earlier ones, drops what was stored after the same replacement, or restores the purged rows
-// of an interrupted ingest or the removed rows of one with the same key. A key that the earlier ingest did not have
-// marks a new one.
+// of an interrupted ingest or any removed rows under a used key. A key that no holder of the site has used marks a new
+// ingest.
 void check_not_late_retry(const proto::Manifest& manifest, const proto::SiteRetention& catalog,
                           const PartitionList& partitions, const IngestOptions& options);
 

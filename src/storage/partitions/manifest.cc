@@ -245,6 +245,7 @@ proto::SiteRecord make_site_record(const proto::Manifest& manifest, const std::s
   record.set_order(get_order(manifest, get_newest_version(manifest)));
   for (const proto::VersionEntry& version : manifest.versions() | std::views::drop(recorded_version)) {
     record.mutable_removals()->MergeFrom(version.removals());
+    if (!version.key().empty()) record.add_key_checksums(compute_key_checksum(version.key()));
   }
   const std::set<PartitionKey> purged_keys = list_purged_partitions(manifest);
   for (const proto::PartitionEntry& entry : manifest.partitions()) {
