@@ -171,19 +171,22 @@ void JobLifecycle::purge_deleted_jobs() {
 }
 
 std::map<std::string, std::vector<std::string>> JobLifecycle::purge_deleted_jobs_locked() {
-  std::map<std::string, std::vector<std::string>> dependents = find_dependents_of_deleted_jobs(store_);
-  const auto purge_record = [&](proto::JobRecord& stored) {
-    stored.set_purge_unix_ms(runtime_.get_unix_time().count());
-    stored.set_is_released(false);
-    stored.clear_result();
-    stored.mutable_specification()->clear_row_offsets();
-    stored.clear_versions();
-    stored.clear_progress();
-  };
-  for (const auto& [deleted_job_id, dependent_job_ids] : dependents) {
-    if (dependent_job_ids.empty()) update_job(deleted_job_id, purge_record);
+  std::map<std::string, std::vector<std::string>> dependent_job_ids;
+  for (const auto& [deleted_job_id, dependents] : find_dependents_of_deleted_jobs(store_)) {
+    dependent_job_ids[deleted_job_id] = dependents.job_ids;
+    if (!dependents.needs_purge) continue;
+    update_job(deleted_job_id, [&](proto::JobRecord& stored) {
+      // A purge of rows finds the indirect dependents through these versions.
+      if (dependents.job_ids.empty()) stored.clear_versions();
+      if (stored.has_purge_unix_ms()) return;
+      stored.set_purge_unix_ms(runtime_.get_unix_time().count());
+      stored.set_is_released(false);
+      stored.clear_result();
+      stored.mutable_specification()->clear_row_offsets();
+      stored.clear_progress();
+    });
   }
-  return dependents;
+  return dependent_job_ids;
 }
 
 proto::JobRecord JobLifecycle::get_job(const std::string& job_id) {

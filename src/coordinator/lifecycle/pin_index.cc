@@ -26,13 +26,15 @@ void PinIndex::update_job(const proto::JobRecord& record) {
   const std::string& job_id = record.specification().job_id();
   jobs.erase(job_id);
   const bool is_damaged = is_damaged_job(record);
-  if ((record.state() > proto::JOB_STATE_DONE && !is_damaged) || record.has_purge_unix_ms()) return;
-  Entry& entry = jobs[job_id] = {.finish_unix_time = Milliseconds(record.finish_unix_ms()), .is_damaged = is_damaged};
+  const bool is_purged = record.has_purge_unix_ms();
+  if ((record.state() > proto::JOB_STATE_DONE && !is_damaged) || (is_purged && !record.has_versions())) return;
+  Entry& entry = jobs[job_id] = {
+      .finish_unix_time = Milliseconds(record.finish_unix_ms()), .is_damaged = is_damaged, .is_purged = is_purged};
   for (const proto::SiteVersion& version : record.versions().versions()) {
     if (version.row_count() > 0) entry.versions[version.site()] = version;
   }
   entry.row_count = count_rows(record.versions());
-  if (record.state() == proto::JOB_STATE_DONE && !record.region_shares().empty()) {
+  if (record.state() == proto::JOB_STATE_DONE && !is_purged && !record.region_shares().empty()) {
     entry.similarity_key = make_similarity_key(record.specification());
   }
   // A recluster job reads no rows, so it retains none.
@@ -59,6 +61,7 @@ proto::SiteRetention PinIndex::get_retention(const std::string& dataset, const s
   if (!jobs_.contains(dataset)) return retention;
   std::set<std::string> selections;
   for (const auto& [job_id, entry] : jobs_.at(dataset)) {
+    if (entry.is_purged) continue;
     retention.add_job_ids(job_id);
     const auto version = entry.versions.find(site);
     const bool is_expired = entry.finish_unix_time.count() > 0 && entry.finish_unix_time <= expiry_unix_time;

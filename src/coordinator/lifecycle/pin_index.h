@@ -35,6 +35,8 @@ class PinIndex {
     Milliseconds finish_unix_time{};
     // The versions of a damaged record are unknown, and its result may be intact.
     bool is_damaged = false;
+    // The job retains nothing, but the centers of an indirect dependent may equal its rows.
+    bool is_purged = false;
     std::map<std::string, proto::SiteVersion> versions;
     std::uint64_t row_count = 0;
     // Equal for similar jobs. Empty unless the job is done and has region shares.
