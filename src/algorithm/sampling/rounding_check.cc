@@ -110,8 +110,10 @@ void check_rounding_errors(const proto::JobSetup& job, const MeasureOutcome& mea
   rounding.resize(job.dimension());
   const ColumnMoments moments = merge_all_moments(measured.measurement);
   const proto::RowTransform& transform = measured.index_plan.transform();
+  // Skipped zero vectors add nothing to any sum of errors or squares.
+  const double total_weight = compute_total_weight(measured.measurement, transform);
   if (normalizes_raw_rows(transform)) {
-    for (ColumnRounding& column : rounding) column.remove_mean_error(moments.weight);
+    for (ColumnRounding& column : rounding) column.remove_mean_error(total_weight);
   } else {
     std::ignore = extract_rounding_offsets(rounding, moments);
   }
@@ -128,7 +130,7 @@ void check_rounding_errors(const proto::JobSetup& job, const MeasureOutcome& mea
     rounding[index] += {.squared_error_sum = errors[index] * units[index] * units[index],
                         .has_merged_values = sampled.has_shared_cell && moments.scatters[index] > 0};
   }
-  const double mean_squared_norm = std::accumulate(square_sums.begin(), square_sums.end(), 0.0) / moments.weight;
+  const double mean_squared_norm = std::accumulate(square_sums.begin(), square_sums.end(), 0.0) / total_weight;
   for (double& unit : units) unit *= transform.should_normalize() ? std::sqrt(mean_squared_norm) : 1;
 
   const auto index = find_unresolved_column(rounding, units, cost, kRoundingShare * job.epsilon());
@@ -140,7 +142,7 @@ void check_rounding_errors(const proto::JobSetup& job, const MeasureOutcome& mea
       "much for clusters of cost={:.3g}; subtract a large offset from the column, remove it, or lower k. If release "
       "0.1.0 ingested the rows, the error is an estimate; ingest them again with --replace to measure it",
       job.k(), job.epsilon(), name.empty() ? fmt::format("column_index={}", *index) : fmt::format("column={:?}", name),
-      std::sqrt(rounding[*index].squared_error_sum / moments.weight), cost);
+      std::sqrt(rounding[*index].squared_error_sum / total_weight), cost);
 }
 
 }  // namespace coreset
