@@ -1,4 +1,4 @@
-"""Weighted data with few distinct rows, whose whole reservoir is the coreset."""
+"""Weighted data with few distinct rows, or with equal rows of dominant weight."""
 
 import numpy as np
 import pyarrow as pa
@@ -8,13 +8,13 @@ import coreset
 from harness.oracle import compute_cost
 
 
-def run_weighted_job(rows, weights, k, epsilon, site_count, region_count):
+def run_weighted_job(rows, weights, k, epsilon, site_count, region_count, **options):
     with coreset.LocalCluster(site_count=site_count, region_count=region_count, thread_count=2) as cluster:
         for site, indexes in zip(cluster.site_names, np.split(np.arange(len(rows)), site_count), strict=True):
             vectors = pa.FixedSizeListArray.from_arrays(pa.array(rows[indexes].ravel()), rows.shape[1])
             table = pa.table({"vector": vectors, "weight": weights[indexes]})
             coreset.ingest_rows(table, site=site, config_path=cluster.config_path, weight_column="weight")
-        job_id = cluster.client.submit_job(k, epsilon=epsilon)["job_id"]
+        job_id = cluster.client.submit_job(k, epsilon=epsilon, **options)["job_id"]
         cluster.client.wait_for_job(job_id, timeout_seconds=120)
         return cluster.client.fetch_output(job_id)
 
@@ -47,3 +47,28 @@ def test_weights_that_span_many_orders_of_magnitude_hold_epsilon():
     output = run_weighted_job(rows, weights, k=32, epsilon=0.05, site_count=6, region_count=3)
 
     assert_cost_within_epsilon(output, rows, weights, 0.05)
+
+
+@pytest.mark.parametrize("dtype", [np.float32, np.float64])
+def test_heavy_skipped_zero_vectors_do_not_count_as_rounding_errors(dtype):
+    rows = np.random.default_rng(0).normal(size=(3000, 3)).astype(dtype)
+    weights = np.ones(len(rows))
+    rows[1::10], weights[1::10] = 0, 1e15
+
+    output = run_weighted_job(rows, weights, 2, 0.05, 1, 1, metric="cosine", skip_zero_vectors=True)
+
+    rows = rows[weights == 1]
+    assert_cost_within_epsilon(output, rows / np.linalg.norm(rows, axis=1, keepdims=True), np.ones(len(rows)), 0.05)
+
+
+@pytest.mark.parametrize("seed", [0, 1])
+def test_rows_that_share_a_cell_with_dominant_weights_hold_epsilon(seed):
+    random = np.random.default_rng(0)
+    rows = ((random.random((150_000, 64)) < 0.03) * random.lognormal(0, 0.5, (150_000, 64))).astype(np.float32)
+    weights = np.ones(len(rows))
+    rows[-1000:], weights[-1000:] = 0, 1e6
+    rows[:30], weights[:30] = random.normal(0, 0.01, (30, 64)), 1e4
+
+    output = run_weighted_job(rows, weights, k=10, epsilon=0.05, site_count=2, region_count=2, seed=seed)
+
+    assert_cost_within_epsilon(output, rows, weights, 0.01)

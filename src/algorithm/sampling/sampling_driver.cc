@@ -26,6 +26,8 @@ constexpr double kFirstDepth = 4;
 constexpr double kMaxAddedVariance = 0.02;
 // A sample below this share of the index sample is enlarged up to this share of the reservoir's size.
 constexpr double kMaxOversampledShare = 0.5;
+// A smaller unused share of the reservoir's size is not worth two round trips.
+constexpr double kMinRedistributedShare = 0.125;
 // If a deeper sample costs this many times more against the same seeds, it has rows that need seeds of their own.
 constexpr double kMaxCostGrowth = 1.25;
 // Of the squared norms to the inliers' variance. The rounding of float32 sketches then costs about 2^-30 of the
@@ -79,7 +81,8 @@ class SamplingDriver {
     draw_seeds();
     CellCountSums counts = count_cells();
     double seeded_cost = counts.compute_cost();
-    while (raise_depth(compute_cost_depth(counts)) || raise_depth(send_rates(counts))) {
+    while (raise_depth(compute_cost_depth(counts)) ||
+           raise_depth(send_rates(compute_sampling_rates(counts, index_plan_, reservoir_size_)))) {
       counts = count_cells();
       if (counts.compute_cost() <= kMaxCostGrowth * seeded_cost) continue;
       draw_seeds();
@@ -115,11 +118,16 @@ class SamplingDriver {
     return cost > 0 ? reservoir_size_ * index_plan_.inlier_cost() * cost_scale_ / cost : kAllRows;
   }
 
-  // Returns the depth at which the index sample adds little variance at these rates.
-  double send_rates(const CellCountSums& counts) {
+  void append_rates() {
     proto::SamplingEntry entry;
-    *entry.mutable_rates() = compute_sampling_rates(counts, index_plan_, reservoir_size_);
+    *entry.mutable_rates() = rates_;
     regions_.append_entry(entry);
+  }
+
+  // Returns the depth at which the index sample adds little variance at these rates.
+  double send_rates(const proto::SamplingRates& rates) {
+    rates_ = rates;
+    append_rates();
     depth_checks_ = call_all<proto::DepthCheck>(regions_, &proto::SamplingRequest::set_check_depth);
     proto::DepthCheck total;
     for (const proto::DepthCheck& part : depth_checks_) merge_depth_check(total, part);
@@ -142,6 +150,18 @@ class SamplingDriver {
     return sample_sizes;
   }
 
+  // Gives the unsaturated rows of each cell up to `unused_size` more samples in all.
+  void redistribute_cell_rates(const CellCountSums& counts, double unused_size) {
+    // Without weights, no cell has both saturated and unsaturated rows.
+    const bool has_weights = outcome_.total_weight != static_cast<double>(outcome_.row_count);
+    if (!has_weights || unused_size < kMinRedistributedShare * reservoir_size_) return;
+    // At the log size of a depth check, a relay refuses a count as a late copy of the previous one.
+    append_rates();
+    proto::SamplingRates rates = rates_;
+    rates.set_added_cell_rates(compute_added_cell_rates(rates, counts, count_cells(), unused_size));
+    if (!rates.added_cell_rates().empty()) send_rates(rates);
+  }
+
   // A rate above 1 yields only one sample, so rows of dominant weight leave few samples for the rest of their cells.
   // Raises the other rates then. Returns each region's sample size.
   std::vector<double> fill_reservoirs(const CellCountSums& counts) {
@@ -150,15 +170,14 @@ class SamplingDriver {
     };
     int doubling_count = 0;
     if (count_samples(0) < kMaxOversampledShare * static_cast<double>(counts.index_row_count)) {
+      redistribute_cell_rates(counts, reservoir_size_ - count_samples(0));
       while (doubling_count < kMaxRateDoublingCount &&
              count_samples(doubling_count + 1) <= kMaxOversampledShare * reservoir_size_)
         ++doubling_count;
     }
     if (doubling_count > 0) {
-      proto::SamplingEntry entry;
-      *entry.mutable_rates() = compute_sampling_rates(counts, index_plan_, reservoir_size_);
-      entry.mutable_rates()->set_oversampling_factor(std::uint64_t{1} << doubling_count);
-      regions_.append_entry(entry);
+      rates_.set_oversampling_factor(std::uint64_t{1} << doubling_count);
+      append_rates();
     }
     return list_sample_sizes(doubling_count);
   }
@@ -247,7 +266,8 @@ class SamplingDriver {
   double cost_scale_;
   double depth_ = 0;  // In rows.
   std::size_t separated_seed_count_ = 0;
-  std::vector<proto::DepthCheck> depth_checks_;  // Per region, at the last rates.
+  proto::SamplingRates rates_;
+  std::vector<proto::DepthCheck> depth_checks_;  // Per region, at rates_.
   ReservoirOutcome outcome_;
 };
 

@@ -114,13 +114,30 @@ proto::SamplingRates compute_sampling_rates(const CellCountSums& counts, const p
   return rates;
 }
 
+std::string compute_added_cell_rates(const proto::SamplingRates& rates, const CellCountSums& counts,
+                                     const CellCountSums& unsaturated_counts, double max_sample_size) {
+  const std::vector<double>& weights = unsaturated_counts.weights;
+  std::vector<double> sizes = decode_cell_table(rates.cell_rates(), weights.size());
+  for (std::size_t cell = 0; cell < sizes.size(); ++cell)
+    sizes[cell] *= weights[cell] > 0 ? std::max(0.0, counts.weights[cell] - weights[cell]) : 0;
+  const double total_size = std::accumulate(sizes.begin(), sizes.end(), 0.0);
+  std::string codes;
+  for (std::size_t cell = 0; total_size > 0 && cell < sizes.size(); ++cell) {
+    const double size = sizes[cell] * std::min(1.0, max_sample_size / total_size);
+    append_value(codes, encode_logarithmic<std::uint16_t>(size > 0 ? size / weights[cell] : 0));
+  }
+  return codes;
+}
+
 RateTable::RateTable(const proto::SamplingRates& rates, std::size_t cell_count)
     : cell_rates_(decode_cell_table(rates.cell_rates(), cell_count)),
+      added_cell_rates_(rates.added_cell_rates().empty() ? std::vector<double>(cell_count)
+                                                         : decode_cell_table(rates.added_cell_rates(), cell_count)),
       mean_costs_(decode_cell_table(rates.mean_costs(), cell_count)),
       cost_rate_(rates.cost_rate()),
       inlier_rate_(rates.inlier_rate()),
       outlier_rate_(rates.outlier_rate()),
-      oversampling_factor_(static_cast<double>(rates.oversampling_factor())) {}
+      oversampling_factor_(std::max(1.0, static_cast<double>(rates.oversampling_factor()))) {}
 
 double decode_rate(std::uint32_t code) {
   const std::uint64_t power_bits = std::bit_cast<std::uint64_t>(kMinRate) + (std::uint64_t{code / 4} << 52);

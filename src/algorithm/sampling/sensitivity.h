@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <string>
 #include <vector>
 
 #include "proto/sampling.pb.h"
@@ -32,6 +33,11 @@ struct CellCountSums {
 [[nodiscard]] proto::SamplingRates compute_sampling_rates(const CellCountSums& counts, const proto::IndexPlan& plan,
                                                           double sample_size);
 
+// Returns SamplingRates.added_cell_rates that move the weight-based rates of each cell's saturated rows to its other
+// rows, which have `unsaturated_counts`. They sum to at most `max_sample_size`. Empty if no cell has both kinds of row.
+[[nodiscard]] std::string compute_added_cell_rates(const proto::SamplingRates& rates, const CellCountSums& counts,
+                                                   const CellCountSums& unsaturated_counts, double max_sample_size);
+
 // Decoded SamplingRates. Immutable and thread-safe.
 class RateTable {
  public:
@@ -43,8 +49,11 @@ class RateTable {
                                     bool is_outlier) const {
     const double rate =
         weight * (cell_rates_[cell] + cost_rate_ * cost) + share * (is_outlier ? outlier_rate_ : inlier_rate_);
-    return std::max(rate, std::min(1.0, oversampling_factor_ * rate));
+    return std::max(rate, std::min(1.0, oversampling_factor_ * (rate + weight * added_cell_rates_[cell])));
   }
+
+  // Whether `weight` alone gives a row a rate above 1.
+  [[nodiscard]] bool is_saturated(std::uint32_t cell, double weight) const { return weight * cell_rates_[cell] > 1; }
 
   // Returns the part of a rate that follows the row's cost and its cell's mean cost.
   [[nodiscard]] double compute_cost_rate(std::uint32_t cell, double cost, double weight) const {
@@ -55,6 +64,7 @@ class RateTable {
 
  private:
   std::vector<double> cell_rates_;
+  std::vector<double> added_cell_rates_;
   std::vector<double> mean_costs_;
   double cost_rate_;
   double inlier_rate_;

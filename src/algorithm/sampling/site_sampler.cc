@@ -129,6 +129,7 @@ proto::CellCounts SiteSampler::count_cells() {
     report_progress();
     for (std::size_t index = 0; index < chunk->rows.size(); ++index) {
       const IndexSample::Row& row = chunk->rows[index];
+      if (rates_ && rates_->is_saturated(chunk->cells.cells[index], row.weight)) continue;
       const double weight = rows.get_sample_weight(row);
       sums.weights[chunk->cells.cells[index]] += weight;
       sums.costs[chunk->cells.cells[index]] += weight * chunk->cells.costs[index];
