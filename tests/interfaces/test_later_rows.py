@@ -156,3 +156,15 @@ def test_changed_row_share_counts_a_heavy_row_of_a_large_coreset(site, seed):
     report = finish_job(site, site.client.submit_job(40, epsilon=0.02, initial_centers=previous))
     labels = np.square(rows[:, None] - site.client.fetch_centers(report["job_id"])).sum(axis=2).argmin(axis=1)
     assert report["drift"]["changed_row_share"] == pytest.approx((labels != 0).mean(), abs=0.02)
+
+
+def test_repeated_recluster_request_finds_its_job_after_its_source_assign_job_was_deleted(site):
+    ingest_rows(site, make_rows(100))
+    job_id = finish_job(site, site.client.submit_job(4))["job_id"]
+    assign_id = finish_job(site, site.client.assign_labels(job_id, site_timeout_seconds=77))["job_id"]
+    recluster_id = finish_job(site, site.client.recluster_job(assign_id, 2, idempotency_key="key"))["job_id"]
+    site.client.delete_job(assign_id)
+    assert site.client.recluster_job(assign_id, 2, idempotency_key="key")["job_id"] == recluster_id
+    for options in ({"seed": 5}, {"initial_centers": make_rows(2)}):
+        with pytest.raises(coreset.ConflictError):
+            site.client.recluster_job(assign_id, 2, idempotency_key="key", **options)

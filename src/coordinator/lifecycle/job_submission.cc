@@ -45,6 +45,13 @@ std::uint64_t compute_request_checksum(const std::string& source_job_id, const A
                             first_partition, last_partition, allow_empty_sites, comparison_job_id)));
 }
 
+std::uint64_t compute_request_checksum(const std::string& source_job_id, const ReclusterOptions& options,
+                                       const Float64Matrix* initial_centers) {
+  const auto& [k, seed, warm_start_job_id] = options;
+  return compute_checksum(fmt::format("recluster {} {}", std::tie(source_job_id, k, seed, warm_start_job_id),
+                                      compute_request_checksum(proto::JobParameters(), initial_centers)));
+}
+
 // Omits the empty ones.
 std::map<std::string, std::string> make_initial_blobs(const std::string& centers,
                                                       const std::vector<std::string>& feature_names = {}) {
@@ -121,6 +128,8 @@ proto::JobRecord JobLifecycle::submit_recluster_job(const std::string& source_jo
                                                     const std::string& idempotency_key,
                                                     const Float64Matrix* initial_centers,
                                                     const std::vector<std::string>& initial_feature_names) {
+  const std::uint64_t checksum = compute_request_checksum(source_job_id, options, initial_centers);
+  if (auto job = find_repeated_job(idempotency_key, checksum)) return *std::move(job);
   const proto::JobRecord source = get_parent_job(source_job_id);
   proto::JobRecord record = make_recluster_record(source, options);
   // An assign job may have labeled other rows than those of the coreset.
@@ -128,6 +137,7 @@ proto::JobRecord JobLifecycle::submit_recluster_job(const std::string& source_jo
     record = make_recluster_record(get_record(source.result().coreset_job_id()), options);
     record.mutable_specification()->mutable_parameters()->set_source_job_id(source_job_id);
   }
+  record.set_request_checksum(checksum);
   const std::string blob = attach_initial_centers(initial_centers, record);
   check_initial_feature_names(initial_feature_names, list_feature_columns(record.schema()));
   return insert_derived_job(source_job_id, std::move(record), idempotency_key, blob);
