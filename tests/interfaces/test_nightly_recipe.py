@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import subprocess
 import sys
 
@@ -18,6 +19,14 @@ jq() {{ "{sys.executable}" -c "import json, sys; print(json.load(sys.stdin)['job
 def test_recipe_runs_on_the_first_night_and_the_next(fleet, tmp_path):
     recipe = (REPOSITORY / "docs/nightly.md").read_text().split("```sh")[1].split("```")[0]
     recipe = re.sub(r"(?m)^(day=|coreset ingest|coreset export-labels).*", "", recipe).replace("--k 5000", "--k 2")
+    # A site's host has no API token.
+    site_config_path = fleet.config_path.with_name("site.toml")
+    shutil.copytree(
+        fleet.config_path.with_name("credentials"), tmp_path / "keys", ignore=shutil.ignore_patterns("*_token")
+    )
+    config = re.sub(r"(?m)^credentials_directory.*", "", fleet.config_path.read_text())
+    site_config_path.write_text(f'credentials_directory = "{tmp_path / "keys"}"\n{config}')
+    recipe = recipe.replace("# 3.", f"CORESET_CONFIG='{site_config_path}' # 3.")
     environment = os.environ | {
         "PATH": f"{BINARY_DIRECTORY}:{os.environ['PATH']}",
         "CORESET_CONFIG": str(fleet.config_path),
