@@ -59,6 +59,12 @@ TEST_F(InputListingTest, DocumentWithALanguageOrMarkupExtensionIsSkipped) {
   EXPECT_THAT(list_names(), ElementsAre("license_plates.npz", "notes.gz"));
 }
 
+TEST_F(InputListingTest, ChecksumsSignaturesAndOfficeDocumentsAreSkipped) {
+  create_files({"checksums.sha512", "checksums.json", "file_checksums.txt", "data.md5sums", "SHA256SUMS.minisig",
+                "SUMS", "CKSUMS", "NOTES.doc", "notes.odt", "notes.json", "rows.npy"});
+  EXPECT_THAT(list_names(), ElementsAre("notes.json", "rows.npy"));
+}
+
 TEST_F(InputListingTest, NoFileIsListedTwice) {
   create_files({"v1/rows.npy", ".objects/blob"});
   fs::create_directory_symlink("v1", get_path("latest"));
