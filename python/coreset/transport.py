@@ -22,6 +22,8 @@ from coreset.errors import (
 )
 from coreset.trust_store import TrustStore
 
+# A node checks for a new certificate every second, so a client may have the new CA file first.
+CERTIFICATE_RELOAD_SECONDS = 2
 FIRST_RETRY_DELAY_SECONDS = 0.01
 MAX_RETRY_DELAY_SECONDS = 0.25
 
@@ -125,7 +127,7 @@ class Transport:
         address = self._leader_address
         candidates = list(dict.fromkeys([address, *self._addresses]))
         failures: dict[tuple[str, int], Exception] = {}
-        deadline = None
+        first_failure_time = None
         final_attempt_count = 0
         delay_seconds = FIRST_RETRY_DELAY_SECONDS
         while True:
@@ -150,10 +152,14 @@ class Transport:
             if isinstance(failure, ssl.SSLCertVerificationError) and trust_store.reload_file() is not trust_store:
                 continue  # The CA was rotated during the attempt.
             reasons = "; ".join(f"{host}:{port}: {error}" for (host, port), error in failures.items())
-            if all(isinstance(failures.get(candidate), ssl.SSLCertVerificationError) for candidate in candidates):
+            now = time.monotonic()
+            first_failure_time = first_failure_time or now
+            elapsed_seconds = now - first_failure_time
+            if elapsed_seconds >= min(self._retry_seconds, CERTIFICATE_RELOAD_SECONDS) and all(
+                isinstance(failures.get(candidate), ssl.SSLCertVerificationError) for candidate in candidates
+            ):
                 raise PermissionDeniedError(f"cannot verify any coordinator against ca_file: {reasons}")
-            deadline = deadline or time.monotonic() + self._retry_seconds
-            final_attempt_count += time.monotonic() >= deadline
+            final_attempt_count += elapsed_seconds >= self._retry_seconds
 
             # Coordinators take turns, except that a named leader that has not failed yet comes first.
             candidates.remove(address)

@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pyarrow.parquet as pq
@@ -190,3 +191,16 @@ def test_leader_resigns_when_its_certificate_expires(replicated_deployment: Depl
     wait_until(lambda: expected_sample in deployment.send_request("/metrics", "read_token")[1])
     wait_until(lambda: deployment.send_request("/v1/ready", None, "standby")[0] == 200)
     assert run_job(deployment.create_client())["state"] == "done"
+
+
+def test_python_client_waits_for_a_coordinator_to_load_its_new_certificate(deployment, monkeypatch) -> None:
+    def install_certificate(_delay_seconds):
+        monkeypatch.undo()
+        deployment.copy_files("main")
+        deployment.restart_nodes("main")
+
+    client = deployment.create_client()
+    assert client.list_jobs() == []
+    run_command("init", config=deployment.config_path, revoke="main")
+    monkeypatch.setattr("coreset.transport.time", SimpleNamespace(monotonic=time.monotonic, sleep=install_certificate))
+    assert client.list_jobs() == []
