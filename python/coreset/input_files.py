@@ -45,11 +45,15 @@ def check_is_not_masked(name: str, values: Any) -> None:
 
 def list_center_columns(centers: Any) -> list[str] | None:
     """Returns the column names of a table of centers. An array has none, and pandas' default names are positions."""
-    if not is_table(centers):
-        return None
     # Looked up on the type, since a frame's attributes include its columns.
-    names = list(centers.column_names if hasattr(type(centers), "column_names") else centers.columns)
-    return None if names == list(range(len(names))) else [str(name) for name in names]
+    attribute = "column_names" if hasattr(type(centers), "column_names") else "columns"
+    if not is_table(centers) or not hasattr(type(centers), attribute):
+        return None
+    names = list(getattr(centers, attribute))
+    if names == list(range(len(names))):
+        return None
+    # As in the conversion of pandas' names to Arrow.
+    return [str(tuple(map(str, name)) if isinstance(name, tuple) else name) for name in names]
 
 
 def export_arrow_stream(source: Any, default_column_name: str = "vector") -> object:

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pandas as pd
+import polars as pl
 import pyarrow as pa
 import pytest
 from interface_support import compute_squared_distances
@@ -114,3 +115,10 @@ def test_header_must_be_a_boolean(tmp_path):
     with pytest.raises(coreset.InvalidArgumentError, match="header=0, expected True"):
         model.predict(path, header=0)
     assert [len(model.predict(path, header=header)) for header in (np.True_, np.False_)] == [2, 3]
+
+
+def test_init_can_be_the_first_rows_of_a_series_or_of_a_frame_with_nested_column_names(frame):
+    rows = frame.to_numpy()
+    nested_frame = pd.DataFrame(rows, columns=pd.MultiIndex.from_product([["spend"], range(rows.shape[1])]))
+    for source in (nested_frame, pl.Series("embedding", rows)):
+        assert coreset.CoresetKMeans(4, init=source.head(4)).fit(source).labels_[:4].tolist() == [0, 1, 2, 3]
