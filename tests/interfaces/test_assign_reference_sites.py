@@ -47,3 +47,13 @@ def test_assign_at_one_site_waits_for_a_clustered_partition_that_the_others_drop
         fleet.finish_job(fleet.client.assign_labels(job_id, newest=True, sites=[C], site_timeout_seconds=1))
     fleet.ingest_rows(C, make_rows(10 * missing_day), partition=str(missing_day))
     assert fleet.finish_job(fleet.client.assign_labels(job_id, newest=True, sites=[C]))["point_count"] == 60
+
+
+def test_assign_at_one_site_ignores_a_mistaken_partition_that_it_dropped(fleet):
+    fleet.ingest_everywhere(10, partition="1")
+    fleet.ingest_everywhere(30, partition="3")
+    job_id = fleet.run_job(first_partition="1", last_partition="3", excluded_sites=[C])["job_id"]
+    fleet.ingest_rows(C, make_rows(7), partition="2-mistake")
+    coreset.drop_partitions("2-mistake", site=C, config_path=fleet.config_path)
+    job = fleet.client.assign_labels(job_id, newest=True, sites=[C], site_timeout_seconds=20)
+    assert fleet.finish_job(job)["point_count"] == 40

@@ -7,7 +7,6 @@
 #include <ranges>
 
 #include "base/partition_digest.h"
-#include "coordinator/lifecycle/version_selection.h"
 
 namespace coreset {
 namespace {
@@ -32,11 +31,12 @@ bool has_skipped(const proto::CatalogSite& site, const std::string& name) {
 }  // namespace
 
 std::vector<proto::BlockingNode> list_sites_with_dropped_partitions(const CatalogSnapshot& catalog,
-                                                                    const proto::JobSpecification& specification) {
+                                                                    const proto::JobSpecification& specification,
+                                                                    const ClusteredRows& source) {
   const proto::JobParameters& parameters = specification.parameters();
   const std::string& first = parameters.first_partition();
   if (first.empty()) return {};
-  const std::vector<const proto::CatalogSite*> sites = list_reference_sites(catalog, specification, {});
+  const std::vector<const proto::CatalogSite*> sites = list_reference_sites(catalog, specification, source);
   std::map<std::string_view, bool> required_names;
   const auto is_required = [&](const std::string& name) {
     const auto [entry, is_new] = required_names.try_emplace(name, true);
@@ -46,7 +46,7 @@ std::vector<proto::BlockingNode> list_sites_with_dropped_partitions(const Catalo
     return entry->second;
   };
   std::vector<proto::BlockingNode> nodes;
-  for (const proto::CatalogSite* site : sites) {
+  for (const proto::CatalogSite* site : list_reference_sites(catalog, specification, {})) {
     if (site->partitions().empty() && parameters.allow_empty_sites()) continue;
     const auto dropped = std::ranges::find_if(site->superseded(), [&](const proto::Partition& partition) {
       const std::string& name = partition.name();

@@ -102,7 +102,7 @@ VersionSelection JobLifecycle::store_versions(const proto::JobRecord& record) {
   VersionSelection selection = record.has_fixed_versions() ? select_current_holders(dataset, record.versions())
                                                            : select_versions(config_, catalog, specification, source);
   if (!record.has_fixed_versions() && selection.late_sites.empty()) {
-    selection.late_sites = list_sites_with_dropped_partitions(catalog, specification);
+    selection.late_sites = list_sites_with_dropped_partitions(catalog, specification, source);
   }
   // A misspelled dataset is refused at once, unless the job names a partition to wait for.
   const bool is_dataset_expected = !catalog.empty() || !specification.parameters().last_partition().empty();

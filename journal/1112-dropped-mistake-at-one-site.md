@@ -1,0 +1,9 @@
+# A dropped mistaken name blocked `assign --site --newest`
+
+**Found by** an independent test of the core. It is a regression of [0950](0950-assign-without-a-day.md).
+
+**Cause.** A dropped name counts as a mistake if another site skipped it, but the job looked only at its own site.
+
+**Fix.** The clustered sites that the request does not exclude show the mistake too. Only the job's own sites can block it.
+
+**Test.** `test_assign_at_one_site_ignores_a_mistaken_partition_that_it_dropped`.
