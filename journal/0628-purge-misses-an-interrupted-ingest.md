@@ -19,4 +19,4 @@ interrupted version before it follows the catalog, and the orders decide whether
 
 **Cost.** One more commit in the job store for each command that changes a site, and two for a holder's first ingest; their time
 was not measured. A purge that concerns a holder completes its interrupted command, as the holder's next command would.
-The job store has no reservation from before the upgrade, or from after the backup that it was restored from; `site-collect` erases those rows.
+The job store has no reservation from before the upgrade; `site-collect` erases those rows.

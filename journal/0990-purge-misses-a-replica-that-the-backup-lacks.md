@@ -1,13 +1,18 @@
-# A purge misses an interrupted first ingest that a restored backup lacks
+# A purge missed an interrupted first ingest that a restored backup lacks
 
-**Found by** the review of [an earlier fix](0628-purge-misses-an-interrupted-ingest.md). The rows stay on the replica's disk
-until `site-collect` runs there.
+**Found by** the review of [an earlier fix](0628-purge-misses-an-interrupted-ingest.md). The rows stayed on the replica's disk
+until `site-collect` ran there.
 
 **Cause.** A purge is sent to the site's holders and to the nodes with a reservation. The backup has neither for this replica.
 
-**Open.** Reservations fixed the case without a restore. Sending each purge to every node of the region was rejected, since
-a nightly purge at each of 200 sites would cause up to 40,000 calls. Rebuilding the reservations from the nodes' disks after
-a restore was not tried.
+**Fix.** After a restore, the leader calls every node once for each dataset that has a purge, and names the sites of its region. The node
+repeats its reservation for each site that it has without a record, and so receives that site's purges. Sending each purge to every node of the region
+was rejected, since a nightly purge at each of 200 sites would cause up to 40,000 calls.
 
-**Test.** One case of `test_purge_erases_an_interrupted_first_ingest_that_the_backup_lacks` is marked as expected to fail.
-The other shows that `site-collect` erases the rows.
+**Test.** `test_purge_erases_an_interrupted_first_ingest_that_the_backup_lacks` in `test_holder_purges.py`.
+
+**Cost.** Each new leader of a restored job store repeats those calls. The protocol has one more field.
+
+**Open.** At a node with neither `replica_of` nor the API token, that reservation is denied, and the node logs a warning. The restored store cannot tell it
+from a node that never held the site, so allowing the reservation would let any node's key read any site's retention. Erasing rows upon a
+denial would make a mistake in the configuration delete them. The test of the same name in `test_restricted_holders.py` is expected to fail.

@@ -196,7 +196,22 @@ std::set<std::pair<std::string, std::string>> list_spared_contents(const proto::
                                                                    const proto::SiteRecord& record,
                                                                    const std::vector<PartitionLifetime>& history,
                                                                    std::map<std::string, std::uint64_t> purge_orders) {
+  // Job store version 2 stored no checksums of files without IDs, but the holder has them.
+  std::map<std::string_view, std::vector<std::string>> reported_keys;
+  for (const auto* partitions : {&record.purged(), &record.append_contents()}) {
+    for (const auto& partition : *partitions) reported_keys[partition.digest()] = list_content_keys(partition);
+  }
+  const auto list_known_keys = [&](const proto::Partition& partition) {
+    std::vector<std::string> keys = list_content_keys(partition);
+    keys.append_range(reported_keys[partition.digest()]);
+    return keys;
+  };
   std::map<std::string, std::uint64_t> content_purge_orders;
+  const auto add_purged_contents = [&](const proto::Partition& partition) {
+    for (const std::string& key : list_known_keys(partition)) {
+      content_purge_orders[key] = std::max(content_purge_orders[key], purge_orders[partition.name()]);
+    }
+  };
   // A restored `history` lacks the partitions that were added and removed after the backup.
   std::set<std::pair<std::string_view, std::string_view>> recorded_contents;
   for (const PartitionLifetime& lifetime : history) {
@@ -207,23 +222,20 @@ std::set<std::pair<std::string, std::string>> list_spared_contents(const proto::
         contains_partition(site.partitions(), partition)) {
       continue;
     }
-    std::uint64_t& order = content_purge_orders[partition.digest()];
-    order = std::max(order, purge_orders[partition.name()]);
+    add_purged_contents(partition);
   }
   for (const PartitionLifetime& lifetime : history) {
     const proto::Partition& partition = lifetime.partition;
     const std::uint64_t order = purge_orders[partition.name()];
     if (partition.order() >= order || contains_partition(site.partitions(), partition)) continue;
-    for (const std::string& key : list_content_keys(partition)) {
-      content_purge_orders[key] = std::max(content_purge_orders[key], order);
-    }
+    add_purged_contents(partition);
   }
   std::set<std::pair<std::string, std::string>> contents;
   for (const PartitionLifetime& lifetime : history) {
     const proto::Partition& partition = lifetime.partition;
     std::uint64_t order = std::max(purge_orders[partition.name()], purge_orders[""]);
     if (partition.name().starts_with(kUnnamedPrefix)) {
-      for (const std::string& key : list_content_keys(partition)) order = std::max(order, content_purge_orders[key]);
+      for (const std::string& key : list_known_keys(partition)) order = std::max(order, content_purge_orders[key]);
     }
     if (partition.order() >= order) contents.emplace(partition.name(), partition.digest());
   }
@@ -464,6 +476,10 @@ bool is_damaged(const proto::CatalogSite& site) {
   const auto lacks_digest = [](const proto::Partition& partition) { return partition.digest().empty(); };
   return site.is_rebuilt() && !site.is_retired() &&
          (site.holders().empty() || std::ranges::any_of(site.partitions(), lacks_digest));
+}
+
+bool lacks_schema(const proto::CatalogSite& site) {
+  return site.schema().dimension() == 0 && std::ranges::any_of(site.partitions(), &proto::Partition::row_count);
 }
 
 std::uint64_t find_last_purge_order(const proto::CatalogSite& site) {
@@ -727,6 +743,7 @@ proto::SiteRetention describe_partitions(const proto::CatalogSite& site, std::ui
     if (is_unnamed && !removal.holder().empty()) *retention.add_unnamed_removals() = removal;
   }
   retention.set_is_retired(site.is_retired());
+  retention.set_lacks_schema(lacks_schema(site));
   return retention;
 }
 

@@ -39,6 +39,9 @@ using HistoryLoader = std::function<std::vector<PartitionLifetime>()>;
 inline constexpr std::string_view kDamagedSiteReason =
     "has a damaged entry in the job store; run `coreset site-accept` at each of its holders";
 
+// Whether the site has rows but no schema, which a retirement under job store version 2 discarded.
+[[nodiscard]] bool lacks_schema(const proto::CatalogSite& site);
+
 // Returns the order of the site's last purge, or 0 if it has none.
 [[nodiscard]] std::uint64_t find_last_purge_order(const proto::CatalogSite& site);
 

@@ -35,7 +35,7 @@ struct RelayService::State {
     } catch (const BlockedRequest&) {
       reply.mutable_blocked_status();
     }
-    if (release.collected_sites_size() > 0) {
+    if (release.collected_sites_size() + release.candidate_sites_size() > 0) {
       client.report_traffic(0, reply);
       reply.mutable_site_traffic()->clear_step_times();
     }

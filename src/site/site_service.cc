@@ -1,5 +1,7 @@
 #include "site/site_service.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <map>
 #include <mutex>
@@ -124,6 +126,14 @@ struct SiteService::State {
     for (const std::string& site : request.collected_sites()) {
       store.locate_site(site).collect_dataset(dataset, *open_registry(site, dataset));
     }
+    for (const std::string& site : request.candidate_sites()) {
+      try {
+        store.locate_site(site).restore_reservation(dataset, open_registry);
+      } catch (const Error& error) {
+        if (error.get_code() != ErrorCode::kPermissionDenied) throw;
+        spdlog::warn("purges of site={} need `coreset site-collect` at this node: {}", site, error.what());
+      }
+    }
     proto::SiteReply reply;
     reply.set_payload("");
     return reply;
@@ -132,7 +142,8 @@ struct SiteService::State {
   proto::SiteReply dispatch_request(const proto::SiteRequest& request) {
     store.check_epoch(request.epoch());
     if (request.has_pin()) return pin_version(request);
-    if (request.release().collected_sites_size() > 0) return collect_dataset(request.release());
+    if (request.release().collected_sites_size() + request.release().candidate_sites_size() > 0)
+      return collect_dataset(request.release());
     if (request.has_release()) return release_job(request);
     const auto job =
         sessions.open_session(request.job_id(), request.epoch(), [] { return std::make_shared<JobSessions>(); });

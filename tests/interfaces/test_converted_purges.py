@@ -42,18 +42,7 @@ def test_purge_of_an_unnamed_partition_covers_the_replaced_appends_of_its_files(
     assert not site.has_stored_rows(A, 20)
 
 
-@pytest.mark.parametrize(
-    "row_counts",
-    [
-        [20],
-        pytest.param(
-            [20, 30],
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="only the lost job store had the file checksums"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("row_counts", [[20], [20, 30]])
 def test_purge_of_a_partition_that_the_backup_lacks_covers_the_replaced_appends(site, tmp_path, row_counts):
     site.ingest_rows([A], 20)
     job_id = site.run_job()["job_id"]

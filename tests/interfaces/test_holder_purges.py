@@ -174,13 +174,7 @@ def test_retirement_that_reached_no_holder_outlives_a_restore(site):
     assert count_rows_after_restore(site) == 0
 
 
-@pytest.mark.parametrize(
-    "should_collect",
-    [
-        True,
-        pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="the backup lacks the replica's reservation")),
-    ],
-)
+@pytest.mark.parametrize("should_collect", [True, False])
 def test_purge_erases_an_interrupted_first_ingest_that_the_backup_lacks(site, should_collect):
     site.ingest_rows([A], 20, partition="1")
     site.back_up_job_store()
@@ -191,6 +185,18 @@ def test_purge_erases_an_interrupted_first_ingest_that_the_backup_lacks(site, sh
     if should_collect:
         site.fleet.run_command("site-collect", site=B)
     wait_until(lambda: not site.has_stored_rows(B, 20))
+
+
+def test_purge_before_a_confirmation_erases_an_interrupted_first_ingest_at_the_site_node(site):
+    site.ingest_rows([B], 20, partition="1")
+    site.ingest_rows([B], 100, partition="2")
+    site.back_up_job_store()
+    site.interrupt_ingest(A, 20, partition="1")
+    site.restore_job_store()
+    site.drop_partition(B, "1", purge=True)
+    site.fleet.client.confirm_restore()
+    wait_until(lambda: not site.has_stored_rows(A, 20))
+    assert site.count_job_rows() == 100
 
 
 def test_purge_of_another_partition_completes_no_interrupted_first_ingest(site):

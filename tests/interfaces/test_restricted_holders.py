@@ -144,3 +144,17 @@ def test_purge_erases_recorded_rows_and_keeps_an_unrelated_interrupted_ingest(de
     run_replica_ingest(deployment, 40, partition="added", key="load")
     run_replica_ingest(deployment, 10, partition="erased")
     assert deployment.count_clustered_rows() == expected_row_count + 40
+
+
+@with_sqlite
+@pytest.mark.xfail(
+    strict=True, reason="the restored job store has no evidence that the node may read the site's purges"
+)
+def test_purge_erases_an_interrupted_first_ingest_that_the_backup_lacks(deployment):
+    deployment.ingest_rows("a", make_rows(10), partition="erased")
+    deployment.back_up_job_store()
+    interrupt_replica_ingest(deployment, 10, partition="erased")
+    deployment.restore_job_store()
+    deployment.create_client().confirm_restore()
+    purge_partition(deployment, "erased")
+    wait_until(lambda: deployment.count_row_files("b") == 1)

@@ -144,25 +144,41 @@ def test_stored_profile_model_and_initial_centers_are_readable(cluster, expected
     assert rerun["initial_centers_digest"] == client.get_job(model.job_id_)["initial_centers_digest"]
 
 
-@pytest.mark.parametrize("fixture_directory", ["fixture-3"], indirect=True)
-@pytest.mark.parametrize(
-    "file_count",
-    [
-        1,
-        pytest.param(
-            2,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="job store version 2 has no checksums of files without IDs"
-            ),
-        ),
-    ],
-)
-def test_purge_covers_a_stored_append_without_ids(cluster, expected, tmp_path, file_count):
-    directory = tmp_path / "input"
+def write_time_files(directory, file_count):
     directory.mkdir()
     for index in range(file_count):
         np.save(directory / f"{index}.npy", np.float32(1.7e9 + 128 * np.arange(12 + index))[:, None])
+    return directory
+
+
+@pytest.mark.parametrize("fixture_directory", ["fixture-3"], indirect=True)
+@pytest.mark.parametrize("file_count", [1, 2])
+def test_purge_covers_a_stored_append_without_ids(cluster, expected, tmp_path, file_count):
+    directory = write_time_files(tmp_path / "input", file_count)
     options = {"site": expected["site"], "dataset": "times", "config_path": cluster.config_path}
     coreset.ingest_rows(directory, partition="day", replace=True, **options)
     report = coreset.drop_partitions("day", purge=True, **options)
+    assert report["affected_job_ids"] == [expected["jobs"]["float64-centers"]["job_id"]]
+
+
+@pytest.mark.parametrize("fixture_directory", ["fixture-3"], indirect=True)
+@pytest.mark.parametrize(
+    "is_repeated",
+    [
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the replica lacks the append's checksums"
+            ),
+        ),
+        True,
+    ],
+)
+def test_purge_covers_a_stored_append_that_only_another_holder_had(cluster, expected, tmp_path, is_repeated):
+    options = {"site": expected["site"], "dataset": "times", "config_path": cluster.config_path}
+    replica_options = options | {"site": "region-0/site-2", "replica_of": expected["site"]}
+    coreset.ingest_rows(write_time_files(tmp_path / "input", 2), partition="day", replace=True, **replica_options)
+    report = coreset.drop_partitions("day", purge=True, **replica_options)
+    if is_repeated:
+        report = coreset.drop_partitions("day", purge=True, **options)
     assert report["affected_job_ids"] == [expected["jobs"]["float64-centers"]["job_id"]]

@@ -188,7 +188,7 @@ HttpResponse record_holder_version(const Call& call) {
   if (has_write_permission(call)) {
     job_ids = call.get_lifecycle().record_version(call.get_dataset(), record);
   } else {
-    get_catalog(call).record_followed_removals(call.get_dataset(), record);
+    call.get_lifecycle().record_followed_removals(call.get_dataset(), record);
   }
   return make_json_response({{"affected_job_ids", job_ids}});
 }

@@ -72,6 +72,11 @@ std::vector<std::string> JobLifecycle::record_version(const std::string& dataset
   return job_ids;
 }
 
+void JobLifecycle::record_followed_removals(const std::string& dataset, const proto::SiteRecord& record) {
+  get_catalog().record_followed_removals(dataset, record);
+  restore_detector_->record_commit();
+}
+
 void JobLifecycle::accept_version(const std::string& dataset, const proto::SiteRecord& record) {
   check_returned_rows_distinct(get_catalog(), dataset, record);
   const auto previous = get_catalog().find_site(dataset, record.version().site());
@@ -101,6 +106,10 @@ bool JobLifecycle::is_restore_unconfirmed() {
     if (error.get_code() == ErrorCode::kFenced) stop();
     throw;
   }
+}
+
+bool JobLifecycle::has_been_restored(const std::string& dataset) {
+  return is_restore_unconfirmed() || restore_detector_->load_confirmation(dataset).epoch > 0;
 }
 
 void JobLifecycle::confirm_restore() {

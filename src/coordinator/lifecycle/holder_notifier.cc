@@ -13,6 +13,7 @@
 #include "base/hash.h"
 #include "base/message.h"
 #include "base/partition_digest.h"
+#include "coordinator/lifecycle/version_selection.h"
 #include "rpc/retry.h"
 
 namespace coreset {
@@ -29,7 +30,7 @@ constexpr Milliseconds kAttemptPollInterval{20};
 // so that includes every purge.
 std::uint64_t extend_required_digest(std::uint64_t digest, const proto::CatalogSite& site,
                                      const proto::CatalogHolder& holder) {
-  if (is_unlisted(holder)) digest = compute_checksum(holder.version().digest(), digest);
+  if (is_unlisted(holder) || lacks_schema(site)) digest = compute_checksum(holder.version().digest(), digest);
   for (const proto::Partition& partition : holder.partitions()) {
     const bool is_dropped =
         !std::ranges::binary_search(site.partitions(), partition.name(), {}, &proto::Partition::name);
@@ -45,11 +46,25 @@ std::uint64_t extend_required_digest(std::uint64_t digest, const proto::CatalogS
 
 }  // namespace
 
+void HolderNotifier::request_lost_reservations(const std::string& dataset, const CatalogSnapshot& snapshot) {
+  DatasetState& state = datasets_[dataset];
+  const auto has_purge = [](const auto& entry) { return find_last_purge_order(*entry.second) > 0; };
+  if (state.has_requested_reservations || std::ranges::none_of(snapshot, has_purge) ||
+      !lifecycle_.has_been_restored(dataset)) {
+    return;
+  }
+  for (const auto& [site, region] : locate_all_sites(config_, snapshot)) {
+    for (const NodeConfig& node : region->sites) state.notifications[node.name].candidate_sites.push_back(site);
+  }
+  state.has_requested_reservations = true;
+}
+
 void HolderNotifier::update_notifications(const std::string& dataset) {
   DatasetState& state = datasets_[dataset];
   CatalogSnapshot snapshot = store_.get_catalog().get_snapshot(dataset);
   ReservedOrders reserved_orders = store_.get_catalog().get_reserved_orders(dataset);
   if (snapshot == state.snapshot && reserved_orders == state.reserved_orders) return;
+  request_lost_reservations(dataset, snapshot);
   state.reserved_orders = reserved_orders;
   state.snapshot = std::move(snapshot);
   for (auto& [node, notification] : state.notifications) {
@@ -100,11 +115,12 @@ bool HolderNotifier::try_call_relay(const RegionConfig& region, const std::strin
 }
 
 bool HolderNotifier::try_notify_node(const std::string& dataset, const std::string& node,
-                                     const std::vector<std::string>& sites, const std::stop_token& stop_token) {
+                                     const Notification& notification, const std::stop_token& stop_token) {
   proto::RelayCall request;
   request.set_epoch(store_.get_epoch());
   request.mutable_release()->set_dataset(dataset);
-  request.mutable_release()->mutable_collected_sites()->Assign(sites.begin(), sites.end());
+  request.mutable_release()->mutable_collected_sites()->Assign(notification.sites.begin(), notification.sites.end());
+  for (const std::string& site : notification.candidate_sites) request.mutable_release()->add_candidate_sites(site);
   request.mutable_release()->add_sites(node);
   for (const RegionConfig& region : config_.regions) {
     if (!std::ranges::contains(region.sites, node, &NodeConfig::name)) continue;
@@ -128,7 +144,9 @@ void HolderNotifier::start_attempts(const std::string& dataset, const std::stop_
   for (auto& entry : datasets_[dataset].notifications) {
     const Notification& notification = entry.second;
     if (recent_count + due.size() >= kMaxConcurrentCallCount) break;
-    if (notification.required_digest != 0 && notification.required_digest != notification.confirmed_digest &&
+    const bool is_outdated =
+        notification.required_digest != 0 && notification.required_digest != notification.confirmed_digest;
+    if ((is_outdated || !notification.candidate_sites.empty()) &&
         notification.retry_time <= runtime_.get_monotonic_time() && !attempts_.contains(entry.first)) {
       due.push_back(&entry);
     }
@@ -140,12 +158,13 @@ void HolderNotifier::start_attempts(const std::string& dataset, const std::stop_
     const boost::scope::scope_fail erase_attempt([&] { attempts_.erase(node); });
     attempt.notification = &notification;
     attempt.required_digest = notification.required_digest;
+    attempt.has_candidate_sites = !notification.candidate_sites.empty();
     attempt.start_time = runtime_.get_monotonic_time();
-    attempt.task = runtime_.start_task([this, &attempt, dataset, node, sites = notification.sites, stop_token] {
+    attempt.task = runtime_.start_task([this, &attempt, dataset, node, request = notification, stop_token] {
       try {
         // A node applies nothing if a restore was detected during the call.
         attempt.is_confirmed =
-            try_notify_node(dataset, node, sites, stop_token) && !lifecycle_.is_restore_unconfirmed();
+            try_notify_node(dataset, node, request, stop_token) && !lifecycle_.is_restore_unconfirmed();
       } catch (const std::exception& error) {
         spdlog::debug("cannot notify node={} of dataset={}: {}", node, dataset, error.what());
       }
@@ -162,6 +181,7 @@ void HolderNotifier::collect_finished_attempts() {
     Notification& notification = *attempt.notification;
     if (attempt.is_confirmed) {
       notification.confirmed_digest = attempt.required_digest;
+      if (attempt.has_candidate_sites) notification.candidate_sites.clear();
       notification.retry_delay = {};
     } else {
       notification.retry_delay = std::clamp(2 * notification.retry_delay, kCheckInterval, kMaxRetryDelay);

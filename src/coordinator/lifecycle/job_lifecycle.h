@@ -89,12 +89,15 @@ class JobLifecycle {
   // These call the catalog's method of the same name, and refuse each unfinished job whose version that revokes. The
   // result lists the stored jobs that may hold samples of the site's purged rows.
   std::vector<std::string> record_version(const std::string& dataset, const proto::SiteRecord& record);
+  void record_followed_removals(const std::string& dataset, const proto::SiteRecord& record);
   void accept_version(const std::string& dataset, const proto::SiteRecord& record);
   std::vector<std::string> retire_site(const std::string& dataset, const std::string& site, bool should_purge);
   // Returns what the site's holders must keep of what they had recorded before this call.
   [[nodiscard]] proto::SiteRetention get_retention(const std::string& dataset, const std::string& site_name);
   // While this is true, no new job uses the catalog, and no holder follows its drops, purges and retirements.
   [[nodiscard]] bool is_restore_unconfirmed();
+  // Whether a restore was ever detected or confirmed.
+  [[nodiscard]] bool has_been_restored(const std::string& dataset);
   void confirm_restore();
 
   // Returns the record with the job's current progress. Does not use the store for an unreleased job. Throws kNotFound

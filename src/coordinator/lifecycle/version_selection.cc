@@ -75,6 +75,8 @@ std::string describe_lateness(const proto::CatalogSite* site, const proto::JobPa
     return fmt::format("has no version of dataset={}; ingest there, or use --allow-empty-sites", parameters.dataset());
   }
   if (site->is_retired()) return {};
+  if (lacks_schema(*site))
+    return "has no recorded columns; start a holder of its rows, or run `coreset site-accept` there";
   std::vector<std::string_view> missing;
   std::ranges::set_difference(required_partitions, site->partitions() | std::views::transform(&proto::Partition::name),
                               std::back_inserter(missing));
@@ -302,6 +304,8 @@ VersionSelection select_versions(const ClusterConfig& config, const CatalogSnaps
       if (site != nullptr)
         version = select_partitions(*site, parameters.first_partition(), parameters.last_partition());
       version.set_site(name);
+      // The site is late, and no job can be sized from rows without a dimension.
+      if (site != nullptr && lacks_schema(*site)) version.clear_row_count();
       const std::string reason = describe_lateness(site, parameters, required_partitions);
       if (!reason.empty()) selection.late_sites.push_back(make_blocking_node(name, reason));
     }

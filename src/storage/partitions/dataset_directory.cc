@@ -155,7 +155,7 @@ proto::Manifest DatasetDirectory::read_manifest(const DatasetListing& listing) c
                 manifest.dataset(), get_newest_version(manifest));
   }
   for (proto::PartitionEntry& entry : *manifest.mutable_partitions()) {
-    if (listing.collected_file_ids.contains(entry.file_id())) entry.clear_layout();
+    if (listing.collected_file_ids.contains(entry.file_id())) discard_layout(entry);
   }
   return manifest;
 }

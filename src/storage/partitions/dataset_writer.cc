@@ -207,6 +207,8 @@ void DatasetWriter::synchronize_with_catalog() {
   mark_interrupted_versions();
   if (is_format_1) record_version({});
   follow_catalog();
+  if (!catalog_.lacks_schema() || recorded_version_ == 0 || recorded_version_ != get_newest_version(manifest_)) return;
+  try_record_version();
 }
 
 void DatasetWriter::find_acknowledged_version() {
@@ -232,7 +234,10 @@ void DatasetWriter::register_holder() {
 }
 
 bool DatasetWriter::try_record_interrupted_version() {
-  if (recorded_version_ == get_newest_version(manifest_)) return false;
+  return recorded_version_ != get_newest_version(manifest_) && try_record_version();
+}
+
+bool DatasetWriter::try_record_version() {
   try {
     record_version({});
     return true;
@@ -376,6 +381,7 @@ proto::SiteRecord DatasetWriter::make_record(const proto::Manifest& manifest, co
   if (!has_committed) {
     for (proto::Removal& removal : list_removals(manifest, intent)) *record.add_removals() = std::move(removal);
   }
+  add_append_contents(manifest, record);
   return record;
 }
 

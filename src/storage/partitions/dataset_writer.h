@@ -109,6 +109,8 @@ class DatasetWriter {
   bool mark_interrupted_versions();
   // Returns whether there was one, and the catalog has taken it.
   bool try_record_interrupted_version();
+  // Returns false if the catalog refuses the newest version for a conflict.
+  bool try_record_version();
   // Reads catalog_, and applies its removals unless it comes from a backup.
   void follow_catalog();
   void apply_catalog_removals();

@@ -75,7 +75,7 @@ void mark_unneeded_partitions(const StoreContext& context, const proto::SiteRete
       continue;
     }
     context.get_file_system().create_file(directory.get_data_path(entry.file_id(), kCollectedExtension));
-    entry.clear_layout();
+    discard_layout(entry);
   }
 }
 

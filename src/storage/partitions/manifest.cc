@@ -36,6 +36,25 @@ proto::Partition describe_partition(const proto::Manifest& manifest, const proto
   return partition;
 }
 
+std::set<std::uint64_t> list_file_checksums(const proto::PartitionEntry& entry) {
+  std::set<std::uint64_t> checksums(std::from_range, entry.collected_file_checksums());
+  for (const proto::Extent& extent : entry.layout().extents()) {
+    if (extent.row_count() > 0) checksums.insert(extent.content_checksum());
+  }
+  return checksums;
+}
+
+// Returns the fields by which a purge matches `entry`, even if it is garbage collected.
+proto::Partition describe_contents(const proto::PartitionEntry& entry) {
+  proto::Partition partition;
+  partition.set_name(entry.name());
+  partition.set_digest(entry.digest());
+  partition.set_row_count(entry.row_count());
+  for (const std::uint64_t checksum : list_file_checksums(entry))
+    partition.add_files()->set_row_file_checksum(checksum);
+  return partition;
+}
+
 // Whether a version before format 3, which stored no removals, removed `entry` and added no other contents of its name.
 bool is_dropped_without_removal(const proto::Manifest& manifest, const proto::PartitionEntry& entry) {
   return manifest.versions(static_cast<int>(entry.removed_version() - 1)).order() == 0 &&
@@ -130,6 +149,12 @@ std::set<PartitionKey> list_purged_partitions(const proto::Manifest& manifest) {
     }
   }
   return keys;
+}
+
+void discard_layout(proto::PartitionEntry& entry) {
+  const std::set<std::uint64_t> checksums = list_file_checksums(entry);
+  entry.mutable_collected_file_checksums()->Assign(checksums.begin(), checksums.end());
+  entry.clear_layout();
 }
 
 const proto::PartitionEntry* find_unavailable_partition(const PartitionList& partitions) {
@@ -260,12 +285,22 @@ proto::SiteRecord make_site_record(const proto::Manifest& manifest, const std::s
       }
     }
     if (entry.purge_command_version() <= recorded_version || !purged_keys.contains(make_partition_key(entry))) continue;
-    proto::Partition& purged = *record.add_purged();
-    purged.set_name(entry.name());
-    purged.set_digest(entry.digest());
+    proto::Partition& purged = *record.add_purged() = describe_contents(entry);
     purged.set_order(get_order(manifest, entry.purge_command_version()));
   }
   return record;
+}
+
+void add_append_contents(const proto::Manifest& manifest, proto::SiteRecord& record) {
+  if (record.purged().empty() && std::ranges::none_of(record.removals(), &proto::Removal::is_purge)) return;
+  for (const proto::PartitionEntry& entry : manifest.partitions()) {
+    if (!entry.name().starts_with(kUnnamedPrefix) || entry.is_purged()) continue;
+    // Bounds the record's size. A later entry lacks checksums in the catalog only as a copy of an earlier one.
+    const bool precedes_format_3 = manifest.versions(static_cast<int>(entry.added_version() - 1)).order() == 0;
+    if (precedes_format_3 || (entry.removed_version() > 0 && entry.has_layout())) {
+      *record.add_append_contents() = describe_contents(entry);
+    }
+  }
 }
 
 }  // namespace coreset

@@ -69,6 +69,9 @@ inline bool has_format_1_copy(const proto::PartitionLayout& layout) {
   return std::ranges::any_of(layout.extents(), std::bind_front(is_format_1_copy, std::cref(layout)));
 }
 
+// Marks `entry` as garbage collected. Keeps the checksums of its files, which a later purge needs.
+void discard_layout(proto::PartitionEntry& entry);
+
 // Returns the first partition that is garbage collected, or null. A purged one is collected once the purge is recorded.
 const proto::PartitionEntry* find_unavailable_partition(const PartitionList& partitions);
 
@@ -97,5 +100,7 @@ proto::SiteVersion make_site_version(const proto::Manifest& manifest, const std:
 // Describes the newest version, and the purges and drops since `recorded_version`.
 proto::SiteRecord make_site_record(const proto::Manifest& manifest, const std::string& site,
                                    std::uint64_t recorded_version);
+// Sets record.append_contents if `record` has a purge.
+void add_append_contents(const proto::Manifest& manifest, proto::SiteRecord& record);
 
 }  // namespace coreset

@@ -132,8 +132,11 @@ std::string encode_manifest(const proto::Manifest& manifest) {
 
 proto::Manifest decode_manifest(std::string_view bytes, std::string_view file_name) {
   proto::Manifest manifest;
-  parse_manifest(bytes, bytes.starts_with(kFormat2ManifestHeader) ? kFormat2ManifestHeader : kManifestHeader, file_name,
-                 manifest);
+  std::string_view header = kManifestHeader;
+  for (const std::string_view earlier_header : {kFormat2ManifestHeader, kFormat3ManifestHeader}) {
+    if (bytes.starts_with(earlier_header)) header = earlier_header;
+  }
+  parse_manifest(bytes, header, file_name, manifest);
   validate_manifest(manifest, file_name);
   return manifest;
 }
@@ -173,7 +176,7 @@ void ManifestMigration::add_version(std::string_view bytes, std::string_view fil
   if (!source.runs().empty()) {
     proto::PartitionEntry& entry = *manifest_.add_partitions() = convert_rows(source);
     entry.set_name(make_unnamed_partition_name(++current_partition_count_));
-    if (is_collected) entry.clear_layout();
+    if (is_collected) discard_layout(entry);
     current_row_count_ += entry.row_count();
     added.push_back(&entry);
   }

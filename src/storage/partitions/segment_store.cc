@@ -321,6 +321,18 @@ void SegmentStore::collect_dataset(const std::string& dataset, VersionRegistry& 
   throw Error(ErrorCode::kUnavailable, "cannot collect dataset={:?}: another process is writing it", dataset);
 }
 
+void SegmentStore::restore_reservation(const std::string& dataset, const RegistryFactory& open_registry) {
+  const DatasetDirectory directory = locate_dataset(dataset).directory;
+  if (!file_system_.has_directory(directory.get_path())) return;
+  const std::unique_ptr<VersionRegistry> registry = open_registry(site_, dataset);
+  if (registry->get_recorded_version()) return;
+  // This reservation would replace that of a running ingest.
+  const std::unique_ptr<FileLock> lock = directory.try_lock_writer();
+  if (!lock)
+    throw Error(ErrorCode::kUnavailable, "cannot reserve dataset={:?}: another process is writing it", dataset);
+  registry->reserve_version(make_site_record({}, site_, 0));
+}
+
 CollectionReport SegmentStore::collect_garbage(const RegistryFactory& open_registry) {
   CollectionReport report{.removed_file_count = locate_labels().remove_expired_labels()};
   std::vector<DatasetDirectory> directories = DatasetDirectory::list_datasets(file_system_, directory_);

@@ -105,6 +105,9 @@ class SegmentStore {
   // the dataset is being written, and kDataLoss, without removing anything, if it is damaged or lacks its recorded
   // version.
   void collect_dataset(const std::string& dataset, VersionRegistry& registry);
+  // Ensures that purges reach an interrupted first ingest whose reservation a restore has lost. Has no effect if this
+  // store lacks the dataset. Throws kUnavailable if another process is writing it.
+  void restore_reservation(const std::string& dataset, const RegistryFactory& open_registry);
   // The same for every dataset of this site and of the replicas here. Skips one that is being written or has no
   // manifest; its next writer collects it. Throws the first failure after it has collected the others.
   CollectionReport collect_garbage(const RegistryFactory& open_registry);
