@@ -120,15 +120,16 @@ def check_merged_integers(source: Any, array: NDArray[Any]) -> None:
     errors = compute_item_errors(source, array)
     if errors is None:
         return
-    for index, column in enumerate(array.T):
-        has_merged_values = len(np.unique(column + 1j * errors[:, index])) > len(np.unique(column))
+    is_valid = (np.abs(array) <= np.finfo(np.float32).max).all(axis=1)  # The program refuses or skips the other rows.
+    for index, column in enumerate(array[is_valid].T):
+        has_merged_values = len(np.unique(column + 1j * errors[is_valid, index])) > len(np.unique(column))
         if has_merged_values and np.ptp(column - column.astype(np.float32)) == 0:
             raise InvalidArgumentError(
                 f"float64 merges distinct integers in column_index={index}; subtract an offset from the column"
             )
 
 
-def write_rows(rows: Any, directory: Path) -> Path:
+def write_rows(rows: Any, directory: Path, allow_precision_loss: bool = False) -> Path:
     """Keeps the data types, so that the program can check that float32 resolves the values."""
     if is_table(rows):
         return write_table(rows, directory / "table.arrows")
@@ -138,6 +139,7 @@ def write_rows(rows: Any, directory: Path) -> Path:
         raise InvalidArgumentError(
             f"the rows have shape={array.shape} and dtype={array.dtype}, expected a dense 2-D array of real numbers"
         )
-    check_merged_integers(rows, array)
+    if not allow_precision_loss:
+        check_merged_integers(rows, array)
     np.save(directory / "array.npy", array)
     return directory / "array.npy"

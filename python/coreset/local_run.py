@@ -66,7 +66,7 @@ def run_local_job(
         if isinstance(source, list):
             check_paths_exist(source)
         elif weights is None:
-            source = [write_rows(source, Path(directory))]
+            source = [write_rows(source, Path(directory), "--allow-precision-loss" in flags)]
         else:
             source = [write_weighted_rows(source, weights, Path(directory))]
             flags.append("--weight-column=weight")

@@ -52,7 +52,8 @@ def ingest_rows(
         }
     )
     with tempfile.TemporaryDirectory(prefix="coreset-") as directory:
-        output = run_program("ingest", flags, paths or [write_rows(source, Path(directory))], show_progress)
+        paths = paths or [write_rows(source, Path(directory), "--allow-precision-loss" in flags)]
+        output = run_program("ingest", flags, paths, show_progress)
     return cast(IngestReport, json.loads(output))
 
 

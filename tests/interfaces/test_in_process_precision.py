@@ -73,3 +73,11 @@ def test_ingest_refuses_merged_integers_beside_floats():
         with pytest.raises(coreset.InvalidArgumentError, match="float64 merges distinct integers in column_index=0"):
             coreset.ingest_rows(make_mixed_rows(100), **site)
         assert coreset.ingest_rows(make_mixed_rows(10**14 + 1), **site)["row_count"] == 300
+
+
+def test_check_for_merged_integers_follows_the_reader_options():
+    with coreset.LocalCluster(site_count=1, region_count=1, thread_count=1) as cluster:
+        site = {"site": cluster.site_names[0], "config_path": cluster.config_path}
+        with pytest.raises(coreset.InvalidArgumentError, match="float64 merges distinct integers"):
+            coreset.ingest_rows([*make_mixed_rows(100), [np.nan, 0.5]], skip_invalid_rows=True, **site)
+        assert coreset.ingest_rows(make_mixed_rows(100), allow_precision_loss=True, **site)["row_count"] == 300
