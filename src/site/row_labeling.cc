@@ -45,6 +45,7 @@ Model make_model(Float64Matrix centers, proto::RowTransform transform, std::span
 
 // Returns the squared distance, in the units of `transform`, between its rounding offsets and `row_offsets`.
 double compute_shift_cost(const proto::RowTransform& transform, std::span<const double> row_offsets) {
+  if (!transform.has_measured_offsets()) return 0;
   const std::span<const double> offsets = transform.rounding_offsets();
   const std::span<const double> scales = transform.scales();
   double cost = 0;
@@ -212,7 +213,8 @@ proto::LabelSummary label_rows(const Snapshot& snapshot, const LabelingTask& tas
   summary.set_cost(std::accumulate(summary.cluster_costs().begin(), summary.cluster_costs().end(), 0.0));
   // As in a clustering job, an exact fit is right unless distinct values were merged.
   const bool is_exact_fit = labeler.is_exact_fit(summary);
-  if (is_exact_fit) infer_merged_values(rounding, moments, task.transform, labeler.get_centers());
+  if (is_exact_fit)
+    infer_merged_values(rounding, moments, snapshot.get_version().row_count(), task.transform, labeler.get_centers());
   if (!is_exact_fit || std::ranges::any_of(rounding, &ColumnRounding::has_merged_values))
     summary.set_rounding_cost(compute_rounding_cost(rounding, task.transform));
   if (previous_labeler) *summary.mutable_moves() = moves.get_moves();

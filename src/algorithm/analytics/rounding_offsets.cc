@@ -11,9 +11,11 @@
 namespace coreset {
 
 std::vector<double> extract_rounding_offsets(std::span<ColumnRounding> rounding, const ColumnMoments& moments) {
-  // float32 does not resolve a smaller error in the rows' distances from their mean either.
+  // float32 does not resolve a smaller error in the rows' distances from their mean either. One wide column can
+  // dominate those, so they count as at most 1, which is also the unit of a standardized constant.
   const double negligible_error =
-      kFloat32Distortion * std::accumulate(moments.scatters.begin(), moments.scatters.end(), 0.0);
+      kFloat32Distortion *
+      std::min(moments.weight, std::accumulate(moments.scatters.begin(), moments.scatters.end(), 0.0));
   std::vector<double> offsets;
   for (std::size_t index = 0; index < rounding.size(); ++index) {
     ColumnRounding& column = rounding[index];
@@ -30,7 +32,7 @@ std::vector<double> extract_rounding_offsets(std::span<ColumnRounding> rounding,
 
 void rebase_centers(proto::RowTransform& transform, Float64Matrix& centers, std::span<const double> row_offsets) {
   std::vector<double> shifts(std::from_range, transform.rounding_offsets());
-  if (std::ranges::equal(shifts, row_offsets)) return;
+  if (!transform.has_measured_offsets() || std::ranges::equal(shifts, row_offsets)) return;
   auto& means = *transform.mutable_means();
   for (const std::size_t size : {shifts.size(), row_offsets.size(), static_cast<std::size_t>(means.size())}) {
     check_argument(size == 0 || size == centers.get_dimension(),

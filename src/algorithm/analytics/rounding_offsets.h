@@ -18,7 +18,7 @@ namespace coreset {
                                                            const ColumnMoments& moments);
 
 // Changes `transform` and its `centers` to describe rows that have `row_offsets` instead of the transform's. Source
-// rows have none.
+// rows have none. Does nothing unless the transform's offsets were measured.
 void rebase_centers(proto::RowTransform& transform, Float64Matrix& centers, std::span<const double> row_offsets);
 
 // Rounding turns a raw vector by at most 2^-24, so a job with such a transform has no offsets.

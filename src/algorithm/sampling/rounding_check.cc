@@ -21,6 +21,8 @@ constexpr double kRoundingShare = 0.5;
 constexpr double kOffsetShare = 0.1;
 // Rows count as their rounded values if the error is at most this fraction of their distance from their mean.
 constexpr double kMaxExactFitError = 0.01;
+// Relative to the mean weight. A lighter row counts as its rounded value.
+constexpr double kMinMergedRowWeight = 0.01;
 // Sketches only steer the sampling, so their errors may be this share of the cost.
 constexpr double kMaxSketchRoundingShare = 0.5;
 constexpr std::size_t kMaxNameSizeBytes = 48;
@@ -77,7 +79,7 @@ bool needs_float64_coreset(const proto::RowTransform& transform, double total_we
   return transform.means().empty() && bound_cost_change(error, cost) > kOffsetShare * epsilon * cost;
 }
 
-void infer_merged_values(std::span<ColumnRounding> rounding, const ColumnMoments& moments,
+void infer_merged_values(std::span<ColumnRounding> rounding, const ColumnMoments& moments, std::uint64_t row_count,
                          const proto::RowTransform& transform, Float64Matrix centers) {
   if (normalizes_raw_rows(transform)) return;
   restore_original_units(transform.means(), transform.scales(), centers);
@@ -91,7 +93,8 @@ void infer_merged_values(std::span<ColumnRounding> rounding, const ColumnMoments
     const double error = column.compute_scatter(moments.weight) / (units[index] * units[index]);
     if (error == 0) continue;
     column.has_merged_values |= total_scatter > 0 && std::sqrt(error / total_scatter) > kMaxExactFitError;
-    // At this spacing even distinct integers merge.
+    // At this spacing even distinct integers merge, but one of them then has an error of at least 1.
+    if (column.squared_error_sum < kMinMergedRowWeight * moments.weight / static_cast<double>(row_count)) continue;
     for (std::size_t row = 0; row < centers.get_row_count(); ++row)
       column.has_merged_values |= get_float_spacing(static_cast<float>(centers.get_row(row)[index])) > 1;
   }
@@ -117,7 +120,7 @@ void check_rounding_errors(const proto::JobSetup& job, const MeasureOutcome& mea
   } else {
     std::ignore = extract_rounding_offsets(rounding, moments);
   }
-  if (cost == 0) infer_merged_values(rounding, moments, transform, centers);
+  if (cost == 0) infer_merged_values(rounding, moments, job.row_count(), transform, centers);
   std::vector<double> units(std::from_range, transform.scales());
   units.resize(job.dimension(), 1);
   std::vector<double> square_sums;  // In standardized units.

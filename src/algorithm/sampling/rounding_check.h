@@ -25,7 +25,7 @@ void set_column_rounding(proto::RowMeasurement& measurement, std::span<const Col
 
 // For rows with `moments` that each equal one of `centers`, which have `transform`. Ingest compares only some values of
 // each file, so this sets has_merged_values wherever unequal errors are large enough to have merged distinct values.
-void infer_merged_values(std::span<ColumnRounding> rounding, const ColumnMoments& moments,
+void infer_merged_values(std::span<ColumnRounding> rounding, const ColumnMoments& moments, std::uint64_t row_count,
                          const proto::RowTransform& transform, Float64Matrix centers);
 
 // Throws kInvalidArgument, naming the cause, unless the rounding errors of the rows and of their sketches are small

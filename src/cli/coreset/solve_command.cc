@@ -87,7 +87,7 @@ void correct_rounding(const std::filesystem::path& points_path, std::span<Column
   const double cost = std::reduce(costs.begin(), costs.end());
   const ColumnMoments moments = measure_points(points);
   translate_rows(centers, extract_rounding_offsets(rounding, moments), 1);
-  if (cost == 0) infer_merged_values(rounding, moments, {}, centers);
+  if (cost == 0) infer_merged_values(rounding, moments, points.get_row_count(), {}, centers);
   const std::optional<std::size_t> column = find_unresolved_column(rounding, {}, cost, kMaxRelativeError);
   check_argument(!column,
                  "cannot solve k-means on {}: float32 cannot resolve the spread of column {} within the clusters; "

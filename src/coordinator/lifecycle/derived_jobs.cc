@@ -157,6 +157,8 @@ proto::JobRecord make_recluster_record(const proto::JobRecord& source, const Rec
   parameters.set_k(options.k);
   parameters.set_seed(options.seed);
   parameters.set_warm_start_job_id(options.warm_start_job_id);
+  // The rounding check of an exact fit does not compare the errors with any cost, so it covers no other centers.
+  if (source.result().estimated_cost() == 0) record.mutable_specification()->clear_row_offsets();
   return record;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <memory>
+#include <numeric>
 #include <optional>
 #include <ranges>
 #include <utility>
@@ -30,6 +31,8 @@ constexpr std::size_t kBatchValueCount = std::size_t{128} << 20;
 // converging the merged centers, and solving from scratch, which overfits more, gain more than they lose.
 constexpr double kMinConvergenceCostRatio = 1.04;
 constexpr double kMinColdStartCostRatio = 1.08;
+// Of the centers' diameter. Quantization noise makes them differ even in a constant column.
+constexpr double kMaxConstantRange = 0.01;
 
 // A stored coreset, scaled for the solver.
 class ScaledCoreset final : public CoresetSampler {
@@ -82,8 +85,9 @@ Float64Matrix convert_centers(const SourceJob& source, const proto::RowTransform
   proto::RowTransform previous = source.result.transform();
   // Normalization has discarded the length that the conversion needs, so directions are compared as they are.
   if (previous.should_normalize()) return centers;
+  // Centers from a file have no sizes and no transform, and are in the original units.
+  if (source.result.cluster_sizes().empty()) previous.set_has_measured_offsets(true);
   rebase_centers(previous, centers, transform.rounding_offsets());
-  // Centers from a file have no transform, and are in the original units.
   previous.mutable_means()->resize(transform.means_size(), 0);
   previous.mutable_scales()->resize(transform.scales_size(), 1);
   const bool has_same_units = std::ranges::equal(previous.means(), transform.means()) &&
@@ -97,6 +101,30 @@ Float64Matrix convert_centers(const SourceJob& source, const proto::RowTransform
     if (transform.should_normalize()) normalize_center(center);
   }
   return has_same_units ? std::move(centers) : scale_centers(centers, 1);
+}
+
+// A column in which all centers agree, such as a snapshot's date, decides no label. If the rows have moved far in it,
+// its square absorbs the other columns in float32. Returns `centers` with the values of `reference_point` in such
+// columns.
+Float64Matrix align_constant_columns(Float64Matrix centers, const proto::RowTransform& transform,
+                                     std::span<const double> reference_point) {
+  if (transform.should_normalize()) return centers;
+  const auto view_column = [&](std::size_t column) {
+    return centers.get_mutable_view().get_values().subspan(column) | std::views::stride(centers.get_dimension());
+  };
+  std::vector<double> ranges;
+  for (std::size_t column = 0; column < centers.get_dimension(); ++column) {
+    const auto [minimum, maximum] = std::ranges::minmax(view_column(column));
+    ranges.push_back(maximum - minimum);
+  }
+  const double diameter = std::sqrt(std::inner_product(ranges.begin(), ranges.end(), ranges.begin(), 0.0));
+  for (std::size_t column = 0; column < ranges.size(); ++column) {
+    if (ranges[column] < kMaxConstantRange * diameter &&
+        std::abs(centers.get_row(0)[column] - reference_point[column]) > diameter) {
+      std::ranges::fill(view_column(column), reference_point[column]);
+    }
+  }
+  return centers;
 }
 
 WeightedPoints read_drift_sample(ScaledCoreset& coreset) {
@@ -136,7 +164,8 @@ double estimate_changed_share(ScaledCoreset& coreset, Float64MatrixView previous
 
 Float64Matrix keep_segment_ids(Float64MatrixView centers, const SourceJob& source, ScaledCoreset& coreset,
                                proto::JobResult& result) {
-  const Float64Matrix all_previous = convert_centers(source, result.transform());
+  const Float64Matrix unaligned = convert_centers(source, result.transform());
+  const Float64Matrix all_previous = align_constant_columns(unaligned, result.transform(), centers.get_row(0));
   const Float64MatrixView previous =
       all_previous.get_view().slice_rows(0, std::min(all_previous.get_row_count(), centers.row_count));
   const CenterMatching matching = match_centers(previous, centers);
@@ -148,7 +177,7 @@ Float64Matrix keep_segment_ids(Float64MatrixView centers, const SourceJob& sourc
   proto::Drift& drift = *result.mutable_drift();
   drift.mutable_relocated_ids()->Assign(matching.relocated_ids.begin(), matching.relocated_ids.end());
   for (std::size_t id = 0; id < previous.row_count; ++id) {
-    const double cost = compute_float64_cost(previous.get_row(id), ordered.get_row(id));
+    const double cost = compute_float64_cost(unaligned.get_row(id), ordered.get_row(id));
     drift.add_distances(result.transform().should_normalize() ? cost / 2 : std::sqrt(cost));
     // Centers from a file have no sizes.
     if (!source.result.cluster_sizes().empty())
@@ -190,9 +219,11 @@ proto::JobResult inherit_result(const SourceJob& source) {
 }  // namespace
 
 InitialCenters prepare_initial_centers(const SourceJob* warm_start, const proto::JobSetup& job,
-                                       const proto::RowTransform& transform) {
+                                       const proto::RowTransform& transform, std::span<const double> reference_point) {
   if (warm_start == nullptr) return {};
-  return {.centers = scale_centers(convert_centers(*warm_start, transform), compute_value_scale(job.max_magnitude()))};
+  const Float64Matrix centers =
+      align_constant_columns(convert_centers(*warm_start, transform), transform, reference_point);
+  return {.centers = scale_centers(centers, compute_value_scale(job.max_magnitude()))};
 }
 
 void finish_centers(JobOperation& operation, const proto::JobSetup& job, const SourceJob* warm_start,
@@ -243,7 +274,8 @@ proto::JobResult recluster_coreset(JobOperation& operation, const proto::JobSetu
   if (is_merge_kept && unscale_cost(reference_cost) > kMinColdStartCostRatio * source_cost)
     try_candidate(solve_coreset(coreset, options, {}));
   if (warm_start != nullptr) {
-    const InitialCenters initial = prepare_initial_centers(warm_start, job, result.transform());
+    const InitialCenters initial =
+        prepare_initial_centers(warm_start, job, result.transform(), source.centers.get_row(0));
     CoresetSolution warm = solve_coreset(coreset, options, initial);
     if (warm.is_warm) {
       RefinedCenters warm_refined = refine_solution(warm);

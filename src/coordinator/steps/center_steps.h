@@ -8,9 +8,11 @@
 // `warm_start` is null in a cold job.
 namespace coreset {
 
-// Returns the centers of `warm_start` in the scaled units of `job`, whose rows have `transform`.
+// Returns the centers of `warm_start` in the scaled units of `job`, whose rows have `transform` and then lie around
+// `reference_point`.
 [[nodiscard]] InitialCenters prepare_initial_centers(const SourceJob* warm_start, const proto::JobSetup& job,
-                                                     const proto::RowTransform& transform);
+                                                     const proto::RowTransform& transform,
+                                                     std::span<const double> reference_point);
 
 // Orders the stored centers of `result` by the IDs of `warm_start`, and reports the drift.
 void finish_centers(JobOperation& operation, const proto::JobSetup& job, const SourceJob* warm_start,

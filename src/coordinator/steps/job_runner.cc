@@ -6,6 +6,7 @@
 #include "algorithm/plan/budget.h"
 #include "algorithm/plan/message_bounds.h"
 #include "algorithm/plan/scan_budget.h"
+#include "algorithm/sampling/measurement.h"
 #include "algorithm/sampling/rounding_check.h"
 #include "base/hash.h"
 #include "base/message.h"
@@ -82,7 +83,10 @@ proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, s
                                           : compute_rounding_offsets(measured);
   proto::RowTransform transform = measured.index_plan.transform();
   transform.mutable_rounding_offsets()->Assign(offsets.begin(), offsets.end());
-  InitialCenters initial_centers = prepare_initial_centers(sources.warm_start, job, transform);
+  transform.set_has_measured_offsets(true);
+  const std::vector<double> mean =
+      transform.means().empty() ? merge_all_moments(measured.measurement).means : std::vector<double>(job.dimension());
+  InitialCenters initial_centers = prepare_initial_centers(sources.warm_start, job, transform, mean);
   // Centers that no job has refined, as those of a recluster job, may be far from converged.
   initial_centers.is_final = sources.is_warm_start_final &&
                              sources.warm_start->result.solver().refinement_round_count() > 0 &&
