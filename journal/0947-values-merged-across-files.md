@@ -15,4 +15,5 @@ two are expected to be about 10⁻⁶ apart.
 **Test.** `tests/interfaces/test_rounding_offsets.py`: `test_cost_of_zero_is_refused_if_rounding_merged_values`.
 
 **Cost.** At most k distinct Unix times with unequal errors are refused even if none merged; their centers would be off by up to 64.
-Fractions of different files that merge below both limits still count as one value.
+Fractions of different files that merge below both limits still count as one value. Only a record of each file's
+distinct source values could show them. `test_cost_of_zero_is_refused_if_small_errors_merged_values_of_different_files` is expected to fail.

@@ -8,9 +8,10 @@
 **Cause.** Both partitions have one digest, and a site serves the newest copy of a digest, with that copy's recorded errors.
 
 **Fix.** A done job's record has its rows' [offsets](1000-refused-constant-column.md). A job on the same versions copies them when it is
-submitted, and does not repeat the check that those rows have passed. Adding the errors to the digest would change the digests of released data.
+submitted, and does not repeat the check that those rows have passed.
 
 **Test.** `tests/interfaces/test_rounding_offsets.py`: `test_replacement_with_equal_float32_values_changes_no_earlier_job`.
 
-**Limits.** The newest copy's errors still apply to jobs of an earlier algorithm version, to `assign` on some of a job's sites, and to the
-rerun of an `assign` whose sites had different offsets. That rerun fails on its digest if the replacement changed an offset.
+**Limits.** Such a replacement now has [its own digest](1001-holders-with-other-rounding-errors.md). Where it has not, the newest copy's errors
+still apply to `assign` on some of a job's sites, and to the rerun of an `assign` whose sites had different offsets.
+`test_replacement_with_equal_float32_values_changes_no_assign_on_one_site` is expected to fail for a difference below 1.

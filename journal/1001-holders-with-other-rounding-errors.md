@@ -1,15 +1,19 @@
-# Holders of one digest can have different constants (open)
+# Holders of one digest had different constants
 
 **Found by.** a review of the fix in [1000](1000-refused-constant-column.md)
 
-**Symptom.** A replica replaces a partition that has the date 20300132 by the same rows with 20300133. The site's own node still answers,
-and the centers have 20300132.
+**Symptom.** A replica replaced a partition that had the date 20300132 by the same rows with 20300133. The site's own node still answered,
+and the centers had 20300132.
 
-**Cause.** Both partitions have the same float32 rows, and so one digest. The catalog knows holders only by digest.
+**Cause.** Both partitions have the same float32 rows, and so had one digest. The catalog knows holders only by digest.
 
-**Attempt.** Recording the offsets with the job protects later jobs on its versions, but the first job must take them from a holder. A digest
-that covers the offsets was rejected: rows that a release has stored would no longer match the same file in a new ingest, so a repeated append
-would count twice. Offsets in the catalog's partitions would change its stored format, and were not built.
+**Fix.** Ingest records a checksum of the rounding errors' integer parts. If the site has had the name and the float32 rows with another
+checksum, the digest covers the checksum too. Stale holders, late retries and pinned versions then follow their usual rules. Covering it
+always was rejected: released rows and float32 copies would no longer match their files, so a repeated append would count twice.
 
 **Test.** `tests/interfaces/test_rounding_offsets.py`: `test_holder_that_missed_a_replacement_with_equal_float32_values_does_not_answer`,
-expected to fail.
+`test_late_retry_does_not_undo_a_replacement_with_equal_float32_values`.
+
+**Cost and limits.** The manifest has format 4. Contents still count as equal if their errors have equal integer parts, since text exports
+change the fractions; if either has no checksum, as with float32 input, `--allow-precision-loss` or an earlier format; or if the first
+ingests of both overlap at two holders.

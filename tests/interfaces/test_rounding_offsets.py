@@ -234,7 +234,6 @@ def test_assign_on_newest_rows_accepts_an_exact_fit_whose_sites_have_other_offse
         assert report["cluster_sizes"] == [1] * 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no partition digest covers the rounding errors")
 def test_holder_that_missed_a_replacement_with_equal_float32_values_does_not_answer():
     with coreset.LocalCluster(site_count=2, region_count=1, thread_count=2) as cluster:
         site, replica = cluster.site_names
@@ -243,3 +242,91 @@ def test_holder_that_missed_a_replacement_with_equal_float32_values_does_not_ans
         coreset.ingest_rows(make_frame(DATE + 2), partition="current", replace=True, **options)
         centers = finish_job(cluster, cluster.client.submit_job(3, allow_empty_sites=True)).centers
         assert set(centers[:, 2]) == {DATE + 2}
+
+
+def test_appends_that_differ_only_before_rounding_each_count_once():
+    with coreset.LocalCluster(site_count=2, region_count=1, thread_count=2) as cluster:
+        site, replica = cluster.site_names
+        for holder in ({"site": site}, {"site": replica, "replica_of": site}, {"site": site}):
+            for value in (DATE, DATE + 1, DATE + 2):
+                coreset.ingest_rows(make_frame(value) * [1000, 1000, 1], config_path=cluster.config_path, **holder)
+            report = finish_job(cluster, cluster.client.submit_job(3, allow_empty_sites=True)).report
+            assert report["point_count"] == 9000
+
+
+@pytest.mark.parametrize("dtypes", [(np.float32, np.float64), (np.float64, np.float32)])
+def test_float32_copy_of_an_append_counts_once(cluster, dtypes):
+    site = {"site": cluster.site_names[0], "config_path": cluster.config_path}
+    for dtype in dtypes:
+        assert coreset.ingest_rows(make_frame(DATE).to_numpy(dtype), **site)["row_count"] == 3000
+
+
+def test_late_retry_does_not_undo_a_replacement_with_equal_float32_values(cluster):
+    for value in (DATE, DATE + 1, DATE + 2, DATE + 2):
+        replace_rows(cluster, make_frame(value))
+    for value in (DATE, DATE + 1):
+        with pytest.raises(coreset.ConflictError, match="have since been replaced"):
+            replace_rows(cluster, make_frame(value))
+    replace_rows(cluster, make_frame(DATE), key="undo")
+    assert set(finish_job(cluster, cluster.client.submit_job(3)).centers[:, 2]) == {DATE}
+
+
+@pytest.mark.parametrize(
+    "step",
+    [1, pytest.param(0.25, marks=pytest.mark.xfail(strict=True, reason="no digest covers rounding errors below 1"))],
+)
+def test_replacement_with_equal_float32_values_changes_no_assign_on_one_site(step):
+    with coreset.LocalCluster(site_count=2, region_count=1, thread_count=2) as cluster:
+        replace_rows(cluster, make_frame(DATE + 1))
+        coreset.ingest_rows(make_frame(DATE + 1), site=cluster.site_names[1], config_path=cluster.config_path)
+        output = finish_job(cluster, cluster.client.submit_job(3))
+        replace_rows(cluster, make_frame(DATE + 1 + step))
+        job = cluster.client.assign_labels(output.report["job_id"], sites=cluster.site_names[:1])
+        expected_cost = compute_cost(make_frame(DATE + 1), output.centers)
+        assert finish_job(cluster, job).report["exact_cost"] == pytest.approx(expected_cost)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="ingest compares values only within a file")
+def test_cost_of_zero_is_refused_if_small_errors_merged_values_of_different_files(tmp_path):
+    for index, value in enumerate([1000.10001, 1000.10002]):
+        np.save(tmp_path / f"{index}.npy", np.c_[np.arange(300) % 2, np.full(300, value)])
+    with pytest.raises(coreset.InvalidArgumentError, match="float32 rounds"):
+        coreset.CoresetKMeans(4, thread_count=2).fit(tmp_path)
+
+
+@pytest.mark.parametrize("k", [8, 60])
+@pytest.mark.parametrize(
+    ("value", "later_value", "standardize"), [(SECONDS, SECONDS + 86400, False), (20301231, 20310101, True)]
+)
+def test_warm_start_keeps_its_ids_if_a_constant_column_changes_much(cluster, k, value, later_value, standardize):
+    replace_rows(cluster, make_frame(value))
+    first = finish_job(cluster, cluster.client.submit_job(k, standardize=standardize))
+    replace_rows(cluster, make_frame(later_value))
+    start = {"warm_start_job_id": first.report["job_id"]}
+    warm = finish_job(cluster, cluster.client.submit_job(k, standardize=standardize, **start))
+    reclustered = finish_job(cluster, cluster.client.recluster_job(warm.report["job_id"], k, **start))
+    for output in (warm, reclustered):
+        distances = np.square(output.centers[:, None, :2] - first.centers[:, :2]).sum(axis=2)
+        assert distances.argmin(axis=1).tolist() == list(range(k))
+    assert warm.report["drift"]["changed_row_share"] < 0.01
+
+
+@pytest.mark.parametrize("standardize", [False, True])
+def test_constant_column_is_corrected_beside_a_wide_column(cluster, standardize):
+    replace_rows(cluster, make_frame(DATE).assign(revenue=np.arange(3000) % 2 * 1e9))
+    output = finish_job(cluster, cluster.client.submit_job(6, standardize=standardize))
+    assert set(output.report["feature_mean"][2:3] if standardize else output.centers[:, 2]) == {DATE}
+
+
+def test_assign_checks_the_rounding_of_a_reclustered_exact_fit(cluster):
+    replace_rows(cluster, np.tile([[1000000.01], [1000000.1], [0]], (100, 1)))
+    job_id = finish_job(cluster, cluster.client.submit_job(3)).report["job_id"]
+    job_id = finish_job(cluster, cluster.client.recluster_job(job_id, 2)).report["job_id"]
+    with pytest.raises(coreset.InvalidArgumentError, match="cannot label accurately"):
+        finish_job(cluster, cluster.client.assign_labels(job_id))
+
+
+def test_exact_fit_of_prices_and_an_exact_fill_value_is_accepted(tmp_path):
+    np.save(tmp_path / "rows.npy", np.tile([[9.99], [19.99], [1e8]], (100, 1)))
+    assert coreset.CoresetKMeans(3, thread_count=2).fit(tmp_path / "rows.npy").cluster_sizes_.tolist() == [100] * 3
+    run_command("solve", points=tmp_path / "rows.npy", k=3, output=tmp_path / "centers.npy")
