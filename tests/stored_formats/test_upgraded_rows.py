@@ -105,6 +105,13 @@ def test_job_on_a_large_constant_has_its_source_value(cluster):
     assert set(cluster.client.fetch_centers(run_job(cluster, "constant", 3))[:, 1]) == {1800000033}
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="format 1 stores the same bytes for 9999999.4 and 9999999"
+)
+def test_job_on_a_rounded_fill_value_has_its_source_value(cluster):
+    assert cluster.client.fetch_centers(run_job(cluster, "fill-values", 10)).max() == 9999999.4
+
+
 def purge_partition(cluster, dataset, name):
     options = {"site": SITE, "dataset": dataset, "config_path": cluster.config_path}
     return coreset.drop_partitions(name, purge=True, **options)["affected_job_ids"]
