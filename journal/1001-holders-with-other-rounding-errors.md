@@ -17,3 +17,4 @@ always was rejected: released rows and float32 copies would no longer match thei
 **Cost and limits.** The manifest has format 4. Contents still count as equal if their errors have equal integer parts, since text exports
 change the fractions; if either has no checksum, as with float32 input, `--allow-precision-loss` or an earlier format; or if the first
 ingests of both overlap at two holders.
+After such a replacement, an ingest of the rows without a checksum counts as a late retry, and needs a new `--key`.
