@@ -5,6 +5,6 @@
 **Cause.** That fix limited the extensions of such names, and its list lacked common ones.
 
 **Fix.** The list has the other checksum, signature and office formats. Names that could hold rows, such as `notes.json`, stay refused,
-which the changelog now says.
+which the changelog now says. An independent test of the fix showed that this includes `sums-r-00000` and `shop.org`.
 
 **Test.** `InputListingTest.ChecksumsSignaturesAndOfficeDocumentsAreSkipped`.

@@ -4,6 +4,6 @@
 
 **Cause.** The check of the initial centers' columns assumed a frame, and formatted nested names differently from Arrow.
 
-**Fix.** A Series has no names to check, and nested names are formatted as Arrow does.
+**Fix.** A Series has names only if it has fields, and nested names are formatted as Arrow does.
 
 **Test.** `test_init_can_be_the_first_rows_of_a_series_or_of_a_frame_with_nested_column_names`.

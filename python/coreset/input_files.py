@@ -45,10 +45,15 @@ def check_is_not_masked(name: str, values: Any) -> None:
 
 def list_center_columns(centers: Any) -> list[str] | None:
     """Returns the column names of a table of centers. An array has none, and pandas' default names are positions."""
+    if not is_table(centers):
+        return None
+    import pyarrow as pa
+
     # Looked up on the type, since a frame's attributes include its columns.
     attribute = "column_names" if hasattr(type(centers), "column_names") else "columns"
-    if not is_table(centers) or not hasattr(type(centers), attribute):
-        return None
+    if not hasattr(type(centers), attribute):
+        value_type = pa.chunked_array(centers).type
+        return [field.name for field in value_type] if pa.types.is_struct(value_type) else None
     names = list(getattr(centers, attribute))
     if names == list(range(len(names))):
         return None

@@ -61,8 +61,8 @@ TEST_F(InputListingTest, DocumentWithALanguageOrMarkupExtensionIsSkipped) {
 
 TEST_F(InputListingTest, ChecksumsSignaturesAndOfficeDocumentsAreSkipped) {
   create_files({"checksums.sha512", "checksums.json", "file_checksums.txt", "data.md5sums", "SHA256SUMS.minisig",
-                "SUMS", "CKSUMS", "NOTES.doc", "notes.odt", "notes.json", "rows.npy"});
-  EXPECT_THAT(list_names(), ElementsAre("notes.json", "rows.npy"));
+                "sums-r-00000", "shop.org", "CKSUMS", "NOTES.doc", "notes.odt", "notes.json", "rows.npy"});
+  EXPECT_THAT(list_names(), ElementsAre("notes.json", "rows.npy", "shop.org", "sums-r-00000"));
 }
 
 TEST_F(InputListingTest, NoFileIsListedTwice) {

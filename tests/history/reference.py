@@ -60,10 +60,10 @@ class ReferenceCluster:
                 request["warm_start_job_id"] = self.job_ids[start_job_id]
         status = self._api.run_job(path, request)
         if job.kind == "cluster" and status["start_job_id"] != request.get("warm_start_job_id"):
-            # The history had deleted the earlier jobs of the chain. An `assign` job has the centers without a chain.
-            request["warm_start_job_id"] = self._api.run_job(f"/v1/jobs/{request['warm_start_job_id']}/assign", {})[
-                "job_id"
-            ]
+            # The history had deleted the earlier jobs of the chain. Here, a deleted `assign` job ends the chain.
+            deleted_job_id = self._api.run_job(f"/v1/jobs/{request['warm_start_job_id']}/assign", {})["job_id"]
+            request["warm_start_job_id"] = self._api.run_job(f"/v1/jobs/{deleted_job_id}/assign", {})["job_id"]
+            self._api.call("DELETE", f"/v1/jobs/{deleted_job_id}")
             status = self._api.run_job(path, request)
         if job.kind == "cluster" and status["state"] == "done" and status["result"]["reuse"]["row_count"]:
             status = self._api.run_job(f"/v1/jobs/{status['job_id']}/rerun", {})  # A rerun uses no cached rows.

@@ -57,3 +57,24 @@ def test_assign_at_one_site_ignores_a_mistaken_partition_that_it_dropped(fleet):
     coreset.drop_partitions("2-mistake", site=C, config_path=fleet.config_path)
     job = fleet.client.assign_labels(job_id, newest=True, sites=[C], site_timeout_seconds=20)
     assert fleet.finish_job(job)["point_count"] == 40
+
+
+def test_late_clustered_site_does_not_hide_a_dropped_partition_from_an_assign_at_one_site(fleet):
+    fleet.ingest_everywhere(10, partition="1")
+    job_id = fleet.run_job()["job_id"]
+    for day in (2, 3):
+        fleet.ingest_rows(C, make_rows(10 * day), partition=str(day))
+    coreset.drop_partitions("2", site=C, config_path=fleet.config_path)
+    job = fleet.client.assign_labels(job_id, sites=[C], first_partition="1", last_partition="3", site_timeout_seconds=1)
+    with pytest.raises(coreset.DeadlineExceededError, match="lacks partition=2"):
+        fleet.finish_job(job)
+
+
+def test_assign_on_all_sites_waits_for_a_clustered_partition_that_was_dropped(fleet):
+    fleet.ingest_everywhere(10, partition="1")
+    fleet.ingest_everywhere(30, partition="3")
+    fleet.ingest_rows(A, make_rows(20), partition="2")
+    job_id = fleet.run_job(first_partition="1", last_partition="3", excluded_sites=[B, C])["job_id"]
+    coreset.drop_partitions("2", site=A, config_path=fleet.config_path)
+    with pytest.raises(coreset.DeadlineExceededError, match="lacks partition=2"):
+        fleet.finish_job(fleet.client.assign_labels(job_id, newest=True, site_timeout_seconds=1))

@@ -145,12 +145,15 @@ def test_recluster_keeps_the_segment_ids_of_its_warm_start(fleet, rows):
     assert fleet.client.delete_job(first["job_id"]) == [second["job_id"]]
 
 
-def test_site_that_returns_after_an_exclusion_keeps_its_segments(fleet):
+@pytest.mark.parametrize("starts_from_assign_job", [False, True])
+def test_site_that_returns_after_an_exclusion_keeps_its_segments(fleet, starts_from_assign_job):
     for index, site in enumerate(Fleet.SITES):
         fleet.ingest_rows(site, make_rows(300, index) + 20 * index)
     first_id = job_id = fleet.run_job(9)["job_id"]
     for _ in range(2):
         job_id = fleet.run_job(9, excluded_sites=[C], warm_start_job_id=job_id)["job_id"]
+    if starts_from_assign_job:
+        job_id = fleet.finish_job(fleet.client.assign_labels(job_id))["job_id"]
     report = fleet.run_job(9, warm_start_job_id=job_id)
     assert report["start_job_id"] == first_id
     np.testing.assert_array_equal(fleet.client.fetch_centers(report["job_id"]), fleet.client.fetch_centers(first_id))

@@ -177,13 +177,18 @@ std::string choose_start_job(JobStore& store, const proto::JobRecord& record, co
       return std::ranges::contains(region.sites(), site);
     });
   };
+  std::string start_job_id = source.specification().job_id();
   for (proto::JobRecord job = source;
-       !job.is_deleted() && job.result().center_count() == source.result().center_count();
-       job = store.get_job(get_start_job_id(job))) {
-    if (std::ranges::none_of(job.specification().parameters().excluded_sites(), is_included)) {
-      return job.specification().job_id();
+       !job.is_deleted() && job.result().center_count() == source.result().center_count();) {
+    const proto::JobParameters parameters = job.specification().parameters();
+    if (parameters.kind() == proto::JOB_KIND_ASSIGN) {
+      job = store.get_job(parameters.source_job_id());  // It has the same centers.
+      continue;
     }
-    if (get_start_job_id(job).empty()) break;
+    if (std::ranges::none_of(parameters.excluded_sites(), is_included)) return start_job_id;
+    start_job_id = get_start_job_id(job);
+    if (start_job_id.empty()) break;
+    job = store.get_job(start_job_id);
   }
   return source.specification().job_id();
 }

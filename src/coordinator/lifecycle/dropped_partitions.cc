@@ -28,6 +28,10 @@ bool has_skipped(const proto::CatalogSite& site, const std::string& name) {
   return std::ranges::any_of(site.partitions(), is_earlier) || std::ranges::any_of(site.superseded(), is_earlier);
 }
 
+bool has_later_partition(const proto::CatalogSite& site, const std::string& name) {
+  return !site.partitions().empty() && site.partitions().rbegin()->name() > name;
+}
+
 }  // namespace
 
 std::vector<proto::BlockingNode> list_sites_with_dropped_partitions(const CatalogSnapshot& catalog,
@@ -36,17 +40,21 @@ std::vector<proto::BlockingNode> list_sites_with_dropped_partitions(const Catalo
   const proto::JobParameters& parameters = specification.parameters();
   const std::string& first = parameters.first_partition();
   if (first.empty()) return {};
-  const std::vector<const proto::CatalogSite*> sites = list_reference_sites(catalog, specification, source);
+  const std::vector<const proto::CatalogSite*> sites = list_reference_sites(catalog, specification, {});
+  const std::vector<const proto::CatalogSite*> reference_sites = list_reference_sites(catalog, specification, source);
   std::map<std::string_view, bool> required_names;
   const auto is_required = [&](const std::string& name) {
     const auto [entry, is_new] = required_names.try_emplace(name, true);
     if (is_new && name != first) {
-      entry->second = std::ranges::none_of(sites, [&](const auto* site) { return has_skipped(*site, name); });
+      // The job does not wait for a site that is not its own, so that one may only be late.
+      entry->second = std::ranges::none_of(reference_sites, [&](const auto* site) {
+        return has_skipped(*site, name) && (has_later_partition(*site, name) || std::ranges::contains(sites, site));
+      });
     }
     return entry->second;
   };
   std::vector<proto::BlockingNode> nodes;
-  for (const proto::CatalogSite* site : list_reference_sites(catalog, specification, {})) {
+  for (const proto::CatalogSite* site : sites) {
     if (site->partitions().empty() && parameters.allow_empty_sites()) continue;
     const auto dropped = std::ranges::find_if(site->superseded(), [&](const proto::Partition& partition) {
       const std::string& name = partition.name();

@@ -27,13 +27,13 @@ ClusteredRows load_clustered_rows(JobStore& store, const CatalogSnapshot& catalo
   for (const proto::Region& region : source.specification().regions()) clustered.sites.insert_range(region.sites());
   for (const std::string& site : record.explicitly_excluded_sites()) clustered.sites.erase(site);
 
-  // Only a job with first_partition waits for a dropped partition. One on all sites sees the drop itself.
+  // Only a job with first_partition waits for a dropped partition.
   const proto::JobParameters& source_parameters = source.specification().parameters();
   if (parameters.first_partition().empty() || source_parameters.dataset() != parameters.dataset()) return clustered;
   // With bounds, every site had the same named partitions, so one tells.
   const auto version = std::ranges::find_if(source.versions().versions(), [&](const proto::SiteVersion& other) {
     return other.partition_count() > 0 && (!other.first_partition().empty() || !other.last_partition().empty()) &&
-           clustered.sites.contains(other.site()) && std::ranges::contains(parameters.excluded_sites(), other.site());
+           clustered.sites.contains(other.site());
   });
   const proto::CatalogSite* site =
       version == source.versions().versions().end() ? nullptr : find_site(catalog, version->site());
