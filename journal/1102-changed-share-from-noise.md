@@ -6,6 +6,10 @@
 larger than the earlier clusters.
 
 **Fix.** The share is `null` if the noise of a column, in the earlier units, exceeds the earlier cost per column. The coreset does not hold the
-answer then, and `assign --compare-with` gives it exactly. Centers from a file have no cost to compare with.
+answer then, and `assign --compare-with` gives it exactly.
 
 **Test.** `test_changed_row_share_is_null_if_quantization_noise_decides_the_earlier_labels`.
+
+**Open.** Centers from a file have no cost to compare with, and an assign job's is that of other rows. An independent test of the fix got 0.43 to 0.63
+for a true 0.10. Comparing the noise with the distances between the earlier centers is untried.
+`test_changed_row_share_from_initial_centers_ignores_the_noise_of_new_outliers` is expected to fail.

@@ -10,3 +10,4 @@
 the rounded rows.
 
 **Test.** `tests/interfaces/test_rounding_offsets.py`: `test_assign_checks_the_rounding_of_a_reclustered_exact_fit`.
+`test_recluster_of_an_exact_fit_has_the_cost_of_the_original_rows` is expected to fail.

@@ -168,3 +168,18 @@ def test_repeated_recluster_request_finds_its_job_after_its_source_assign_job_wa
     for options in ({"seed": 5}, {"initial_centers": make_rows(2)}):
         with pytest.raises(coreset.ConflictError):
             site.client.recluster_job(assign_id, 2, idempotency_key="key", **options)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="initial centers have no cost to compare the noise with")
+def test_changed_row_share_from_initial_centers_ignores_the_noise_of_new_outliers(site):
+    random = np.random.default_rng(0)
+    means = random.normal(size=(3, 100))
+    rows = means[random.choice(3, 20_000, p=[0.9, 0.05, 0.05])] + 0.1 * random.normal(size=(20_000, 100))
+    rows[:300] += 1000 * random.normal(size=(300, 100))
+    ingest_rows(site, rows.astype(np.float32))
+    report = finish_job(site, site.client.submit_job(3, initial_centers=means))
+    before, after = (
+        np.square(rows[:, None] - centers).sum(axis=2).argmin(axis=1)
+        for centers in (means, site.client.fetch_centers(report["job_id"]))
+    )
+    assert report["drift"]["changed_row_share"] in (None, pytest.approx((before != after).mean(), abs=0.05))

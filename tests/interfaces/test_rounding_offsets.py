@@ -330,3 +330,12 @@ def test_exact_fit_of_prices_and_an_exact_fill_value_is_accepted(tmp_path):
     np.save(tmp_path / "rows.npy", np.tile([[9.99], [19.99], [1e8]], (100, 1)))
     assert coreset.CoresetKMeans(3, thread_count=2).fit(tmp_path / "rows.npy").cluster_sizes_.tolist() == [100] * 3
     run_command("solve", points=tmp_path / "rows.npy", k=3, output=tmp_path / "centers.npy")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a recluster job has no rounding errors to check")
+def test_recluster_of_an_exact_fit_has_the_cost_of_the_original_rows(cluster):
+    rows = np.tile([[1000000.01], [1000000.1], [0]], (100, 1))
+    replace_rows(cluster, rows)
+    job_id = finish_job(cluster, cluster.client.submit_job(3)).report["job_id"]
+    output = finish_job(cluster, cluster.client.recluster_job(job_id, 2))
+    assert output.report["estimated_cost"] == pytest.approx(compute_cost(rows, output.centers), rel=0.05)
