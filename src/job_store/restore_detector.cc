@@ -27,7 +27,7 @@ void insert_verified_holder(Transaction& transaction, const std::string& dataset
 class SqliteRestoreDetector final : public RestoreDetector {
  public:
   SqliteRestoreDetector(const Catalog& catalog, const std::filesystem::path& database_path)
-      : RestoreDetector(catalog.get_database(), create_sqlite_retirement_log(database_path)),
+      : RestoreDetector(catalog.get_database()),
         catalog_(catalog),
         path_(std::filesystem::absolute(database_path) += ".commits") {}
 
@@ -116,8 +116,7 @@ class SqliteRestoreDetector final : public RestoreDetector {
 
 class PostgresqlRestoreDetector final : public RestoreDetector {
  public:
-  explicit PostgresqlRestoreDetector(const FencedDatabase& database)
-      : RestoreDetector(database, create_postgresql_retirement_log(database)) {}
+  using RestoreDetector::RestoreDetector;
 
  private:
   struct Identities {

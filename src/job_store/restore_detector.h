@@ -10,7 +10,6 @@
 #include <utility>
 
 #include "job_store/catalog.h"
-#include "job_store/retirement_log.h"
 
 namespace coreset {
 
@@ -37,9 +36,7 @@ struct RestoreConfirmation {
 // Thread-safe. Errors are those of JobStore.
 class RestoreDetector {
  public:
-  explicit RestoreDetector(const FencedDatabase& database,
-                           std::unique_ptr<RetirementLog> retirement_log = std::make_unique<RetirementLog>())
-      : database_(database), retirement_log_(std::move(retirement_log)) {}
+  explicit RestoreDetector(const FencedDatabase& database) : database_(database) {}
   virtual ~RestoreDetector() = default;
 
   // Stays true, also across restarts, until confirm_catalog. Call it before a leader's first write to the catalog.
@@ -55,7 +52,6 @@ class RestoreDetector {
   void record_retirement(const std::string& dataset, const std::string& site);
   // Call it after each write to the catalog, before the write is acknowledged.
   virtual void record_commit() {}
-  [[nodiscard]] RetirementLog& get_retirement_log() { return *retirement_log_; }
 
  protected:
   // Both are called with mutex_ locked. The second makes the first return false.
@@ -70,7 +66,6 @@ class RestoreDetector {
  private:
   void mark_restored(std::string_view description) const;
 
-  std::unique_ptr<RetirementLog> retirement_log_;
   // The dataset and site of each record_retirement. Guarded by mutex_.
   std::set<std::pair<std::string, std::string>> retirements_;
 };

@@ -8,7 +8,7 @@ import pytest
 from fleet import make_rows
 from test_restore import RestorableDeployment
 
-from harness.product import run_command
+from harness.product import CommandError, run_command
 from history.postgresql import PostgresqlServer
 from polling import wait_until
 
@@ -49,6 +49,13 @@ def test_purge_succeeds_during_a_dump(tmp_path):
             assert json.loads(output)["affected_job_ids"].count(job_id) == 1
             client.delete_job(job_id)
         wait_for_dropped_table(server, job_id)
+
+
+def restore_dump(deployment, *options):
+    """Leaves the coordinator stopped."""
+    deployment.stop_node("main")
+    command = ["pg_restore", "--clean", "--if-exists", *options, "--dbname", deployment.server.url]
+    subprocess.run([*command, deployment.backup_path], check=True)
 
 
 def add_dump_padding(server):
@@ -112,3 +119,34 @@ def test_dump_succeeds_if_a_job_is_deleted_as_it_starts(tmp_path):
             client.delete_job(job_id)
             wait_for_dropped_table(server, job_id)
         dump.result()
+
+
+@pytest.mark.xfail(strict=True, raises=CommandError, reason="the dump locks the lost job's table")
+def test_purge_succeeds_during_a_dump_that_started_before_the_leader_of_a_restored_store(tmp_path):
+    with PostgresqlServer() as server, RestorableDeployment(tmp_path, server) as deployment:
+        deployment.start_nodes(make_rows(300))
+        deployment.ingest_rows("a", make_rows(30), partition="day")
+        deployment.back_up_job_store()
+        deployment.count_clustered_rows()
+        restore_dump(deployment)
+        add_dump_padding(server)
+        with subprocess.Popen(["pg_dump", server.url], stdout=subprocess.PIPE) as dump:
+            dump.stdout.read(1)
+            deployment.restart_nodes("main")
+            assert sum(version["row_count"] for version in deployment.create_client().list_versions()) == 330
+            run_command("drop-partition", "day", config=deployment.config_path, site="a", purge=True, retry_seconds=1)
+
+
+def test_store_in_the_schema_of_its_role_is_restored_after_a_job(tmp_path):
+    with PostgresqlServer() as server, RestorableDeployment(tmp_path, server) as deployment:
+        server.run_statement("CREATE SCHEMA service")
+        server.run_statement("ALTER ROLE CURRENT_USER SET search_path = service")
+        deployment.start_nodes(make_rows(300))
+        deployment.back_up_job_store()
+        deployment.count_clustered_rows()
+        restore_dump(deployment, "--schema=service")
+        deployment.restart_nodes("main")
+        client = deployment.create_client()
+        assert not client.list_jobs()
+        client.confirm_restore()
+        assert deployment.count_clustered_rows() == 300

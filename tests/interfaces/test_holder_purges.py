@@ -166,6 +166,7 @@ def test_purge_of_a_retirement_outlives_a_restore(site):
     assert count_rows_after_restore(site, disk_copy) == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the lost job store had the retirement")
 def test_retirement_that_reached_no_holder_outlives_a_restore(site):
     site.ingest_rows([A], 100, partition="1")
     site.back_up_job_store()

@@ -1,5 +1,7 @@
 """The evidence of a rollback survives unfinished pin steps, and reaches jobs from holders that the backup lacks."""
 
+import time
+
 import pytest
 from fleet import Fleet, make_rows
 from test_restore import RESTORE_MESSAGE, RestorableDeployment, expect_blocked_job
@@ -115,6 +117,30 @@ def test_silent_excluded_node_is_asked_again_in_a_region_without_selected_rows(f
     assert fleet.run_job(**options)["point_count"] == 100
     fleet.set_node_state(Fleet.A, "up")
     expect_blocked_job(fleet.client, f"{Fleet.A} has version=1 of site={Fleet.B}", **options)
+
+
+def test_optional_listing_does_not_require_the_relay_of_a_region_without_selected_rows(fleet, tmp_path):
+    fleet.ingest_rows(Fleet.C, make_rows(100))
+    fleet.back_up_job_store(tmp_path / "backup.sqlite")
+    fleet.restore_job_store(tmp_path / "backup.sqlite")
+    fleet.client.confirm_restore()
+    for node in (Fleet.A, "east-relay-0"):
+        fleet.set_node_state(node, "cut")
+        assert fleet.run_job(excluded_sites=[Fleet.A], allow_empty_sites=True)["point_count"] == 100
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an optional listing has the full progress timeout")
+def test_job_does_not_wait_for_the_progress_timeout_of_an_excluded_node(fleet, tmp_path):
+    progress_timeout_seconds = 10
+    fleet.ingest_everywhere(100)
+    fleet.back_up_job_store(tmp_path / "backup.sqlite")
+    fleet.restore_job_store(tmp_path / "backup.sqlite")
+    fleet.client.confirm_restore()
+    fleet.set_node_state(Fleet.A, "stalled")
+    start_time = time.monotonic()
+    fleet.run_job(excluded_sites=[Fleet.A])
+    # The timeout is a lower bound of the duration, so this fails under any load.
+    assert time.monotonic() - start_time < progress_timeout_seconds / 2
 
 
 class SingleRegionFleet(Fleet):
@@ -333,10 +359,7 @@ def test_returned_site_does_not_omit_a_replica_that_the_backup_lacks(three_site_
 
 
 @pytest.mark.parametrize("has_replica", [False, True])
-@pytest.mark.parametrize("has_retirement_log", [False, True])
-def test_site_that_was_added_and_removed_after_the_backup_blocks_no_job(
-    three_site_deployment, has_replica, has_retirement_log
-):
+def test_site_that_was_added_and_removed_after_the_backup_blocks_no_job(three_site_deployment, has_replica):
     deployment = three_site_deployment
     deployment.back_up_job_store()
     ingest_at_node(deployment, "c", 50)
@@ -348,8 +371,6 @@ def test_site_that_was_added_and_removed_after_the_backup_blocks_no_job(
         deployment.run_site_command("site-collect", node)
     deployment.stop_node("c")
     configure_sites(deployment, "ab")
-    if not has_retirement_log:
-        deployment.sqlite_path.with_name("jobs.sqlite.retirements").unlink()
     deployment.restore_job_store()
     client.confirm_restore()
     assert count_rows_unless_blocked(client) == 300

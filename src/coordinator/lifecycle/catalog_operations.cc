@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <utility>
 
 #include "coordinator/lifecycle/active_job.h"
 #include "coordinator/lifecycle/holder_check.h"
@@ -33,27 +34,38 @@ void try_erase_lost_jobs(JobStore& store) {
   try {
     store.erase_deleted_bytes();
   } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kUnavailable) throw;
+    // A coordinator must lead on a full store, so that jobs can be deleted.
+    if (error.get_code() != ErrorCode::kUnavailable && error.get_code() != ErrorCode::kResourceExhausted) throw;
     spdlog::warn("the blobs of the jobs that the restore removed remain until the next purge: {}", error.what());
   }
 }
 
-// Has no effect after a leader's first success.
-void try_complete_restore(JobStore& store, RetirementLog& retirement_log) {
-  try {
-    if (retirement_log.replay_retirements(store.get_catalog())) try_erase_lost_jobs(store);
-  } catch (const Error& error) {
-    // A coordinator must lead on a full store, so that jobs can be deleted.
-    if (error.get_code() != ErrorCode::kResourceExhausted) throw;
-    spdlog::warn("cannot yet repeat the retirements that the backup lacks: {}", error.what());
-  }
+// Whether a restore has lost `record`, and an operator has retired its site since that restore.
+bool is_lost_before_retirement(Catalog& catalog, RestoreDetector& detector, const std::string& dataset,
+                               const proto::SiteRecord& record) {
+  if (!record.is_acknowledged() || detector.is_restored()) return false;
+  const RestoreConfirmation confirmation = detector.load_confirmation(dataset);
+  return std::cmp_less(record.version().commit_unix_ms(), confirmation.epoch) &&
+         is_retirement_verified(catalog.get_snapshot(dataset), confirmation, record.version().site());
 }
 
 }  // namespace
 
 std::vector<std::string> JobLifecycle::record_version(const std::string& dataset, const proto::SiteRecord& record) {
   const std::string& site = record.version().site();
-  get_catalog().record_version(dataset, record);
+  try {
+    get_catalog().record_version(dataset, record);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kConflict ||
+        !is_lost_before_retirement(get_catalog(), *restore_detector_, dataset, record)) {
+      throw;
+    }
+    // The retirement covers these partitions, and the holder follows it only once its version is recorded.
+    proto::SiteRecord retired_record = record;
+    retired_record.clear_partitions();
+    retired_record.mutable_version()->set_row_count(0);
+    get_catalog().record_version(dataset, retired_record);
+  }
   if (record.is_acknowledged()) {
     restore_detector_->report_lost_write(
         record.version().commit_unix_ms(),
@@ -80,7 +92,7 @@ void JobLifecycle::record_followed_removals(const std::string& dataset, const pr
 void JobLifecycle::accept_version(const std::string& dataset, const proto::SiteRecord& record) {
   check_returned_rows_distinct(get_catalog(), dataset, record);
   const auto previous = get_catalog().find_site(dataset, record.version().site());
-  restore_detector_->get_retirement_log().accept_version(get_catalog(), dataset, record, runtime_.get_unix_time());
+  get_catalog().accept_version(dataset, record, runtime_.get_unix_time());
   spdlog::warn("an operator accepted version={} of dataset={} at site={} (holder={})", record.version().version(),
                dataset, record.version().site(), record.holder());
   enforce_revocations(dataset, record.version().site(), previous.get());
@@ -88,8 +100,7 @@ void JobLifecycle::accept_version(const std::string& dataset, const proto::SiteR
 
 std::vector<std::string> JobLifecycle::retire_site(const std::string& dataset, const std::string& site,
                                                    bool should_purge) {
-  restore_detector_->get_retirement_log().retire_site(get_catalog(), dataset, site, should_purge,
-                                                      runtime_.get_unix_time());
+  get_catalog().retire_site(dataset, site, should_purge, runtime_.get_unix_time());
   restore_detector_->record_retirement(dataset, site);
   spdlog::warn("an operator retired site={} from dataset={} (purge={})", site, dataset, should_purge);
   std::vector<std::string> job_ids = enforce_revocations(dataset, site);
@@ -100,7 +111,7 @@ std::vector<std::string> JobLifecycle::retire_site(const std::string& dataset, c
 bool JobLifecycle::is_restore_unconfirmed() {
   try {
     if (!restore_detector_->is_restored()) return false;
-    try_complete_restore(store_, restore_detector_->get_retirement_log());
+    if (needs_lost_job_erasure_.exchange(false)) try_erase_lost_jobs(store_);
     return true;
   } catch (const Error& error) {
     if (error.get_code() == ErrorCode::kFenced) stop();
@@ -113,7 +124,6 @@ bool JobLifecycle::has_been_restored(const std::string& dataset) {
 }
 
 void JobLifecycle::confirm_restore() {
-  if (is_restore_unconfirmed()) restore_detector_->get_retirement_log().replay_retirements(get_catalog());
   restore_detector_->confirm_catalog();
   try_erase_lost_jobs(store_);
 }

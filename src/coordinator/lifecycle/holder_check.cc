@@ -28,14 +28,6 @@ bool is_unrecorded(const proto::SiteVersion& reply, const proto::CatalogHolder& 
   return reply.store_id() == holder.version().store_id() || reply.commit_unix_ms() > holder.version().commit_unix_ms();
 }
 
-// Whether the site is retired, and no restore can have undone its return.
-bool is_retirement_verified(const CatalogSnapshot& catalog, const RestoreConfirmation& confirmation,
-                            const std::string& name) {
-  const proto::CatalogSite* site = find_site(catalog, name);
-  return site != nullptr && site->is_retired() &&
-         (confirmation.epoch == 0 || confirmation.verified_holders.contains({.site = name}));
-}
-
 // Adds to the result of locate_sites the retired sites whose return a restore may have undone.
 SiteRegions locate_probed_sites(const ClusterConfig& config, const CatalogSnapshot& catalog,
                                 const RestoreConfirmation& confirmation) {
@@ -162,6 +154,13 @@ proto::VersionList select_relevant_replies(const ClusterConfig& config, const Ca
     return !is_holder_relevant(nodes, sites, catalog, parameters, confirmation, get_holder_key(reply));
   });
   return pinned;
+}
+
+bool is_retirement_verified(const CatalogSnapshot& catalog, const RestoreConfirmation& confirmation,
+                            const std::string& name) {
+  const proto::CatalogSite* site = find_site(catalog, name);
+  return site != nullptr && site->is_retired() &&
+         (confirmation.epoch == 0 || confirmation.verified_holders.contains({.site = name}));
 }
 
 bool is_holder_verified(const CatalogSnapshot& catalog, const RestoreConfirmation& confirmation, const HolderKey& key) {

@@ -41,6 +41,10 @@ void erase_empty_removed_sites(const ClusterConfig& config, const CatalogSnapsho
 [[nodiscard]] bool is_holder_verified(const CatalogSnapshot& catalog, const RestoreConfirmation& confirmation,
                                       const HolderKey& key);
 
+// Whether the site is retired, and no confirmed restore can have lost its return.
+[[nodiscard]] bool is_retirement_verified(const CatalogSnapshot& catalog, const RestoreConfirmation& confirmation,
+                                          const std::string& name);
+
 // Returns what the replies in `pinned` add to the sets of `confirmation`.
 [[nodiscard]] RestoreConfirmation verify_holders(const CatalogSnapshot& catalog,
                                                  const RestoreConfirmation& confirmation,

@@ -189,6 +189,7 @@ class JobLifecycle {
   std::atomic<bool> is_stopped_ = false;
   std::atomic<bool> needs_reload_ = true;
   std::atomic<bool> needs_purge_ = true;
+  std::atomic<bool> needs_lost_job_erasure_ = true;
 
   // Held during a deletion, which reads every record. Taken before write_mutex_.
   std::mutex deletion_mutex_;

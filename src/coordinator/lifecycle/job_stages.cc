@@ -130,10 +130,6 @@ void JobLifecycle::run_stage(ActiveJob& job, const proto::JobRecord& record) {
     job.context.retry_operation([&] {
       const CatalogSnapshot catalog = get_catalog().get_snapshot(record.specification().parameters().dataset());
       check_sites_unmoved(record, locate_sites(config_, catalog));
-      // A crash or a restore can separate a revocation from the refusal of its jobs.
-      for (const proto::SiteVersion& version : record.versions().versions()) {
-        if (const proto::CatalogSite* site = find_site(catalog, version.site())) check_not_revoked(*site, version);
-      }
     });
     if (record.state() == proto::JOB_STATE_PINNING) {
       pin_job(job, record);

@@ -45,7 +45,8 @@ void check_returned_rows_distinct(Catalog& catalog, const std::string& dataset, 
       throw Error(ErrorCode::kConflict,
                   "cannot return site={} to dataset={}: another of its holders still has rows that are also in "
                   "partition={} of site={}; first run `coreset site-collect` at that holder to return the site without "
-                  "them, or `coreset site-accept` there to count them at both sites",
+                  "them, or `coreset site-accept` there to count them at both sites; if the job store was restored and "
+                  "that holder has collected them since the backup, `coreset site-accept` there records that",
                   name, dataset, partition.name(), site_name);
     }
   }

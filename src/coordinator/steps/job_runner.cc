@@ -161,11 +161,11 @@ proto::VersionList JobRunner::pin_versions(const proto::VersionList& versions, c
   for (const proto::Region& region : queried_regions) {
     proto::PinRequest pin = make_pin_request(region, versions, queries);
     pin.set_dataset(specification.parameters().dataset());
-    if (pin.required().empty() && std::ranges::none_of(pin.probes(), &proto::HolderProbe::is_replica_listing) &&
-        std::ranges::none_of(pin.probes(), &proto::HolderProbe::is_required))
-      continue;
+    const bool is_required =
+        !pin.required().empty() || std::ranges::any_of(pin.probes(), &proto::HolderProbe::is_required);
+    if (!is_required && std::ranges::none_of(pin.probes(), &proto::HolderProbe::is_replica_listing)) continue;
     *requests.emplace_back().mutable_pin() = std::move(pin);
-    regions.push_back(std::make_unique<RegionClient>(operation, region));
+    regions.push_back(std::make_unique<RegionClient>(operation, region, is_required));
   }
 
   operation.progress.start_step("pin");
