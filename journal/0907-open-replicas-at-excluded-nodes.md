@@ -11,7 +11,7 @@ node, so such a node gets one attempt per job until it has answered. The relay m
 **Tests.** `test_replica_at_the_node_of_an_excluded_or_retired_site_is_not_omitted` and
 `test_excluded_node_that_fails_its_listing_is_asked_again`.
 
-**Cost.** A change of the protocol. After a restore, such a node that is silent delays each job by a call's timeout.
+**Cost.** A change of the protocol. After a restore, such a node that is silent [delays each job](1164-open-silent-excluded-node-delays-jobs.md) by a call's timeout.
 
 **Open.** While that node stays down, jobs omit the replica: only its disk knows of it. The one alternative is to require the
 node, which `test_lost_site_that_is_retired_after_the_restore_blocks_no_job` forbids. One case of the second test is expected to fail.

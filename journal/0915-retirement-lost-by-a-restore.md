@@ -12,4 +12,4 @@ the catalog. They are purged again, unless a later command stored them.
 
 **Cost.** One field in a holder's record.
 
-The retirement itself is kept by a [later fix](1040-restore-undid-a-retirement.md).
+The retirement itself is [still lost](1040-restore-undid-a-retirement.md).

@@ -9,5 +9,4 @@
 **Test.** `test_purge_succeeds_during_a_dump_after_a_restore_has_removed_a_job`. It now waits for the leader before the dump;
 its unconfirmed case could fail only because no coordinator led yet.
 
-**Limit.** If the dump started before the leader, a purge fails until it ends. It cannot succeed earlier: the tables may hold
-purged rows, and there is no job to list as affected.
+**Limit.** A dump that [started before the leader](1165-open-dump-before-the-leader.md) still fails a purge.

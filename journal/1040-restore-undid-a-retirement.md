@@ -1,18 +1,13 @@
-# A restore undid later retirements
+# Open: a restore undoes later retirements
 
-**Found by** an independent test of the operator's tools. If no holder had followed the retirement, its rows were in jobs
+**Found by** an independent test of the operator's tools. If no holder had followed the retirement, its rows are in jobs
 again, even purged ones.
 
-**Cause.** Every other change of the catalog is on a holder's disk. A retirement needs no holder, and was only in the job store.
+**Cause.** Every other change of the catalog is on a holder's disk. A retirement needs no holder, and is only in the job store.
 
-**Fix.** It is also stored where the restore steps leave it: in `FILE.retirements`, or in a PostgreSQL table of its own, which
-no earlier dump has. The site's return removes it. A leader repeats the entries that a restored store lacks before it serves. The
-result equals a backup that has the site as retired, so an outdated entry [deletes no rows](0640-restored-retirement.md) of a
-returned site. A job checks its revocations at each stage, since the backup may have it as unfinished.
+**Attempt, undone.** Each retirement was also stored where a restore leaves it, in a file or a table of its own, and the next leader
+repeated it. An independent test of that fix showed that it [erased acknowledged rows](1161-outdated-retirement-log.md), which is worse.
+It also lost the purge of a site that had returned on a new disk, and did not survive the loss of the volume.
 
-**Tests.** `tests/interfaces/test_restored_retirements.py` and `test_retirement_that_reached_no_holder_outlives_a_restore`.
-
-**Cost.** A new stored format. On PostgreSQL, one small table per retirement and dataset stays. Acceptances run in turn.
-
-**Open.** A restore to a new volume or database lacks the entries. If no holder had followed, every file then equals that of a cluster
-without the retirement. `test_site_stays_retired_after_the_loss_of_the_job_stores_volume` is expected to fail.
+**Tests.** Expected to fail: `test_site_stays_retired`, `test_retirement_that_reached_no_holder_outlives_a_restore` and
+`test_purged_rows_of_a_site_that_returned_on_a_new_disk_stay_purged`, whose other case follows the manual's restore steps.

@@ -7,7 +7,6 @@ dead node, by name, until `site-retire` is repeated or the node is removed.
 
 **Why it is open.** Storing that fact was rejected from the code. A backup from before the confirmation would have it too, and
 the store already counts as restored, so nothing tells a restore of that backup from a change of leader. Jobs would then silently omit a site
-that had returned, which is worse than waiting. The [retirement log](1040-restore-undid-a-retirement.md) does not help: a dump
-or a copy of the directory brings its entries back.
+that had returned, which is worse than waiting.
 
 **Test.** `test_repeated_retirement_outlives_a_change_of_leader_before_the_confirmation` is expected to fail.
