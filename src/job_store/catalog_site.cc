@@ -741,6 +741,7 @@ proto::SiteRetention describe_partitions(const proto::CatalogSite& site, std::ui
   for (const proto::Removal& removal : site.removals()) {
     const bool is_unnamed = removal.partition().empty() || removal.partition().starts_with(kUnnamedPrefix);
     if (is_unnamed && !removal.holder().empty()) *retention.add_unnamed_removals() = removal;
+    if (!is_unnamed) *retention.add_named_removals() = removal;
   }
   retention.set_is_retired(site.is_retired());
   retention.set_lacks_schema(lacks_schema(site));

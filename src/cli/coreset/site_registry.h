@@ -17,9 +17,11 @@ class SiteRegistry : public VersionRegistry {
   // An empty `holder` is the node with the site's name.
   SiteRegistry(ApiClient& client, const std::string& dataset, const std::string& site, const std::string& holder = {})
       : client_(client),
+        holder_(holder.empty() ? site : holder),
         target_(fmt::format("/v1/datasets/{}/sites/{}/holders/{}", encode_url_component(dataset),
-                            encode_url_component(site), encode_url_component(holder.empty() ? site : holder))) {}
+                            encode_url_component(site), encode_url_component(holder_))) {}
 
+  [[nodiscard]] std::string get_holder() const override { return holder_; }
   std::optional<proto::SiteVersion> get_recorded_version() override {
     const auto list = parse_message<proto::VersionList>(client_.send_bytes("GET", target_ + "/version"));
     return list.versions().empty() ? std::nullopt : std::optional(list.versions(0));
@@ -40,6 +42,7 @@ class SiteRegistry : public VersionRegistry {
 
  private:
   ApiClient& client_;
+  std::string holder_;
   std::string target_;
 };
 

@@ -23,6 +23,7 @@ class LifecycleRegistry final : public VersionRegistry {
         site_(std::move(site)),
         holder_(std::move(holder)) {}
 
+  [[nodiscard]] std::string get_holder() const override { return holder_; }
   std::optional<proto::SiteVersion> get_recorded_version() override {
     std::optional<proto::SiteVersion> version;
     call_leader_(

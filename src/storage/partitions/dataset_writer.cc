@@ -130,6 +130,15 @@ std::set<PartitionKey> list_removed_partitions(const proto::SiteRetention& catal
   return keys;
 }
 
+// Whether `removal` covers the name of the new `entry`, or that of a removed partition of which it appends a copy.
+bool is_undone_by(const proto::SiteRetention& catalog, const proto::Removal& removal,
+                  const proto::PartitionEntry& entry) {
+  if (removal.partition().empty() || removal.partition() == entry.name()) return true;
+  const auto removed = std::ranges::equal_range(catalog.superseded(), removal.partition(), {}, &proto::Partition::name);
+  return entry.name().starts_with(kUnnamedPrefix) &&
+         std::ranges::contains(removed, entry.digest(), &proto::Partition::digest);
+}
+
 }  // namespace
 
 VersionDraft::VersionDraft(proto::Manifest parent, bool follows_catalog)
@@ -185,8 +194,7 @@ void VersionDraft::purge_partitions(const PartitionFilter& should_purge) {
   }
 }
 
-DatasetWriter::DatasetWriter(const StoreContext& context, std::unique_ptr<FileLock> writer_lock,
-                             VersionRegistry& registry)
+DatasetWriter::DatasetWriter(const StoreContext& context, WriterLock writer_lock, VersionRegistry& registry)
     : context_(context),
       writer_lock_(std::move(writer_lock)),
       registry_(registry),
@@ -468,6 +476,37 @@ void DatasetWriter::write_manifest(proto::Manifest manifest, std::span<const std
   }
 }
 
+void DatasetWriter::check_later_commands(const proto::Manifest& manifest, const CommandIntent& intent,
+                                         const PartitionList& new_partitions) const {
+  if (!writer_lock_.initial_catalog) return;
+  const proto::SiteRetention& initial_catalog = *writer_lock_.initial_catalog;
+  const auto check_order = [&](std::uint64_t order, std::string_view name) {
+    if (order < initial_catalog.order()) return;
+    throw Error(ErrorCode::kConflict,
+                "a command that started later at another holder changed partition={} while this one waited for the "
+                "lock on dataset={:?}; nothing was changed. Check `coreset partitions` before repeating this command",
+                name, context_.dataset);
+  };
+  const std::set<PartitionKey> current_keys = collect_partition_keys(catalog_.current());
+  const std::string holder = registry_.get_holder();
+  for (const proto::PartitionEntry* entry : new_partitions) {
+    if (current_keys.contains(make_partition_key(*entry))) continue;
+    for (const auto* removals : {&catalog_.named_removals(), &catalog_.unnamed_removals()}) {
+      for (const proto::Removal& removal : *removals) {
+        if (removal.holder() != holder && is_undone_by(catalog_, removal, *entry))
+          check_order(removal.order(), entry->name());
+      }
+    }
+  }
+  // A copy raises the order of contents that the site or this holder already had, but counts as earlier.
+  std::set<PartitionKey> removed_keys = list_removed_partitions(catalog_, manifest, intent);
+  for (const proto::Partition& partition : initial_catalog.current()) removed_keys.erase(make_partition_key(partition));
+  for (const auto* entry : list_current_partitions(manifest_)) removed_keys.erase(make_partition_key(*entry));
+  for (const proto::Partition& partition : catalog_.current()) {
+    if (removed_keys.contains(make_partition_key(partition))) check_order(partition.order(), partition.name());
+  }
+}
+
 void DatasetWriter::renew_overtaken_order(const proto::Manifest& manifest, const CommandIntent& intent) {
   const std::set<PartitionKey> removed_keys = list_removed_partitions(catalog_, manifest, intent);
   if (removed_keys.empty()) return;
@@ -488,6 +527,7 @@ void DatasetWriter::commit_version(VersionDraft draft, const CommandIntent& inte
   // After an acceptance, the catalog takes only the version that directly follows the recorded one.
   try_record_interrupted_version();
   proto::Manifest& manifest = draft.get_manifest();
+  check_later_commands(manifest, intent, new_partitions);
   sync_partitions(new_partitions);
   renew_overtaken_order(manifest, intent);
   complete_manifest(manifest);

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <set>
 #include <span>
 #include <stop_token>
@@ -60,11 +61,17 @@ struct CommandIntent {
   std::uint64_t repeated_version = 0;
 };
 
+struct WriterLock {
+  std::unique_ptr<FileLock> file_lock;
+  // The site when the command began to wait for `file_lock`. Empty if it did not wait.
+  std::optional<proto::SiteRetention> initial_catalog;
+};
+
 // Changes one dataset, and holds its writer lock. Not thread-safe.
 class DatasetWriter {
  public:
   // The references must outlive the writer. Throws kDataLoss if the manifest is damaged or another site's.
-  DatasetWriter(const StoreContext& context, std::unique_ptr<FileLock> writer_lock, VersionRegistry& registry);
+  DatasetWriter(const StoreContext& context, WriterLock writer_lock, VersionRegistry& registry);
 
   [[nodiscard]] const StoreContext& get_context() const { return context_; }
   [[nodiscard]] const proto::Manifest& get_manifest() const { return manifest_; }
@@ -121,6 +128,10 @@ class DatasetWriter {
   [[nodiscard]] PartitionFilter make_stale_content_filter() const;
   // Whether `entry` is unrecorded, and its name has a purge of a later or unknown order.
   [[nodiscard]] bool is_interrupted_before_purge(const proto::PartitionEntry& entry) const;
+  // A command takes its order only with the lock, because a manifest's orders ascend. Throws kConflict if `manifest`
+  // would thus undo a command that another holder started during the wait for the lock.
+  void check_later_commands(const proto::Manifest& manifest, const CommandIntent& intent,
+                            const PartitionList& new_partitions) const;
   // Takes a new order if another holder has since copied contents that the command removes, and so raised their order.
   // Throws kConflict if the site's partitions have changed too.
   void renew_overtaken_order(const proto::Manifest& manifest, const CommandIntent& intent);
@@ -136,7 +147,7 @@ class DatasetWriter {
   void mark_acknowledged();
 
   const StoreContext& context_;
-  std::unique_ptr<FileLock> writer_lock_;
+  WriterLock writer_lock_;
   VersionRegistry& registry_;
   proto::Manifest manifest_;
   bool is_manifest_durable_ = false;

@@ -71,12 +71,17 @@ std::uint64_t resolve_selection(const StoreContext& context, const proto::Manife
               std::chrono::duration<double>(context.options.retention) / std::chrono::days(1));
 }
 
-std::unique_ptr<FileLock> wait_for_writer_lock(const StoreContext& context, const std::stop_token& stop_token) {
+WriterLock wait_for_writer_lock(const StoreContext& context, VersionRegistry& registry,
+                                const std::stop_token& stop_token) {
   const DatasetDirectory& directory = context.directory;
   directory.create_if_new();
-  for (bool is_first_attempt = true; !stop_token.stop_requested(); is_first_attempt = false) {
-    if (std::unique_ptr<FileLock> lock = directory.try_lock_writer()) return lock;
-    if (is_first_attempt) spdlog::info("waiting for another ingest or collection in {}", directory.get_path().string());
+  for (WriterLock lock; !stop_token.stop_requested();) {
+    lock.file_lock = directory.try_lock_writer();
+    if (lock.file_lock) return lock;
+    if (!lock.initial_catalog) {
+      lock.initial_catalog = registry.get_retention();
+      spdlog::info("waiting for another ingest or collection in {}", directory.get_path().string());
+    }
     context.runtime.sleep_for(kLockPollInterval, stop_token);
   }
   throw Error(ErrorCode::kCancelled, "the wait for the lock on {} was cancelled", directory.get_path().string());
@@ -86,7 +91,7 @@ std::unique_ptr<FileLock> wait_for_writer_lock(const StoreContext& context, cons
 bool try_collect_dataset(const StoreContext& context, VersionRegistry& registry, CollectionReport& report) {
   std::unique_ptr<FileLock> lock = context.directory.try_lock_writer();
   if (!lock) return false;
-  DatasetWriter writer(context, std::move(lock), registry);
+  DatasetWriter writer(context, {.file_lock = std::move(lock)}, registry);
   writer.synchronize_with_catalog();
   writer.collect_garbage(report);
   return true;
@@ -272,7 +277,7 @@ LabelDirectory SegmentStore::locate_labels() const {
 IngestReport SegmentStore::ingest_rows(const IngestRequest& request, VersionRegistry& registry) {
   validate_ingest_request(request);
   const StoreContext context = locate_dataset(request.options.dataset);
-  DatasetWriter writer(context, wait_for_writer_lock(context, request.options.stop_token), registry);
+  DatasetWriter writer(context, wait_for_writer_lock(context, registry, request.options.stop_token), registry);
   writer.synchronize_with_catalog();
   return run_ingest(request, writer);
 }
@@ -281,7 +286,7 @@ CommitReport SegmentStore::drop_partitions(const std::string& dataset, const std
                                            bool should_purge, VersionRegistry& registry,
                                            const std::stop_token& stop_token) {
   const StoreContext context = locate_dataset(dataset);
-  DatasetWriter writer(context, wait_for_writer_lock(context, stop_token), registry);
+  DatasetWriter writer(context, wait_for_writer_lock(context, registry, stop_token), registry);
   writer.synchronize_with_catalog();
   const proto::SiteRetention retention = registry.get_retention();
   for (const std::string& name : names) {
@@ -311,7 +316,7 @@ CommitReport SegmentStore::drop_partitions(const std::string& dataset, const std
 
 proto::SiteVersion SegmentStore::accept_state(const std::string& dataset, VersionRegistry& registry) {
   const StoreContext context = locate_dataset(dataset);
-  return DatasetWriter(context, wait_for_writer_lock(context, {}), registry).accept_state();
+  return DatasetWriter(context, wait_for_writer_lock(context, registry, {}), registry).accept_state();
 }
 
 void SegmentStore::collect_dataset(const std::string& dataset, VersionRegistry& registry) {

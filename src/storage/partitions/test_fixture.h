@@ -184,6 +184,7 @@ class MockRegistry final : public VersionRegistry {
  public:
   explicit MockRegistry(MockCatalog& catalog) : catalog_(catalog) {}
 
+  [[nodiscard]] std::string get_holder() const override { return "holder"; }
   std::optional<proto::SiteVersion> get_recorded_version() override { return catalog_.recorded; }
   void reserve_version(const proto::SiteRecord& record) override {
     catalog_.reserved = record;

@@ -15,6 +15,7 @@ class VersionRegistry {
  public:
   virtual ~VersionRegistry() = default;
 
+  [[nodiscard]] virtual std::string get_holder() const = 0;
   // Returns the version that this holder last reported.
   [[nodiscard]] virtual std::optional<proto::SiteVersion> get_recorded_version() = 0;
   // Throws if the catalog would refuse `record`. Called just before its version is committed.
