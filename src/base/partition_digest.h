@@ -1,6 +1,7 @@
 // How the job store and the sites name a list of partitions (docs/data-versions.md).
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -43,6 +44,13 @@ std::string compute_partition_list_digest(Partitions&& partitions) {
     bytes += partition.digest();
   }
   return compute_digest(bytes);
+}
+
+// Whether any holder has used the key. `site` is a proto::CatalogSite or SiteRetention with the partitions `current`.
+bool is_key_used(const auto& site, const auto& current, std::uint64_t key_checksum) {
+  const auto has_key = [&](const auto& entry) { return entry.key_checksum() == key_checksum; };
+  return key_checksum != 0 && (std::ranges::any_of(site.keys(), has_key) || std::ranges::any_of(current, has_key) ||
+                               std::ranges::any_of(site.superseded(), has_key));
 }
 
 // Both take a proto::DatasetSchema.

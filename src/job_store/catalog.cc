@@ -433,6 +433,7 @@ void Catalog::reserve_version(const std::string& dataset, const proto::SiteRecor
           }
         }
       }
+      check_key_not_reused(site, record, result);
       check_column_names_applied(site, record, result);
       return result;
     });

@@ -588,6 +588,10 @@ proto::CatalogSite accept_record(const proto::CatalogSite& site, const proto::Si
     erase_elements(*result.mutable_superseded(), [&](const proto::Partition& superseded) {
       return superseded.name().empty() || superseded.name() == entry.first;
     });
+    // An append's rows may be superseded under another name too. Its key covers no other partition.
+    erase_elements(*result.mutable_keys(), [&](const proto::IngestKey& key) {
+      return entry.first.starts_with(kUnnamedPrefix) && key.key_checksum() == entry.second.key_checksum();
+    });
     return true;
   });
   purge_unlisted_partitions(result, record, load_history);
@@ -716,6 +720,7 @@ proto::SiteRetention describe_partitions(const proto::CatalogSite& site, std::ui
   *retention.mutable_purged() = site.purged();
   for (const proto::Partition& partition : site.partitions()) (*retention.add_current() = partition).clear_files();
   *retention.mutable_superseded() = site.superseded();
+  *retention.mutable_keys() = site.keys();
   std::set<std::string> former_names;
   for (const proto::Partition& partition : site.superseded()) former_names.insert(partition.name());
   for (const proto::Revocation& revocation : site.revocations()) former_names.insert(revocation.partition());

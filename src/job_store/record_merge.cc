@@ -70,8 +70,10 @@ bool is_repeated_elsewhere(const proto::CatalogHolder& holder, const proto::Site
   });
 }
 
-bool contains_key(const auto& partitions, std::uint64_t key_checksum) {
-  return std::ranges::contains(partitions, key_checksum, &proto::Partition::key_checksum);
+bool contains_key(const proto::CatalogSite& site, const proto::IngestKey& key) {
+  return std::ranges::any_of(site.keys(), [&](const proto::IngestKey& other) {
+    return other.key_checksum() == key.key_checksum() && other.input_checksum() == key.input_checksum();
+  });
 }
 
 // Whether a command with `key_checksum` repeats the earlier one that stored the superseded `name` and `digest`.
@@ -79,8 +81,7 @@ bool is_repetition(const proto::CatalogSite& site, const std::string& name, cons
                    std::uint64_t key_checksum) {
   return std::ranges::contains(std::ranges::equal_range(site.superseded(), name, {}, &proto::Partition::name), digest,
                                &proto::Partition::digest) &&
-         (key_checksum == 0 || contains_key(site.partitions(), key_checksum) ||
-          contains_key(site.superseded(), key_checksum));
+         (key_checksum == 0 || is_key_used(site, site.partitions(), key_checksum));
 }
 
 // A holder refuses a repetition that would change the site as it was when the command started. One that would change it
@@ -201,6 +202,18 @@ void store_removal(proto::CatalogSite& site, const proto::Removal& removal) {
   }
 }
 
+void check_key_not_reused(const proto::CatalogSite& site, const proto::SiteRecord& record,
+                          const proto::CatalogSite& result) {
+  const auto key = std::ranges::find(record.keys(), record.order(), &proto::IngestKey::order);
+  if (key == record.keys().end() || contains_key(site, *key) ||
+      !std::ranges::contains(site.keys(), key->key_checksum(), &proto::IngestKey::key_checksum) ||
+      compute_partition_list_digest(result.partitions()) == compute_partition_list_digest(site.partitions())) {
+    return;
+  }
+  throw Error(ErrorCode::kConflict,
+              "an earlier ingest at this site used the same --key with other rows; use a new key");
+}
+
 PartitionMap merge_record(proto::CatalogSite& site, const proto::SiteRecord& record) {
   const proto::CatalogHolder* found = find_holder(site, record.holder());
   const proto::CatalogHolder& holder = found != nullptr ? *found : proto::CatalogHolder::default_instance();
@@ -246,13 +259,9 @@ PartitionMap merge_record(proto::CatalogSite& site, const proto::SiteRecord& rec
     const auto current = partitions.find(partition.name());
     if (current == partitions.end() || current->second.digest() != partition.digest()) add_superseded(site, partition);
   }
-  for (const std::uint64_t key_checksum : record.key_checksums()) {
-    if (contains_key(partitions | std::views::values, key_checksum) || contains_key(site.superseded(), key_checksum)) {
-      continue;
-    }
-    proto::Partition used_key;
-    used_key.set_key_checksum(key_checksum);
-    add_superseded(site, used_key);
+  for (proto::IngestKey key : record.keys()) {
+    key.clear_order();
+    if (!contains_key(site, key)) *site.add_keys() = std::move(key);
   }
   site.set_order(std::max(site.order(), record.order()));
   return partitions;

@@ -38,4 +38,9 @@ void store_removal(proto::CatalogSite& site, const proto::Removal& removal);
 // kConflict if an append that was acknowledged has the name of another.
 [[nodiscard]] PartitionMap merge_record(proto::CatalogSite& site, const proto::SiteRecord& record);
 
+// Throws kConflict if the key of the record's newest version was used only for other inputs, and `result`, from
+// apply_record, has other partitions than `site`. A copy may thus have any key.
+void check_key_not_reused(const proto::CatalogSite& site, const proto::SiteRecord& record,
+                          const proto::CatalogSite& result);
+
 }  // namespace coreset

@@ -79,8 +79,48 @@ def test_late_copy_of_a_keyed_ingest_of_unchanged_rows_undoes_no_purge(site):
     assert site.list_partitions() == {}
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the catalog stores no input digest for a key")
 def test_key_of_a_named_partition_is_refused_for_other_rows_at_another_holder(site):
     site.ingest_rows([A], 100, partition="1", key="night-1")
     with pytest.raises(coreset.ConflictError, match="with other rows"):
         site.ingest_rows([B], 20, partition="2", key="night-1")
+
+
+def test_used_key_copies_a_part_of_its_input_but_removes_nothing(site):
+    for day, row_count in ((1, 100), (2, 20)):
+        directory = write_day(site.directory / "input", day, row_count)
+    site.ingest_rows([A], directory, key="night-1")
+    with pytest.raises(coreset.ConflictError, match="with other rows"):
+        site.ingest_rows([B], 20, partition="2", key="night-1", replace=True)
+    site.ingest_rows([B], 20, partition="2", key="night-1")
+    assert site.list_partitions() == {"1": (100, [A]), "2": (20, [A, B])}
+
+
+@pytest.mark.parametrize("is_key_of_lost_partition", [False, True])
+def test_key_stays_used_after_an_accepted_loss(site, is_key_of_lost_partition):
+    directory = write_day(site.directory / "input", 1, 100)
+    site.ingest_rows([A, B], directory, key="night-1")
+    if is_key_of_lost_partition:
+        write_day(directory, 2, 20)
+    else:
+        site.ingest_rows([A], 20, partition="2")
+    site.ingest_rows([A], directory, key="night-2")
+    site.ingest_rows([B], 3, partition="1", key="night-3")
+    site.fleet.replace_disk(A)
+    site.accept_disk(A)
+    with pytest.raises(coreset.ConflictError, match="replaced or dropped"):
+        site.ingest_rows([B], directory, key="night-2", replace=True)
+    assert site.list_partitions() == {"1": (3, [B])}
+
+
+@pytest.mark.parametrize("options", [{}, {"partition": "1"}, {"partition": "1", "replace": True}])
+def test_lost_ingest_of_earlier_rows_can_be_repeated_with_its_key(site, options):
+    site.ingest_rows([A], 100, key="night-1", **options)
+    site.ingest_rows([A], 20)
+    site.drop_partition(A, options.get("partition", "+00000001"))
+    disk_copy = site.copy_disk(A, "copy")
+    site.ingest_rows([A], 100, key="night-2", **options)
+    expected = site.list_partitions()
+    site.fleet.replace_disk(A, disk_copy)
+    site.accept_disk(A)
+    site.ingest_rows([A], 100, key="night-2", **options)
+    assert site.list_partitions() == expected

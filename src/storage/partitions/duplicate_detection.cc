@@ -218,11 +218,7 @@ std::optional<DuplicateIngest> find_duplicate_ingest(const proto::Manifest& mani
 
 void check_not_late_retry(const proto::Manifest& manifest, const proto::SiteRetention& catalog,
                           const PartitionList& partitions, const IngestOptions& options) {
-  // A partition has only the key of the ingest that first stored it, not those of later ingests that included it.
-  const auto has_key = [checksum = compute_key_checksum(options.key)](const auto& catalog_partitions) {
-    return std::ranges::contains(catalog_partitions, checksum, &proto::Partition::key_checksum);
-  };
-  const bool is_key_used = has_key(catalog.current()) || has_key(catalog.superseded());
+  const bool has_used_key = is_key_used(catalog, catalog.current(), compute_key_checksum(options.key));
   std::set<PartitionKey> superseded_keys;
   for (const proto::Partition& partition : catalog.superseded()) {
     // Without a key, a dropped partition and the rows of an append may be ingested again.
@@ -230,7 +226,7 @@ void check_not_late_retry(const proto::Manifest& manifest, const proto::SiteRete
         partition.name().empty() ||
         (!partition.name().starts_with(kUnnamedPrefix) &&
          std::ranges::binary_search(catalog.current(), partition.name(), {}, &proto::Partition::name));
-    if (options.key.empty() ? is_replaced : is_key_used) superseded_keys.insert(make_retry_key(partition));
+    if (options.key.empty() ? is_replaced : has_used_key) superseded_keys.insert(make_retry_key(partition));
   }
   // By digest, since the name of an append differs between attempts.
   std::set<std::string_view> purged_digests;

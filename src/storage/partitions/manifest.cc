@@ -269,9 +269,14 @@ proto::SiteRecord make_site_record(const proto::Manifest& manifest, const std::s
     *record.add_partitions() = describe_partition(manifest, *entry);
   }
   record.set_order(get_order(manifest, get_newest_version(manifest)));
-  for (const proto::VersionEntry& version : manifest.versions() | std::views::drop(recorded_version)) {
+  for (std::uint64_t index = recorded_version; index < get_newest_version(manifest); ++index) {
+    const proto::VersionEntry& version = manifest.versions(static_cast<int>(index));
     record.mutable_removals()->MergeFrom(version.removals());
-    if (!version.key().empty()) record.add_key_checksums(compute_key_checksum(version.key()));
+    if (version.key().empty()) continue;
+    proto::IngestKey& key = *record.add_keys();
+    key.set_key_checksum(compute_key_checksum(version.key()));
+    key.set_input_checksum(compute_checksum(version.input_digest()));
+    key.set_order(get_order(manifest, index + 1));
   }
   const std::set<PartitionKey> purged_keys = list_purged_partitions(manifest);
   for (const proto::PartitionEntry& entry : manifest.partitions()) {
