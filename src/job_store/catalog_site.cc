@@ -20,6 +20,8 @@ proto::Partition summarize_files(proto::Partition partition) {
   for (proto::PartitionFile& file : *partition.mutable_files()) {
     file.clear_name();
     file.clear_row_count();
+    file.clear_feature_checksum();
+    file.clear_source_checksum();
   }
   return partition;
 }
@@ -184,8 +186,10 @@ std::vector<std::string> list_content_keys(const proto::Partition& partition) {
   if (partition.row_count() == 0) return {};
   std::vector<std::string> keys = {partition.digest()};
   for (const proto::PartitionFile& file : partition.files()) {
-    const std::uint64_t checksum = std::max(file.id_file_checksum(), file.row_file_checksum());
-    if (checksum != 0) keys.push_back(std::to_string(checksum));
+    for (const std::uint64_t checksum :
+         {file.id_file_checksum(), file.row_file_checksum(), file.feature_checksum(), file.source_checksum()}) {
+      if (checksum != 0) keys.push_back(std::to_string(checksum));
+    }
   }
   return keys;
 }

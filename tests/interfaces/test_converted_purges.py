@@ -1,6 +1,8 @@
 """Purges at a site whose appends were converted to named partitions."""
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from fleet import make_rows
 from test_accepted_holders import restore_and_accept
@@ -52,3 +54,41 @@ def test_purge_of_a_partition_that_the_backup_lacks_covers_the_replaced_appends(
     restore_and_accept(site, [A])
     assert site.drop_partition(A, "1", purge=True)["affected_job_ids"] == [job_id]
     assert not site.has_stored_rows(A, 20)
+
+
+def write_shoppers(path, row_count):
+    columns = dict(zip("xyz", make_rows(row_count).T, strict=True))
+    pq.write_table(pa.table(columns | {"shopper": np.arange(1, row_count + 1)}), path)
+    return path
+
+
+@pytest.mark.parametrize(
+    ("append_options", "partition_options", "is_moved"),
+    [
+        ({}, {"id_column": "shopper"}, False),
+        ({}, {"id_column": "shopper"}, True),
+        ({"id_column": "shopper"}, {"weight_column": "shopper"}, True),
+        ({}, {"feature_columns": ["z", "y", "x"]}, False),
+    ],
+)
+def test_purge_covers_an_append_of_the_same_file_with_other_reader_options(
+    site, tmp_path, append_options, partition_options, is_moved
+):
+    defaults = {"feature_columns": ["x", "y", "z"]}
+    path = write_shoppers(tmp_path / "day.parquet", 20)
+    site.ingest_rows([A], path, **defaults | append_options)
+    job_id = site.run_job()["job_id"]
+    if is_moved:
+        path = path.rename(tmp_path / "moved.parquet")
+    site.ingest_rows([A], path, partition="1", replace=True, **defaults | partition_options)
+    assert site.has_stored_rows(A, 20)
+    assert site.drop_partition(A, "1", purge=True)["affected_job_ids"] == [job_id]
+    assert not site.has_stored_rows(A, 20)
+
+
+def test_purge_spares_an_append_of_other_rows_from_the_same_path(site, tmp_path):
+    site.ingest_rows([A], write_shoppers(tmp_path / "day.parquet", 20), id_column="shopper")
+    site.run_job()
+    site.ingest_rows([A], write_shoppers(tmp_path / "day.parquet", 30), id_column="shopper", partition="1", replace=True)
+    assert site.drop_partition(A, "1", purge=True)["affected_job_ids"] == []
+    assert site.has_stored_rows(A, 20)

@@ -354,7 +354,8 @@ class Ingest {
     if (!completes_without_data_loss([&] { verify_partitions({&updated}); })) return false;
     entry = std::move(updated);
     google::protobuf::util::MessageDifferencer differencer;
-    // Manifests before format 4 lack it.
+    // Manifests before format 4 lack these two.
+    differencer.IgnoreField(proto::Extent::descriptor()->FindFieldByName("feature_checksum"));
     differencer.IgnoreField(proto::Extent::descriptor()->FindFieldByName("error_checksum"));
     // The status of a copied file only serves to skip it later.
     if (!options_.skips_unchanged_files)

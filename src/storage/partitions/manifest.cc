@@ -8,9 +8,16 @@
 
 #include "base/bytes.h"
 #include "base/hash.h"
+#include "storage/partitions/staged_partition.h"
 
 namespace coreset {
 namespace {
+
+std::uint64_t compute_source_checksum(const proto::SourceFile& file) {
+  if (file.change_time_ns() == 0) return 0;
+  return compute_checksum(
+      fmt::format("{} {} {} {}", file.size_bytes(), file.inode(), file.change_time_ns(), file.path()));
+}
 
 proto::Partition describe_partition(const proto::Manifest& manifest, const proto::PartitionEntry& entry) {
   proto::Partition partition;
@@ -28,6 +35,8 @@ proto::Partition describe_partition(const proto::Manifest& manifest, const proto
     file.set_name(extent.name());
     file.set_row_count(extent.row_count());
     if (extent.row_count() == 0) continue;
+    file.set_feature_checksum(extent.feature_checksum());
+    file.set_source_checksum(compute_source_checksum(get_source_file(extent)));
     if (entry.layout().id_type() != 0) {
       file.set_id_file_checksum(extent.content_checksum());
     } else {

@@ -201,6 +201,7 @@ class PartitionWriter {
       });
     }
     extent.set_content_checksum(compute_content_checksum(row_term_sum_, attribute_term_sum));
+    if (attribute_term_sum != 0) extent.set_feature_checksum(compute_content_checksum(row_term_sum_, 0));
   }
 
   void store_attributes(const RowBatch& batch, proto::Extent& extent) {
