@@ -317,13 +317,6 @@ bool is_other_holder(const proto::SiteRecord& record, const proto::CatalogHolder
   return holder.name() != record.holder() && !std::ranges::contains(record.removed_holders(), holder.name());
 }
 
-bool has_other_holder(const proto::CatalogSite& site, const proto::SiteRecord& record,
-                      const proto::Partition& partition) {
-  return std::ranges::any_of(site.holders(), [&](const proto::CatalogHolder& holder) {
-    return is_other_holder(record, holder) && contains_partition(holder.partitions(), partition);
-  });
-}
-
 bool has_removal(const proto::CatalogSite& site, const proto::Partition& partition) {
   return std::ranges::any_of(site.removals(), std::bind_front(is_removed_by, std::cref(partition)));
 }
@@ -449,6 +442,13 @@ std::string_view get_id_type_name(std::uint32_t id_type) {
 const proto::CatalogHolder* find_holder(const proto::CatalogSite& site, std::string_view name) {
   const auto holder = std::ranges::find(site.holders(), name, &proto::CatalogHolder::name);
   return holder == site.holders().end() ? nullptr : &*holder;
+}
+
+bool has_other_holder(const proto::CatalogSite& site, const proto::SiteRecord& record,
+                      const proto::Partition& partition) {
+  return std::ranges::any_of(site.holders(), [&](const proto::CatalogHolder& holder) {
+    return is_other_holder(record, holder) && contains_partition(holder.partitions(), partition);
+  });
 }
 
 bool is_ancestor(const proto::SiteVersion& version, const proto::SiteVersion& recorded) {

@@ -24,6 +24,10 @@ using HistoryLoader = std::function<std::vector<PartitionLifetime>()>;
 // Returns null if the site has no such holder.
 [[nodiscard]] const proto::CatalogHolder* find_holder(const proto::CatalogSite& site, std::string_view name);
 
+// Whether a holder other than that of `record` has `partition`, and is still in the site's region.
+[[nodiscard]] bool has_other_holder(const proto::CatalogSite& site, const proto::SiteRecord& record,
+                                    const proto::Partition& partition);
+
 // Whether `version` can be `recorded` or one of its ancestors.
 [[nodiscard]] bool is_ancestor(const proto::SiteVersion& version, const proto::SiteVersion& recorded);
 

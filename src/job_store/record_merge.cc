@@ -101,15 +101,29 @@ void preserve_overlapping_commands(const proto::CatalogSite& site, const proto::
     // apply_record refuses such a record.
     const bool is_purged_copy =
         record.holder() != record.version().site() && contains_partition(site.purged(), partition);
-    if (is_purged_copy || partition.name().starts_with(kUnnamedPrefix) ||
-        !is_repetition(site, partition.name(), partition.digest(), partition.key_checksum())) {
+    // A partition that the command has kept has the key of an earlier one.
+    const auto key = std::ranges::find(record.keys(), partition.order(), &proto::IngestKey::order);
+    const std::uint64_t key_checksum = key == record.keys().end() ? 0 : key->key_checksum();
+    if (is_purged_copy || contains_partition(site.partitions(), partition) ||
+        !is_repetition(site, partition.name(), partition.digest(), key_checksum))
       return false;
+    const bool is_replacement = std::ranges::any_of(removals, [&](const proto::Removal& removal) {
+      return removal.partition().empty() && removal.order() == partition.order();
+    });
+    if (partition.name().starts_with(kUnnamedPrefix)) {
+      // Without a key, a holder of all partitions may append removed rows again.
+      const auto is_held = [&](const auto& other) { return contains_partition(record.partitions(), other); };
+      return !is_replacement && (key_checksum != 0 || !std::ranges::all_of(site.partitions(), is_held));
     }
-    const auto current = partitions.find(partition.name());
     // Without a key, a dropped partition may be ingested again.
-    if (current == partitions.end()) return partition.key_checksum() != 0;
-    current->second.set_order(std::max(current->second.order(), partition.order()));
-    return false;
+    if (key_checksum == 0 && !partitions.contains(partition.name())) return false;
+    // The command counts as the earlier one, so it removes nothing that may be the other's input.
+    for (auto& [name, current] : partitions) {
+      if (name == partition.name() || (is_replacement && has_other_holder(site, record, current))) {
+        current.set_order(std::max(current.order(), partition.order()));
+      }
+    }
+    return true;
   });
 }
 

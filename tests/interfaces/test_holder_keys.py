@@ -124,3 +124,14 @@ def test_lost_ingest_of_earlier_rows_can_be_repeated_with_its_key(site, options)
     site.accept_disk(A)
     site.ingest_rows([A], 100, key="night-2", **options)
     assert site.list_partitions() == expected
+
+
+@pytest.mark.parametrize("is_purge", [False, True])
+def test_copy_of_a_keyed_directory_omits_the_day_that_was_since_dropped(site, is_purge):
+    directory = write_day(site.directory / "input", 1, 100)
+    site.ingest_rows([A, B], directory, key="night-1")
+    site.ingest_rows([A], write_day(directory, 2, 20), key="night-2")
+    site.drop_partition(A, "1", purge=is_purge)
+    site.ingest_rows([B, B], directory, key="night-2")
+    assert site.list_partitions() == {"2": (20, [A, B])}
+    assert not site.has_stored_rows(B, 100)

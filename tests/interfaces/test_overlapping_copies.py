@@ -1,12 +1,13 @@
 """A holder's copy of earlier rows that starts during another holder's command."""
 
+import shutil
 import subprocess
 from contextlib import ExitStack
 
 import pyarrow as pa
 import pytest
 from fleet import make_rows
-from test_holder_ingests import A, B, site  # noqa: F401 (a fixture)
+from test_holder_ingests import A, B, site, write_day  # noqa: F401 (a fixture)
 
 import coreset
 from harness.product import BINARY_DIRECTORY
@@ -118,3 +119,59 @@ def test_purge_covers_a_copy_that_was_recorded_during_it(site, start_ingest, new
     for holder in (A, B):
         site.accept_disk(holder)
     assert list(list_row_counts(site).values()) == [NEW_ROW_COUNT]
+
+
+@pytest.mark.parametrize("old_flags", ["", "--key old"])
+@pytest.mark.parametrize("new_flags", ["--replace", "--replace --purge"])
+def test_copy_of_an_append_does_not_undo_an_overlapping_replacement(site, start_ingest, old_flags, new_flags):
+    run_overlapping_ingests(site, start_ingest, old_flags, f"--partition 1 {new_flags}", is_interrupted=False)
+    assert list_row_counts(site) == {"1": NEW_ROW_COUNT, "3": 7}
+
+
+def test_replacement_that_a_copy_overtook_undoes_no_later_purge(site, start_ingest):
+    site.ingest_rows([A], 100, partition="1")
+    replacement = start_ingest(A, NEW_ROW_COUNT, "--partition", "2", "--replace")
+    site.ingest_rows([B], 100, partition="1")
+    site.ingest_rows([B], NEW_ROW_COUNT, partition="2")
+    site.drop_partition(B, "2", purge=True)
+    assert finish_ingest(replacement) != 0
+    assert list_row_counts(site) == {"1": 100}
+
+
+def write_days(site, row_counts):
+    shutil.rmtree(directory := site.directory / "input", ignore_errors=True)
+    for day, row_count in row_counts.items():
+        write_day(directory, day, row_count)
+    return directory
+
+
+def test_replacement_with_a_new_key_keeps_a_partition_that_an_earlier_one_drops(site, start_ingest):
+    site.ingest_rows([A, B], write_days(site, {"1": 100}), key="old")
+    earlier_ingest = start_ingest(A, NEW_ROW_COUNT, "--partition", "2", "--replace")
+    directory = write_days(site, {"1": 100, "3": 7})
+    site.interrupt_command(B, "ingest", directory, "--replace", key="new")
+    assert finish_ingest(earlier_ingest) == 0
+    site.ingest_rows([B], directory, replace=True, key="new")
+    assert list_row_counts(site) == {"1": 100, "3": 7}
+
+
+def overlap_outdated_replacement(site, start_ingest, added_row_counts):
+    """A replaces partition 2 between the manifest and the record of B's replacement, which has the old contents."""
+    site.ingest_rows([A, B], write_days(site, {"1": 100, "2": 20}))
+    earlier_ingest = start_ingest(A, NEW_ROW_COUNT, "--partition", "2")
+    directory = write_days(site, {"2": 20} | added_row_counts)
+    site.interrupt_command(B, "ingest", directory, "--replace")
+    assert finish_ingest(earlier_ingest) == 0
+    with pytest.raises(coreset.ConflictError):
+        site.ingest_rows([B], directory, replace=True)
+
+
+def test_replacement_with_outdated_rows_drops_nothing_of_an_overlapping_ingest(site, start_ingest):
+    overlap_outdated_replacement(site, start_ingest, {})
+    assert list_row_counts(site) == {"1": 100, "2": NEW_ROW_COUNT}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a record is merged by name")
+def test_replacement_that_is_overtaken_before_its_record_succeeds_or_changes_nothing(site, start_ingest):
+    overlap_outdated_replacement(site, start_ingest, {"3": 7})
+    assert "3" not in list_row_counts(site)

@@ -130,6 +130,22 @@ std::set<PartitionKey> list_removed_partitions(const proto::SiteRetention& catal
   return keys;
 }
 
+// Whether no command between `initial` and `latest` has changed a partition, even temporarily, or dropped a name.
+bool has_only_copies_since(const proto::SiteRetention& latest, const proto::SiteRetention& initial) {
+  const std::set<PartitionKey> superseded_keys = collect_partition_keys(initial.superseded());
+  const auto is_newly_superseded = [&](const proto::Partition& partition) {
+    return !partition.name().empty() && !superseded_keys.contains(make_partition_key(partition));
+  };
+  // The purge of an ingest leaves its name current.
+  const auto is_later_drop = [&](const proto::Removal& removal) {
+    return removal.order() >= initial.order() &&
+           !std::ranges::binary_search(latest.current(), removal.partition(), {}, &proto::Partition::name);
+  };
+  return collect_partition_keys(latest.current()) == collect_partition_keys(initial.current()) &&
+         std::ranges::none_of(latest.superseded(), is_newly_superseded) &&
+         std::ranges::none_of(latest.named_removals(), is_later_drop);
+}
+
 // Whether `removal` covers the name of the new `entry`, or that of a removed partition of which it appends a copy.
 bool is_undone_by(const proto::SiteRetention& catalog, const proto::Removal& removal,
                   const proto::PartitionEntry& entry) {
@@ -516,9 +532,7 @@ void DatasetWriter::renew_overtaken_order(const proto::Manifest& manifest, const
   });
   if (copied == latest.current().end()) return;
   // The command's checks hold only for the partitions that it has read.
-  if (collect_partition_keys(latest.current()) != collect_partition_keys(catalog_.current())) {
-    throw make_concurrent_change_error(copied->name());
-  }
+  if (!has_only_copies_since(latest, catalog_)) throw make_concurrent_change_error(copied->name());
   catalog_.set_order(latest.order());
 }
 
@@ -583,7 +597,11 @@ CommitReport DatasetWriter::publish_version(const CommandIntent& intent) {
   }
   CommitReport report{.version = make_site_version(manifest_, context_.site, get_newest_version(manifest_))};
   PartitionList added = list_current_partitions(manifest_);
-  std::erase_if(added, [&](const proto::PartitionEntry* entry) { return entry->added_version() <= recorded_version_; });
+  const bool is_new_replacement =
+      intent.is_replacement && intent.repeated_version == 0 && get_newest_version(manifest_) != parent_version_;
+  std::erase_if(added, [&](const proto::PartitionEntry* entry) {
+    return !is_new_replacement && entry->added_version() <= recorded_version_;
+  });
   std::vector<std::string> affected_job_ids = record_version(intent);
   if (!added.empty() && intent.dropped_partitions.empty()) {
     const std::set<PartitionKey> current_keys = collect_partition_keys(registry_.get_retention().current());

@@ -88,7 +88,8 @@ PartitionList find_keyed_partitions(const proto::Manifest& manifest, std::uint64
                                     const PartitionList& current, const PartitionList& partitions,
                                     const IngestOptions& options) {
   std::string_view appended_name;
-  for (const proto::PartitionEntry* entry : list_partitions(manifest, version)) {
+  const PartitionList committed = list_partitions(manifest, version);
+  for (const proto::PartitionEntry* entry : committed) {
     // An append that copies another holder's partition takes its name, which need not be the last.
     if (entry->added_version() == version || (options.should_replace && entry->name().starts_with(kUnnamedPrefix))) {
       appended_name = entry->name();
@@ -97,6 +98,10 @@ PartitionList find_keyed_partitions(const proto::Manifest& manifest, std::uint64
   PartitionList matches;
   for (const proto::PartitionEntry* partition : partitions) {
     const std::string_view name = partition->name().starts_with(kUnnamedPrefix) ? appended_name : partition->name();
+    // That version omitted its copy of a dropped partition, which a repeated purge would erase.
+    if (!options.should_purge && name != appended_name &&
+        !std::ranges::binary_search(committed, name, {}, &proto::PartitionEntry::name))
+      continue;
     const auto match = std::ranges::equal_range(current, name, {}, &proto::PartitionEntry::name);
     if (match.empty() || match.front()->digest() != partition->digest()) {
       throw Error(ErrorCode::kConflict,
@@ -214,6 +219,14 @@ std::optional<DuplicateIngest> find_duplicate_ingest(const proto::Manifest& mani
   }
   if (duplicate.version == 0) return std::nullopt;
   return duplicate;
+}
+
+bool is_copy_of_dropped_partition(const proto::SiteRetention& catalog, const proto::PartitionEntry& entry,
+                                  std::string_view key) {
+  const auto superseded = std::ranges::equal_range(catalog.superseded(), entry.name(), {}, &proto::Partition::name);
+  return std::ranges::contains(superseded, entry.digest(), &proto::Partition::digest) &&
+         !std::ranges::binary_search(catalog.current(), entry.name(), {}, &proto::Partition::name) &&
+         is_key_used(catalog, catalog.current(), compute_key_checksum(key));
 }
 
 void check_not_late_retry(const proto::Manifest& manifest, const proto::SiteRetention& catalog,

@@ -34,6 +34,10 @@ std::optional<DuplicateIngest> find_duplicate_ingest(const proto::Manifest& mani
                                                      const proto::SiteRetention& catalog, const PartitionList& held,
                                                      const PartitionList& partitions, const IngestOptions& options);
 
+// Whether an ingest with a key that a holder has used includes the named `entry`, which was since dropped.
+[[nodiscard]] bool is_copy_of_dropped_partition(const proto::SiteRetention& catalog, const proto::PartitionEntry& entry,
+                                                std::string_view key);
+
 // Throws kConflict if an ingest of `partitions` repeats an earlier one, and would undo a later command: if it replaces
 // a partition's contents by earlier ones, drops what was stored after the same replacement, or restores the purged rows
 // of an interrupted ingest or any removed rows under a used key. A key that no holder of the site has used marks a new

@@ -135,7 +135,7 @@ class Ingest {
                          .is_purge = options_.should_purge,
                          .key = options_.key,
                          .has_names_for_all_rows = has_names_for_all_rows_};
-    const PartitionList partitions = list_staged_partitions();
+    PartitionList partitions = list_staged_partitions();
     const std::string input_digest = compute_input_digest(partitions);
     const std::optional<DuplicateIngest> duplicate =
         find_duplicate_ingest(writer_.get_manifest(), writer_.get_catalog(), held_, partitions, options_);
@@ -154,6 +154,7 @@ class Ingest {
       intent.is_replacement &= options_.should_purge;
     } else {
       if (is_unnamed_ && !options_.should_replace && !tasks_.empty()) name_appended_partition(tasks_.front());
+      if (!is_unnamed_ && !options_.should_replace) omit_dropped_partitions(partitions);
       check_not_late_retry(writer_.get_manifest(), writer_.get_catalog(), partitions, options_);
       add_partitions();
       draft_.get_version().set_key(options_.key);
@@ -319,6 +320,22 @@ class Ingest {
     return partitions;
   }
 
+  // A copy of another holder's ingest counts as earlier than the drops that followed that ingest. If they cover all of
+  // `partitions`, this omits none, and check_not_late_retry refuses the copy.
+  void omit_dropped_partitions(PartitionList& partitions) {
+    const auto is_dropped = [&](const proto::PartitionEntry* entry) {
+      return is_copy_of_dropped_partition(writer_.get_catalog(), *entry, options_.key);
+    };
+    if (std::ranges::all_of(partitions, is_dropped)) return;
+    for (const proto::PartitionEntry* entry : partitions | std::views::filter(is_dropped)) {
+      spdlog::warn(
+          "omitting partition={}: it was dropped, and key={:?} was used before; to add it again, pass a new --key",
+          entry->name(), options_.key);
+      names_.erase(entry->name());
+    }
+    std::erase_if(partitions, is_dropped);
+  }
+
   // Spares a partition of which the input is only a part.
   void clear_rounding(const PartitionList& partitions) {
     std::set<std::uint64_t> input_checksums;
@@ -452,7 +469,7 @@ class Ingest {
       draft_.drop_partitions([&](const proto::PartitionEntry& entry) { return !names_.contains(entry.name()); });
     }
     for (PartitionTask& task : tasks_) {
-      if (!task.is_skipped && !try_keep_partition(task)) add_partition(task);
+      if (names_.contains(task.input->name) && !task.is_skipped && !try_keep_partition(task)) add_partition(task);
     }
     for (const proto::PartitionEntry* entry : changed_partitions_) {
       report_.added_row_count += entry->row_count();
