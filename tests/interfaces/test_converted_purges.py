@@ -69,6 +69,12 @@ def write_shoppers(path, row_count):
         ({}, {"id_column": "shopper"}, True),
         ({"id_column": "shopper"}, {"weight_column": "shopper"}, True),
         ({}, {"feature_columns": ["z", "y", "x"]}, False),
+        pytest.param(
+            {},
+            {"feature_columns": ["z", "y", "x"]},
+            True,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no checksum covers a file's bytes"),
+        ),
     ],
 )
 def test_purge_covers_an_append_of_the_same_file_with_other_reader_options(
@@ -89,6 +95,8 @@ def test_purge_covers_an_append_of_the_same_file_with_other_reader_options(
 def test_purge_spares_an_append_of_other_rows_from_the_same_path(site, tmp_path):
     site.ingest_rows([A], write_shoppers(tmp_path / "day.parquet", 20), id_column="shopper")
     site.run_job()
-    site.ingest_rows([A], write_shoppers(tmp_path / "day.parquet", 30), id_column="shopper", partition="1", replace=True)
+    site.ingest_rows(
+        [A], write_shoppers(tmp_path / "day.parquet", 30), id_column="shopper", partition="1", replace=True
+    )
     assert site.drop_partition(A, "1", purge=True)["affected_job_ids"] == []
     assert site.has_stored_rows(A, 20)

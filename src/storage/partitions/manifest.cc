@@ -49,8 +49,11 @@ proto::Partition describe_partition(const proto::Manifest& manifest, const proto
 std::set<std::uint64_t> list_file_checksums(const proto::PartitionEntry& entry) {
   std::set<std::uint64_t> checksums(std::from_range, entry.collected_file_checksums());
   for (const proto::Extent& extent : entry.layout().extents()) {
-    if (extent.row_count() > 0) checksums.insert(extent.content_checksum());
+    if (extent.row_count() == 0) continue;
+    checksums.insert(
+        {extent.content_checksum(), extent.feature_checksum(), compute_source_checksum(get_source_file(extent))});
   }
+  checksums.erase(0);
   return checksums;
 }
 
