@@ -7,7 +7,7 @@ with 0, and the site had the input of neither.
 Where it rightly overruled a partition, the same command's replacement still dropped the others.
 
 **Fix.** A record gives each key's order, and a partition is judged by the key of the command with its order. An overruled replacement spares
-the partitions that another holder has. A replacement fails with `conflict` unless all of its partitions are current after its record.
+the partitions that another holder has, and fails with `conflict` if it adds a partition or leaves one that it should remove.
 
 **Tests.** `test_replacement_with_a_new_key_keeps_a_partition_that_an_earlier_one_drops` and
 `test_replacement_with_outdated_rows_drops_nothing_of_an_overlapping_ingest`.

@@ -146,6 +146,19 @@ bool has_only_copies_since(const proto::SiteRetention& latest, const proto::Site
          std::ranges::none_of(latest.named_removals(), is_later_drop);
 }
 
+// Throws kConflict if `catalog` has kept other contents of a partition against the newest version, whose order they
+// take.
+void check_not_overruled(const proto::Manifest& manifest, const proto::SiteRetention& catalog) {
+  const std::uint64_t order = get_order(manifest, get_newest_version(manifest));
+  for (const proto::PartitionEntry* entry : list_current_partitions(manifest)) {
+    for (const auto& current :
+         std::ranges::equal_range(catalog.current(), entry->name(), {}, &proto::Partition::name)) {
+      if (current.order() == order && current.digest() != entry->digest())
+        throw make_concurrent_change_error(entry->name());
+    }
+  }
+}
+
 // Whether `removal` covers the name of the new `entry`, or that of a removed partition of which it appends a copy.
 bool is_undone_by(const proto::SiteRetention& catalog, const proto::Removal& removal,
                   const proto::PartitionEntry& entry) {
@@ -597,17 +610,15 @@ CommitReport DatasetWriter::publish_version(const CommandIntent& intent) {
   }
   CommitReport report{.version = make_site_version(manifest_, context_.site, get_newest_version(manifest_))};
   PartitionList added = list_current_partitions(manifest_);
-  const bool is_new_replacement =
-      intent.is_replacement && intent.repeated_version == 0 && get_newest_version(manifest_) != parent_version_;
-  std::erase_if(added, [&](const proto::PartitionEntry* entry) {
-    return !is_new_replacement && entry->added_version() <= recorded_version_;
-  });
+  std::erase_if(added, [&](const proto::PartitionEntry* entry) { return entry->added_version() <= recorded_version_; });
   std::vector<std::string> affected_job_ids = record_version(intent);
   if (!added.empty() && intent.dropped_partitions.empty()) {
-    const std::set<PartitionKey> current_keys = collect_partition_keys(registry_.get_retention().current());
+    const proto::SiteRetention latest = registry_.get_retention();
+    const std::set<PartitionKey> current_keys = collect_partition_keys(latest.current());
     for (const proto::PartitionEntry* entry : added) {
       if (!current_keys.contains(make_partition_key(*entry))) throw make_concurrent_change_error(entry->name());
     }
+    if (intent.is_replacement) check_not_overruled(manifest_, latest);
   }
   if (!removed_keys.empty() && (intent.is_replacement || intent.is_purge)) {
     for (const proto::SiteRetention latest = registry_.get_retention();
