@@ -8,7 +8,7 @@ refused as a late retry.
 first stored it, and an ingest that changed no partition left no key in the catalog.
 
 **Fix.** A key that any holder of the site has used restores no replaced or dropped contents. A record lists the keys of its
-new versions, and the catalog keeps those that no partition has. Holders report them again after a restore.
+new versions, and the catalog keeps them. Holders report them again after a restore.
 
 **Test.** `test_late_copy_of_a_keyed_directory_undoes_no_replacement` and
 `test_late_copy_of_a_keyed_ingest_of_unchanged_rows_undoes_no_purge`.
