@@ -61,14 +61,55 @@ def test_heavy_skipped_zero_vectors_do_not_count_as_rounding_errors(dtype):
     assert_cost_within_epsilon(output, rows / np.linalg.norm(rows, axis=1, keepdims=True), np.ones(len(rows)), 0.05)
 
 
-@pytest.mark.parametrize("seed", [0, 1])
-def test_rows_that_share_a_cell_with_dominant_weights_hold_epsilon(seed):
+def make_sparse_rows(random, shape, density):
+    return ((random.random(shape) < density) * random.lognormal(0, 0.5, shape)).astype(np.float32)
+
+
+@pytest.mark.parametrize(("seed", "has_unit_mean_weight"), [(0, False), (1, False), (9, False), (1, True), (3, True)])
+def test_rows_that_share_a_cell_with_dominant_weights_hold_epsilon(seed, has_unit_mean_weight):
     random = np.random.default_rng(0)
-    rows = ((random.random((150_000, 64)) < 0.03) * random.lognormal(0, 0.5, (150_000, 64))).astype(np.float32)
+    rows = make_sparse_rows(random, (150_000, 64), 0.03)
     weights = np.ones(len(rows))
     rows[-1000:], weights[-1000:] = 0, 1e6
     rows[:30], weights[:30] = random.normal(0, 0.01, (30, 64)), 1e4
+    if has_unit_mean_weight:
+        weights /= 8192
+        weights[-1] += len(weights) - weights.sum()
 
     output = run_weighted_job(rows, weights, k=10, epsilon=0.05, site_count=2, region_count=2, seed=seed)
 
     assert_cost_within_epsilon(output, rows, weights, 0.01)
+
+
+@pytest.mark.parametrize("inner_scale", [0, 0.01])
+def test_weight_that_the_index_sample_misses_does_not_change_the_cost(inner_scale):
+    random = np.random.default_rng(0)
+    rows = random.standard_normal((400_000, 8), np.float32)
+    rows[random.random(len(rows)) < 0.5] *= inner_scale
+    weights = np.ones(len(rows))
+    rows[[0, -1]], weights[[0, -1]] = 0, 1e10
+
+    output = run_weighted_job(rows, weights, k=10, epsilon=0.05, site_count=2, region_count=2)
+
+    assert_cost_within_epsilon(output, rows, weights, 0.05)
+    assert output.report["estimated_cost"] == pytest.approx(compute_cost(rows, output.centers, weights), rel=0.05)
+
+
+EXPECTED_REFUSAL = pytest.mark.xfail(
+    strict=True,
+    raises=coreset.ResourceExhaustedError,
+    reason="the rows of weight 1e5 take the added cell rate, so a sampled zero row of weight 1 has a high variance",
+)
+
+
+@pytest.mark.parametrize("seed", [0, 3, 6, pytest.param(5, marks=EXPECTED_REFUSAL)])
+def test_three_levels_of_weight_in_one_cell_hold_epsilon(seed):
+    random = np.random.default_rng(0)
+    rows = make_sparse_rows(random, (125_000, 128), 1 / 64)
+    weights = np.ones(len(rows))
+    rows[-1], weights[-1] = 0, 6e8
+    rows[:1652], weights[:1652] = random.normal(0, 3e-4, (1652, 128)), 1e5
+
+    output = run_weighted_job(rows, weights, k=30, epsilon=0.05, site_count=2, region_count=2, seed=seed)
+
+    assert_cost_within_epsilon(output, rows, weights, 0.05)

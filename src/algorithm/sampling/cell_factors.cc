@@ -18,9 +18,12 @@ struct ByCertainty {
 };
 
 // Returns the factors that make `weights` sum to `total`.
-ByCertainty match_total(const ByCertainty& weights, double total) {
+ByCertainty match_total(const ByCertainty& weights, double total, bool has_weights) {
   const double factor = weights.uncertain > 0 ? (total - weights.certain) / weights.uncertain : 0;
-  const double clamped = std::clamp(factor, 1 / kMaxFactor, kMaxFactor);
+  // Certain rows of dominant weight take the samples that follow weight. The others are sampled by cost, which
+  // estimates their cost but not their weight, so `factor` would transfer the error of the weight to the cost.
+  const bool is_dominated = has_weights && weights.certain > total / 2;
+  const double clamped = is_dominated ? 1 : std::clamp(factor, 1 / kMaxFactor, kMaxFactor);
   if (clamped == factor || weights.certain == 0) return {1, factor};
   const double common_factor = total / (weights.certain + clamped * weights.uncertain);
   return {common_factor, common_factor * clamped};
@@ -42,7 +45,7 @@ proto::ReservoirSummary summarize_cell_weights(const Reservoir& reservoir, std::
 }
 
 proto::CellFactors compute_cell_factors(std::span<const double> cell_weights, double total_weight,
-                                        std::span<const proto::ReservoirSummary> summaries) {
+                                        std::span<const proto::ReservoirSummary> summaries, bool has_weights) {
   std::vector<ByCertainty> sampled(cell_weights.size());
   for (const proto::ReservoirSummary& summary : summaries) {
     check_argument(std::cmp_equal(summary.certain_weights_size(), sampled.size()) &&
@@ -63,11 +66,12 @@ proto::CellFactors compute_cell_factors(std::span<const double> cell_weights, do
     estimate.certain += sampled[cell].certain;
     estimate.uncertain += get_remainder(cell);
   }
-  const ByCertainty correction = match_total(estimate, total_weight);
+  const ByCertainty correction = match_total(estimate, total_weight, has_weights);
   proto::CellFactors result;
   for (std::size_t cell = 0; cell < sampled.size(); ++cell) {
     const ByCertainty factors = match_total(
-        sampled[cell], correction.certain * sampled[cell].certain + correction.uncertain * get_remainder(cell));
+        sampled[cell], correction.certain * sampled[cell].certain + correction.uncertain * get_remainder(cell),
+        has_weights);
     result.add_certain_factors(factors.certain);
     result.add_uncertain_factors(factors.uncertain);
   }

@@ -35,6 +35,7 @@ proto::DrawReply fetch_candidates(const SamplingPlan& plan, const proto::DrawReq
 }  // namespace
 
 void merge_depth_check(proto::DepthCheck& total, const proto::DepthCheck& part) {
+  total.set_has_weights(total.has_weights() || part.has_weights());
   check_argument(part.variances_size() == kCheckedDepthCount, "cannot check the depth: variance_count={}, expected {}",
                  part.variances_size(), kCheckedDepthCount);
   total.mutable_variances()->resize(kCheckedDepthCount, 0);

@@ -150,11 +150,12 @@ class SamplingDriver {
     return sample_sizes;
   }
 
+  [[nodiscard]] bool has_weights() const { return std::ranges::any_of(depth_checks_, &proto::DepthCheck::has_weights); }
+
   // Gives the unsaturated rows of each cell up to `unused_size` more samples in all.
   void redistribute_cell_rates(const CellCountSums& counts, double unused_size) {
     // Without weights, no cell has both saturated and unsaturated rows.
-    const bool has_weights = outcome_.total_weight != static_cast<double>(outcome_.row_count);
-    if (!has_weights || unused_size < kMinRedistributedShare * reservoir_size_) return;
+    if (!has_weights() || unused_size < kMinRedistributedShare * reservoir_size_) return;
     // At the log size of a depth check, a relay refuses a count as a late copy of the previous one.
     append_rates();
     proto::SamplingRates rates = rates_;
@@ -244,7 +245,7 @@ class SamplingDriver {
 
   void collect_reservoirs(const CellCountSums& counts) {
     const auto summaries = call_all<proto::ReservoirSummary>(regions_, &proto::SamplingRequest::set_collect);
-    outcome_.cell_factors = compute_cell_factors(counts.weights, outcome_.total_weight, summaries);
+    outcome_.cell_factors = compute_cell_factors(counts.weights, outcome_.total_weight, summaries, has_weights());
     for (const proto::ReservoirSummary& summary : summaries) {
       outcome_.region_row_counts.push_back(summary.row_count());
       outcome_.reservoir_row_count += summary.row_count();

@@ -152,6 +152,7 @@ proto::DepthCheck SiteSampler::check_depth() {
   const auto check_chunk = [&](const IndexSample::Chunk& chunk) {
     proto::DepthCheck part = reply;
     for (const auto& [row, cell, cost] : std::views::zip(chunk.rows, chunk.cells.cells, chunk.cells.costs)) {
+      if (row.weight != 1) part.set_has_weights(true);
       count_sample(select_row(rows, rates, row, cell, cost).relative_key, part);
       const double rate = rates.compute_cost_rate(cell, cost, row.weight);
       double probability = rows.get_probability(row);
