@@ -135,6 +135,16 @@ const proto::PartitionEntry* find_copy_of_keyed_append(const proto::SiteRetentio
   return nullptr;
 }
 
+// Whether another holder has appended the rows of `staged` without a key, as a partition that `held` lacks.
+bool lacks_keyless_append(const proto::SiteRetention& catalog, const PartitionList& held,
+                          const proto::PartitionEntry& staged) {
+  return std::ranges::any_of(catalog.current(), [&](const proto::Partition& original) {
+    return original.name().starts_with(kUnnamedPrefix) && original.key_checksum() == 0 &&
+           original.digest() == staged.digest() &&
+           !std::ranges::contains(held, original.name(), &proto::PartitionEntry::name);
+  });
+}
+
 // Equal for all attempts of an ingest, although the name of an append differs between them.
 template <typename Partition>
 PartitionKey make_retry_key(const Partition& partition) {
@@ -204,7 +214,7 @@ std::optional<DuplicateIngest> find_duplicate_ingest(const proto::Manifest& mani
       duplicate.version = copy->added_version();
       matches = list_extents({copy});
     }
-  } else if (is_append) {
+  } else if (is_append && !lacks_keyless_append(catalog, held, *partitions.front())) {
     matches = match_appended_content(held, *partitions.front(), options.dataset);
   }
   for (const StoredExtent& match : matches) {

@@ -231,7 +231,12 @@ class Ingest {
   // holder of all partitions can tell that rows are new, and no other could serve them.
   void name_appended_partition(PartitionTask& task) {
     proto::PartitionEntry& entry = task.staged.entry;
-    const std::vector<const proto::Partition*> candidates = list_copy_candidates();
+    std::vector<const proto::Partition*> candidates = list_copy_candidates();
+    // Only their keys distinguish two appends of the same rows.
+    std::ranges::stable_partition(candidates, [&](const proto::Partition* partition) {
+      return partition->name().starts_with(kUnnamedPrefix) &&
+             partition->key_checksum() == compute_key_checksum(options_.key);
+    });
     const auto original = std::ranges::find(candidates, entry.digest(), &proto::Partition::digest);
     if (original == candidates.end()) check_holds_all_partitions();
     const std::string name = original != candidates.end()
@@ -489,7 +494,10 @@ class Ingest {
     }
     draft_.set_schema(schema_);
     const PartitionList held = writer_.list_held_partitions(draft_.get_manifest());
-    if (options_.key.empty()) check_files_are_new(held, changed_partitions_, options_.dataset);
+    const bool is_copied_append = is_unnamed_ && !tasks_.empty() &&
+                                  collect_partition_keys(writer_.get_catalog().current())
+                                      .contains(make_partition_key(tasks_.front().staged.entry));
+    if (options_.key.empty() && !is_copied_append) check_files_are_new(held, changed_partitions_, options_.dataset);
     check_directories_are_disjoint(held);
   }
 
