@@ -123,6 +123,12 @@ class Catalog::DatasetState {
     return reserved_orders_;
   }
 
+  [[nodiscard]] ReservedOrders::mapped_type get_reserved_orders(const std::string& site) const {
+    const std::scoped_lock lock(mutex_);
+    const auto entry = reserved_orders_.find(site);
+    return entry == reserved_orders_.end() ? ReservedOrders::mapped_type() : entry->second;
+  }
+
   [[nodiscard]] std::uint64_t find_last_reserved_order(const std::string& site) const {
     const std::scoped_lock lock(mutex_);
     const auto entry = reserved_orders_.find(site);
@@ -260,6 +266,10 @@ std::vector<std::string> Catalog::list_datasets() {
 
 ReservedOrders Catalog::get_reserved_orders(const std::string& dataset) {
   return load_dataset(dataset).get_reserved_orders();
+}
+
+ReservedOrders::mapped_type Catalog::get_reserved_orders(const std::string& dataset, const std::string& site) {
+  return load_dataset(dataset).get_reserved_orders(site);
 }
 
 std::uint64_t Catalog::compute_min_order(const std::string& dataset, const std::string& site,

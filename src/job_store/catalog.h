@@ -35,6 +35,7 @@ class Catalog {
   // Includes every write that has returned.
   [[nodiscard]] CatalogSnapshot get_snapshot(const std::string& dataset);
   [[nodiscard]] ReservedOrders get_reserved_orders(const std::string& dataset);
+  [[nodiscard]] ReservedOrders::mapped_type get_reserved_orders(const std::string& dataset, const std::string& site);
   // Returns null if the site has no version.
   [[nodiscard]] std::shared_ptr<const proto::CatalogSite> find_site(const std::string& dataset,
                                                                     const std::string& site);

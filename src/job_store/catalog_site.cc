@@ -551,7 +551,11 @@ proto::CatalogSite apply_record(const proto::CatalogSite& site, const proto::Sit
   }
   if (site.is_retired() && is_unlisted(holder)) return list_retired_partitions(site, record);
   proto::CatalogSite result = site;
-  const PartitionMap partitions = merge_record(result, record);
+  PartitionMap partitions = merge_record(result, record);
+  // The record may be that of a retry or a copy.
+  for (auto& [name, partition] : partitions) {
+    if (contains_partition(record.partitions(), partition)) partition.clear_is_unacknowledged();
+  }
   // After a restore, the retirement may be older than the holder's rows.
   if (site.is_retired() && (!partitions.empty() || (record.is_acknowledged() && !record.partitions().empty()))) {
     throw Error(ErrorCode::kConflict, "the site is retired; `coreset site-accept` returns it to the dataset");
@@ -759,6 +763,9 @@ proto::SiteRetention describe_partitions(const proto::CatalogSite& site, std::ui
     const bool is_unnamed = removal.partition().empty() || removal.partition().starts_with(kUnnamedPrefix);
     if (is_unnamed && !removal.holder().empty()) *retention.add_unnamed_removals() = removal;
     if (!is_unnamed) *retention.add_named_removals() = removal;
+  }
+  for (const proto::CatalogHolder& holder : site.holders()) {
+    (*retention.mutable_recorded_orders())[holder.name()] = get_recorded_order(holder);
   }
   retention.set_is_retired(site.is_retired());
   retention.set_lacks_schema(lacks_schema(site));

@@ -141,14 +141,15 @@ void merge_partition(proto::CatalogSite& site, const proto::CatalogHolder& holde
   }
   if (!is_removed && current != partitions.end() && partition.name().starts_with(kUnnamedPrefix) &&
       !contains_partition(holder.partitions(), current->second)) {
-    if (record.is_acknowledged()) {
+    const bool is_acknowledged = record.is_acknowledged() && !partition.is_unacknowledged();
+    if (is_acknowledged && !current->second.is_unacknowledged()) {
       throw Error(ErrorCode::kConflict,
                   "another holder has appended other rows as partition={}, and the job store was restored; run "
                   "`coreset site-accept` at the other holders, and then here. If this error remains, append this "
                   "holder's files of it at another holder, and remove this holder's copy first",
                   partition.name());
     }
-    is_outdated = true;
+    is_outdated = !is_acknowledged;
   }
   if (is_outdated || is_removed || is_repeated_elsewhere(holder, record, partition, partitions)) {
     add_superseded(site, partition);

@@ -187,6 +187,9 @@ proto::SiteRetention JobLifecycle::get_retention(const std::string& dataset, con
   retention.set_is_restore_unconfirmed(is_restore_unconfirmed());
   const std::uint64_t min_order = get_catalog().compute_min_order(dataset, site_name, runtime_.get_unix_time());
   retention.MergeFrom(describe_partitions(site ? *site : proto::CatalogSite::default_instance(), min_order));
+  for (const auto& [holder, order] : get_catalog().get_reserved_orders(dataset, site_name)) {
+    (*retention.mutable_reserved_orders())[holder] = order;
+  }
   if (!site || !site->is_retired() || retention.is_restore_unconfirmed()) return retention;
   retention.clear_job_ids();
   // `purged` lacks the partitions that were replaced under job store version 1.

@@ -84,6 +84,19 @@ void copy_last_removal(const proto::SiteRetention& catalog, const std::string& n
   copy.set_holder(last_removal.holder());
 }
 
+// Returns the names of the current, unnamed partitions that were added after `version`. A release before manifest
+// format 3 stored no acknowledgments, so its partitions are omitted.
+std::set<std::string> list_appends_after(const proto::Manifest& manifest, std::uint64_t version) {
+  std::set<std::string> names;
+  for (const proto::PartitionEntry* entry : list_current_partitions(manifest)) {
+    if (entry->name().starts_with(kUnnamedPrefix) && entry->added_version() > version &&
+        manifest.versions(static_cast<int>(entry->added_version() - 1)).order() > 0) {
+      names.insert(entry->name());
+    }
+  }
+  return names;
+}
+
 PartitionFilter make_purge_filter(const proto::SiteRetention& retention) {
   std::set<PartitionKey> keys = collect_partition_keys(retention.purged());
   for (const proto::Partition& partition : retention.current()) keys.erase(make_partition_key(partition));
@@ -598,6 +611,57 @@ std::vector<std::string> DatasetWriter::record_version(const CommandIntent& inte
   return affected_job_ids;
 }
 
+std::uint64_t DatasetWriter::find_concurrent_order(const proto::SiteRetention& latest) const {
+  std::uint64_t max_order = 0;
+  for (const auto& [holder, order] : latest.reserved_orders()) {
+    const auto recorded = catalog_.recorded_orders().find(holder);
+    const bool was_recorded = recorded != catalog_.recorded_orders().end() && order <= recorded->second;
+    if (!was_recorded && holder != registry_.get_holder()) max_order = std::max(max_order, order);
+  }
+  return max_order;
+}
+
+void DatasetWriter::store_raised_orders(const CommandIntent& intent) {
+  const auto is_unchanged = [&](const proto::PartitionEntry& entry) {
+    return entry.removed_version() == 0 && entry.added_version() <= parent_version_ &&
+           intent.ingested_partitions.contains(entry.name());
+  };
+  if (std::ranges::none_of(manifest_.partitions(), is_unchanged)) return;
+  const proto::SiteRetention latest = registry_.get_retention();
+  const std::uint64_t concurrent_order = find_concurrent_order(latest);
+  if (concurrent_order == 0) return;
+
+  const bool has_committed = get_newest_version(manifest_) != parent_version_;
+  proto::Manifest manifest = manifest_;
+  if (!has_committed) {
+    manifest.add_versions();
+    complete_manifest(manifest);
+  }
+  bool has_changes = false;
+  const std::set<PartitionKey> current_keys = collect_partition_keys(latest.current());
+  for (proto::PartitionEntry& entry : *manifest.mutable_partitions()) {
+    if (is_unchanged(entry) && current_keys.contains(make_partition_key(entry)) &&
+        get_partition_order(manifest, entry) <= concurrent_order) {
+      entry.set_reingested_version(get_newest_version(manifest));
+      has_changes = true;
+    }
+  }
+  const auto is_later_replacement = [&](const proto::VersionEntry& version) {
+    return version.order() > concurrent_order &&
+           std::ranges::contains(version.removals(), "", &proto::Removal::partition);
+  };
+  // If the site has other partitions, an overlapping command has prevailed over the replacement.
+  if (proto::VersionEntry& version = *manifest.mutable_versions()->rbegin();
+      intent.is_replacement && !has_committed && version.digest() == compute_partition_list_digest(latest.current()) &&
+      std::ranges::none_of(manifest.versions(), is_later_replacement)) {
+    *version.add_removals() = list_removals(manifest, intent).front();
+    has_changes = true;
+  }
+  if (!has_changes) return;
+  write_manifest(std::move(manifest));
+  if (!has_committed) record_version({});
+}
+
 CommitReport DatasetWriter::publish_version(const CommandIntent& intent) {
   const std::set<PartitionKey> removed_keys = list_removed_partitions(catalog_, manifest_, intent);
   // Every change of the site must be on a disk, so that it outlives a restore of the job store.
@@ -630,6 +694,7 @@ CommitReport DatasetWriter::publish_version(const CommandIntent& intent) {
                   partition.name());
     }
   }
+  store_raised_orders(intent);
   if (!intent.is_purge) {
     try_collect_garbage();
     return report;
@@ -660,11 +725,13 @@ void DatasetWriter::try_collect_garbage() {
 proto::SiteVersion DatasetWriter::accept_state() {
   const proto::SiteVersion recorded = registry_.get_recorded_version().value_or(proto::SiteVersion());
   const bool has_recorded_version = includes_version(manifest_, recorded);
+  std::set<std::string> unacknowledged_names;
   if (has_recorded_version) {
     recorded_version_ = recorded.version();
     find_acknowledged_version();
     // The acceptance acknowledges these versions, but their commands may still be retried.
     if (mark_interrupted_versions()) write_manifest(manifest_);
+    unacknowledged_names = list_appends_after(manifest_, std::max(recorded_version_, acknowledged_version_));
   }
   catalog_ = registry_.get_retention();
   VersionDraft draft(manifest_, true);
@@ -687,6 +754,9 @@ proto::SiteVersion DatasetWriter::accept_state() {
     partition.set_name(entry.name());
     partition.set_digest(entry.digest());
     partition.set_order(get_order(manifest_, entry.added_version()));
+  }
+  for (proto::Partition& partition : *record.mutable_partitions()) {
+    partition.set_is_unacknowledged(unacknowledged_names.contains(partition.name()));
   }
   registry_.accept_version(record);
   mark_acknowledged();

@@ -144,6 +144,12 @@ class DatasetWriter {
                                                            std::span<const std::filesystem::path> cache_paths) const;
   void write_manifest(proto::Manifest manifest, std::span<const std::filesystem::path> cache_paths = {});
   std::vector<std::string> record_version(const CommandIntent& intent);
+  // Returns an upper bound on the orders of the other holders' versions that `latest` has reserved and catalog_ had not
+  // recorded, or 0 if there are none.
+  [[nodiscard]] std::uint64_t find_concurrent_order(const proto::SiteRetention& latest) const;
+  // The record of an ingest raises the order of its unchanged partitions. Stores that order in the manifest if it may
+  // have prevailed over another holder's version, which a restore of the job store would replay. Call after the record.
+  void store_raised_orders(const CommandIntent& intent);
   void mark_acknowledged();
 
   const StoreContext& context_;

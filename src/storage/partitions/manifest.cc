@@ -27,7 +27,7 @@ proto::Partition describe_partition(const proto::Manifest& manifest, const proto
   partition.set_row_count(entry.row_count());
   partition.set_max_magnitude(entry.max_magnitude());
   partition.set_total_weight(entry.total_weight());
-  partition.set_order(get_order(manifest, entry.added_version()));
+  partition.set_order(get_partition_order(manifest, entry));
   partition.set_key_checksum(
       compute_key_checksum(manifest.versions(static_cast<int>(entry.added_version() - 1)).key()));
   for (const proto::Extent& extent : entry.layout().extents()) {
@@ -119,6 +119,10 @@ std::uint64_t get_order(const proto::Manifest& manifest, std::uint64_t version) 
   if (version == 0) return 0;
   const proto::VersionEntry& entry = manifest.versions(static_cast<int>(version - 1));
   return entry.order() > 0 ? entry.order() : static_cast<std::uint64_t>(entry.commit_unix_ms());
+}
+
+std::uint64_t get_partition_order(const proto::Manifest& manifest, const proto::PartitionEntry& entry) {
+  return get_order(manifest, std::max(entry.added_version(), entry.reingested_version()));
 }
 
 std::uint64_t compute_key_checksum(std::string_view key) { return key.empty() ? 0 : compute_checksum(key); }

@@ -43,6 +43,8 @@ inline std::uint64_t get_newest_version(const proto::Manifest& manifest) { retur
 
 // Returns the order (proto/catalog.proto) of `version`, or 0 for version 0.
 std::uint64_t get_order(const proto::Manifest& manifest, std::uint64_t version);
+// Returns the order of the last ingest of `entry` that `manifest` has stored.
+[[nodiscard]] std::uint64_t get_partition_order(const proto::Manifest& manifest, const proto::PartitionEntry& entry);
 // Returns 0 for the empty key.
 std::uint64_t compute_key_checksum(std::string_view key);
 // Whether `version` is one that the store of `manifest` has committed, or version 0.

@@ -89,8 +89,9 @@ std::string_view find_invalid_field(const proto::Manifest& manifest) {
          previous->removed_version() > entry.added_version())) {
       return "partitions";
     }
-    if (entry.added_version() == 0 || std::max({entry.added_version(), entry.removed_version(),
-                                                entry.purge_command_version()}) > get_newest_version(manifest)) {
+    if (entry.added_version() == 0 ||
+        std::max({entry.added_version(), entry.removed_version(), entry.purge_command_version(),
+                  entry.reingested_version()}) > get_newest_version(manifest)) {
       return "added_version";
     }
     if (const auto field = find_invalid_field(entry, manifest.schema().dimension()); !field.empty()) return field;
