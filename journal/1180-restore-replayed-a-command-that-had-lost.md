@@ -12,3 +12,5 @@ A version for every such ingest would grow the manifests in ordinary use. Storin
 **Test.** `tests/interfaces/test_restored_orders.py`.
 
 **Cost.** One more request to the coordinator for an ingest with unchanged partitions, and one more manifest write if it overlaps another holder's commit.
+
+**Lead.** By reading, a drop that stalls between `renew_overtaken_order` and its reservation, while such an ingest records and checks, is not seen. Not reproduced.
