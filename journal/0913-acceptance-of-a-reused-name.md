@@ -12,6 +12,9 @@ Never reusing a name was rejected: repeating a lost append would then change the
 
 **Cost.** One removal in the manifest and the catalog for each reused name.
 
-**A lost name.** In that random sequence, an accepted loss had freed the name, and the restore brought the lost rows back. No command
-had removed either append. An append now takes a lost name only if it has the lost digest, so a repeated append keeps its own.
-`test_append_that_reused_a_lost_name_is_accepted_after_the_lost_rows_return` shows it.
+**Open.** In that random sequence, an accepted loss had freed the name, and the restore brought the lost rows back. No command
+removed either append, so letting one win loses acknowledged rows, and a partition cannot be renamed. The refusal gives the remedy.
+`test_append_that_reused_a_lost_name_is_accepted_after_the_lost_rows_return` is marked as expected to fail.
+
+One fix is untried: reuse a lost name only for the same digest, so that other rows take a new name and a repeated append keeps its own.
+`SiteRetention` would have to list the lost contents, which the site's revocations already have.

@@ -731,15 +731,7 @@ proto::SiteRetention describe_partitions(const proto::CatalogSite& site, std::ui
   *retention.mutable_keys() = site.keys();
   std::set<std::string> former_names;
   for (const proto::Partition& partition : site.superseded()) former_names.insert(partition.name());
-  for (const proto::Revocation& revocation : site.revocations()) {
-    former_names.insert(revocation.partition());
-    if (revocation.cause() != proto::Revocation::CAUSE_ACCEPTANCE ||
-        !revocation.partition().starts_with(kUnnamedPrefix))
-      continue;
-    proto::Partition& lost = *retention.add_lost_appends();
-    lost.set_name(revocation.partition());
-    lost.set_digest(revocation.digest());
-  }
+  for (const proto::Revocation& revocation : site.revocations()) former_names.insert(revocation.partition());
   former_names.erase("");
   retention.mutable_former_names()->Assign(former_names.begin(), former_names.end());
   retention.set_order(std::max(site.order() + 1, min_order));

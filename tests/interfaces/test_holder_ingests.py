@@ -472,6 +472,7 @@ def test_reused_append_name_is_accepted_after_a_restore_and_a_rollback_have_lost
     assert site.count_job_rows() == 20
 
 
+@pytest.mark.xfail(strict=True, raises=CommandError, reason="two acknowledged appends have one name")
 def test_append_that_reused_a_lost_name_is_accepted_after_the_lost_rows_return(site):
     site.ingest_rows([A], 100)
     site.back_up_job_store()

@@ -70,10 +70,8 @@ bool has_same_stored_files(const proto::PartitionLayout& left, const proto::Part
           std::ranges::all_of(right.extents(), has_no_positions));
 }
 
-// Also follows the names that only the manifest has, because the catalog refused their record. Skips those of lost
-// appends with another `digest`, which a restore may return. An empty `digest` matches any.
-std::string find_next_unnamed_name(const proto::SiteRetention& catalog, const PartitionList& held,
-                                   std::string_view digest) {
+// Also follows the names that only the manifest has, because the catalog refused their record.
+std::string find_next_unnamed_name(const proto::SiteRetention& catalog, const PartitionList& held) {
   std::uint64_t last_number = 0;
   const auto skip_name = [&](std::string_view name) {
     if (std::uint64_t number = 0; consume_number(name, {&kUnnamedPrefix, 1}, number)) {
@@ -82,14 +80,7 @@ std::string find_next_unnamed_name(const proto::SiteRetention& catalog, const Pa
   };
   for (const proto::Partition& partition : catalog.current()) skip_name(partition.name());
   for (const proto::PartitionEntry* entry : held) skip_name(entry->name());
-  const std::set<PartitionKey> lost_keys = collect_partition_keys(catalog.lost_appends());
-  while (true) {
-    std::string name = make_unnamed_partition_name(++last_number);
-    const auto lost = lost_keys.lower_bound({name, ""});
-    if (digest.empty() || lost == lost_keys.end() || lost->first != name ||
-        lost_keys.contains(PartitionKey(name, digest)))
-      return name;
-  }
+  return make_unnamed_partition_name(last_number + 1);
 }
 
 // Returns null if `partitions` has none of that name.
@@ -224,7 +215,7 @@ class Ingest {
     for (const proto::Partition* partition : list_copy_candidates()) {
       if (partition->name().starts_with(kUnnamedPrefix)) return partition->name();
     }
-    return find_next_unnamed_name(writer_.get_catalog(), held_, {});
+    return find_next_unnamed_name(writer_.get_catalog(), held_);
   }
 
   // Rows that the site has at another holder take the name that they have there, and others an unused one. Only a
@@ -239,9 +230,8 @@ class Ingest {
     });
     const auto original = std::ranges::find(candidates, entry.digest(), &proto::Partition::digest);
     if (original == candidates.end()) check_holds_all_partitions();
-    const std::string name = original != candidates.end()
-                                 ? (*original)->name()
-                                 : find_next_unnamed_name(writer_.get_catalog(), held_, entry.digest());
+    const std::string name =
+        original != candidates.end() ? (*original)->name() : find_next_unnamed_name(writer_.get_catalog(), held_);
     if (name == entry.name()) return;
     unnamed_input_.name = name;
     names_ = {unnamed_input_.name};
