@@ -135,3 +135,29 @@ def test_copy_of_a_keyed_directory_omits_the_day_that_was_since_dropped(site, is
     site.ingest_rows([B, B], directory, key="night-2")
     assert site.list_partitions() == {"2": (20, [A, B])}
     assert not site.has_stored_rows(B, 100)
+
+
+def test_used_key_with_another_input_omits_no_partition(site):
+    site.ingest_rows([A], 100, partition="1", key="night-1")
+    site.drop_partition(A, "1")
+    site.ingest_rows([A], 20, partition="2", key="night-2")
+    directory = write_day(write_day(site.directory / "input", 1, 100), 2, 20)
+    with pytest.raises(coreset.ConflictError, match="new"):
+        site.ingest_rows([B], directory, key="night-2")
+    assert site.list_partitions() == {"2": (20, [A])}
+    site.ingest_rows([B], directory, key="night-3")
+    assert site.list_partitions() == {"1": (100, [B]), "2": (20, [A, B])}
+
+
+def test_keyed_purge_that_omitted_a_dropped_day_can_be_repeated(site):
+    directory = write_day(site.directory / "input", 1, 100)
+    site.ingest_rows([A, B], directory, key="night-1")
+    site.ingest_rows([A], write_day(directory, 2, 20), key="night-2", purge=True)
+    site.drop_partition(A, "1")
+    site.ingest_rows([B, B], directory, key="night-2", purge=True)
+    assert site.list_partitions() == {"2": (20, [A, B])}
+    site.ingest_rows([A], 30, partition="1", key="night-3")
+    site.run_job()
+    site.drop_partition(A, "1")
+    assert site.ingest_rows([B], directory, key="night-2", purge=True)["affected_job_ids"] == []
+    assert site.has_stored_rows(A, 30)

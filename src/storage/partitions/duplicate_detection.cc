@@ -98,9 +98,8 @@ PartitionList find_keyed_partitions(const proto::Manifest& manifest, std::uint64
   PartitionList matches;
   for (const proto::PartitionEntry* partition : partitions) {
     const std::string_view name = partition->name().starts_with(kUnnamedPrefix) ? appended_name : partition->name();
-    // That version omitted its copy of a dropped partition, which a repeated purge would erase.
-    if (!options.should_purge && name != appended_name &&
-        !std::ranges::binary_search(committed, name, {}, &proto::PartitionEntry::name))
+    // That version omitted its copy of a dropped partition.
+    if (name != appended_name && !std::ranges::binary_search(committed, name, {}, &proto::PartitionEntry::name))
       continue;
     const auto match = std::ranges::equal_range(current, name, {}, &proto::PartitionEntry::name);
     if (match.empty() || match.front()->digest() != partition->digest()) {
@@ -229,6 +228,15 @@ std::optional<DuplicateIngest> find_duplicate_ingest(const proto::Manifest& mani
   }
   if (duplicate.version == 0) return std::nullopt;
   return duplicate;
+}
+
+bool is_key_reused(const proto::SiteRetention& catalog, std::string_view key, std::string_view input_digest) {
+  std::set<std::uint64_t> input_checksums;
+  const std::uint64_t key_checksum = compute_key_checksum(key);
+  for (const proto::IngestKey& used_key : catalog.keys()) {
+    if (used_key.key_checksum() == key_checksum) input_checksums.insert(used_key.input_checksum());
+  }
+  return !input_checksums.empty() && !input_checksums.contains(compute_checksum(input_digest));
 }
 
 bool is_copy_of_dropped_partition(const proto::SiteRetention& catalog, const proto::PartitionEntry& entry,

@@ -34,6 +34,10 @@ std::optional<DuplicateIngest> find_duplicate_ingest(const proto::Manifest& mani
                                                      const proto::SiteRetention& catalog, const PartitionList& held,
                                                      const PartitionList& partitions, const IngestOptions& options);
 
+// Whether `catalog` lists `key`, but only for inputs with another digest than `input_digest`.
+[[nodiscard]] bool is_key_reused(const proto::SiteRetention& catalog, std::string_view key,
+                                 std::string_view input_digest);
+
 // Whether an ingest with a key that a holder has used includes the named `entry`, which was since dropped.
 [[nodiscard]] bool is_copy_of_dropped_partition(const proto::SiteRetention& catalog, const proto::PartitionEntry& entry,
                                                 std::string_view key);

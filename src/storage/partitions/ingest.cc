@@ -152,9 +152,13 @@ class Ingest {
       report_.is_repeated_append = options_.key.empty();
       if (report_.is_repeated_append && options_.reader.allow_precision_loss) clear_rounding(duplicate->partitions);
       intent.is_replacement &= options_.should_purge;
+      if (!is_unnamed_ && !options_.should_replace) erase_omitted_names(partitions, duplicate->version);
     } else {
       if (is_unnamed_ && !options_.should_replace && !tasks_.empty()) name_appended_partition(tasks_.front());
-      if (!is_unnamed_ && !options_.should_replace) omit_dropped_partitions(partitions);
+      if (!is_unnamed_ && !options_.should_replace &&
+          !is_key_reused(writer_.get_catalog(), options_.key, input_digest)) {
+        omit_dropped_partitions(partitions);
+      }
       check_not_late_retry(writer_.get_manifest(), writer_.get_catalog(), partitions, options_);
       add_partitions();
       draft_.get_version().set_key(options_.key);
@@ -339,6 +343,14 @@ class Ingest {
       names_.erase(entry->name());
     }
     std::erase_if(partitions, is_dropped);
+  }
+
+  // A repetition of `version` must not purge those of `partitions` that `version` omitted.
+  void erase_omitted_names(const PartitionList& partitions, std::uint64_t version) {
+    const PartitionList committed = list_partitions(writer_.get_manifest(), version);
+    for (const proto::PartitionEntry* entry : partitions) {
+      if (find_partition(committed, entry->name()) == nullptr) names_.erase(entry->name());
+    }
   }
 
   // Spares a partition of which the input is only a part.
