@@ -16,5 +16,5 @@ Never reusing a name was rejected: repeating a lost append would then change the
 removed either append, so letting one win loses acknowledged rows, and a partition cannot be renamed. The refusal gives the remedy.
 `test_append_that_reused_a_lost_name_is_accepted_after_the_lost_rows_return` is marked as expected to fail.
 
-One fix is untried: reuse a lost name only for the same digest, so that other rows take a new name and a repeated append keeps its own.
-`SiteRetention` would have to list the lost contents, which the site's revocations already have.
+Reusing a lost name only for the same digest [counted rows twice](1200-repeated-lost-append-counted-twice.md), and was reverted.
+One fix is untried: also give an append the free name of any lost append with its digest.

@@ -3,8 +3,16 @@
 import pytest
 from test_holder_ingests import ENTRY_TABLES, A, B, C, damage_catalog, site  # noqa: F401 (a fixture)
 from test_holder_purges import make_table
+from test_overlapping_copies import (  # noqa: F401 (a fixture)
+    NEW_ROW_COUNT,
+    OLD_ROW_COUNT,
+    finish_ingest,
+    list_row_counts,
+    start_ingest,
+)
 
 from harness.product import CommandError
+from polling import wait_until
 
 # ruff: noqa: F811
 
@@ -228,3 +236,42 @@ def test_holder_with_a_replaced_append_can_be_accepted_first(site, damaged_table
     damage_catalog(site.fleet, damaged_tables)
     accept_holders(site, [A, B])
     assert site.count_job_rows() == 100
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a followed purge has no order for later acceptances")
+def test_followed_purge_of_rows_that_the_backup_lacks_outlives_a_restore(site):
+    site.ingest_rows([A, B], 100, partition="1")
+    site.back_up_job_store()
+    site.ingest_rows([A, B], 20, partition="2")
+    disk_copy = site.copy_disk(B, "copy")
+    site.fleet.client.retire_site(A, purge=True)
+    wait_until(lambda: not site.has_stored_rows(A, 20))
+    site.restore_job_store()
+    site.fleet.replace_disk(B, disk_copy)
+    for holder in (A, B):
+        site.accept_disk(holder)
+    assert list_row_counts(site) == {}
+
+
+def test_partition_that_a_new_key_kept_against_an_earlier_replacement_outlives_a_restore(site, start_ingest):
+    site.ingest_rows([A, B], OLD_ROW_COUNT, partition="1", key="old")
+    site.back_up_job_store()
+    replacement = start_ingest(B, NEW_ROW_COUNT, "--partition", "2", "--replace")
+    later_ingest = start_ingest(A, OLD_ROW_COUNT, "--partition", "1", "--key", "new")
+    for process in (replacement, later_ingest):
+        finish_ingest(process)
+    expected = {"1": OLD_ROW_COUNT, "2": NEW_ROW_COUNT}
+    assert list_row_counts(site) == expected
+    restore_and_accept(site, [B, A])
+    assert list_row_counts(site) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first restore has lost the drop's reservation")
+def test_ingest_that_prevailed_over_an_interrupted_drop_outlives_a_second_restore(site):
+    site.ingest_rows([A, B], 100, partition="1")
+    site.back_up_job_store()
+    site.interrupt_command(A, "drop-partition", "1")
+    site.restore_job_store()
+    site.ingest_rows([B], 100, partition="1", key="new")
+    restore_and_accept(site, [A, B])
+    assert list_row_counts(site) == {"1": 100}

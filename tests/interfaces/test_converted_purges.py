@@ -56,9 +56,9 @@ def test_purge_of_a_partition_that_the_backup_lacks_covers_the_replaced_appends(
     assert not site.has_stored_rows(A, 20)
 
 
-def write_shoppers(path, row_count):
+def write_shoppers(path, row_count, first_id=1):
     columns = dict(zip("xyz", make_rows(row_count).T, strict=True))
-    pq.write_table(pa.table(columns | {"shopper": np.arange(1, row_count + 1)}), path)
+    pq.write_table(pa.table(columns | {"shopper": first_id + np.arange(row_count)}), path)
     return path
 
 
@@ -98,5 +98,15 @@ def test_purge_spares_an_append_of_other_rows_from_the_same_path(site, tmp_path)
     site.ingest_rows(
         [A], write_shoppers(tmp_path / "day.parquet", 30), id_column="shopper", partition="1", replace=True
     )
+    assert site.drop_partition(A, "1", purge=True)["affected_job_ids"] == []
+    assert site.has_stored_rows(A, 20)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="feature_checksum matches although the IDs differ")
+def test_purge_spares_an_append_with_equal_features_and_other_ids(site, tmp_path):
+    site.ingest_rows([A], write_shoppers(tmp_path / "first.parquet", 20), id_column="shopper")
+    site.run_job()
+    path = write_shoppers(tmp_path / "second.parquet", 20, first_id=500)
+    site.ingest_rows([A], path, id_column="shopper", partition="1", replace=True)
     assert site.drop_partition(A, "1", purge=True)["affected_job_ids"] == []
     assert site.has_stored_rows(A, 20)

@@ -555,3 +555,18 @@ def test_late_retry_of_a_drop_spares_a_later_ingest(site):
     with suppress(coreset.ConflictError):
         site.drop_partition(A, "1")
     assert site.list_partitions() == {"1": (20, [A])}
+
+
+@pytest.mark.parametrize("key", [None, "night-2"])
+def test_lost_append_that_was_repeated_under_another_name_counts_once_if_its_disk_returns(site, key):
+    site.ingest_rows([A, B], 100)
+    site.ingest_rows([A], 20, key=key)
+    disk_copy = site.copy_disk(A, "copy")
+    site.fleet.replace_disk(A)
+    site.accept_disk(A)
+    site.ingest_rows([B], 3)
+    site.ingest_rows([B], 20, key=key)
+    site.fleet.replace_disk(A, disk_copy)
+    with pytest.raises(CommandError, match="appended other rows"):
+        site.accept_disk(A)
+    assert sorted(row_count for row_count, _ in site.list_partitions().values()) == [3, 20, 100]

@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import signal
 import subprocess
 from contextlib import contextmanager
 
@@ -108,3 +109,34 @@ def test_waiting_ingest_replaces_the_rows_of_the_ingest_that_held_the_lock(site,
     assert finish_ingest(earlier_ingest) == 0
     assert_success(process)
     assert list_row_counts(site) == {"+00000001": 20}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="earlier contents count as a copy despite a new key")
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_waiting_drop_undoes_no_later_ingest_of_earlier_contents(site, is_replaced):
+    site.ingest_rows([A, B], 20, partition="1")
+    if is_replaced:
+        site.ingest_rows([B], 30, partition="1")
+    with hold_writer_lock(site):
+        process = start_waiting_command(site, "drop-partition 1")
+        if not is_replaced:
+            site.drop_partition(B, "1")
+        site.ingest_rows([B], 20, partition="1", key="new")
+    process.communicate(timeout=120)
+    assert list_row_counts(site) == {"1": 20}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="removals by the command's own holder are not checked")
+def test_waiting_ingest_undoes_no_later_purge_at_its_own_holder(site):
+    site.ingest_rows([A], 100, partition="0")
+    site.ingest_rows([A], 20, partition="1")
+    with hold_writer_lock(site):
+        process = start_waiting_command(site, "ingest --partition 1", 20)
+        process.send_signal(signal.SIGSTOP)  # Waiting commands poll, so either may get the lock first.
+        os.waitpid(process.pid, os.WUNTRACED)
+    try:
+        site.drop_partition(A, "1", purge=True)
+    finally:
+        process.send_signal(signal.SIGCONT)
+        process.communicate(timeout=120)
+    assert list_row_counts(site) == {"0": 100}
