@@ -23,9 +23,9 @@ void Calibration::transform_row(std::uint32_t cluster, std::span<double> row) co
   for (std::size_t column = 0; column < row.size(); ++column) row[column] = scale * row[column] + offset[column];
 }
 
-double compute_rounding_cost(std::span<const double> unrounded_row, std::span<const float> anchor, double scale) {
-  return sum_terms(anchor.size(), [&](std::size_t column) {
-    const double origin = anchor[column];
+double compute_rounding_cost(std::span<const double> unrounded_row, std::span<const double> center, double scale) {
+  return sum_terms(center.size(), [&](std::size_t column) {
+    const double origin = center[column];
     const double actual = static_cast<float>(origin + scale * (unrounded_row[column] - origin)) - origin;
     const double expected = scale * (static_cast<float>(unrounded_row[column]) - origin);
     return (actual - expected) * (actual + expected);

@@ -25,8 +25,8 @@ struct Calibration {
 };
 
 // Rounding to float32 undoes part of a scale in columns whose noise is below their float32 spacing. Returns the cost of
-// `unrounded_row` if it is scaled around `anchor` and then rounded, minus its cost if it is rounded and then scaled.
-double compute_rounding_cost(std::span<const double> unrounded_row, std::span<const float> anchor, double scale);
+// `unrounded_row` if it is scaled around `center` and then rounded, minus its cost if it is rounded and then scaled.
+double compute_rounding_cost(std::span<const double> unrounded_row, std::span<const double> center, double scale);
 
 // Sums the moments of a coreset's clusters, one batch of rows at a time. Performs no I/O. Not thread-safe.
 class SampleMoments {

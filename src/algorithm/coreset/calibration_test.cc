@@ -65,7 +65,8 @@ TEST(CalibrationTest, RoundedRowsKeepUnderAFifthOfTheNoiseCostAtAnyClusterWidth)
       unrounded.get_row(row)[0] = kCenter + residual + std::sqrt(kDistortion) * deviation * random.draw_normal();
       const float value = rows.points.get_row(row)[0] = static_cast<float>(unrounded.get_row(row)[0]);
       assignment.costs[row] = (value - kCenter) * (value - kCenter);
-      rounding_cost += compute_rounding_cost(unrounded.get_row(row), {&kCenter, 1}, 1 / std::sqrt(1 + kDistortion));
+      rounding_cost +=
+          compute_rounding_cost(unrounded.get_row(row), std::array{double{kCenter}}, 1 / std::sqrt(1 + kDistortion));
     }
     const RefinedCenters target{.partition_centers = make_column<double>({kCenter}),
                                 .weights = {kRowCount},

@@ -1,8 +1,10 @@
 #include "coordinator/steps/calibrate_step.h"
 
+#include <algorithm>
 #include <cmath>
 #include <numeric>
 
+#include "base/parallel.h"
 #include "base/task_context.h"
 #include "kernels/nearest/center_index.h"
 
@@ -11,14 +13,17 @@ namespace {
 
 // Parts that are decoded at once. Their moments are added in order.
 constexpr std::size_t kBatchPartCount = 12;
+constexpr std::size_t kTaskRowCount = 1024;
 
-// Writes the rows of `part` to rows.points. Returns their rounding cost at `scale`, weighted by rows.weights.
-double dequantize_part(const PartCodec& codec, const PartRows& part, double scale, WeightedPoints& rows) {
-  std::vector<double> costs(rows.weights.size());
-  codec.dequantize_rows(part.rows, rows.points.get_mutable_view(), [&](std::size_t row, std::span<double> values) {
-    costs[row] = compute_rounding_cost(values, codec.get_anchors().get_row(part.attributes.labels[row]), scale);
+// Calibration scales each row around its cluster, from which a light row's anchor can be far away.
+double sum_rounding_costs(Float64MatrixView unrounded_rows, std::span<const double> weights,
+                          const Assignment& assignment, Float64MatrixView centers, double scale) {
+  std::vector<double> costs(weights.size());
+  run_parallel_blocks(costs.size(), kTaskRowCount, [&](std::size_t begin, std::size_t end) {
+    for (std::size_t row = begin; row < end; ++row)
+      costs[row] = compute_rounding_cost(unrounded_rows.get_row(row), centers.get_row(assignment.labels[row]), scale);
   });
-  return std::inner_product(costs.begin(), costs.end(), rows.weights.begin(), 0.0);
+  return std::inner_product(costs.begin(), costs.end(), weights.begin(), 0.0);
 }
 
 LabeledCoreset label_coreset(Runtime& runtime, const CoresetTransfer& transfer, Float64MatrixView partition_centers) {
@@ -48,10 +53,14 @@ LabeledCoreset label_coreset(Runtime& runtime, const CoresetTransfer& transfer, 
       auto& [rows, assignment, rounding_cost, stored] = batch[index];
       rows = {Matrix(part.hashes.size(), partition_centers.dimension),
               codec.rescale_weights(part.attributes, location.range.is_priority)};
-      rounding_cost = dequantize_part(codec, part, expected_scale, rows);
+      Float64Matrix unrounded_rows(part.hashes.size(), partition_centers.dimension);
+      codec.dequantize_rows(part.rows, rows.points.get_mutable_view(), [&](std::size_t row, std::span<double> values) {
+        std::ranges::copy(values, unrounded_rows.get_row(row).begin());
+      });
       std::vector<std::uint32_t> hints = part.attributes.labels;
       for (std::uint32_t& hint : hints) hint = anchor_clusters[location.region].labels[hint];
       assignment = centers.find_nearest(rows.points, hints);
+      rounding_cost = sum_rounding_costs(unrounded_rows, rows.weights, assignment, partition_centers, expected_scale);
 
       stored.set_region_index(location.region);
       stored.set_key(location.key);
