@@ -7,8 +7,5 @@ repetitions.
 
 **Cause.** Duplicate detection compared only float32 rows.
 
-**Fix.** Partitions and files are also compared by the [checksum of their errors](1001-holders-with-other-rounding-errors.md), within its
-limits.
-
-**Test.** `tests/interfaces/test_rounding_offsets.py`: `test_appends_that_differ_only_before_rounding_each_count_once`,
-`test_float32_copy_of_an_append_counts_once`.
+**Open.** A [checksum of the errors](1001-holders-with-other-rounding-errors.md) made copies count twice, and was undone.
+`test_appends_that_differ_only_before_rounding_each_count_once` is expected to fail.

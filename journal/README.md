@@ -212,7 +212,7 @@ One entry per bug: who found it, its cause, the fix and its test.
 | [0661](0661-backup-of-a-discarded-disk.md) | A site's backup was reported as a restore of the job store |
 | [0662](0662-open-rollback-evidence.md) | An unfinished pin step erased the evidence of a rollback |
 | [0663](0663-late-replica-after-a-drop.md) | A late replica could not serve a job after a drop |
-| [0664](0664-open-late-replica-with-later-partitions.md) | Open: a late replica that already has a later partition cannot serve a job |
+| [0664](0664-open-late-replica-with-later-partitions.md) | A late replica that already had a later partition could not serve a job |
 | [0680](0680-warm-start-beside-duplicates.md) | A warm start ignored new clusters beside duplicate rows |
 | [0681](0681-cold-comparison.md) | Warm centers stayed in optima far above a cold job's |
 | [0682](0682-cosine-search.md) | Cosine jobs searched on the wrong cost |
@@ -320,9 +320,9 @@ One entry per bug: who found it, its cause, the fix and its test.
 | [0904](0904-cancelled-replication-wait.md) | A commit whose wait for the replica was cancelled counted as durable |
 | [0905](0905-undone-cancellation.md) | A cancellation that a failover undid left the job failed |
 | [0906](0906-replica-of-a-removed-site.md) | After a restore, jobs omitted a site that only a replica served |
-| [0907](0907-open-replicas-at-excluded-nodes.md) | Open: after a restore, a job omits a newer replica at the node of an excluded or retired site |
-| [0908](0908-open-new-dataset-after-restore.md) | Open: after a restore, the first job of a new dataset needs every node |
-| [0909](0909-node-required-for-retired-replica.md) | Open: after a restore, a dead node blocked jobs although a replica had its rows |
+| [0907](0907-open-replicas-at-excluded-nodes.md) | After a restore, a job omitted a newer replica at the node of an excluded or retired site |
+| [0908](0908-open-new-dataset-after-restore.md) | After a restore, the first job of a new dataset needed every node |
+| [0909](0909-node-required-for-retired-replica.md) | After a restore, a dead node blocked jobs although a replica had its rows |
 | [0910](0910-damaged-catalog-keys.md) | A damaged key column hid a site's rows, or a purged job |
 | [0911](0911-column-names-at-other-holders.md) | A copy erased a site's column names, and a new disk's names were ignored |
 | [0912](0912-append-repeated-under-another-name.md) | A killed append that was repeated at another holder counted twice |
@@ -339,14 +339,14 @@ One entry per bug: who found it, its cause, the fix and its test.
 | [0944](0944-nat-clustered-as-a-number.md) | NaT was clustered as a number |
 | [0945](0945-rounding-offsets-changed-results.md) | Rounding offsets broke warm starts and reruns |
 | [0946](0946-upgraded-constant-column.md) | The rounding check skipped constant columns of release 0.1.0 |
-| [0947](0947-values-merged-across-files.md) | Values that float32 merges across files pass as an exact fit (open) |
-| [0948](0948-later-rounding-errors-refuse-a-rerun.md) | A replacement's rounding errors refuse an earlier job's rerun (open) |
-| [0949](0949-exact-fit-with-a-rounded-constant.md) | Open: an exact fit with a rounded constant column has shifted centers |
+| [0947](0947-values-merged-across-files.md) | Values that float32 merged across files passed as an exact fit |
+| [0948](0948-later-rounding-errors-refuse-a-rerun.md) | A replacement's rounding errors refused an earlier job's rerun |
+| [0949](0949-exact-fit-with-a-rounded-constant.md) | An exact fit with a rounded constant column had shifted centers |
 | [0950](0950-assign-without-a-day.md) | `assign --site --newest` was done without a day of the window |
 | [0951](0951-expire-dropped-appends.md) | The nightly example dropped unnamed appends |
 | [0952](0952-early-initial-centers.md) | Initial centers were not checked against rows that arrived later |
 | [0953](0953-purge-after-a-lost-manifest.md) | A purge left labels after a lost manifest |
-| [0954](0954-purge-of-a-replica-without-a-token.md) | Open: a purge never reaches a replica that was ingested with the API token |
+| [0954](0954-purge-of-a-replica-without-a-token.md) | A purge never reached a replica that was ingested with the API token |
 | [0955](0955-schema-of-empty-exports.md) | A site without rows exported another schema |
 | [0956](0956-empty-arguments.md) | Empty arguments selected the defaults |
 | [0957](0957-interrupted-cost-curve.md) | An interrupted cost curve left a job behind |
@@ -366,11 +366,89 @@ One entry per bug: who found it, its cause, the fix and its test.
 | [0984](0984-purge-of-a-partition-that-the-backup-lacks.md) | After a restore, the purge of a converted partition missed its replaced append |
 | [0985](0985-commit-file-read-error.md) | A read error on `FILE.commits` counted as a restore |
 | [0986](0986-purge-during-dump-after-restore.md) | After `pg_restore`, a purge exited with 5 while `pg_dump` ran |
-| [0987](0987-replica-of-a-removed-site.md) | Open: after a restore, the replica of a removed site blocks jobs |
-| [0990](0990-purge-misses-a-replica-that-the-backup-lacks.md) | A purge misses an interrupted first ingest that a restored backup lacks |
-| [0991](0991-purge-of-appends-from-job-store-2.md) | A purge misses some replaced appends without IDs from job store version 2 |
+| [0987](0987-replica-of-a-removed-site.md) | After a restore, the replica of a removed site blocked jobs |
+| [0990](0990-purge-misses-a-replica-that-the-backup-lacks.md) | A purge missed an interrupted first ingest that a restored backup lacks |
+| [0991](0991-purge-of-appends-from-job-store-2.md) | A purge missed some replaced appends without IDs from job store version 2 |
 | [0992](0992-purge-completed-an-unrelated-ingest.md) | The purge of another partition completed a replica's interrupted first ingest |
-| [0993](0993-interrupted-replacement-at-a-rebuilt-entry.md) | The repair of a site's entry applies half of an interrupted replacement |
+| [0993](0993-interrupted-replacement-at-a-rebuilt-entry.md) | The repair of a site's entry applied half of an interrupted replacement |
 | [0994](0994-schema-of-a-site-retired-before-the-upgrade.md) | A site that was retired under job store version 2 returned without a schema |
-| [0995](0995-replaced-append-at-a-rebuilt-entry.md) | At a damaged entry, `site-accept` is refused at a holder with a replaced append |
-| [0996](0996-purge-misses-an-interrupted-append.md) | Open: a purge misses an interrupted append of the same file |
+| [0995](0995-replaced-append-at-a-rebuilt-entry.md) | At a damaged entry, `site-accept` was refused at a holder with a replaced append |
+| [0996](0996-purge-misses-an-interrupted-append.md) | A purge missed an interrupted append of the same file |
+| [1000](1000-refused-constant-column.md) | A job was refused for a constant date |
+| [1001](1001-holders-with-other-rounding-errors.md) | Holders of one digest had different constants |
+| [1002](1002-integers-in-mixed-lists.md) | Large integers in lists and object arrays were merged |
+| [1020](1020-purge-behind-an-unrecordable-command.md) | An interrupted command kept purges from a replica without write permission |
+| [1021](1021-repeated-append-counted-twice-after-a-restore.md) | After a restore, an interrupted append and its repetition counted twice |
+| [1040](1040-restore-undid-a-retirement.md) | Open: a restore undoes later retirements |
+| [1041](1041-release-waited-for-a-dump.md) | A cancelled job was not released while `pg_dump` ran |
+| [1042](1042-open-leader-change-before-the-confirmation.md) | Open: a new leader forgets a `site-retire` that preceded `confirm-restore` |
+| [1043](1043-releases-starved-behind-a-silent-node.md) | Repeated releases kept those of later jobs from starting |
+| [1060](1060-many-pending-drops-at-a-replica.md) | A replica with over 512 bytes of names to drop could not serve a job |
+| [1061](1061-copy-that-overlaps-an-ingest.md) | A holder's copy undid an ingest that it overlapped |
+| [1062](1062-missing-file-beside-a-late-replica.md) | A job failed on a missing file although a late replica had its rows |
+| [1063](1063-acceptance-revoked-retained-rows.md) | An accepted loss revoked jobs whose rows a replica retained |
+| [1064](1064-replacement-spared-a-concurrent-copy.md) | A replacement spared a partition that a replica copied meanwhile |
+| [1065](1065-assign-without-an-expired-day.md) | `assign --site --newest` was done without a day that the other sites had dropped |
+| [1080](1080-late-copy-of-a-keyed-directory.md) | A lagging replica's keyed directory ingest undid a replacement |
+| [1081](1081-deleted-job-hid-its-dependents.md) | A purged row stayed in a job that neither the purge nor a deletion named |
+| [1082](1082-paused-node-delayed-purges.md) | One paused node delayed purges at healthy holders |
+| [1083](1083-open-key-reused-for-other-rows.md) | A used key was accepted for other rows at another holder |
+| [1100](1100-file-search-during-a-checkpoint.md) | A test of erasure missed bytes during a checkpoint |
+| [1101](1101-warm-start-after-a-retirement.md) | A retirement sent the warm start back to the night before the outage |
+| [1102](1102-changed-share-from-noise.md) | `changed_row_share` measured quantization noise |
+| [1103](1103-changed-share-and-heavy-rows.md) | `changed_row_share` skipped heavy rows |
+| [1104](1104-comparison-with-more-centers.md) | `assign --compare-with` was refused if the earlier job had more centers |
+| [1105](1105-warm-start-from-an-assign-job.md) | A warm start from an assign job moved centers on the same rows |
+| [1106](1106-heavy-zero-vectors.md) | Heavy zero vectors changed the weight of the other rows |
+| [1107](1107-repeated-recluster-request.md) | A repeated `recluster` request got `conflict` |
+| [1108](1108-recipe-without-the-api-token.md) | The nightly recipe dropped no day on a host without the API token |
+| [1109](1109-refused-checksum-files.md) | A directory with `checksums.sha512` or `NOTES.doc` was refused |
+| [1110](1110-client-ahead-of-a-new-certificate.md) | The Python client failed just after `init --revoke` of the only coordinator |
+| [1111](1111-initial-centers-from-the-fitted-table.md) | `init` from the fitted table's own rows failed |
+| [1112](1112-dropped-mistake-at-one-site.md) | A dropped mistaken name blocked `assign --site --newest` |
+| [1113](1113-assign-on-all-sites-omits-a-clustered-day.md) | `assign --newest` on all sites omitted a day that its job had clustered |
+| [1114](1114-returning-site-after-an-assign-job.md) | A warm start from an assign job lost the segments of a returning site |
+| [1115](1115-rounding-cost-around-a-far-anchor.md) | Light rows with fill values gave a coreset of 0 or 4 times the true cost |
+| [1116](1116-changed-constant-beside-a-wide-column.md) | A warm start loses its IDs if a constant changes beside a wide column (open) |
+| [1120](1120-saturated-rows-took-their-cells-rate.md) | Rows of dominant weight left their cell undersampled |
+| [1121](1121-rounding-check-counted-skipped-rows.md) | The rounding check counted skipped zero vectors |
+| [1122](1122-appends-that-differed-before-rounding.md) | Appends that differed only before rounding were dropped |
+| [1123](1123-warm-start-after-a-constant-changed.md) | A warm start lost its IDs after a constant column changed |
+| [1124](1124-offsets-applied-to-earlier-centers.md) | `assign` shifted the centers of an earlier release |
+| [1125](1125-constant-beside-a-wide-column.md) | A constant date was refused beside a wide column |
+| [1126](1126-reclustered-exact-fit-skipped-the-check.md) | `assign` of a reclustered exact fit skipped the rounding check |
+| [1127](1127-exact-fill-value-refused-an-exact-fit.md) | An exact fill value refused an exact fit |
+| [1128](1128-merged-integers-and-reader-options.md) | The check for merged integers ignored the reader options |
+| [1129](1129-report-lists-earlier-files.md) | A report lists the earlier files of equal rows (open) |
+| [1140](1140-waiting-command-undid-a-later-one.md) | A command that waited for the lock undid a later purge |
+| [1141](1141-purge-of-a-file-read-with-other-options.md) | A purge missed an append that read the same file with other options |
+| [1142](1142-accepted-loss-forgot-keys.md) | An accepted loss forgot used keys |
+| [1143](1143-overlapping-replacements-lost-a-partition.md) | Two overlapping replacements lost a partition |
+| [1144](1144-copied-append-survived-a-replacement.md) | The copy of an append survived the replacement that it overlapped |
+| [1145](1145-renewed-order-undid-a-purge.md) | A renewed order undid a later purge |
+| [1146](1146-keyed-copy-with-an-expired-day.md) | A replica's keyed ingest was refused every night |
+| [1147](1147-refused-ingest-is-partly-applied.md) | Open: an ingest that fails with `conflict` can be partly applied |
+| [1160](1160-recluster-refused-after-a-revocation.md) | `recluster` was refused after a retirement or an accepted disk loss |
+| [1161](1161-outdated-retirement-log.md) | An outdated retirement log retired or erased a site that had been accepted since |
+| [1162](1162-repeated-retirement-erased-nothing.md) | After a restore, a repeated retirement erased nothing at a holder with later ingests |
+| [1163](1163-optional-listing-required-a-relay.md) | An optional replica listing required the relay of a region without rows |
+| [1164](1164-open-silent-excluded-node-delays-jobs.md) | Open: after a restore, a silent excluded or retired node delays each job |
+| [1165](1165-open-dump-before-the-leader.md) | Open: after `pg_restore`, a purge fails during a dump that started before the leader |
+| [1166](1166-restore-steps-retired-a-returned-site.md) | The restore steps deleted the rows of a site that had returned |
+| [1167](1167-ineffective-advice-after-a-restore.md) | After a restore, the advice of a refused `site-accept` had no effect |
+| [1168](1168-restore-into-the-schema-of-a-role.md) | The documented `pg_restore` exited with 1 for a role with its own schema |
+| [1180](1180-restore-replayed-a-command-that-had-lost.md) | A restore replayed a command that had lost to an ingest of unchanged rows |
+| [1181](1181-interrupted-append-displaced-an-acknowledged-one.md) | After a restore, an interrupted append displaced the acknowledged one with its name |
+| [1182](1182-copy-of-a-twice-appended-file.md) | A replica could not copy both appends of one file |
+| [1190](1190-missed-weight-went-to-costly-rows.md) | Weight that the sample missed went to the costly rows |
+| [1191](1191-weights-of-mean-one.md) | Weights of mean 1 counted as no weights |
+| [1192](1192-open-three-levels-of-weight.md) | Open: three levels of weight in one cell are refused at some seeds |
+| [1200](1200-repeated-lost-append-counted-twice.md) | A repeated lost append counted twice when its disk returned |
+| [1201](1201-restore-dropped-a-kept-partition.md) | A restore dropped a partition that a new key had kept |
+| [1202](1202-waiting-drop-undoes-a-keyed-ingest.md) | Open: a waiting drop undoes a later ingest of earlier contents |
+| [1203](1203-purge-matches-other-ids.md) | Open: a purge erases a replaced append with equal features and other IDs |
+| [1204](1204-restore-undoes-a-followed-purge.md) | Open: a restore undoes a retirement's purge that one holder followed |
+| [1205](1205-waiting-ingest-undoes-a-local-purge.md) | Open: a waiting ingest undoes a later purge at its own holder |
+| [1206](1206-repeated-purge-with-an-omitted-day.md) | A keyed purge that had omitted a dropped day could not be repeated |
+| [1207](1207-reused-key-omitted-a-partition.md) | A used key with another input omitted a partition |
+| [1208](1208-second-restore-applies-an-interrupted-drop.md) | Open: a second restore lets an interrupted drop undo a later ingest |

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <cstddef>
-#include <cstdint>
 #include <optional>
 #include <span>
 
@@ -18,14 +17,11 @@ struct ColumnRounding {
   double squared_error_sum = 0;  // The sum of w * e * e.
   // Whether two source values that differ by more than float64 noise were seen to round to one value.
   bool has_merged_values = false;
-  // Covers the integer part of each error with its rounded value, in any order. 0 if all errors are below 1.
-  std::uint64_t error_checksum = 0;
 
   ColumnRounding& operator+=(const ColumnRounding& other) {
     error_sum += other.error_sum;
     squared_error_sum += other.squared_error_sum;
     has_merged_values |= other.has_merged_values;
-    error_checksum += other.error_checksum;
     return *this;
   }
 

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <bit>
 
-#include "base/random.h"
-
 namespace coreset {
 namespace {
 
@@ -17,23 +15,15 @@ RoundingMeter::RoundingMeter(std::size_t dimension)
     : reference_errors_(dimension),
       error_sums_(dimension),
       squared_error_sums_(dimension),
-      error_checksums_(dimension),
       has_merged_values_(dimension) {}
 
 void RoundingMeter::add_row(std::span<const float> row, std::span<const double> errors, double weight) {
   if (total_weight_ == 0) reference_errors_.assign_range(errors);
   total_weight_ += weight;
-  std::size_t large_error_count = 0;
   for (std::size_t column = 0; column < errors.size(); ++column) {
     const double difference = errors[column] - reference_errors_[column];
     error_sums_[column] += weight * difference;
     squared_error_sums_[column] += weight * difference * difference;
-    large_error_count += std::abs(errors[column]) >= 1 ? 1 : 0;
-  }
-  for (std::size_t column = 0; large_error_count > 0 && column < errors.size(); ++column) {
-    if (std::abs(errors[column]) < 1) continue;
-    error_checksums_[column] += mix_bits(mix_bits(std::bit_cast<std::uint64_t>(std::trunc(errors[column]))) +
-                                         std::bit_cast<std::uint32_t>(row[column]));
   }
   if (compared_value_count_ < kMaxComparedValueCount) find_merged_values(row, errors);
 }
@@ -53,8 +43,7 @@ std::vector<ColumnRounding> RoundingMeter::get_column_rounding() const {
     const double reference = reference_errors_[column];
     const double error_sum = error_sums_[column] + static_cast<double>(total_weight_) * reference;
     const double squared_error_sum = squared_error_sums_[column] + reference * (error_sums_[column] + error_sum);
-    rounding[column] = {error_sum, std::max(0.0, squared_error_sum), has_merged_values_[column],
-                        error_checksums_[column]};
+    rounding[column] = {error_sum, std::max(0.0, squared_error_sum), has_merged_values_[column]};
   }
   return rounding;
 }

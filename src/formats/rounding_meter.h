@@ -36,7 +36,6 @@ class RoundingMeter {
   long double total_weight_ = 0;
   std::vector<double> error_sums_;
   std::vector<double> squared_error_sums_;
-  std::vector<std::uint64_t> error_checksums_;
   std::vector<bool> has_merged_values_;
   std::size_t compared_value_count_ = 0;
   // The first error of each pair of column index and rounded value.

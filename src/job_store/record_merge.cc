@@ -193,7 +193,6 @@ void add_superseded(proto::CatalogSite& site, const proto::Partition& partition)
     return;
   }
   proto::Partition superseded = extract_identity(partition);
-  if (partition.has_error_checksum()) superseded.set_error_checksum(partition.error_checksum());
   superseded.set_key_checksum(partition.key_checksum());
   insert_sorted(*site.mutable_superseded(), std::move(superseded));
 }

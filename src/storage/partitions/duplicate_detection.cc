@@ -27,17 +27,12 @@ std::vector<StoredExtent> list_extents(const PartitionList& partitions) {
   return extents;
 }
 
-// Whether the sources of equal float32 rows are known to differ.
-bool has_other_errors(const auto& left, const auto& right) {
-  return left.has_error_checksum() && right.has_error_checksum() && left.error_checksum() != right.error_checksum();
-}
-
 // Returns the extents of `current` that hold the rows of `staged`, or none.
 std::vector<StoredExtent> match_appended_content(const PartitionList& current, const proto::PartitionEntry& staged,
                                                  std::string_view dataset) {
   const auto equal_partition = std::ranges::find(current, staged.digest(), &proto::PartitionEntry::digest);
   if (equal_partition != current.end()) return list_extents({*equal_partition});
-  std::multimap<std::uint64_t, StoredExtent> extents_by_checksum;
+  std::map<std::uint64_t, StoredExtent> extents_by_checksum;
   for (const StoredExtent& stored : list_extents(current)) {
     extents_by_checksum.emplace(stored.extent->content_checksum(), stored);
   }
@@ -46,10 +41,8 @@ std::vector<StoredExtent> match_appended_content(const PartitionList& current, c
   const proto::Extent* old_input = nullptr;
   const proto::Extent* new_input = nullptr;
   for (const StoredExtent& input : inputs) {
-    const auto [begin, end] = extents_by_checksum.equal_range(input.extent->content_checksum());
-    const auto match = std::find_if_not(
-        begin, end, [&](const auto& stored) { return has_other_errors(*stored.second.extent, *input.extent); });
-    if (match == end) {
+    const auto match = extents_by_checksum.find(input.extent->content_checksum());
+    if (match == extents_by_checksum.end()) {
       new_input = input.extent;
     } else {
       old_input = input.extent;
@@ -153,27 +146,6 @@ PartitionKey make_retry_key(const Partition& partition) {
 }
 
 }  // namespace
-
-std::string choose_partition_digest(const proto::Manifest& manifest, const proto::SiteRetention& catalog,
-                                    const proto::PartitionEntry& staged) {
-  if (!staged.has_error_checksum()) return staged.digest();
-  std::string bytes = staged.digest();
-  append_value(bytes, staged.error_checksum());
-  const PartitionKey plain_key = make_retry_key(staged);
-  const PartitionKey extended_key{plain_key.first, compute_digest(bytes)};
-  bool is_plain = false;
-  bool is_extended = false;
-  const auto compare_partition = [&](const auto& other) {
-    if (other.digest() == plain_key.second && make_retry_key(other) == plain_key) {
-      (has_other_errors(other, staged) ? is_extended : is_plain) = true;
-    }
-    is_extended |= other.digest() == extended_key.second && make_retry_key(other) == extended_key;
-  };
-  std::ranges::for_each(manifest.partitions(), compare_partition);
-  std::ranges::for_each(catalog.current(), compare_partition);
-  std::ranges::for_each(catalog.superseded(), compare_partition);
-  return is_extended && !is_plain ? extended_key.second : plain_key.second;
-}
 
 bool has_unchanged_inputs(FileSystem& file_system, const proto::PartitionEntry& stored, const PartitionInput& partition,
                           const IngestOptions& options) {
@@ -306,8 +278,7 @@ void check_files_are_new(const PartitionList& held, const PartitionList& added, 
     for (const std::string_view path : {std::string_view(), std::string_view(get_source_file(*input.extent).path())}) {
       const auto [begin, end] = extents.equal_range({input.extent->content_checksum(), path});
       for (const auto& [key, stored] : std::ranges::subrange(begin, end)) {
-        if (stored.partition->name() == input.partition->name() || has_other_errors(*stored.extent, *input.extent))
-          continue;
+        if (stored.partition->name() == input.partition->name()) continue;
         throw Error(
             ErrorCode::kConflict,
             "cannot ingest partition={} into dataset={:?}: the rows of {} are already in partition={}, from {}; "

@@ -9,12 +9,6 @@
 
 namespace coreset {
 
-// Returns the digest of `staged`. If the site has had its name and float32 rows with another error checksum, returns
-// one that covers that checksum too. Only then, so that copies whose errors were not measured have their original's
-// digest.
-[[nodiscard]] std::string choose_partition_digest(const proto::Manifest& manifest, const proto::SiteRetention& catalog,
-                                                  const proto::PartitionEntry& staged);
-
 // Whether `stored` was ingested with these options from the same files, none of which has changed its status. Reads no
 // rows.
 bool has_unchanged_inputs(FileSystem& file_system, const proto::PartitionEntry& stored, const PartitionInput& partition,

@@ -291,11 +291,8 @@ class Ingest {
                                     : stage_partition(context_, options_, *task.input, task.file_id, schema_,
                                                       count_rows, segment_buffers[worker_index]);
     });
-    for (PartitionTask& task : tasks_) {
+    for (const PartitionTask& task : tasks_) {
       merge_schema(task.staged.schema, "partition=" + task.input->name, options_.dataset, schema_);
-      if (task.is_skipped) continue;
-      task.staged.entry.set_digest(
-          choose_partition_digest(writer_.get_manifest(), writer_.get_catalog(), task.staged.entry));
     }
     has_names_for_all_rows_ = !keeps_rows && std::ranges::all_of(tasks_, [](const PartitionTask& task) {
       return task.staged.entry.row_count() == 0 || has_column_names(task.staged.schema);
@@ -388,9 +385,8 @@ class Ingest {
     if (!completes_without_data_loss([&] { verify_partitions({&updated}); })) return false;
     entry = std::move(updated);
     google::protobuf::util::MessageDifferencer differencer;
-    // Manifests before format 4 lack these two.
+    // Manifests before format 4 lack it.
     differencer.IgnoreField(proto::Extent::descriptor()->FindFieldByName("feature_checksum"));
-    differencer.IgnoreField(proto::Extent::descriptor()->FindFieldByName("error_checksum"));
     // The status of a copied file only serves to skip it later.
     if (!options_.skips_unchanged_files)
       differencer.IgnoreField(proto::Extent::descriptor()->FindFieldByName("source"));

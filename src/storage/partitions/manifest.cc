@@ -23,7 +23,6 @@ proto::Partition describe_partition(const proto::Manifest& manifest, const proto
   proto::Partition partition;
   partition.set_name(entry.name());
   partition.set_digest(entry.digest());
-  if (entry.has_error_checksum()) partition.set_error_checksum(entry.error_checksum());
   partition.set_row_count(entry.row_count());
   partition.set_max_magnitude(entry.max_magnitude());
   partition.set_total_weight(entry.total_weight());

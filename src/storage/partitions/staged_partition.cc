@@ -94,13 +94,6 @@ class PartitionWriter {
       stored.set_squared_error_sum(column.squared_error_sum);
       stored.set_has_merged_values(column.has_merged_values);
     }
-    for (const proto::Extent& extent : layout_.extents()) {
-      if (extent.row_count() > 0 && !extent.has_error_checksum()) {
-        entry_.clear_error_checksum();
-        break;
-      }
-      entry_.set_error_checksum(entry_.error_checksum() + extent.error_checksum());
-    }
     if (!layout_.has_weights()) entry_.set_total_weight(static_cast<double>(entry_.row_count()));
     *layout_.mutable_reader_options() = encode_reader_options(options_.reader, options_.should_register);
     entry_.set_digest(compute_partition_digest(layout_));
@@ -149,17 +142,15 @@ class PartitionWriter {
                    "cannot ingest {}: the file changed while it was read; retry once it is complete", input.name);
     if (extent.row_count() == 0) extent.clear_storage();
     if (extent.has_registered()) extent.clear_source();
-    add_reader_totals(extent, *reader);
+    add_reader_totals(input.name, *reader);
   }
 
-  void add_reader_totals(proto::Extent& extent, const RowReader& reader) {
+  void add_reader_totals(std::string_view name, const RowReader& reader) {
     if (result_.skipped_row_count == 0 && reader.get_skipped_row_count() > 0) {
-      result_.skipped_row_description = fmt::format("{}: {}", extent.name(), reader.describe_skipped_row());
+      result_.skipped_row_description = fmt::format("{}: {}", name, reader.describe_skipped_row());
     }
     result_.skipped_row_count += reader.get_skipped_row_count();
     const std::vector<ColumnRounding> columns = reader.get_column_rounding();
-    for (const ColumnRounding& column : columns)
-      extent.set_error_checksum(extent.error_checksum() + column.error_checksum);
     if (std::ranges::all_of(columns, [](const ColumnRounding& column) { return column.squared_error_sum == 0; }))
       return;
     column_rounding_.resize(columns.size());

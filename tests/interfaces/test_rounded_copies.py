@@ -1,0 +1,88 @@
+"""Copies of large values count once, although their rounding errors differ."""
+
+import numpy as np
+import pytest
+from test_rounding_offsets import DATE, NANOSECONDS, finish_job, make_frame
+
+import coreset
+
+
+@pytest.fixture
+def cluster():
+    with coreset.LocalCluster(site_count=2, region_count=1, thread_count=1) as cluster:
+        yield cluster
+
+
+def ingest_rows(cluster, rows, **options):
+    options = {"site": cluster.site_names[0], "config_path": cluster.config_path} | options
+    return coreset.ingest_rows(rows, **options)
+
+
+def ingest_replica_rows(cluster, rows, **options):
+    return ingest_rows(cluster, rows, site=cluster.site_names[1], replica_of=cluster.site_names[0], **options)
+
+
+def count_job_rows(cluster):
+    return finish_job(cluster, cluster.client.submit_job(3, allow_empty_sites=True)).report["point_count"]
+
+
+def write_both_formats(frame, directory):
+    frame.to_parquet(directory / "rows.parquet")
+    frame.to_csv(directory / "rows.csv", index=False)
+    return directory / "rows.parquet", directory / "rows.csv"
+
+
+def make_float32_frame(max_revenue):
+    revenue = np.random.default_rng(1).uniform(0, max_revenue, 3000)
+    return make_frame(0)[["x", "y"]].assign(revenue=revenue).astype(np.float32).assign(visits=np.arange(3000) % 7)
+
+
+@pytest.mark.parametrize("max_revenue", [1e6, 1e8])
+def test_csv_export_of_a_float32_column_counts_once(cluster, tmp_path, max_revenue):
+    for path in write_both_formats(make_float32_frame(max_revenue), tmp_path):
+        ingest_rows(cluster, path)
+    assert count_job_rows(cluster) == 3000
+
+
+@pytest.mark.parametrize("max_revenue", [1e6, 1e8])
+def test_replica_from_a_csv_export_counts_once(cluster, tmp_path, max_revenue):
+    parquet_path, csv_path = write_both_formats(make_float32_frame(max_revenue), tmp_path)
+    ingest_rows(cluster, parquet_path)
+    ingest_replica_rows(cluster, csv_path)
+    assert count_job_rows(cluster) == 3000
+
+
+@pytest.mark.parametrize("max_revenue", [1e6, 1e8])
+def test_keyed_replica_from_a_csv_export_is_accepted(cluster, tmp_path, max_revenue):
+    parquet_path, csv_path = write_both_formats(make_float32_frame(max_revenue), tmp_path)
+    ingest_rows(cluster, parquet_path, key="load")
+    ingest_replica_rows(cluster, csv_path, key="load")
+    assert count_job_rows(cluster) == 3000
+
+
+@pytest.mark.parametrize("max_time", [10**15, NANOSECONDS])
+def test_copy_of_an_int64_column_counts_once(cluster, tmp_path, max_time):
+    frame = make_frame(np.random.default_rng(1).integers(max_time // 2, max_time, 100).repeat(30))
+    parquet_path, _ = write_both_formats(frame, tmp_path)
+    ingest_rows(cluster, parquet_path)
+    ingest_rows(cluster, frame.astype(np.float64))
+    assert count_job_rows(cluster) == 3000
+
+
+@pytest.mark.parametrize("first_date", [DATE - 100, DATE])
+def test_other_division_into_files_counts_once_after_a_replacement(cluster, tmp_path, first_date):
+    frame = make_frame(DATE + 1)
+    ingest_rows(cluster, make_frame(first_date), partition="current")
+    ingest_rows(cluster, frame, partition="current")
+    frame[:1000].to_parquet(tmp_path / "0.parquet", index=False)
+    frame[1000:].to_parquet(tmp_path / "1.parquet", index=False)
+    ingest_rows(cluster, tmp_path)
+    assert count_job_rows(cluster) == 3000
+
+
+@pytest.mark.parametrize("first_date", [DATE - 100, DATE])
+def test_unmeasured_replica_of_a_replacement_is_accepted(cluster, first_date):
+    for value in (first_date, DATE + 1):
+        ingest_rows(cluster, make_frame(value), partition="current")
+    ingest_replica_rows(cluster, make_frame(DATE + 1), partition="current", allow_precision_loss=True)
+    assert count_job_rows(cluster) == 3000
