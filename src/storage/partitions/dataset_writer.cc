@@ -128,37 +128,6 @@ bool is_covered_by_purge(const proto::Manifest& manifest, const proto::Partition
          get_order(manifest, entry.added_version()) < purge.order();
 }
 
-// Returns the current partitions of `catalog` that the command which leads to `manifest` replaces or drops.
-std::set<PartitionKey> list_removed_partitions(const proto::SiteRetention& catalog, const proto::Manifest& manifest,
-                                               const CommandIntent& intent) {
-  if (intent.repeated_version > 0) return {};
-  std::set<PartitionKey> keys;
-  for (const proto::Partition& partition : catalog.current()) {
-    if (intent.is_replacement || intent.ingested_partitions.contains(partition.name()) ||
-        std::ranges::contains(intent.dropped_partitions, partition.name())) {
-      keys.insert(make_partition_key(partition));
-    }
-  }
-  for (const proto::PartitionEntry* entry : list_current_partitions(manifest)) keys.erase(make_partition_key(*entry));
-  return keys;
-}
-
-// Whether no command between `initial` and `latest` has changed a partition, even temporarily, or dropped a name.
-bool has_only_copies_since(const proto::SiteRetention& latest, const proto::SiteRetention& initial) {
-  const std::set<PartitionKey> superseded_keys = collect_partition_keys(initial.superseded());
-  const auto is_newly_superseded = [&](const proto::Partition& partition) {
-    return !partition.name().empty() && !superseded_keys.contains(make_partition_key(partition));
-  };
-  // The purge of an ingest leaves its name current.
-  const auto is_later_drop = [&](const proto::Removal& removal) {
-    return removal.order() >= initial.order() &&
-           !std::ranges::binary_search(latest.current(), removal.partition(), {}, &proto::Partition::name);
-  };
-  return collect_partition_keys(latest.current()) == collect_partition_keys(initial.current()) &&
-         std::ranges::none_of(latest.superseded(), is_newly_superseded) &&
-         std::ranges::none_of(latest.named_removals(), is_later_drop);
-}
-
 // Throws kConflict if `catalog` has kept other contents of a partition against the newest version, whose order they
 // take.
 void check_not_overruled(const proto::Manifest& manifest, const proto::SiteRetention& catalog) {
@@ -172,16 +141,21 @@ void check_not_overruled(const proto::Manifest& manifest, const proto::SiteReten
   }
 }
 
-// Whether `removal` covers the name of the new `entry`, or that of a removed partition of which it appends a copy.
-bool is_undone_by(const proto::SiteRetention& catalog, const proto::Removal& removal,
-                  const proto::PartitionEntry& entry) {
-  if (removal.partition().empty() || removal.partition() == entry.name()) return true;
-  const auto removed = std::ranges::equal_range(catalog.superseded(), removal.partition(), {}, &proto::Partition::name);
-  return entry.name().starts_with(kUnnamedPrefix) &&
-         std::ranges::contains(removed, entry.digest(), &proto::Partition::digest);
-}
-
 }  // namespace
+
+std::set<PartitionKey> list_removed_partitions(const proto::SiteRetention& catalog, const proto::Manifest& manifest,
+                                               const CommandIntent& intent) {
+  if (intent.repeated_version > 0) return {};
+  std::set<PartitionKey> keys;
+  for (const proto::Partition& partition : catalog.current()) {
+    if (intent.is_replacement || intent.ingested_partitions.contains(partition.name()) ||
+        std::ranges::contains(intent.dropped_partitions, partition.name())) {
+      keys.insert(make_partition_key(partition));
+    }
+  }
+  for (const proto::PartitionEntry* entry : list_current_partitions(manifest)) keys.erase(make_partition_key(*entry));
+  return keys;
+}
 
 VersionDraft::VersionDraft(proto::Manifest parent, bool follows_catalog)
     : manifest_(std::move(parent)), follows_catalog_(follows_catalog) {
@@ -395,10 +369,6 @@ PartitionList DatasetWriter::list_held_partitions(const proto::Manifest& manifes
   return partitions;
 }
 
-std::uint64_t DatasetWriter::get_next_order() const {
-  return std::max(catalog_.order(), get_order(manifest_, get_newest_version(manifest_)) + 1);
-}
-
 std::vector<proto::Removal> DatasetWriter::list_removals(const proto::Manifest& manifest,
                                                          const CommandIntent& intent) const {
   proto::Removal removal;
@@ -518,50 +488,6 @@ void DatasetWriter::write_manifest(proto::Manifest manifest, std::span<const std
   }
 }
 
-void DatasetWriter::check_later_commands(const proto::Manifest& manifest, const CommandIntent& intent,
-                                         const PartitionList& new_partitions) const {
-  if (!writer_lock_.initial_catalog) return;
-  const proto::SiteRetention& initial_catalog = *writer_lock_.initial_catalog;
-  const auto check_order = [&](std::uint64_t order, std::string_view name) {
-    if (order < initial_catalog.order()) return;
-    throw Error(ErrorCode::kConflict,
-                "a command that started later at another holder changed partition={} while this one waited for the "
-                "lock on dataset={:?}; nothing was changed. Check `coreset partitions` before repeating this command",
-                name, context_.dataset);
-  };
-  const std::set<PartitionKey> current_keys = collect_partition_keys(catalog_.current());
-  const std::string holder = registry_.get_holder();
-  for (const proto::PartitionEntry* entry : new_partitions) {
-    if (current_keys.contains(make_partition_key(*entry))) continue;
-    for (const auto* removals : {&catalog_.named_removals(), &catalog_.unnamed_removals()}) {
-      for (const proto::Removal& removal : *removals) {
-        if (removal.holder() != holder && is_undone_by(catalog_, removal, *entry))
-          check_order(removal.order(), entry->name());
-      }
-    }
-  }
-  // A copy raises the order of contents that the site or this holder already had, but counts as earlier.
-  std::set<PartitionKey> removed_keys = list_removed_partitions(catalog_, manifest, intent);
-  for (const proto::Partition& partition : initial_catalog.current()) removed_keys.erase(make_partition_key(partition));
-  for (const auto* entry : list_current_partitions(manifest_)) removed_keys.erase(make_partition_key(*entry));
-  for (const proto::Partition& partition : catalog_.current()) {
-    if (removed_keys.contains(make_partition_key(partition))) check_order(partition.order(), partition.name());
-  }
-}
-
-void DatasetWriter::renew_overtaken_order(const proto::Manifest& manifest, const CommandIntent& intent) {
-  const std::set<PartitionKey> removed_keys = list_removed_partitions(catalog_, manifest, intent);
-  if (removed_keys.empty()) return;
-  const proto::SiteRetention latest = registry_.get_retention();
-  const auto copied = std::ranges::find_if(latest.current(), [&](const proto::Partition& partition) {
-    return partition.order() >= get_next_order() && removed_keys.contains(make_partition_key(partition));
-  });
-  if (copied == latest.current().end()) return;
-  // The command's checks hold only for the partitions that it has read.
-  if (!has_only_copies_since(latest, catalog_)) throw make_concurrent_change_error(copied->name());
-  catalog_.set_order(latest.order());
-}
-
 void DatasetWriter::commit_version(VersionDraft draft, const CommandIntent& intent,
                                    const PartitionList& new_partitions) {
   // After an acceptance, the catalog takes only the version that directly follows the recorded one.
@@ -609,57 +535,6 @@ std::vector<std::string> DatasetWriter::record_version(const CommandIntent& inte
   }
   mark_acknowledged();
   return affected_job_ids;
-}
-
-std::uint64_t DatasetWriter::find_concurrent_order(const proto::SiteRetention& latest) const {
-  std::uint64_t max_order = 0;
-  for (const auto& [holder, order] : latest.reserved_orders()) {
-    const auto recorded = catalog_.recorded_orders().find(holder);
-    const bool was_recorded = recorded != catalog_.recorded_orders().end() && order <= recorded->second;
-    if (!was_recorded && holder != registry_.get_holder()) max_order = std::max(max_order, order);
-  }
-  return max_order;
-}
-
-void DatasetWriter::store_raised_orders(const CommandIntent& intent) {
-  const auto is_unchanged = [&](const proto::PartitionEntry& entry) {
-    return entry.removed_version() == 0 && entry.added_version() <= parent_version_ &&
-           intent.ingested_partitions.contains(entry.name());
-  };
-  if (std::ranges::none_of(manifest_.partitions(), is_unchanged)) return;
-  const proto::SiteRetention latest = registry_.get_retention();
-  const std::uint64_t concurrent_order = find_concurrent_order(latest);
-  if (concurrent_order == 0) return;
-
-  const bool has_committed = get_newest_version(manifest_) != parent_version_;
-  proto::Manifest manifest = manifest_;
-  if (!has_committed) {
-    manifest.add_versions();
-    complete_manifest(manifest);
-  }
-  bool has_changes = false;
-  const std::set<PartitionKey> current_keys = collect_partition_keys(latest.current());
-  for (proto::PartitionEntry& entry : *manifest.mutable_partitions()) {
-    if (is_unchanged(entry) && current_keys.contains(make_partition_key(entry)) &&
-        get_partition_order(manifest, entry) <= concurrent_order) {
-      entry.set_reingested_version(get_newest_version(manifest));
-      has_changes = true;
-    }
-  }
-  const auto is_later_replacement = [&](const proto::VersionEntry& version) {
-    return version.order() > concurrent_order &&
-           std::ranges::contains(version.removals(), "", &proto::Removal::partition);
-  };
-  // If the site has other partitions, an overlapping command has prevailed over the replacement.
-  if (proto::VersionEntry& version = *manifest.mutable_versions()->rbegin();
-      intent.is_replacement && !has_committed && version.digest() == compute_partition_list_digest(latest.current()) &&
-      std::ranges::none_of(manifest.versions(), is_later_replacement)) {
-    *version.add_removals() = list_removals(manifest, intent).front();
-    has_changes = true;
-  }
-  if (!has_changes) return;
-  write_manifest(std::move(manifest));
-  if (!has_committed) record_version({});
 }
 
 CommitReport DatasetWriter::publish_version(const CommandIntent& intent) {

@@ -165,4 +165,9 @@ class DatasetWriter {
   std::uint64_t parent_version_ = 0;
 };
 
+// Returns the current partitions of `catalog` that the command which leads to `manifest` replaces or drops.
+[[nodiscard]] std::set<PartitionKey> list_removed_partitions(const proto::SiteRetention& catalog,
+                                                             const proto::Manifest& manifest,
+                                                             const CommandIntent& intent);
+
 }  // namespace coreset
