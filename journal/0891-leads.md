@@ -14,10 +14,15 @@
 | A hedged `assign` with four holders reaches its budget | Run: 35 jobs used at most 75% of it |
 | A replica without the API token or `replica_of` cannot record an interrupted command, which delays a purge | Run: a bug, and [fixed](1020-purge-behind-an-unrecordable-command.md) |
 | After a restore, a killed append and its acknowledged repetition count twice | Run: a bug, and [fixed](1021-repeated-append-counted-twice-after-a-restore.md) |
-| A read error on `FILE.commits` follows a write to the catalog | Run: `site-retire --purge` exits with 5, a waiting job on those rows is refused at its next stage, and the repeated command succeeds |
+| A site does not listen after a restart | Run: seen in 3 of about 240 restores, and in none of 809 instrumented ones. No rows were lost. Another process may have taken its port |
 | A site's clock that steps back misorders commands | Run: no effect |
 
 Not examined:
 
 - Rows that are searched for by their hash, or that keep the column moments unchanged, can avoid the sample index.
 - The labels of the run on 103 GB of Parquet ([0202](0202-thirty-billion-rows.md)) were not verified on this code.
+- After a read error on `FILE.commits`, `site-retire --purge` exits with 5; a waiting job may read those rows until the command is repeated.
+- Two holders may use one key for different rows if both reserve their versions before either records it.
+- An interrupted unnamed `--replace` may survive a purge of its file, if another holder only dropped its name.
+- `export-labels` may read a stored label file at a holder that has not yet followed a purge.
+- `assign --newest` skips and counts new zero vectors without `--skip-zero-vectors`, and ignores a retired site in `--site`.
