@@ -43,6 +43,13 @@ def check_is_not_masked(name: str, values: Any) -> None:
         raise InvalidArgumentError(f"{name} has masked_count={np.sum(values.mask)}, expected 0")
 
 
+def format_column_name(name: object) -> str:
+    """Returns the name that a pandas column has after its conversion to Arrow."""
+    if isinstance(name, tuple):
+        return str(tuple(map(format_column_name, name)))
+    return name.decode() if isinstance(name, bytes) else str(name)
+
+
 def list_center_columns(centers: Any) -> list[str] | None:
     """Returns the column names of a table of centers. An array has none, and pandas' default names are positions."""
     if not is_table(centers):
@@ -57,8 +64,7 @@ def list_center_columns(centers: Any) -> list[str] | None:
     names = list(getattr(centers, attribute))
     if names == list(range(len(names))):
         return None
-    # As in the conversion of pandas' names to Arrow.
-    return [str(tuple(map(str, name)) if isinstance(name, tuple) else name) for name in names]
+    return list(map(format_column_name, names))
 
 
 def export_arrow_stream(source: Any, default_column_name: str = "vector") -> object:

@@ -124,6 +124,11 @@ def test_init_can_be_the_first_rows_of_a_series_or_of_a_frame_with_nested_column
         assert coreset.CoresetKMeans(4, init=source.head(4)).fit(source).labels_[:4].tolist() == [0, 1, 2, 3]
 
 
+def test_init_can_be_the_first_rows_of_a_frame_with_bytes_column_names(frame):
+    source = frame.rename(columns=str.encode)
+    assert coreset.CoresetKMeans(4, init=source.head(4)).fit(source).labels_[:4].tolist() == [0, 1, 2, 3]
+
+
 def test_init_series_with_reordered_fields_is_refused(frame):
     with pytest.raises(coreset.InvalidArgumentError, match=MISMATCH):
         coreset.CoresetKMeans(4, init=pl.from_pandas(frame[:4][COLUMN_NAMES[::-1]]).to_struct()).fit(frame)
