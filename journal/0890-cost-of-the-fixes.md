@@ -65,4 +65,15 @@ the additional commits of [0628](0628-purge-misses-an-interrupted-ingest.md).
 | 3, ordinary | Job, s | 11.18, 10.88, 10.73 | 27.61, 26.66, 26.40 |
 | | Ingest, s | 4.26, 4.29, 4.35 | 5.60, 5.32, 5.19 |
 
-**Not run:** `embeddings`, the later nights, the crashes, the peers, and any commit after `e6057ec`. The step times of the first two nights were not kept.
+**Repeated on `6f95947`**, by the same method. All six runs passed, and the bytes between regions are as above.
+
+| Night | Measure | `6a70870` | `6f95947` |
+|---|---|---|---|
+| 1, first | Job, s | 24.61, 23.92, 23.51 | 30.26, 30.30, 30.29 |
+| | Ingest, s | 7.79, 8.72, 8.19 | 9.75, 11.33, 9.95 |
+| 2, ordinary | Job, s | 12.28, 11.44, 11.23 | 27.11, 27.20, 26.65 |
+| | Ingest, s | 4.48, 4.43, 4.45 | 5.99, 6.71, 6.08 |
+| 3, ordinary | Job, s | 11.12, 10.86, 10.86 | 27.23, 27.42, 27.47 |
+| | Ingest, s | 4.26, 4.39, 4.39 | 6.26, 6.22, 6.43 |
+
+**Not run:** `embeddings`, the later nights, the crashes, the peers, and any commit after `6f95947`. The step times of the first two nights were not kept.
