@@ -12,4 +12,5 @@ A failed cleanup is reported beside the original error.
 **Tests.** `test_interrupted_cost_curve_command_leaves_no_job`, `test_sigterm_ends_cost_curve_without_a_coordinator`, and the three tests
 of `compute_cost_curve` beside the first.
 
-**Cost.** The cleanup tries each coordinator once. If none answers, the command says that it could not delete the job.
+**Still open.** The cleanup tries each coordinator once. If none answers, the job stays, and the command names it.
+`test_cost_curve_that_is_interrupted_without_a_coordinator_leaves_no_job` is expected to fail.

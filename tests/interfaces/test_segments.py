@@ -218,6 +218,21 @@ def test_interrupted_compute_cost_curve_leaves_no_job(fleet, monkeypatch):
     assert [job["job_id"] for job in fleet.client.list_jobs()] == [job_id]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the client deletes a cost curve's jobs")
+def test_cost_curve_that_is_interrupted_without_a_coordinator_leaves_no_job(fleet, monkeypatch):
+    def stop_nodes_and_raise_interrupt(_job_id):
+        fleet.close()
+        raise KeyboardInterrupt
+
+    fleet.ingest_everywhere(100)
+    job_id = fleet.run_job(4)["job_id"]
+    monkeypatch.setattr(fleet.client, "wait_for_job", stop_nodes_and_raise_interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        fleet.client.compute_cost_curve(job_id, [2])
+    fleet.start_nodes(Fleet.SITES)
+    assert [job["job_id"] for job in fleet.client.list_jobs()] == [job_id]
+
+
 def test_compute_cost_curve_leaves_no_job_if_its_submission_is_interrupted(fleet, monkeypatch):
     interrupts = [KeyboardInterrupt]
 
@@ -242,3 +257,12 @@ def test_failed_cleanup_does_not_replace_the_error_of_compute_cost_curve(fleet, 
     monkeypatch.setattr(fleet.client, "cancel_job", Mock(side_effect=coreset.UnavailableError("no coordinator")))
     with pytest.raises(KeyboardInterrupt, match="no coordinator"):
         fleet.client.compute_cost_curve(job_id, [2])
+
+
+def test_assign_counts_a_zero_vector_that_arrived_after_the_job(fleet):
+    fleet.ingest_everywhere(10, partition="1")
+    job_id = fleet.run_job(metric="cosine")["job_id"]
+    fleet.ingest_rows(A, 0 * make_rows(1), partition="2")
+    report = fleet.finish_job(fleet.client.assign_labels(job_id, newest=True))
+    assert (report["point_count"], report["zero_vector_count"]) == (30, 1)
+    assert [label == -1 for label in fleet.read_labels(report["job_id"], A)["label"]] == [False] * 10 + [True]
