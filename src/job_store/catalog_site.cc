@@ -261,6 +261,7 @@ void apply_purges(proto::CatalogSite& site, const proto::SiteRecord& record, con
   for (const proto::Removal& removal : record.removals()) {
     if (removal.is_purge()) add_purge(removal.partition(), removal.order());
   }
+  if (record.retirement_purge_order() > 0) add_purge("", record.retirement_purge_order());
   if (purge_orders.empty()) return;
 
   const std::vector<PartitionLifetime> history = load_history();
@@ -297,12 +298,18 @@ proto::CatalogSite list_retired_partitions(proto::CatalogSite site, const proto:
   return site;
 }
 
+// Returns the purge of the site's last retirement that had one, or null.
+const proto::Removal* find_retirement_purge(const proto::CatalogSite& site) {
+  const auto purge = std::ranges::find_if(
+      site.removals(), [](const proto::Removal& removal) { return removal.is_purge() && removal.holder().empty(); });
+  return purge == site.removals().end() ? nullptr : &*purge;
+}
+
 // An older disk may have contents that were replaced under job store version 1, and that a retirement has purged.
 void purge_unlisted_partitions(proto::CatalogSite& site, const proto::SiteRecord& record,
                                const HistoryLoader& load_history) {
-  const auto purge = std::ranges::find_if(
-      site.removals(), [](const proto::Removal& removal) { return removal.is_purge() && removal.holder().empty(); });
-  if (purge == site.removals().end()) return;
+  const proto::Removal* purge = find_retirement_purge(site);
+  if (purge == nullptr) return;
   std::set<std::string> listed_digests;
   for (const PartitionLifetime& lifetime : load_history()) listed_digests.insert(lifetime.partition.digest());
   for (const auto* partitions : {&record.partitions(), &record.former_partitions()}) {
@@ -760,6 +767,7 @@ proto::SiteRetention describe_partitions(const proto::CatalogSite& site, std::ui
     (*retention.mutable_recorded_orders())[holder.name()] = get_recorded_order(holder);
   }
   retention.set_is_retired(site.is_retired());
+  if (const proto::Removal* purge = find_retirement_purge(site)) retention.set_retirement_purge_order(purge->order());
   retention.set_lacks_schema(lacks_schema(site));
   return retention;
 }

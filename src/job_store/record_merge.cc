@@ -20,7 +20,7 @@ void insert_sorted(google::protobuf::RepeatedPtrField<proto::Partition>& partiti
   std::rotate(partitions.pointer_begin() + index, partitions.pointer_end() - 1, partitions.pointer_end());
 }
 
-// Returns the removals of `record`, each with its order and holder.
+// Returns the removals of `record`, each with its order and holder. A retirement's purge has no holder.
 std::vector<proto::Removal> list_removals(const proto::CatalogSite& site, const proto::CatalogHolder& holder,
                                           const proto::SiteRecord& record, std::uint64_t record_order) {
   std::vector<proto::Removal> removals(record.removals().begin(), record.removals().end());
@@ -39,6 +39,11 @@ std::vector<proto::Removal> list_removals(const proto::CatalogSite& site, const 
   for (proto::Removal& removal : removals) {
     if (removal.order() == 0) removal.set_order(record_order);
     if (removal.holder().empty()) removal.set_holder(record.holder());
+  }
+  if (record.retirement_purge_order() > 0) {
+    proto::Removal& purge = removals.emplace_back();
+    purge.set_is_purge(true);
+    purge.set_order(record.retirement_purge_order());
   }
   return removals;
 }

@@ -238,7 +238,6 @@ def test_holder_with_a_replaced_append_can_be_accepted_first(site, damaged_table
     assert site.count_job_rows() == 100
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a followed purge has no order for later acceptances")
 def test_followed_purge_of_rows_that_the_backup_lacks_outlives_a_restore(site):
     site.ingest_rows([A, B], 100, partition="1")
     site.back_up_job_store()

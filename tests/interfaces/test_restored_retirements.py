@@ -99,7 +99,7 @@ def test_restore_to_the_first_volume_retires_no_site_that_was_accepted_on_anothe
     assert deployment.count_clustered_rows() == 300
 
 
-@pytest.mark.parametrize("should_purge_partition", [True, pytest.param(False, marks=lacks_retirement)])
+@pytest.mark.parametrize("should_purge_partition", [True, False])
 def test_purged_rows_of_a_site_that_returned_on_a_new_disk_stay_purged(three_site_deployment, should_purge_partition):
     deployment = three_site_deployment
     ingest_at_node(deployment, "c", 100, partition="day1", replica_of="a")

@@ -392,6 +392,9 @@ proto::SiteRecord DatasetWriter::make_record(const proto::Manifest& manifest, co
   record.set_is_purge(intent.is_purge);
   record.set_is_acknowledged(acknowledged_version_ > recorded_version_);
   if (record.is_acknowledged()) add_followed_purges(manifest, record);
+  if (manifest.retirement_purge_order() > catalog_.retirement_purge_order()) {
+    record.set_retirement_purge_order(manifest.retirement_purge_order());
+  }
   const bool has_committed = get_newest_version(manifest) != parent_version_;
   for (proto::Partition& partition : *record.mutable_partitions()) {
     if (!intent.ingested_partitions.contains(partition.name())) continue;
@@ -413,6 +416,10 @@ void DatasetWriter::complete_manifest(proto::Manifest& manifest) const {
   version.set_digest(compute_list_digest(list_current_partitions(manifest)));
   version.set_commit_unix_ms(context_.runtime.get_unix_time().count());
   version.set_order(get_next_order());
+  // A restored catalog repeats this purge, but spares the holder's partitions, so none of them may precede it.
+  if (list_current_partitions(manifest).empty()) {
+    manifest.set_retirement_purge_order(std::max(manifest.retirement_purge_order(), catalog_.retirement_purge_order()));
+  }
 }
 
 bool DatasetWriter::renames_columns(const proto::Manifest& manifest, const CommandIntent& intent) const {

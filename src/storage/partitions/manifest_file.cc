@@ -134,7 +134,8 @@ std::string encode_manifest(const proto::Manifest& manifest) {
 proto::Manifest decode_manifest(std::string_view bytes, std::string_view file_name) {
   proto::Manifest manifest;
   std::string_view header = kManifestHeader;
-  for (const std::string_view earlier_header : {kFormat2ManifestHeader, kFormat3ManifestHeader}) {
+  for (const std::string_view earlier_header :
+       {kFormat2ManifestHeader, kFormat3ManifestHeader, kFormat4ManifestHeader}) {
     if (bytes.starts_with(earlier_header)) header = earlier_header;
   }
   parse_manifest(bytes, header, file_name, manifest);

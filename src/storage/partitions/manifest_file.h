@@ -15,8 +15,9 @@ inline constexpr std::size_t kMaxStoredDimension = std::size_t{1} << 20;
 inline constexpr std::uint32_t kRunRowCount = 1 << 20;
 
 // A manifest file is one of these lines, the protobuf message, and the digest of both.
-inline constexpr std::string_view kManifestHeader = "coreset manifest 4\n";
-// Formats 2 and 3 lack only fields whose absence format 4 allows.
+inline constexpr std::string_view kManifestHeader = "coreset manifest 5\n";
+// Formats 2 to 4 lack only fields whose absence format 5 allows.
+inline constexpr std::string_view kFormat4ManifestHeader = "coreset manifest 4\n";
 inline constexpr std::string_view kFormat3ManifestHeader = "coreset manifest 3\n";
 inline constexpr std::string_view kFormat2ManifestHeader = "coreset manifest 2\n";
 inline constexpr std::string_view kFormat1ManifestHeader = "coreset manifest 1\n";
