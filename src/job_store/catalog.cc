@@ -327,6 +327,16 @@ std::map<std::string, std::vector<proto::Partition>> Catalog::load_partitions(
   return partitions;
 }
 
+std::set<std::string> Catalog::load_row_digests(const std::string& dataset, const std::string& site) const {
+  std::set<std::string> digests;
+  database_.run_read_transaction([&](Transaction& transaction) {
+    for (const PartitionLifetime& lifetime : PartitionHistory(transaction, dataset, site).load_lifetimes()) {
+      if (lifetime.partition.row_count() > 0) digests.insert(lifetime.partition.digest());
+    }
+  });
+  return digests;
+}
+
 std::int64_t Catalog::count_commits() const {
   return database_.run_query("SELECT CAST(COALESCE(SUM(commit_count), 0) AS BIGINT) FROM catalog_sites")
       .at(0)

@@ -7,6 +7,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -47,6 +48,8 @@ class Catalog {
   // the versions that were recorded without partitions.
   [[nodiscard]] std::map<std::string, std::vector<proto::Partition>> load_partitions(
       const std::string& dataset, const proto::VersionList& versions) const;
+  // Returns the digest of every partition with rows that the site has or had.
+  [[nodiscard]] std::set<std::string> load_row_digests(const std::string& dataset, const std::string& site) const;
   // Returns a number that increases with each write that changes a site.
   [[nodiscard]] std::int64_t count_commits() const;
   // Throws kFenced if a later leader may have changed the catalog.
@@ -55,6 +58,8 @@ class Catalog {
   // Throws as record_version would. Until the holder's next call, this leader refuses what conflicts with `record`.
   // The holder and the order of `record` are stored durably.
   void reserve_version(const std::string& dataset, const proto::SiteRecord& record);
+  // Stores only the holder and the order of `record`, without any check.
+  void store_reservation(const std::string& dataset, const proto::SiteRecord& record);
   // Both throw kConflict if the schema differs from another site's, or if another site has one of the files with IDs.
   // A version that a restore has lost is compared only with what this leader has recorded. See also apply_record and
   // apply_acceptance. The second also repairs damaged entries.
@@ -78,7 +83,6 @@ class Catalog {
   // Requires mutex_.
   void load_datasets_locked();
   DatasetState& load_dataset(const std::string& dataset);
-  void store_reservation(const std::string& dataset, const proto::SiteRecord& record);
   // Reads the site's entry and locks it. If no row has its key, returns the one in `state`, or an empty one.
   proto::CatalogSite lock_site(Transaction& transaction, const DatasetState& state, const std::string& dataset,
                                const std::string& site) const;

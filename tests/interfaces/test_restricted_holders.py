@@ -34,25 +34,27 @@ def ingest_replica_with_token(deployment):
     coreset.ingest_rows(make_rows(20), site="b", replica_of="a", partition="kept", config_path=deployment.config_path)
 
 
-def send_replica_record(deployment, fields, route="version"):
-    """Sends holder b's recorded version of site a with the encoded SiteRecord `fields`, using b's certificate."""
+def send_replica_request(deployment, method, route, body=None):
+    """Returns the status and body of holder b's request about site a, using b's certificate."""
     credentials = deployment.get_host_directory("b") / "credentials"
     context = ssl.create_default_context(cafile=credentials / "ca.crt")
     context.load_cert_chain(credentials / "nodes/b.pem")
     context.check_hostname = False
+    with closing(http.client.HTTPSConnection(deployment.get_address("main"), context=context)) as connection:
+        # The coordinator requests a client certificate only for this server name.
+        tcp_socket = socket.create_connection((connection.host, connection.port), timeout=60)
+        connection.sock = context.wrap_socket(tcp_socket, server_hostname="node.invalid")
+        connection.request(method, f"/v1/datasets/default/sites/a/holders/b/{route}", body)
+        response = connection.getresponse()
+        return response.status, response.read()
 
-    def send_request(method, name, body=None):
-        with closing(http.client.HTTPSConnection(deployment.get_address("main"), context=context)) as connection:
-            # The coordinator requests a client certificate only for this server name.
-            tcp_socket = socket.create_connection((connection.host, connection.port), timeout=60)
-            connection.sock = context.wrap_socket(tcp_socket, server_hostname="node.invalid")
-            connection.request(method, f"/v1/datasets/default/sites/a/holders/b/{name}", body)
-            response = connection.getresponse()
-            assert response.status == 200
-            return response.read()
 
+def send_replica_record(deployment, fields, route="version"):
+    """Sends holder b's recorded version of site a with the encoded SiteRecord `fields`."""
+    status, version = send_replica_request(deployment, "GET", "version")
+    assert status == 200
     # VersionList.versions and SiteRecord.version are both field 1.
-    send_request("PUT", route, send_request("GET", "version") + fields)
+    assert send_replica_request(deployment, "PUT", route, version + fields)[0] == 200
 
 
 @with_sqlite
@@ -146,15 +148,47 @@ def test_purge_erases_recorded_rows_and_keeps_an_unrelated_interrupted_ingest(de
     assert deployment.count_clustered_rows() == expected_row_count + 40
 
 
-@with_sqlite
-@pytest.mark.xfail(
-    strict=True, reason="the restored job store has no evidence that the node may read the site's purges"
+lacks_evidence = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the restored job store has no evidence that the node held the site"
 )
-def test_purge_erases_an_interrupted_first_ingest_that_the_backup_lacks(deployment):
+
+
+@with_sqlite
+@pytest.mark.parametrize("row_count", [10, pytest.param(11, marks=lacks_evidence)], ids=["copy", "other rows"])
+def test_purge_erases_an_interrupted_first_ingest_that_the_backup_lacks(deployment, row_count):
     deployment.ingest_rows("a", make_rows(10), partition="erased")
     deployment.back_up_job_store()
-    interrupt_replica_ingest(deployment, 10, partition="erased")
+    interrupt_replica_ingest(deployment, row_count, partition="erased")
     deployment.restore_job_store()
     deployment.create_client().confirm_restore()
     purge_partition(deployment, "erased")
-    wait_until(lambda: deployment.count_row_files("b") == 1)
+    log_path = deployment.get_host_directory("b") / "log"
+    wait_until(lambda: deployment.count_row_files("b") == 1 or "purges of site=a need" in log_path.read_text())
+    assert deployment.count_row_files("b") == 1
+    assert deployment.count_clustered_rows() == 300
+
+
+@with_sqlite
+@pytest.mark.parametrize(
+    ("row_count", "is_restored", "is_permitted"), [(10, True, True), (0, True, False), (10, False, False)]
+)
+def test_only_a_digest_of_rows_restores_a_reservation(deployment, row_count, is_restored, is_permitted):
+    deployment.ingest_rows("a", make_rows(row_count), partition="day")
+    client = deployment.create_client()
+    digest = bytes.fromhex(client.list_partitions()[0]["partitions"][-1]["digest"])
+    if is_restored:
+        deployment.back_up_job_store()
+        deployment.restore_job_store()
+        client.confirm_restore()
+
+    def can_read_retention(digest):
+        record = encode_field(11, 2**64 - 2) + encode_field(14, encode_field(2, digest))
+        send_replica_request(deployment, "PUT", "reservation", record)
+        return send_replica_request(deployment, "GET", "retention")[0] == 200
+
+    assert not can_read_retention(b"")
+    assert not can_read_retention(digest[::-1])
+    assert can_read_retention(digest) == is_permitted
+    for next_row_count in (30, 40):
+        deployment.ingest_rows("a", make_rows(next_row_count), partition="day")
+    assert deployment.count_clustered_rows() == 340

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/algorithm/hex.hpp>
 #include <cmath>
+#include <set>
 
 #include "base/message.h"
 #include "base/partition_digest.h"
@@ -25,15 +26,16 @@ bool has_write_permission(const Call& call) {
 }
 
 // Every node that is notified of a site's purges may read them. Its record or reservation needed write permission.
-void check_read_permission(const Call& call) {
-  if (has_write_permission(call)) return;
+bool has_read_permission(const Call& call) {
+  if (has_write_permission(call)) return true;
   const std::string& holder = get_holder(call).name;
   const auto site = get_catalog(call).find_site(call.get_dataset(), get_site(call));
-  if (site && (find_holder(*site, holder) != nullptr ||
-               get_catalog(call).get_reserved_orders(call.get_dataset())[get_site(call)].contains(holder))) {
-    return;
-  }
-  call.context.caller.check_permission(Audience::kHolder, call.parameters);
+  return site && (find_holder(*site, holder) != nullptr ||
+                  get_catalog(call).get_reserved_orders(call.get_dataset())[get_site(call)].contains(holder));
+}
+
+void check_read_permission(const Call& call) {
+  if (!has_read_permission(call)) call.context.caller.check_permission(Audience::kHolder, call.parameters);
 }
 
 // A site whose own node has left the configuration continues at its other holders.
@@ -77,6 +79,22 @@ proto::SiteRecord parse_record(const Call& call) {
     call.context.caller.check_permission(Audience::kHolder, call.parameters);
   }
   return record;
+}
+
+// A restore may have lost the reservation that gave the holder its read permission. The digest of one of the site's
+// partitions stands in for it, since a node without that permission can compute the digest only from the rows.
+bool try_restore_reservation(const Call& call) {
+  if (has_read_permission(call) || !call.get_lifecycle().has_been_restored(call.get_dataset())) return false;
+  const auto request = parse_message<proto::SiteRecord>(call.request.body);
+  const std::set<std::string> digests = get_catalog(call).load_row_digests(call.get_dataset(), get_site(call));
+  const auto is_known = [&](const proto::Partition& partition) { return digests.contains(partition.digest()); };
+  if (std::ranges::none_of(request.former_partitions(), is_known)) return false;
+  check_holder_region(call);
+  proto::SiteRecord record;
+  record.mutable_version()->set_site(get_site(call));
+  record.set_holder(get_holder(call).name);
+  get_catalog(call).store_reservation(call.get_dataset(), record);
+  return true;
 }
 
 Json encode_partition(const proto::Partition& partition) {
@@ -177,6 +195,7 @@ HttpResponse get_holder_version(const Call& call) {
 }
 
 HttpResponse reserve_holder_version(const Call& call) {
+  if (try_restore_reservation(call)) return make_json_response(Json::object());
   const proto::SiteRecord record = parse_record(call);
   if (has_write_permission(call)) get_catalog(call).reserve_version(call.get_dataset(), record);
   return make_json_response(Json::object());

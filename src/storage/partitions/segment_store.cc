@@ -330,12 +330,21 @@ void SegmentStore::restore_reservation(const std::string& dataset, const Registr
   const DatasetDirectory directory = locate_dataset(dataset).directory;
   if (!file_system_.has_directory(directory.get_path())) return;
   const std::unique_ptr<VersionRegistry> registry = open_registry(site_, dataset);
-  if (registry->get_recorded_version()) return;
+  proto::SiteRecord record = make_site_record({}, site_, 0);
+  try {
+    if (registry->get_recorded_version()) return;
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kPermissionDenied) throw;
+    // The digests show the coordinator that this node has had rows of the site.
+    for (const proto::Manifest manifest = directory.load_manifest(site_); const auto& entry : manifest.partitions()) {
+      record.add_former_partitions()->set_digest(entry.digest());
+    }
+  }
   // This reservation would replace that of a running ingest.
   const std::unique_ptr<FileLock> lock = directory.try_lock_writer();
   if (!lock)
     throw Error(ErrorCode::kUnavailable, "cannot reserve dataset={:?}: another process is writing it", dataset);
-  registry->reserve_version(make_site_record({}, site_, 0));
+  registry->reserve_version(record);
 }
 
 CollectionReport SegmentStore::collect_garbage(const RegistryFactory& open_registry) {
