@@ -13,6 +13,11 @@ was rejected, since a nightly purge at each of 200 sites would cause up to 40,00
 
 **Cost.** Each new leader of a restored job store repeats those calls. The protocol has one more field.
 
-**Open.** At a node with neither `replica_of` nor the API token, that reservation is denied, and the node logs a warning. The restored store cannot tell it
+**Second fix.** At a node with neither `replica_of` nor the API token, that reservation was denied. Such a node now sends its partitions' digests. A restored
+store reserves for it if one is that of a partition with rows that the site has had, which no other node's key can read.
+A node whose own site has an equal partition could thus read the other site's partition list, purges and job IDs, but change nothing.
+Tests: the one of the same name in `test_restricted_holders.py`, and `test_only_a_digest_of_rows_restores_a_reservation`.
+
+**Open.** If the site never had the interrupted ingest's contents, the node logs a warning and keeps them. The restored store cannot tell it
 from a node that never held the site, so allowing the reservation would let any node's key read any site's retention. Erasing rows upon a
-denial would make a mistake in the configuration delete them. The test of the same name in `test_restricted_holders.py` is expected to fail.
+denial would make a mistake in the configuration delete them. That case of the test is expected to fail.
