@@ -40,7 +40,7 @@ def hold_writer_lock(site):
 
 
 def assert_conflict(process):
-    assert "started later at another holder" in process.communicate(timeout=120)[1]
+    assert "started later or overtook this one" in process.communicate(timeout=120)[1]
     assert process.returncode != 0
 
 
@@ -111,7 +111,6 @@ def test_waiting_ingest_replaces_the_rows_of_the_ingest_that_held_the_lock(site,
     assert list_row_counts(site) == {"+00000001": 20}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="earlier contents count as a copy despite a new key")
 @pytest.mark.parametrize("is_replaced", [False, True])
 def test_waiting_drop_undoes_no_later_ingest_of_earlier_contents(site, is_replaced):
     site.ingest_rows([A, B], 20, partition="1")
@@ -122,21 +121,75 @@ def test_waiting_drop_undoes_no_later_ingest_of_earlier_contents(site, is_replac
         if not is_replaced:
             site.drop_partition(B, "1")
         site.ingest_rows([B], 20, partition="1", key="new")
-    process.communicate(timeout=120)
+    assert_conflict(process)
     assert list_row_counts(site) == {"1": 20}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="removals by the command's own holder are not checked")
-def test_waiting_ingest_undoes_no_later_purge_at_its_own_holder(site):
-    site.ingest_rows([A], 100, partition="0")
+def test_waiting_drop_undoes_no_later_ingest_of_rows_that_were_dropped_twice(site):
     site.ingest_rows([A], 20, partition="1")
+    site.drop_partition(A, "1")
+    site.ingest_rows([A, B], 20, partition="1")
     with hold_writer_lock(site):
-        process = start_waiting_command(site, "ingest --partition 1", 20)
+        process = start_waiting_command(site, "drop-partition 1")
+        site.drop_partition(B, "1")
+        site.ingest_rows([B], 20, partition="1")
+    assert_conflict(process)
+    assert list_row_counts(site) == {"1": 20}
+
+
+@pytest.mark.parametrize("options", [{}, {"key": "old"}, {"replace": True, "purge": True}])
+def test_waiting_drop_removes_a_later_copy(site, options):
+    site.ingest_rows([A], 20, partition="1", **options)
+    with hold_writer_lock(site):
+        process = start_waiting_command(site, "drop-partition 1")
+        site.ingest_rows([B], 20, partition="1", **options)
+    assert_success(process)
+    assert list_row_counts(site) == {}
+
+
+@contextmanager
+def overtake_command(site, arguments, row_count=None):
+    """Yields a command that started before those of the block, and gets the lock after them."""
+    with hold_writer_lock(site):
+        process = start_waiting_command(site, arguments, row_count)
         process.send_signal(signal.SIGSTOP)  # Waiting commands poll, so either may get the lock first.
         os.waitpid(process.pid, os.WUNTRACED)
     try:
-        site.drop_partition(A, "1", purge=True)
+        yield process
     finally:
         process.send_signal(signal.SIGCONT)
-        process.communicate(timeout=120)
+
+
+@pytest.mark.parametrize("is_purge", [False, True])
+def test_waiting_ingest_undoes_no_later_purge_at_its_own_holder(site, is_purge):
+    site.ingest_rows([A], 100, partition="0")
+    site.ingest_rows([A], 20, partition="1")
+    with overtake_command(site, "ingest --partition 1", 20) as process:
+        site.drop_partition(A, "1", purge=is_purge)
+    assert_conflict(process)
     assert list_row_counts(site) == {"0": 100}
+
+
+def test_waiting_ingest_undoes_no_later_purge_of_a_retirement(site):
+    site.ingest_rows([A], 20, partition="1")
+    with overtake_command(site, "ingest --partition 1", 20) as process:
+        site.fleet.run_command("site-retire", site=A, purge=True)
+        site.accept_disk(A)
+    assert_conflict(process)
+    assert not site.has_stored_rows(A, 20)
+    site.ingest_rows([A], 3, partition="2")
+    with overtake_command(site, "ingest --partition 1", 20) as process:
+        site.ingest_rows([A], 7, partition="3")
+    assert_success(process)
+    assert list_row_counts(site) == {"1": 20, "2": 3, "3": 7}
+
+
+@pytest.mark.parametrize(
+    ("arguments", "row_count"), [("drop-partition 1", None), ("ingest --partition 1", 3), ("ingest --replace", 3)]
+)
+def test_waiting_command_undoes_no_later_ingest_at_its_own_holder(site, arguments, row_count):
+    site.ingest_rows([A], 100, partition="1")
+    with overtake_command(site, arguments, row_count) as process:
+        site.ingest_rows([A], 20, partition="1")
+    assert_conflict(process)
+    assert list_row_counts(site) == {"1": 20}

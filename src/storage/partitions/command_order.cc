@@ -1,5 +1,6 @@
 // The members of DatasetWriter that order its command among those of other holders.
 #include <algorithm>
+#include <limits>
 #include <ranges>
 
 #include "base/error.h"
@@ -34,6 +35,24 @@ bool is_undone_by(const proto::SiteRetention& catalog, const proto::Removal& rem
          std::ranges::contains(removed, entry.digest(), &proto::Partition::digest);
 }
 
+// Whether the contents of `partition`, which is current in `latest`, were removed after `initial` and ingested again.
+bool was_removed_since(const proto::SiteRetention& latest, const proto::SiteRetention& initial,
+                       const proto::Partition& partition) {
+  const auto count_superseded = [&](const proto::SiteRetention& catalog) {
+    return std::ranges::count(
+        std::ranges::equal_range(catalog.superseded(), partition.name(), {}, &proto::Partition::name),
+        partition.digest(), &proto::Partition::digest);
+  };
+  // `superseded` lists the same contents and key only once.
+  const auto is_intermediate = [&](const proto::Removal& removal) {
+    return (removal.partition().empty() || removal.partition() == partition.name()) &&
+           removal.order() >= initial.order() && removal.order() < partition.order();
+  };
+  return count_superseded(latest) > count_superseded(initial) ||
+         std::ranges::any_of(latest.named_removals(), is_intermediate) ||
+         std::ranges::any_of(latest.unnamed_removals(), is_intermediate);
+}
+
 }  // namespace
 
 std::uint64_t DatasetWriter::get_next_order() const {
@@ -47,27 +66,37 @@ void DatasetWriter::check_later_commands(const proto::Manifest& manifest, const 
   const auto check_order = [&](std::uint64_t order, std::string_view name) {
     if (order < initial_catalog.order()) return;
     throw Error(ErrorCode::kConflict,
-                "a command that started later at another holder changed partition={} while this one waited for the "
+                "a command that started later or overtook this one changed partition={} while this one waited for the "
                 "lock on dataset={:?}; nothing was changed. Check `coreset partitions` before repeating this command",
                 name, context_.dataset);
   };
   const std::set<PartitionKey> current_keys = collect_partition_keys(catalog_.current());
-  const std::string holder = registry_.get_holder();
   for (const proto::PartitionEntry* entry : new_partitions) {
     if (current_keys.contains(make_partition_key(*entry))) continue;
-    for (const auto* removals : {&catalog_.named_removals(), &catalog_.unnamed_removals()}) {
+    // Only `purges` has the purge of a retirement.
+    for (const auto* removals : {&catalog_.named_removals(), &catalog_.unnamed_removals(), &catalog_.purges()}) {
       for (const proto::Removal& removal : *removals) {
-        if (removal.holder() != holder && is_undone_by(catalog_, removal, *entry))
+        if (removal.order() < std::numeric_limits<std::uint64_t>::max() && is_undone_by(catalog_, removal, *entry))
           check_order(removal.order(), entry->name());
       }
     }
   }
-  // A copy raises the order of contents that the site or this holder already had, but counts as earlier.
-  std::set<PartitionKey> removed_keys = list_removed_partitions(catalog_, manifest, intent);
-  for (const proto::Partition& partition : initial_catalog.current()) removed_keys.erase(make_partition_key(partition));
-  for (const auto* entry : list_current_partitions(manifest_)) removed_keys.erase(make_partition_key(*entry));
+  // A copy raises the order of contents that the site had, or that an earlier command at this holder had yet to record,
+  // but counts as earlier.
+  std::set<PartitionKey> earlier_keys = collect_partition_keys(initial_catalog.current());
+  const auto recorded = initial_catalog.recorded_orders().find(registry_.get_holder());
+  const std::uint64_t recorded_order = recorded == initial_catalog.recorded_orders().end() ? 0 : recorded->second;
+  for (const proto::PartitionEntry* entry : list_current_partitions(manifest_)) {
+    const std::uint64_t order = get_partition_order(manifest_, *entry);
+    if (order > recorded_order && order < initial_catalog.order()) earlier_keys.insert(make_partition_key(*entry));
+  }
+  const std::set<PartitionKey> removed_keys = list_removed_partitions(catalog_, manifest, intent);
   for (const proto::Partition& partition : catalog_.current()) {
-    if (removed_keys.contains(make_partition_key(partition))) check_order(partition.order(), partition.name());
+    const PartitionKey key = make_partition_key(partition);
+    if (removed_keys.contains(key) &&
+        (!earlier_keys.contains(key) || was_removed_since(catalog_, initial_catalog, partition))) {
+      check_order(partition.order(), partition.name());
+    }
   }
 }
 
@@ -101,7 +130,13 @@ void DatasetWriter::store_raised_orders(const CommandIntent& intent) {
   };
   if (std::ranges::none_of(manifest_.partitions(), is_unchanged)) return;
   const proto::SiteRetention latest = registry_.get_retention();
-  const std::uint64_t concurrent_order = find_concurrent_order(latest);
+  // A restore has lost the reservations of the holders that were not accepted since.
+  const bool has_new_key =
+      !intent.key.empty() && !is_key_used(catalog_, catalog_.current(), compute_key_checksum(intent.key));
+  const std::uint64_t concurrent_order =
+      catalog_.is_restore_unconfirmed() || (has_new_key && latest.recorded_orders_size() > 1)
+          ? latest.order()
+          : find_concurrent_order(latest);
   if (concurrent_order == 0) return;
 
   const bool has_committed = get_newest_version(manifest_) != parent_version_;
