@@ -1,10 +1,12 @@
-# Open: a waiting drop undoes a later ingest of earlier contents
+# A waiting drop undid a later ingest of earlier contents
 
 **Found by** an independent test of recent fixes. While a drop waited for its lock, another holder dropped or replaced the partition and ingested its
 earlier rows with a new key. All commands exited with 0, and the partition was gone.
 
-**Cause.** `check_later_commands` treats contents that the site or the holder had as a copy.
+**Cause.** `check_later_commands` treated all contents that the site or the holder had as a copy. That included the holder's stale contents, and those
+of a later ingest at the same holder.
 
-**Untried fix**, for lack of time to test it. Do not exempt them if a later removal or a new key shows that the ingest was no copy.
+**Fix.** Contents count as a copy only if the site had them when the wait began, or an earlier command at the holder was storing them, and no
+command has removed them since.
 
-**Test.** `test_waiting_drop_undoes_no_later_ingest_of_earlier_contents`, expected to fail.
+**Tests.** The three `test_waiting_*_undoes_no_later_ingest_*` tests; `test_waiting_drop_removes_a_later_copy` guards the copies.

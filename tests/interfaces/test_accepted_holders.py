@@ -265,12 +265,16 @@ def test_partition_that_a_new_key_kept_against_an_earlier_replacement_outlives_a
     assert list_row_counts(site) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first restore has lost the drop's reservation")
-def test_ingest_that_prevailed_over_an_interrupted_drop_outlives_a_second_restore(site):
+@pytest.mark.parametrize(("key", "is_confirmed"), [(None, False), ("new", False), ("new", True)])
+def test_ingest_that_prevailed_over_an_interrupted_drop_outlives_a_second_restore(site, key, is_confirmed):
     site.ingest_rows([A, B], 100, partition="1")
     site.back_up_job_store()
+    if key is None:
+        site.ingest_rows([B], 100, partition="1", key="lost")  # The loss of this version reveals the restore.
     site.interrupt_command(A, "drop-partition", "1")
     site.restore_job_store()
-    site.ingest_rows([B], 100, partition="1", key="new")
+    if is_confirmed:
+        site.fleet.client.confirm_restore()
+    site.ingest_rows([B], 100, partition="1", key=key)
     restore_and_accept(site, [A, B])
     assert list_row_counts(site) == {"1": 100}
