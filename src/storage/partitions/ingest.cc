@@ -14,6 +14,7 @@
 #include "base/partition_digest.h"
 #include "storage/partitions/duplicate_detection.h"
 #include "storage/partitions/snapshot.h"
+#include "storage/partitions/source_identity.h"
 #include "storage/partitions/staged_partition.h"
 
 namespace coreset {
@@ -232,7 +233,8 @@ class Ingest {
       return partition->name().starts_with(kUnnamedPrefix) &&
              partition->key_checksum() == compute_key_checksum(options_.key);
     });
-    const auto original = std::ranges::find(candidates, entry.digest(), &proto::Partition::digest);
+    const auto original = std::ranges::find_if(
+        candidates, [&](const proto::Partition* partition) { return has_same_contents(*partition, entry); });
     if (original == candidates.end()) check_holds_all_partitions();
     const std::string name =
         original != candidates.end() ? (*original)->name() : find_next_unnamed_name(writer_.get_catalog(), held_);
@@ -291,8 +293,10 @@ class Ingest {
                                     : stage_partition(context_, options_, *task.input, task.file_id, schema_,
                                                       count_rows, segment_buffers[worker_index]);
     });
-    for (const PartitionTask& task : tasks_) {
+    for (PartitionTask& task : tasks_) {
       merge_schema(task.staged.schema, "partition=" + task.input->name, options_.dataset, schema_);
+      if (task.is_skipped) continue;
+      assign_partition_digest(writer_.get_manifest(), writer_.get_catalog(), options_.key, task.staged.entry);
     }
     has_names_for_all_rows_ = !keeps_rows && std::ranges::all_of(tasks_, [](const PartitionTask& task) {
       return task.staged.entry.row_count() == 0 || has_column_names(task.staged.schema);
@@ -387,6 +391,9 @@ class Ingest {
     google::protobuf::util::MessageDifferencer differencer;
     // Manifests before format 4 lack it.
     differencer.IgnoreField(proto::Extent::descriptor()->FindFieldByName("feature_checksum"));
+    // Manifests before format 5 lack it.
+    if (task.stored->range_errors().empty())
+      differencer.IgnoreField(proto::Extent::descriptor()->FindFieldByName("range_errors"));
     // The status of a copied file only serves to skip it later.
     if (!options_.skips_unchanged_files)
       differencer.IgnoreField(proto::Extent::descriptor()->FindFieldByName("source"));

@@ -24,6 +24,7 @@ proto::Partition describe_partition(const proto::Manifest& manifest, const proto
   partition.set_name(entry.name());
   partition.set_digest(entry.digest());
   partition.set_row_count(entry.row_count());
+  *partition.mutable_range_errors() = entry.range_errors();
   partition.set_max_magnitude(entry.max_magnitude());
   partition.set_total_weight(entry.total_weight());
   partition.set_order(get_partition_order(manifest, entry));

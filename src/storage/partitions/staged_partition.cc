@@ -15,6 +15,7 @@
 #include "storage/partitions/manifest_file.h"
 #include "storage/partitions/row_checksum.h"
 #include "storage/partitions/row_table.h"
+#include "storage/partitions/source_identity.h"
 #include "storage/partitions/value_file.h"
 
 namespace coreset {
@@ -94,6 +95,7 @@ class PartitionWriter {
       stored.set_squared_error_sum(column.squared_error_sum);
       stored.set_has_merged_values(column.has_merged_values);
     }
+    if (range_row_count_ == entry_.row_count()) *entry_.mutable_range_errors() = compute_range_errors(column_ranges_);
     if (!layout_.has_weights()) entry_.set_total_weight(static_cast<double>(entry_.row_count()));
     *layout_.mutable_reader_options() = encode_reader_options(options_.reader, options_.should_register);
     entry_.set_digest(compute_partition_digest(layout_));
@@ -143,6 +145,14 @@ class PartitionWriter {
     if (extent.row_count() == 0) extent.clear_storage();
     if (extent.has_registered()) extent.clear_source();
     add_reader_totals(input.name, *reader);
+    add_column_ranges(reader->get_column_ranges(), extent);
+  }
+
+  void add_column_ranges(const ColumnRanges& ranges, proto::Extent& extent) {
+    if (ranges.minimums.empty()) return;
+    *extent.mutable_range_errors() = compute_range_errors(ranges);
+    column_ranges_.add_ranges(ranges);
+    range_row_count_ += extent.row_count();
   }
 
   void add_reader_totals(std::string_view name, const RowReader& reader) {
@@ -276,6 +286,8 @@ class PartitionWriter {
 
   std::uint64_t row_term_sum_ = 0;  // Of the extent in progress.
   std::vector<ColumnRounding> column_rounding_;
+  ColumnRanges column_ranges_;
+  std::uint64_t range_row_count_ = 0;  // The rows that column_ranges_ covers.
   std::unique_ptr<File> index_file_;
   std::unique_ptr<IndexFileWriter> index_writer_;
   std::unique_ptr<File> row_file_;
