@@ -56,9 +56,9 @@ def test_purge_of_a_partition_that_the_backup_lacks_covers_the_replaced_appends(
     assert not site.has_stored_rows(A, 20)
 
 
-def write_shoppers(path, row_count, first_id=1):
+def write_shoppers(path, row_count, first_id=1, **other_columns):
     columns = dict(zip("xyz", make_rows(row_count).T, strict=True))
-    pq.write_table(pa.table(columns | {"shopper": first_id + np.arange(row_count)}), path)
+    pq.write_table(pa.table(columns | {"shopper": first_id + np.arange(row_count)} | other_columns), path)
     return path
 
 
@@ -69,19 +69,15 @@ def write_shoppers(path, row_count, first_id=1):
         ({}, {"id_column": "shopper"}, True),
         ({"id_column": "shopper"}, {"weight_column": "shopper"}, True),
         ({}, {"feature_columns": ["z", "y", "x"]}, False),
-        pytest.param(
-            {},
-            {"feature_columns": ["z", "y", "x"]},
-            True,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no checksum covers a file's bytes"),
-        ),
+        ({}, {"feature_columns": ["z", "y", "x"]}, True),
+        ({"id_column": "shopper"}, {"id_column": "card"}, True),
     ],
 )
 def test_purge_covers_an_append_of_the_same_file_with_other_reader_options(
     site, tmp_path, append_options, partition_options, is_moved
 ):
     defaults = {"feature_columns": ["x", "y", "z"]}
-    path = write_shoppers(tmp_path / "day.parquet", 20)
+    path = write_shoppers(tmp_path / "day.parquet", 20, card=np.arange(100, 120))
     site.ingest_rows([A], path, **defaults | append_options)
     job_id = site.run_job()["job_id"]
     if is_moved:
@@ -102,11 +98,33 @@ def test_purge_spares_an_append_of_other_rows_from_the_same_path(site, tmp_path)
     assert site.has_stored_rows(A, 20)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="feature_checksum matches although the IDs differ")
-def test_purge_spares_an_append_with_equal_features_and_other_ids(site, tmp_path):
+@pytest.mark.parametrize("is_collected", [False, True])
+def test_purge_spares_an_append_with_equal_features_and_other_ids(site, tmp_path, is_collected):
     site.ingest_rows([A], write_shoppers(tmp_path / "first.parquet", 20), id_column="shopper")
     site.run_job()
     path = write_shoppers(tmp_path / "second.parquet", 20, first_id=500)
     site.ingest_rows([A], path, id_column="shopper", partition="1", replace=True)
+    if is_collected:
+        site.drop_partition(A, "1")
     assert site.drop_partition(A, "1", purge=True)["affected_job_ids"] == []
     assert site.has_stored_rows(A, 20)
+
+
+@pytest.mark.parametrize(
+    ("append_options", "partition_options"),
+    [
+        ({}, {"id_column": "shopper"}),
+        ({"id_column": "shopper"}, {}),
+        ({"id_column": "shopper"}, {"weight_column": "card"}),
+        ({"id_column": "shopper"}, {"id_column": "shopper", "weight_column": "card"}),
+    ],
+)
+def test_purge_covers_an_append_of_a_rewritten_file(site, tmp_path, append_options, partition_options):
+    defaults = {"feature_columns": ["x", "y", "z"]}
+    path = write_shoppers(tmp_path / "day.parquet", 20, card=np.arange(100, 120))
+    site.ingest_rows([A], path, **defaults | append_options)
+    job_id = site.run_job()["job_id"]
+    pq.write_table(pq.read_table(path), path, compression="none")
+    site.ingest_rows([A], path, partition="1", replace=True, **defaults | partition_options)
+    assert site.drop_partition(A, "1", purge=True)["affected_job_ids"] == [job_id]
+    assert not site.has_stored_rows(A, 20)

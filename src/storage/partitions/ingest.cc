@@ -389,11 +389,9 @@ class Ingest {
     if (!completes_without_data_loss([&] { verify_partitions({&updated}); })) return false;
     entry = std::move(updated);
     google::protobuf::util::MessageDifferencer differencer;
-    // Manifests before format 4 lack it.
-    differencer.IgnoreField(proto::Extent::descriptor()->FindFieldByName("feature_checksum"));
-    // Manifests before format 5 lack it.
-    if (task.stored->range_errors().empty())
-      differencer.IgnoreField(proto::Extent::descriptor()->FindFieldByName("range_errors"));
+    // Manifests of earlier formats lack these.
+    for (const char* name : {"feature_checksum", "feature_id_checksum", "byte_checksum", "range_errors"})
+      differencer.IgnoreField(proto::Extent::descriptor()->FindFieldByName(name));
     // The status of a copied file only serves to skip it later.
     if (!options_.skips_unchanged_files)
       differencer.IgnoreField(proto::Extent::descriptor()->FindFieldByName("source"));

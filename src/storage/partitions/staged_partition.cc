@@ -132,6 +132,7 @@ class PartitionWriter {
 
     if (!flat_layout) {
       add_batches(*reader, extent);
+      if (!is_stream) extent.set_byte_checksum(compute_byte_checksum(*file_system.open_file(input.path)));
     } else if (flat_layout->row_count > 0) {
       begin_extent(extent, make_schema(input.name, reader->get_dimension(), reader.get()));
       // Only the reader can validate the bytes between the rows.
@@ -146,6 +147,20 @@ class PartitionWriter {
     if (extent.has_registered()) extent.clear_source();
     add_reader_totals(input.name, *reader);
     add_column_ranges(reader->get_column_ranges(), extent);
+  }
+
+  [[nodiscard]] std::uint64_t compute_byte_checksum(File& file) const {
+    constexpr std::uint64_t kBlockSizeBytes = 1 << 18;
+    const std::uint64_t size_bytes = file.get_status().size_bytes;
+    std::vector<std::uint64_t> checksums((size_bytes + kBlockSizeBytes - 1) / kBlockSizeBytes);
+    run_parallel_in_order(checksums.size(), checksums.size(), [&](std::size_t index, std::size_t /*worker_index*/) {
+      check_not_cancelled();
+      const std::uint64_t offset_bytes = index * kBlockSizeBytes;
+      Buffer<char> block(std::min(kBlockSizeBytes, size_bytes - offset_bytes));
+      file.read_at(offset_bytes, block);
+      checksums[index] = compute_checksum(block);
+    });
+    return compute_checksum(checksums);
   }
 
   void add_column_ranges(const ColumnRanges& ranges, proto::Extent& extent) {
@@ -191,10 +206,12 @@ class PartitionWriter {
 
   void add_batches(RowReader& reader, proto::Extent& extent) {
     std::uint64_t attribute_term_sum = 0;
+    std::uint64_t id_term_sum = 0;
     for (RowBatch batch; reader.read_batch(batch);) {
       if (extent.row_count() == 0)
         begin_extent(extent, make_schema(extent.name(), batch.rows.get_dimension(), &reader));
       attribute_term_sum += sum_attribute_terms(batch, extent.row_count());
+      id_term_sum += sum_id_terms(batch, extent.row_count());
       layout_.set_attribute_checksum(layout_.attribute_checksum() + sum_attribute_terms(batch, entry_.row_count()));
       store_attributes(batch, extent);
       append_rows(extent, batch.rows.get_row_count(), false, [&](std::uint64_t first_row, MutableMatrixView output) {
@@ -203,6 +220,7 @@ class PartitionWriter {
     }
     extent.set_content_checksum(compute_content_checksum(row_term_sum_, attribute_term_sum));
     if (attribute_term_sum != 0) extent.set_feature_checksum(compute_content_checksum(row_term_sum_, 0));
+    if (id_term_sum != 0) extent.set_feature_id_checksum(compute_content_checksum(row_term_sum_, id_term_sum));
   }
 
   void store_attributes(const RowBatch& batch, proto::Extent& extent) {
