@@ -74,8 +74,8 @@ class JobStore {
   // Likewise removes the blobs of every job of `dataset` that has ended without a result. Returns the jobs whose blobs
   // may remain since their deletion is unavailable, as it is while a backup locks them.
   std::vector<std::string> delete_cached_blobs(const std::string& dataset);
-  // Drops the tables of the jobs that a restore has removed, and truncates the database's log.
-  void erase_deleted_bytes();
+  // Drops the tables of the jobs that a restore has removed.
+  void drop_orphaned_tables();
 
  private:
   // Returns the jobs that have blobs and ended without a result, newest first.

@@ -108,7 +108,7 @@ void JobStore::delete_checkpoints(const std::string& job_id) {
   }
   if (record.has_purge_unix_ms()) {
     delete_all_blobs(job_id);
-    erase_deleted_bytes();
+    database_.truncate_log();
     return;
   }
   if (is_damaged_job(record)) return;
@@ -136,15 +136,14 @@ std::vector<std::string> JobStore::delete_cached_blobs(const std::string& datase
     // Only dropping a job's own table waits for a backup. Each further job would wait as long.
     if (error.get_code() != ErrorCode::kUnavailable || !database_.get_dialect().retains_deleted_rows) throw;
   }
-  erase_deleted_bytes();
+  database_.truncate_log();
   return job_ids;
 }
 
-void JobStore::erase_deleted_bytes() {
+void JobStore::drop_orphaned_tables() {
   database_.run_write_transaction(
       [&](Transaction& transaction) { BlobTables::drop_orphaned_tables(database_.get_dialect(), transaction); },
       Access::kReservedWrite);
-  database_.truncate_log();
 }
 
 }  // namespace coreset

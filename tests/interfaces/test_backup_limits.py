@@ -8,7 +8,7 @@ import pytest
 from fleet import make_rows
 from test_restore import RestorableDeployment
 
-from harness.product import CommandError, run_command
+from harness.product import run_command
 from history.postgresql import PostgresqlServer
 from polling import wait_until
 
@@ -121,13 +121,14 @@ def test_dump_succeeds_if_a_job_is_deleted_as_it_starts(tmp_path):
         dump.result()
 
 
-@pytest.mark.xfail(strict=True, raises=CommandError, reason="the dump locks the lost job's table")
-def test_purge_succeeds_during_a_dump_that_started_before_the_leader_of_a_restored_store(tmp_path):
+@pytest.mark.parametrize("has_new_leader", [False, True])
+def test_purge_succeeds_during_a_dump_that_started_before_the_leader_of_a_restored_store(tmp_path, has_new_leader):
     with PostgresqlServer() as server, RestorableDeployment(tmp_path, server) as deployment:
         deployment.start_nodes(make_rows(300))
         deployment.ingest_rows("a", make_rows(30), partition="day")
         deployment.back_up_job_store()
         deployment.count_clustered_rows()
+        (job,) = deployment.create_client().list_jobs()
         restore_dump(deployment)
         add_dump_padding(server)
         with subprocess.Popen(["pg_dump", server.url], stdout=subprocess.PIPE) as dump:
@@ -135,6 +136,10 @@ def test_purge_succeeds_during_a_dump_that_started_before_the_leader_of_a_restor
             deployment.restart_nodes("main")
             assert sum(version["row_count"] for version in deployment.create_client().list_versions()) == 330
             run_command("drop-partition", "day", config=deployment.config_path, site="a", purge=True, retry_seconds=1)
+            if has_new_leader:
+                deployment.create_client().confirm_restore()
+                deployment.restart_nodes("main")
+        wait_for_dropped_table(server, job["job_id"])
 
 
 def test_store_in_the_schema_of_its_role_is_restored_after_a_job(tmp_path):

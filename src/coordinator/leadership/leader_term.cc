@@ -28,6 +28,10 @@ LeaderTerm::LeaderTerm(const ClusterConfig& config, Database& database, std::uin
   notifier_ = std::jthread([this, &config, &transport](const std::stop_token& stop_token) {
     HolderNotifier(config, store_, lifecycle_, transport, runtime_).notify_holders(stop_token);
   });
+  if (database.get_dialect().retains_deleted_rows) {
+    lost_job_eraser_ =
+        std::jthread([this](const std::stop_token& stop_token) { lifecycle_.erase_lost_jobs(stop_token); });
+  }
 }
 
 LeaderTerm::~LeaderTerm() { stop(); }

@@ -28,6 +28,7 @@ class LeaderTerm {
   void stop() {
     lifecycle_.stop();
     notifier_.request_stop();
+    lost_job_eraser_.request_stop();
   }
 
  private:
@@ -45,6 +46,7 @@ class LeaderTerm {
   JobLifecycle lifecycle_;
   std::jthread scheduler_;
   std::jthread notifier_;
+  std::jthread lost_job_eraser_;
 };
 
 }  // namespace coreset

@@ -29,17 +29,6 @@ proto::SiteVersion find_needed_version(const proto::JobRecord& record, const std
   return select_partitions(*acknowledged, parameters.first_partition(), parameters.last_partition());
 }
 
-// Otherwise the next purge must do this, and fails if a backup has locked the tables.
-void try_erase_lost_jobs(JobStore& store) {
-  try {
-    store.erase_deleted_bytes();
-  } catch (const Error& error) {
-    // A coordinator must lead on a full store, so that jobs can be deleted.
-    if (error.get_code() != ErrorCode::kUnavailable && error.get_code() != ErrorCode::kResourceExhausted) throw;
-    spdlog::warn("the blobs of the jobs that the restore removed remain until the next purge: {}", error.what());
-  }
-}
-
 // Whether a restore has lost `record`, and an operator has retired its site since that restore.
 bool is_lost_before_retirement(Catalog& catalog, RestoreDetector& detector, const std::string& dataset,
                                const proto::SiteRecord& record) {
@@ -110,9 +99,7 @@ std::vector<std::string> JobLifecycle::retire_site(const std::string& dataset, c
 
 bool JobLifecycle::is_restore_unconfirmed() {
   try {
-    if (!restore_detector_->is_restored()) return false;
-    if (needs_lost_job_erasure_.exchange(false)) try_erase_lost_jobs(store_);
-    return true;
+    return restore_detector_->is_restored();
   } catch (const Error& error) {
     if (error.get_code() == ErrorCode::kFenced) stop();
     throw;
@@ -123,9 +110,19 @@ bool JobLifecycle::has_been_restored(const std::string& dataset) {
   return is_restore_unconfirmed() || restore_detector_->load_confirmation(dataset).epoch > 0;
 }
 
-void JobLifecycle::confirm_restore() {
-  restore_detector_->confirm_catalog();
-  try_erase_lost_jobs(store_);
+void JobLifecycle::confirm_restore() { restore_detector_->confirm_catalog(); }
+
+void JobLifecycle::erase_lost_jobs(const std::stop_token& stop_token) {
+  constexpr Milliseconds kMaxRetryDelay{60'000};
+  for (Milliseconds delay{1000}; !stop_token.stop_requested(); delay = std::min(2 * delay, kMaxRetryDelay)) {
+    try {
+      if (has_been_restored({})) store_.drop_orphaned_tables();
+      return;
+    } catch (const std::exception& error) {
+      spdlog::warn("cannot yet erase the blobs of the jobs that a restore has removed: {}", error.what());
+    }
+    runtime_.sleep_for(delay, stop_token);
+  }
 }
 
 std::vector<std::string> JobLifecycle::enforce_revocations(const std::string& dataset, const std::string& site_name,

@@ -99,6 +99,8 @@ class JobLifecycle {
   // Whether a restore was ever detected or confirmed.
   [[nodiscard]] bool has_been_restored(const std::string& dataset);
   void confirm_restore();
+  // Erases the blobs of the jobs that a restore has removed. Retries after any failure, such as a backup's lock.
+  void erase_lost_jobs(const std::stop_token& stop_token);
 
   // Returns the record with the job's current progress. Does not use the store for an unreleased job. Throws kNotFound
   // for an unknown or deleted job.
@@ -189,7 +191,6 @@ class JobLifecycle {
   std::atomic<bool> is_stopped_ = false;
   std::atomic<bool> needs_reload_ = true;
   std::atomic<bool> needs_purge_ = true;
-  std::atomic<bool> needs_lost_job_erasure_ = true;
 
   // Held during a deletion, which reads every record. Taken before write_mutex_.
   std::mutex deletion_mutex_;
