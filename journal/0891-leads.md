@@ -14,7 +14,7 @@
 | A hedged `assign` with four holders reaches its budget | Run: 35 jobs used at most 75% of it |
 | A replica without the API token or `replica_of` cannot record an interrupted command, which delays a purge | Run: a bug, and [fixed](1020-purge-behind-an-unrecordable-command.md) |
 | After a restore, a killed append and its acknowledged repetition count twice | Run: a bug, and [fixed](1021-repeated-append-counted-twice-after-a-restore.md) |
-| A site does not listen after a restart | Run: seen in 3 of about 240 restores, and in none of 809 instrumented ones. No rows were lost. Another process may have taken its port |
+| A site does not listen after a restart | Run: seen in 3 of about 240 restores, and in none of 809 instrumented ones. No rows were lost. [Not reproduced](1240-site-did-not-listen.md), except by taking its port |
 | `assign --newest` skips new zero vectors without `--skip-zero-vectors` | Run: each is counted and has the label -1, so no result is wrong |
 | `assign --newest --site` ignores a retired site | Run: that site has no rows, so none is omitted. Alone, it is refused |
 | The nightly recipe accepts exit code 7, which hides an unknown site | Run: `ingest` and `export-labels`, which precede that step, both fail with the site's name |

@@ -15,3 +15,5 @@ node, so such a node gets one attempt per job until it has answered. The relay m
 
 **Open.** While that node stays down, jobs omit the replica: only its disk knows of it. The one alternative is to require the
 node, which `test_lost_site_that_is_retired_after_the_restore_blocks_no_job` forbids. One case of the second test is expected to fail.
+No fix is possible within those rules: the backup and all reachable disks have the same bytes whether or not the ingest ran. Storing the
+replica's existence at a second node would make its ingest depend on that node. `replica_of` in the configuration is such a record, and closes the gap.

@@ -9,4 +9,4 @@
 **Test.** `test_purge_succeeds_during_a_dump_after_a_restore_has_removed_a_job`. It now waits for the leader before the dump;
 its unconfirmed case could fail only because no coordinator led yet.
 
-**Limit.** A dump that [started before the leader](1165-open-dump-before-the-leader.md) still fails a purge.
+**Limit.** A dump that [started before the leader](1165-open-dump-before-the-leader.md) still failed a purge, so the leader now drops them in the background.
