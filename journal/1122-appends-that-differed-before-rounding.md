@@ -7,5 +7,7 @@ repetitions.
 
 **Cause.** Duplicate detection compared only float32 rows.
 
-**Open.** A [checksum of the errors](1001-holders-with-other-rounding-errors.md) made copies count twice, and was undone.
-`test_appends_that_differ_only_before_rounding_each_count_once` is expected to fail.
+**Fix.** It also compares the [rounding errors of large columns' extremes](1001-holders-with-other-rounding-errors.md), of partitions and of
+single files. They are recorded with `--allow-precision-loss` too. That entry has the limits.
+
+**Test.** `test_appends_that_differ_only_before_rounding_each_count_once`, `test_each_source_value_counts_once_in_any_format_and_order`.

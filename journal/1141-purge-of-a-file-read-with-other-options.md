@@ -5,13 +5,13 @@ and purged. The append's rows stayed, and its job was not listed.
 
 **Cause.** Files were matched by a checksum that covers IDs and weights.
 
-**Fix.** They also match by a checksum of the features alone, or by path, size, inode and change time. The path alone would match every day
-that passed through one staging file.
+**Fix.** They also match by a checksum of the features alone, by one of the file's bytes, or by path, size, inode and change time.
+The bytes identify a moved file from which other features were read. The path alone would match every day that passed through one staging file.
 
 **Test.** `test_purge_covers_an_append_of_the_same_file_with_other_reader_options`.
 
-**Cost.** One more checksum per file in the manifest, and two in the catalog's history.
+**Cost.** Two more checksums per file in the manifest, and three in the catalog's history. Ingest reads a decoded file once more, with the columns
+that it ignores. Registering 2 of the 128 float64 columns of a cached Parquet file of 500,000 rows took 0.24 s instead of 0.20 s (best of ten, on a
+loaded host). With all columns, the difference was within the noise.
 
-**Open.** Neither matches if the file was moved or touched and other features were read from it. That needs a checksum of the file's bytes, and so
-a read of the columns that the ingest ignores. One case of the test is marked as expected to fail. A file with IDs or weights from before the upgrade has no
-checksum of its features.
+A file that was ingested before the upgrade has neither checksum, and the store cannot compute that of its bytes.
