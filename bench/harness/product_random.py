@@ -1,4 +1,7 @@
-"""The product's pseudorandom directions, for data that is built against them."""
+"""The product's pseudorandom values, for data that is built against them."""
+
+import ctypes
+import sys
 
 import numpy as np
 from numpy.typing import NDArray
@@ -34,3 +37,14 @@ def compute_version1_axes(dimension: int) -> FloatArray:
     """Returns the fixed axes on which src/codec/version1 quantized. `dimension` is a power of two."""
     signs = np.where(_draw_bits([1, dimension], dimension) & np.uint64(1), 1, -1)
     return np.asarray(hadamard(dimension) * signs / dimension**0.5, np.float32)
+
+
+def compute_identity_uniforms(rows: FloatArray, site: str, partition: str) -> FloatArray:
+    """Returns the sample index's u for distinct float32 `rows` without -0, as in src/sample_index/row_identity.h."""
+    hash_bytes = ctypes.CDLL(f"{sys.prefix}/lib/libxxhash.so").XXH3_64bits_withSeed
+    hash_bytes.argtypes, hash_bytes.restype = (ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64), ctypes.c_uint64
+    partition_key = 0
+    for name in (site.encode(), partition.encode()):
+        partition_key = hash_bytes(name, len(name), partition_key)
+    value_hashes = np.array([hash_bytes(row.tobytes(), row.nbytes, 0) for row in rows], np.uint64)
+    return _mix_bits(value_hashes + _mix_bits(np.array([partition_key], np.uint64))) * 2.0**-64

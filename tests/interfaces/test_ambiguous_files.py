@@ -133,3 +133,17 @@ def test_csv_that_is_cut_at_a_line_end_is_refused(frame, tmp_path):
     (tmp_path / "rows.csv").write_text("".join(frame.to_csv(index=False).splitlines(keepends=True)[:600]))
     with pytest.raises(coreset.InvalidArgumentError, match="truncated"):
         coreset.CoresetKMeans(4).fit(frame).predict(tmp_path / "rows.csv")
+
+
+@pytest.mark.parametrize(
+    "size_bytes",
+    [
+        600 * 28 + 4,
+        pytest.param(600 * 28, marks=pytest.mark.xfail(strict=True, reason="the remaining bytes are 600 valid rows")),
+    ],
+)
+def test_truncated_fvecs_file_is_refused(rows, tmp_path, size_bytes):
+    records = np.insert(rows.view(np.int32), 0, rows.shape[1], axis=1)
+    (tmp_path / "rows.fvecs").write_bytes(records.tobytes()[:size_bytes])
+    with pytest.raises(coreset.InvalidArgumentError, match="truncated"):
+        coreset.CoresetKMeans(4).fit(rows).predict(tmp_path / "rows.fvecs")

@@ -46,3 +46,27 @@ def test_erasure_reaches_the_warm_starts_of_deleted_jobs(fleet, deleted_nights):
     assert purge_day() == [job_ids[1]]
     assert fleet.client.delete_job(job_ids[3]) == []
     assert purge_day() == []
+
+
+LOST_DELETION = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the lost job store had the deletion")
+
+
+@pytest.mark.parametrize("is_erasure_repeated", [True, pytest.param(False, marks=LOST_DELETION)])
+def test_deleted_job_with_purged_rows_stays_deleted_after_a_restore(fleet, tmp_path, is_erasure_repeated):
+    def erase_partition():
+        for job_id in fleet.run_json("drop-partition", "day", site=Fleet.A, purge=True)["affected_job_ids"]:
+            fleet.client.delete_job(job_id)
+
+    fleet.ingest_everywhere(20, partition="day")
+    fleet.run_job()
+    fleet.back_up_job_store(tmp_path / "backup.sqlite")
+    erase_partition()
+    assert fleet.client.list_jobs() == []
+
+    fleet.restore_job_store(tmp_path / "backup.sqlite")
+    fleet.run_command("site-accept", site=Fleet.A)
+    fleet.client.confirm_restore()
+    if is_erasure_repeated:
+        erase_partition()
+
+    assert fleet.client.list_jobs() == []

@@ -1,4 +1,4 @@
-"""Every release must read every fixture. No test compares a recomputed result with a stored one."""
+"""Every release must read every fixture. No passing test compares a recomputed result with a stored one."""
 
 import json
 import os
@@ -67,6 +67,14 @@ def test_stored_jobs_decode_to_the_recorded_values(cluster, expected):
     assert expected["jobs"]["lossy"]["values"]["report"]["accuracy"]["is_calibrated"]
     for name, job in expected["jobs"].items():
         assert select_members(read_job(cluster.client, job["job_id"]), job["values"]) == job["values"], name
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a release has only its own algorithm version")
+@pytest.mark.parametrize("fixture_directory", ["fixture-1"], indirect=True)
+def test_rerun_after_an_upgrade_returns_the_identical_coreset(cluster, expected):
+    client, job_id = cluster.client, expected["jobs"]["standardized"]["job_id"]
+    rerun_id = client.wait_for_job(client.rerun_job(job_id)["job_id"])["job_id"]
+    assert np.array_equal(client.fetch_output(rerun_id).coreset_points, client.fetch_output(job_id).coreset_points)
 
 
 def test_stored_labels_equal_the_recorded_values(cluster, expected, tmp_path):
