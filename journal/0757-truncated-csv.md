@@ -11,7 +11,7 @@ are exactly those of a complete, shorter file, and neither format has a length o
 number with a shorter fraction than those above refused complete files, and was removed
 ([0775](0775-short-last-number-was-refused.md)).
 
-**Test.** `tests/interfaces/test_ambiguous_files.py`: `test_csv_that_is_cut_in_its_last_number_is_refused` and
-`test_csv_that_is_cut_at_a_line_end_is_refused`, expected failures.
+**Test.** `tests/interfaces/test_ambiguous_files.py`: `test_csv_that_is_cut_in_its_last_number_is_refused`,
+`test_csv_that_is_cut_at_a_line_end_is_refused` and one case of `test_truncated_fvecs_file_is_refused`, expected failures.
 
 **Cost.** A transfer that can be incomplete needs `.csv.gz`, `.npy`, Parquet or Arrow.

@@ -3,9 +3,9 @@
 | Lead | What was done |
 |---|---|
 | `predict` leaves an old output when it opens no file | Run: an input without files is refused, and an empty part replaces the output |
-| A job is done while a site without rows holds a copy of another site's disk | Read: the job needs none of its rows, so its result is right |
-| A rerun is accepted without its initial centers | Read: it fails with `data_loss` |
-| A job waits for relay memory without a timeout | Read: it waits only for jobs that have their memory, each within its own timeouts |
+| A job is done while a site without rows holds a copy of another site's disk | Run: the job had exactly the other sites' 130 rows |
+| A rerun is accepted without its initial centers | Run: with that blob removed, it fails with `data_loss` |
+| A job waits for relay memory without a timeout | Run: with memory for one job and a site cut off, two jobs were queued behind a blocked one. Each was refused in turn, after its own timeout, with the site's name |
 | The same rows without IDs at two sites count twice | Not changed: equal rows are valid data |
 | Converting the centers to float32 can double their cost | Not changed: results are float64, and no float32 value lies between two adjacent ones |
 | One-hot fields miss the cost limit above k = 2,048 | Run: cost ratios of 0.97 to 0.994 before any fix |
@@ -22,8 +22,8 @@
 
 Not examined:
 
-- Rows that are searched for by their hash, or that keep the column moments unchanged, can avoid the sample index.
-- The labels of the run on 103 GB of Parquet ([0202](0202-thirty-billion-rows.md)) were not verified on this code.
+- Rows that keep the column moments unchanged can stay in the projection's null space.
+- The labels of the run on 103 GB of Parquet ([0202](0202-thirty-billion-rows.md)) were not verified on this code. All 20 million of a 5.2 GB file were right.
 - After a read error on `FILE.commits`, `site-retire --purge` exits with 5; a waiting job may read those rows until the command is repeated.
 - Two holders may use one key for different rows if both reserve their versions before either records it.
 - An interrupted unnamed `--replace` may survive a purge of its file, if another holder only dropped its name.
