@@ -51,8 +51,12 @@ void migrate_to_version_4(const SqlDialect& /*dialect*/, Transaction& transactio
   migrate_catalog_to_version_4(transaction);
 }
 
+// Version 5 only adds optional fields to the catalog's messages.
+void migrate_to_version_5(const SqlDialect& /*dialect*/, Transaction& /*transaction*/) {}
+
 // Element i converts version i to version i + 1. A released migration never changes.
-constexpr std::array kMigrations = {create_version_1, migrate_to_version_2, migrate_to_version_3, migrate_to_version_4};
+constexpr std::array kMigrations = {create_version_1, migrate_to_version_2, migrate_to_version_3, migrate_to_version_4,
+                                    migrate_to_version_5};
 static_assert(kMigrations.size() == kSchemaVersion);
 
 }  // namespace
