@@ -416,6 +416,16 @@ PartitionMap merge_unknown_holder(proto::CatalogSite& site, const proto::SiteRec
     if (lifetime.added_version > site.rebuilt_version()) continue;
     applied_order = std::max(applied_order, lifetime.partition.order());
   }
+  // A command whose new contents the history lacks was never applied, even if later commands were. An ingest that has
+  // kept a partition against it has stored its order on its own holder's disk.
+  std::set<std::uint64_t> unapplied_orders;
+  for (const proto::Partition& partition : record.partitions()) {
+    const auto has_contents = [&](const PartitionLifetime& lifetime) {
+      return lifetime.partition.name() == partition.name() &&
+             (lifetime.partition.digest().empty() || lifetime.partition.digest() == partition.digest());
+    };
+    if (std::ranges::none_of(history, has_contents)) unapplied_orders.insert(partition.order());
+  }
   // The history has the order that first stored a partition, but not that of a removal that spared it.
   for (proto::Partition& partition : *site.mutable_partitions()) {
     const auto is_rebuilt = [&](const PartitionLifetime& lifetime) {
@@ -426,7 +436,8 @@ PartitionMap merge_unknown_holder(proto::CatalogSite& site, const proto::SiteRec
         partition.order() == 0 &&
         !std::ranges::contains(record.former_partitions(), partition.digest(), &proto::Partition::digest);
     for (const proto::Removal& removal : record.removals()) {
-      if ((has_unknown_order || removal.order() <= applied_order) && is_removed_by(partition, removal) &&
+      const bool is_applied = removal.order() <= applied_order && !unapplied_orders.contains(removal.order());
+      if ((has_unknown_order || is_applied) && is_removed_by(partition, removal) &&
           std::ranges::any_of(history, is_rebuilt)) {
         partition.set_order(removal.order());
       }
@@ -665,6 +676,11 @@ proto::CatalogSite accept_record(const proto::CatalogSite& site, const proto::Si
   } else if (site.holders().empty()) {
     (*result.mutable_version() = record.version())
         .set_version(std::max(site.version().version(), record.version().version()));
+  }
+  // Even if a rebuilt site keeps its partitions, the next holder's removals must spare those that this one stored
+  // later.
+  for (proto::Partition& partition : *result.mutable_partitions()) {
+    partition.set_order(partitions.at(partition.name()).order());
   }
   proto::CatalogHolder& holder = update_holder(result, record);
   apply_purges(result, record, load_history);

@@ -19,9 +19,9 @@ from polling import wait_until
 each_sequence = pytest.mark.parametrize("holders", [(A, B), (B, A)], ids=["replica_last", "replica_first"])
 
 
-def parametrize_damage(reason):
-    """Damages no copy of the entry, each one, and both, which is expected to fail for `reason`."""
-    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+def parametrize_damage(reason=None):
+    """Damages no copy of the entry, each one, and both, which is expected to fail if there is a `reason`."""
+    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason) if reason else ()
     cases = [[], *([table] for table in ENTRY_TABLES), pytest.param(ENTRY_TABLES, marks=mark)]
     return pytest.mark.parametrize("damaged_tables", cases, ids="+".join)
 
@@ -219,7 +219,7 @@ def test_retirement_purge_covers_an_interrupted_ingest_after_the_site_returns(si
     assert not site.has_stored_rows(holder, 20)
 
 
-@parametrize_damage("the history does not tell that the replacement was never recorded")
+@parametrize_damage()
 def test_acceptance_applies_all_or_none_of_an_interrupted_replacement(site, damaged_tables):
     site.ingest_rows([A, B], 100, partition="1")
     site.interrupt_ingest(B, 20, partition="2", replace=True, purge=True)
@@ -227,6 +227,21 @@ def test_acceptance_applies_all_or_none_of_an_interrupted_replacement(site, dama
     damage_catalog(site.fleet, damaged_tables)
     accept_holders(site, [A, B])
     assert set(site.list_partitions()) in ({"1", "3"}, {"2", "3"})
+
+
+@each_sequence
+@pytest.mark.parametrize("damaged_tables", [[], ENTRY_TABLES], ids="+".join)
+def test_repair_spares_a_partition_that_was_ingested_again_after_an_interrupted_purge(site, holders, damaged_tables):
+    site.ingest_rows([A, B], 100, partition="1")
+    site.ingest_rows([A, B], 7, partition="replaced")
+    site.interrupt_ingest(B, 20, partition="2", replace=True, purge=True)
+    site.ingest_rows([A], 100, partition="1")
+    site.ingest_rows([A], 30, partition="3")
+    damage_catalog(site.fleet, damaged_tables)
+    accept_holders(site, holders)
+    assert list_row_counts(site) == {"1": 100, "2": 20, "3": 30}
+    site.ingest_rows([A], 20, partition="2")
+    assert site.count_job_rows() == 150
 
 
 @pytest.mark.parametrize("damaged_tables", [[], ["catalog_sites"], ENTRY_TABLES], ids="+".join)
