@@ -11,11 +11,15 @@ write now stores a copy in a second table, in the same transaction. A damaged en
 
 **Cost.** Job store version 4. Each entry is written and stored twice.
 
-**Open.** If both copies are damaged, or the entry was before the upgrade, that information is gone. Both guesses can lose acknowledged rows.
+**Second fix**, for damage to both copies or from before the upgrade. A replacement whose new contents the history lacks was never applied, so the
+repair applies its removal too. An ingest that kept a partition against it has its order on its holder's disk. The repair now stores
+those orders even if an acceptance changes no partition; without that, the first version of this fix lost the kept partition.
+Until that holder is accepted, the site lacks the partition.
 
-| Option | Why not |
-|---|---|
-| Apply a removal whose partitions the history lacks | The history also lacks the order of a later command that kept a partition, so a purge would erase it |
-| Withhold those partitions | After a restore, the command may have been acknowledged |
+**Tests.** `test_acceptance_applies_all_or_none_of_an_interrupted_replacement` and
+`test_repair_spares_a_partition_that_was_ingested_again_after_an_interrupted_purge`.
 
-**Test.** `test_acceptance_applies_all_or_none_of_an_interrupted_replacement`. The case with both copies damaged is marked as expected to fail.
+**Open.** If drops or purges had emptied the site and only a stale holder is accepted, its rows return. The history and that holder's disk
+are the same after a retirement, which the acceptance must undo, so withholding the rows would delete acknowledged ones. Only the other holder's disk
+tells the cases apart, and accepting it removes the rows. A third record of the cause would only move the limit to three damaged rows.
+One case of `test_repair_at_only_a_stale_holder_keeps_a_purged_site_empty` is expected to fail.
