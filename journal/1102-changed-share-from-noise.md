@@ -10,6 +10,10 @@ answer then, and `assign --compare-with` gives it exactly.
 
 **Test.** `test_changed_row_share_is_null_if_quantization_noise_decides_the_earlier_labels`.
 
-**Open.** Centers from a file have no cost to compare with, and an assign job's is that of other rows. An independent test of the fix got 0.43 to 0.63
-for a true 0.10. Comparing the noise with the distances between the earlier centers is untried.
-`test_changed_row_share_from_initial_centers_ignores_the_noise_of_new_outliers` is expected to fail.
+**Second fix.** Centers from a file have no cost to compare with, and an assign job's is that of other rows. An independent test of the first
+fix got 0.43 to 0.63 for a true 0.10. The coordinator now also adds noise of each sampled row's size to that row's earlier center. The share
+is `null` if this changes the label of over 1% of the weight.
+`test_changed_row_share_from_initial_centers_ignores_the_noise_of_new_outliers` covers both sources.
+
+**Cost.** Two more searches on about 30,000 rows. Of 24 warm starts without new outliers, at ε from 0.05 to 0.5, one lost a correct share:
+256 Gaussian columns at ε = 0.5.

@@ -138,10 +138,11 @@ def test_warm_start_from_an_assign_job_on_the_same_rows_changes_no_center(site):
         np.testing.assert_array_equal(site.client.fetch_centers(second_id), site.client.fetch_centers(first_id))
 
 
-def test_heavy_zero_vectors_do_not_change_the_weight_of_the_other_rows(site):
+@pytest.mark.parametrize("zero_vector_weight", [1e12, 1e15])
+def test_heavy_zero_vectors_do_not_change_the_weight_of_the_other_rows(site, zero_vector_weight):
     rows = make_rows(1_500_000)
     weights = 1 + np.random.default_rng(0).random(len(rows))
-    rows[::10], weights[::10] = 0, 1e12
+    rows[::10], weights[::10] = 0, zero_vector_weight
     ingest_rows(site, pa.table([*rows.T, weights], names=["x", "y", "z", "weight"]), weight_column="weight")
     report = finish_job(site, site.client.submit_job(2, metric="cosine", skip_zero_vectors=True))
     assert report["total_weight"] == pytest.approx(weights[rows.any(axis=1)].sum(), rel=1e-9)
@@ -170,16 +171,33 @@ def test_repeated_recluster_request_finds_its_job_after_its_source_assign_job_wa
             site.client.recluster_job(assign_id, 2, idempotency_key="key", **options)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="initial centers have no cost to compare the noise with")
-def test_changed_row_share_from_initial_centers_ignores_the_noise_of_new_outliers(site):
+@pytest.mark.parametrize("is_from_assign", [False, True])
+def test_changed_row_share_from_initial_centers_ignores_the_noise_of_new_outliers(site, is_from_assign):
     random = np.random.default_rng(0)
     means = random.normal(size=(3, 100))
     rows = means[random.choice(3, 20_000, p=[0.9, 0.05, 0.05])] + 0.1 * random.normal(size=(20_000, 100))
-    rows[:300] += 1000 * random.normal(size=(300, 100))
     ingest_rows(site, rows.astype(np.float32))
-    report = finish_job(site, site.client.submit_job(3, initial_centers=means))
+    start = {"initial_centers": means}
+    first = finish_job(site, site.client.submit_job(3, **start))
+    rows[:300] += 1000 * random.normal(size=(300, 100))
+    ingest_rows(site, rows.astype(np.float32), replace=True)
+    if is_from_assign:
+        assigned = finish_job(site, site.client.assign_labels(first["job_id"], dataset="default"))
+        start = {"warm_start_job_id": assigned["job_id"]}
+    report = finish_job(site, site.client.submit_job(3, **start))
     before, after = (
         np.square(rows[:, None] - centers).sum(axis=2).argmin(axis=1)
         for centers in (means, site.client.fetch_centers(report["job_id"]))
     )
     assert report["drift"]["changed_row_share"] in (None, pytest.approx((before != after).mean(), abs=0.05))
+
+
+def test_warm_start_keeps_its_centers_if_a_constant_column_gains_outliers(site):
+    rows = np.random.default_rng(0).normal(size=(3000, 3)).astype(np.float32)
+    rows[:, 2] = 0
+    ingest_rows(site, rows)
+    first_id = finish_job(site, site.client.submit_job(3))["job_id"]
+    ingest_rows(site, rows[:30] + np.float32([0, 0, 1e7]))
+    report = finish_job(site, site.client.submit_job(4, warm_start_job_id=first_id))
+    assert report["drift"]["distances"] == [0, 0, 0]
+    assert report["drift"]["changed_row_share"] == pytest.approx(30 / 3030)

@@ -8,6 +8,7 @@ import coreset
 from harness.product import CommandError, run_command
 
 DATE, SECONDS, NANOSECONDS = 20300131, 1800000033, 1800000003333333333
+GPS_ROWS = np.tile([[1000000.01], [1000000.1], [0]], (100, 1))
 
 
 def make_frame(snapshot, row_count=3000):
@@ -316,9 +317,11 @@ def test_constant_column_is_corrected_beside_a_wide_column(cluster, standardize)
 
 
 def test_assign_checks_the_rounding_of_a_reclustered_exact_fit(cluster):
-    replace_rows(cluster, np.tile([[1000000.01], [1000000.1], [0]], (100, 1)))
+    # Like a job of an earlier release, this one records no rounding cost that would refuse the recluster.
+    replace_rows(cluster, GPS_ROWS, allow_precision_loss=True)
     job_id = finish_job(cluster, cluster.client.submit_job(3)).report["job_id"]
     job_id = finish_job(cluster, cluster.client.recluster_job(job_id, 2)).report["job_id"]
+    replace_rows(cluster, GPS_ROWS)
     with pytest.raises(coreset.InvalidArgumentError, match="cannot label accurately"):
         finish_job(cluster, cluster.client.assign_labels(job_id))
 
@@ -329,16 +332,27 @@ def test_exact_fit_of_prices_and_an_exact_fill_value_is_accepted(tmp_path):
     run_command("solve", points=tmp_path / "rows.npy", k=3, output=tmp_path / "centers.npy")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a recluster job has no rounding errors to check")
-def test_recluster_of_an_exact_fit_has_the_cost_of_the_original_rows(cluster):
-    rows = np.tile([[1000000.01], [1000000.1], [0]], (100, 1))
-    replace_rows(cluster, rows)
-    job_id = finish_job(cluster, cluster.client.submit_job(3)).report["job_id"]
-    output = finish_job(cluster, cluster.client.recluster_job(job_id, 2))
-    assert output.report["estimated_cost"] == pytest.approx(compute_cost(rows, output.centers), rel=0.05)
+@pytest.mark.parametrize("standardize", [False, True])
+def test_recluster_of_an_exact_fit_is_refused_if_rounding_changes_its_cost(cluster, standardize):
+    replace_rows(cluster, GPS_ROWS)
+    job_id = finish_job(cluster, cluster.client.submit_job(3, standardize=standardize)).report["job_id"]
+    client = cluster.client
+    derived_jobs = [client.rerun_job(job_id), client.assign_labels(job_id), client.recluster_job(job_id, 1)]
+    for source_id in [job_id, *(finish_job(cluster, job).report["job_id"] for job in derived_jobs)]:
+        with pytest.raises(coreset.InvalidArgumentError, match="float32 rounds"):
+            finish_job(cluster, client.recluster_job(source_id, 2))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a shift below the centers' diameter is not aligned")
+@pytest.mark.parametrize("options", [{}, {"standardize": True}, {"metric": "cosine"}], ids=str)
+def test_recluster_of_an_exact_fit_of_prices_has_the_cost_of_a_job(cluster, options):
+    replace_rows(cluster, np.tile([[9.99, 1], [19.99, 0.1], [0, 0.3], [4.5, 7.7]], (100, 1)))
+    job_id = finish_job(cluster, cluster.client.submit_job(5, **options)).report["job_id"]
+    for k in (2, 4, 5):
+        expected_cost = finish_job(cluster, cluster.client.submit_job(k, **options)).report["estimated_cost"]
+        report = finish_job(cluster, cluster.client.recluster_job(job_id, k)).report
+        assert report["estimated_cost"] == pytest.approx(expected_cost, rel=1e-4, abs=1e-9)
+
+
 def test_warm_start_keeps_its_ids_if_a_constant_changes_beside_a_wide_column(cluster):
     centers, start = [], {}
     for value in (1800000000, 1800086400):

@@ -8,6 +8,7 @@
 #include "algorithm/clusters/center_arithmetic.h"
 #include "base/matrix_operations.h"
 #include "base/parallel.h"
+#include "base/random.h"
 #include "base/value_scale.h"
 #include "kernels/nearest/nearest_center.h"
 
@@ -16,6 +17,8 @@ namespace {
 
 // A round pairs about half of the remaining centers, but on a chain of growing gaps only one.
 constexpr std::size_t kMaxRoundCount = 32;
+// The largest scaled magnitude. More noise, on a row of tiny weight, could overflow float32 distances.
+constexpr double kMaxNoiseDeviation = 0x1p45;
 
 std::vector<std::uint32_t> find_float32_labels(Float64MatrixView queries, Float64MatrixView targets,
                                                double value_scale) {
@@ -42,6 +45,27 @@ std::vector<std::uint32_t> find_float64_labels(Float64MatrixView queries, Float6
     }
   });
   return labels;
+}
+
+Assignment find_scaled_nearest_centers(Matrix points, Float64MatrixView centers,
+                                       std::span<const double> column_factors) {
+  // Only the factors' ratios matter, and none above 1 keeps the distances within float32.
+  const double max_factor = column_factors.empty() ? 1 : std::ranges::max(column_factors);
+  const auto scale_columns = [&]<typename T>(BasicMatrix<T> matrix) {
+    for (std::size_t row = 0; row < matrix.get_row_count(); ++row) {
+      for (auto [value, factor] : std::views::zip(matrix.get_row(row), column_factors))
+        value = static_cast<T>(value * (factor / max_factor));
+    }
+    return matrix;
+  };
+  return find_nearest_centers(scale_columns(std::move(points)), scale_columns(Float64Matrix(centers)));
+}
+
+double compute_changed_share(std::span<const double> weights, const Assignment& before, const Assignment& after) {
+  double changed_weight = 0;
+  for (std::size_t row = 0; row < weights.size(); ++row)
+    changed_weight += before.labels[row] == after.labels[row] ? 0 : weights[row];
+  return changed_weight > 0 ? changed_weight / std::accumulate(weights.begin(), weights.end(), 0.0) : 0;
 }
 
 }  // namespace
@@ -110,23 +134,37 @@ CenterMatching match_centers(Float64MatrixView previous, Float64MatrixView cente
   return matching;
 }
 
+double find_min_center_distance(Float64MatrixView centers) {
+  std::vector<double> min_costs(centers.row_count, std::numeric_limits<double>::infinity());
+  run_parallel(centers.row_count, [&](std::size_t row) {
+    for (std::size_t other_row = 0; other_row < row; ++other_row) {
+      const double cost = compute_float64_cost(centers.get_row(row), centers.get_row(other_row));
+      if (cost > 0) min_costs[row] = std::min(min_costs[row], cost);
+    }
+  });
+  return std::sqrt(std::ranges::min(min_costs));
+}
+
 double measure_changed_share(const WeightedPoints& rows, Float64MatrixView previous, Float64MatrixView centers,
                              std::span<const double> column_factors) {
-  // Only the factors' ratios matter, and none above 1 keeps the distances within float32.
-  const double max_factor = column_factors.empty() ? 1 : std::ranges::max(column_factors);
-  const auto scale_columns = [&]<typename T>(BasicMatrix<T> matrix) {
-    for (std::size_t row = 0; row < matrix.get_row_count(); ++row) {
-      for (auto [value, factor] : std::views::zip(matrix.get_row(row), column_factors))
-        value = static_cast<T>(value * (factor / max_factor));
-    }
-    return matrix;
-  };
-  const Assignment before = find_nearest_centers(scale_columns(rows.points), scale_columns(Float64Matrix(previous)));
-  const Assignment after = find_nearest_centers(rows.points, centers);
-  double changed_weight = 0;
-  for (std::size_t row = 0; row < rows.weights.size(); ++row)
-    changed_weight += before.labels[row] == after.labels[row] ? 0 : rows.weights[row];
-  return changed_weight > 0 ? changed_weight / std::accumulate(rows.weights.begin(), rows.weights.end(), 0.0) : 0;
+  return compute_changed_share(rows.weights, find_scaled_nearest_centers(rows.points, previous, column_factors),
+                               find_nearest_centers(rows.points, centers));
+}
+
+double simulate_relabeled_share(const WeightedPoints& rows, Float64MatrixView centers, double noise_cost,
+                                std::span<const double> column_factors) {
+  if (noise_cost == 0) return 0;
+  const Assignment before = find_scaled_nearest_centers(rows.points, centers, column_factors);
+  Matrix points(rows.weights.size(), centers.dimension);
+  const double value_noise_cost = noise_cost / static_cast<double>(rows.weights.size() * centers.dimension);
+  run_parallel(rows.weights.size(), [&](std::size_t row) {
+    RandomStream random{row};
+    const double deviation = rows.weights[row] > 0 ? std::sqrt(value_noise_cost / rows.weights[row]) : 0;
+    for (auto [value, center_value] : std::views::zip(points.get_row(row), centers.get_row(before.labels[row])))
+      value = static_cast<float>(center_value + std::min(deviation, kMaxNoiseDeviation) * random.draw_normal());
+  });
+  return compute_changed_share(rows.weights, before,
+                               find_scaled_nearest_centers(std::move(points), centers, column_factors));
 }
 
 double measure_changed_cost_share(WeightedPoints rows, Float64MatrixView previous, Float64MatrixView centers) {

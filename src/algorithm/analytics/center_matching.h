@@ -19,11 +19,20 @@ struct CenterMatching {
 // Values may have any magnitude in float32's range. Distances are float64 if `centers` lie between float32 values.
 [[nodiscard]] CenterMatching match_centers(Float64MatrixView previous, Float64MatrixView centers);
 
+// Returns the least positive distance between two of `centers`, or infinity if all are equal.
+[[nodiscard]] double find_min_center_distance(Float64MatrixView centers);
+
 // Returns the share of the weight of `rows` whose nearest center has another index in `centers` than in `previous`. All
 // are scaled by compute_value_scale().
 // Distances to `previous` multiply each column by its entry of `column_factors`, unless that is empty.
 [[nodiscard]] double measure_changed_share(const WeightedPoints& rows, Float64MatrixView previous,
                                            Float64MatrixView centers, std::span<const double> column_factors = {});
+
+// Returns the share of the weight of `rows` that noise would relabel if each row lay on its nearest center. As in a
+// coreset, `noise_cost`, the weighted sum of squared errors, is divided equally among the rows. `column_factors` apply
+// to all distances.
+[[nodiscard]] double simulate_relabeled_share(const WeightedPoints& rows, Float64MatrixView centers, double noise_cost,
+                                              std::span<const double> column_factors);
 
 // Like measure_changed_share(), but each row counts with its weighted cost under `centers`.
 [[nodiscard]] double measure_changed_cost_share(WeightedPoints rows, Float64MatrixView previous,

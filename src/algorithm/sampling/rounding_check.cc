@@ -53,6 +53,45 @@ std::vector<ColumnRounding> get_column_rounding(const proto::RowMeasurement& mea
   return rounding;
 }
 
+// Returns each column's errors from ingest, without the rounding offsets.
+std::vector<ColumnRounding> compute_ingest_rounding(const proto::JobSetup& job, const MeasureOutcome& measured) {
+  std::vector<ColumnRounding> rounding = get_column_rounding(measured.measurement);
+  rounding.resize(job.dimension());
+  const ColumnMoments moments = merge_all_moments(measured.measurement);
+  const proto::RowTransform& transform = measured.index_plan.transform();
+  // Skipped zero vectors add nothing to any sum of errors or squares.
+  const double total_weight = compute_total_weight(measured.measurement, transform);
+  if (normalizes_raw_rows(transform)) {
+    for (ColumnRounding& column : rounding) column.remove_mean_error(total_weight);
+  } else {
+    std::ignore = extract_rounding_offsets(rounding, moments);
+  }
+  return rounding;
+}
+
+// Adds the errors of the job's transform to `rounding`. Returns, per column, the length that the transform maps to 1.
+std::vector<double> add_transform_rounding(const proto::JobSetup& job, const MeasureOutcome& measured,
+                                           const ReservoirOutcome& sampled, std::span<ColumnRounding> rounding) {
+  const ColumnMoments moments = merge_all_moments(measured.measurement);
+  const proto::RowTransform& transform = measured.index_plan.transform();
+  const double total_weight = compute_total_weight(measured.measurement, transform);
+  std::vector<double> units(std::from_range, transform.scales());
+  units.resize(job.dimension(), 1);
+  std::vector<double> square_sums;  // In standardized units.
+  for (int index = 0; job.has_transform() && std::cmp_less(index, job.dimension()); ++index) {
+    const double offset = moments.means[index] - (transform.means().empty() ? 0 : transform.means(index));
+    square_sums.push_back((moments.scatters[index] + moments.weight * offset * offset) / (units[index] * units[index]));
+  }
+  const std::vector<double> errors = estimate_transform_errors(square_sums, moments, transform);
+  for (std::size_t index = 0; index < errors.size(); ++index) {
+    rounding[index] += {.squared_error_sum = errors[index] * units[index] * units[index],
+                        .has_merged_values = sampled.has_shared_cell && moments.scatters[index] > 0};
+  }
+  const double mean_squared_norm = std::accumulate(square_sums.begin(), square_sums.end(), 0.0) / total_weight;
+  for (double& unit : units) unit *= transform.should_normalize() ? std::sqrt(mean_squared_norm) : 1;
+  return units;
+}
+
 }  // namespace
 
 void set_column_rounding(proto::RowMeasurement& measurement, std::span<const ColumnRounding> rounding,
@@ -109,32 +148,11 @@ void check_rounding_errors(const proto::JobSetup& job, const MeasureOutcome& mea
                  job.max_magnitude(), sampled.sketch_rounding_cost, kMaxSketchRoundingShare * cost);
 
   const auto& columns = measured.measurement.columns();
-  std::vector<ColumnRounding> rounding = get_column_rounding(measured.measurement);
-  rounding.resize(job.dimension());
-  const ColumnMoments moments = merge_all_moments(measured.measurement);
   const proto::RowTransform& transform = measured.index_plan.transform();
-  // Skipped zero vectors add nothing to any sum of errors or squares.
-  const double total_weight = compute_total_weight(measured.measurement, transform);
-  if (normalizes_raw_rows(transform)) {
-    for (ColumnRounding& column : rounding) column.remove_mean_error(total_weight);
-  } else {
-    std::ignore = extract_rounding_offsets(rounding, moments);
-  }
-  if (cost == 0) infer_merged_values(rounding, moments, job.row_count(), transform, centers);
-  std::vector<double> units(std::from_range, transform.scales());
-  units.resize(job.dimension(), 1);
-  std::vector<double> square_sums;  // In standardized units.
-  for (int index = 0; job.has_transform() && std::cmp_less(index, job.dimension()); ++index) {
-    const double offset = moments.means[index] - (transform.means().empty() ? 0 : transform.means(index));
-    square_sums.push_back((moments.scatters[index] + moments.weight * offset * offset) / (units[index] * units[index]));
-  }
-  const std::vector<double> errors = estimate_transform_errors(square_sums, moments, transform);
-  for (std::size_t index = 0; index < errors.size(); ++index) {
-    rounding[index] += {.squared_error_sum = errors[index] * units[index] * units[index],
-                        .has_merged_values = sampled.has_shared_cell && moments.scatters[index] > 0};
-  }
-  const double mean_squared_norm = std::accumulate(square_sums.begin(), square_sums.end(), 0.0) / total_weight;
-  for (double& unit : units) unit *= transform.should_normalize() ? std::sqrt(mean_squared_norm) : 1;
+  std::vector<ColumnRounding> rounding = compute_ingest_rounding(job, measured);
+  if (cost == 0)
+    infer_merged_values(rounding, merge_all_moments(measured.measurement), job.row_count(), transform, centers);
+  const std::vector<double> units = add_transform_rounding(job, measured, sampled, rounding);
 
   const auto index = find_unresolved_column(rounding, units, cost, kRoundingShare * job.epsilon());
   if (!index) return;
@@ -145,7 +163,25 @@ void check_rounding_errors(const proto::JobSetup& job, const MeasureOutcome& mea
       "much for clusters of cost={:.3g}; subtract a large offset from the column, remove it, or lower k. If release "
       "0.1.0 ingested the rows, the error is an estimate; ingest them again with --replace to measure it",
       job.k(), job.epsilon(), name.empty() ? fmt::format("column_index={}", *index) : fmt::format("column={:?}", name),
-      std::sqrt(rounding[*index].squared_error_sum / total_weight), cost);
+      std::sqrt(rounding[*index].squared_error_sum / compute_total_weight(measured.measurement, transform)), cost);
+}
+
+double estimate_rounding_cost(const proto::JobSetup& job, const MeasureOutcome& measured,
+                              const ReservoirOutcome& sampled) {
+  std::vector<ColumnRounding> rounding = compute_ingest_rounding(job, measured);
+  const std::vector<double> units = add_transform_rounding(job, measured, sampled, rounding);
+  double cost = 0;
+  for (std::size_t index = 0; index < rounding.size(); ++index)
+    cost += units[index] > 0 ? rounding[index].squared_error_sum / (units[index] * units[index]) : 0;
+  return cost;
+}
+
+void check_rounding_cost(const proto::JobSetup& job, double rounding_cost, double cost) {
+  check_argument(
+      bound_cost_change(rounding_cost, cost) <= kRoundingShare * job.epsilon() * cost,
+      "cannot cluster accurately with k={} and epsilon={}: float32 rounds the rows with rounding_cost={:.3g}, "
+      "which is too much for clusters of cost={:.3g}; subtract a large offset from the columns, or lower k",
+      job.k(), job.epsilon(), rounding_cost, cost);
 }
 
 }  // namespace coreset

@@ -33,4 +33,11 @@ void infer_merged_values(std::span<ColumnRounding> rounding, const ColumnMoments
 void check_rounding_errors(const proto::JobSetup& job, const MeasureOutcome& measured, const ReservoirOutcome& sampled,
                            const Float64Matrix& centers, double cost);
 
+// Returns the unscaled sum of the squared errors that check_rounding_errors() compares with a positive cost.
+[[nodiscard]] double estimate_rounding_cost(const proto::JobSetup& job, const MeasureOutcome& measured,
+                                            const ReservoirOutcome& sampled);
+
+// Throws kInvalidArgument if check_rounding_errors() would for such a sum and a positive `cost` in the same units.
+void check_rounding_cost(const proto::JobSetup& job, double rounding_cost, double cost);
+
 }  // namespace coreset

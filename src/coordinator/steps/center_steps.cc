@@ -11,6 +11,7 @@
 #include "algorithm/analytics/center_matching.h"
 #include "algorithm/analytics/rounding_offsets.h"
 #include "algorithm/clusters/center_arithmetic.h"
+#include "algorithm/sampling/rounding_check.h"
 #include "algorithm/solver/coreset_solver.h"
 #include "algorithm/solver/row_solver.h"
 #include "algorithm/solver/warm_start.h"
@@ -31,8 +32,10 @@ constexpr std::size_t kBatchValueCount = std::size_t{128} << 20;
 // converging the merged centers, and solving from scratch, which overfits more, gain more than they lose.
 constexpr double kMinConvergenceCostRatio = 1.04;
 constexpr double kMinColdStartCostRatio = 1.08;
-// Of the centers' diameter. Quantization noise makes them differ even in a constant column.
+// Of a distance between centers. Noise can make them differ even in a constant column.
 constexpr double kMaxConstantRange = 0.01;
+// No changed share is reported if quantization noise alone changes the previous labels of a larger share of the rows.
+constexpr double kMaxRelabeledShare = 0.01;
 
 // A stored coreset, scaled for the solver.
 class ScaledCoreset final : public CoresetSampler {
@@ -103,12 +106,19 @@ Float64Matrix convert_centers(const SourceJob& source, const proto::RowTransform
   return has_same_units ? std::move(centers) : scale_centers(centers, 1);
 }
 
+// Returns the moments of rows that lie on `centers`, which have the cluster sizes of `result`.
+ColumnMoments compute_center_moments(Float64MatrixView centers, const proto::JobResult& result) {
+  ColumnMoments moments;
+  for (const auto [cluster, size] : std::views::enumerate(result.cluster_sizes()))
+    merge_moments(moments, {size, {std::from_range, centers.get_row(cluster)}, std::vector<double>(centers.dimension)});
+  return moments;
+}
+
 // A column in which all centers agree, such as a snapshot's date, decides no label. If the rows have moved far in it,
-// its square absorbs the other columns in float32. Returns `centers` with the values of `reference_point` in such
-// columns.
+// its square absorbs the other columns in float32. Returns `centers` with the means of `row_moments` in such columns.
 Float64Matrix align_constant_columns(Float64Matrix centers, const proto::RowTransform& transform,
-                                     std::span<const double> reference_point) {
-  if (transform.should_normalize()) return centers;
+                                     const ColumnMoments& row_moments) {
+  if (transform.should_normalize() || row_moments.weight == 0) return centers;
   const auto view_column = [&](std::size_t column) {
     return centers.get_mutable_view().get_values().subspan(column) | std::views::stride(centers.get_dimension());
   };
@@ -118,11 +128,19 @@ Float64Matrix align_constant_columns(Float64Matrix centers, const proto::RowTran
     ranges.push_back(maximum - minimum);
   }
   const double diameter = std::sqrt(std::inner_product(ranges.begin(), ranges.end(), ranges.begin(), 0.0));
+  // One wide column can dominate the diameter, so a smaller shift still absorbs the distance between close centers.
+  std::optional<double> min_distance;
   for (std::size_t column = 0; column < ranges.size(); ++column) {
-    if (ranges[column] < kMaxConstantRange * diameter &&
-        std::abs(centers.get_row(0)[column] - reference_point[column]) > diameter) {
-      std::ranges::fill(view_column(column), reference_point[column]);
-    }
+    const double shift = std::abs(centers.get_row(0)[column] - row_moments.means[column]);
+    // Outliers move the mean, but by less than the standard deviation.
+    if (shift * shift * row_moments.weight <= row_moments.scatters[column]) continue;
+    const auto absorbs_distance = [&](double distance) {
+      return ranges[column] < kMaxConstantRange * distance && shift > distance;
+    };
+    if (ranges[column] >= kMaxConstantRange * shift) continue;
+    if (!min_distance) min_distance = find_min_center_distance(centers);
+    if (absorbs_distance(diameter) || absorbs_distance(*min_distance))
+      std::ranges::fill(view_column(column), row_moments.means[column]);
   }
   return centers;
 }
@@ -136,8 +154,8 @@ double get_mean_cost(const proto::JobResult& result) {
 }
 
 // `previous` is in the units of `result`, but its own job measured distances in those of `previous_result`. Returns NaN
-// if the coreset cannot give the previous labels: they need the rows' lengths, which unit rows lack, or a column's
-// quantization noise in the previous units exceeds the previous clusters' variance per column.
+// if the coreset cannot give the previous labels: they need the rows' lengths, which unit rows lack, or the
+// quantization noise in the previous units exceeds the previous clusters' variance or reaches from center to center.
 double estimate_changed_share(ScaledCoreset& coreset, Float64MatrixView previous, Float64MatrixView centers,
                               const proto::JobResult& previous_result, const proto::JobResult& result) {
   const proto::RowTransform& previous_transform = previous_result.transform();
@@ -158,14 +176,20 @@ double estimate_changed_share(ScaledCoreset& coreset, Float64MatrixView previous
   if (previous_result.total_weight() > 0 && noise_cost > get_mean_cost(previous_result)) {
     return std::numeric_limits<double>::quiet_NaN();
   }
-  return measure_changed_share(read_drift_sample(coreset), scale_centers(previous, coreset.get_value_scale()),
-                               scale_centers(centers, coreset.get_value_scale()), column_factors);
+  const double value_scale = coreset.get_value_scale();
+  const WeightedPoints rows = read_drift_sample(coreset);
+  const Float64Matrix scaled_previous = scale_centers(previous, value_scale);
+  const double scaled_noise_cost = result.accuracy().distortion() * result.estimated_cost() * value_scale * value_scale;
+  if (simulate_relabeled_share(rows, scaled_previous, scaled_noise_cost, column_factors) > kMaxRelabeledShare)
+    return std::numeric_limits<double>::quiet_NaN();
+  return measure_changed_share(rows, scaled_previous, scale_centers(centers, value_scale), column_factors);
 }
 
 Float64Matrix keep_segment_ids(Float64MatrixView centers, const SourceJob& source, ScaledCoreset& coreset,
                                proto::JobResult& result) {
   const Float64Matrix unaligned = convert_centers(source, result.transform());
-  const Float64Matrix all_previous = align_constant_columns(unaligned, result.transform(), centers.get_row(0));
+  const Float64Matrix all_previous =
+      align_constant_columns(unaligned, result.transform(), compute_center_moments(centers, result));
   const Float64MatrixView previous =
       all_previous.get_view().slice_rows(0, std::min(all_previous.get_row_count(), centers.row_count));
   const CenterMatching matching = match_centers(previous, centers);
@@ -219,10 +243,13 @@ proto::JobResult inherit_result(const SourceJob& source) {
 }  // namespace
 
 InitialCenters prepare_initial_centers(const SourceJob* warm_start, const proto::JobSetup& job,
-                                       const proto::RowTransform& transform, std::span<const double> reference_point) {
+                                       const proto::RowTransform& transform, ColumnMoments moments) {
   if (warm_start == nullptr) return {};
-  const Float64Matrix centers =
-      align_constant_columns(convert_centers(*warm_start, transform), transform, reference_point);
+  for (const auto [column, scale] : std::views::enumerate(transform.scales())) {
+    moments.means[column] = 0;
+    moments.scatters[column] /= scale * scale;
+  }
+  const Float64Matrix centers = align_constant_columns(convert_centers(*warm_start, transform), transform, moments);
   return {.centers = scale_centers(centers, compute_value_scale(job.max_magnitude()))};
 }
 
@@ -274,8 +301,10 @@ proto::JobResult recluster_coreset(JobOperation& operation, const proto::JobSetu
   if (is_merge_kept && unscale_cost(reference_cost) > kMinColdStartCostRatio * source_cost)
     try_candidate(solve_coreset(coreset, options, {}));
   if (warm_start != nullptr) {
-    const InitialCenters initial =
-        prepare_initial_centers(warm_start, job, result.transform(), source.centers.get_row(0));
+    const Float64Matrix aligned =
+        align_constant_columns(convert_centers(*warm_start, result.transform()), result.transform(),
+                               compute_center_moments(source.centers, source.result));
+    const InitialCenters initial{.centers = scale_centers(aligned, value_scale)};
     CoresetSolution warm = solve_coreset(coreset, options, initial);
     if (warm.is_warm) {
       RefinedCenters warm_refined = refine_solution(warm);
@@ -293,6 +322,8 @@ proto::JobResult recluster_coreset(JobOperation& operation, const proto::JobSetu
 
   result.mutable_cluster_sizes()->Assign(refined.weights.begin(), refined.weights.end());
   result.set_estimated_cost(unscale_cost(refined.estimated_cost));
+  if (job.k() < result.exact_fit().center_count())
+    check_rounding_cost(job, result.exact_fit().rounding_cost(), result.estimated_cost());
   result.mutable_solver()->set_iteration_count(start.solution.iteration_count);
   result.mutable_solver()->set_relocation_count(start.solution.relocation_count);
   scale_values(refined.centers.get_mutable_view(), 1 / value_scale);

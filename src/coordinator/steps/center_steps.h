@@ -3,16 +3,16 @@
 #include "coordinator/relay_client/job_operation.h"
 #include "coordinator/steps/solve_step.h"
 #include "proto/protocol.pb.h"
+#include "sample_index/column_moments.h"
 
 // The steps that derive centers and results from a stored coreset or from another job. They contact no node.
 // `warm_start` is null in a cold job.
 namespace coreset {
 
-// Returns the centers of `warm_start` in the scaled units of `job`, whose rows have `transform` and then lie around
-// `reference_point`.
+// Returns the centers of `warm_start` in the scaled units of `job`, whose rows have `transform` and, before it,
+// `moments`.
 [[nodiscard]] InitialCenters prepare_initial_centers(const SourceJob* warm_start, const proto::JobSetup& job,
-                                                     const proto::RowTransform& transform,
-                                                     std::span<const double> reference_point);
+                                                     const proto::RowTransform& transform, ColumnMoments moments);
 
 // Orders the stored centers of `result` by the IDs of `warm_start`, and reports the drift.
 void finish_centers(JobOperation& operation, const proto::JobSetup& job, const SourceJob* warm_start,

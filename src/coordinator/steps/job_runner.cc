@@ -84,9 +84,8 @@ proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, s
   proto::RowTransform transform = measured.index_plan.transform();
   transform.mutable_rounding_offsets()->Assign(offsets.begin(), offsets.end());
   transform.set_has_measured_offsets(true);
-  const std::vector<double> mean =
-      transform.means().empty() ? merge_all_moments(measured.measurement).means : std::vector<double>(job.dimension());
-  InitialCenters initial_centers = prepare_initial_centers(sources.warm_start, job, transform, mean);
+  InitialCenters initial_centers =
+      prepare_initial_centers(sources.warm_start, job, transform, merge_all_moments(measured.measurement));
   // Centers that no job has refined, as those of a recluster job, may be far from converged.
   initial_centers.is_final = sources.is_warm_start_final &&
                              sources.warm_start->result.solver().refinement_round_count() > 0 &&
@@ -112,7 +111,12 @@ proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, s
   result.set_total_weight(outcome.total_weight);
   result.set_zero_vector_count(job.row_count() - outcome.row_count);
   // Between unit vectors, the squared distance is twice the cosine distance.
-  if (transform.should_normalize()) result.set_estimated_cost(result.estimated_cost() / 2);
+  const double cost_factor = transform.should_normalize() ? 0.5 : 1;
+  if (result.estimated_cost() == 0) {
+    result.mutable_exact_fit()->set_center_count(result.center_count());
+    result.mutable_exact_fit()->set_rounding_cost(cost_factor * estimate_rounding_cost(job, measured, outcome));
+  }
+  result.set_estimated_cost(cost_factor * result.estimated_cost());
   finish_centers(operation, job, sources.warm_start, result);
   return result;
 }
