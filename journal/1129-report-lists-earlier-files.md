@@ -1,14 +1,18 @@
-# A report lists the earlier files of equal rows (open)
+# A report listed the earlier files of equal rows
 
 **Found by.** an independent test of the core
 
-**Symptom.** Two files of a partition are compacted and ingested again. A new job's report lists both, and its labels name the compacted
-file. Each list describes the job's rows correctly.
+**Symptom.** Two files of a partition were compacted and ingested again. A new job's report listed both, and its labels named the compacted
+file. Each list described the job's rows correctly.
 
-**Cause.** The catalog has one file list per name and digest, the first. Labels name the files of the holder's newest copy.
+**Cause.** The catalog had one file list per name and digest, the first. Labels name the files of the holder's newest copy.
 
-**Options.** Two changes were examined, and neither was built. Overwriting the list would change done jobs' reports, and lose the file
-checksums by which a purge finds replaced appends. A second history row needs a new version for equal contents, and would still be wrong for
-a replica with other paths. A fix needs a file list per holder.
+**Fix.** The partition's history row also keeps each later list with its first version, so done jobs' reports do not change. Overwriting the
+list would change them, and a second row would look like a removal to the repair of a damaged entry.
 
-**Test.** `tests/interfaces/test_reported_files.py`: `test_report_names_the_compacted_file_of_equal_rows`, expected to fail.
+**Test.** `tests/interfaces/test_reported_files.py`: `test_report_names_the_compacted_file_of_equal_rows`.
+
+**Cost.** One more query for each new version of a site with one holder. Job store version 5.
+
+**Open.** With replicas, or in an `assign` of an earlier job, one version has several sets of files. Its report must not depend on the holder or
+change later, while labels must name files that the holder has now, so the two cannot always agree. The test's case with a replica is expected to fail.

@@ -43,6 +43,13 @@ PartitionLifetime parse_lifetime(const SqlRow& row) {
   return lifetime;
 }
 
+const google::protobuf::RepeatedPtrField<proto::PartitionFile>& find_version_files(const proto::Partition& partition,
+                                                                                   std::uint64_t version) {
+  const auto& lists = partition.later_file_lists();
+  const auto next = std::ranges::upper_bound(lists, version, {}, &proto::LaterFileList::version);
+  return next == lists.begin() ? partition.files() : std::prev(next)->files();
+}
+
 std::vector<PartitionLifetime> PartitionHistory::load_lifetimes() const {
   return transaction_.execute(fmt::format("{} AND site = $2", kSelectPartitions), {dataset_, site_}) |
          std::views::transform(parse_lifetime) | std::ranges::to<std::vector>();
@@ -75,11 +82,36 @@ void PartitionHistory::repair_lifetimes(const proto::CatalogSite& site, const pr
         (!contains_partition(site.partitions(), *held) && !contains_partition(site.partitions(), lifetime.partition))) {
       continue;
     }
-    const std::string value = held->SerializeAsString();
-    transaction_.execute(
-        "UPDATE catalog_partitions SET checksum = $4, value = $5"
-        " WHERE dataset = $1 AND site = $2 AND name = $3 AND removed_version = 0",
-        {dataset_, site_, held->name(), compute_sql_checksum(value), SqlBytes{value}});
+    update_current_row(*held);
+  }
+}
+
+void PartitionHistory::update_current_row(const proto::Partition& partition) const {
+  const std::string value = partition.SerializeAsString();
+  transaction_.execute(
+      "UPDATE catalog_partitions SET checksum = $4, value = $5"
+      " WHERE dataset = $1 AND site = $2 AND name = $3 AND removed_version = 0",
+      {dataset_, site_, partition.name(), compute_sql_checksum(value), SqlBytes{value}});
+}
+
+void PartitionHistory::write_later_file_lists(const proto::SiteRecord& record, std::uint64_t version) const {
+  const auto is_same_file = [](const proto::PartitionFile& left, const proto::PartitionFile& right) {
+    return left.name() == right.name() && left.row_count() == right.row_count();
+  };
+  for (const SqlRow& row : transaction_.execute(
+           fmt::format("{} AND site = $2 AND removed_version = 0", kSelectPartitions), {dataset_, site_})) {
+    proto::Partition partition = parse_lifetime(row).partition;
+    if (!contains_partition(record.partitions(), partition)) continue;
+    const auto held = std::ranges::lower_bound(record.partitions(), partition.name(), {}, &proto::Partition::name);
+    if (std::ranges::equal(held->files(), find_version_files(partition, version), is_same_file)) continue;
+    proto::LaterFileList& list = *partition.add_later_file_lists();
+    list.set_version(version);
+    for (const proto::PartitionFile& file : held->files()) {
+      proto::PartitionFile& listed = *list.add_files();
+      listed.set_name(file.name());
+      listed.set_row_count(file.row_count());
+    }
+    update_current_row(partition);
   }
 }
 
@@ -102,6 +134,9 @@ std::uint64_t PartitionHistory::write_changes(const proto::CatalogSite& previous
                                      placeholders.substr(1)),
                          parameters);
   }
+  // Several holders' lists may differ, and none of them starts a version of the site.
+  if (site.holders_size() == 1 && site.version().version() > previous.version().version())
+    write_later_file_lists(record, site.version().version());
   const auto is_added = [&](const proto::Partition& partition) {
     return !is_removed(partition) && !contains_partition(previous.partitions(), partition);
   };

@@ -20,6 +20,10 @@ inline constexpr std::string_view kSelectPartitions =
 // Covers each lifetime's name and versions, in any order.
 [[nodiscard]] std::uint64_t compute_history_checksum(const std::vector<PartitionLifetime>& lifetimes);
 
+// Returns the files that `partition`, from the history, has in the site's `version`.
+[[nodiscard]] const google::protobuf::RepeatedPtrField<proto::PartitionFile>& find_version_files(
+    const proto::Partition& partition, std::uint64_t version);
+
 // One site's rows of that table. The arguments must outlive it.
 class PartitionHistory {
  public:
@@ -42,6 +46,10 @@ class PartitionHistory {
                                             const proto::SiteRecord& record) const;
 
  private:
+  void update_current_row(const proto::Partition& partition) const;
+  // Stores the file lists that `record` has changed for current partitions, as those of the site's `version`.
+  void write_later_file_lists(const proto::SiteRecord& record, std::uint64_t version) const;
+
   Transaction& transaction_;
   const std::string& dataset_;
   const std::string& site_;

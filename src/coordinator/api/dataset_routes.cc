@@ -10,6 +10,7 @@
 #include "coordinator/lifecycle/job_admission.h"
 #include "coordinator/lifecycle/version_selection.h"
 #include "job_store/holder_removals.h"
+#include "job_store/partition_history.h"
 
 namespace coreset {
 namespace {
@@ -250,7 +251,8 @@ Json encode_full_report(Catalog& catalog, const proto::JobRecord& record) {
     Json& entries = version["partitions"] = Json::array();
     for (const proto::Partition& partition : partitions[version.at("site")]) {
       Json& files = entries.emplace_back(encode_partition(partition))["files"] = Json::array();
-      for (const proto::PartitionFile& file : partition.files()) {
+      for (const proto::PartitionFile& file :
+           find_version_files(partition, version.at("version").get<std::uint64_t>())) {
         files.push_back({{"name", file.name()}, {"row_count", file.row_count()}});
       }
     }
