@@ -38,8 +38,15 @@ Float64Matrix start_warm(WeightedView rows, Float64Matrix initial_centers, const
   };
   if (std::optional<WarmSolution> warm =
           try_warm_start(rows, rows, initial_centers, options, kMinRestartGain, solve_cold)) {
-    const auto visit_rows = [&](const RowVisitor& visit) { visit(rows); };
-    return refine_locally(visit_rows, warm->solution.clusters.means, warm->mobility, options.is_cosine).centers;
+    const auto refine_centers = [&](Float64MatrixView start, Mobility mobility) {
+      return refine_locally([&](const RowVisitor& visit) { visit(rows); }, Float64Matrix(start), mobility,
+                            options.is_cosine);
+    };
+    RefinedCenters refined = refine_centers(warm->solution.clusters.means, warm->mobility);
+    // try_warm_start() compared the cost at the clusters' means, and centers that stay in place cost more.
+    if (refined.estimated_cost > (1 + kMinRestartGain) * refine_centers(solve_cold(), Mobility::kNone).estimated_cost)
+      refined = refine_centers(refined.centers, Mobility::kAll);
+    return std::move(refined.centers);
   }
   initial_centers.resize_rows(std::min(initial_centers.get_row_count(), solve_cold().row_count));
   return gather_rows<double>(centers, match_centers(initial_centers, centers).order);
