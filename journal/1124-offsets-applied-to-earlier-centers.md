@@ -10,3 +10,4 @@
 their `exact_cost`.
 
 **Test.** `src/algorithm/analytics/rounding_offsets_test.cc`: `RebasesOnlyCentersWhoseOffsetsWereMeasured`.
+`tests/stored_formats/test_stored_formats.py`: `test_centers_without_measured_offsets_have_the_cost_of_the_rounded_rows`.
