@@ -15,5 +15,11 @@ two are expected to be about 10⁻⁶ apart.
 **Test.** `tests/interfaces/test_rounding_offsets.py`: `test_cost_of_zero_is_refused_if_rounding_merged_values`.
 
 **Cost.** At most k distinct Unix times with unequal errors are refused even if none merged; their centers would be off by up to 64.
-Fractions of different files that merge below both limits still count as one value. Only a record of each file's
-distinct source values could show them. `test_cost_of_zero_is_refused_if_small_errors_merged_values_of_different_files` is expected to fail.
+
+**Second fix.** Ingest now also compares the values of a partition's files with each other, so 1000.10001 and 1000.10002 are refused in two
+files as in one: `test_cost_of_zero_is_refused_if_small_errors_merged_values_of_different_files`. Exact values are left out, since one file may
+hold float32 copies of another's: `test_exact_fit_accepts_a_file_with_float32_copies_of_the_values`.
+
+**Open.** Fractions of different partitions or sites that merge below both limits still count as one value. The sums of their errors do not
+tell them from one value and its float32 copy. Comparing the values themselves needs up to k·d of them from each site, and the byte budget
+has no such term. `test_cost_of_zero_is_refused_if_small_errors_merged_values_of_different_partitions` is expected to fail.

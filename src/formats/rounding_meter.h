@@ -18,6 +18,27 @@ inline bool is_float64_noise(double difference, double value) {
   return std::abs(difference) < 1 && std::abs(difference) <= 0x1p-50 * std::abs(value);
 }
 
+// Finds columns in which different source values round to one float32 value. Time and memory are bounded, so it sees
+// only the first values of each file.
+class MergedValueFinder {
+ public:
+  MergedValueFinder(std::size_t dimension, bool compares_exact_values)
+      : compares_exact_values_(compares_exact_values), has_merged_values_(dimension) {}
+
+  void start_file() { compared_value_count_ = 0; }
+  // `errors[i]` is the source value minus `row[i]`.
+  void add_row(std::span<const float> row, std::span<const double> errors);
+
+  [[nodiscard]] bool has_merged_values(std::size_t column) const { return has_merged_values_[column]; }
+
+ private:
+  bool compares_exact_values_;
+  std::vector<bool> has_merged_values_;
+  std::size_t compared_value_count_ = 0;
+  // The first error of each pair of column index and rounded value.
+  boost::unordered_flat_map<std::uint64_t, double> first_errors_;
+};
+
 // Accumulates the ColumnRounding of one file. Not thread-safe.
 class RoundingMeter {
  public:
@@ -29,17 +50,12 @@ class RoundingMeter {
   [[nodiscard]] std::vector<ColumnRounding> get_column_rounding() const;
 
  private:
-  void find_merged_values(std::span<const float> row, std::span<const double> errors);
-
   // The sums are of the differences from the first row's errors, so that a constant column accumulates no noise.
   std::vector<double> reference_errors_;
   long double total_weight_ = 0;
   std::vector<double> error_sums_;
   std::vector<double> squared_error_sums_;
-  std::vector<bool> has_merged_values_;
-  std::size_t compared_value_count_ = 0;
-  // The first error of each pair of column index and rounded value.
-  boost::unordered_flat_map<std::uint64_t, double> first_errors_;
+  MergedValueFinder merged_value_finder_;
 };
 
 }  // namespace coreset

@@ -284,12 +284,28 @@ def test_replacement_with_equal_float32_values_changes_no_assign_on_one_site(ste
         assert finish_job(cluster, job).report["exact_cost"] == pytest.approx(expected_cost)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="ingest compares values only within a file")
 def test_cost_of_zero_is_refused_if_small_errors_merged_values_of_different_files(tmp_path):
     for index, value in enumerate([1000.10001, 1000.10002]):
         np.save(tmp_path / f"{index}.npy", np.c_[np.arange(300) % 2, np.full(300, value)])
     with pytest.raises(coreset.InvalidArgumentError, match="float32 rounds"):
         coreset.CoresetKMeans(4, thread_count=2).fit(tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="ingest compares values only within a partition")
+def test_cost_of_zero_is_refused_if_small_errors_merged_values_of_different_partitions(cluster):
+    for value in (1000.10001, 1000.10002):
+        rows = np.c_[np.arange(300) % 2, np.full(300, value)]
+        coreset.ingest_rows(rows, site=cluster.site_names[0], config_path=cluster.config_path)
+    with pytest.raises(coreset.InvalidArgumentError, match="float32 rounds"):
+        finish_job(cluster, cluster.client.submit_job(4))
+
+
+@pytest.mark.parametrize("dtype", [np.float32, np.float64])
+def test_exact_fit_accepts_a_file_with_float32_copies_of_the_values(tmp_path, dtype):
+    rows = np.tile([[9.99, 0.1], [19.99, 0.1], [0.5, 0.1]], (100, 1))
+    np.save(tmp_path / "0.npy", rows)
+    np.save(tmp_path / "1.npy", rows[:30].astype(np.float32).astype(dtype))
+    assert coreset.CoresetKMeans(3, thread_count=2).fit(tmp_path).cluster_sizes_.tolist() == [110] * 3
 
 
 @pytest.mark.parametrize("k", [8, 60])

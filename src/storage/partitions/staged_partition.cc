@@ -5,10 +5,12 @@
 #include <cmath>
 #include <numeric>
 #include <optional>
+#include <ranges>
 
 #include "base/bytes.h"
 #include "base/error.h"
 #include "base/parallel.h"
+#include "formats/rounding_meter.h"
 #include "storage/partitions/extent_scan.h"
 #include "storage/partitions/id_file.h"
 #include "storage/partitions/index_file.h"
@@ -89,14 +91,17 @@ class PartitionWriter {
     }
     if (weight_writer_) weight_writer_->finish_file();
     if (position_writer_) position_writer_->finish_file();
-    for (const ColumnRounding& column : column_rounding_) {
+    if (!layout_.has_weights()) entry_.set_total_weight(static_cast<double>(entry_.row_count()));
+    for (const auto [index, column] : std::views::enumerate(column_rounding_)) {
       proto::StoredRounding& stored = *layout_.add_column_rounding();
       stored.set_error_sum(column.error_sum);
       stored.set_squared_error_sum(column.squared_error_sum);
-      stored.set_has_merged_values(column.has_merged_values);
+      // Files may print one constant with different numbers of digits, which must not cost it its rounding offset.
+      const bool has_unequal_errors = column.compute_scatter(entry_.total_weight()) > 0;
+      stored.set_has_merged_values(column.has_merged_values || (has_unequal_errors && merged_value_finder_ &&
+                                                                merged_value_finder_->has_merged_values(index)));
     }
     if (range_row_count_ == entry_.row_count()) *entry_.mutable_range_errors() = compute_range_errors(column_ranges_);
-    if (!layout_.has_weights()) entry_.set_total_weight(static_cast<double>(entry_.row_count()));
     *layout_.mutable_reader_options() = encode_reader_options(options_.reader, options_.should_register);
     entry_.set_digest(compute_partition_digest(layout_));
   }
@@ -214,6 +219,7 @@ class PartitionWriter {
       id_term_sum += sum_id_terms(batch, extent.row_count());
       layout_.set_attribute_checksum(layout_.attribute_checksum() + sum_attribute_terms(batch, entry_.row_count()));
       store_attributes(batch, extent);
+      find_merged_values(batch.rows, reader.get_batch_rounding_errors(), extent.row_count() == 0);
       append_rows(extent, batch.rows.get_row_count(), false, [&](std::uint64_t first_row, MutableMatrixView output) {
         std::ranges::copy(batch.rows.get_view().slice_rows(first_row, output.row_count).get_values(), output.data);
       });
@@ -221,6 +227,15 @@ class PartitionWriter {
     extent.set_content_checksum(compute_content_checksum(row_term_sum_, attribute_term_sum));
     if (attribute_term_sum != 0) extent.set_feature_checksum(compute_content_checksum(row_term_sum_, 0));
     if (id_term_sum != 0) extent.set_feature_id_checksum(compute_content_checksum(row_term_sum_, id_term_sum));
+  }
+
+  // A reader compares values only within its file. An exact value may be a float32 copy of another file's.
+  void find_merged_values(MatrixView rows, std::span<const double> errors, bool is_first_batch) {
+    if (errors.empty() || options_.reader.allow_precision_loss) return;
+    if (!merged_value_finder_) merged_value_finder_.emplace(rows.dimension, /*compares_exact_values=*/false);
+    if (is_first_batch) merged_value_finder_->start_file();
+    for (std::size_t row = 0; row < rows.row_count; ++row)
+      merged_value_finder_->add_row(rows.get_row(row), errors.subspan(row * rows.dimension, rows.dimension));
   }
 
   void store_attributes(const RowBatch& batch, proto::Extent& extent) {
@@ -304,6 +319,7 @@ class PartitionWriter {
 
   std::uint64_t row_term_sum_ = 0;  // Of the extent in progress.
   std::vector<ColumnRounding> column_rounding_;
+  std::optional<MergedValueFinder> merged_value_finder_;
   ColumnRanges column_ranges_;
   std::uint64_t range_row_count_ = 0;  // The rows that column_ranges_ covers.
   std::unique_ptr<File> index_file_;
