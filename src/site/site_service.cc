@@ -123,8 +123,16 @@ struct SiteService::State {
     const std::string& dataset = request.dataset();
     check_argument(open_registry != nullptr, "cannot collect dataset={:?}: the service has no RegistryFactory",
                    dataset);
+    // One site's failure must not block the purges of the others.
+    std::exception_ptr failure;
     for (const std::string& site : request.collected_sites()) {
-      store.locate_site(site).collect_dataset(dataset, *open_registry(site, dataset));
+      try {
+        store.locate_site(site).collect_dataset(dataset, *open_registry(site, dataset));
+      } catch (const Error& error) {
+        // Each further site would wait as long for an unreachable coordinator.
+        if (error.get_code() == ErrorCode::kUnavailable) throw;
+        failure = std::current_exception();
+      }
     }
     for (const std::string& site : request.candidate_sites()) {
       try {
@@ -134,6 +142,7 @@ struct SiteService::State {
         spdlog::warn("purges of site={} need `coreset site-collect` at this node: {}", site, error.what());
       }
     }
+    if (failure) std::rethrow_exception(failure);
     proto::SiteReply reply;
     reply.set_payload("");
     return reply;

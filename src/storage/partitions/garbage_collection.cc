@@ -191,4 +191,43 @@ void collect_dataset_garbage(const StoreContext& context, VersionRegistry& regis
   directory.sync_entries();
 }
 
+void purge_outdated_disk(const StoreContext& context, VersionRegistry& registry, const proto::Manifest& manifest) {
+  const proto::SiteVersion recorded = registry.get_recorded_version().value_or(proto::SiteVersion());
+  // A manifest of format 1 does not name its site.
+  if (includes_version(manifest, recorded) || (manifest.site().empty() && manifest.store_id() != recorded.store_id()))
+    return;
+  const DatasetDirectory& directory = context.directory;
+  const DatasetListing listing = directory.list_files();
+  const LabelDirectory labels = locate_label_directory(context);
+  std::vector<LabelFile> label_files = labels.list_label_files();
+  const proto::SiteRetention retention = registry.get_retention();
+  if (retention.is_restore_unconfirmed()) return;
+  std::uint64_t purge_order = 0;
+  for (const proto::Removal& purge : retention.purges()) {
+    if (purge.order() < std::numeric_limits<std::uint64_t>::max()) purge_order = std::max(purge_order, purge.order());
+  }
+  std::set<PartitionKey> purged = collect_partition_keys(retention.purged());
+  for (const proto::Partition& partition : retention.current()) purged.erase(make_partition_key(partition));
+  // The disk may instead be newer than a restored catalog, and have contents that were ingested again.
+  for (const proto::PartitionEntry& entry : manifest.partitions()) {
+    if (get_partition_order(manifest, entry) >= purge_order) purged.erase(make_partition_key(entry));
+  }
+  if (purged.empty()) return;
+  const auto is_purged = [&](const PartitionKey& key) { return purged.contains(key); };
+  std::erase_if(label_files, [&](const LabelFile& file) {
+    const std::optional<std::set<PartitionKey>> keys = list_labelled_partitions(file, manifest, listing.pins);
+    return !keys || std::ranges::none_of(*keys, is_purged);
+  });
+  labels.remove_files_durably(label_files);
+  // Files that `manifest` does not list may belong to a lost manifest, which an operator can restore.
+  std::set<std::uint64_t> file_ids;
+  for (const proto::PartitionEntry& entry : manifest.partitions()) {
+    if (entry.has_layout() && is_purged(make_partition_key(entry))) file_ids.insert(entry.file_id());
+  }
+  for (const DataFile& file : listing.data_files) {
+    if (file_ids.contains(file.file_id)) context.get_file_system().remove_file(directory.get_path() / file.name);
+  }
+  directory.sync_entries();
+}
+
 }  // namespace coreset

@@ -29,4 +29,8 @@ LabelDirectory locate_label_directory(const StoreContext& context);
 void collect_dataset_garbage(const StoreContext& context, VersionRegistry& registry, std::uint64_t recorded_version,
                              proto::Manifest& manifest, CollectionReport& report);
 
+// If `manifest` lacks the recorded version, durably removes the files and labels of the partitions that the catalog has
+// purged. Commits no version, which could pass for a successor of the recorded one. Requires the writer lock.
+void purge_outdated_disk(const StoreContext& context, VersionRegistry& registry, const proto::Manifest& manifest);
+
 }  // namespace coreset

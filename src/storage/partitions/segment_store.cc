@@ -92,7 +92,12 @@ bool try_collect_dataset(const StoreContext& context, VersionRegistry& registry,
   std::unique_ptr<FileLock> lock = context.directory.try_lock_writer();
   if (!lock) return false;
   DatasetWriter writer(context, {.file_lock = std::move(lock)}, registry);
-  writer.synchronize_with_catalog();
+  try {
+    writer.synchronize_with_catalog();
+  } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::kDataLoss) purge_outdated_disk(context, registry, writer.get_manifest());
+    throw;
+  }
   writer.collect_garbage(report);
   return true;
 }

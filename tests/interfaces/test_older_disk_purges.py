@@ -1,0 +1,74 @@
+"""Purges reach a holder whose disk lacks its recorded version."""
+
+import pytest
+from fleet import make_rows
+from test_holder_ingests import A, B, site
+from test_overlapping_copies import list_row_counts
+
+from harness.product import CommandError
+from polling import wait_until
+
+__all__ = ["site"]
+
+
+def restore_older_disk(site):
+    """Leaves B with the partitions 1 and 2 and their labels, and without the recorded partition 3."""
+    site.ingest_rows([B], 100, partition="1")
+    site.ingest_rows([B], 20, partition="2")
+    site.fleet.finish_job(site.fleet.client.assign_labels(site.run_job()["job_id"]))
+    site.ingest_rows([A], 100, partition="1")
+    site.ingest_rows([A], 20, partition="2")
+    older_disk = site.copy_disk(B, "older")
+    site.ingest_rows([A, B], 3, partition="3")
+    site.fleet.replace_disk(B, older_disk)
+    assert has_labels(site)
+
+
+def has_labels(site):
+    return any(site.fleet.get_disk(B).glob("replica-*/labels/*.labels"))
+
+
+def test_retirement_purges_an_older_disk(site):
+    restore_older_disk(site)
+    site.fleet.client.retire_site(A, purge=True)
+    wait_until(lambda: not (site.has_stored_rows(B, 100) or site.has_stored_rows(B, 20) or has_labels(site)))
+    site.accept_disk(B)
+    assert list_row_counts(site) == {}
+
+
+def test_purge_at_another_holder_reaches_an_older_disk(site):
+    restore_older_disk(site)
+    site.drop_partition(A, "2", purge=True)
+    wait_until(lambda: not (site.has_stored_rows(B, 20) or has_labels(site)))
+    assert site.has_stored_rows(B, 100)
+    # The catalog and the manifest of B still list it as a holder of the job's partitions.
+    site.ingest_rows([A], 20, partition="2")
+    site.drop_partition(A, "3")
+    assert site.count_job_rows() == 120
+    site.accept_disk(B)
+    assert site.list_partitions() == {"1": (100, [A, B]), "2": (20, [A])}
+
+
+def test_older_replica_blocks_no_purge_of_another_site_on_its_node(site):
+    restore_older_disk(site)
+    site.fleet.ingest_rows(B, make_rows(7))
+    site.drop_partition(A, "2", purge=True)
+    site.fleet.client.retire_site(B, purge=True)
+    wait_until(lambda: not site.has_stored_rows(B, 7))
+
+
+def test_restored_purge_spares_the_later_rows_of_a_new_disk(site):
+    site.ingest_rows([A], 100, partition="1")
+    site.drop_partition(A, "1", purge=True)
+    site.back_up_job_store()
+    site.fleet.replace_disk(A)
+    site.accept_disk(A)
+    site.ingest_rows([A], 100, partition="1")
+    site.restore_job_store()
+    site.fleet.set_node_state(A, "cut")
+    site.fleet.client.confirm_restore()
+    with pytest.raises(CommandError, match="lacks recorded version"):
+        site.fleet.run_command("site-collect", site=A)
+    site.accept_disk(A)
+    site.fleet.set_node_state(A, "up")
+    assert site.count_job_rows() == 100
