@@ -1,0 +1,15 @@
+# A purge never reached a disk that was restored from an older copy
+
+**Found by** an independent test of the operator's tools. `site-retire --purge`, or a purge at another holder, exited with 0, and the rows stayed.
+
+**Cause.** A holder that lacks its recorded version collects nothing, since unlisted files may belong to a lost manifest. Its error
+also ended the node's request, so the node's other sites followed no purge either.
+
+**Fix.** Such a holder removes the files and labels of the partitions that the catalog has purged, and then reports its error as before. It commits
+no version, which could pass for a successor of the recorded one. It spares contents that are later than the last purge, since the disk may
+instead be newer than a restored job store. A node continues with its other sites after one site's permanent error.
+
+**Limit.** The holder keeps rows that the catalog never listed, and those purged before purges had an order, until `site-accept`.
+The coordinator repeats its request once a minute until then.
+
+**Tests.** `test_older_disk_purges.py`.
