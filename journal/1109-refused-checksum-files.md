@@ -6,5 +6,6 @@
 
 **Fix.** The list has the other checksum, signature and office formats. Names that could hold rows, such as `notes.json`, stay refused,
 which the changelog now says. An independent test of the fix showed that this includes `sums-r-00000` and `shop.org`.
+Another found more names to skip, such as `SHA256SUMS.txt.asc` and `checksums.sfv`.
 
 **Test.** `InputListingTest.ChecksumsSignaturesAndOfficeDocumentsAreSkipped`.

@@ -30,12 +30,12 @@ constexpr const char* kStagingDirectoryPattern = "@(_temporary|_tmp.*|_task_tmp.
 constexpr const char* kCompanionFilePattern =
     "@(_!(*.*)|*_$folder$|"
     "README?([-_.]*)|LICEN[CS]E.*|"
-    "@(LICEN[CS]E|NOTICE|CHANGELOG|NOTES|@(MD5|SHA*([0-9])|B2|CK|CHECK)SUMS)?([-_]*([!.])*(.[0-9]))"
-    "?(?(.[a-z][a-z]?([-_]+([a-z]))).@(txt|asc|sig|gpg))|"
+    "@(LICEN[CS]E|NOTICE|CHANGELOG|NOTES|@(MD5|SHA*([-0-9])|B[23]|CK|CHECK)SUMS)?([-_]*([!.])*(.[0-9]))"
+    "?(?(.[a-z][a-z]?([-_]+([a-z])))+(.@(txt|asc|sig|gpg)))|"
     "?(*[-_.])@(MD5|SHA+([0-9])|CHECK)SUMS?(.txt|.json)|"
     "?(_)@(manifest|metadata|schema|dataset_info)?(.json)|"
-    "*.@(crc|md5|sha+([0-9])|sign|minisig|"
-    "md|markdown|adoc|rtf|rst|pdf|doc|docx|odt|html|png|jpg|svg|log|yaml|yml|toml|ipynb|py|sh))";
+    "*.@(crc?(32)|@(md5|sha+([0-9])|b[23])?(sum)|sfv|sign|minisig|"
+    "md|markdown|adoc|rtf|rst|pdf|doc|docx|odt|htm|html|png|jpg|svg|log|yaml|yml|toml|ipynb|py|sh))";
 
 bool matches_pattern(const fs::path& path, const char* pattern) {
   return ::fnmatch(pattern, path.filename().c_str(), FNM_EXTMATCH | FNM_CASEFOLD) == 0;

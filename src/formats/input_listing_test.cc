@@ -62,6 +62,8 @@ TEST_F(InputListingTest, DocumentWithALanguageOrMarkupExtensionIsSkipped) {
 TEST_F(InputListingTest, ChecksumsSignaturesAndOfficeDocumentsAreSkipped) {
   create_files({"checksums.sha512", "checksums.json", "file_checksums.txt", "data.md5sums", "SHA256SUMS.minisig",
                 "sums-r-00000", "shop.org", "CKSUMS", "NOTES.doc", "notes.odt", "notes.json", "rows.npy"});
+  create_files({"SHA256SUMS.txt.asc", "checksums.sha256sum", "checksums.md5sum", "checksums.sfv", "checksums.crc32",
+                "CHECKSUMS.b2", "B3SUMS", "SHA3-256SUMS", "NOTES.htm"});
   EXPECT_THAT(list_names(), ElementsAre("notes.json", "rows.npy", "shop.org", "sums-r-00000"));
 }
 

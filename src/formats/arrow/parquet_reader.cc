@@ -217,6 +217,8 @@ class ParquetReader final : public RecordBatchReader {
     return arrow::RecordBatch::Make(arrow::schema(std::move(fields)), parts.front()->num_rows(), std::move(columns));
   }
 
+  bool has_rows() override { return file_->parquet_reader()->metadata()->num_rows() != 0; }
+
   bool load_records(std::uint64_t row_index, Records& records) override {
     if (row_index >= group_offsets_.back()) return false;
     const auto group_end = std::ranges::upper_bound(group_offsets_, row_index);

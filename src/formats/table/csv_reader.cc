@@ -56,7 +56,6 @@ class CsvReader final : public TableReader {
       unread_records_.pop_front();
     }
     select_table_columns(layout_.columns, layout_.has_header);
-    check_features_have_names();
     total_detector_ = TotalDetector(get_dimension());
     // The weight follows the features.
     if (!options.has_decimal_point) point_detector_ = ThousandsPointDetector(get_dimension() + 1);
@@ -78,18 +77,6 @@ class CsvReader final : public TableReader {
           "line {} has {} fields, expected {} as in the first line, which must hold the column names or data, "
           "not a title or a comment",
           record.line_number, record.fields.size(), field_count_);
-    }
-  }
-
-  // After a named column, an empty name is either a further level of a pandas index or an omission.
-  void check_features_have_names() const {
-    if (!get_options().feature_columns.empty() || !get_options().default_feature_columns.empty()) return;
-    for (const Feature& feature : get_file_features()) {
-      if (!layout_.columns[feature.column_index].name.empty()) continue;
-      refuse_file(
-          "the column at index={} has no name, so it may be a level of a pandas index; list the features in "
-          "--feature-columns, or pass --feature-columns '*' if it is one of them",
-          feature.column_index);
     }
   }
 

@@ -27,6 +27,9 @@ bool matches_pattern(std::string_view name, const char* pattern, int flags = FNM
 
 // Names such as customerid and account_no, which a measurement could have too.
 bool has_key_affix(std::string_view name) {
+  // Joins and readers add a suffix to a repeated name.
+  if (matches_pattern(name, "?(*[-_. ])id@(_x|_y|_left|_right|.+([0-9]))")) return true;
+  if (matches_pattern(name, "*[a-z]No", 0)) return true;
   return matches_pattern(name, "@(*@(id|key|idx|sku|[ _.]no|nr|number|#)|id[ _]*)") &&
          !matches_pattern(name, "*@(paid|bid|valid|grid|liquid|fluid|acid|solid|lipid|humid|hybrid|turkey)");
 }
@@ -36,7 +39,7 @@ bool has_key_affix(std::string_view name) {
 bool is_key_name(std::string_view name) {
   return matches_pattern(name,
                          "@(id|ids|idx|index|key|pk|row|rowid|userid|rownum|level_0|uuid|label|labels|target|class|"
-                         "cluster|unnamed: *|*[-_. ]id|*_ids)") ||
+                         "cluster|unnamed: *|__index_level_*|*[-_. ]id|*_ids)") ||
          matches_pattern(name, "@(*Id|*[a-z]ID)", 0);
 }
 

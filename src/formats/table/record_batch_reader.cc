@@ -62,6 +62,10 @@ class StreamReader final : public RecordBatchReader {
 std::vector<std::size_t> RecordBatchReader::select_fields(ArrowSchema& schema, bool omits_unused_fields) {
   schema_ = std::make_unique<ArrowOwner<ArrowSchema>>(schema);
   if (std::string_view(schema_->format) != "+s") refuse_file("the Arrow stream is one column, expected a table");
+  // A query without rows has no values from which its columns' types could be inferred.
+  const auto is_untyped = [](const ArrowSchema* field) { return std::string_view(field->format) == "n"; };
+  const std::span fields(schema_->children, static_cast<std::size_t>(schema_->n_children));
+  if (!fields.empty() && std::ranges::all_of(fields, is_untyped) && !has_rows()) return {};
   const std::vector<ColumnDescription> columns = describe_arrow_columns(*schema_);
   select_table_columns(columns);
   if (!has_vector_column() && !get_options().is_ingested) total_detector_.emplace(get_dimension());
@@ -111,6 +115,13 @@ void RecordBatchReader::find_dimension() {
   if (row_count == 0) return;
   if (best_length == 0) refuse_file("every list in column {:?} is null or empty", get_vector_column_name());
   set_columns(best_length);
+}
+
+bool RecordBatchReader::has_rows() {
+  while (append_records(0)) {
+    if (loaded_records_.back().array.length > 0) return true;
+  }
+  return false;
 }
 
 bool RecordBatchReader::append_records(std::uint64_t row_index) {

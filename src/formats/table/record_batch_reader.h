@@ -26,6 +26,9 @@ class RecordBatchReader : public TableReader {
   std::vector<std::size_t> select_fields(ArrowSchema& schema, bool omits_unused_fields);
   void find_dimension();
 
+  // Called before any field is selected. By default, loads record batches until one has rows.
+  virtual bool has_rows();
+
   // Loads the next record batch on the way to the row `row_index`, or returns false at the end. The row precedes the
   // last record batch only after select_rows.
   virtual bool load_records(std::uint64_t row_index, Records& records) = 0;
@@ -47,7 +50,7 @@ class RecordBatchReader : public TableReader {
   std::vector<std::size_t> child_indexes_;  // By field index: the index among the columns of a record batch.
   IdType id_type_ = IdType::kNone;
   std::optional<TotalDetector> total_detector_;
-  std::deque<Records> loaded_records_;  // Consecutive. Only find_dimension loads more than one.
+  std::deque<Records> loaded_records_;  // Consecutive. Only the constructor loads more than one.
 };
 
 // Moves from `stream`. `name` stands for it in error messages.

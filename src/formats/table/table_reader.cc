@@ -53,7 +53,16 @@ void TableReader::select_table_columns(std::vector<ColumnDescription> columns, b
   }
   set_columns(feature_count,
               has_names || feature_count != file_column_count ? selection_.feature_names : std::vector<std::string>{});
-  if (options.feature_columns.empty() && !options.is_ingested) key_detector_.emplace(selection_.feature_names);
+  if (!options.feature_columns.empty() || options.is_ingested) return;
+  key_detector_.emplace(selection_.feature_names);
+  // Beside other columns, an empty name is either a level of a pandas index or an omission.
+  for (const std::size_t index : selection_.feature_indexes) {
+    if (!columns[index].name.empty() || file_column_count == 1) continue;
+    refuse_file(
+        "the column at index={} has no name, so it may be a level of a pandas index; list the features in "
+        "--feature-columns, or pass --feature-columns '*' if it is one of them",
+        index);
+  }
 }
 
 void TableReader::align_features(const std::vector<std::string>& model_names) {

@@ -1,0 +1,9 @@
+# A closed store's empty query result was refused
+
+**Found by** an independent test of the clients. The site then lacked that day.
+
+**Cause.** `pandas.read_sql` gives the columns of no rows the null type, and types were checked before the row count was known.
+
+**Fix.** A table without rows and without any type has no columns to check.
+
+**Test.** `tests/interfaces/test_untyped_tables.py`.

@@ -1,0 +1,32 @@
+"""A day without rows is an empty partition, also if its table has no column types."""
+
+import pandas as pd
+import pytest
+from fleet import Fleet, make_rows
+
+import coreset
+
+
+@pytest.mark.parametrize("storage", ["frame", "copied", "registered"])
+def test_empty_table_without_types_is_an_empty_partition(fleet, tmp_path, storage):
+    frame = pd.DataFrame(make_rows(20), columns=list("abc")).assign(shopper=range(20))
+    options = {"site": Fleet.A, "id_column": "shopper"}
+    fleet.ingest_rows(source=frame, partition="1", **options)
+    source = pd.DataFrame(columns=frame.columns)  # As pandas.read_sql returns for a query without rows.
+    if storage != "frame":
+        source.to_parquet(source := tmp_path / "rows.parquet")
+    fleet.ingest_rows(source=source, partition="2", register=storage == "registered", **options)
+    with pytest.raises(coreset.InvalidArgumentError, match="--allow-empty"):
+        fleet.ingest_rows(source=source, partition="1", **options)
+    job_id = fleet.run_job(first_partition="1", last_partition="2", allow_empty_sites=True)["job_id"]
+    job_id = fleet.finish_job(fleet.client.assign_labels(job_id))["job_id"]
+    assert fleet.read_labels(job_id, Fleet.A)["id"] == list(range(20))
+
+
+@pytest.mark.parametrize("is_file", [False, True])
+def test_table_with_rows_but_without_types_is_refused(fleet, tmp_path, is_file):
+    source = pd.DataFrame({"a": [None]})
+    if is_file:
+        source.to_parquet(source := tmp_path / "rows.parquet")
+    with pytest.raises(coreset.InvalidArgumentError, match="has type null"):
+        fleet.ingest_rows(Fleet.A, source)
