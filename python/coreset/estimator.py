@@ -148,6 +148,15 @@ class CoresetKMeans(ClassNamePrefixFeaturesOutMixin, TransformerMixin, ClusterMi
             raise InvalidArgumentError("fit_predict has compute_labels=False, expected True")
         return self.fit(X, sample_weight=sample_weight, **reader_options).labels_
 
+    def fit_transform(
+        self,
+        X: RowSource,
+        y: object = None,
+        sample_weight: ArrayLike | None = None,
+        **reader_options: Unpack[ReaderOptions],
+    ) -> NDArray[np.float64]:
+        return self.fit(X, sample_weight=sample_weight, **reader_options).transform(X, **reader_options)
+
     def predict(self, X: RowSource, **reader_options: Unpack[ReaderOptions]) -> NDArray[np.int64]:
         """Returns the index of each row's nearest center. Columns that the model does not name are ignored."""
         return self._label_rows(X, reader_options, None, needs_cost=False)[0]

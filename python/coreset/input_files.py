@@ -46,7 +46,8 @@ def check_is_not_masked(name: str, values: Any) -> None:
 def format_column_name(name: object) -> str:
     """Returns the name that a pandas column has after its conversion to Arrow."""
     if isinstance(name, tuple):
-        return str(tuple(map(format_column_name, name)))
+        # A missing level, which is None or NaN, is not quoted.
+        return str(tuple(level if repr(level) in {"None", "nan"} else format_column_name(level) for level in name))
     return name.decode() if isinstance(name, bytes) else str(name)
 
 

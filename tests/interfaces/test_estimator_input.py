@@ -132,3 +132,17 @@ def test_init_can_be_the_first_rows_of_a_frame_with_bytes_column_names(frame):
 def test_init_series_with_reordered_fields_is_refused(frame):
     with pytest.raises(coreset.InvalidArgumentError, match=MISMATCH):
         coreset.CoresetKMeans(4, init=pl.from_pandas(frame[:4][COLUMN_NAMES[::-1]]).to_struct()).fit(frame)
+
+
+@pytest.mark.parametrize("options", [{"feature_columns": ["b", "a"]}, {"skip_invalid_rows": True}])
+@pytest.mark.filterwarnings("ignore:skipped")
+def test_fit_transform_applies_the_reader_options(rows, options):
+    frame = pd.DataFrame(rows, columns=list("abcdef"))
+    frame.loc[3, "f"] = np.nan
+    model = coreset.CoresetKMeans(4)
+    np.testing.assert_array_equal(model.fit_transform(frame, **options).argmin(axis=1), model.labels_)
+
+
+def test_init_can_be_the_first_rows_of_a_frame_whose_column_name_lacks_a_level(rows):
+    source = pd.DataFrame(rows[:, :3], columns=pd.MultiIndex.from_tuples([("a", "x"), ("a", None), ("b", "y")]))
+    assert coreset.CoresetKMeans(4, init=source.head(4)).fit(source).cluster_centers_.shape == (4, 3)
