@@ -78,3 +78,12 @@ def test_assign_on_all_sites_waits_for_a_clustered_partition_that_was_dropped(fl
     coreset.drop_partitions("2", site=A, config_path=fleet.config_path)
     with pytest.raises(coreset.DeadlineExceededError, match="lacks partition=2"):
         fleet.finish_job(fleet.client.assign_labels(job_id, newest=True, site_timeout_seconds=1))
+
+
+def test_assign_of_the_newest_rows_refuses_a_retired_site(fleet):
+    fleet.ingest_everywhere(10)
+    job_id = fleet.run_job()["job_id"]
+    fleet.run_command("site-retire", site=C)
+    with pytest.raises(coreset.InvalidArgumentError, match=f"site={C}, which is retired"):
+        fleet.client.assign_labels(job_id, newest=True, sites=[A, C])
+    assert fleet.finish_job(fleet.client.assign_labels(job_id, newest=True))["point_count"] == 20

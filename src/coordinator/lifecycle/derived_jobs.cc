@@ -138,6 +138,10 @@ proto::JobRecord make_assign_record(const ClusterConfig& config, Catalog& catalo
   if (record.has_fixed_versions()) {
     update_regions(config, snapshot, false, record);
   } else {
+    const SiteRegions current = locate_sites(config, snapshot);
+    for (const std::string& site : options.sites) {
+      check_argument(current.contains(site), "sites names site={}, which is retired or no longer in the cluster", site);
+    }
     *specification.mutable_regions() = make_specification(config, snapshot, parameters).regions();
     record.clear_versions();
   }
@@ -177,6 +181,9 @@ std::string choose_start_job(JobStore& store, const proto::JobRecord& record, co
       return std::ranges::contains(region.sites(), site);
     });
   };
+  // Each job of the chain with the sites of `record` that it excluded, newest first.
+  std::vector<std::pair<std::string, std::vector<std::string>>> chain;
+  std::set<std::string> clustered_sites;
   std::string start_job_id = source.specification().job_id();
   for (proto::JobRecord job = source;
        !job.is_deleted() && job.result().center_count() == source.result().center_count();) {
@@ -185,10 +192,19 @@ std::string choose_start_job(JobStore& store, const proto::JobRecord& record, co
       job = store.get_job(parameters.source_job_id());  // It has the same centers.
       continue;
     }
-    if (std::ranges::none_of(parameters.excluded_sites(), is_included)) return start_job_id;
+    for (const proto::SiteVersion& version : job.versions().versions()) {
+      if (version.row_count() > 0) clustered_sites.insert(version.site());
+    }
+    chain.emplace_back(start_job_id,
+                       parameters.excluded_sites() | std::views::filter(is_included) | std::ranges::to<std::vector>());
     start_job_id = get_start_job_id(job);
-    if (start_job_id.empty()) break;
+    if (chain.back().second.empty() || start_job_id.empty()) break;
     job = store.get_job(start_job_id);
+  }
+  // No job has the segments of a site that was added later.
+  const auto is_clustered = [&](const std::string& site) { return clustered_sites.contains(site); };
+  for (const auto& [job_id, excluded_sites] : chain) {
+    if (std::ranges::none_of(excluded_sites, is_clustered)) return job_id;
   }
   return source.specification().job_id();
 }

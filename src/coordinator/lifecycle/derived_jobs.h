@@ -45,7 +45,8 @@ struct ReclusterOptions {
 [[nodiscard]] const std::string& get_start_job_id(const proto::JobRecord& record);
 
 // Centers drift away from the segments of an excluded site. If `source` excluded a site that `record` includes, returns
-// the last stored job of its chain of warm starts that did not. Otherwise, or if there is none, returns its own ID.
+// the last stored job of its chain of warm starts that had its rows. Otherwise, or if there is none, returns its own
+// ID.
 [[nodiscard]] std::string choose_start_job(JobStore& store, const proto::JobRecord& record,
                                            const proto::JobRecord& source);
 
