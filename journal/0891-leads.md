@@ -16,7 +16,6 @@
 | After a restore, a killed append and its acknowledged repetition count twice | Run: a bug, and [fixed](1021-repeated-append-counted-twice-after-a-restore.md) |
 | A site does not listen after a restart | Run: seen in 3 of about 240 restores, and in none of 809 instrumented ones. No rows were lost. [Not reproduced](1240-site-did-not-listen.md), except by taking its port |
 | `assign --newest` skips new zero vectors without `--skip-zero-vectors` | Run: each is counted and has the label -1, so no result is wrong |
-| `assign --newest --site` ignores a retired site | Run: that site has no rows, so none is omitted. Alone, it is refused |
 | The nightly recipe accepts exit code 7, which hides an unknown site | Run: `ingest` and `export-labels`, which precede that step, both fail with the site's name |
 | A site's clock that steps back misorders commands | Run: no effect |
 
@@ -27,4 +26,3 @@ Not examined:
 - After a read error on `FILE.commits`, `site-retire --purge` exits with 5; a waiting job may read those rows until the command is repeated.
 - Two holders may use one key for different rows if both reserve their versions before either records it.
 - An interrupted unnamed `--replace` may survive a purge of its file, if another holder only dropped its name.
-- `export-labels` may read a stored label file at a holder that has not yet followed a purge.

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/algorithm/hex.hpp>
 #include <boost/scope/scope_exit.hpp>
 #include <functional>
 #include <memory>
@@ -17,6 +18,7 @@
 #include "cli/coreset/interrupt.h"
 #include "cli/coreset/progress.h"
 #include "cli/coreset/run_input.h"
+#include "cli/coreset/site_registry.h"
 #include "formats/arrow/parquet_writer.h"
 #include "rpc/http.h"
 #include "site/row_labeling.h"
@@ -37,7 +39,9 @@ const Json& get_version(const Json& report, const std::string& site) {
   for (const Json& version : report.at("versions")) {
     if (version.at("site") == site) return version;
   }
-  throw Error(ErrorCode::kNotFound, "site={} took no part in job_id={}", site, report.at("job_id").get<std::string>());
+  throw Error(ErrorCode::kNotFound,
+              "site={} took no part in job_id={}, or this node has neither that site in replica_of nor the API token",
+              site, report.at("job_id").get<std::string>());
 }
 
 std::uint64_t get_row_count(const Json& report, const std::string& site) {
@@ -125,6 +129,22 @@ void recompute_labels(const ExportOptions& options, ApiClient& client, SegmentSt
       label_rows(*snapshot, {options.job_id, input.setup(), input.transform(), input.centers()}, directory, stop_token);
 }
 
+// A holder keeps its label files until it has followed a purge at another one.
+void check_rows_not_purged(const ExportOptions& options, ApiClient& client, const Json& report,
+                           const std::string& site) {
+  std::set<std::pair<std::string, std::string>> labeled_partitions;
+  for (const Json& partition : get_version(report, site).at("partitions")) {
+    labeled_partitions.emplace(partition.at("name"), partition.at("digest"));
+  }
+  const proto::SiteRetention retention =
+      SiteRegistry(client, report.at("parameters").at("dataset"), site, options.site).get_retention();
+  for (const proto::Partition& partition : retention.purged()) {
+    if (!labeled_partitions.contains({partition.name(), boost::algorithm::hex_lower(partition.digest())})) continue;
+    throw Error(ErrorCode::kNotFound, "cannot export labels: partition={} of site={} was purged; submit a new job",
+                partition.name(), site);
+  }
+}
+
 // `store_directory` has a subdirectory for each replica.
 void check_output_is_not_in_store(const std::filesystem::path& output_path,
                                   const std::filesystem::path& store_directory) {
@@ -182,7 +202,11 @@ void run_export(const ExportOptions& options) {
   const LabelDirectory temporary_labels =
       SegmentStore(get_system_file_system(), temporary_directory, site, runtime).locate_labels();
   const bool is_recomputed = get_row_count(report, site) > 0 && !store.locate_labels().has_labels(options.job_id);
-  if (is_recomputed) recompute_labels(options, client, store, temporary_labels, interrupt);
+  if (is_recomputed) {
+    recompute_labels(options, client, store, temporary_labels, interrupt);
+  } else if (get_row_count(report, site) > 0) {
+    check_rows_not_purged(options, client, report, site);
+  }
 
   const std::uint64_t row_count = write_labels(report, {site}, options.output_path, interrupt, [&](const std::string&) {
     return is_recomputed ? temporary_labels.open_labels(options.job_id) : open_site_labels(store, report);

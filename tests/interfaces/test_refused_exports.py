@@ -1,0 +1,36 @@
+"""When a holder refuses to export labels."""
+
+import pytest
+from fleet import make_rows
+from test_restore import deployment, with_sqlite  # noqa: F401 (a fixture)
+
+import coreset
+
+# ruff: noqa: F811
+
+
+@with_sqlite
+def test_export_of_purged_labels_is_refused_while_the_node_is_down(deployment, tmp_path):
+    replica = {"site": "b", "replica_of": "a", "config_path": deployment.config_path}
+    deployment.ingest_rows("a", make_rows(10), partition="erased")
+    client = deployment.create_client()
+    job_id = client.wait_for_job(client.submit_job(2)["job_id"])["job_id"]
+    job_id = client.wait_for_job(client.assign_labels(job_id)["job_id"])["job_id"]
+    coreset.ingest_rows(make_rows(10), partition="erased", **replica)
+    deployment.stop_node("a")
+    coreset.drop_partitions("erased", purge=True, **replica)
+    with pytest.raises(coreset.CoresetError, match="purged"):
+        coreset.export_labels(job_id, tmp_path / "labels.parquet", site="a", config_path=deployment.config_path)
+
+
+@with_sqlite
+def test_export_at_a_replica_without_replica_of_names_the_missing_permission(deployment, tmp_path):
+    replica = {"site": "b", "replica_of": "a", "config_path": deployment.config_path}
+    coreset.ingest_rows(make_rows(300)[:100], **replica)
+    deployment.stop_node("a")
+    client = deployment.create_client()
+    job_id = client.wait_for_job(client.submit_job(2)["job_id"])["job_id"]
+    job_id = client.wait_for_job(client.assign_labels(job_id)["job_id"])["job_id"]
+    replica["config_path"] = deployment.get_host_directory("b") / "cluster.toml"
+    with pytest.raises(coreset.CoresetError, match="replica_of"):
+        coreset.export_labels(job_id, tmp_path / "labels.parquet", **replica)
