@@ -7,8 +7,10 @@ it stayed in the catalog, and no job was listed.
 tell from a running one.
 
 **Fix.** Before it commits, a command that removes contents reads the catalog again. If only their order has risen, it takes a new one; if
-the partitions have changed too, it fails with `conflict`. A replacement or purge also fails if its contents remain after the record.
+the partitions have changed too, it fails with `conflict`. A replacement or purge also fails if its contents would remain after the record.
 
-**Test.** `test_purge_covers_a_copy_that_was_recorded_during_it`.
+**Tests.** `test_purge_covers_a_copy_that_was_recorded_during_it`. For the two errors:
+`test_replacement_is_refused_if_a_copy_and_a_new_partition_were_recorded_during_it` and
+`test_replacement_that_a_copy_overtakes_before_its_record_changes_nothing_and_can_be_repeated`.
 
-**Cost.** Up to two more requests in a command that removes contents.
+**Cost.** One more request in a command that removes contents.

@@ -1,12 +1,17 @@
-# Open: an ingest that fails with `conflict` can be partly applied
+# An ingest that failed with `conflict` was partly applied
 
 **Found by** an independent test of recent fixes. Between a replacement's manifest and its record, another holder ingested a partition that it
 drops. The replacement failed, although its other changes were recorded. Its repetition with the same key changed nothing.
 
-**Cause.** Conflicts refuse a whole command only at its reservation. A record is merged by name.
+**Cause.** Conflicts refused a whole command only at its reservation. A record was merged by name, and the holder checked the result afterwards.
 
-**Rejected fixes.** Discarding the whole record would keep partitions in the catalog that their only holder has dropped, and lose those rows.
-[1143](1143-overlapping-replacements-lost-a-partition.md) therefore spares only what another holder has. Exiting with 0 was the bug of
-[1064](1064-replacement-spared-a-concurrent-copy.md). A version that reverts the holder's manifest is untried.
+**Fix.** The catalog repeats the reservation's check in the record's transaction. If it refuses, the holder rewrites that version of its manifest
+without changes, or removes it if it is the first. No row is lost, because only a recorded removal is collected.
 
-**Test.** `test_replacement_that_is_overtaken_before_its_record_succeeds_or_changes_nothing`, expected to fail.
+**Rejected fixes.** Discarding the record without that rollback would keep partitions that their only holder has dropped. Exiting with 0 was the bug of
+[1064](1064-replacement-spared-a-concurrent-copy.md).
+
+**Tests.** The `test_*_before_its_record_*` tests of `test_overlapping_copies.py`. Random pairs of concurrent commands gave 6 results without a serial
+order in 120 datasets before, and none in 240 after.
+
+**Cost.** A record also has the command's order and the partitions that it removes. An ingest makes up to two requests fewer.

@@ -56,6 +56,32 @@ void name_conflicts(const std::string& dataset, const proto::SiteRecord& record,
   }
 }
 
+// Throws kConflict if `result` lacks a partition that the command with `order` ingests, or has one that it removes.
+void check_command_applied(const proto::CatalogSite& site, const proto::SiteRecord& record, std::uint64_t order,
+                           const proto::CatalogSite& result) {
+  for (const proto::Partition& partition : record.partitions()) {
+    if (order == 0 || partition.order() != order) continue;
+    if (!contains_partition(result.partitions(), partition)) throw make_concurrent_change_error(partition.name());
+  }
+  for (const proto::Partition& partition : record.removed_partitions()) {
+    if (!contains_partition(result.partitions(), partition)) continue;
+    throw Error(ErrorCode::kConflict,
+                "partition={} was not removed, because another holder ingested it during this command; nothing was "
+                "changed. Check `coreset partitions` before repeating this command",
+                partition.name());
+  }
+  // A restore would replay a stored replacement, even if an overlapping command prevailed over it.
+  for (const proto::Removal& removal : record.removals()) {
+    if (removal.digest().empty() || removal.order() != order) continue;
+    for (const proto::Partition& partition : site.partitions()) {
+      if (is_removed_by(partition, removal) && contains_partition(result.partitions(), partition) &&
+          !contains_partition(record.partitions(), partition)) {
+        throw make_concurrent_change_error(partition.name());
+      }
+    }
+  }
+}
+
 }  // namespace
 
 // One dataset's sites and reservations in memory, and the rules that span sites. Thread-safe.
@@ -439,20 +465,7 @@ void Catalog::reserve_version(const std::string& dataset, const proto::SiteRecor
   name_conflicts(dataset, record, [&] {
     reserve_record(dataset, record, [&](const proto::CatalogSite& site, const HistoryLoader& load_history) {
       proto::CatalogSite result = apply_record(site, record, load_history);
-      for (const proto::Partition& partition : record.partitions()) {
-        if (record.order() == 0 || partition.order() != record.order()) continue;
-        if (!contains_partition(result.partitions(), partition)) throw make_concurrent_change_error(partition.name());
-      }
-      // A restore would replay a stored replacement, even if an overlapping command prevailed over it.
-      for (const proto::Removal& removal : record.removals()) {
-        if (removal.digest().empty() || removal.order() != record.order()) continue;
-        for (const proto::Partition& partition : site.partitions()) {
-          if (is_removed_by(partition, removal) && contains_partition(result.partitions(), partition) &&
-              !contains_partition(record.partitions(), partition)) {
-            throw make_concurrent_change_error(partition.name());
-          }
-        }
-      }
+      check_command_applied(site, record, record.order(), result);
       check_key_not_reused(site, record, result);
       check_column_names_applied(site, record, result);
       return result;
@@ -497,7 +510,14 @@ void Catalog::commit_record(const std::string& dataset, const proto::SiteRecord&
 
 void Catalog::record_version(const std::string& dataset, const proto::SiteRecord& record) {
   commit_record(dataset, record, [&](const proto::CatalogSite& site, const HistoryLoader& load_history) {
-    return apply_record(site, record, load_history);
+    proto::CatalogSite result = apply_record(site, record, load_history);
+    // A command that changes nothing counts as earlier than those that overlap it, and so does a repeated request.
+    const proto::CatalogHolder* holder = find_holder(site, record.holder());
+    if (holder == nullptr || holder->version().version() != record.version().version() ||
+        result.version().version() != site.version().version()) {
+      check_command_applied(site, record, record.command_order(), result);
+    }
+    return result;
   });
 }
 

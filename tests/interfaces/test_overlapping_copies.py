@@ -2,11 +2,15 @@
 
 import shutil
 import subprocess
-from contextlib import ExitStack
+import threading
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
 
 import pyarrow as pa
 import pytest
 from fleet import make_rows
+from pausing_proxy import run_pausing_proxy
 from test_holder_ingests import A, B, site, write_day  # noqa: F401 (a fixture)
 
 import coreset
@@ -81,15 +85,7 @@ def test_copy_does_not_undo_an_overlapping_ingest(site, start_ingest, old_flags,
     assert list_row_counts(site) == expected | {"3": 7}
 
 
-@pytest.mark.parametrize(
-    "is_interrupted",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no disk shows the overlap")
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_interrupted", [False, True])
 @pytest.mark.parametrize(
     ("old_flags", "new_flags"), [("--partition 1", "--partition 1"), ("--partition 1 --replace", "--partition 2")]
 )
@@ -171,7 +167,115 @@ def test_replacement_with_outdated_rows_drops_nothing_of_an_overlapping_ingest(s
     assert list_row_counts(site) == {"1": 100, "2": NEW_ROW_COUNT}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a record is merged by name")
 def test_replacement_that_is_overtaken_before_its_record_succeeds_or_changes_nothing(site, start_ingest):
     overlap_outdated_replacement(site, start_ingest, {"3": 7})
     assert "3" not in list_row_counts(site)
+
+
+@contextmanager
+def delay_record(site, holder, row_counts, **options):
+    """Yields the future of an ingest that also adds partition `late`, between its manifest and its record."""
+    directory = write_days(site, row_counts | {"late": 7})
+    disk = site.fleet.get_disk(holder)
+    old_paths = set(disk.rglob("manifest-*"))
+    is_paused, is_resumed = threading.Event(), threading.Event()
+
+    def wait_after_manifest():
+        if set(disk.rglob("manifest-*")) - old_paths:
+            is_paused.set()
+            is_resumed.wait()
+
+    config = site.fleet.config_path.read_text()
+    address = tomllib.loads(config)["coordinators"][0]["address"]
+    with run_pausing_proxy(address, wait_after_manifest) as proxy_address, ThreadPoolExecutor(1) as executor:
+        config_path = site.fleet.config_path.with_name("proxy.toml")
+        config_path.write_text(config.replace(f'"{address}"', f'"{proxy_address}"'))
+        options |= site.get_options(holder)
+        future = executor.submit(coreset.ingest_rows, directory, config_path=config_path, **options)
+        try:
+            assert is_paused.wait(120)
+            yield future
+        finally:
+            is_resumed.set()
+
+
+def assert_row_counts_survive_restore(site, expected):
+    assert list_row_counts(site) == expected
+    for holders in ((A, B), (B, A)):
+        site.restore_job_store()
+        for holder in holders:
+            site.accept_disk(holder)
+        assert list_row_counts(site) == expected
+
+
+@pytest.mark.parametrize("purge", [False, True])
+def test_replacement_that_a_copy_overtakes_before_its_record_changes_nothing_and_can_be_repeated(site, purge):
+    site.ingest_rows([A, B], write_days(site, {"1": 100, "2": 20}))
+    site.back_up_job_store()
+    options = {"replace": True, "key": "night-3", "purge": purge}
+    with delay_record(site, A, {}, **options) as replacement:
+        site.ingest_rows([B], 20, partition="2")
+    with pytest.raises(coreset.ConflictError, match="partition=2 was not removed"):
+        replacement.result()
+    assert site.list_partitions() == {"1": (100, [A, B]), "2": (20, [A, B])}
+    assert site.has_stored_rows(A, 100)
+    assert not site.has_stored_rows(A, 7)
+    site.ingest_rows([A], write_days(site, {"late": 7}), **options)
+    assert site.count_job_rows() == 7
+    assert_row_counts_survive_restore(site, {"late": 7})
+
+
+@pytest.mark.parametrize("holders", [[A], [A, B]], ids=["first version", "later version"])
+def test_ingest_that_a_later_one_overtakes_before_its_record_changes_nothing(site, holders):
+    site.ingest_rows(holders, write_days(site, {"1": 100}))
+    site.back_up_job_store()
+    with delay_record(site, B, {"2": 20}) as ingest:
+        site.ingest_rows([A], 30, partition="2")
+    with pytest.raises(coreset.ConflictError, match="changed partition=2"):
+        ingest.result()
+    assert_row_counts_survive_restore(site, {"1": 100, "2": 30})
+
+
+@pytest.mark.parametrize("replace", [False, True])
+@pytest.mark.parametrize("holders", [[A], [A, B]], ids=["copied", "kept"])
+def test_copy_that_an_earlier_ingest_overrules_before_its_record_changes_nothing(site, start_ingest, holders, replace):
+    site.ingest_rows(holders, write_days(site, {"1": 100}))
+    site.back_up_job_store()
+    earlier_ingest = start_ingest(A, NEW_ROW_COUNT, "--partition", "1")
+    with delay_record(site, B, {"1": 100}, replace=replace) as copy:
+        assert finish_ingest(earlier_ingest) == 0
+    with pytest.raises(coreset.ConflictError, match="changed partition=1"):
+        copy.result()
+    assert_row_counts_survive_restore(site, {"1": NEW_ROW_COUNT})
+
+
+def test_replacement_is_refused_if_a_copy_and_a_new_partition_were_recorded_during_it(site, start_ingest, capfd):
+    site.ingest_rows([A], 100, partition="1")
+    replacement = start_ingest(A, NEW_ROW_COUNT, "--partition", "2", "--replace")
+    site.ingest_rows([B], write_days(site, {"1": 100, "3": 7}))
+    assert finish_ingest(replacement) != 0
+    assert "changed partition=1 during this ingest" in capfd.readouterr().err
+    assert site.list_partitions() == {"1": (100, [A, B]), "3": (7, [B])}
+
+
+@pytest.mark.parametrize(
+    "holders",
+    [
+        (B, A),
+        pytest.param(
+            (A, B), marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no disk shows the overlap")
+        ),
+    ],
+)
+def test_restore_before_the_rollback_of_an_interrupted_copy_keeps_the_ingest(site, start_ingest, holders):
+    site.ingest_rows([B], 100, partition="1")
+    site.back_up_job_store()
+    ingest = start_ingest(B, NEW_ROW_COUNT, "--partition", "1")
+    site.interrupt_ingest(A, 100, partition="1")
+    disk_copy = shutil.copytree(site.fleet.get_disk(A), site.directory / "copy")
+    assert finish_ingest(ingest) == 0
+    site.restore_job_store()
+    site.fleet.replace_disk(A, disk_copy)  # As if the node had been down since the interruption.
+    for holder in holders:
+        site.accept_disk(holder)
+    assert list_row_counts(site) == {"1": NEW_ROW_COUNT}

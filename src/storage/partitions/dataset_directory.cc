@@ -167,8 +167,8 @@ proto::Manifest DatasetDirectory::load_manifest() const {
       return read_manifest(listing);
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::kNotFound) throw;
-      // Later commits remove a manifest.
-      if (list_files().get_newest_version() > listing.get_newest_version()) continue;
+      // Later commits and a rollback remove a manifest.
+      if (list_files().get_newest_version() != listing.get_newest_version()) continue;
       throw Error(ErrorCode::kDataLoss, "a manifest is missing; restore it from a backup: {}", error.what());
     }
   }
@@ -182,6 +182,17 @@ proto::Manifest DatasetDirectory::load_manifest(std::string_view site) const {
       "store {} belongs to site={}, expected {}; restore this site's own directory or empty it, and use `coreset "
       "ingest --replica-of` for a second copy of a site",
       path_.parent_path().string(), manifest.site(), site);
+}
+
+std::optional<proto::Manifest> DatasetDirectory::load_parent_manifest() const {
+  DatasetListing listing = list_files();
+  listing.manifest_versions = {listing.get_newest_version() - 1};
+  try {
+    return read_manifest(listing);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kNotFound && error.get_code() != ErrorCode::kDataLoss) throw;
+    return std::nullopt;
+  }
 }
 
 void DatasetDirectory::check_history_includes(const proto::Manifest& manifest, std::string_view dataset,

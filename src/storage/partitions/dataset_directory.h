@@ -89,6 +89,8 @@ class DatasetDirectory {
   [[nodiscard]] proto::Manifest load_manifest() const;
   // Also throws kDataLoss if it belongs to a site other than `site`.
   [[nodiscard]] proto::Manifest load_manifest(std::string_view site) const;
+  // Returns the manifest before the newest, unless it is missing or damaged. Requires the writer lock.
+  [[nodiscard]] std::optional<proto::Manifest> load_parent_manifest() const;
 
   // Throws kDataLoss unless `recorded`, which this store once reported, is version 0 or in `manifest`.
   void check_history_includes(const proto::Manifest& manifest, std::string_view dataset,

@@ -128,19 +128,6 @@ bool is_covered_by_purge(const proto::Manifest& manifest, const proto::Partition
          get_order(manifest, entry.added_version()) < purge.order();
 }
 
-// Throws kConflict if `catalog` has kept other contents of a partition against the newest version, whose order they
-// take.
-void check_not_overruled(const proto::Manifest& manifest, const proto::SiteRetention& catalog) {
-  const std::uint64_t order = get_order(manifest, get_newest_version(manifest));
-  for (const proto::PartitionEntry* entry : list_current_partitions(manifest)) {
-    for (const auto& current :
-         std::ranges::equal_range(catalog.current(), entry->name(), {}, &proto::Partition::name)) {
-      if (current.order() == order && current.digest() != entry->digest())
-        throw make_concurrent_change_error(entry->name());
-    }
-  }
-}
-
 }  // namespace
 
 std::set<PartitionKey> list_removed_partitions(const proto::SiteRetention& catalog, const proto::Manifest& manifest,
@@ -229,6 +216,7 @@ void DatasetWriter::synchronize_with_catalog() {
   }
   find_acknowledged_version();
   mark_interrupted_versions();
+  roll_back_outdated_copy();
   if (is_format_1) record_version({});
   follow_catalog();
   if (!catalog_.lacks_schema() || recorded_version_ == 0 || recorded_version_ != get_newest_version(manifest_)) return;
@@ -530,12 +518,26 @@ void DatasetWriter::mark_acknowledged() {
 }
 
 std::vector<std::string> DatasetWriter::record_version(const CommandIntent& intent) {
+  proto::SiteRecord record = make_record(manifest_, intent);
+  const bool has_committed = get_newest_version(manifest_) != parent_version_;
+  if (!intent.ingested_partitions.empty() || intent.is_replacement || intent.is_purge) {
+    record.set_command_order(has_committed ? record.order() : get_next_order());
+    for (const auto& [name, digest] : list_removed_partitions(catalog_, manifest_, intent)) {
+      proto::Partition& removed = *record.add_removed_partitions();
+      removed.set_name(name);
+      removed.set_digest(digest);
+    }
+  }
   // An earlier command may have crashed between its rename and its record.
   if (!is_manifest_durable_) context_.directory.sync_entries();
   std::vector<std::string> affected_job_ids;
   try {
-    affected_job_ids = registry_.record_version(make_record(manifest_, intent));
+    affected_job_ids = registry_.record_version(record);
   } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::kConflict && record.command_order() > 0 &&
+        (has_committed ? try_roll_back_command() : recorded_version_ == parent_version_)) {
+      throw;
+    }
     throw Error(error.get_code(),
                 "version={} of dataset={:?} is stored but may not be recorded; repeat the command: {}",
                 get_newest_version(manifest_), context_.dataset, error.what());
@@ -555,25 +557,17 @@ CommitReport DatasetWriter::publish_version(const CommandIntent& intent) {
     commit_version(VersionDraft(manifest_), intent);
   }
   CommitReport report{.version = make_site_version(manifest_, context_.site, get_newest_version(manifest_))};
+  // The catalog checks the command's own partitions, but not those of an unrecorded version that it repeats.
   PartitionList added = list_current_partitions(manifest_);
-  std::erase_if(added, [&](const proto::PartitionEntry* entry) { return entry->added_version() <= recorded_version_; });
+  std::erase_if(added, [&](const proto::PartitionEntry* entry) {
+    return entry->added_version() <= recorded_version_ || entry->added_version() > parent_version_;
+  });
   std::vector<std::string> affected_job_ids = record_version(intent);
   if (!added.empty() && intent.dropped_partitions.empty()) {
     const proto::SiteRetention latest = registry_.get_retention();
     const std::set<PartitionKey> current_keys = collect_partition_keys(latest.current());
     for (const proto::PartitionEntry* entry : added) {
       if (!current_keys.contains(make_partition_key(*entry))) throw make_concurrent_change_error(entry->name());
-    }
-    if (intent.is_replacement) check_not_overruled(manifest_, latest);
-  }
-  if (!removed_keys.empty() && (intent.is_replacement || intent.is_purge)) {
-    for (const proto::SiteRetention latest = registry_.get_retention();
-         const proto::Partition& partition : latest.current()) {
-      if (!removed_keys.contains(make_partition_key(partition))) continue;
-      throw Error(ErrorCode::kConflict,
-                  "partition={} was not removed, because another holder ingested it during this command; remove it "
-                  "with `coreset drop-partition`, and repeat this command",
-                  partition.name());
     }
   }
   store_raised_orders(intent);
@@ -611,6 +605,7 @@ proto::SiteVersion DatasetWriter::accept_state() {
   if (has_recorded_version) {
     recorded_version_ = recorded.version();
     find_acknowledged_version();
+    roll_back_outdated_copy();
     // The acceptance acknowledges these versions, but their commands may still be retried.
     if (mark_interrupted_versions()) write_manifest(manifest_);
     unacknowledged_names = list_appends_after(manifest_, std::max(recorded_version_, acknowledged_version_));

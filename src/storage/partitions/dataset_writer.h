@@ -96,7 +96,7 @@ class DatasetWriter {
   void commit_version(VersionDraft draft, const CommandIntent& intent, const PartitionList& new_partitions = {});
 
   // Records the newest version in the catalog, and collects garbage. Throws if a purge is incomplete, and
-  // kConflict if a concurrent command at another holder has prevailed over a new partition.
+  // kConflict, after a rollback, if a concurrent command at another holder has prevailed over a part of the command.
   CommitReport publish_version(const CommandIntent& intent);
 
   void collect_garbage(CollectionReport& report);
@@ -129,7 +129,7 @@ class DatasetWriter {
   // Whether `entry` is unrecorded, and its name has a purge of a later or unknown order.
   [[nodiscard]] bool is_interrupted_before_purge(const proto::PartitionEntry& entry) const;
   // A command takes its order only with the lock, because a manifest's orders ascend. Throws kConflict if `manifest`
-  // would thus undo a command that another holder started during the wait for the lock.
+  // would thus undo a command that took its order during the wait for the lock.
   void check_later_commands(const proto::Manifest& manifest, const CommandIntent& intent,
                             const PartitionList& new_partitions) const;
   // Takes a new order if another holder has since copied contents that the command removes, and so raised their order.
@@ -143,7 +143,16 @@ class DatasetWriter {
   [[nodiscard]] std::filesystem::path write_temporary_file(std::string_view bytes,
                                                            std::span<const std::filesystem::path> cache_paths) const;
   void write_manifest(proto::Manifest manifest, std::span<const std::filesystem::path> cache_paths = {});
+  // The catalog applies all of an ingest or purge that `intent` describes, or none of it.
   std::vector<std::string> record_version(const CommandIntent& intent);
+  // Call after the catalog has refused the command's version. Returns false if that version stays.
+  bool try_roll_back_command();
+  // Durably discards the changes of the newest version, which must be unrecorded. Returns false if the manifest or a
+  // partition of the version before it is gone.
+  bool try_roll_back_version();
+  // Rolls back an interrupted ingest that has become a late retry. A restore of the job store would replay it by its
+  // order, and so undo the command that it overlapped.
+  void roll_back_outdated_copy();
   // Returns an upper bound on the orders of the other holders' versions that `latest` has reserved and catalog_ had not
   // recorded, or 0 if there are none.
   [[nodiscard]] std::uint64_t find_concurrent_order(const proto::SiteRetention& latest) const;

@@ -1,0 +1,117 @@
+// The members of DatasetWriter that roll back a version which the catalog has not recorded.
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <map>
+
+#include "base/error.h"
+#include "storage/partitions/dataset_writer.h"
+#include "storage/partitions/duplicate_detection.h"
+
+namespace coreset {
+namespace {
+
+// Whether an ingest of `partitions` with `order` would change `catalog` if only the orders decided.
+bool changes_catalog(const proto::SiteRetention& catalog, const PartitionList& partitions, std::uint64_t order,
+                     bool is_replacement) {
+  std::map<std::string_view, std::string_view> digests;
+  for (const proto::PartitionEntry* entry : partitions) digests[entry->name()] = entry->digest();
+  for (const proto::Partition& current : catalog.current()) {
+    const auto ingested = digests.extract(current.name());
+    if (current.order() < order && (ingested ? ingested.mapped() != current.digest() : is_replacement)) return true;
+  }
+  for (const auto* removals : {&catalog.named_removals(), &catalog.unnamed_removals()}) {
+    for (const proto::Removal& removal : *removals) {
+      if (removal.order() <= order) continue;
+      if (removal.partition().empty()) return false;
+      digests.erase(removal.partition());
+    }
+  }
+  return !digests.empty();
+}
+
+}  // namespace
+
+bool DatasetWriter::try_roll_back_version() {
+  const DatasetDirectory& directory = context_.directory;
+  const std::uint64_t version = get_newest_version(manifest_);
+  // Jobs would take an empty first version for an ingest of zero rows.
+  if (version == 1) {
+    context_.get_file_system().remove_file(directory.get_manifest_path(version));
+    directory.sync_entries();
+    manifest_.Clear();
+    return true;
+  }
+  std::optional<proto::Manifest> manifest = directory.load_parent_manifest();
+  if (!manifest) return false;
+  std::set<std::uint64_t> available_file_ids;
+  std::vector<std::filesystem::path> cache_paths;
+  for (const proto::PartitionEntry& entry : manifest_.partitions()) {
+    if (!entry.has_layout()) continue;
+    available_file_ids.insert(entry.file_id());
+    cache_paths.push_back(directory.get_data_path(entry.file_id(), kIndexExtension));
+  }
+  for (proto::PartitionEntry& entry : *manifest->mutable_partitions()) {
+    if (available_file_ids.contains(entry.file_id())) continue;
+    // A job store that was since restored had recorded the version.
+    if (entry.removed_version() == 0) return false;
+    discard_layout(entry);
+  }
+  // The version stays without changes, because a job may have pinned its number.
+  manifest->set_site(context_.site);
+  *manifest->mutable_versions() = manifest_.versions();
+  proto::VersionEntry unchanged;
+  unchanged.set_digest(compute_list_digest(list_current_partitions(*manifest)));
+  unchanged.set_commit_unix_ms(manifest_.versions().rbegin()->commit_unix_ms());
+  unchanged.set_order(get_order(manifest_, version));
+  *manifest->mutable_versions()->rbegin() = std::move(unchanged);
+  proto::Manifest original = manifest_;
+  try {
+    write_manifest(*std::move(manifest), cache_paths);
+  } catch (const Error&) {
+    // Either manifest may be durable, so the files of both must stay.
+    manifest_ = std::move(original);
+    throw;
+  }
+  return true;
+}
+
+bool DatasetWriter::try_roll_back_command() {
+  // An attempt whose reply was lost may have recorded the version.
+  const proto::SiteVersion recorded = registry_.get_recorded_version().value_or(proto::SiteVersion());
+  if (recorded.version() >= get_newest_version(manifest_) || !try_roll_back_version()) return false;
+  // Either call releases the reservation.
+  register_holder();
+  try_record_interrupted_version();
+  return true;
+}
+
+void DatasetWriter::roll_back_outdated_copy() {
+  const std::uint64_t version = get_newest_version(manifest_);
+  // A release before manifest format 3 stored neither orders nor acknowledgments.
+  if (version <= std::max(recorded_version_, acknowledged_version_) || manifest_.versions().rbegin()->order() == 0)
+    return;
+  catalog_ = registry_.get_retention();
+  const proto::VersionEntry& interrupted = *manifest_.versions().rbegin();
+  IngestOptions options;
+  options.key = interrupted.key();
+  options.should_replace = std::ranges::any_of(interrupted.removals(), [&](const proto::Removal& removal) {
+    return removal.partition().empty() && removal.order() == interrupted.order();
+  });
+  PartitionList partitions;
+  for (const proto::PartitionEntry* entry : list_current_partitions(manifest_)) {
+    // Only this entry can show that a retry would return purged rows.
+    if (is_interrupted_before_purge(*entry)) return;
+    if (options.should_replace || entry->added_version() == version) partitions.push_back(entry);
+  }
+  if (!changes_catalog(catalog_, partitions, interrupted.order(), options.should_replace)) return;
+  try {
+    check_not_late_retry(manifest_, catalog_, partitions, options);
+  } catch (const Error&) {
+    if (!try_roll_back_version()) return;
+    spdlog::warn("rolled back the interrupted version={} of dataset={:?}, which would undo a command at another holder",
+                 version, context_.dataset);
+  }
+}
+
+}  // namespace coreset
