@@ -28,17 +28,20 @@ proto::SiteRequest make_site_request(const proto::PinRequest& request, const pro
   return site_request;
 }
 
-// An empty payload gives an empty list.
-proto::VersionList parse_pin_reply(const std::string& payload) {
+// An empty payload gives an empty list. The coordinator would take another site's version for a sign of a restore.
+proto::VersionList parse_pin_reply(const std::string& payload, const std::string& site) {
   proto::VersionList reply;
-  if (!payload.empty()) *reply.add_versions() = parse_message<proto::SiteVersion>(payload);
+  if (payload.empty()) return reply;
+  const proto::SiteVersion& version = *reply.add_versions() = parse_message<proto::SiteVersion>(payload);
+  check_argument(version.site() == site, "a pin's reply has site={:?}, expected {:?}", version.site(), site);
   return reply;
 }
 
 proto::VersionList send_pin(StepContext& context, const proto::SiteVersion& selection) {
   return parse_pin_reply(context.client.call_site(context.access, "pin", selection.site(),
                                                   make_site_request(context.request.pin(), selection),
-                                                  selection.ByteSizeLong() + kSiteEntrySizeBytes));
+                                                  selection.ByteSizeLong() + kSiteEntrySizeBytes),
+                         selection.site());
 }
 
 // Makes one call per replica, since a reply's size needs a bound and the node's replica count is unknown.
@@ -76,9 +79,10 @@ proto::VersionList send_probe(StepContext& context, const proto::HolderProbe& pr
   }
   proto::SiteVersion selection;
   selection.set_site(probe.site());
-  return parse_pin_reply(context.client.probe_holder(context.access, probe,
-                                                     make_site_request(context.request.pin(), selection),
-                                                     probe.ByteSizeLong() + kSiteEntrySizeBytes));
+  return parse_pin_reply(
+      context.client.probe_holder(context.access, probe, make_site_request(context.request.pin(), selection),
+                                  probe.ByteSizeLong() + kSiteEntrySizeBytes),
+      probe.site());
 }
 
 }  // namespace
