@@ -8,6 +8,7 @@ sequence. The repetition took a new name, and the acceptance returned the old on
 
 **Fix.** That change is reverted.
 
-**Cost.** `site-accept` is again refused if other rows took a lost name, which is safer than duplicate rows.
+**Cost.** `site-accept` is again refused if other rows took a lost name, which is safer than duplicate rows. The error names an accepted loss as a
+possible cause, and advises an append only if the site lacks the rows.
 
 **Test.** `test_lost_append_that_was_repeated_under_another_name_counts_once_if_its_disk_returns`.

@@ -149,9 +149,10 @@ void merge_partition(proto::CatalogSite& site, const proto::CatalogHolder& holde
     const bool is_acknowledged = record.is_acknowledged() && !partition.is_unacknowledged();
     if (is_acknowledged && !current->second.is_unacknowledged()) {
       throw Error(ErrorCode::kConflict,
-                  "another holder has appended other rows as partition={}, and the job store was restored; run "
-                  "`coreset site-accept` at the other holders, and then here. If this error remains, append this "
-                  "holder's files of it at another holder, and remove this holder's copy first",
+                  "another holder has appended other rows as partition={} while the catalog lacked this holder's, "
+                  "after an accepted loss or a restore of the job store; run `coreset site-accept` at the other "
+                  "holders, and then here. If this error remains, remove this holder's copy. Append its files of that "
+                  "partition at another holder only if `coreset partitions` shows that the site lacks those rows",
                   partition.name());
     }
     is_outdated = !is_acknowledged;

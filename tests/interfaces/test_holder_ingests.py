@@ -567,6 +567,6 @@ def test_lost_append_that_was_repeated_under_another_name_counts_once_if_its_dis
     site.ingest_rows([B], 3)
     site.ingest_rows([B], 20, key=key)
     site.fleet.replace_disk(A, disk_copy)
-    with pytest.raises(CommandError, match="appended other rows"):
+    with pytest.raises(CommandError, match=r"appended other rows.*accepted loss.*only if"):
         site.accept_disk(A)
     assert sorted(row_count for row_count, _ in site.list_partitions().values()) == [3, 20, 100]
