@@ -13,5 +13,4 @@ new versions, and the catalog keeps them. Holders report them again after a rest
 **Test.** `test_late_copy_of_a_keyed_directory_undoes_no_replacement` and
 `test_late_copy_of_a_keyed_ingest_of_unchanged_rows_undoes_no_purge`.
 
-**Cost.** One more catalog record for each keyed ingest that changes nothing. Such keys from before the upgrade are known
-only to their holder.
+**Cost.** One more catalog record for each keyed ingest that changes nothing. See also [1221](1221-keys-from-before-the-upgrade.md).

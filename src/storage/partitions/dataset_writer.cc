@@ -71,6 +71,24 @@ void add_followed_purges(const proto::Manifest& manifest, proto::SiteRecord& rec
   }
 }
 
+// A catalog from before job store version 4 lacks the keys of recorded versions. An acceptance erases the key of a lost
+// append, which must not return.
+void add_missing_keys(const proto::Manifest& manifest, std::uint64_t recorded_version,
+                      const proto::SiteRetention& catalog, proto::SiteRecord& record) {
+  std::set<std::uint64_t> known_checksums = {compute_key_checksum("")};
+  for (const proto::IngestKey& key : catalog.keys()) known_checksums.insert(key.key_checksum());
+  for (const proto::PartitionEntry& entry : manifest.partitions()) {
+    if (!entry.name().starts_with(kUnnamedPrefix)) continue;
+    known_checksums.insert(compute_key_checksum(manifest.versions(static_cast<int>(entry.added_version() - 1)).key()));
+  }
+  for (const proto::VersionEntry& version : manifest.versions() | std::views::take(recorded_version)) {
+    if (known_checksums.contains(compute_key_checksum(version.key()))) continue;
+    proto::IngestKey& key = *record.add_keys();
+    key.set_key_checksum(compute_key_checksum(version.key()));
+    key.set_input_checksum(compute_checksum(version.input_digest()));
+  }
+}
+
 // Without the removal that freed its name, a restored catalog takes an unnamed partition for a conflicting append.
 void copy_last_removal(const proto::SiteRetention& catalog, const std::string& name, proto::VersionEntry& version) {
   auto removals = catalog.unnamed_removals() | std::views::filter([&](const proto::Removal& removal) {
@@ -393,6 +411,7 @@ proto::SiteRecord DatasetWriter::make_record(const proto::Manifest& manifest, co
     for (proto::Removal& removal : list_removals(manifest, intent)) *record.add_removals() = std::move(removal);
   }
   add_append_contents(manifest, record);
+  add_missing_keys(manifest, recorded_version_, catalog_, record);
   return record;
 }
 

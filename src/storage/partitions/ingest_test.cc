@@ -156,6 +156,18 @@ TEST_F(IngestTest, ReplacementForgetsContentButNotKeys) {
   EXPECT_EQ(ingest_rows(make_rows(10, 2), {.should_replace = true}).version.row_count(), 10);
 }
 
+TEST_F(IngestTest, RecordHasTheEarlierKeysThatAnUpgradedCatalogLacks) {
+  ingest_rows(make_rows(100, 1), {.key = "append"});
+  ingest_rows(make_rows(100, 1), {.should_replace = true, .key = "unchanged"});
+  ingest_rows(make_rows(10, 2));
+  ASSERT_EQ(catalog.reserved.keys_size(), 1);
+  EXPECT_EQ(catalog.reserved.keys(0).key_checksum(), compute_key_checksum("unchanged"));
+
+  *catalog.retention.mutable_keys() = catalog.reserved.keys();
+  ingest_rows(make_rows(10, 3));
+  EXPECT_EQ(catalog.reserved.keys_size(), 0);
+}
+
 TEST_F(IngestTest, MixtureOfOldAndNewFilesIsRefused) {
   const IngestInput monday = make_input({.rows = make_rows(70, 1)}, "monday.csv");
   const IngestInput tuesday = make_input({.rows = make_rows(70, 2)}, "tuesday.csv");

@@ -1,0 +1,12 @@
+# A key from before the upgrade counted as new at other holders
+
+**Found by** a review of the code. Under release 6a70870, one holder ingested unchanged rows with a key. After the upgrade it replaced them, and a late copy
+with that key at another holder undid the replacement.
+
+**Cause.** A record had only the keys of unrecorded versions, and the earlier catalog stored none.
+
+**Fix.** Each record also has the holder's earlier keys that the catalog lacks, except those of appends, which an acceptance may erase on purpose.
+
+**Test.** `IngestTest.RecordHasTheEarlierKeysThatAnUpgradedCatalogLacks`.
+
+**Open.** Until the holder's first record after the upgrade, only its disk has the key.
