@@ -23,6 +23,5 @@ Not examined:
 
 - Rows that keep the column moments unchanged can stay in the projection's null space.
 - The labels of the run on 103 GB of Parquet ([0202](0202-thirty-billion-rows.md)) were not verified on this code. All 20 million of a 5.2 GB file were right.
-- After a read error on `FILE.commits`, `site-retire --purge` exits with 5; a waiting job may read those rows until the command is repeated.
 - Two holders may use one key for different rows if both reserve their versions before either records it.
 - An interrupted unnamed `--replace` may survive a purge of its file, if another holder only dropped its name.

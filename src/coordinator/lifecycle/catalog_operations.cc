@@ -127,7 +127,14 @@ void JobLifecycle::erase_lost_jobs(const std::stop_token& stop_token) {
 
 std::vector<std::string> JobLifecycle::enforce_revocations(const std::string& dataset, const std::string& site_name,
                                                            const proto::CatalogSite* acknowledged) {
+  // The revocations are stored, so they must take effect even if record_commit fails.
+  std::vector<std::string> job_ids = refuse_revoked_jobs(dataset, site_name, acknowledged);
   restore_detector_->record_commit();
+  return job_ids;
+}
+
+std::vector<std::string> JobLifecycle::refuse_revoked_jobs(const std::string& dataset, const std::string& site_name,
+                                                           const proto::CatalogSite* acknowledged) {
   const auto site = store_.get_catalog().find_site(dataset, site_name);
   if (site->revocations().empty()) return {};
   const std::scoped_lock lock(write_mutex_);

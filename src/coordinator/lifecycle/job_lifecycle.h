@@ -158,6 +158,8 @@ class JobLifecycle {
   // Follows each write to the catalog. `acknowledged` is the site before a write that may have lost rows.
   std::vector<std::string> enforce_revocations(const std::string& dataset, const std::string& site_name,
                                                const proto::CatalogSite* acknowledged = nullptr);
+  std::vector<std::string> refuse_revoked_jobs(const std::string& dataset, const std::string& site_name,
+                                               const proto::CatalogSite* acknowledged);
 
   void run_stage(ActiveJob& job, const proto::JobRecord& record);
   void pin_job(ActiveJob& job, const proto::JobRecord& record);
