@@ -9,4 +9,5 @@ with that key at another holder undid the replacement.
 
 **Test.** `IngestTest.RecordHasTheEarlierKeysThatAnUpgradedCatalogLacks`.
 
-**Open.** Until the holder's first record after the upgrade, only its disk has the key.
+**Open.** Until the holder's first record after the upgrade, only its disk has the key. One case of
+`test_key_from_before_the_upgrade_is_known_at_another_holder` is marked as expected to fail.

@@ -2,6 +2,7 @@
 
 import pytest
 from test_holder_ingests import A, B, site, write_day  # noqa: F401 (a fixture)
+from test_returned_schema import edit_site_entry
 
 import coreset
 
@@ -161,3 +162,19 @@ def test_keyed_purge_that_omitted_a_dropped_day_can_be_repeated(site):
     site.drop_partition(A, "1")
     assert site.ingest_rows([B], directory, key="night-2", purge=True)["affected_job_ids"] == []
     assert site.has_stored_rows(A, 30)
+
+
+@pytest.mark.parametrize(
+    "is_recorded",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="only its holder's disk has the key"))],
+)
+def test_key_from_before_the_upgrade_is_known_at_another_holder(site, is_recorded):
+    site.ingest_rows([A, B], 100, partition="1")
+    site.ingest_rows([A], 100, partition="1", key="old")
+    # Gives CatalogSite.keys an unknown field number, since job store version 2 had no such field.
+    edit_site_entry(site.fleet, lambda value: value.replace(bytes.fromhex("da011209"), bytes.fromhex("fa7f1209")))
+    if is_recorded:
+        site.accept_disk(A)
+    site.ingest_rows([B], 20, partition="1")
+    with pytest.raises(coreset.ConflictError, match="ingested before"):
+        site.ingest_rows([B], 100, partition="1", key="old")

@@ -13,12 +13,16 @@ from test_restore import expect_blocked_job
 ZERO_DIMENSION_FIELD = bytes.fromhex("9a01020800")
 
 
-def discard_retired_schema(fleet):
+def edit_site_entry(fleet, edit_bytes):
     with fleet.stop_nodes(), closing(sqlite3.connect(fleet.directory / "jobs.sqlite")) as database, database:
-        value = database.execute("SELECT value FROM catalog_sites").fetchone()[0] + ZERO_DIMENSION_FIELD
+        value = edit_bytes(database.execute("SELECT value FROM catalog_sites").fetchone()[0])
         digest = subprocess.check_output(["xxh3sum"], input=value).decode().split()[0].removeprefix("XXH3_")
         checksum = int.from_bytes(bytes.fromhex(digest), signed=True)
         database.execute("UPDATE catalog_sites SET value = ?, checksum = ?", (value, checksum))
+
+
+def discard_retired_schema(fleet):
+    edit_site_entry(fleet, lambda value: value + ZERO_DIMENSION_FIELD)
 
 
 def test_holder_with_the_rows_reports_the_schema_without_an_acceptance(site):
