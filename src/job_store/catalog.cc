@@ -480,8 +480,12 @@ void Catalog::reserve_version(const std::string& dataset, const proto::SiteRecor
 }
 
 void Catalog::store_reservation(const std::string& dataset, const proto::SiteRecord& record) {
+  const std::scoped_lock lock(load_dataset(dataset).get_write_mutex(record.version().site()));
+  store_reservation_locked(dataset, record);
+}
+
+void Catalog::store_reservation_locked(const std::string& dataset, const proto::SiteRecord& record) {
   DatasetState& state = load_dataset(dataset);
-  const std::scoped_lock lock(state.get_write_mutex(record.version().site()));
   proto::CatalogReservation reservation;
   reservation.set_dataset(dataset);
   reservation.set_site(record.version().site());
@@ -503,6 +507,10 @@ void Catalog::commit_record(const std::string& dataset, const proto::SiteRecord&
   const std::scoped_lock lock(state.get_write_mutex(record.version().site()));
   name_conflicts(dataset, record, [&] {
     reserve_record(dataset, record, update, history);
+    // A restore has lost this reservation, and a repair relies on the reservations to bound every recorded order.
+    if (record.order() > state.find_last_reserved_order(record.version().site())) {
+      store_reservation_locked(dataset, record);
+    }
     write_site(dataset, record.version().site(), update, record);
   });
   state.release_record(record);
@@ -542,7 +550,10 @@ void Catalog::accept_version(const std::string& dataset, const proto::SiteRecord
     history.repair_lifetimes(entry, record);
     if (entry.is_rebuilt()) lifetimes = history.load_verified_lifetimes(entry, record);
   });
-  const std::uint64_t min_order = compute_min_order(dataset, record.version().site(), unix_time);
+  // The current time would also exceed the orders of the commands that a restore has lost.
+  const std::uint64_t reserved_order = state.find_last_reserved_order(record.version().site());
+  const std::uint64_t min_order =
+      reserved_order > 0 ? reserved_order + 1 : compute_min_order(dataset, record.version().site(), unix_time);
   const auto accept_record = [&](const proto::CatalogSite& site, const HistoryLoader& load_history) {
     return apply_acceptance(site, record, min_order, load_history);
   };

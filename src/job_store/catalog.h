@@ -83,6 +83,8 @@ class Catalog {
   // Requires mutex_.
   void load_datasets_locked();
   DatasetState& load_dataset(const std::string& dataset);
+  // Requires the site's write mutex.
+  void store_reservation_locked(const std::string& dataset, const proto::SiteRecord& record);
   // Reads the site's entry and locks it. If no row has its key, returns the one in `state`, or an empty one.
   proto::CatalogSite lock_site(Transaction& transaction, const DatasetState& state, const std::string& dataset,
                                const std::string& site) const;

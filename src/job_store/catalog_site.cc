@@ -719,13 +719,13 @@ proto::CatalogSite accept_record(const proto::CatalogSite& site, const proto::Si
 
 proto::CatalogSite apply_acceptance(const proto::CatalogSite& site, const proto::SiteRecord& record,
                                     std::uint64_t min_order, const HistoryLoader& load_history) {
-  proto::CatalogSite result =
-      accept_record(site.is_retired() ? undo_retirement(site, record) : site, record, load_history);
+  proto::CatalogSite result = site.is_retired() ? undo_retirement(site, record) : site;
+  if (site.is_rebuilt() && site.repair_order() == 0) result.set_repair_order(std::max(site.order() + 1, min_order));
+  result = accept_record(result, record, load_history);
   // The retirement's version has no partitions.
   if (site.is_retired() && !result.partitions().empty() && result.version().version() == site.version().version()) {
     result.mutable_version()->set_version(site.version().version() + 1);
   }
-  if (site.is_rebuilt() && site.repair_order() == 0) result.set_repair_order(std::max(result.order() + 1, min_order));
   return result;
 }
 

@@ -69,7 +69,7 @@ void check_column_names_applied(const proto::CatalogSite& site, const proto::Sit
 // Returns `site` after an operator has confirmed that `record` is all that the holder has. Changes that the catalog
 // lacks are applied, and partitions that no holder has any more are dropped and revoked. A retired site returns with
 // the partitions that any holder still has. A holder's first acceptance at a rebuilt site accepts no loss.
-// `min_order` is a lower bound of the order of a command that starts now.
+// `min_order` exceeds the order of every command that this job store has recorded.
 [[nodiscard]] proto::CatalogSite apply_acceptance(const proto::CatalogSite& site, const proto::SiteRecord& record,
                                                   std::uint64_t min_order, const HistoryLoader& load_history);
 

@@ -108,6 +108,20 @@ def test_repair_at_only_a_stale_holder_returns_no_purged_rows(site):
     assert "2" not in site.list_partitions()
 
 
+def test_repair_at_a_stale_holder_undoes_no_drop_that_was_accepted_after_a_restore(site):
+    site.ingest_rows([A, B], 100, partition="1")
+    site.ingest_rows([A], 20, partition="2")
+    site.back_up_job_store()
+    site.ingest_rows([B], 20, partition="2")
+    stale_disk = site.copy_disk(B, "stale")
+    site.drop_partition(A, "2")
+    restore_and_accept(site, [A])
+    damage_catalog(site.fleet, ENTRY_TABLES)
+    site.fleet.replace_disk(B, stale_disk)
+    site.accept_disk(B)
+    assert list_row_counts(site) == {"1": 100}
+
+
 @parametrize_damage("the history equals that of a retirement")
 def test_repair_at_only_a_stale_holder_keeps_a_purged_site_empty(site, damaged_tables):
     purge_without_replica_and_damage_entry(site, damaged_tables)
@@ -197,7 +211,7 @@ def test_restore_of_a_repaired_entry_keeps_lost_rows_that_a_new_holder_ingested_
 
 
 @each_sequence
-@parametrize_damage("the history equals that of a drop")
+@parametrize_damage()
 def test_restore_of_a_damaged_entry_keeps_lost_rows_that_a_new_holder_ingested_again(site, holders, damaged_tables):
     accept_loss_of_partition(site)
     damage_catalog(site.fleet, damaged_tables)
