@@ -19,6 +19,11 @@ Until that holder is accepted, the site lacks the partition.
 **Tests.** `test_acceptance_applies_all_or_none_of_an_interrupted_replacement` and
 `test_repair_spares_a_partition_that_was_ingested_again_after_an_interrupted_purge`.
 
+**Third fix.** After a restore of a backup with that damage, the repair dropped a lost partition that a new holder had ingested again: any
+order before the repair's time could precede a lost drop. The stored reservations now give that bound, and a record that a restore had lost stores
+its reservation again. Tests: `test_restore_of_a_damaged_entry_keeps_lost_rows_that_a_new_holder_ingested_again` and
+`test_repair_at_a_stale_holder_undoes_no_drop_that_was_accepted_after_a_restore`.
+
 **Open.** If drops or purges had emptied the site and only a stale holder is accepted, its rows return. The history and that holder's disk
 are the same after a retirement, which the acceptance must undo, so withholding the rows would delete acknowledged ones. Only the other holder's disk
 tells the cases apart, and accepting it removes the rows. A third record of the cause would only move the limit to three damaged rows.
