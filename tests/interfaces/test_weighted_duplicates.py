@@ -95,20 +95,16 @@ def test_weight_that_the_index_sample_misses_does_not_change_the_cost(inner_scal
     assert output.report["estimated_cost"] == pytest.approx(compute_cost(rows, output.centers, weights), rel=0.05)
 
 
-EXPECTED_REFUSAL = pytest.mark.xfail(
-    strict=True,
-    raises=coreset.ResourceExhaustedError,
-    reason="the rows of weight 1e5 take the added cell rate, so a sampled zero row of weight 1 has a high variance",
+@pytest.mark.parametrize(
+    ("data_seed", "heavy_weight", "medium_row_count", "seed"),
+    [*((0, 6e8, 1652, seed) for seed in (0, 3, 5, 6)), (1, 1e9, 3000, 4)],
 )
-
-
-@pytest.mark.parametrize("seed", [0, 3, 6, pytest.param(5, marks=EXPECTED_REFUSAL)])
-def test_three_levels_of_weight_in_one_cell_hold_epsilon(seed):
-    random = np.random.default_rng(0)
+def test_three_levels_of_weight_in_one_cell_hold_epsilon(data_seed, heavy_weight, medium_row_count, seed):
+    random = np.random.default_rng(data_seed)
     rows = make_sparse_rows(random, (125_000, 128), 1 / 64)
     weights = np.ones(len(rows))
-    rows[-1], weights[-1] = 0, 6e8
-    rows[:1652], weights[:1652] = random.normal(0, 3e-4, (1652, 128)), 1e5
+    rows[-1], weights[-1] = 0, heavy_weight
+    rows[:medium_row_count], weights[:medium_row_count] = random.normal(0, 3e-4, (medium_row_count, 128)), 1e5
 
     output = run_weighted_job(rows, weights, k=30, epsilon=0.05, site_count=2, region_count=2, seed=seed)
 

@@ -28,6 +28,8 @@ constexpr double kMaxAddedVariance = 0.02;
 constexpr double kMaxOversampledShare = 0.5;
 // A smaller unused share of the reservoir's size is not worth two round trips.
 constexpr double kMinRedistributedShare = 0.125;
+// Rows divide this part of the unused size equally, which bounds a sample's weight for any distribution of weights.
+constexpr double kUniformRedistributedShare = 0.125;
 // If a deeper sample costs this many times more against the same seeds, it has rows that need seeds of their own.
 constexpr double kMaxCostGrowth = 1.25;
 // Of the squared norms to the inliers' variance. The rounding of float32 sketches then costs about 2^-30 of the
@@ -159,7 +161,12 @@ class SamplingDriver {
     // At the log size of a depth check, a relay refuses a count as a late copy of the previous one.
     append_rates();
     proto::SamplingRates rates = rates_;
-    rates.set_added_cell_rates(compute_added_cell_rates(rates, counts, count_cells(), unused_size));
+    // A sample that is too large for doubling has no other use for the unused size.
+    const double min_added_size = unused_size < (1 - kMaxOversampledShare) * reservoir_size_ ? unused_size : 0;
+    const double uniform_size = kUniformRedistributedShare * min_added_size;
+    rates.set_added_row_rate(uniform_size / static_cast<double>(job_.row_count()));
+    rates.set_added_cell_rates(compute_added_cell_rates(rates, counts, count_cells(), min_added_size - uniform_size,
+                                                        unused_size - uniform_size));
     if (!rates.added_cell_rates().empty()) send_rates(rates);
   }
 

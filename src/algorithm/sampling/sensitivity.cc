@@ -115,7 +115,8 @@ proto::SamplingRates compute_sampling_rates(const CellCountSums& counts, const p
 }
 
 std::string compute_added_cell_rates(const proto::SamplingRates& rates, const CellCountSums& counts,
-                                     const CellCountSums& unsaturated_counts, double max_sample_size) {
+                                     const CellCountSums& unsaturated_counts, double min_sample_size,
+                                     double max_sample_size) {
   const std::vector<double>& weights = unsaturated_counts.weights;
   std::vector<double> sizes = decode_cell_table(rates.cell_rates(), weights.size());
   for (std::size_t cell = 0; cell < sizes.size(); ++cell)
@@ -123,7 +124,7 @@ std::string compute_added_cell_rates(const proto::SamplingRates& rates, const Ce
   const double total_size = std::accumulate(sizes.begin(), sizes.end(), 0.0);
   std::string codes;
   for (std::size_t cell = 0; total_size > 0 && cell < sizes.size(); ++cell) {
-    const double size = sizes[cell] * std::min(1.0, max_sample_size / total_size);
+    const double size = sizes[cell] * (std::clamp(total_size, min_sample_size, max_sample_size) / total_size);
     append_value(codes, encode_logarithmic<std::uint16_t>(size > 0 ? size / weights[cell] : 0));
   }
   return codes;
@@ -137,6 +138,7 @@ RateTable::RateTable(const proto::SamplingRates& rates, std::size_t cell_count)
       cost_rate_(rates.cost_rate()),
       inlier_rate_(rates.inlier_rate()),
       outlier_rate_(rates.outlier_rate()),
+      added_row_rate_(rates.added_row_rate()),
       oversampling_factor_(std::max(1.0, static_cast<double>(rates.oversampling_factor()))) {}
 
 double decode_rate(std::uint32_t code) {

@@ -34,9 +34,10 @@ struct CellCountSums {
                                                           double sample_size);
 
 // Returns SamplingRates.added_cell_rates that move the weight-based rates of each cell's saturated rows to its other
-// rows, which have `unsaturated_counts`. They sum to at most `max_sample_size`. Empty if no cell has both kinds of row.
+// rows, which have `unsaturated_counts`. Their sum is clamped to the two sizes. Empty if no cell has both kinds of row.
 [[nodiscard]] std::string compute_added_cell_rates(const proto::SamplingRates& rates, const CellCountSums& counts,
-                                                   const CellCountSums& unsaturated_counts, double max_sample_size);
+                                                   const CellCountSums& unsaturated_counts, double min_sample_size,
+                                                   double max_sample_size);
 
 // Decoded SamplingRates. Immutable and thread-safe.
 class RateTable {
@@ -49,7 +50,8 @@ class RateTable {
                                     bool is_outlier) const {
     const double rate =
         weight * (cell_rates_[cell] + cost_rate_ * cost) + share * (is_outlier ? outlier_rate_ : inlier_rate_);
-    return std::max(rate, std::min(1.0, oversampling_factor_ * (rate + weight * added_cell_rates_[cell])));
+    const double added_rate = weight * added_cell_rates_[cell] + added_row_rate_;
+    return std::max(rate, std::min(1.0, oversampling_factor_ * (rate + added_rate)));
   }
 
   // Whether `weight` alone gives a row a rate above 1.
@@ -69,6 +71,7 @@ class RateTable {
   double cost_rate_;
   double inlier_rate_;
   double outlier_rate_;
+  double added_row_rate_;
   double oversampling_factor_;
 };
 
