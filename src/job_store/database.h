@@ -96,8 +96,9 @@ class Database {
   [[nodiscard]] virtual ProcessLock try_lock_process() = 0;
 
   // Runs `body` in a transaction, which is durable when this returns and is rolled back if `body` throws. One whose
-  // commit failed may still have committed. On a full disk, `body` may be rolled back and run again. A read never
-  // waits for a writer, and each of its statements sees one snapshot.
+  // commit failed may still have committed; the next write sees its outcome, unless either is kLease or kMigration. On
+  // a full disk, `body` may be rolled back and run again. A read never waits for a writer, and each of its statements
+  // sees one snapshot.
   virtual void run_transaction(Access access, const std::function<void(Transaction&)>& body) = 0;
 
   // Restores the space that is reserved for Access::kReservedWrite. Throws kResourceExhausted while the disk is full.

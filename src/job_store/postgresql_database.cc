@@ -1,5 +1,8 @@
 #include <array>
 #include <atomic>
+#include <optional>
+#include <random>
+#include <set>
 
 #include "base/error.h"
 #include "base/guarded.h"
@@ -39,6 +42,15 @@ constexpr const char* kAbortWriters =
     " AND classid = CAST(hashtext('coreset writer') AS OID) AND objid = CAST(hashtext(current_schema()) AS OID)"
     " AND datname = current_database() AND usename = current_user AND pid <> pg_backend_pid()";
 
+// A server process that waits for a replica or a lock does not notice that its client has left, and its commit may
+// complete later. Each writer therefore locks an ID of its own, by which the next writers end it and wait for its end.
+constexpr const char* kLockWriterId = "SELECT pg_advisory_xact_lock($1)";
+constexpr const char* kTerminateWriter =
+    "SELECT pg_terminate_backend(pid) FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE locktype = 'advisory'"
+    " AND (CAST(classid AS BIGINT) << 32 | CAST(objid AS BIGINT)) = $1 AND objsubid = 1 AND mode = 'ExclusiveLock'"
+    " AND datname = current_database() AND usename = current_user";
+constexpr const char* kWaitForWriter = "SELECT pg_advisory_xact_lock_shared($1)";
+
 // Each promotion of a replica starts a higher timeline. Fails on a server that is in recovery.
 constexpr const char* kSelectTimeline = "SELECT CAST('0x' || left(pg_walfile_name(pg_current_wal_lsn()), 8) AS BIGINT)";
 
@@ -56,6 +68,12 @@ constexpr std::array kRestoreReserve{
     "CREATE UNLOGGED TABLE space_probe (value TEXT STORAGE EXTERNAL)",
     "INSERT INTO space_probe SELECT value FROM space_reserve", "DROP TABLE space_probe",
     "INSERT INTO space_reserve SELECT repeat(' ', 8 << 20) WHERE NOT EXISTS (SELECT 1 FROM space_reserve)"};
+
+// Random, so that the IDs of different coordinators do not overlap.
+std::int64_t generate_first_writer_id() {
+  std::random_device device;
+  return std::uniform_int_distribution<std::int64_t>(0, std::int64_t{1} << 62)(device);
+}
 
 class PostgresqlDatabase final : public Database {
  public:
@@ -111,21 +129,48 @@ class PostgresqlDatabase final : public Database {
       const PostgresqlOptions options = server_.lock()->options;
       return std::make_unique<PostgresqlConnection>(options, timeouts.progress);
     };
-    pools_.at(std::to_underlying(access)).use_connection(connect, [&](PostgresqlConnection& connection) {
+    std::optional<std::int64_t> locked_writer_id;
+    const auto run_statements = [&](PostgresqlConnection& connection) {
       connection.set_stop_token(server_.lock()->stop_source.get_token());
       if (is_write(access)) {
         connection.execute_deferred("BEGIN ISOLATION LEVEL READ COMMITTED");
         connection.execute_deferred(kApplySettings, {timeouts.idle.count(), timeouts.lock.count()});
-        if (access != Access::kLease && access != Access::kMigration) connection.execute_deferred(kMarkWriter);
       }
       connection.send_statement(kSelectTimeline, {},
                                 [this](const auto& rows) { check_timeline(rows.at(0).get_integer(0)); });
       if (access == Access::kLease && !allows_asynchronous_replicas_) {
         connection.send_statement(kCountAsynchronousReplicas, {}, check_replicas);
       }
+      if (is_write(access) && access != Access::kLease && access != Access::kMigration) {
+        connection.execute_deferred(kMarkWriter);
+        end_abandoned_writers(connection);
+        const std::int64_t writer_id = next_writer_id_++;
+        connection.send_statement(kLockWriterId, {writer_id},
+                                  [&, writer_id](const auto& /*rows*/) { locked_writer_id = writer_id; });
+      }
       body(connection);
       if (is_write(access)) connection.commit_transaction();
-    });
+    };
+    try {
+      pools_.at(std::to_underlying(access)).use_connection(connect, run_statements);
+    } catch (const Error& error) {
+      // COMMIT is sent only after the server has confirmed the lock.
+      if (error.get_code() == ErrorCode::kUnavailable && locked_writer_id) {
+        abandoned_writer_ids_.lock()->insert(*locked_writer_id);
+      }
+      throw;
+    }
+  }
+
+  // The later statements of `connection` see the outcome of every write that has failed so far.
+  void end_abandoned_writers(PostgresqlConnection& connection) {
+    const std::set<std::int64_t> writer_ids = *abandoned_writer_ids_.lock();
+    for (const std::int64_t writer_id : writer_ids) {
+      connection.execute_deferred(kTerminateWriter, {writer_id});
+      connection.send_statement(kWaitForWriter, {writer_id}, [this, writer_id](const auto& /*rows*/) {
+        abandoned_writer_ids_.lock()->erase(writer_id);
+      });
+    }
   }
 
   void check_timeline(std::int64_t timeline) {
@@ -161,6 +206,8 @@ class PostgresqlDatabase final : public Database {
   bool allows_asynchronous_replicas_;
   Guarded<Server> server_;
   std::atomic<bool> needs_reserve_ = true;
+  std::atomic<std::int64_t> next_writer_id_ = generate_first_writer_id();
+  Guarded<std::set<std::int64_t>> abandoned_writer_ids_;
   std::array<ConnectionPool<PostgresqlConnection>, std::to_underlying(Access::kLease) + 1> pools_;
 };
 

@@ -200,7 +200,8 @@ std::vector<proto::JobRecord> JobLifecycle::list_jobs(std::int64_t before_sequen
   std::vector<proto::JobRecord> records;
   if (limit == 0) return records;
   const auto add_record = [&](proto::JobRecord record) {
-    if (!is_final_state(record.state())) record = get_record(record.specification().job_id());
+    // Until the reload, jobs_ lacks a commit that reported a failure. The list must agree with get_job.
+    if (!record.is_released()) record = get_record(record.specification().job_id());
     if (!record.is_deleted()) records.push_back(std::move(record));
     return std::ssize(records) < limit;
   };
