@@ -20,10 +20,11 @@ BlockedSites::BlockedSites(std::string key, JobContext& context, Runtime& runtim
   }
 }
 
-Milliseconds BlockedSites::record_blocking_sites(int relay_index, const proto::BlockedStatus& blocked_status) {
+Milliseconds BlockedSites::record_blocking_sites(int relay_index, const proto::BlockedStatus& blocked_status,
+                                                 Milliseconds report_time) {
   const std::lock_guard lock(mutex_);
   const Milliseconds now = runtime_.get_monotonic_time();
-  Milliseconds start_time = now;
+  Milliseconds start_time = report_time;
   std::map<std::string, Outage> previous = std::exchange(outages_, {});
   for (const proto::BlockingNode& site : blocked_status.sites()) {
     auto node = previous.extract(site.node());
@@ -37,7 +38,7 @@ Milliseconds BlockedSites::record_blocking_sites(int relay_index, const proto::B
   });
   outages_.merge(previous);
   context_.store_blob(key_, describe_outages().SerializeAsString());
-  return now - start_time;
+  return report_time - start_time;
 }
 
 proto::BlockedStatus BlockedSites::describe_outages() const {

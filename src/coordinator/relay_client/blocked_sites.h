@@ -19,9 +19,10 @@ class BlockedSites {
   // Loads the durations that are stored under `key`. `context` and `runtime` must outlive the object.
   BlockedSites(std::string key, JobContext& context, Runtime& runtime);
 
-  // Returns the longest time that a site of `blocked_status` has blocked. A site that this relay reported earlier and
-  // omits now has answered.
-  Milliseconds record_blocking_sites(int relay_index, const proto::BlockedStatus& blocked_status);
+  // Returns the longest time that a site of `blocked_status` had blocked at `report_time`, which the caller reads
+  // before any wait for the job store. A site that this relay reported earlier and omits now has answered.
+  Milliseconds record_blocking_sites(int relay_index, const proto::BlockedStatus& blocked_status,
+                                     Milliseconds report_time);
 
   // Includes the sites that only another relay has reported.
   [[nodiscard]] std::vector<proto::BlockingNode> list_sites() const;

@@ -147,9 +147,10 @@ void RegionClient::handle_relay_failure(Request& request, const RelayFailure& fa
     proto::BlockedStatus outage;
     outage.add_sites()->set_node(region_.name());
     request.first_failure_time =
-        std::min(request.first_failure_time, now - relay_outage_.record_blocking_sites(0, outage));
+        std::min(request.first_failure_time, now - relay_outage_.record_blocking_sites(0, outage, now));
   }
-  const Milliseconds outage_duration = now - request.first_failure_time;
+  // Another range of the request may have waited for the job store since the failure.
+  const Milliseconds outage_duration = std::max(Milliseconds(0), failure.failure_time - request.first_failure_time);
   proto::BlockingNode relay;
   relay.set_node(region_.relays(request.relay.index));
   relay.set_reason(failure.reason);
@@ -168,9 +169,10 @@ void RegionClient::handle_relay_failure(Request& request, const RelayFailure& fa
                      request.relay.stop_token);
 }
 
-void RegionClient::handle_blocking_sites(Request& request, const proto::BlockedStatus& blocked_status) {
+void RegionClient::handle_blocking_sites(Request& request, const proto::BlockedStatus& blocked_status,
+                                         Milliseconds reply_time) {
   const Milliseconds now = runtime_.get_monotonic_time();
-  const Milliseconds duration = blocked_sites_.record_blocking_sites(request.relay.index, blocked_status);
+  const Milliseconds duration = blocked_sites_.record_blocking_sites(request.relay.index, blocked_status, reply_time);
   report_blocking_nodes(request, blocked_sites_.list_sites(), duration);
   request.site_wait = std::min({2 * request.site_wait, std::clamp(duration / 16, kUsualSiteWait, kMaxSiteWait),
                                 std::min(site_timeout_ / 8, site_timeout_ - duration) + kMinSiteWait});
@@ -324,7 +326,8 @@ void RegionClient::prepare_payload(Request& request) {
   request.denied_bytes =
       reply.blocked_status().denied_bytes() + (reply.blocked_status().sites().empty() ? 0 : request.denied_bytes);
   if (reply.has_missing_transfer()) request.upload = {};
-  if (reply.blocked_status().sites_size() > 0) handle_blocking_sites(request, reply.blocked_status());
+  if (reply.blocked_status().sites_size() > 0)
+    handle_blocking_sites(request, reply.blocked_status(), exchange.reply_time);
   if (!reply.has_payload()) return;
   if (request.has_reported_blocking_nodes) operation_.progress.set_blocking_nodes(region_.name(), request.step, {});
   if (!request.operation.has_deliver()) {

@@ -81,7 +81,7 @@ class RegionClient {
   [[nodiscard]] proto::LogSuffix make_log_suffix(const Request& request) const;
   [[nodiscard]] std::uint64_t estimate_site_bytes(const Request& request) const;
   void handle_relay_failure(Request& request, const RelayFailure& failure);
-  void handle_blocking_sites(Request& request, const proto::BlockedStatus& blocked_status);
+  void handle_blocking_sites(Request& request, const proto::BlockedStatus& blocked_status, Milliseconds reply_time);
   // Throws kDeadlineExceeded if `duration` has reached the site timeout.
   void report_blocking_nodes(Request& request, const std::vector<proto::BlockingNode>& nodes, Milliseconds duration);
 

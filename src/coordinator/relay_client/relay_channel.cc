@@ -154,10 +154,10 @@ RelayExchange RelayChannel::run_call(const RelayChoice& relay, const std::string
           options.max_reply_bytes - reservation.payload_bytes + reservation.payload_bytes / 256 + kFramingBytes;
     }
     operation_.ledger.settle_call(reservation, step, {.bytes = bytes, .lost_bytes = lost_bytes});
-    if (is_retryable(*failure)) throw RelayFailure(failure->what(), bytes);
+    if (is_retryable(*failure)) throw RelayFailure(failure->what(), bytes, now);
     if (failure->get_code() != ErrorCode::kCancelled || !relay.stop_token.stop_requested()) throw Error(*failure);
     operation_.check_running();
-    throw RelayFailure("it has restarted, or did not answer while another relay did", bytes);
+    throw RelayFailure("it has restarted, or did not answer while another relay did", bytes, now);
   }
   const std::uint64_t session_id = operation_.ledger.get_session_id(reservation.relay);
   operation_.ledger.settle_call(reservation, step, {.bytes = bytes, .reply = &exchange.reply});
@@ -171,6 +171,7 @@ RelayExchange RelayChannel::run_call(const RelayChoice& relay, const std::string
   if (exchange.reply.has_payload()) state->payload_time = now;
   exchange.duration =
       std::max(Milliseconds(0), now - start_time - bytes.connect_time - Milliseconds(exchange.reply.handler_ms()));
+  exchange.reply_time = now;
   return exchange;
 }
 

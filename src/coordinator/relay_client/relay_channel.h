@@ -23,16 +23,18 @@ struct RelayChoice {
 
 // Thrown by a call that may succeed if repeated.
 struct RelayFailure : std::exception {
-  RelayFailure(std::string failure_reason, const ByteCount& byte_count)
-      : reason(std::move(failure_reason)), bytes(byte_count) {}
+  RelayFailure(std::string failure_reason, const ByteCount& byte_count, Milliseconds time)
+      : reason(std::move(failure_reason)), bytes(byte_count), failure_time(time) {}
   std::string reason;
   ByteCount bytes;
+  Milliseconds failure_time;
 };
 
 struct RelayExchange {
   proto::RelayReply reply;
   ByteReservation reservation;
   Milliseconds duration{};  // On the link: without the time to connect and the handler's time.
+  Milliseconds reply_time{};
 };
 
 // Single calls of one job to a region's relays, within the byte budget, and the choice among those relays. While
