@@ -28,6 +28,14 @@ auto wait_on_error(ErrorCode code, const Operation& operation) {
   }
 }
 
+// Whether `node` may never have had `selection`, while another of its holders is known to have had it.
+bool is_optional_holder(const proto::SiteVersion& selection, const std::string& node) {
+  const auto is_confirmed = [&](const std::string& holder) {
+    return !std::ranges::contains(selection.unconfirmed_holders(), holder);
+  };
+  return !is_confirmed(node) && std::ranges::any_of(selection.holders(), is_confirmed);
+}
+
 // One job's sessions at this node, one for each site that the node has served. Thread-safe.
 class JobSessions {
  public:
@@ -87,8 +95,16 @@ struct SiteService::State {
       selection.set_site(*next_site);
     }
     proto::SiteVersion version = wait_on_error(ErrorCode::kDataLoss, [&] {
-      return store.locate_site(selection.site())
-          .pin_version(request.job_id(), pin.dataset(), selection, request.epoch());
+      try {
+        return store.locate_site(selection.site())
+            .pin_version(request.job_id(), pin.dataset(), selection, request.epoch());
+      } catch (const Error& error) {
+        if (error.get_code() != ErrorCode::kDataLoss || !is_optional_holder(selection, store.get_site())) throw;
+        throw Error(ErrorCode::kNotFound,
+                    "version={} of dataset={:?} was replaced or dropped, and node={} has no usable copy of it; submit "
+                    "a new job",
+                    selection.version(), pin.dataset(), store.get_site());
+      }
     });
     const auto checked = std::ranges::find(pin.checked_epochs(), store.get_site(), &proto::CheckedEpoch::holder);
     const std::uint64_t checked_epoch = checked == pin.checked_epochs().end() ? 0 : checked->epoch();

@@ -30,6 +30,10 @@ proto::VersionList add_late_holders(Catalog& catalog, const std::string& dataset
       version.add_holders(holder.name());
       // select_holders takes the omitted names from `newest`.
       if (newest.digest() == version.digest()) continue;
+      const auto is_listed = [&](const proto::Partition& partition) {
+        return contains_partition(holder.partitions(), partition);
+      };
+      if (!std::ranges::all_of(load_selection(), is_listed)) version.add_unconfirmed_holders(holder.name());
       const std::vector<std::string_view> names(std::from_range,
                                                 load_selection() | std::views::transform(&proto::Partition::name));
       // A damaged history may lack a selected name, whose omission would make every holder fail.

@@ -333,6 +333,7 @@ VersionSelection select_holders(const ClusterConfig& config, const CatalogSnapsh
     if (newest.digest() != version.digest()) continue;
     *version.mutable_holders() = newest.holders();
     *version.mutable_omitted_partitions() = newest.omitted_partitions();
+    version.clear_unconfirmed_holders();
   }
   keep_reachable_holders(config, catalog, selection);
   return selection;
