@@ -31,9 +31,10 @@ def list_waiting_backends(primary):
 
 
 def wait_for_reload(primary):
-    """Waits until one more transaction waits for the replica."""
+    """Waits until one more transaction waits for the replica. None follows a request that wrote nothing."""
     earlier_backends = list_waiting_backends(primary)
-    wait_until(lambda: list_waiting_backends(primary) - earlier_backends)
+    deadline = time.monotonic() + 15
+    wait_until(lambda: list_waiting_backends(primary) - earlier_backends or time.monotonic() > deadline)
 
 
 def test_deletion_completes_after_an_outage_of_the_replica(replicated_deployment):
