@@ -4,6 +4,6 @@
 
 **Cause.** `pandas.read_sql` gives the columns of no rows the null type, and types were checked before the row count was known.
 
-**Fix.** A table without rows and without any type has no columns to check.
+**Fix.** The columns of a table without rows are not checked if one of them has no type.
 
 **Test.** `tests/interfaces/test_untyped_tables.py`.

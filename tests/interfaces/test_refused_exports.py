@@ -1,5 +1,6 @@
 """When a holder refuses to export labels."""
 
+import pyarrow.parquet as pq
 import pytest
 from fleet import make_rows
 from test_restore import deployment, with_sqlite  # noqa: F401 (a fixture)
@@ -34,3 +35,16 @@ def test_export_at_a_replica_without_replica_of_names_the_missing_permission(dep
     replica["config_path"] = deployment.get_host_directory("b") / "cluster.toml"
     with pytest.raises(coreset.CoresetError, match="replica_of"):
         coreset.export_labels(job_id, tmp_path / "labels.parquet", **replica)
+
+
+@with_sqlite
+def test_purge_of_an_empty_partition_leaves_the_labels_of_the_others(deployment, tmp_path):
+    site = {"site": "a", "config_path": deployment.config_path}
+    (tmp_path / "empty").mkdir()
+    row_count = coreset.ingest_rows(tmp_path / "empty", partition="closed", **site)["row_count"]
+    client = deployment.create_client()
+    job_id = client.wait_for_job(client.submit_job(2)["job_id"])["job_id"]
+    job_id = client.wait_for_job(client.assign_labels(job_id)["job_id"])["job_id"]
+    coreset.drop_partitions("closed", purge=True, **site)
+    coreset.export_labels(job_id, tmp_path / "labels.parquet", **site)
+    assert pq.read_metadata(tmp_path / "labels.parquet").num_rows == row_count > 0

@@ -8,11 +8,13 @@ import coreset
 
 
 @pytest.mark.parametrize("storage", ["frame", "copied", "registered"])
-def test_empty_table_without_types_is_an_empty_partition(fleet, tmp_path, storage):
+@pytest.mark.parametrize("types", [{}, {"c": float}])
+def test_empty_table_without_types_is_an_empty_partition(fleet, tmp_path, storage, types):
     frame = pd.DataFrame(make_rows(20), columns=list("abc")).assign(shopper=range(20))
     options = {"site": Fleet.A, "id_column": "shopper"}
     fleet.ingest_rows(source=frame, partition="1", **options)
     source = pd.DataFrame(columns=frame.columns)  # As pandas.read_sql returns for a query without rows.
+    source = source.astype(types)
     if storage != "frame":
         source.to_parquet(source := tmp_path / "rows.parquet")
     fleet.ingest_rows(source=source, partition="2", register=storage == "registered", **options)

@@ -134,7 +134,7 @@ void check_rows_not_purged(const ExportOptions& options, ApiClient& client, cons
                            const std::string& site) {
   std::set<std::pair<std::string, std::string>> labeled_partitions;
   for (const Json& partition : get_version(report, site).at("partitions")) {
-    labeled_partitions.emplace(partition.at("name"), partition.at("digest"));
+    if (partition.at("row_count") != 0) labeled_partitions.emplace(partition.at("name"), partition.at("digest"));
   }
   const proto::SiteRetention retention =
       SiteRegistry(client, report.at("parameters").at("dataset"), site, options.site).get_retention();

@@ -65,7 +65,7 @@ std::vector<std::size_t> RecordBatchReader::select_fields(ArrowSchema& schema, b
   // A query without rows has no values from which its columns' types could be inferred.
   const auto is_untyped = [](const ArrowSchema* field) { return std::string_view(field->format) == "n"; };
   const std::span fields(schema_->children, static_cast<std::size_t>(schema_->n_children));
-  if (!fields.empty() && std::ranges::all_of(fields, is_untyped) && !has_rows()) return {};
+  if (std::ranges::any_of(fields, is_untyped) && !has_rows()) return {};
   const std::vector<ColumnDescription> columns = describe_arrow_columns(*schema_);
   select_table_columns(columns);
   if (!has_vector_column() && !get_options().is_ingested) total_detector_.emplace(get_dimension());
