@@ -72,3 +72,53 @@ def test_restored_purge_spares_the_later_rows_of_a_new_disk(site):
     site.accept_disk(A)
     site.fleet.set_node_state(A, "up")
     assert site.count_job_rows() == 100
+
+
+def test_purge_of_another_partition_spares_the_later_rows_of_a_new_disk(site):
+    site.ingest_rows([A, B], 7, partition="other")
+    site.ingest_rows([A], 100, partition="1")
+    site.drop_partition(A, "1", purge=True)
+    site.back_up_job_store()
+    site.fleet.replace_disk(A)
+    site.accept_disk(A)
+    site.ingest_rows([A], 100, partition="1", key="again")
+    site.drop_partition(B, "other", purge=True)
+    site.restore_job_store()
+    site.fleet.set_node_state(A, "cut")
+    site.accept_disk(B)
+    site.fleet.client.confirm_restore()
+    # The daemon does the same once it is reachable.
+    with pytest.raises(CommandError, match="lacks recorded version"):
+        site.fleet.run_command("site-collect", site=A)
+    site.accept_disk(A)
+    assert list_row_counts(site) == {"1": 100}
+
+
+def test_purge_of_a_converted_append_reaches_an_older_disk(site):
+    site.ingest_rows([A, B], 100)
+    older_disk = site.copy_disk(B, "older")
+    site.ingest_rows([A, B], 100, partition="1", replace=True)
+    site.fleet.replace_disk(B, older_disk)
+    assert site.has_stored_rows(B, 100)
+    site.drop_partition(A, "1", purge=True)
+    wait_until(lambda: not site.has_stored_rows(B, 100))
+
+
+keeps_unlisted_rows = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only listed contents are erased")
+
+
+@pytest.mark.parametrize("is_accepted", [True, pytest.param(False, marks=keeps_unlisted_rows)])
+def test_purge_reaches_an_interrupted_ingest_on_an_older_disk(site, is_accepted):
+    site.ingest_rows([A, B], 100, partition="1")
+    initial_disk = site.copy_disk(B, "initial")
+    site.interrupt_ingest(B, 20, partition="2")
+    older_disk = site.copy_disk(B, "older")
+    site.fleet.replace_disk(B, initial_disk)
+    site.ingest_rows([A, B], 3, partition="3")
+    site.fleet.replace_disk(B, older_disk)
+    site.fleet.client.retire_site(A, purge=True)
+    with pytest.raises(CommandError, match="recorded version"):
+        site.fleet.run_command("site-collect", site=B)
+    if is_accepted:
+        site.accept_disk(B)
+    assert not site.has_stored_rows(B, 20)

@@ -1,6 +1,8 @@
 #include "storage/partitions/garbage_collection.h"
 
 #include <algorithm>
+#include <limits>
+#include <map>
 #include <set>
 #include <utility>
 #include <vector>
@@ -202,15 +204,20 @@ void purge_outdated_disk(const StoreContext& context, VersionRegistry& registry,
   std::vector<LabelFile> label_files = labels.list_label_files();
   const proto::SiteRetention retention = registry.get_retention();
   if (retention.is_restore_unconfirmed()) return;
-  std::uint64_t purge_order = 0;
+  // By name. The empty name stands for all.
+  std::map<std::string_view, std::uint64_t> purge_orders;
   for (const proto::Removal& purge : retention.purges()) {
-    if (purge.order() < std::numeric_limits<std::uint64_t>::max()) purge_order = std::max(purge_order, purge.order());
+    if (purge.order() < std::numeric_limits<std::uint64_t>::max()) purge_orders[purge.partition()] = purge.order();
   }
+  const auto holder = retention.recorded_orders().find(registry.get_holder());
+  const std::uint64_t recorded_order = holder == retention.recorded_orders().end() ? 0 : holder->second;
   std::set<PartitionKey> purged = collect_partition_keys(retention.purged());
   for (const proto::Partition& partition : retention.current()) purged.erase(make_partition_key(partition));
   // The disk may instead be newer than a restored catalog, and have contents that were ingested again.
   for (const proto::PartitionEntry& entry : manifest.partitions()) {
-    if (get_partition_order(manifest, entry) >= purge_order) purged.erase(make_partition_key(entry));
+    const std::uint64_t order = get_partition_order(manifest, entry);
+    if (order > recorded_order && order >= std::max(purge_orders[entry.name()], purge_orders[""]))
+      purged.erase(make_partition_key(entry));
   }
   if (purged.empty()) return;
   const auto is_purged = [&](const PartitionKey& key) { return purged.contains(key); };
