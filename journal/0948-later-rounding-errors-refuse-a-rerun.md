@@ -12,5 +12,6 @@ submitted, and does not repeat the check that those rows have passed.
 
 **Test.** `tests/interfaces/test_rounding_offsets.py`: `test_replacement_with_equal_float32_values_changes_no_earlier_job`.
 
-Such a replacement now also has [a digest of its own](1001-holders-with-other-rounding-errors.md), so its errors no longer apply to `assign` on
-some of a job's sites: `test_replacement_with_equal_float32_values_changes_no_assign_on_one_site`.
+**Open.** Such a replacement has [no digest of its own](1001-holders-with-other-rounding-errors.md), so the newest copy's errors
+still apply to `assign` on some of a job's sites, and to the rerun of an `assign` whose sites had different offsets.
+`test_replacement_with_equal_float32_values_changes_no_assign_on_one_site` is expected to fail.

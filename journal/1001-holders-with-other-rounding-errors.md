@@ -11,19 +11,15 @@ and the centers had 20300132.
 independent test showed that this was worse: a CSV export or float64 copy of values above 2²⁴ has other errors, so the same rows counted
 twice or were refused at a replica (`tests/interfaces/test_rounded_copies.py`). Covering the checksum always has the same effect.
 
-**Fix.** Ingest records the rounding errors of the minimum and maximum of columns that reach 2²⁴. Unlike a checksum, those can be compared
-with a tolerance, and with the errors that a printed float32 value has. An input takes the digest of the site's partition that it
-matches. If it matches none and its digest is taken, the digest also covers the errors. The values themselves are not stored, since the
-catalog outlives a purge. A holder derives the constant of an upgraded partition from its sums of errors.
+**Second attempt, undone.** Ingest recorded the rounding errors of the minimum and maximum of columns that reach 2²⁴, and compared them with a
+tolerance and with the errors of a printed float32 value. An input took the digest of the site's partition that it matched, or else, if its
+digest was taken, one that also covered the errors. That fixed this case, but a digest then depended on the site's state. An independent test
+showed that late retries deleted unrelated rows ([1380](1380-late-replacement-with-another-digest.md),
+[1383](1383-late-retry-of-rows-without-ranges.md)), a purge left rows ([1382](1382-purge-missed-an-extended-digest.md)), and copies counted
+twice ([1384](1384-replacement-kept-another-dates-errors.md), [1385](1385-copies-with-other-range-errors.md)).
 
-**Test.** `test_holder_that_missed_a_replacement_with_equal_float32_values_does_not_answer`,
-`test_late_retry_does_not_undo_a_replacement_with_equal_float32_values`, `test_each_date_counts_once_after_a_restore`, `SourceIdentityTest`.
-
-**Cost.** Manifest format 5 and job store version 5, with up to about 1 KB more per file and partition that has such columns. A float32 copy
-of the constant 20300131 that is stored beside wider types, or as text, now counts as other contents: it is equal to a true input with
-20300132, so no rule can be right for both.
-
-**Open.** Other differences [still count as equal](../docs/data-versions.md#equal-contents). 1000.10001 against 1000.10002 is what an export
-with fewer digits causes too, and comparing every value is the attempt above. A float32 input has no such difference left to compare. Two
-holders' overlapping first ingests do not see each other's errors; a digest that always covered them would separate CSV from Parquet.
-`test_appends_that_differ_only_in_small_or_inner_values_each_count_once` is expected to fail.
+**Open.** No digest is right for all inputs. Retries, purges and replicas need one that depends only on the input. A float32 copy must have its
+original's digest, and the rows of 20300131 and of 20300133 have the same float32 copy, so all three have one digest. Released stores also hold
+that digest for each of them, often without the errors.
+`test_holder_that_missed_a_replacement_with_equal_float32_values_does_not_answer` and
+`test_late_retry_does_not_undo_a_replacement_with_equal_float32_values` are expected to fail.

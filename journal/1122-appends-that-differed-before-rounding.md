@@ -7,7 +7,8 @@ repetitions.
 
 **Cause.** Duplicate detection compared only float32 rows.
 
-**Fix.** It also compares the [rounding errors of large columns' extremes](1001-holders-with-other-rounding-errors.md), of partitions and of
-single files. They are recorded with `--allow-precision-loss` too. That entry has the limits.
-
-**Test.** `test_appends_that_differ_only_before_rounding_each_count_once`, `test_each_source_value_counts_once_in_any_format_and_order`.
+**Open.** [Two attempts](1001-holders-with-other-rounding-errors.md) compared the rounding errors, made copies count twice, and were undone.
+Changing only the decision whether a keyless append is a repetition, and no digest, cannot be right either. With integer features, an export
+of the 20300111 file through float32 has exactly the values of the true 20300112 file. The first must add nothing and the second its rows, and
+only `--key` tells them apart. Separating only inputs that both have errors would still drop the second of the three dates, and was not built.
+`test_appends_that_differ_only_before_rounding_each_count_once` is expected to fail.

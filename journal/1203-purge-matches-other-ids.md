@@ -1,14 +1,15 @@
-# A purge erased a replaced append with equal features and other IDs
+# Open: a purge erases a replaced append with equal features and other IDs
 
 **Found by** an independent test of recent fixes. The purge of a partition erased a replaced append that a job pinned, although their files had
 disjoint IDs.
 
-**Cause.** A regression of the match of files across reader options: `list_content_keys` matched `feature_checksum` even if both files had IDs that
-differed.
+**Cause.** A regression of the match of files across reader options: `list_content_keys` matches `feature_checksum` even if both files have IDs that
+differ. That match stays, since without it a purge leaves rows that it must erase.
 
-**Fix.** Two files with IDs match by a checksum of their features and IDs, whatever their weights. Features alone match only if one file has no IDs,
-or predates that checksum. One file that was read with two ID columns matches [by its bytes](1141-purge-of-a-file-read-with-other-options.md).
+**Attempt, undone.** Two files with IDs matched only by a checksum of their features and IDs, or by their bytes. A purge then
+[left the rows of a converted file](1381-purge-missed-converted-ids.md), which is worse than a refused rerun, and more common.
 
-**Test.** `test_purge_spares_an_append_with_equal_features_and_other_ids`, `test_purge_covers_an_append_of_a_rewritten_file`.
+No fix is left. Comparing IDs as numbers would cover `000123` and `123.0`, but a copy whose IDs were hashed or renumbered is the same input as a
+file of other shoppers with equal features. A purge must erase the first, and so erases both.
 
-**Cost.** Manifest format 5 keeps the checksums of collected partitions by file, in up to 48 bytes each.
+**Test.** `test_purge_spares_an_append_with_equal_features_and_other_ids`, expected to fail.

@@ -10,7 +10,6 @@
 
 #include "base/error.h"
 #include "base/matrix.h"
-#include "formats/column_ranges.h"
 #include "formats/column_rounding.h"
 
 namespace coreset {
@@ -99,8 +98,6 @@ class RowReader {
   // One entry per coordinate, over the rows read so far. Empty if every source type is exact in float32, and under
   // ReaderOptions::allow_precision_loss.
   [[nodiscard]] virtual std::vector<ColumnRounding> get_column_rounding() const { return {}; }
-  // Over the rows read so far, except after select_rows. Empty if every source type is exact in float32.
-  [[nodiscard]] virtual ColumnRanges get_column_ranges() const { return {}; }
 
   // The row count of each row group, including invalid rows. Unset if the format does not support select_rows. Reaching
   // a Parquet row decodes the earlier rows of its group. A .npy file is one group, and any row is reached at once.

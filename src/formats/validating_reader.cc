@@ -66,10 +66,7 @@ void ValidatingReader::measure_rows(const RowBatch& batch) {
                                  rounding_errors_.empty() ? 0 : dimension_};
   for (std::size_t row = 0; row < is_rejected_.size(); ++row) {
     if (is_rejected_[row]) continue;
-    if (!end_row_index_) {
-      inspect_row(batch.rows.get_row(row), errors.get_row(row));
-      if (!rounding_errors_.empty()) column_ranges_.add_row(batch.rows.get_row(row), errors.get_row(row));
-    }
+    if (!end_row_index_) inspect_row(batch.rows.get_row(row), errors.get_row(row));
     if (!measures_rounding) continue;
     rounding_meter_->add_row(batch.rows.get_row(row), errors.get_row(row), has_weights() ? batch.weights[row] : 1);
   }

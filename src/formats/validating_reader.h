@@ -29,7 +29,6 @@ class ValidatingReader : public RowReader {
   [[nodiscard]] std::string describe_skipped_row() const final { return skipped_row_description_; }
   [[nodiscard]] bool has_weights() const final { return !options_.weight_column.empty(); }
   [[nodiscard]] std::vector<ColumnRounding> get_column_rounding() const final;
-  [[nodiscard]] ColumnRanges get_column_ranges() const final { return column_ranges_; }
   [[nodiscard]] std::span<const double> get_batch_rounding_errors() const final { return rounding_errors_; }
   bool read_batch(RowBatch& batch) final;
   void select_rows(std::uint64_t first_row_index, std::uint64_t row_count) final;
@@ -125,7 +124,6 @@ class ValidatingReader : public RowReader {
   std::uint64_t skipped_row_count_ = 0;
   std::string skipped_row_description_;
   std::optional<RoundingMeter> rounding_meter_;
-  ColumnRanges column_ranges_;
 
   // The state of the current batch.
   Buffer<double> rounding_errors_;  // Indexed like the values; empty if float32 holds every source type exactly.

@@ -22,6 +22,7 @@ proto::Partition summarize_files(proto::Partition partition) {
     file.clear_row_count();
     file.clear_feature_checksum();
     file.clear_source_checksum();
+    file.clear_byte_checksum();
   }
   return partition;
 }
@@ -181,27 +182,15 @@ void restore_followed_purges(proto::CatalogSite& site, const proto::SiteRecord& 
   }
 }
 
-// Partitions with a common value share rows, unless both keys omit IDs: equal features with other IDs are other rows.
-struct ContentKey {
-  std::string value;
-  bool omits_ids = false;
-
-  auto operator<=>(const ContentKey&) const = default;
-};
-
-// Returns the digest of `partition` and the checksums of its files.
-std::vector<ContentKey> list_content_keys(const proto::Partition& partition) {
+// Returns the digest of `partition` and the checksums of its files. Partitions with a common element share rows.
+std::vector<std::string> list_content_keys(const proto::Partition& partition) {
   if (partition.row_count() == 0) return {};
-  std::vector<ContentKey> keys = {{.value = partition.digest()}};
-  const auto add_key = [&](std::uint64_t checksum, bool omits_ids) {
-    if (checksum != 0) keys.push_back({std::to_string(checksum), omits_ids});
-  };
+  std::vector<std::string> keys = {partition.digest()};
   for (const proto::PartitionFile& file : partition.files()) {
-    for (const std::uint64_t checksum : {file.id_file_checksum(), file.row_file_checksum(), file.feature_id_checksum(),
+    for (const std::uint64_t checksum : {file.id_file_checksum(), file.row_file_checksum(), file.feature_checksum(),
                                          file.source_checksum(), file.byte_checksum()}) {
-      add_key(checksum, false);
+      if (checksum != 0) keys.push_back(std::to_string(checksum));
     }
-    add_key(file.feature_checksum(), file.feature_id_checksum() != 0);
   }
   return keys;
 }
@@ -213,18 +202,18 @@ std::set<std::pair<std::string, std::string>> list_spared_contents(const proto::
                                                                    const std::vector<PartitionLifetime>& history,
                                                                    std::map<std::string, std::uint64_t> purge_orders) {
   // Job store version 2 stored no checksums of files without IDs, but the holder has them.
-  std::map<std::string_view, std::vector<ContentKey>> reported_keys;
+  std::map<std::string_view, std::vector<std::string>> reported_keys;
   for (const auto* partitions : {&record.purged(), &record.append_contents()}) {
     for (const auto& partition : *partitions) reported_keys[partition.digest()] = list_content_keys(partition);
   }
   const auto list_known_keys = [&](const proto::Partition& partition) {
-    std::vector<ContentKey> keys = list_content_keys(partition);
+    std::vector<std::string> keys = list_content_keys(partition);
     keys.append_range(reported_keys[partition.digest()]);
     return keys;
   };
-  std::map<ContentKey, std::uint64_t> content_purge_orders;
+  std::map<std::string, std::uint64_t> content_purge_orders;
   const auto add_purged_contents = [&](const proto::Partition& partition) {
-    for (const ContentKey& key : list_known_keys(partition)) {
+    for (const std::string& key : list_known_keys(partition)) {
       content_purge_orders[key] = std::max(content_purge_orders[key], purge_orders[partition.name()]);
     }
   };
@@ -251,10 +240,7 @@ std::set<std::pair<std::string, std::string>> list_spared_contents(const proto::
     const proto::Partition& partition = lifetime.partition;
     std::uint64_t order = std::max(purge_orders[partition.name()], purge_orders[""]);
     if (partition.name().starts_with(kUnnamedPrefix)) {
-      for (const auto& [value, omits_ids] : list_known_keys(partition)) {
-        order = std::max(order, content_purge_orders[{value, false}]);
-        if (!omits_ids) order = std::max(order, content_purge_orders[{value, true}]);
-      }
+      for (const std::string& key : list_known_keys(partition)) order = std::max(order, content_purge_orders[key]);
     }
     if (partition.order() >= order) contents.emplace(partition.name(), partition.digest());
   }

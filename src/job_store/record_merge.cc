@@ -200,7 +200,6 @@ void add_superseded(proto::CatalogSite& site, const proto::Partition& partition)
   }
   proto::Partition superseded = extract_identity(partition);
   superseded.set_key_checksum(partition.key_checksum());
-  *superseded.mutable_range_errors() = partition.range_errors();
   insert_sorted(*site.mutable_superseded(), std::move(superseded));
 }
 

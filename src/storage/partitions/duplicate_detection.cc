@@ -7,7 +7,6 @@
 
 #include "base/error.h"
 #include "storage/partitions/decoded_file.h"
-#include "storage/partitions/source_identity.h"
 #include "storage/partitions/staged_partition.h"
 
 namespace coreset {
@@ -17,11 +16,6 @@ struct StoredExtent {
   const proto::PartitionEntry* partition = nullptr;
   const proto::Extent* extent = nullptr;
 };
-
-// Both must have the same content_checksum.
-bool is_same_source(const StoredExtent& stored, const StoredExtent& input) {
-  return !has_other_source_values(*stored.partition, stored.extent->range_errors(), input.extent->range_errors());
-}
 
 std::vector<StoredExtent> list_extents(const PartitionList& partitions) {
   std::vector<StoredExtent> extents;
@@ -38,7 +32,7 @@ std::vector<StoredExtent> match_appended_content(const PartitionList& current, c
                                                  std::string_view dataset) {
   const auto equal_partition = std::ranges::find(current, staged.digest(), &proto::PartitionEntry::digest);
   if (equal_partition != current.end()) return list_extents({*equal_partition});
-  std::multimap<std::uint64_t, StoredExtent> extents_by_checksum;
+  std::map<std::uint64_t, StoredExtent> extents_by_checksum;
   for (const StoredExtent& stored : list_extents(current)) {
     extents_by_checksum.emplace(stored.extent->content_checksum(), stored);
   }
@@ -47,10 +41,8 @@ std::vector<StoredExtent> match_appended_content(const PartitionList& current, c
   const proto::Extent* old_input = nullptr;
   const proto::Extent* new_input = nullptr;
   for (const StoredExtent& input : inputs) {
-    const auto [begin, end] = extents_by_checksum.equal_range(input.extent->content_checksum());
-    const auto match =
-        std::find_if(begin, end, [&](const auto& stored) { return is_same_source(stored.second, input); });
-    if (match == end) {
+    const auto match = extents_by_checksum.find(input.extent->content_checksum());
+    if (match == extents_by_checksum.end()) {
       new_input = input.extent;
     } else {
       old_input = input.extent;
@@ -286,7 +278,7 @@ void check_files_are_new(const PartitionList& held, const PartitionList& added, 
     for (const std::string_view path : {std::string_view(), std::string_view(get_source_file(*input.extent).path())}) {
       const auto [begin, end] = extents.equal_range({input.extent->content_checksum(), path});
       for (const auto& [key, stored] : std::ranges::subrange(begin, end)) {
-        if (stored.partition->name() == input.partition->name() || !is_same_source(stored, input)) continue;
+        if (stored.partition->name() == input.partition->name()) continue;
         throw Error(
             ErrorCode::kConflict,
             "cannot ingest partition={} into dataset={:?}: the rows of {} are already in partition={}, from {}; "

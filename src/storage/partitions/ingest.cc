@@ -14,7 +14,6 @@
 #include "base/partition_digest.h"
 #include "storage/partitions/duplicate_detection.h"
 #include "storage/partitions/snapshot.h"
-#include "storage/partitions/source_identity.h"
 #include "storage/partitions/staged_partition.h"
 
 namespace coreset {
@@ -233,8 +232,7 @@ class Ingest {
       return partition->name().starts_with(kUnnamedPrefix) &&
              partition->key_checksum() == compute_key_checksum(options_.key);
     });
-    const auto original = std::ranges::find_if(
-        candidates, [&](const proto::Partition* partition) { return has_same_contents(*partition, entry); });
+    const auto original = std::ranges::find(candidates, entry.digest(), &proto::Partition::digest);
     if (original == candidates.end()) check_holds_all_partitions();
     const std::string name =
         original != candidates.end() ? (*original)->name() : find_next_unnamed_name(writer_.get_catalog(), held_);
@@ -293,10 +291,8 @@ class Ingest {
                                     : stage_partition(context_, options_, *task.input, task.file_id, schema_,
                                                       count_rows, segment_buffers[worker_index]);
     });
-    for (PartitionTask& task : tasks_) {
+    for (const PartitionTask& task : tasks_) {
       merge_schema(task.staged.schema, "partition=" + task.input->name, options_.dataset, schema_);
-      if (task.is_skipped) continue;
-      assign_partition_digest(writer_.get_manifest(), writer_.get_catalog(), options_.key, task.staged.entry);
     }
     has_names_for_all_rows_ = !keeps_rows && std::ranges::all_of(tasks_, [](const PartitionTask& task) {
       return task.staged.entry.row_count() == 0 || has_column_names(task.staged.schema);
@@ -390,7 +386,7 @@ class Ingest {
     entry = std::move(updated);
     google::protobuf::util::MessageDifferencer differencer;
     // Manifests of earlier formats lack these.
-    for (const char* name : {"feature_checksum", "feature_id_checksum", "byte_checksum", "range_errors"})
+    for (const char* name : {"feature_checksum", "byte_checksum"})
       differencer.IgnoreField(proto::Extent::descriptor()->FindFieldByName(name));
     // The status of a copied file only serves to skip it later.
     if (!options_.skips_unchanged_files)

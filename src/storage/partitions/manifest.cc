@@ -19,26 +19,11 @@ std::uint64_t compute_source_checksum(const proto::SourceFile& file) {
       fmt::format("{} {} {} {}", file.size_bytes(), file.inode(), file.change_time_ns(), file.path()));
 }
 
-proto::PartitionFile describe_checksums(const proto::PartitionLayout& layout, const proto::Extent& extent) {
-  proto::PartitionFile file;
-  file.set_feature_checksum(extent.feature_checksum());
-  file.set_feature_id_checksum(extent.feature_id_checksum());
-  file.set_byte_checksum(extent.byte_checksum());
-  file.set_source_checksum(compute_source_checksum(get_source_file(extent)));
-  if (layout.id_type() != 0) {
-    file.set_id_file_checksum(extent.content_checksum());
-  } else {
-    file.set_row_file_checksum(extent.content_checksum());
-  }
-  return file;
-}
-
 proto::Partition describe_partition(const proto::Manifest& manifest, const proto::PartitionEntry& entry) {
   proto::Partition partition;
   partition.set_name(entry.name());
   partition.set_digest(entry.digest());
   partition.set_row_count(entry.row_count());
-  *partition.mutable_range_errors() = entry.range_errors();
   partition.set_max_magnitude(entry.max_magnitude());
   partition.set_total_weight(entry.total_weight());
   partition.set_order(get_partition_order(manifest, entry));
@@ -46,19 +31,30 @@ proto::Partition describe_partition(const proto::Manifest& manifest, const proto
       compute_key_checksum(manifest.versions(static_cast<int>(entry.added_version() - 1)).key()));
   for (const proto::Extent& extent : entry.layout().extents()) {
     proto::PartitionFile& file = *partition.add_files();
-    if (extent.row_count() > 0) file = describe_checksums(entry.layout(), extent);
     file.set_name(extent.name());
     file.set_row_count(extent.row_count());
+    if (extent.row_count() == 0) continue;
+    file.set_feature_checksum(extent.feature_checksum());
+    file.set_byte_checksum(extent.byte_checksum());
+    file.set_source_checksum(compute_source_checksum(get_source_file(extent)));
+    if (entry.layout().id_type() != 0) {
+      file.set_id_file_checksum(extent.content_checksum());
+    } else {
+      file.set_row_file_checksum(extent.content_checksum());
+    }
   }
   return partition;
 }
 
-google::protobuf::RepeatedPtrField<proto::PartitionFile> list_file_checksums(const proto::PartitionEntry& entry) {
-  auto files = entry.collected_files();
+std::set<std::uint64_t> list_file_checksums(const proto::PartitionEntry& entry) {
+  std::set<std::uint64_t> checksums(std::from_range, entry.collected_file_checksums());
   for (const proto::Extent& extent : entry.layout().extents()) {
-    if (extent.row_count() > 0) *files.Add() = describe_checksums(entry.layout(), extent);
+    if (extent.row_count() == 0) continue;
+    checksums.insert({extent.content_checksum(), extent.feature_checksum(), extent.byte_checksum(),
+                      compute_source_checksum(get_source_file(extent))});
   }
-  return files;
+  checksums.erase(0);
+  return checksums;
 }
 
 // Returns the fields by which a purge matches `entry`, even if it is garbage collected.
@@ -67,8 +63,7 @@ proto::Partition describe_contents(const proto::PartitionEntry& entry) {
   partition.set_name(entry.name());
   partition.set_digest(entry.digest());
   partition.set_row_count(entry.row_count());
-  *partition.mutable_files() = list_file_checksums(entry);
-  for (const std::uint64_t checksum : entry.collected_file_checksums())
+  for (const std::uint64_t checksum : list_file_checksums(entry))
     partition.add_files()->set_row_file_checksum(checksum);
   return partition;
 }
@@ -174,7 +169,8 @@ std::set<PartitionKey> list_purged_partitions(const proto::Manifest& manifest) {
 }
 
 void discard_layout(proto::PartitionEntry& entry) {
-  *entry.mutable_collected_files() = list_file_checksums(entry);
+  const std::set<std::uint64_t> checksums = list_file_checksums(entry);
+  entry.mutable_collected_file_checksums()->Assign(checksums.begin(), checksums.end());
   entry.clear_layout();
 }
 

@@ -47,17 +47,12 @@ inline std::uint64_t sum_row_terms(MatrixView rows, std::uint64_t first_index) {
   return sum;
 }
 
-inline std::uint64_t sum_id_terms(const RowBatch& batch, std::uint64_t first_index) {
+// Covers the IDs and the weights.
+inline std::uint64_t sum_attribute_terms(const RowBatch& batch, std::uint64_t first_index) {
   std::uint64_t sum = 0;
   for (std::uint64_t index = first_index; const std::string& id : batch.ids) {
     sum += compute_checksum_term(compute_checksum(id), index++);
   }
-  return sum;
-}
-
-// Covers the IDs and the weights.
-inline std::uint64_t sum_attribute_terms(const RowBatch& batch, std::uint64_t first_index) {
-  std::uint64_t sum = sum_id_terms(batch, first_index);
   for (std::uint64_t index = first_index; const double weight : batch.weights) {
     sum += compute_checksum_term(mix_bits(std::bit_cast<std::uint64_t>(weight)), index++);
   }

@@ -17,7 +17,6 @@
 #include "storage/partitions/manifest_file.h"
 #include "storage/partitions/row_checksum.h"
 #include "storage/partitions/row_table.h"
-#include "storage/partitions/source_identity.h"
 #include "storage/partitions/value_file.h"
 
 namespace coreset {
@@ -101,7 +100,6 @@ class PartitionWriter {
       stored.set_has_merged_values(column.has_merged_values || (has_unequal_errors && merged_value_finder_ &&
                                                                 merged_value_finder_->has_merged_values(index)));
     }
-    if (range_row_count_ == entry_.row_count()) *entry_.mutable_range_errors() = compute_range_errors(column_ranges_);
     *layout_.mutable_reader_options() = encode_reader_options(options_.reader, options_.should_register);
     entry_.set_digest(compute_partition_digest(layout_));
   }
@@ -151,7 +149,6 @@ class PartitionWriter {
     if (extent.row_count() == 0) extent.clear_storage();
     if (extent.has_registered()) extent.clear_source();
     add_reader_totals(input.name, *reader);
-    add_column_ranges(reader->get_column_ranges(), extent);
   }
 
   [[nodiscard]] std::uint64_t compute_byte_checksum(File& file) const {
@@ -166,13 +163,6 @@ class PartitionWriter {
       checksums[index] = compute_checksum(block);
     });
     return compute_checksum(checksums);
-  }
-
-  void add_column_ranges(const ColumnRanges& ranges, proto::Extent& extent) {
-    if (ranges.minimums.empty()) return;
-    *extent.mutable_range_errors() = compute_range_errors(ranges);
-    column_ranges_.add_ranges(ranges);
-    range_row_count_ += extent.row_count();
   }
 
   void add_reader_totals(std::string_view name, const RowReader& reader) {
@@ -211,12 +201,10 @@ class PartitionWriter {
 
   void add_batches(RowReader& reader, proto::Extent& extent) {
     std::uint64_t attribute_term_sum = 0;
-    std::uint64_t id_term_sum = 0;
     for (RowBatch batch; reader.read_batch(batch);) {
       if (extent.row_count() == 0)
         begin_extent(extent, make_schema(extent.name(), batch.rows.get_dimension(), &reader));
       attribute_term_sum += sum_attribute_terms(batch, extent.row_count());
-      id_term_sum += sum_id_terms(batch, extent.row_count());
       layout_.set_attribute_checksum(layout_.attribute_checksum() + sum_attribute_terms(batch, entry_.row_count()));
       store_attributes(batch, extent);
       find_merged_values(batch.rows, reader.get_batch_rounding_errors(), extent.row_count() == 0);
@@ -226,7 +214,6 @@ class PartitionWriter {
     }
     extent.set_content_checksum(compute_content_checksum(row_term_sum_, attribute_term_sum));
     if (attribute_term_sum != 0) extent.set_feature_checksum(compute_content_checksum(row_term_sum_, 0));
-    if (id_term_sum != 0) extent.set_feature_id_checksum(compute_content_checksum(row_term_sum_, id_term_sum));
   }
 
   // A reader compares values only within its file. An exact value may be a float32 copy of another file's.
@@ -320,8 +307,6 @@ class PartitionWriter {
   std::uint64_t row_term_sum_ = 0;  // Of the extent in progress.
   std::vector<ColumnRounding> column_rounding_;
   std::optional<MergedValueFinder> merged_value_finder_;
-  ColumnRanges column_ranges_;
-  std::uint64_t range_row_count_ = 0;  // The rows that column_ranges_ covers.
   std::unique_ptr<File> index_file_;
   std::unique_ptr<IndexFileWriter> index_writer_;
   std::unique_ptr<File> row_file_;
