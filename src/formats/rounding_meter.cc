@@ -1,7 +1,10 @@
 #include "formats/rounding_meter.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
+#include <charconv>
+#include <string_view>
 
 namespace coreset {
 namespace {
@@ -9,17 +12,51 @@ namespace {
 // Merged values are sought among this many at the start of a file, which bounds time and memory.
 constexpr std::size_t kMaxComparedValueCount = std::size_t{1} << 16;
 
+// Whether `value` is `rounded`, printed with some number of significant digits.
+bool is_printed_float32(double value, float rounded) {
+  std::array<char, 32> text{};
+  const auto print_number = [&](double number, auto... precision) {
+    const char* end = std::to_chars(text.begin(), text.end(), number, std::chars_format::scientific, precision...).ptr;
+    return std::string_view(text.data(), end);
+  };
+  // The mantissa is one digit, or has a point after its first digit.
+  const int precision = std::max(0, static_cast<int>(print_number(std::abs(value)).find('e')) - 2);
+  const std::string_view printed = print_number(rounded, precision);
+  double parsed = 0;
+  std::from_chars(printed.begin(), printed.end(), parsed);
+  return parsed == value;
+}
+
 }  // namespace
 
+void MergedValueFinder::start_file() {
+  compared_value_count_ = 0;
+  deferred_values_.assign(has_merged_values_.size(), std::vector<RoundedValue>());
+}
+
 void MergedValueFinder::add_row(std::span<const float> row, std::span<const double> errors) {
-  if (std::max(compared_value_count_, first_errors_.size()) >= kMaxComparedValueCount) return;
+  if (std::max({compared_value_count_, first_errors_.size(), printed_values_.size()}) >= kMaxComparedValueCount) return;
   compared_value_count_ += row.size();
   for (std::size_t column = 0; column < row.size(); ++column) {
     if (errors[column] == 0 && !compares_exact_values_) continue;
-    const std::uint64_t key = column << 32U | std::bit_cast<std::uint32_t>(row[column]);
-    const double difference = first_errors_.try_emplace(key, errors[column]).first->second - errors[column];
-    if (!is_float64_noise(difference, row[column])) has_merged_values_[column] = true;
+    if (auto& deferred = deferred_values_[column]) {
+      const double value = row[column] + errors[column];
+      if (printed_values_.contains(value) || is_printed_float32(value, row[column])) {
+        printed_values_.insert(value);
+        deferred->emplace_back(row[column], errors[column]);
+        continue;
+      }
+      for (const RoundedValue& earlier : *deferred) compare_value(column, earlier);
+      deferred.reset();
+    }
+    compare_value(column, {row[column], errors[column]});
   }
+}
+
+void MergedValueFinder::compare_value(std::size_t column, RoundedValue value) {
+  const std::uint64_t key = column << 32U | std::bit_cast<std::uint32_t>(value.rounded);
+  const double difference = first_errors_.try_emplace(key, value.error).first->second - value.error;
+  if (!is_float64_noise(difference, value.rounded)) has_merged_values_[column] = true;
 }
 
 RoundingMeter::RoundingMeter(std::size_t dimension)

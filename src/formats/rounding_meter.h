@@ -1,9 +1,11 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <cmath>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 
 #include <vector>
@@ -23,20 +25,33 @@ inline bool is_float64_noise(double difference, double value) {
 class MergedValueFinder {
  public:
   MergedValueFinder(std::size_t dimension, bool compares_exact_values)
-      : compares_exact_values_(compares_exact_values), has_merged_values_(dimension) {}
+      : compares_exact_values_(compares_exact_values), has_merged_values_(dimension), deferred_values_(dimension) {}
 
-  void start_file() { compared_value_count_ = 0; }
+  // Starts one of several files. Its column is not compared if all values there may be printed float32 values, and so
+  // copies of another file's.
+  void start_file();
   // `errors[i]` is the source value minus `row[i]`.
   void add_row(std::span<const float> row, std::span<const double> errors);
 
   [[nodiscard]] bool has_merged_values(std::size_t column) const { return has_merged_values_[column]; }
 
  private:
+  struct RoundedValue {
+    float rounded;
+    double error;
+  };
+
+  void compare_value(std::size_t column, RoundedValue value);
+
   bool compares_exact_values_;
   std::vector<bool> has_merged_values_;
   std::size_t compared_value_count_ = 0;
   // The first error of each pair of column index and rounded value.
   boost::unordered_flat_map<std::uint64_t, double> first_errors_;
+  // Per column, the current file's values while all of them may be printed float32 values.
+  std::vector<std::optional<std::vector<RoundedValue>>> deferred_values_;
+  // Caches the source values that are printed float32 values.
+  boost::unordered_flat_set<double> printed_values_;
 };
 
 // Accumulates the ColumnRounding of one file. Not thread-safe.
