@@ -10,5 +10,6 @@ most rows.
 
 **Fix.** It always uses the mean, and only for a shift above the column's standard deviation. The median is within one deviation of the mean,
 so it has then moved too. Without rows, the moments are those of the new centers and their sizes.
+[1420](1420-changed-constant-with-outliers.md) and [1421](1421-constant-with-a-second-value.md) have since replaced this rule.
 
 **Test.** `tests/interfaces/test_later_rows.py`: `test_warm_start_keeps_its_centers_if_a_constant_column_gains_outliers`.

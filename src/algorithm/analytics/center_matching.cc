@@ -68,9 +68,8 @@ double compute_changed_share(std::span<const double> weights, const Assignment& 
   return changed_weight > 0 ? changed_weight / std::accumulate(weights.begin(), weights.end(), 0.0) : 0;
 }
 
-}  // namespace
-
-CenterMatching match_centers(Float64MatrixView previous, Float64MatrixView centers) {
+// Returns a function that finds each query's nearest target, for rows of `previous` and `centers`.
+auto make_label_finder(Float64MatrixView previous, Float64MatrixView centers) {
   float max_magnitude = 0;
   for (const Float64MatrixView rows : {previous, centers}) {
     for (const double value : rows.get_values())
@@ -78,9 +77,60 @@ CenterMatching match_centers(Float64MatrixView previous, Float64MatrixView cente
   }
   const double value_scale = compute_value_scale(max_magnitude);
   const bool needs_float64 = !is_float32(centers);
-  const auto find_labels = [&](Float64MatrixView queries, Float64MatrixView targets) {
+  return [=](Float64MatrixView queries, Float64MatrixView targets) {
     return needs_float64 ? find_float64_labels(queries, targets) : find_float32_labels(queries, targets, value_scale);
   };
+}
+
+Float64Matrix clear_columns(Float64Matrix rows, std::span<const std::size_t> columns) {
+  for (std::size_t row = 0; row < rows.get_row_count(); ++row) {
+    for (const std::size_t column : columns) rows.get_row(row)[column] = 0;
+  }
+  return rows;
+}
+
+}  // namespace
+
+Float64Matrix align_to_successors(Float64Matrix previous, std::span<const double> previous_sizes,
+                                  Float64MatrixView centers, std::span<const double> sizes,
+                                  std::span<const std::size_t> constant_columns) {
+  if (constant_columns.empty()) return previous;
+  const Float64Matrix projected_previous = clear_columns(previous, constant_columns);
+  const Float64Matrix projected_centers = clear_columns(Float64Matrix(centers), constant_columns);
+  const auto find_labels = make_label_finder(projected_previous, projected_centers);
+  std::vector<std::uint32_t> successors = find_labels(projected_previous, projected_centers);
+  const std::vector<std::uint32_t> nearest_ids = find_labels(projected_centers, projected_previous);
+  std::vector<double> expected_sizes(successors.size());
+  for (const auto [id, size] : std::views::zip(nearest_ids, sizes))
+    expected_sizes[id] = std::max(expected_sizes[id], size);
+  for (auto [expected_size, previous_size] : std::views::zip(expected_sizes, previous_sizes))
+    expected_size = std::min(expected_size, previous_size);
+  std::vector<double> min_distances(successors.size(), std::numeric_limits<double>::infinity());
+  for (std::uint32_t center = 0; center < centers.row_count; ++center) {
+    const std::uint32_t id = nearest_ids[center];
+    // A few late rows with the previous constant must not take the ID from the rest of their segment.
+    if (2 * sizes[center] < expected_sizes[id]) continue;
+    double squared_shift = 0;
+    for (const std::size_t column : constant_columns) {
+      const double difference = centers.get_row(center)[column] - previous.get_row(id)[column];
+      squared_shift += difference * difference;
+    }
+    // A sum of squares would multiply the noise in the constant columns by the shift.
+    const double distance = std::sqrt(squared_shift) + std::sqrt(compute_float64_cost(projected_centers.get_row(center),
+                                                                                      projected_previous.get_row(id)));
+    if (distance >= min_distances[id]) continue;
+    min_distances[id] = distance;
+    successors[id] = center;
+  }
+  for (std::size_t id = 0; id < successors.size(); ++id) {
+    for (const std::size_t column : constant_columns)
+      previous.get_row(id)[column] = centers.get_row(successors[id])[column];
+  }
+  return previous;
+}
+
+CenterMatching match_centers(Float64MatrixView previous, Float64MatrixView centers) {
+  const auto find_labels = make_label_finder(previous, centers);
   const std::size_t unmatched = centers.row_count;
   CenterMatching matching{.order = std::vector<std::size_t>(centers.row_count, unmatched)};
   std::vector<bool> is_taken(centers.row_count);

@@ -19,6 +19,14 @@ struct CenterMatching {
 // Values may have any magnitude in float32's range. Distances are float64 if `centers` lie between float32 values.
 [[nodiscard]] CenterMatching match_centers(Float64MatrixView previous, Float64MatrixView centers);
 
+// Returns `previous`, whose rows agree in `constant_columns`, with each row's values there taken from its successor.
+// That is the closest of the `centers` whose nearest previous center it is, which those columns cannot affect, and
+// which have at least half of its size or of the largest such center's. If there is none, it is the nearest of all
+// `centers` in the other columns. `previous_sizes` may be empty.
+[[nodiscard]] Float64Matrix align_to_successors(Float64Matrix previous, std::span<const double> previous_sizes,
+                                                Float64MatrixView centers, std::span<const double> sizes,
+                                                std::span<const std::size_t> constant_columns);
+
 // Returns the least positive distance between two of `centers`, or infinity if all are equal.
 [[nodiscard]] double find_min_center_distance(Float64MatrixView centers);
 

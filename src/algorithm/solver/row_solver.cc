@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "algorithm/analytics/center_matching.h"
+#include "algorithm/analytics/constant_columns.h"
 #include "algorithm/clusters/center_arithmetic.h"
 #include "algorithm/solver/center_moves.h"
 #include "algorithm/solver/warm_start.h"
@@ -27,13 +28,33 @@ float find_max_magnitude(MatrixView points) {
   return std::bit_cast<float>(max_bits);
 }
 
+// Returns `centers`, whose clusters have `sizes`, in the order of `initial_centers`. If `is_ordered`, they come from a
+// warm search, which keeps that order unless a constant column has changed.
+Float64Matrix order_centers(Float64Matrix centers, std::span<const double> sizes, Float64Matrix initial_centers,
+                            bool is_cosine, bool is_ordered) {
+  initial_centers.resize_rows(std::min(initial_centers.get_row_count(), centers.get_row_count()));
+  std::vector<std::size_t> constant_columns;
+  if (!is_cosine && initial_centers.get_row_count() > 0) {
+    constant_columns =
+        find_changed_constants(initial_centers, measure_column_shifts(initial_centers.get_row(0), centers, sizes));
+  }
+  if (is_ordered && constant_columns.empty()) return centers;
+  const Float64Matrix aligned = align_to_successors(std::move(initial_centers), {}, centers, sizes, constant_columns);
+  return gather_rows<double>(centers, match_centers(aligned, centers).order);
+}
+
 // The rows are all there is, so they also judge the warm start.
 Float64Matrix start_warm(WeightedView rows, Float64Matrix initial_centers, const SolverOptions& options) {
   for (std::size_t center = 0; options.is_cosine && center < initial_centers.get_row_count(); ++center)
     normalize_center(initial_centers.get_row(center));
   Float64Matrix centers;
+  std::vector<double> sizes;
   const auto solve_cold = [&]() -> Float64MatrixView {
-    if (centers.get_row_count() == 0) centers = solve_kmeans(rows, options).clusters.means;
+    if (centers.get_row_count() == 0) {
+      auto clusters = solve_kmeans(rows, options).clusters;
+      centers = std::move(clusters.means);
+      sizes = std::move(clusters.weights);
+    }
     return centers;
   };
   if (std::optional<WarmSolution> warm =
@@ -46,10 +67,11 @@ Float64Matrix start_warm(WeightedView rows, Float64Matrix initial_centers, const
     // try_warm_start() compared the cost at the clusters' means, and centers that stay in place cost more.
     if (refined.estimated_cost > (1 + kMinRestartGain) * refine_centers(solve_cold(), Mobility::kNone).estimated_cost)
       refined = refine_centers(refined.centers, Mobility::kAll);
-    return std::move(refined.centers);
+    return order_centers(std::move(refined.centers), refined.weights, std::move(initial_centers), options.is_cosine,
+                         /*is_ordered=*/true);
   }
-  initial_centers.resize_rows(std::min(initial_centers.get_row_count(), solve_cold().row_count));
-  return gather_rows<double>(centers, match_centers(initial_centers, centers).order);
+  solve_cold();
+  return order_centers(std::move(centers), sizes, std::move(initial_centers), options.is_cosine, /*is_ordered=*/false);
 }
 
 }  // namespace
@@ -66,9 +88,9 @@ Float64Matrix solve_rows(WeightedPoints rows, const RowSolverOptions& options) {
       initial_centers.row_count, initial_centers.dimension, k, rows.points.get_dimension());
   // Scaling can round distinct rows to equal ones, so they are counted before and after it.
   if (const Matrix distinct_rows = list_distinct_rows(rows.points, k + 1); distinct_rows.get_row_count() <= k) {
-    const Float64Matrix centers = convert_matrix<double>(distinct_rows.get_view());
-    const std::size_t kept_count = std::min(initial_centers.row_count, centers.get_row_count());
-    return gather_rows<double>(centers, match_centers(initial_centers.slice_rows(0, kept_count), centers).order);
+    return order_centers(convert_matrix<double>(distinct_rows.get_view()),
+                         std::vector<double>(distinct_rows.get_row_count(), 1), Float64Matrix(initial_centers),
+                         options.is_cosine, /*is_ordered=*/false);
   }
   const float max_magnitude = find_max_magnitude(rows.points);
   const double scale = compute_value_scale(max_magnitude);

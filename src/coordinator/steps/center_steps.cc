@@ -3,12 +3,12 @@
 #include <algorithm>
 #include <cmath>
 #include <memory>
-#include <numeric>
 #include <optional>
 #include <ranges>
 #include <utility>
 
 #include "algorithm/analytics/center_matching.h"
+#include "algorithm/analytics/constant_columns.h"
 #include "algorithm/analytics/rounding_offsets.h"
 #include "algorithm/clusters/center_arithmetic.h"
 #include "algorithm/sampling/rounding_check.h"
@@ -32,8 +32,6 @@ constexpr std::size_t kBatchValueCount = std::size_t{128} << 20;
 // converging the merged centers, and solving from scratch, which overfits more, gain more than they lose.
 constexpr double kMinConvergenceCostRatio = 1.04;
 constexpr double kMinColdStartCostRatio = 1.08;
-// Of a distance between centers. Noise can make them differ even in a constant column.
-constexpr double kMaxConstantRange = 0.01;
 // No changed share is reported if quantization noise alone changes the previous labels of a larger share of the rows.
 constexpr double kMaxRelabeledShare = 0.01;
 
@@ -114,35 +112,29 @@ ColumnMoments compute_center_moments(Float64MatrixView centers, const proto::Job
   return moments;
 }
 
-// A column in which all centers agree, such as a snapshot's date, decides no label. If the rows have moved far in it,
-// its square absorbs the other columns in float32. Returns `centers` with the means of `row_moments` in such columns.
+// Returns `centers` with the means of `row_moments` in the changed constant columns in which the rows agree too.
+// Otherwise the mean may be far from every row.
 Float64Matrix align_constant_columns(Float64Matrix centers, const proto::RowTransform& transform,
                                      const ColumnMoments& row_moments) {
   if (transform.should_normalize() || row_moments.weight == 0) return centers;
-  const auto view_column = [&](std::size_t column) {
-    return centers.get_mutable_view().get_values().subspan(column) | std::views::stride(centers.get_dimension());
-  };
-  std::vector<double> ranges;
-  for (std::size_t column = 0; column < centers.get_dimension(); ++column) {
-    const auto [minimum, maximum] = std::ranges::minmax(view_column(column));
-    ranges.push_back(maximum - minimum);
-  }
-  const double diameter = std::sqrt(std::inner_product(ranges.begin(), ranges.end(), ranges.begin(), 0.0));
-  // One wide column can dominate the diameter, so a smaller shift still absorbs the distance between close centers.
-  std::optional<double> min_distance;
-  for (std::size_t column = 0; column < ranges.size(); ++column) {
+  std::vector<ColumnShift> shifts(centers.get_dimension());
+  for (std::size_t column = 0; column < shifts.size(); ++column) {
     const double shift = std::abs(centers.get_row(0)[column] - row_moments.means[column]);
-    // Outliers move the mean, but by less than the standard deviation.
-    if (shift * shift * row_moments.weight <= row_moments.scatters[column]) continue;
-    const auto absorbs_distance = [&](double distance) {
-      return ranges[column] < kMaxConstantRange * distance && shift > distance;
-    };
-    if (ranges[column] >= kMaxConstantRange * shift) continue;
-    if (!min_distance) min_distance = find_min_center_distance(centers);
-    if (absorbs_distance(diameter) || absorbs_distance(*min_distance))
-      std::ranges::fill(view_column(column), row_moments.means[column]);
+    if (std::sqrt(row_moments.scatters[column] / row_moments.weight) < kMaxConstantRange * shift)
+      shifts[column] = {shift, shift};
+  }
+  for (const std::size_t column : find_changed_constants(centers, shifts)) {
+    for (std::size_t row = 0; row < centers.get_row_count(); ++row)
+      centers.get_row(row)[column] = row_moments.means[column];
   }
   return centers;
+}
+
+// Returns the factors that convert each column from the units of `transform` to those of `previous`, or none if the
+// units are equal. Centers from a file have no scales.
+std::vector<double> compute_column_factors(const proto::RowTransform& previous, const proto::RowTransform& transform) {
+  if (std::ranges::equal(previous.scales(), transform.scales())) return {};
+  return {std::from_range, std::views::zip_transform(std::divides(), transform.scales(), previous.scales())};
 }
 
 WeightedPoints read_drift_sample(ScaledCoreset& coreset) {
@@ -157,7 +149,8 @@ double get_mean_cost(const proto::JobResult& result) {
 // if the coreset cannot give the previous labels: they need the rows' lengths, which unit rows lack, or the
 // quantization noise in the previous units exceeds the previous clusters' variance or reaches from center to center.
 double estimate_changed_share(ScaledCoreset& coreset, Float64MatrixView previous, Float64MatrixView centers,
-                              const proto::JobResult& previous_result, const proto::JobResult& result) {
+                              std::span<const std::size_t> constant_columns, const proto::JobResult& previous_result,
+                              const proto::JobResult& result) {
   const proto::RowTransform& previous_transform = previous_result.transform();
   const proto::RowTransform& transform = result.transform();
   const bool has_same_scales = std::ranges::equal(previous_transform.scales(), transform.scales());
@@ -165,12 +158,11 @@ double estimate_changed_share(ScaledCoreset& coreset, Float64MatrixView previous
       !(has_same_scales && std::ranges::equal(previous_transform.means(), transform.means()))) {
     return std::numeric_limits<double>::quiet_NaN();
   }
-  // Centers from a file have no scales.
-  const std::vector<double> column_factors(
-      std::from_range, std::views::zip_transform(std::divides(), transform.scales(), previous_transform.scales()) |
-                           std::views::take(has_same_scales ? 0 : transform.scales_size()));
+  std::vector<double> column_factors = compute_column_factors(previous_transform, transform);
   if (column_factors.empty() && std::ranges::equal(previous.get_values(), centers.get_values())) return 0;
-  const double max_factor = column_factors.empty() ? 1 : std::ranges::max(column_factors);
+  column_factors.resize(centers.dimension, 1);
+  for (const std::size_t column : constant_columns) column_factors[column] = 0;
+  const double max_factor = std::ranges::max(column_factors);
   const double noise_cost = result.accuracy().distortion() * get_mean_cost(result) * max_factor * max_factor;
   // Centers from a file have no cost.
   if (previous_result.total_weight() > 0 && noise_cost > get_mean_cost(previous_result)) {
@@ -188,8 +180,14 @@ double estimate_changed_share(ScaledCoreset& coreset, Float64MatrixView previous
 Float64Matrix keep_segment_ids(Float64MatrixView centers, const SourceJob& source, ScaledCoreset& coreset,
                                proto::JobResult& result) {
   const Float64Matrix unaligned = convert_centers(source, result.transform());
+  std::vector<std::size_t> constant_columns;
+  if (!result.transform().should_normalize()) {
+    constant_columns =
+        find_changed_constants(unaligned, measure_column_shifts(unaligned.get_row(0), centers, result.cluster_sizes()),
+                               compute_column_factors(source.result.transform(), result.transform()));
+  }
   const Float64Matrix all_previous =
-      align_constant_columns(unaligned, result.transform(), compute_center_moments(centers, result));
+      align_to_successors(unaligned, source.result.cluster_sizes(), centers, result.cluster_sizes(), constant_columns);
   const Float64MatrixView previous =
       all_previous.get_view().slice_rows(0, std::min(all_previous.get_row_count(), centers.row_count));
   const CenterMatching matching = match_centers(previous, centers);
@@ -207,7 +205,8 @@ Float64Matrix keep_segment_ids(Float64MatrixView centers, const SourceJob& sourc
     if (!source.result.cluster_sizes().empty())
       drift.add_previous_cluster_sizes(source.result.cluster_sizes(static_cast<int>(id)));
   }
-  drift.set_changed_row_share(estimate_changed_share(coreset, all_previous, ordered, source.result, result));
+  drift.set_changed_row_share(
+      estimate_changed_share(coreset, all_previous, ordered, constant_columns, source.result, result));
   return ordered;
 }
 
