@@ -554,8 +554,9 @@ void Catalog::accept_version(const std::string& dataset, const proto::SiteRecord
   const std::uint64_t reserved_order = state.find_last_reserved_order(record.version().site());
   const std::uint64_t min_order =
       reserved_order > 0 ? reserved_order + 1 : compute_min_order(dataset, record.version().site(), unix_time);
+  const std::uint64_t holder_order = state.get_reserved_orders(record.version().site())[record.holder()];
   const auto accept_record = [&](const proto::CatalogSite& site, const HistoryLoader& load_history) {
-    return apply_acceptance(site, record, min_order, load_history);
+    return apply_acceptance(site, record, min_order, holder_order, load_history);
   };
   commit_record(dataset, record, accept_record, lifetimes);
 }

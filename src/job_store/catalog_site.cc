@@ -396,21 +396,23 @@ bool is_removed_before_rebuild(const proto::CatalogSite& site, const proto::Site
 // merge_record for a holder that the rebuilt `site` lacks. Its record repeats all of its commands, and the history
 // tells which of them the site has already applied or undone.
 PartitionMap merge_unknown_holder(proto::CatalogSite& site, const proto::SiteRecord& record,
-                                  const std::vector<PartitionLifetime>& history) {
+                                  std::uint64_t reserved_order, const std::vector<PartitionLifetime>& history) {
   std::uint64_t applied_order = 0;
   for (const PartitionLifetime& lifetime : history) {
     if (lifetime.added_version > site.rebuilt_version()) continue;
     applied_order = std::max(applied_order, lifetime.partition.order());
   }
   // A command whose new contents the history lacks was never applied, even if later commands were. An ingest that has
-  // kept a partition against it has stored its order on its own holder's disk.
+  // kept a partition against it has stored its order on its own holder's disk, unless a restore had lost the command's
+  // reservation.
   std::set<std::uint64_t> unapplied_orders;
   for (const proto::Partition& partition : record.partitions()) {
     const auto has_contents = [&](const PartitionLifetime& lifetime) {
       return lifetime.partition.name() == partition.name() &&
              (lifetime.partition.digest().empty() || lifetime.partition.digest() == partition.digest());
     };
-    if (std::ranges::none_of(history, has_contents)) unapplied_orders.insert(partition.order());
+    if (partition.order() <= reserved_order && std::ranges::none_of(history, has_contents))
+      unapplied_orders.insert(partition.order());
   }
   // The history has the order that first stored a partition, but not that of a removal that spared it.
   for (proto::Partition& partition : *site.mutable_partitions()) {
@@ -600,15 +602,15 @@ namespace {
 
 // apply_acceptance for a site that is not retired.
 proto::CatalogSite accept_record(const proto::CatalogSite& site, const proto::SiteRecord& record,
-                                 const HistoryLoader& load_history) {
+                                 std::uint64_t reserved_order, const HistoryLoader& load_history) {
   const bool is_unknown_holder = site.is_rebuilt() && find_holder(site, record.holder()) == nullptr;
   // A rebuilt entry may lack other holders too.
   const auto is_held_by_other = [&](const proto::Partition& partition) {
     return is_unknown_holder || has_other_holder(site, record, partition);
   };
   proto::CatalogSite result = site;
-  PartitionMap partitions =
-      is_unknown_holder ? merge_unknown_holder(result, record, load_history()) : merge_record(result, record);
+  PartitionMap partitions = is_unknown_holder ? merge_unknown_holder(result, record, reserved_order, load_history())
+                                              : merge_record(result, record);
   std::erase_if(partitions, [&](const auto& entry) {
     if (is_held_by_other(entry.second) || contains_partition(record.partitions(), entry.second)) return false;
     // The lost commands may be repeated, so they are no late retries.
@@ -672,9 +674,12 @@ proto::CatalogSite accept_record(const proto::CatalogSite& site, const proto::Si
   apply_purges(result, record, load_history);
   erase_elements(*result.mutable_revocations(), [&](const proto::Revocation& revocation) {
     const auto entry = partitions.find(revocation.partition());
-    return revocation.cause() == proto::Revocation::CAUSE_RETIREMENT ||
-           (revocation.cause() == proto::Revocation::CAUSE_ACCEPTANCE && entry != partitions.end() &&
-            entry->second.digest() == revocation.digest());
+    if (revocation.cause() == proto::Revocation::CAUSE_RETIREMENT) return true;
+    if (entry == partitions.end() || entry->second.digest() != revocation.digest()) return false;
+    // The repair applied another holder's purge before it knew that this holder's ingest was later.
+    const bool is_spared = is_unknown_holder && revocation.end_version() > site.rebuilt_version() &&
+                           !contains_partition(site.partitions(), entry->second);
+    return revocation.cause() == proto::Revocation::CAUSE_ACCEPTANCE || is_spared;
   });
 
   const proto::CatalogHolder* previous = find_holder(site, record.holder());
@@ -704,10 +709,11 @@ proto::CatalogSite accept_record(const proto::CatalogSite& site, const proto::Si
 }  // namespace
 
 proto::CatalogSite apply_acceptance(const proto::CatalogSite& site, const proto::SiteRecord& record,
-                                    std::uint64_t min_order, const HistoryLoader& load_history) {
+                                    std::uint64_t min_order, std::uint64_t reserved_order,
+                                    const HistoryLoader& load_history) {
   proto::CatalogSite result = site.is_retired() ? undo_retirement(site, record) : site;
   if (site.is_rebuilt() && site.repair_order() == 0) result.set_repair_order(std::max(site.order() + 1, min_order));
-  result = accept_record(result, record, load_history);
+  result = accept_record(result, record, reserved_order, load_history);
   // The retirement's version has no partitions.
   if (site.is_retired() && !result.partitions().empty() && result.version().version() == site.version().version()) {
     result.mutable_version()->set_version(site.version().version() + 1);

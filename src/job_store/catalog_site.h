@@ -69,9 +69,11 @@ void check_column_names_applied(const proto::CatalogSite& site, const proto::Sit
 // Returns `site` after an operator has confirmed that `record` is all that the holder has. Changes that the catalog
 // lacks are applied, and partitions that no holder has any more are dropped and revoked. A retired site returns with
 // the partitions that any holder still has. A holder's first acceptance at a rebuilt site accepts no loss.
-// `min_order` exceeds the order of every command that this job store has recorded.
+// `min_order` exceeds the order of every command that this job store has recorded. `reserved_order` is that of the
+// holder's last reservation, or 0.
 [[nodiscard]] proto::CatalogSite apply_acceptance(const proto::CatalogSite& site, const proto::SiteRecord& record,
-                                                  std::uint64_t min_order, const HistoryLoader& load_history);
+                                                  std::uint64_t min_order, std::uint64_t reserved_order,
+                                                  const HistoryLoader& load_history);
 
 // Returns `site` without partitions, and with all of its versions revoked. `min_order` is a lower bound of the purge's
 // order.

@@ -11,6 +11,7 @@ from test_overlapping_copies import (  # noqa: F401 (a fixture)
     start_ingest,
 )
 
+import coreset
 from harness.product import CommandError
 from polling import wait_until
 
@@ -304,6 +305,9 @@ def test_ingest_that_prevailed_over_an_interrupted_drop_outlives_a_second_restor
     site.restore_job_store()
     if is_confirmed:
         site.fleet.client.confirm_restore()
-    site.ingest_rows([B], 100, partition="1", key=key)
+    if key is None:
+        with pytest.raises(coreset.ConflictError, match="new --key"):
+            site.ingest_rows([B], 100, partition="1")
+    site.ingest_rows([B], 100, partition="1", key="new")
     restore_and_accept(site, [A, B])
     assert list_row_counts(site) == {"1": 100}

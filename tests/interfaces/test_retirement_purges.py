@@ -5,6 +5,7 @@ from test_accepted_holders import each_sequence, restore_and_accept
 from test_holder_ingests import A, B, site
 from test_overlapping_copies import list_row_counts
 
+import coreset
 from polling import wait_until
 
 __all__ = ["site"]
@@ -58,7 +59,9 @@ def test_late_acceptance_of_a_purge_spares_the_ingests_after_the_restore(site):
     purge_without_replica(site)
     site.restore_job_store()
     site.fleet.replace_disk(B, stale_disk)
-    site.ingest_rows([B], 20, partition="2")
+    with pytest.raises(coreset.ConflictError, match="new --key"):
+        site.ingest_rows([B], 20, partition="2")
+    site.ingest_rows([B], 20, partition="2", key="new")
     site.ingest_rows([B], 40, partition="4")
     site.accept_disk(A)
     assert list_row_counts(site) == {"2": 20, "4": 40}

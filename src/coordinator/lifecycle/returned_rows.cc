@@ -12,7 +12,8 @@ void check_returned_rows_distinct(Catalog& catalog, const std::string& dataset, 
   const auto retired = catalog.find_site(dataset, name);
   // The catalog itself refuses a file with IDs that another site has.
   if (!retired || !retired->is_retired() || retired->retired_schema().id_type() != 0) return;
-  auto returned = apply_acceptance(*retired, record, 0, [] { return std::vector<PartitionLifetime>(); }).partitions();
+  auto returned =
+      apply_acceptance(*retired, record, 0, 0, [] { return std::vector<PartitionLifetime>(); }).partitions();
   google::protobuf::erase_if(returned, [&](const proto::Partition& partition) {
     return partition.row_count() == 0 || contains_partition(record.partitions(), partition);
   });

@@ -53,6 +53,10 @@ bool was_removed_since(const proto::SiteRetention& latest, const proto::SiteRete
          std::ranges::any_of(latest.unnamed_removals(), is_intermediate);
 }
 
+bool has_new_key(const proto::SiteRetention& catalog, const CommandIntent& intent) {
+  return !intent.key.empty() && !is_key_used(catalog, catalog.current(), compute_key_checksum(intent.key));
+}
+
 }  // namespace
 
 std::uint64_t DatasetWriter::get_next_order() const {
@@ -100,6 +104,21 @@ void DatasetWriter::check_later_commands(const proto::Manifest& manifest, const 
   }
 }
 
+void DatasetWriter::check_unchanged_ingest(const CommandIntent& intent) const {
+  if (!catalog_.is_restore_unconfirmed() || intent.ingested_partitions.empty() || has_new_key(catalog_, intent) ||
+      !list_removed_partitions(catalog_, manifest_, intent).empty()) {
+    return;
+  }
+  for (const auto& [holder, order] : catalog_.recorded_orders()) {
+    if (holder == registry_.get_holder()) continue;
+    throw Error(ErrorCode::kConflict,
+                "cannot ingest into dataset={:?}: this holder has these rows already, and the restored job store may "
+                "lack later ingests of other holders, which this one would undo; nothing was changed. Repeat it after "
+                "`coreset confirm-restore`, or with a new --key unless it is an append",
+                context_.dataset);
+  }
+}
+
 void DatasetWriter::renew_overtaken_order(const proto::Manifest& manifest, const CommandIntent& intent) {
   const std::set<PartitionKey> removed_keys = list_removed_partitions(catalog_, manifest, intent);
   if (removed_keys.empty()) return;
@@ -130,11 +149,10 @@ void DatasetWriter::store_raised_orders(const CommandIntent& intent) {
   };
   if (std::ranges::none_of(manifest_.partitions(), is_unchanged)) return;
   const proto::SiteRetention latest = registry_.get_retention();
-  // A restore has lost the reservations of the holders that were not accepted since.
-  const bool has_new_key =
-      !intent.key.empty() && !is_key_used(catalog_, catalog_.current(), compute_key_checksum(intent.key));
+  // A restore has lost the reservations of the holders that were not accepted since. Without a new key, the ingest may
+  // be a late retry, which must not undo their commands after the next restore.
   const std::uint64_t concurrent_order =
-      catalog_.is_restore_unconfirmed() || (has_new_key && latest.recorded_orders_size() > 1)
+      has_new_key(catalog_, intent) && (catalog_.is_restore_unconfirmed() || latest.recorded_orders_size() > 1)
           ? latest.order()
           : find_concurrent_order(latest);
   if (concurrent_order == 0) return;

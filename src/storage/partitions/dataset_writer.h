@@ -91,6 +91,10 @@ class DatasetWriter {
   // Returns the current partitions of `manifest` without those that another holder has replaced or dropped.
   [[nodiscard]] PartitionList list_held_partitions(const proto::Manifest& manifest) const;
 
+  // For an ingest that adds and drops no partition at this holder. Throws kConflict if it may be a late retry that a
+  // restored catalog cannot detect.
+  void check_unchanged_ingest(const CommandIntent& intent) const;
+
   // Makes `new_partitions`, whose files are not synced yet, and then `draft` durable. If this throws, the version may
   // still be committed.
   void commit_version(VersionDraft draft, const CommandIntent& intent, const PartitionList& new_partitions = {});

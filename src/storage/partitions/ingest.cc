@@ -169,6 +169,7 @@ class Ingest {
         intent.ingested_partitions.insert(entry->name());
       }
     }
+    if (report_.added_partitions.empty() && report_.dropped_partitions.empty()) writer_.check_unchanged_ingest(intent);
     if (options_.should_purge) {
       intent.purged_partitions = {names_.begin(), names_.end()};
       draft_.purge_partitions([&](const proto::PartitionEntry& entry) {

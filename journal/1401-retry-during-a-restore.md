@@ -1,0 +1,17 @@
+# A retry during a restore undid another holder's ingests
+
+**Found by** an independent test of recent fixes. After a restore, a stale holder repeated an ingest without a key before the other holder was
+accepted. That holder's later rows were replaced or dropped. Since [an earlier fix](1208-second-restore-applies-an-interrupted-drop.md), a second restore did not return them.
+
+**Cause.** The restored catalog lacked the command that made this a late retry, so the unchanged partitions and the replacement took a new order.
+
+**Fix.** While a restore is unconfirmed and the site has another holder, an ingest that changes no partition needs a new key. Only a new key stores its
+order without a reservation. Keeping the old order instead would let a lost drop remove rows that were ingested again.
+
+**Cost.** Such a retry, or a periodic copy of unchanged files, fails with `conflict` until `confirm-restore`.
+
+**Tests.** `test_retry_during_a_restore_undoes_no_ingest_of_another_holder` and `test_restore_refuses_no_ingest_that_cannot_be_a_late_retry`.
+
+**Open.** An ingest that also adds a partition at its holder still gives stale contents a new order, as does a retry if the backup lacks the other holder.
+Refusing the first would block the copies and repeated ingests that the restore's steps ask for. A second restore returns the rows if the stale
+holder had those contents before. One case of `test_stale_directory_with_a_new_day_undoes_no_ingest_during_a_restore` is expected to fail.
