@@ -1,5 +1,7 @@
 """Purges reach a holder whose disk lacks its recorded version."""
 
+import time
+
 import pytest
 from fleet import make_rows
 from test_holder_ingests import A, B, site
@@ -122,3 +124,38 @@ def test_purge_reaches_an_interrupted_ingest_on_an_older_disk(site, is_accepted)
     if is_accepted:
         site.accept_disk(B)
     assert not site.has_stored_rows(B, 20)
+
+
+def test_restored_manifest_lists_no_partition_whose_files_a_purge_removed(site):
+    site.ingest_rows([A, B], 20, partition="2")
+    site.ingest_rows([B], 3, partition="3")
+    site.fleet.set_node_state(B, "cut")
+    manifest_path = max(site.fleet.get_disk(B).rglob("*manifest*"))
+    saved_path = manifest_path.rename(site.directory / "saved")
+    site.drop_partition(A, "2", purge=True)
+    with pytest.raises(CommandError, match="recorded version"):
+        site.fleet.run_command("site-collect", site=B)
+    site.ingest_rows([A], 20, partition="2")
+    saved_path.rename(manifest_path)
+    site.fleet.set_node_state(B, "up")
+    site.fleet.run_command("site-collect", site=B)
+    assert site.list_partitions() == {"2": (20, [A]), "3": (3, [B])}
+    site.ingest_rows([B], 20, partition="2")
+    assert site.count_job_rows() == 23
+
+
+is_not_notified = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a site's only holder is not notified")
+
+
+@pytest.mark.parametrize("should_collect", [True, pytest.param(False, marks=is_not_notified)])
+def test_purge_reaches_the_older_disk_of_the_only_holder(site, should_collect):
+    site.ingest_rows([A], 20, partition="2")
+    older_disk = site.copy_disk(A, "older")
+    site.drop_partition(A, "2", purge=True)
+    site.fleet.replace_disk(A, older_disk)
+    if should_collect:
+        with pytest.raises(CommandError, match="lacks recorded version"):
+            site.fleet.run_command("site-collect", site=A)
+    else:
+        time.sleep(5)  # The coordinator checks its notifications every second.
+    assert not site.has_stored_rows(A, 20)

@@ -338,6 +338,8 @@ void DatasetWriter::apply_catalog_removals() {
   const PartitionFilter is_stale = make_stale_content_filter();
   VersionDraft draft(manifest_, true);
   draft.drop_partitions([&](const proto::PartitionEntry& entry) {
+    // purge_outdated_disk has erased this copy, even if the site has the same contents again.
+    if (!entry.has_layout()) return true;
     // Until a version is recorded, the catalog's list lacks its partitions.
     return is_purged(entry) || catalog_.is_retired() ||
            (entry.added_version() <= recorded_version_ && (!current_names.contains(entry.name()) || is_stale(entry)));

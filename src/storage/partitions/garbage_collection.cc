@@ -229,8 +229,13 @@ void purge_outdated_disk(const StoreContext& context, VersionRegistry& registry,
   // Files that `manifest` does not list may belong to a lost manifest, which an operator can restore.
   std::set<std::uint64_t> file_ids;
   for (const proto::PartitionEntry& entry : manifest.partitions()) {
-    if (entry.has_layout() && is_purged(make_partition_key(entry))) file_ids.insert(entry.file_id());
+    if (!is_purged(make_partition_key(entry))) continue;
+    file_ids.insert(entry.file_id());
+    if (entry.has_layout())
+      context.get_file_system().create_file(directory.get_data_path(entry.file_id(), kCollectedExtension));
   }
+  // The markers must be durable first, or a crash would leave a listed partition without rows.
+  directory.sync_entries();
   for (const DataFile& file : listing.data_files) {
     if (file_ids.contains(file.file_id)) context.get_file_system().remove_file(directory.get_path() / file.name);
   }

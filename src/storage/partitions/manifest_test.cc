@@ -1,5 +1,6 @@
 #include "storage/partitions/manifest.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace coreset {
@@ -26,6 +27,16 @@ TEST(ManifestTest, DropInFormat2HasTheOrderOfItsOwnVersion) {
   ASSERT_EQ(record.removals_size(), 1);
   EXPECT_EQ(record.removals(0).partition(), "dropped");
   EXPECT_EQ(record.removals(0).order(), 30);
+}
+
+// Expected to fail: without a removal, a restore returns the replaced partitions that only other holders had.
+TEST(ManifestTest, ReplacementInFormat2HasARemoval) {
+  proto::Manifest manifest;
+  for (const int unix_ms : {10, 20}) manifest.add_versions()->set_commit_unix_ms(unix_ms);
+  manifest.mutable_versions(1)->set_is_replacement(true);
+
+  const proto::SiteRecord record = make_site_record(manifest, "a", 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(record.removals_size(), 1), "removals_size");
 }
 
 }  // namespace
