@@ -32,3 +32,11 @@ def test_table_with_rows_but_without_types_is_refused(fleet, tmp_path, is_file):
         source.to_parquet(source := tmp_path / "rows.parquet")
     with pytest.raises(coreset.InvalidArgumentError, match="has type null"):
         fleet.ingest_rows(Fleet.A, source)
+
+
+@pytest.mark.parametrize("batch_row_count", [20, 21])
+def test_vectors_are_read_beside_a_column_without_a_type(fleet, tmp_path, batch_row_count):
+    frame = pd.DataFrame({"vector": [*make_rows(20).tolist(), [1.0]], "note": None})
+    frame.to_feather(tmp_path / "rows.arrow", chunksize=batch_row_count)
+    assert fleet.ingest_rows(Fleet.A, tmp_path / "rows.arrow", skip_invalid_rows=True)["row_count"] == 20
+    assert fleet.ingest_rows(Fleet.B, frame[:20])["row_count"] == 20

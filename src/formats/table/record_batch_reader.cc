@@ -101,8 +101,9 @@ void RecordBatchReader::find_dimension() {
   std::size_t best_length = 0;
   std::size_t sampled_count = 0;
   std::uint64_t row_count = 0;
-  while (sampled_count < kSampleVectorCount && append_records(row_count)) {
-    const Records& records = loaded_records_.back();
+  for (std::size_t index = 0; sampled_count < kSampleVectorCount; ++index) {
+    if (index == loaded_records_.size() && !append_records(row_count)) break;
+    const Records& records = loaded_records_[index];
     const ArrowColumn vectors = get_column(records, get_file_features().front().column_index, 0);
     for (std::size_t row = 0; std::cmp_less(row, records.array.length) && sampled_count < kSampleVectorCount; ++row) {
       const std::size_t length = get_vector_length(vectors, row);
