@@ -13,3 +13,6 @@ that may never have had them. That holder took the missing version for a lost di
 
 **Cost.** `SiteVersion` has a new field, `unconfirmed_holders`, within protocol 7. If the known holders lack the rows, a job no
 longer waits for the repair of such a holder's disk.
+
+**Open.** If no known holder is left in the configuration, the late holder's disk may really be lost, so the job still waits and gives that advice.
+`test_expired_rerun_of_a_moved_site_reports_no_lost_disk` is expected to fail.
