@@ -82,6 +82,14 @@ void check_command_applied(const proto::CatalogSite& site, const proto::SiteReco
   }
 }
 
+// Returns the highest order of `record` and of the earlier records of `site`, which may be null.
+std::uint64_t find_last_record_order(const proto::CatalogSite* site, const proto::SiteRecord& record) {
+  std::uint64_t order = record.order();
+  if (site == nullptr) return order;
+  for (const proto::CatalogHolder& holder : site->holders()) order = std::max(order, get_recorded_order(holder));
+  return order;
+}
+
 }  // namespace
 
 // One dataset's sites and reservations in memory, and the rules that span sites. Thread-safe.
@@ -492,7 +500,8 @@ void Catalog::store_reservation_locked(const std::string& dataset, const proto::
   reservation.set_holder(record.holder());
   const std::string key = fmt::format("{:016x}", compute_checksum(reservation.SerializeAsString()));
   // A delayed request must not lower the order.
-  reservation.set_order(std::max(record.order(), state.find_last_reserved_order(reservation.site())));
+  reservation.set_order(std::max(find_last_record_order(state.find_site(reservation.site()).get(), record),
+                                 state.find_last_reserved_order(reservation.site())));
   const std::string value = reservation.SerializeAsString();
   database_.run_write_transaction([&](Transaction& transaction) {
     transaction.insert_rows("catalog_reservations", {{key, compute_sql_checksum(value), SqlBytes{value}}},
@@ -507,8 +516,10 @@ void Catalog::commit_record(const std::string& dataset, const proto::SiteRecord&
   const std::scoped_lock lock(state.get_write_mutex(record.version().site()));
   name_conflicts(dataset, record, [&] {
     reserve_record(dataset, record, update, history);
-    // A restore has lost this reservation, and a repair relies on the reservations to bound every recorded order.
-    if (record.order() > state.find_last_reserved_order(record.version().site())) {
+    // A repair relies on the reservations to bound every recorded order, but a restore loses some, and earlier releases
+    // stored none.
+    const std::string& site = record.version().site();
+    if (find_last_record_order(state.find_site(site).get(), record) > state.find_last_reserved_order(site)) {
       store_reservation_locked(dataset, record);
     }
     write_site(dataset, record.version().site(), update, record);
@@ -558,6 +569,12 @@ void Catalog::accept_version(const std::string& dataset, const proto::SiteRecord
   const auto accept_record = [&](const proto::CatalogSite& site, const HistoryLoader& load_history) {
     return apply_acceptance(site, record, min_order, holder_order, load_history);
   };
+  // The first reservation must also bound the orders that only the damaged entry had.
+  if (reserved_order == 0 && !lifetimes.empty()) {
+    proto::SiteRecord bound = record;
+    bound.set_order(min_order - 1);
+    store_reservation(dataset, bound);
+  }
   commit_record(dataset, record, accept_record, lifetimes);
 }
 

@@ -77,8 +77,13 @@ void add_missing_keys(const proto::Manifest& manifest, std::uint64_t recorded_ve
                       const proto::SiteRetention& catalog, proto::SiteRecord& record) {
   std::set<std::uint64_t> known_checksums = {compute_key_checksum("")};
   for (const proto::IngestKey& key : catalog.keys()) known_checksums.insert(key.key_checksum());
+  std::set<PartitionKey> removed_keys = collect_partition_keys(catalog.superseded());
+  removed_keys.merge(collect_partition_keys(catalog.purged()));
   for (const proto::PartitionEntry& entry : manifest.partitions()) {
     if (!entry.name().starts_with(kUnnamedPrefix)) continue;
+    // An append that a command has removed, here or at another holder, is not lost.
+    if ((entry.removed_version() > 0 && !entry.follows_drop()) || removed_keys.contains(make_partition_key(entry)))
+      continue;
     known_checksums.insert(compute_key_checksum(manifest.versions(static_cast<int>(entry.added_version() - 1)).key()));
   }
   for (const proto::VersionEntry& version : manifest.versions() | std::views::take(recorded_version)) {
@@ -621,6 +626,7 @@ void DatasetWriter::try_collect_garbage() {
 
 proto::SiteVersion DatasetWriter::accept_state() {
   const proto::SiteVersion recorded = registry_.get_recorded_version().value_or(proto::SiteVersion());
+  repeat_lost_rollback(recorded);
   const bool has_recorded_version = includes_version(manifest_, recorded);
   std::set<std::string> unacknowledged_names;
   if (has_recorded_version) {

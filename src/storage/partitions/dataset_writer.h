@@ -152,11 +152,13 @@ class DatasetWriter {
   // Call after the catalog has refused the command's version. Returns false if that version stays.
   bool try_roll_back_command();
   // Durably discards the changes of the newest version, which must be unrecorded. Returns false if the manifest or a
-  // partition of the version before it is gone.
-  bool try_roll_back_version();
+  // partition of the version before it is gone. `interrupted_partitions` become the version's rolled_back_partitions.
+  bool try_roll_back_version(const PartitionList& interrupted_partitions = {});
   // Rolls back an interrupted ingest that has become a late retry. A restore of the job store would replay it by its
   // order, and so undo the command that it overlapped.
   void roll_back_outdated_copy();
+  // Rolls back the newest version of a disk backup that was taken before the catalog refused that version.
+  void repeat_lost_rollback(const proto::SiteVersion& recorded);
   // Returns an upper bound on the orders of the other holders' versions that `latest` has reserved and catalog_ had not
   // recorded, or 0 if there are none.
   [[nodiscard]] std::uint64_t find_concurrent_order(const proto::SiteRetention& latest) const;

@@ -145,6 +145,28 @@ PartitionKey make_retry_key(const Partition& partition) {
   return key;
 }
 
+// Returns the digests of the partitions that an interrupted command stored, and that were since purged.
+std::set<std::string_view> list_purged_attempts(const proto::Manifest& manifest, const proto::SiteRetention& catalog) {
+  std::set<std::string_view> digests;
+  for (const proto::PartitionEntry& entry : manifest.partitions()) {
+    if (entry.is_purged() && entry.row_count() > 0 &&
+        manifest.versions(static_cast<int>(entry.added_version() - 1)).is_interrupted()) {
+      digests.insert(entry.digest());
+    }
+  }
+  const std::set<PartitionKey> purged_keys = collect_partition_keys(catalog.purged());
+  for (const proto::VersionEntry& version : manifest.versions()) {
+    for (const proto::Partition& partition : version.rolled_back_partitions()) {
+      const auto is_later_purge = [&](const proto::Removal& purge) {
+        return (purge.partition().empty() || purge.partition() == partition.name()) && version.order() < purge.order();
+      };
+      if (purged_keys.contains(make_partition_key(partition)) || std::ranges::any_of(catalog.purges(), is_later_purge))
+        digests.insert(partition.digest());
+    }
+  }
+  return digests;
+}
+
 }  // namespace
 
 bool has_unchanged_inputs(FileSystem& file_system, const proto::PartitionEntry& stored, const PartitionInput& partition,
@@ -232,13 +254,8 @@ void check_not_late_retry(const proto::Manifest& manifest, const proto::SiteRete
     if (options.key.empty() ? is_replaced : has_used_key) superseded_keys.insert(make_retry_key(partition));
   }
   // By digest, since the name of an append differs between attempts.
-  std::set<std::string_view> purged_digests;
-  for (const proto::PartitionEntry& entry : manifest.partitions()) {
-    if (options.key.empty() && entry.is_purged() && entry.row_count() > 0 &&
-        manifest.versions(static_cast<int>(entry.added_version() - 1)).is_interrupted()) {
-      purged_digests.insert(entry.digest());
-    }
-  }
+  const std::set<std::string_view> purged_digests =
+      options.key.empty() ? list_purged_attempts(manifest, catalog) : std::set<std::string_view>();
   const auto refuse_retry = [&](const std::string& reason) {
     throw Error(ErrorCode::kConflict,
                 "cannot ingest into dataset={:?}: {}; nothing was changed. If this is no late retry or outdated copy, "

@@ -32,17 +32,17 @@ bool changes_catalog(const proto::SiteRetention& catalog, const PartitionList& p
 
 }  // namespace
 
-bool DatasetWriter::try_roll_back_version() {
+bool DatasetWriter::try_roll_back_version(const PartitionList& interrupted_partitions) {
   const DatasetDirectory& directory = context_.directory;
   const std::uint64_t version = get_newest_version(manifest_);
-  // Jobs would take an empty first version for an ingest of zero rows.
-  if (version == 1) {
+  // Jobs would take an empty first version for an ingest of zero rows, unless it copied another holder's ingest.
+  if (version == 1 && interrupted_partitions.empty()) {
     context_.get_file_system().remove_file(directory.get_manifest_path(version));
     directory.sync_entries();
     manifest_.Clear();
     return true;
   }
-  std::optional<proto::Manifest> manifest = directory.load_parent_manifest();
+  std::optional<proto::Manifest> manifest = version == 1 ? proto::Manifest() : directory.load_parent_manifest();
   if (!manifest) return false;
   std::set<std::uint64_t> available_file_ids;
   std::vector<std::filesystem::path> cache_paths;
@@ -58,12 +58,19 @@ bool DatasetWriter::try_roll_back_version() {
     discard_layout(entry);
   }
   // The version stays without changes, because a job may have pinned its number.
+  manifest->set_dataset(context_.dataset);
   manifest->set_site(context_.site);
+  manifest->set_store_id(manifest_.store_id());
   *manifest->mutable_versions() = manifest_.versions();
   proto::VersionEntry unchanged;
   unchanged.set_digest(compute_list_digest(list_current_partitions(*manifest)));
   unchanged.set_commit_unix_ms(manifest_.versions().rbegin()->commit_unix_ms());
   unchanged.set_order(get_order(manifest_, version));
+  for (const proto::PartitionEntry* entry : interrupted_partitions) {
+    proto::Partition& partition = *unchanged.add_rolled_back_partitions();
+    partition.set_name(entry->name());
+    partition.set_digest(entry->digest());
+  }
   *manifest->mutable_versions()->rbegin() = std::move(unchanged);
   proto::Manifest original = manifest_;
   try {
@@ -108,9 +115,35 @@ void DatasetWriter::roll_back_outdated_copy() {
   try {
     check_not_late_retry(manifest_, catalog_, partitions, options);
   } catch (const Error&) {
-    if (!try_roll_back_version()) return;
+    std::erase_if(partitions,
+                  [&](const auto* entry) { return entry->added_version() < version || entry->row_count() == 0; });
+    if (!try_roll_back_version(partitions)) return;
     spdlog::warn("rolled back the interrupted version={} of dataset={:?}, which would undo a command at another holder",
                  version, context_.dataset);
+  }
+}
+
+void DatasetWriter::repeat_lost_rollback(const proto::SiteVersion& recorded) {
+  const std::uint64_t version = get_newest_version(manifest_);
+  if (version == 0 || recorded.store_id() != manifest_.store_id() || recorded.version() < version ||
+      includes_version(manifest_, recorded) ||
+      context_.directory.list_files().acknowledged_versions.contains(version)) {
+    return;
+  }
+  const proto::VersionEntry& newest = *manifest_.versions().rbegin();
+  const proto::SiteRetention catalog = registry_.get_retention();
+  const auto was_refused = [&](const proto::Removal& removal) {
+    const auto is_same_or_later = [&](const proto::Removal& stored) {
+      return stored.partition() == removal.partition() && stored.order() >= removal.order();
+    };
+    return removal.holder().empty() && std::ranges::none_of(catalog.named_removals(), is_same_or_later) &&
+           std::ranges::none_of(catalog.unnamed_removals(), is_same_or_later);
+  };
+  // A rollback changes the version's digest and keeps its commit time.
+  const bool is_rollback_recorded =
+      recorded.version() == version && recorded.commit_unix_ms() == newest.commit_unix_ms();
+  if ((is_rollback_recorded || std::ranges::any_of(newest.removals(), was_refused)) && try_roll_back_version()) {
+    spdlog::warn("rolled back version={} of dataset={:?}, which the catalog had refused", version, context_.dataset);
   }
 }
 
