@@ -8,3 +8,7 @@ purged or replaced those rows, and a late copy with that key at another holder r
 **Fix.** It has the key if a command at this holder removed the partition, or the catalog lists it as superseded or purged. Neither holds for a lost one.
 
 **Test.** `test_late_copy_with_the_key_of_an_unnamed_ingest_undoes_no_removal`.
+
+**Open.** If the rows were removed before the upgrade, the catalog learns the key but still accepts the copy, because its migration keeps only the names of removed
+partitions. Copying their digests from the history, except those of lost ones, is untried.
+`test_late_copy_with_a_key_undoes_no_removal_from_before_the_upgrade` is marked as expected to fail.

@@ -9,3 +9,6 @@ acceptance stored one with the order of its own, older manifest.
 **Fix.** A reservation has at least the recorded order of every holder. A repair that finds no reservation stores its own bound as one.
 
 **Test.** `test_repair_returns_no_rows_that_were_purged_before_the_upgrade`.
+
+**Limit.** A store that the unreleased 09c385b restored and accepted keeps too low a reservation until the site's next record. A repair before then returns
+the partition until the purging holder is accepted.

@@ -63,3 +63,15 @@ def test_repair_returns_no_rows_that_were_purged_before_the_upgrade(site, is_dam
     for holder in (A, B):
         site.accept_disk(holder)
     assert list_row_counts(site) == {"1": 100}
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the upgrade keeps no digests of removed rows")
+def test_late_copy_with_a_key_undoes_no_removal_from_before_the_upgrade(site):
+    site.ingest_rows([A, B], 100)
+    site.ingest_rows([B], 20, key="old")
+    site.drop_partition(B, "+00000002")
+    # Also gives an unknown field number to the digest in CatalogSite.superseded.
+    edit_site_entry(site.fleet, lambda value: discard_only_key(value).replace(b"+00000002\x12", b"+00000002\x7a"))
+    site.accept_disk(B)
+    with pytest.raises(coreset.ConflictError, match="ingested before"):
+        site.ingest_rows([A], 20, key="old")
