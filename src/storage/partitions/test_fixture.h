@@ -6,6 +6,7 @@
 
 #include <atomic>
 #include <map>
+#include <mutex>
 #include <numeric>
 #include <thread>
 
@@ -185,7 +186,10 @@ class MockRegistry final : public VersionRegistry {
   explicit MockRegistry(MockCatalog& catalog) : catalog_(catalog) {}
 
   [[nodiscard]] std::string get_holder() const override { return "holder"; }
-  std::optional<proto::SiteVersion> get_recorded_version() override { return catalog_.recorded; }
+  std::optional<proto::SiteVersion> get_recorded_version() override {
+    const std::scoped_lock lock(mutex_);
+    return catalog_.recorded;
+  }
   void reserve_version(const proto::SiteRecord& record) override {
     catalog_.reserved = record;
     if (catalog_.on_reserve) catalog_.on_reserve();
@@ -197,14 +201,19 @@ class MockRegistry final : public VersionRegistry {
     return {catalog_.retention.job_ids().begin(), catalog_.retention.job_ids().end()};
   }
   void accept_version(const proto::SiteRecord& record) override {
+    const std::scoped_lock lock(mutex_);
     catalog_.recorded = record.version();
     *catalog_.retention.mutable_current() = record.partitions();
     *catalog_.retention.mutable_purged() = record.purged();
   }
-  proto::SiteRetention get_retention() override { return catalog_.retention; }
+  proto::SiteRetention get_retention() override {
+    const std::scoped_lock lock(mutex_);
+    return catalog_.retention;
+  }
 
  private:
   MockCatalog& catalog_;
+  std::mutex mutex_;  // A command reads the catalog before it has the writer lock.
 };
 
 class MockRuntime final : public Runtime {
