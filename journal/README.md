@@ -379,7 +379,7 @@ One entry per bug: who found it, its cause, the fix and its test.
 | [1002](1002-integers-in-mixed-lists.md) | Large integers in lists and object arrays were merged |
 | [1020](1020-purge-behind-an-unrecordable-command.md) | An interrupted command kept purges from a replica without write permission |
 | [1021](1021-repeated-append-counted-twice-after-a-restore.md) | After a restore, an interrupted append and its repetition counted twice |
-| [1040](1040-restore-undid-a-retirement.md) | Open: a restore undoes later retirements |
+| [1040](1040-restore-undid-a-retirement.md) | Open: a restore undoes a later retirement that no holder has followed |
 | [1041](1041-release-waited-for-a-dump.md) | A cancelled job was not released while `pg_dump` ran |
 | [1042](1042-open-leader-change-before-the-confirmation.md) | Open: a new leader forgets a `site-retire` that preceded `confirm-restore` |
 | [1043](1043-releases-starved-behind-a-silent-node.md) | Repeated releases kept those of later jobs from starting |
@@ -409,17 +409,17 @@ One entry per bug: who found it, its cause, the fix and its test.
 | [1113](1113-assign-on-all-sites-omits-a-clustered-day.md) | `assign --newest` on all sites omitted a day that its job had clustered |
 | [1114](1114-returning-site-after-an-assign-job.md) | A warm start from an assign job lost the segments of a returning site |
 | [1115](1115-rounding-cost-around-a-far-anchor.md) | Light rows with fill values gave a coreset of 0 or 4 times the true cost |
-| [1116](1116-changed-constant-beside-a-wide-column.md) | A warm start loses its IDs if a constant changes beside a wide column (open) |
+| [1116](1116-changed-constant-beside-a-wide-column.md) | A warm start lost its IDs if a constant changed beside a wide column |
 | [1120](1120-saturated-rows-took-their-cells-rate.md) | Rows of dominant weight left their cell undersampled |
 | [1121](1121-rounding-check-counted-skipped-rows.md) | The rounding check counted skipped zero vectors |
 | [1122](1122-appends-that-differed-before-rounding.md) | Appends that differed only before rounding were dropped |
 | [1123](1123-warm-start-after-a-constant-changed.md) | A warm start lost its IDs after a constant column changed |
 | [1124](1124-offsets-applied-to-earlier-centers.md) | `assign` shifted the centers of an earlier release |
 | [1125](1125-constant-beside-a-wide-column.md) | A constant date was refused beside a wide column |
-| [1126](1126-reclustered-exact-fit-skipped-the-check.md) | `assign` of a reclustered exact fit skipped the rounding check |
+| [1126](1126-reclustered-exact-fit-skipped-the-check.md) | A reclustered exact fit skipped the rounding check |
 | [1127](1127-exact-fill-value-refused-an-exact-fit.md) | An exact fill value refused an exact fit |
 | [1128](1128-merged-integers-and-reader-options.md) | The check for merged integers ignored the reader options |
-| [1129](1129-report-lists-earlier-files.md) | A report lists the earlier files of equal rows (open) |
+| [1129](1129-report-lists-earlier-files.md) | A report listed the earlier files of equal rows |
 | [1140](1140-waiting-command-undid-a-later-one.md) | A command that waited for the lock undid a later purge |
 | [1141](1141-purge-of-a-file-read-with-other-options.md) | A purge missed an append that read the same file with other options |
 | [1142](1142-accepted-loss-forgot-keys.md) | An accepted loss forgot used keys |
@@ -427,13 +427,13 @@ One entry per bug: who found it, its cause, the fix and its test.
 | [1144](1144-copied-append-survived-a-replacement.md) | The copy of an append survived the replacement that it overlapped |
 | [1145](1145-renewed-order-undid-a-purge.md) | A renewed order undid a later purge |
 | [1146](1146-keyed-copy-with-an-expired-day.md) | A replica's keyed ingest was refused every night |
-| [1147](1147-refused-ingest-is-partly-applied.md) | Open: an ingest that fails with `conflict` can be partly applied |
+| [1147](1147-refused-ingest-is-partly-applied.md) | An ingest that failed with `conflict` was partly applied |
 | [1160](1160-recluster-refused-after-a-revocation.md) | `recluster` was refused after a retirement or an accepted disk loss |
 | [1161](1161-outdated-retirement-log.md) | An outdated retirement log retired or erased a site that had been accepted since |
 | [1162](1162-repeated-retirement-erased-nothing.md) | After a restore, a repeated retirement erased nothing at a holder with later ingests |
 | [1163](1163-optional-listing-required-a-relay.md) | An optional replica listing required the relay of a region without rows |
 | [1164](1164-open-silent-excluded-node-delays-jobs.md) | Open: after a restore, a silent excluded or retired node delays each job |
-| [1165](1165-open-dump-before-the-leader.md) | Open: after `pg_restore`, a purge fails during a dump that started before the leader |
+| [1165](1165-open-dump-before-the-leader.md) | After `pg_restore`, a purge failed during a dump that started before the leader |
 | [1166](1166-restore-steps-retired-a-returned-site.md) | The restore steps deleted the rows of a site that had returned |
 | [1167](1167-ineffective-advice-after-a-restore.md) | After a restore, the advice of a refused `site-accept` had no effect |
 | [1168](1168-restore-into-the-schema-of-a-role.md) | The documented `pg_restore` exited with 1 for a role with its own schema |
@@ -442,13 +442,62 @@ One entry per bug: who found it, its cause, the fix and its test.
 | [1182](1182-copy-of-a-twice-appended-file.md) | A replica could not copy both appends of one file |
 | [1190](1190-missed-weight-went-to-costly-rows.md) | Weight that the sample missed went to the costly rows |
 | [1191](1191-weights-of-mean-one.md) | Weights of mean 1 counted as no weights |
-| [1192](1192-open-three-levels-of-weight.md) | Open: three levels of weight in one cell are refused at some seeds |
+| [1192](1192-open-three-levels-of-weight.md) | Three levels of weight in one cell were refused at some seeds |
 | [1200](1200-repeated-lost-append-counted-twice.md) | A repeated lost append counted twice when its disk returned |
 | [1201](1201-restore-dropped-a-kept-partition.md) | A restore dropped a partition that a new key had kept |
-| [1202](1202-waiting-drop-undoes-a-keyed-ingest.md) | Open: a waiting drop undoes a later ingest of earlier contents |
+| [1202](1202-waiting-drop-undoes-a-keyed-ingest.md) | A waiting drop undid a later ingest of earlier contents |
 | [1203](1203-purge-matches-other-ids.md) | Open: a purge erases a replaced append with equal features and other IDs |
-| [1204](1204-restore-undoes-a-followed-purge.md) | Open: a restore undoes a retirement's purge that one holder followed |
-| [1205](1205-waiting-ingest-undoes-a-local-purge.md) | Open: a waiting ingest undoes a later purge at its own holder |
+| [1204](1204-restore-undoes-a-followed-purge.md) | A restore undid a retirement's purge that one holder had followed |
+| [1205](1205-waiting-ingest-undoes-a-local-purge.md) | A waiting ingest undid a later purge at its own holder |
 | [1206](1206-repeated-purge-with-an-omitted-day.md) | A keyed purge that had omitted a dropped day could not be repeated |
 | [1207](1207-reused-key-omitted-a-partition.md) | A used key with another input omitted a partition |
-| [1208](1208-second-restore-applies-an-interrupted-drop.md) | Open: a second restore lets an interrupted drop undo a later ingest |
+| [1208](1208-second-restore-applies-an-interrupted-drop.md) | A second restore let an interrupted drop undo a later ingest |
+| [1220](1220-damaged-pin-reply-reported-a-restore.md) | A damaged site name in a pin's reply blocked every job |
+| [1221](1221-keys-from-before-the-upgrade.md) | A key from before the upgrade counted as new at other holders |
+| [1240](1240-site-did-not-listen.md) | Not reproduced: a site did not listen after a restore |
+| [1241](1241-open-dump-fails-beside-a-deletion.md) | Open: `pg_dump` fails if a job's table is dropped as it starts |
+| [1242](1242-purge-missed-an-older-disk.md) | A purge never reached a disk that was restored from an older copy |
+| [1280](1280-outliers-taken-for-a-changed-constant.md) | A warm start took new outliers for a changed constant |
+| [1281](1281-fit-from-init-kept-costly-centers.md) | A fit from `init` kept centers that cost 1% more than a cold fit |
+| [1282](1282-open-changed-share-of-tied-rows.md) | Open: `changed_row_share` is too low if many rows are tied between earlier centers |
+| [1300](1300-audit-of-documented-limits.md) | Audit of the documented limits |
+| [1301](1301-open-rows-chosen-by-their-hash.md) | Open: rows that are chosen by their hash avoid the sample |
+| [1302](1302-open-restore-undoes-a-deletion.md) | Open: a restore returns a deleted job with purged rows |
+| [1303](1303-open-rerun-after-an-upgrade.md) | Open: a rerun after an upgrade returns another coreset |
+| [1320](1320-init-with-bytes-column-names.md) | `init` from a frame with `bytes` column names was refused |
+| [1321](1321-index-and-joined-keys-as-features.md) | A pandas index or a joined key became a feature |
+| [1322](1322-fit-transform-options.md) | `fit_transform` did not pass its reader options to `transform` |
+| [1323](1323-empty-table-without-types.md) | A closed store's empty query result was refused |
+| [1324](1324-warm-start-after-an-added-site.md) | Adding a site sent the warm start back to a job from before the addition |
+| [1325](1325-export-of-purged-labels.md) | `export-labels` wrote purged IDs |
+| [1326](1326-export-without-replica-of.md) | `export-labels` blamed the job for a missing permission |
+| [1327](1327-assign-at-a-retired-site.md) | `assign --newest` ignored a retired site in `--site` |
+| [1328](1328-purge-with-an-unreadable-commit-file.md) | A stored purge refused no waiting job after a read error |
+| [1329](1329-race-in-the-mock-registry.md) | A storage test raced on its mock catalog |
+| [1360](1360-deletion-after-an-abandoned-commit.md) | A deleted job's result stayed after an outage of the synchronous replica |
+| [1361](1361-listed-state-after-an-abandoned-commit.md) | A job was listed as cancelled, and then read as pinning |
+| [1362](1362-leaked-postgresql-backends.md) | Server connections accumulated while the synchronous replica was down |
+| [1363](1363-store-outage-charged-to-a-relay.md) | An outage of the job store counted as a relay's |
+| [1364](1364-expired-rerun-beside-a-new-replica.md) | An expired rerun waited, and reported a healthy replica's disk as lost |
+| [1380](1380-late-replacement-with-another-digest.md) | A late retry of `--replace` dropped later partitions |
+| [1381](1381-purge-missed-converted-ids.md) | A purge missed an append whose IDs changed their form |
+| [1382](1382-purge-missed-an-extended-digest.md) | A purge missed an append of the same rows in other files |
+| [1383](1383-late-retry-of-rows-without-ranges.md) | A late retry of an ingest from before the upgrade replaced newer rows |
+| [1384](1384-replacement-kept-another-dates-errors.md) | An append counted twice after a replacement kept another date's errors |
+| [1385](1385-copies-with-other-range-errors.md) | A float32 copy, and a repeated file after an upgrade, counted twice |
+| [1400](1400-purge-of-another-name-erased-a-newer-disk.md) | A purge of another partition erased rows on a disk that was newer than the catalog |
+| [1401](1401-retry-during-a-restore.md) | A retry during a restore undid another holder's ingests |
+| [1402](1402-repair-after-a-lost-reservation.md) | A repair let an interrupted replacement drop a later ingest |
+| [1403](1403-repair-kept-a-revocation.md) | After a repair, a rerun on current rows was refused as purged |
+| [1404](1404-purged-copy-stayed-listed.md) | A holder stayed listed for a partition whose files a purge had removed |
+| [1405](1405-replacement-of-format-2-not-replayed.md) | Open: a restore returns rows that a replacement of release 6a70870 had removed |
+| [1406](1406-disk-restored-after-a-purge.md) | Open: a disk that is restored after a purge keeps the rows until its next command |
+| [1420](1420-changed-constant-with-outliers.md) | A missing value in a changed constant column permuted a warm start's IDs |
+| [1421](1421-constant-with-a-second-value.md) | A warm start permuted its IDs if just over half of the rows had a new constant |
+| [1422](1422-changed-share-beside-a-changed-constant.md) | `changed_row_share` was 0.92 although no label changed |
+| [1423](1423-printed-float32-copies.md) | An exact fit was refused if a CSV file held float32 copies of another file's values |
+| [1424](1424-fit-in-memory-after-a-changed-constant.md) | A fit in memory lost the order of `init` if a constant column changed |
+| [1440](1440-retry-of-a-rolled-back-copy.md) | The retry of a rolled-back copy returned purged rows |
+| [1441](1441-keys-of-unnamed-ingests-after-an-upgrade.md) | A late copy with the key of an unnamed ingest from before the upgrade undid a removal |
+| [1442](1442-repair-after-an-upgrade.md) | After an upgrade, the repair of a damaged entry returned purged rows |
+| [1443](1443-backup-with-a-refused-version.md) | Accepting a disk backup applied part of a refused replacement |
