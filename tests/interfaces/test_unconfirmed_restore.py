@@ -1,0 +1,113 @@
+"""Ingests and repairs between a restore of the job store and its confirmation."""
+
+from contextlib import suppress
+
+import pytest
+from test_accepted_holders import accept_holders, each_sequence, restore_and_accept
+from test_holder_ingests import ENTRY_TABLES, A, B, damage_catalog, site, write_day
+from test_overlapping_copies import list_row_counts
+
+import coreset
+from harness.product import CommandError
+
+__all__ = ["site"]
+
+
+@pytest.mark.parametrize("removal", ["drop", "purge"])
+@pytest.mark.parametrize(
+    "lacks_key",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no disk has the kept day's order")
+        ),
+    ],
+)
+def test_day_that_a_directory_ingest_kept_outlives_a_second_restore(site, lacks_key, removal):
+    directory = write_day(site.directory / "days", 1, 100)
+    site.ingest_rows([A, B], directory)
+    site.back_up_job_store()
+    site.fleet.set_node_state(B, "cut")
+    site.drop_partition(A, "1", purge=removal == "purge")
+    site.restore_job_store()
+    site.ingest_rows([B], write_day(directory, 2, 3), key=None if lacks_key else "new")
+    accept_holders(site, [A, B])
+    site.fleet.client.confirm_restore()
+    assert site.count_job_rows() == 103
+    restore_and_accept(site, [A, B])
+    assert (list_row_counts(site), site.has_stored_rows(B, 100)) == ({"1": 100, "2": 3}, True)
+
+
+@each_sequence
+@pytest.mark.parametrize(
+    "is_damaged",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the restore lost the reservation")
+        ),
+    ],
+)
+def test_repair_applies_an_acknowledged_replacement_that_a_restore_lost(site, is_damaged, holders):
+    site.ingest_rows([A, B], 100, partition="1")
+    site.back_up_job_store()
+    site.fleet.set_node_state(B, "cut")
+    site.ingest_rows([A], 20, partition="2", replace=True, purge=True)
+    site.restore_job_store()
+    site.ingest_rows([B], 30, partition="3")
+    if is_damaged:
+        damage_catalog(site.fleet, ENTRY_TABLES)
+    accept_holders(site, holders)
+    site.fleet.client.confirm_restore()
+    assert {name: entry[0] for name, entry in site.list_partitions().items()} == {"2": 20, "3": 30}
+
+
+@pytest.mark.parametrize(
+    ("row_count", "options"),
+    [(0, {"replace": True, "allow_empty": True}), (100, {"partition": "1", "key": "first"})],
+    ids=["empty_replacement", "lost_key"],
+)
+@pytest.mark.parametrize(
+    "is_restored",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the retry takes a new order")
+        ),
+    ],
+)
+def test_unchanged_retry_during_a_restore_undoes_no_ingest(site, is_restored, row_count, options):
+    site.ingest_rows([A, B], 100, partition="1")
+    if row_count == 0:
+        site.ingest_rows([A, B], row_count, **options)
+    site.back_up_job_store()
+    site.ingest_rows([A], row_count, **options)
+    site.ingest_rows([A], 20, partition="1")
+    if is_restored:
+        site.restore_job_store()
+    with suppress(coreset.ConflictError):
+        site.ingest_rows([B], row_count, **options)
+    accept_holders(site, [A, B])
+    assert list_row_counts(site) == {"1": 20}
+
+
+@pytest.mark.parametrize(
+    "is_unconfirmed",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(strict=True, raises=CommandError, reason="the retry counts as unchanged")
+        ),
+    ],
+)
+def test_interrupted_ingest_can_be_repeated_during_a_restore(site, is_unconfirmed):
+    site.ingest_rows([A, B], 100, partition="1")
+    site.back_up_job_store()
+    site.ingest_rows([A, B], 3, partition="3")
+    site.restore_job_store()
+    accept_holders(site, [A, B])
+    if not is_unconfirmed:
+        site.fleet.client.confirm_restore()
+    site.interrupt_ingest(A, 20, partition="2")
+    site.fleet.run_command("ingest", site.directory / "interrupted.npy", site=A, partition="2")
+    assert list_row_counts(site) == {"1": 100, "2": 20, "3": 3}
