@@ -15,10 +15,10 @@ def make_rows(row_count, time, missing_count=0):
     return np.c_[features, np.where(np.arange(row_count) < missing_count, 0, time)]
 
 
-def run_warm_start(fleet, rows, k, **options):
+def run_warm_start(fleet, rows, k, *, first_rows=None, first_k=12, **options):
     """Returns the job's drift and the exact number of rows that kept their label."""
-    fleet.ingest_rows(fleet.A, make_rows(6000, TODAY))
-    first_id = fleet.run_job(12, allow_empty_sites=True, **options)["job_id"]
+    fleet.ingest_rows(fleet.A, make_rows(6000, TODAY) if first_rows is None else first_rows)
+    first_id = fleet.run_job(first_k, allow_empty_sites=True, **options)["job_id"]
     fleet.ingest_rows(fleet.A, rows, replace=True)
     report = fleet.run_job(k, allow_empty_sites=True, warm_start_job_id=first_id, **options)
     assign_id = fleet.finish_job(fleet.client.assign_labels(report["job_id"], comparison_job_id=first_id))["job_id"]
@@ -57,3 +57,39 @@ def test_fit_in_memory_keeps_the_ids_of_its_initial_centers(dtype, time, other_c
     rows[:6000, -1] = time
     second = coreset.CoresetKMeans(k, init=first.cluster_centers_, thread_count=2).fit(rows)
     np.testing.assert_array_equal(second.labels_[:6000], first.labels_)
+
+
+def make_new_segment(row_count):
+    return np.r_[MEANS[0] + 1, 20] + 0.3 * np.random.default_rng(1).normal(size=(row_count, 5))
+
+
+def test_new_segment_in_a_zero_column_takes_no_id_on_fewer_rows(fleet):
+    first_rows = make_rows(7000, 0)
+    assert run_warm_start(fleet, np.r_[first_rows[:1000], make_new_segment(300)], 13, first_rows=first_rows)[1] == 1000
+
+
+def test_new_segment_in_a_zero_column_takes_no_id_of_the_initial_centers():
+    rows = make_rows(1000, 0)
+    first = coreset.CoresetKMeans(12, thread_count=2).fit(rows)
+    second = coreset.CoresetKMeans(13, init=first.cluster_centers_, thread_count=2)
+    np.testing.assert_array_equal(second.fit(np.r_[rows, make_new_segment(300)]).labels_[:1000], first.labels_)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an outlier's center hides a changed constant")
+def test_warm_start_keeps_its_ids_if_the_previous_constant_had_outliers(fleet):
+    first_rows, rows = (make_rows(6000, time, missing_count=3) for time in (TODAY, TOMORROW))
+    assert run_warm_start(fleet, rows, 13, first_rows=first_rows, first_k=13)[1] > 5000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the scale of 1 dominates the matching")
+def test_no_id_is_relocated_if_a_standardized_column_becomes_constant(fleet):
+    random = np.random.default_rng(0)
+    features = np.repeat(5 * random.normal(size=(12, 20)), 500, axis=0) + 0.3 * random.normal(size=(6000, 20))
+    first_rows, rows = (np.c_[features, scale * random.lognormal(0, 0.5, 6000)] for scale in (1000, 0))
+    assert run_warm_start(fleet, rows, 12, first_rows=first_rows, standardize=True)[0]["relocated_ids"] == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one center has no constant columns")
+def test_late_rows_do_not_take_the_only_id(fleet):
+    rows = np.r_[make_rows(6000, 1000), make_rows(3, 0)]
+    assert run_warm_start(fleet, rows, 2, first_rows=make_rows(6000, 0), first_k=1)[1] == 6000

@@ -24,3 +24,12 @@ def test_value_that_only_resembles_a_float32_copy_is_compared(tmp_path):
     # 1000.1 is a printed float32 value, but 1 / 3 shows that its column is float64.
     with pytest.raises(coreset.InvalidArgumentError, match="float32 rounds"):
         fit_files(tmp_path, [1000.10001, 1 / 3, 0], [1000.1, 1 / 3, 0])
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="short decimals count as float32 copies")
+def test_cost_of_zero_is_refused_if_prices_of_different_files_merge(tmp_path):
+    for index, price in enumerate([200000.01, 200000.02]):
+        frame = pd.DataFrame({"price": np.tile([price, 200001.5, 200003.0], 50), "visits": np.tile([1, 2, 3], 50)})
+        frame.to_csv(tmp_path / f"{index}.csv", index=False)
+    with pytest.raises(coreset.InvalidArgumentError, match="float32 rounds"):
+        coreset.CoresetKMeans(4, thread_count=2).fit(tmp_path)

@@ -5,6 +5,7 @@
 #include <limits>
 #include <numeric>
 
+#include "algorithm/analytics/constant_columns.h"
 #include "algorithm/clusters/center_arithmetic.h"
 #include "base/matrix_operations.h"
 #include "base/parallel.h"
@@ -105,11 +106,16 @@ Float64Matrix align_to_successors(Float64Matrix previous, std::span<const double
     expected_sizes[id] = std::max(expected_sizes[id], size);
   for (auto [expected_size, previous_size] : std::views::zip(expected_sizes, previous_sizes))
     expected_size = std::min(expected_size, previous_size);
+  // If most rows still have the previous values, a shifted center is a new segment, whatever its size.
+  const std::vector<ColumnShift> shifts = measure_column_shifts(previous.get_row(0), centers, sizes);
+  const double min_center_distance = find_min_center_distance(previous);
+  const bool has_majority_shifted = std::ranges::any_of(
+      constant_columns, [&](std::size_t column) { return shifts[column].median > min_center_distance; });
   std::vector<double> min_distances(successors.size(), std::numeric_limits<double>::infinity());
   for (std::uint32_t center = 0; center < centers.row_count; ++center) {
     const std::uint32_t id = nearest_ids[center];
     // A few late rows with the previous constant must not take the ID from the rest of their segment.
-    if (2 * sizes[center] < expected_sizes[id]) continue;
+    if (has_majority_shifted && 2 * sizes[center] < expected_sizes[id]) continue;
     double squared_shift = 0;
     for (const std::size_t column : constant_columns) {
       const double difference = centers.get_row(center)[column] - previous.get_row(id)[column];

@@ -20,9 +20,9 @@ struct CenterMatching {
 [[nodiscard]] CenterMatching match_centers(Float64MatrixView previous, Float64MatrixView centers);
 
 // Returns `previous`, whose rows agree in `constant_columns`, with each row's values there taken from its successor.
-// That is the closest of the `centers` whose nearest previous center it is, which those columns cannot affect, and
-// which have at least half of its size or of the largest such center's. If there is none, it is the nearest of all
-// `centers` in the other columns. `previous_sizes` may be empty.
+// That is the closest of the `centers` whose nearest previous center it is, which those columns cannot affect. If most
+// rows have shifted in one of them, it also needs half of the previous size or of the largest such center's. If there
+// is none, it is the nearest of all `centers` in the other columns. `previous_sizes` may be empty.
 [[nodiscard]] Float64Matrix align_to_successors(Float64Matrix previous, std::span<const double> previous_sizes,
                                                 Float64MatrixView centers, std::span<const double> sizes,
                                                 std::span<const std::size_t> constant_columns);
