@@ -5,10 +5,11 @@ accepted. That holder's later rows were replaced or dropped. Since [an earlier f
 
 **Cause.** The restored catalog lacked the command that made this a late retry, so the unchanged partitions and the replacement took a new order.
 
-**Fix.** While a restore is unconfirmed and the site has another holder, an ingest that changes no partition needs a new key. Only a new key stores its
+**Fix.** While a restore is unconfirmed and another holder is not accepted, an ingest that changes no partition needs a new key. Only a new key stores its
 order without a reservation. Keeping the old order instead would let a lost drop remove rows that were ingested again.
 
-**Cost.** Such a retry, or a periodic copy of unchanged files, fails with `conflict` until `confirm-restore`.
+**Cost.** Such a retry, or a periodic copy of unchanged files, fails with `conflict` until the current leader has accepted the other holders.
+Refusing it until `confirm-restore` failed the history tests, which repeat ingests after the acceptances.
 
 **Tests.** `test_retry_during_a_restore_undoes_no_ingest_of_another_holder` and `test_restore_refuses_no_ingest_that_cannot_be_a_late_retry`.
 

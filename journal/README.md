@@ -474,6 +474,10 @@ One entry per bug: who found it, its cause, the fix and its test.
 | [1327](1327-assign-at-a-retired-site.md) | `assign --newest` ignored a retired site in `--site` |
 | [1328](1328-purge-with-an-unreadable-commit-file.md) | A stored purge refused no waiting job after a read error |
 | [1329](1329-race-in-the-mock-registry.md) | A storage test raced on its mock catalog |
+| [1330](1330-second-restore-drops-a-kept-day.md) | Open: a second restore drops a day that a directory ingest had kept |
+| [1331](1331-late-retries-during-a-restore.md) | Open: two kinds of late retry undo an ingest during a restore |
+| [1332](1332-repair-undoes-a-replacement.md) | Open: a repair during a restore undoes an acknowledged replacement |
+| [1333](1333-recorded-retry-is-refused.md) | Open: the retry of an interrupted ingest is recorded, and then refused |
 | [1360](1360-deletion-after-an-abandoned-commit.md) | A deleted job's result stayed after an outage of the synchronous replica |
 | [1361](1361-listed-state-after-an-abandoned-commit.md) | A job was listed as cancelled, and then read as pinning |
 | [1362](1362-leaked-postgresql-backends.md) | Server connections accumulated while the synchronous replica was down |
@@ -501,3 +505,8 @@ One entry per bug: who found it, its cause, the fix and its test.
 | [1441](1441-keys-of-unnamed-ingests-after-an-upgrade.md) | A late copy with the key of an unnamed ingest from before the upgrade undid a removal |
 | [1442](1442-repair-after-an-upgrade.md) | After an upgrade, the repair of a damaged entry returned purged rows |
 | [1443](1443-backup-with-a-refused-version.md) | Accepting a disk backup applied part of a refused replacement |
+| [1460](1460-new-segment-in-a-constant-column.md) | A new segment in a formerly zero column took the ID of an unchanged segment |
+| [1461](1461-outliers-in-the-previous-constant.md) | Open: a warm start permutes its IDs if the earlier job's constant had outliers |
+| [1462](1462-short-decimals-merged-across-files.md) | Open: prices that merge across a partition's files pass as an exact fit |
+| [1463](1463-standardized-column-becomes-constant.md) | Open: `relocated_ids` lists unchanged segments if a standardized column becomes constant |
+| [1464](1464-late-rows-after-one-center.md) | Open: after a job with one center, late rows take its ID |

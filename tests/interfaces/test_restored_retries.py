@@ -36,7 +36,8 @@ def test_restore_refuses_no_ingest_that_cannot_be_a_late_retry(site, holders):
     site.ingest_rows([A], 20, partition="2")
     site.restore_job_store()
     accept_holders(site, holders)
-    site.ingest_rows([A], 100, partition="1", key="new" if B in holders else None)
+    site.ingest_rows([A], 100, partition="1")
+    site.ingest_rows([A], 100, partition="1", key="new")
     site.ingest_rows(holders, 3, partition="3")
     site.fleet.client.confirm_restore()
     site.ingest_rows(holders, 100, partition="1")
@@ -83,3 +84,14 @@ def test_repair_revokes_no_partition_that_an_interrupted_purge_spares(site, hold
     damage_catalog(site.fleet, ENTRY_TABLES)
     accept_holders(site, holders)
     assert site.fleet.finish_job(site.fleet.client.rerun_job(job_id))["rerun"]["is_identical"]
+
+
+def test_late_retry_is_refused_after_every_holder_was_accepted(site):
+    site.ingest_rows([A, B], 100, partition="1")
+    site.back_up_job_store()
+    site.ingest_rows([A], 20, partition="1")
+    site.restore_job_store()
+    accept_holders(site, [A, B])
+    with pytest.raises(coreset.ConflictError, match="--key"):
+        site.ingest_rows([B], 100, partition="1")
+    assert list_row_counts(site) == {"1": 20}

@@ -92,7 +92,7 @@ def test_unchanged_retry_during_a_restore_undoes_no_ingest(site, is_restored, ro
 
 
 @pytest.mark.parametrize(
-    "is_unconfirmed",
+    "lacks_acceptance",
     [
         False,
         pytest.param(
@@ -100,14 +100,12 @@ def test_unchanged_retry_during_a_restore_undoes_no_ingest(site, is_restored, ro
         ),
     ],
 )
-def test_interrupted_ingest_can_be_repeated_during_a_restore(site, is_unconfirmed):
+def test_interrupted_ingest_can_be_repeated_during_a_restore(site, lacks_acceptance):
     site.ingest_rows([A, B], 100, partition="1")
     site.back_up_job_store()
     site.ingest_rows([A, B], 3, partition="3")
     site.restore_job_store()
-    accept_holders(site, [A, B])
-    if not is_unconfirmed:
-        site.fleet.client.confirm_restore()
+    accept_holders(site, [A] if lacks_acceptance else [A, B])
     site.interrupt_ingest(A, 20, partition="2")
     site.fleet.run_command("ingest", site.directory / "interrupted.npy", site=A, partition="2")
     assert list_row_counts(site) == {"1": 100, "2": 20, "3": 3}

@@ -85,6 +85,8 @@ void JobLifecycle::accept_version(const std::string& dataset, const proto::SiteR
   spdlog::warn("an operator accepted version={} of dataset={} at site={} (holder={})", record.version().version(),
                dataset, record.version().site(), record.holder());
   enforce_revocations(dataset, record.version().site(), previous.get());
+  const std::scoped_lock lock(write_mutex_);
+  accepted_holders_[{dataset, record.version().site()}].insert(record.holder());
 }
 
 std::vector<std::string> JobLifecycle::retire_site(const std::string& dataset, const std::string& site,
@@ -186,9 +188,13 @@ proto::SiteRetention JobLifecycle::get_retention(const std::string& dataset, con
   proto::SiteRetention retention =
       load_pin_index().get_retention(dataset, site_name, runtime_.get_unix_time() - config_.limits.get_retention());
   const auto site = store_.get_catalog().find_site(dataset, site_name);
+  const auto accepted = accepted_holders_.find({dataset, site_name});
+  const std::set<std::string> holders =
+      accepted == accepted_holders_.end() ? std::set<std::string>() : accepted->second;
   lock.unlock();
   store_.get_catalog().check_current();
   retention.set_is_restore_unconfirmed(is_restore_unconfirmed());
+  if (retention.is_restore_unconfirmed()) retention.mutable_accepted_holders()->Assign(holders.begin(), holders.end());
   const std::uint64_t min_order = get_catalog().compute_min_order(dataset, site_name, runtime_.get_unix_time());
   retention.MergeFrom(describe_partitions(site ? *site : proto::CatalogSite::default_instance(), min_order));
   for (const auto& [holder, order] : get_catalog().get_reserved_orders(dataset, site_name)) {

@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -200,6 +201,8 @@ class JobLifecycle {
   std::mutex write_mutex_;
   // Guarded by write_mutex_, and loaded on first use.
   std::optional<PinIndex> pin_index_;
+  // By dataset and site. Guarded by write_mutex_. Not stored, since a backup would restore it.
+  std::map<std::pair<std::string, std::string>, std::set<std::string>> accepted_holders_;
   // Never held during I/O.
   mutable std::mutex mutex_;
   std::map<std::string, std::shared_ptr<ActiveJob>> jobs_;

@@ -110,7 +110,7 @@ void DatasetWriter::check_unchanged_ingest(const CommandIntent& intent) const {
     return;
   }
   for (const auto& [holder, order] : catalog_.recorded_orders()) {
-    if (holder == registry_.get_holder()) continue;
+    if (holder == registry_.get_holder() || std::ranges::contains(catalog_.accepted_holders(), holder)) continue;
     throw Error(ErrorCode::kConflict,
                 "cannot ingest into dataset={:?}: this holder has these rows already, and the restored job store may "
                 "lack later ingests of other holders, which this one would undo; nothing was changed. Repeat it after "
