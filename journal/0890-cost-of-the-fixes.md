@@ -76,4 +76,18 @@ the additional commits of [0628](0628-purge-misses-an-interrupted-ingest.md).
 | 3, ordinary | Job, s | 11.12, 10.86, 10.86 | 27.23, 27.42, 27.47 |
 | | Ingest, s | 4.26, 4.39, 4.39 | 6.26, 6.22, 6.43 |
 
-**Not run:** `embeddings`, the later nights, the crashes, the peers, and any commit after `6f95947`. The step times of the first two nights were not kept.
+**Repeated on `157ef00`**, by the same method. All six runs passed, and the bytes between regions are as above.
+
+| Night | Measure | `6a70870` | `157ef00` |
+|---|---|---|---|
+| 1, first | Job, s | 24.32, 23.01, 23.80 | 30.16, 30.12, 30.11 |
+| | Ingest, s | 7.95, 7.51, 7.94 | 9.56, 10.02, 9.31 |
+| | Coordinator, MiB | 1,207, 1,184, 1,198 | 1,680, 1,489, 1,577 |
+| 2, ordinary | Job, s | 11.43, 10.97, 10.78 | 26.53, 26.61, 25.80 |
+| | Ingest, s | 4.01, 4.07, 4.00 | 5.52, 5.36, 5.51 |
+| | Coordinator, MiB | 1,351, 1,379, 1,378 | 1,910, 1,978, 1,933 |
+| 3, ordinary | Job, s | 10.72, 10.36, 10.27 | 26.62, 26.60, 26.99 |
+| | Ingest, s | 4.06, 4.01, 4.06 | 5.35, 5.31, 5.52 |
+| | Coordinator, MiB | 1,346, 1,359, 1,403 | 1,768, 1,812, 1,899 |
+
+**Not run:** `embeddings`, the later nights, the crashes, the peers, and any commit after `157ef00`. The step times of the first two nights were not kept.
