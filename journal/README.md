@@ -478,6 +478,12 @@ One entry per bug: who found it, its cause, the fix and its test.
 | [1331](1331-late-retries-during-a-restore.md) | Open: two kinds of late retry undo an ingest during a restore |
 | [1332](1332-repair-undoes-a-replacement.md) | Open: a repair during a restore undoes an acknowledged replacement |
 | [1333](1333-recorded-retry-is-refused.md) | Open: the retry of an interrupted ingest is recorded, and then refused |
+| [1334](1334-standardized-late-rows.md) | With standardization, late rows took their segments' IDs |
+| [1335](1335-new-segment-beside-an-advancing-time.md) | Beside an advancing time, a new segment took an unchanged one's ID |
+| [1336](1336-ids-of-a-fit-from-init.md) | A fit in memory from `init` gave unchanged segments' IDs to new ones |
+| [1337](1337-late-rows-of-a-minority.md) | Open: late rows take an ID if the time advances for under half of the rows |
+| [1338](1338-new-segments-with-most-rows.md) | Open: new segments with most rows take unchanged segments' IDs |
+| [1339](1339-pooled-late-rows.md) | Open: a center that pools many segments' late rows takes one segment's ID |
 | [1360](1360-deletion-after-an-abandoned-commit.md) | A deleted job's result stayed after an outage of the synchronous replica |
 | [1361](1361-listed-state-after-an-abandoned-commit.md) | A job was listed as cancelled, and then read as pinning |
 | [1362](1362-leaked-postgresql-backends.md) | Server connections accumulated while the synchronous replica was down |

@@ -93,3 +93,49 @@ def test_no_id_is_relocated_if_a_standardized_column_becomes_constant(fleet):
 def test_late_rows_do_not_take_the_only_id(fleet):
     rows = np.r_[make_rows(6000, 1000), make_rows(3, 0)]
     assert run_warm_start(fleet, rows, 2, first_rows=make_rows(6000, 0), first_k=1)[1] == 6000
+
+
+def test_standardized_late_rows_take_no_id(fleet):
+    random = np.random.default_rng(0)
+    features = np.tile(5 * random.normal(size=(12, 32)), (550, 1)) + 0.3 * random.normal(size=(6600, 32))
+    first_rows = np.c_[features[:6000], np.full(6000, TODAY)]
+    rows = np.c_[features, np.repeat([TOMORROW, TODAY], [6000, 600])]
+    assert run_warm_start(fleet, rows, 24, first_rows=first_rows, standardize=True)[1] == 6000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the size rule needs a majority of all rows")
+def test_late_rows_take_no_id_if_only_their_segment_has_a_new_constant(fleet):
+    rows = make_rows(6000, TODAY)
+    segment_indexes = np.flatnonzero(np.linalg.norm(rows[:, :4] - MEANS[0], axis=1) < 2)
+    rows[segment_indexes[3:], -1] = TOMORROW
+    assert run_warm_start(fleet, rows, 13)[1] >= 5990
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="unchanged rows count as late")
+def test_new_segment_with_most_rows_takes_no_id(fleet):
+    first_rows = make_rows(7000, 0)
+    assert run_warm_start(fleet, np.r_[first_rows[:1000], make_new_segment(1100)], 13, first_rows=first_rows)[1] == 1000
+
+
+def test_new_segment_in_a_zero_column_takes_no_id_if_the_time_advances(fleet):
+    first_rows = np.c_[make_rows(7000, 0), np.full(7000, TODAY)]
+    rows = np.c_[np.r_[first_rows[:1000, :-1], make_new_segment(300)], np.full(1300, TOMORROW)]
+    assert run_warm_start(fleet, rows, 13, first_rows=first_rows)[1] == 1000
+
+
+def test_new_segments_take_no_id_of_the_initial_centers():
+    random = np.random.default_rng(0)
+    means = 5 * random.normal(size=(16, 32))
+    rows = np.repeat(means, [250] * 12 + [500] * 4, axis=0) + 0.3 * random.normal(size=(5000, 32))
+    first = coreset.CoresetKMeans(12, thread_count=2).fit(rows[:3000])
+    second = coreset.CoresetKMeans(16, init=first.cluster_centers_, thread_count=2).fit(rows)
+    np.testing.assert_array_equal(second.labels_[:3000], first.labels_)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pooled late rows pass the size rule")
+def test_pooled_late_rows_take_no_id(fleet):
+    random = np.random.default_rng(0)
+    features = np.tile(5 * random.normal(size=(12, 32)), (550, 1)) + 0.3 * random.normal(size=(6600, 32))
+    first_rows = np.c_[features[:6000], np.zeros(6000)]
+    rows = np.c_[features, np.repeat([86400, 0], [6000, 600])]
+    assert run_warm_start(fleet, rows, 13, first_rows=first_rows)[1] == 6000

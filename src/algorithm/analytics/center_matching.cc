@@ -48,18 +48,21 @@ std::vector<std::uint32_t> find_float64_labels(Float64MatrixView queries, Float6
   return labels;
 }
 
+template <typename T>
+BasicMatrix<T> scale_columns(BasicMatrix<T> matrix, std::span<const double> column_factors, double divisor = 1) {
+  for (std::size_t row = 0; row < matrix.get_row_count(); ++row) {
+    for (auto [value, factor] : std::views::zip(matrix.get_row(row), column_factors))
+      value = static_cast<T>(value * (factor / divisor));
+  }
+  return matrix;
+}
+
 Assignment find_scaled_nearest_centers(Matrix points, Float64MatrixView centers,
                                        std::span<const double> column_factors) {
   // Only the factors' ratios matter, and none above 1 keeps the distances within float32.
   const double max_factor = column_factors.empty() ? 1 : std::ranges::max(column_factors);
-  const auto scale_columns = [&]<typename T>(BasicMatrix<T> matrix) {
-    for (std::size_t row = 0; row < matrix.get_row_count(); ++row) {
-      for (auto [value, factor] : std::views::zip(matrix.get_row(row), column_factors))
-        value = static_cast<T>(value * (factor / max_factor));
-    }
-    return matrix;
-  };
-  return find_nearest_centers(scale_columns(std::move(points)), scale_columns(Float64Matrix(centers)));
+  return find_nearest_centers(scale_columns(std::move(points), column_factors, max_factor),
+                              scale_columns(Float64Matrix(centers), column_factors, max_factor));
 }
 
 double compute_changed_share(std::span<const double> weights, const Assignment& before, const Assignment& after) {
@@ -94,7 +97,7 @@ Float64Matrix clear_columns(Float64Matrix rows, std::span<const std::size_t> col
 
 Float64Matrix align_to_successors(Float64Matrix previous, std::span<const double> previous_sizes,
                                   Float64MatrixView centers, std::span<const double> sizes,
-                                  std::span<const std::size_t> constant_columns) {
+                                  std::span<const std::size_t> constant_columns, std::vector<double> column_factors) {
   if (constant_columns.empty()) return previous;
   const Float64Matrix projected_previous = clear_columns(previous, constant_columns);
   const Float64Matrix projected_centers = clear_columns(Float64Matrix(centers), constant_columns);
@@ -106,16 +109,21 @@ Float64Matrix align_to_successors(Float64Matrix previous, std::span<const double
     expected_sizes[id] = std::max(expected_sizes[id], size);
   for (auto [expected_size, previous_size] : std::views::zip(expected_sizes, previous_sizes))
     expected_size = std::min(expected_size, previous_size);
-  // If most rows still have the previous values, a shifted center is a new segment, whatever its size.
+  // If most rows still have a column's previous value, a center that has shifted in it is a new segment.
   const std::vector<ColumnShift> shifts = measure_column_shifts(previous.get_row(0), centers, sizes);
-  const double min_center_distance = find_min_center_distance(previous);
-  const bool has_majority_shifted = std::ranges::any_of(
-      constant_columns, [&](std::size_t column) { return shifts[column].median > min_center_distance; });
+  column_factors.resize(centers.dimension, 1);
+  const double min_center_distance = find_min_center_distance(scale_columns(previous, column_factors));
+  const auto is_late = [&](std::uint32_t center) {
+    return std::ranges::any_of(constant_columns, [&](std::size_t column) {
+      return column_factors[column] * shifts[column].median > min_center_distance &&
+             2 * std::abs(centers.get_row(center)[column] - previous.get_row(0)[column]) < shifts[column].median;
+    });
+  };
   std::vector<double> min_distances(successors.size(), std::numeric_limits<double>::infinity());
   for (std::uint32_t center = 0; center < centers.row_count; ++center) {
     const std::uint32_t id = nearest_ids[center];
     // A few late rows with the previous constant must not take the ID from the rest of their segment.
-    if (has_majority_shifted && 2 * sizes[center] < expected_sizes[id]) continue;
+    if (2 * sizes[center] < expected_sizes[id] && is_late(center)) continue;
     double squared_shift = 0;
     for (const std::size_t column : constant_columns) {
       const double difference = centers.get_row(center)[column] - previous.get_row(id)[column];

@@ -21,11 +21,13 @@ struct CenterMatching {
 
 // Returns `previous`, whose rows agree in `constant_columns`, with each row's values there taken from its successor.
 // That is the closest of the `centers` whose nearest previous center it is, which those columns cannot affect. If most
-// rows have shifted in one of them, it also needs half of the previous size or of the largest such center's. If there
-// is none, it is the nearest of all `centers` in the other columns. `previous_sizes` may be empty.
+// rows have shifted in one of them, a center that has not also needs half of the previous size or of the largest such
+// center's. If there is none, it is the nearest of all `centers` in the other columns. `previous_sizes` may be empty.
+// `column_factors` are those of find_changed_constants.
 [[nodiscard]] Float64Matrix align_to_successors(Float64Matrix previous, std::span<const double> previous_sizes,
                                                 Float64MatrixView centers, std::span<const double> sizes,
-                                                std::span<const std::size_t> constant_columns);
+                                                std::span<const std::size_t> constant_columns,
+                                                std::vector<double> column_factors = {});
 
 // Returns the least positive distance between two of `centers`, or infinity if all are equal.
 [[nodiscard]] double find_min_center_distance(Float64MatrixView centers);

@@ -28,17 +28,15 @@ float find_max_magnitude(MatrixView points) {
   return std::bit_cast<float>(max_bits);
 }
 
-// Returns `centers`, whose clusters have `sizes`, in the order of `initial_centers`. If `is_ordered`, they come from a
-// warm search, which keeps that order unless a constant column has changed.
+// Returns `centers`, whose clusters have `sizes`, in the order of `initial_centers`.
 Float64Matrix order_centers(Float64Matrix centers, std::span<const double> sizes, Float64Matrix initial_centers,
-                            bool is_cosine, bool is_ordered) {
+                            bool is_cosine) {
   initial_centers.resize_rows(std::min(initial_centers.get_row_count(), centers.get_row_count()));
   std::vector<std::size_t> constant_columns;
   if (!is_cosine && initial_centers.get_row_count() > 0) {
     constant_columns =
         find_changed_constants(initial_centers, measure_column_shifts(initial_centers.get_row(0), centers, sizes));
   }
-  if (is_ordered && constant_columns.empty()) return centers;
   const Float64Matrix aligned = align_to_successors(std::move(initial_centers), {}, centers, sizes, constant_columns);
   return gather_rows<double>(centers, match_centers(aligned, centers).order);
 }
@@ -67,11 +65,10 @@ Float64Matrix start_warm(WeightedView rows, Float64Matrix initial_centers, const
     // try_warm_start() compared the cost at the clusters' means, and centers that stay in place cost more.
     if (refined.estimated_cost > (1 + kMinRestartGain) * refine_centers(solve_cold(), Mobility::kNone).estimated_cost)
       refined = refine_centers(refined.centers, Mobility::kAll);
-    return order_centers(std::move(refined.centers), refined.weights, std::move(initial_centers), options.is_cosine,
-                         /*is_ordered=*/true);
+    return order_centers(std::move(refined.centers), refined.weights, std::move(initial_centers), options.is_cosine);
   }
   solve_cold();
-  return order_centers(std::move(centers), sizes, std::move(initial_centers), options.is_cosine, /*is_ordered=*/false);
+  return order_centers(std::move(centers), sizes, std::move(initial_centers), options.is_cosine);
 }
 
 }  // namespace
@@ -90,7 +87,7 @@ Float64Matrix solve_rows(WeightedPoints rows, const RowSolverOptions& options) {
   if (const Matrix distinct_rows = list_distinct_rows(rows.points, k + 1); distinct_rows.get_row_count() <= k) {
     return order_centers(convert_matrix<double>(distinct_rows.get_view()),
                          std::vector<double>(distinct_rows.get_row_count(), 1), Float64Matrix(initial_centers),
-                         options.is_cosine, /*is_ordered=*/false);
+                         options.is_cosine);
   }
   const float max_magnitude = find_max_magnitude(rows.points);
   const double scale = compute_value_scale(max_magnitude);

@@ -180,14 +180,14 @@ double estimate_changed_share(ScaledCoreset& coreset, Float64MatrixView previous
 Float64Matrix keep_segment_ids(Float64MatrixView centers, const SourceJob& source, ScaledCoreset& coreset,
                                proto::JobResult& result) {
   const Float64Matrix unaligned = convert_centers(source, result.transform());
+  const std::vector<double> column_factors = compute_column_factors(source.result.transform(), result.transform());
   std::vector<std::size_t> constant_columns;
   if (!result.transform().should_normalize()) {
-    constant_columns =
-        find_changed_constants(unaligned, measure_column_shifts(unaligned.get_row(0), centers, result.cluster_sizes()),
-                               compute_column_factors(source.result.transform(), result.transform()));
+    constant_columns = find_changed_constants(
+        unaligned, measure_column_shifts(unaligned.get_row(0), centers, result.cluster_sizes()), column_factors);
   }
-  const Float64Matrix all_previous =
-      align_to_successors(unaligned, source.result.cluster_sizes(), centers, result.cluster_sizes(), constant_columns);
+  const Float64Matrix all_previous = align_to_successors(unaligned, source.result.cluster_sizes(), centers,
+                                                         result.cluster_sizes(), constant_columns, column_factors);
   const Float64MatrixView previous =
       all_previous.get_view().slice_rows(0, std::min(all_previous.get_row_count(), centers.row_count));
   const CenterMatching matching = match_centers(previous, centers);

@@ -1,0 +1,9 @@
+# Beside an advancing time, a new segment took an unchanged one's ID
+
+**Found by** an independent test of the warm start's fixes. 8 to 17% of the labels changed.
+
+**Cause.** A shift in one column applied the rule for late rows to every center.
+
+**Fix.** It applies only to a center that has stayed behind in that column.
+
+**Test.** `test_new_segment_in_a_zero_column_takes_no_id_if_the_time_advances`.
