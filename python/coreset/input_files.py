@@ -89,7 +89,8 @@ def write_table(source: Any, path: Path) -> Path:
     stream = SimpleNamespace(__arrow_c_stream__=lambda requested_schema=None: capsule)
     try:
         with pa.RecordBatchReader.from_stream(stream) as reader, pa.ipc.new_stream(path, reader.schema) as writer:
-            for batch in reader:
+            # PyArrow writes an invalid message for an empty slice of strings.
+            for batch in filter(len, reader):
                 writer.write_batch(batch)
     except pa.ArrowException as error:
         raise InvalidArgumentError(f"cannot read type={type(source).__name__} as an Arrow stream: {error}") from None

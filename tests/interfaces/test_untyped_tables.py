@@ -1,6 +1,7 @@
-"""A day without rows is an empty partition, also if its table has no column types."""
+"""Tables and record batches without rows, and columns without a type."""
 
 import pandas as pd
+import pyarrow as pa
 import pytest
 from fleet import Fleet, make_rows
 
@@ -40,3 +41,10 @@ def test_vectors_are_read_beside_a_column_without_a_type(fleet, tmp_path, batch_
     frame.to_feather(tmp_path / "rows.arrow", chunksize=batch_row_count)
     assert fleet.ingest_rows(Fleet.A, tmp_path / "rows.arrow", skip_invalid_rows=True)["row_count"] == 20
     assert fleet.ingest_rows(Fleet.B, frame[:20])["row_count"] == 20
+
+
+def test_table_with_an_empty_slice_of_strings_is_ingested(fleet):
+    columns = dict(zip("xyz", make_rows(200).T, strict=True))
+    batch = pa.record_batch(columns | {"shopper": [f"s{index}" for index in range(200)]})
+    table = pa.Table.from_batches([batch.slice(0, 100), batch.slice(100, 0), batch.slice(100)])
+    assert fleet.ingest_rows(Fleet.A, table, id_column="shopper")["row_count"] == 200
