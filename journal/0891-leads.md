@@ -25,3 +25,7 @@ Not examined:
 - The labels of the run on 103 GB of Parquet ([0202](0202-thirty-billion-rows.md)) were not verified on this code. All 20 million of a 5.2 GB file were right.
 - Two holders may use one key for different rows if both reserve their versions before either records it.
 - An interrupted unnamed `--replace` may survive a purge of its file, if another holder only dropped its name.
+- The key of an append that was lost under release 6a70870 may be refused for other rows.
+- A retry may return purged rows after `site-accept` has repeated a rollback.
+- Dropping the tables of thousands of lost jobs in one transaction may exceed PostgreSQL's lock table.
+- `fit_transform` with `skip_invalid_rows` and pandas output raises a plain `ValueError`.

@@ -484,6 +484,12 @@ One entry per bug: who found it, its cause, the fix and its test.
 | [1337](1337-late-rows-of-a-minority.md) | Open: late rows take an ID if the time advances for under half of the rows |
 | [1338](1338-new-segments-with-most-rows.md) | Open: new segments with most rows take unchanged segments' IDs |
 | [1339](1339-pooled-late-rows.md) | Open: a center that pools many segments' late rows takes one segment's ID |
+| [1340](1340-repair-repeats-an-old-purge.md) | Open: a repair extends a purge of release 6a70870 to later rows |
+| [1341](1341-backup-applies-a-refused-replacement.md) | Open: a disk backup can still apply a refused replacement |
+| [1342](1342-repeated-rollback-discards-a-partition.md) | Open: accepting a disk backup discards a partition that it holds |
+| [1343](1343-spared-rows-refused-as-purged.md) | Open: rows that a purge spared are refused as purged |
+| [1344](1344-empty-slice-of-strings.md) | `ingest_rows` refused a table with an empty chunk |
+| [1345](1345-retry-beside-an-unknown-disk.md) | Open: during a restore, a late retry undoes the ingests of a disk that is accepted later |
 | [1360](1360-deletion-after-an-abandoned-commit.md) | A deleted job's result stayed after an outage of the synchronous replica |
 | [1361](1361-listed-state-after-an-abandoned-commit.md) | A job was listed as cancelled, and then read as pinning |
 | [1362](1362-leaked-postgresql-backends.md) | Server connections accumulated while the synchronous replica was down |

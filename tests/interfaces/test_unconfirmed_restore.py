@@ -109,3 +109,80 @@ def test_interrupted_ingest_can_be_repeated_during_a_restore(site, lacks_accepta
     site.interrupt_ingest(A, 20, partition="2")
     site.fleet.run_command("ingest", site.directory / "interrupted.npy", site=A, partition="2")
     assert list_row_counts(site) == {"1": 100, "2": 20, "3": 3}
+
+
+@pytest.mark.parametrize("kind", ["partition", "replacement", "unaccepted"])
+@pytest.mark.parametrize(
+    "is_retried",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stale partition takes a new order"),
+        ),
+    ],
+)
+def test_retry_after_accepting_an_older_disk_undoes_no_ingest_of_the_newest(site, is_retried, kind):
+    is_replacement = kind == "replacement"
+    site.ingest_rows([A, B], 100, partition="1", replace=is_replacement)
+    site.back_up_job_store()
+    older_disk = site.copy_disk(A, "older")
+    site.ingest_rows([A], 20, partition="2" if is_replacement else "1")
+    newest_disk = site.copy_disk(A, "newest")
+    site.restore_job_store()
+    site.fleet.replace_disk(A, older_disk)
+    accept_holders(site, [B] if kind == "unaccepted" else [A, B])
+    if is_retried:
+        with suppress(coreset.ConflictError):
+            site.ingest_rows([A if kind == "unaccepted" else B], 100, partition="1", replace=is_replacement)
+    site.fleet.replace_disk(A, newest_disk)
+    site.accept_disk(A)
+    site.fleet.client.confirm_restore()
+    site.fleet.run_command("site-collect", site=A)
+    assert (site.count_job_rows(), site.has_stored_rows(A, 20)) == (120 if is_replacement else 20, True)
+
+
+@pytest.mark.parametrize(
+    "lacks_holder",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the catalog lacks the third holder"),
+        ),
+    ],
+)
+def test_retry_during_a_restore_undoes_no_ingest_of_a_third_holder(site, lacks_holder):
+    third_holder = "east/d"
+    sites = (*site.fleet.SITES, third_holder)
+    with site.fleet.stop_nodes(sites):
+        pass
+    site.ingest_rows([A, B] if lacks_holder else [A, B, third_holder], 100, partition="1")
+    site.back_up_job_store()
+    site.ingest_rows([third_holder], 20, partition="1")
+    with site.fleet.stop_nodes(sites):
+        for suffix in ("-wal", "-shm"):
+            (site.fleet.directory / f"jobs.sqlite{suffix}").unlink(missing_ok=True)
+        (site.fleet.directory / "jobs.sqlite").write_bytes((site.directory / "backup.sqlite").read_bytes())
+    accept_holders(site, [A, B])
+    with suppress(coreset.ConflictError):
+        site.ingest_rows([B], 100, partition="1")
+    site.accept_disk(third_holder)
+    site.fleet.client.confirm_restore()
+    assert list_row_counts(site) == {"1": 20}
+
+
+def test_acceptance_before_a_second_restore_allows_no_unchanged_ingest(site):
+    site.ingest_rows([A, B], 100, partition="1")
+    site.back_up_job_store()
+    site.ingest_rows([A, B], 3, partition="3")
+    site.restore_job_store()
+    accept_holders(site, [A, B])
+    site.back_up_job_store()
+    site.ingest_rows([A], 20, partition="1")
+    site.restore_job_store()
+    site.accept_disk(B)
+    with pytest.raises(coreset.ConflictError, match="restored job store"):
+        site.ingest_rows([B], 100, partition="1")
+    site.accept_disk(A)
+    assert list_row_counts(site) == {"1": 20, "3": 3}
