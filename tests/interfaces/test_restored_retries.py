@@ -92,6 +92,6 @@ def test_late_retry_is_refused_after_every_holder_was_accepted(site):
     site.ingest_rows([A], 20, partition="1")
     site.restore_job_store()
     accept_holders(site, [A, B])
-    with pytest.raises(coreset.ConflictError, match="--key"):
+    with pytest.raises(coreset.ConflictError, match="replaced or dropped"):
         site.ingest_rows([B], 100, partition="1")
     assert list_row_counts(site) == {"1": 20}

@@ -21,8 +21,7 @@ def test_repair_applies_a_stored_purge_to_no_later_rows(tmp_path, monkeypatch, i
     directory = shutil.copytree(Path(__file__).parent / "upgrade-2/cluster", tmp_path / "cluster")
     with coreset.LocalCluster(directory, **CLUSTER_OPTIONS) as cluster:
         options = {"site": cluster.site_names[0], "partition": "day", "config_path": cluster.config_path}
-        coreset.ingest_rows(np.eye(2), **options)
-        job_id = cluster.client.submit_job(2, allow_empty_sites=True)["job_id"]
+        job_id = cluster.client.submit_job(1, allow_empty_sites=True)["job_id"]
         cluster.client.wait_for_job(job_id)
         coreset.ingest_rows(2 * np.eye(2), **options)
     with closing(sqlite3.connect(directory / "jobs.sqlite")) as store, store:
