@@ -4,6 +4,7 @@
 
 **Cause.** A shift in one column applied the rule for late rows to every center.
 
-**Fix.** It applies only to a center that has stayed behind in that column.
+**Fix.** It applies only to a center that has stayed behind the majority in that column. An independent test of the fix showed that
+this must include late rows of any other day.
 
-**Test.** `test_new_segment_in_a_zero_column_takes_no_id_if_the_time_advances`.
+**Test.** `test_new_segment_in_a_zero_column_takes_no_id_if_the_time_advances` and `test_late_rows_of_another_day_take_no_id`.

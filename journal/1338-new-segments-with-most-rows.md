@@ -7,4 +7,4 @@ The rule for late rows caused this, and stays, since 75 to 100% changed in the c
 
 **Untried.** Counting the earlier IDs without an unshifted candidate, instead of rows.
 
-**Test.** `test_new_segment_with_most_rows_takes_no_id` is expected to fail.
+**Test.** `test_new_segment_with_most_rows_takes_no_id` and `test_standardized_new_segment_with_most_rows_takes_no_id` are expected to fail.

@@ -139,3 +139,37 @@ def test_pooled_late_rows_take_no_id(fleet):
     first_rows = np.c_[features[:6000], np.zeros(6000)]
     rows = np.c_[features, np.repeat([86400, 0], [6000, 600])]
     assert run_warm_start(fleet, rows, 13, first_rows=first_rows)[1] == 6000
+
+
+@pytest.mark.parametrize(("day", "late_day"), [(2, 1), (7, 6), (2, -1)])
+def test_late_rows_of_another_day_take_no_id(fleet, day, late_day):
+    rows = np.r_[make_rows(6000, 86400 * (10 + day)), make_rows(3, 86400 * (10 + late_day))]
+    assert run_warm_start(fleet, rows, 13, first_rows=make_rows(6000, 86400 * 10))[1] == 6000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fit measures the shift in its own scale")
+def test_standardized_late_rows_take_no_id_of_the_initial_centers():
+    random = np.random.default_rng(0)
+    means = 5 * random.normal(size=(12, 32))
+    labels = np.arange(3090) % 12
+    rows = np.c_[means[labels] + 0.3 * random.normal(size=(3090, 32)), np.repeat([86400, 0], [3000, 90])]
+    model = coreset.CoresetKMeans(24, init=np.c_[means, np.zeros(12)], standardize=True, thread_count=2).fit(rows)
+    np.testing.assert_array_equal(model.labels_[:3000], labels[:3000])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="mutually nearest centers override the search's order")
+def test_fit_in_memory_keeps_its_ids_if_all_values_grow():
+    random = np.random.default_rng(2)
+    rows = np.repeat(5 * random.normal(size=(8, 2)), 100, axis=0) + 0.1 * random.normal(size=(800, 2))
+    first = coreset.CoresetKMeans(8, thread_count=2).fit(rows)
+    second = coreset.CoresetKMeans(8, init=first.cluster_centers_, thread_count=2).fit(1.2 * rows)
+    np.testing.assert_array_equal(second.labels_, first.labels_)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="unchanged rows count as late")
+def test_standardized_new_segment_with_most_rows_takes_no_id(fleet):
+    random = np.random.default_rng(0)
+    means = 5 * random.normal(size=(12, 32))
+    first_rows = np.c_[np.tile(means, (500, 1)) + 0.3 * random.normal(size=(6000, 32)), np.zeros(6000)]
+    rows = np.r_[first_rows[:1000], np.r_[means[0] + 1, 200] + 0.3 * random.normal(size=(1100, 33))]
+    assert run_warm_start(fleet, rows, 13, first_rows=first_rows, standardize=True)[1] == 1000

@@ -115,8 +115,8 @@ Float64Matrix align_to_successors(Float64Matrix previous, std::span<const double
   const double min_center_distance = find_min_center_distance(scale_columns(previous, column_factors));
   const auto is_late = [&](std::uint32_t center) {
     return std::ranges::any_of(constant_columns, [&](std::size_t column) {
-      return column_factors[column] * shifts[column].median > min_center_distance &&
-             2 * std::abs(centers.get_row(center)[column] - previous.get_row(0)[column]) < shifts[column].median;
+      const double shift = std::abs(centers.get_row(center)[column] - previous.get_row(0)[column]);
+      return column_factors[column] * (shifts[column].median - shift) > min_center_distance;
     });
   };
   std::vector<double> min_distances(successors.size(), std::numeric_limits<double>::infinity());
