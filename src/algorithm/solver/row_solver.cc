@@ -29,7 +29,7 @@ float find_max_magnitude(MatrixView points) {
 }
 
 // Returns `centers`, whose clusters have `sizes`, in the order of `initial_centers`.
-Float64Matrix order_centers(Float64Matrix centers, std::span<const double> sizes, Float64Matrix initial_centers,
+Float64Matrix order_centers(const Float64Matrix& centers, std::span<const double> sizes, Float64Matrix initial_centers,
                             bool is_cosine) {
   initial_centers.resize_rows(std::min(initial_centers.get_row_count(), centers.get_row_count()));
   std::vector<std::size_t> constant_columns;
@@ -65,10 +65,10 @@ Float64Matrix start_warm(WeightedView rows, Float64Matrix initial_centers, const
     // try_warm_start() compared the cost at the clusters' means, and centers that stay in place cost more.
     if (refined.estimated_cost > (1 + kMinRestartGain) * refine_centers(solve_cold(), Mobility::kNone).estimated_cost)
       refined = refine_centers(refined.centers, Mobility::kAll);
-    return order_centers(std::move(refined.centers), refined.weights, std::move(initial_centers), options.is_cosine);
+    return order_centers(refined.centers, refined.weights, std::move(initial_centers), options.is_cosine);
   }
   solve_cold();
-  return order_centers(std::move(centers), sizes, std::move(initial_centers), options.is_cosine);
+  return order_centers(centers, sizes, std::move(initial_centers), options.is_cosine);
 }
 
 }  // namespace
