@@ -27,5 +27,3 @@ Not examined:
 - An interrupted unnamed `--replace` may survive a purge of its file, if another holder only dropped its name.
 - The key of an append that was lost under release 6a70870 may be refused for other rows.
 - A retry may return purged rows after `site-accept` has repeated a rollback.
-- Dropping the tables of thousands of lost jobs in one transaction may exceed PostgreSQL's lock table.
-- `fit_transform` with `skip_invalid_rows` and pandas output raises a plain `ValueError`.

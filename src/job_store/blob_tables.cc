@@ -141,14 +141,16 @@ void BlobTables::migrate_to_version_2(const SqlDialect& dialect, Transaction& tr
   transaction.execute("DROP TABLE blobs_version_1");
 }
 
-void BlobTables::drop_orphaned_tables(const SqlDialect& dialect, Transaction& transaction) {
-  if (!dialect.retains_deleted_rows) return;
+std::vector<std::string> BlobTables::list_orphaned_job_ids(const SqlDialect& dialect, Transaction& transaction) {
+  std::vector<std::string> job_ids;
+  if (!dialect.retains_deleted_rows) return job_ids;
   for (const SqlRow& row : transaction.execute(
            "SELECT decode(split_part(tablename, '_', 3), 'hex') FROM pg_tables WHERE schemaname = current_schema()"
            " AND tablename ~ '^coreset_chunks_([0-9a-f]{2})+$'"
            " EXCEPT SELECT convert_to(job_id, 'UTF8') FROM jobs")) {
-    BlobTables(dialect, transaction, row.get_string(0)).drop_chunk_table();
+    job_ids.push_back(row.get_string(0));
   }
+  return job_ids;
 }
 
 }  // namespace coreset

@@ -19,6 +19,8 @@ class BlobTables {
 
   // Must precede the job's first write_blob.
   void create_chunk_table();
+  // Only for a job with a table of its own.
+  void drop_chunk_table();
 
   void write_blob(const std::string& key, std::string_view value, std::int64_t checksum);
   [[nodiscard]] bool has_blob(const std::string& key);
@@ -34,12 +36,11 @@ class BlobTables {
 
   // Moves the values of schema version 1 from `blobs` into chunks.
   static void migrate_to_version_2(const SqlDialect& dialect, Transaction& transaction);
-  // Drops the tables of unknown jobs, which restoring an older backup over the database leaves.
-  static void drop_orphaned_tables(const SqlDialect& dialect, Transaction& transaction);
+  // Returns the unknown jobs that have a table, which restoring an older backup over the database leaves.
+  [[nodiscard]] static std::vector<std::string> list_orphaned_job_ids(const SqlDialect& dialect,
+                                                                      Transaction& transaction);
 
  private:
-  void drop_chunk_table();
-
   Transaction& transaction_;
   std::string job_id_;
   bool has_own_table_;

@@ -141,9 +141,16 @@ std::vector<std::string> JobStore::delete_cached_blobs(const std::string& datase
 }
 
 void JobStore::drop_orphaned_tables() {
-  database_.run_write_transaction(
-      [&](Transaction& transaction) { BlobTables::drop_orphaned_tables(database_.get_dialect(), transaction); },
-      Access::kReservedWrite);
+  const SqlDialect& dialect = database_.get_dialect();
+  std::vector<std::string> job_ids;
+  database_.run_read_transaction(
+      [&](Transaction& transaction) { job_ids = BlobTables::list_orphaned_job_ids(dialect, transaction); });
+  // One transaction for all tables could exceed the server's lock table.
+  for (const std::string& job_id : job_ids) {
+    database_.run_write_transaction(
+        [&](Transaction& transaction) { BlobTables(dialect, transaction, job_id).drop_chunk_table(); },
+        Access::kReservedWrite);
+  }
 }
 
 }  // namespace coreset

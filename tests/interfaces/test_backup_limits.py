@@ -155,3 +155,24 @@ def test_store_in_the_schema_of_its_role_is_restored_after_a_job(tmp_path):
         assert not client.list_jobs()
         client.confirm_restore()
         assert deployment.count_clustered_rows() == 300
+
+
+def test_tables_of_lost_jobs_are_dropped_if_their_locks_exceed_the_lock_table(tmp_path):
+    with PostgresqlServer() as server, RestorableDeployment(tmp_path, server) as deployment:
+        server.set_parameter("max_locks_per_transaction", "10")
+        server.crash()
+        server.start()
+        deployment.start_nodes(make_rows(300))
+        deployment.back_up_job_store()
+        deployment.count_clustered_rows()
+        table_query = "SELECT tablename FROM pg_tables WHERE tablename LIKE 'coreset_chunks%'"
+        lost_table = server.run_statement(table_query)
+        restore_dump(deployment)
+        server.run_statement(
+            "DO $$ BEGIN FOR job_id IN 1..800 LOOP"
+            f" EXECUTE format('CREATE TABLE coreset_chunks_%s (LIKE {lost_table} INCLUDING ALL)',"
+            " encode(job_id::text::bytea, 'hex')); COMMIT; END LOOP; END $$"
+        )
+        deployment.restart_nodes("main")
+        deployment.create_client().confirm_restore()
+        wait_until(lambda: not server.run_statement(table_query))
