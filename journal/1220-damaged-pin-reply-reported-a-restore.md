@@ -6,6 +6,6 @@
 
 **Fix.** The relay refuses a reply for another site than the requested one. That ends only its job.
 
-**Test.** `MalformedMessageTest.JobWithOneDamagedMessageEndsAndLeavesTheClusterUsable`.
+**Test.** `MalformedMessageTest.PinReplyForAnotherSiteEndsOnlyItsJob`.
 
 **Limit.** A reply whose version number is damaged is valid, and can still cause that report.

@@ -50,6 +50,24 @@ TEST(MalformedMessageTest, JobWithOneDamagedMessageEndsAndLeavesTheClusterUsable
   });
 }
 
+TEST(MalformedMessageTest, PinReplyForAnotherSiteEndsOnlyItsJob) {
+  run_cluster(make_workload(2), [](Scheduler& scheduler, SimulatedCluster& cluster) {
+    cluster.get_network().set_hooks({.alter_message = [](const CallRecord& call, bool is_request, std::string& bytes) {
+      if (is_request || call.operation != "pin" || call.server->role == NodeRole::kRelay) return;
+      auto reply = parse_message<proto::SiteReply>(bytes);
+      if (reply.payload().empty()) return;
+      auto version = parse_message<proto::SiteVersion>(reply.payload());
+      version.set_site("other");
+      reply.set_payload(version.SerializeAsString());
+      bytes = reply.SerializeAsString();
+    }});
+    EXPECT_THAT(run_job(scheduler, cluster).error_message(), testing::HasSubstr(R"(has site="other", expected)"));
+    cluster.get_network().set_hooks({});
+
+    EXPECT_EQ(run_job(scheduler, cluster).state(), proto::JOB_STATE_DONE);
+  });
+}
+
 TEST(MalformedMessageTest, UnparsableOrEmptyRequestIsRefused) {
   run_cluster(make_workload(0), [](Scheduler&, SimulatedCluster& cluster) {
     proto::RelayCall empty_request;  // The epoch has the same field number in a SiteRequest.
