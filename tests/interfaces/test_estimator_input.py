@@ -146,3 +146,21 @@ def test_fit_transform_applies_the_reader_options(rows, options):
 def test_init_can_be_the_first_rows_of_a_frame_whose_column_name_lacks_a_level(rows):
     source = pd.DataFrame(rows[:, :3], columns=pd.MultiIndex.from_tuples([("a", "x"), ("a", None), ("b", "y")]))
     assert coreset.CoresetKMeans(4, init=source.head(4)).fit(source).cluster_centers_.shape == (4, 3)
+
+
+@pytest.mark.filterwarnings("ignore:skipped 1 invalid rows")
+@pytest.mark.parametrize(
+    "output",
+    [
+        "default",
+        pytest.param(
+            "pandas",
+            marks=pytest.mark.xfail(strict=True, raises=ValueError, reason="scikit-learn keeps the whole index"),
+        ),
+    ],
+)
+def test_fit_transform_omits_skipped_rows(frame, output):
+    frame = frame.copy()
+    frame.iloc[3, 0] = np.nan
+    model = coreset.CoresetKMeans(2, thread_count=2).set_output(transform=output)
+    assert model.fit_transform(frame, skip_invalid_rows=True).shape == (len(frame) - 1, 2)
