@@ -107,21 +107,49 @@ def test_purge_of_a_converted_append_reaches_an_older_disk(site):
 keeps_unlisted_rows = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only listed contents are erased")
 
 
-@pytest.mark.parametrize("is_accepted", [True, pytest.param(False, marks=keeps_unlisted_rows)])
-def test_purge_reaches_an_interrupted_ingest_on_an_older_disk(site, is_accepted):
+@pytest.mark.parametrize(
+    ("command", "is_accepted"),
+    [("retire", True), ("retire", False), ("drop", True), pytest.param("drop", False, marks=keeps_unlisted_rows)],
+)
+def test_purge_reaches_an_interrupted_ingest_on_an_older_disk(site, command, is_accepted):
     site.ingest_rows([A, B], 100, partition="1")
+    site.ingest_rows([A], 30, partition="2")
     initial_disk = site.copy_disk(B, "initial")
     site.interrupt_ingest(B, 20, partition="2")
     older_disk = site.copy_disk(B, "older")
     site.fleet.replace_disk(B, initial_disk)
     site.ingest_rows([A, B], 3, partition="3")
     site.fleet.replace_disk(B, older_disk)
-    site.fleet.client.retire_site(A, purge=True)
+    if command == "retire":
+        site.fleet.client.retire_site(A, purge=True)
+    else:
+        site.drop_partition(A, "2", purge=True)
     with pytest.raises(CommandError, match="recorded version"):
         site.fleet.run_command("site-collect", site=B)
     if is_accepted:
         site.accept_disk(B)
     assert not site.has_stored_rows(B, 20)
+    assert site.has_stored_rows(B, 100) == (command != "retire")
+
+
+@pytest.mark.parametrize("event", [None, "drop", "loss", "retirement", "empty_return"])
+def test_older_disk_keeps_an_interrupted_ingest_that_a_purge_spared(site, event):
+    site.ingest_rows([A], 100, partition="1")
+    site.interrupt_ingest(A, 20, partition="1")
+    older_disk = site.copy_disk(A, "older")
+    site.ingest_rows([A], 20, partition="1", purge=True)
+    if event == "drop":
+        site.drop_partition(A, "1")
+    if event in ("retirement", "empty_return"):
+        site.fleet.client.retire_site(A)
+    if event in ("loss", "empty_return"):
+        site.fleet.replace_disk(A)
+        site.accept_disk(A)
+        site.ingest_rows([A], 3, partition="3")
+    site.fleet.replace_disk(A, older_disk)
+    with pytest.raises(CommandError, match="recorded version"):
+        site.fleet.run_command("site-collect", site=A)
+    assert site.has_stored_rows(A, 20)
 
 
 def test_restored_manifest_lists_no_partition_whose_files_a_purge_removed(site):

@@ -212,6 +212,17 @@ void purge_outdated_disk(const StoreContext& context, VersionRegistry& registry,
   const auto holder = retention.recorded_orders().find(registry.get_holder());
   const std::uint64_t recorded_order = holder == retention.recorded_orders().end() ? 0 : holder->second;
   std::set<PartitionKey> purged = collect_partition_keys(retention.purged());
+  // The catalog may never have listed the contents of an interrupted ingest. Their order shows a purge only for a
+  // retirement, since `ingest --purge` spares its own contents without changing their order on disk.
+  const std::uint64_t acknowledged_version =
+      listing.acknowledged_versions.empty() ? 0 : *listing.acknowledged_versions.rbegin();
+  for (const proto::PartitionEntry& entry : manifest.partitions()) {
+    // A release before manifest format 3 stored neither orders nor acknowledgments.
+    const bool is_interrupted = entry.added_version() > acknowledged_version &&
+                                manifest.versions(static_cast<int>(entry.added_version() - 1)).order() > 0;
+    if (is_interrupted && get_partition_order(manifest, entry) < retention.retirement_purge_order())
+      purged.insert(make_partition_key(entry));
+  }
   for (const proto::Partition& partition : retention.current()) purged.erase(make_partition_key(partition));
   // The disk may instead be newer than a restored catalog, and have contents that were ingested again.
   for (const proto::PartitionEntry& entry : manifest.partitions()) {
