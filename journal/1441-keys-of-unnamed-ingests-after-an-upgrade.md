@@ -9,6 +9,14 @@ purged or replaced those rows, and a late copy with that key at another holder r
 
 **Test.** `test_late_copy_with_the_key_of_an_unnamed_ingest_undoes_no_removal`.
 
-**Open.** If the rows were removed before the upgrade, the catalog learns the key but still accepts the copy, because its migration keeps only the names of removed
-partitions. Copying their digests from the history, except those of lost ones, is untried.
-`test_late_copy_with_a_key_undoes_no_removal_from_before_the_upgrade` is marked as expected to fail.
+## Rows that were removed before the upgrade
+
+**Cause.** The catalog learned the key but still accepted the copy, because its migration kept only the names of removed partitions.
+
+**Fix.** The migration copies their digests from the history, except those of retired partitions and those before an accepted loss of their name. Only a holder's check of a new
+ingest uses them. The catalog's check of a record does not: 6a70870 could return to earlier contents without a key, and a restore must replay that.
+
+**Cost.** 6a70870 stored the acceptance of missing files like a drop. Repeating such a lost ingest at another holder now needs a new key or none, as it did at its own holder.
+The loss of a whole disk is not affected. Both were run with that release's programs.
+
+**Tests.** `test_late_copy_with_a_key_undoes_no_removal_from_before_the_upgrade`, and the first three tests of `CatalogSchemaTest`.

@@ -5,6 +5,7 @@
 
 #include "base/partition_digest.h"
 #include "job_store/partition_history.h"
+#include "job_store/record_merge.h"
 #include "job_store/stored_value.h"
 #include "proto/stored_catalog.pb.h"
 
@@ -33,10 +34,25 @@ std::uint64_t find_last_commit_time(const proto::CatalogSite& site) {
   return static_cast<std::uint64_t>(unix_ms);
 }
 
-bool is_lost_partition(const proto::CatalogSite& site, const std::string& name) {
+// Considers only the losses that were accepted in `min_version` or later.
+bool is_lost_partition(const proto::CatalogSite& site, const std::string& name, std::uint64_t min_version = 0) {
   return std::ranges::any_of(site.revocations(), [&](const proto::Revocation& revocation) {
-    return revocation.cause() == proto::Revocation::CAUSE_ACCEPTANCE && revocation.partition() == name;
+    return revocation.cause() == proto::Revocation::CAUSE_ACCEPTANCE && revocation.partition() == name &&
+           revocation.end_version() >= min_version;
   });
+}
+
+// Adds the contents that commands have replaced or dropped to site.superseded, unsorted. The commands before a loss of
+// their name may be repeated, so they are omitted.
+void add_removed_contents(proto::CatalogSite& site, const std::vector<PartitionLifetime>& lifetimes) {
+  for (const auto& [partition, added_version, removed_version] : lifetimes) {
+    if (removed_version == 0 || partition.digest().empty() || contains_partition(site.partitions(), partition) ||
+        contains_partition(site.retired_partitions(), partition) ||
+        is_lost_partition(site, partition.name(), removed_version)) {
+      continue;
+    }
+    (*site.add_superseded() = extract_identity(partition)).set_order(site.order());
+  }
 }
 
 }  // namespace
@@ -93,7 +109,7 @@ void migrate_catalog_to_version_3(Transaction& transaction) {
     }
     std::ranges::sort(*site.mutable_retired_partitions(), {}, &proto::Partition::name);
     for (proto::Partition& partition : *site.mutable_partitions()) partition.set_order(order);
-    // Without their digests, the dropped partitions keep no ingest from adding them again.
+    add_removed_contents(site, lifetimes);
     for (const SqlRow& dropped :
          transaction.execute("SELECT name FROM catalog_partitions WHERE dataset = $1 AND site = $2"
                              " GROUP BY name HAVING MIN(removed_version) > 0",

@@ -40,6 +40,16 @@ class CatalogSchemaTest : public JobStoreFixture {
     restart_leader();
   }
 
+  // Returns the names of the entries that have a digest, or of those that have none.
+  std::vector<std::string> list_superseded_names(bool has_digest) {
+    const auto site = store->get_catalog().find_site("data", "a");
+    std::vector<std::string> names;
+    for (const proto::Partition& partition : site->superseded()) {
+      if (partition.digest().empty() != has_digest) names.push_back(partition.name());
+    }
+    return names;
+  }
+
   std::vector<std::string> list_contents() {
     proto::VersionList versions;
     *versions.add_versions() = store->get_catalog().find_site("data", "a")->version();
@@ -57,9 +67,26 @@ TEST_P(CatalogSchemaTest, Version3ListsThePartitionsThatWereDroppedBefore) {
   store->get_catalog().record_version("data", make_site_record("a", 1, {"B:x", "a:x", "c:x", "d:x"}));
   store->get_catalog().record_version("data", make_site_record("a", 2, {"c:y", "d:x"}));
   migrate_from_version_2();
-  const auto has_name = [](const char* name) { return testing::Property(&proto::Partition::name, name); };
-  EXPECT_THAT(store->get_catalog().find_site("data", "a")->superseded(),
-              testing::ElementsAre(has_name("B"), has_name("a")));
+  EXPECT_THAT(list_superseded_names(false), ElementsAre("B", "a"));
+  EXPECT_THAT(list_superseded_names(true), ElementsAre("B", "a", "c"));
+}
+
+TEST_P(CatalogSchemaTest, ContentsLostOrRetiredUnderVersion2AreNotSuperseded) {
+  record_version(set_commit_time(make_site_record("a", 1, {"1:old"}), 10));
+  record_version(set_commit_time(make_site_record("a", 2, {"1:new"}), 20));
+  accept_version(make_site_record("a", 0, {}));
+  record_version(set_commit_time(make_site_record("a", 1, {"2:x"}, "b"), 30));
+  store->get_catalog().retire_site("data", "a", false);
+  migrate_from_version_2();
+  EXPECT_THAT(list_superseded_names(true), ElementsAre());
+}
+
+TEST_P(CatalogSchemaTest, RestoreReplaysAReturnToEarlierContentsUnderVersion2) {
+  record_version(set_commit_time(make_site_record("a", 1, {"1:old"}), 10));
+  record_version(set_commit_time(make_site_record("a", 2, {"1:new"}), 20));
+  migrate_from_version_2();
+  accept_version(set_commit_time(make_site_record("a", 3, {"1:old"}), 30));
+  EXPECT_THAT(list_contents(), ElementsAre("1:old"));
 }
 
 TEST_P(CatalogSchemaTest, CommandInterruptedUnderVersion2UndoesNoLaterIngest) {

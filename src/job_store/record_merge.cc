@@ -84,8 +84,12 @@ bool contains_key(const proto::CatalogSite& site, const proto::IngestKey& key) {
 // Whether a command with `key_checksum` repeats the earlier one that stored the superseded `name` and `digest`.
 bool is_repetition(const proto::CatalogSite& site, const std::string& name, const std::string& digest,
                    std::uint64_t key_checksum) {
-  return std::ranges::contains(std::ranges::equal_range(site.superseded(), name, {}, &proto::Partition::name), digest,
-                               &proto::Partition::digest) &&
+  // A removal under job store version 2 overlaps no later command, and the commands of that release could undo it.
+  const auto is_superseded = [&](const proto::Partition& other) {
+    return other.digest() == digest && other.order() == 0;
+  };
+  return std::ranges::any_of(std::ranges::equal_range(site.superseded(), name, {}, &proto::Partition::name),
+                             is_superseded) &&
          (key_checksum == 0 || is_key_used(site, site.partitions(), key_checksum));
 }
 
@@ -192,7 +196,8 @@ void add_purged_partition(proto::CatalogSite& site, const proto::Partition& part
 
 void add_superseded(proto::CatalogSite& site, const proto::Partition& partition) {
   const auto is_equal = [&](const proto::Partition& other) {
-    return other.digest() == partition.digest() && other.key_checksum() == partition.key_checksum();
+    return other.digest() == partition.digest() && other.key_checksum() == partition.key_checksum() &&
+           other.order() == 0;
   };
   if (std::ranges::any_of(std::ranges::equal_range(site.superseded(), partition.name(), {}, &proto::Partition::name),
                           is_equal)) {

@@ -29,6 +29,14 @@ def discard_reservations(fleet):
         database.execute("DELETE FROM catalog_reservations")
 
 
+def repeat_migration_from_version_2(fleet):
+    with fleet.stop_nodes(), closing(sqlite3.connect(fleet.directory / "jobs.sqlite")) as database:
+        database.executescript(
+            "DROP TABLE restore_state; DROP TABLE verified_holders; DROP TABLE catalog_reservations;"
+            "UPDATE schema_version SET version = 2"
+        )
+
+
 @pytest.mark.parametrize("removing_holder", [A, B])
 @pytest.mark.parametrize("is_replacement", [False, True])
 def test_late_copy_with_the_key_of_an_unnamed_ingest_undoes_no_removal(site, is_replacement, removing_holder):
@@ -65,13 +73,18 @@ def test_repair_returns_no_rows_that_were_purged_before_the_upgrade(site, is_dam
     assert list_row_counts(site) == {"1": 100}
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the upgrade keeps no digests of removed rows")
-def test_late_copy_with_a_key_undoes_no_removal_from_before_the_upgrade(site):
+@pytest.mark.parametrize("partition", [None, "day-00002"])
+def test_late_copy_with_a_key_undoes_no_removal_from_before_the_upgrade(site, partition):
     site.ingest_rows([A, B], 100)
-    site.ingest_rows([B], 20, key="old")
-    site.drop_partition(B, "+00000002")
+    site.ingest_rows([B], 20, partition=partition, key="old")
+    name = partition or "+00000002"
+    site.drop_partition(B, name)
     # Also gives an unknown field number to the digest in CatalogSite.superseded.
-    edit_site_entry(site.fleet, lambda value: discard_only_key(value).replace(b"+00000002\x12", b"+00000002\x7a"))
+    old_bytes, new_bytes = (name.encode() + tag for tag in (b"\x12", b"\x7a"))
+    edit_site_entry(site.fleet, lambda value: discard_only_key(value).replace(old_bytes, new_bytes))
+    repeat_migration_from_version_2(site.fleet)
     site.accept_disk(B)
     with pytest.raises(coreset.ConflictError, match="ingested before"):
-        site.ingest_rows([A], 20, key="old")
+        site.ingest_rows([A], 20, partition=partition, key="old")
+    site.ingest_rows([A], 20, partition=partition)
+    assert list_row_counts(site) == {"+00000001": 100, name: 20}
