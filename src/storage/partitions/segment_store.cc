@@ -108,13 +108,29 @@ bool lacks_recorded_version(const StoreContext& context, VersionRegistry& regist
   return !includes_version(context.directory.load_manifest(context.site), recorded);
 }
 
+// Job store version 2 stored no keys. A manifest of format 1 may be another site's, and the coordinator requests its
+// record.
+bool has_unrecorded_keys(const StoreContext& context, VersionRegistry& registry) {
+  const proto::Manifest manifest = context.directory.load_manifest(context.site);
+  std::set<std::uint64_t> checksums;
+  for (const proto::VersionEntry& version : manifest.versions()) {
+    if (!version.key().empty()) checksums.insert(compute_key_checksum(version.key()));
+  }
+  if (checksums.empty() || manifest.site().empty()) return false;
+  const proto::SiteRetention catalog = registry.get_retention();
+  return std::ranges::any_of(
+      checksums, [&](std::uint64_t checksum) { return !is_key_used(catalog, catalog.current(), checksum); });
+}
+
 // Takes the writer lock only if the disk differs from the catalog, since other collections skip a locked dataset.
 bool try_reconcile_dataset(const StoreContext& context, VersionRegistry& registry) {
-  if (!lacks_recorded_version(context, registry)) return true;
+  if (!lacks_recorded_version(context, registry) && !has_unrecorded_keys(context, registry)) return true;
   if (registry.get_retention().is_restore_unconfirmed()) return false;
-  const std::unique_ptr<FileLock> lock = context.directory.try_lock_writer();
+  std::unique_ptr<FileLock> lock = context.directory.try_lock_writer();
   if (!lock) return false;
-  purge_outdated_disk(context, registry, context.directory.load_manifest(context.site));
+  DatasetWriter writer(context, {.file_lock = std::move(lock)}, registry);
+  purge_outdated_disk(context, registry, writer.get_manifest());
+  writer.repeat_record();
   return true;
 }
 
