@@ -536,6 +536,9 @@ void Catalog::record_version(const std::string& dataset, const proto::SiteRecord
         result.version().version() != site.version().version()) {
       check_command_applied(site, record, record.command_order(), result);
     }
+    // Another holder may have recorded the key since this command's reservation.
+    if (record.command_order() > 0 && record.command_order() == record.order())
+      check_key_not_reused(site, record, result);
     return result;
   });
 }

@@ -5,6 +5,7 @@ from contextlib import closing
 
 import pytest
 from test_holder_ingests import A, B, site, write_day  # noqa: F401 (a fixture)
+from test_overlapping_copies import assert_row_counts_survive_restore, delay_record
 from test_returned_schema import edit_site_entry
 
 import coreset
@@ -88,6 +89,34 @@ def test_key_of_a_named_partition_is_refused_for_other_rows_at_another_holder(si
     site.ingest_rows([A], 100, partition="1", key="night-1")
     with pytest.raises(coreset.ConflictError, match="with other rows"):
         site.ingest_rows([B], 20, partition="2", key="night-1")
+
+
+def test_key_is_refused_for_other_rows_that_were_reserved_before_its_record(site):
+    site.ingest_rows([A, B], 100, partition="1")
+    site.back_up_job_store()
+    with delay_record(site, A, {}, key="night-1") as ingest:
+        site.ingest_rows([B], 20, partition="2", key="night-1")
+    with pytest.raises(coreset.ConflictError, match="with other rows"):
+        ingest.result()
+    assert_row_counts_survive_restore(site, {"1": 100, "2": 20})
+
+
+def test_concurrent_ingests_of_one_input_share_their_key(site):
+    site.ingest_rows([A, B], 100, partition="1")
+    with delay_record(site, A, {}, key="night-1") as ingest:
+        site.ingest_rows([B], 7, partition="late", key="night-1")
+    ingest.result()
+    assert site.list_partitions()["late"] == (7, [A, B])
+
+
+def test_interrupted_ingest_whose_key_was_used_for_other_rows_is_rolled_back(site):
+    site.ingest_rows([A, B], 100, partition="1")
+    site.back_up_job_store()
+    site.interrupt_ingest(A, 7, partition="3", key="night-1")
+    site.ingest_rows([B], 20, partition="2", key="night-1")
+    with pytest.raises(coreset.ConflictError, match="with other rows"):
+        site.ingest_rows([A], 7, partition="3", key="night-1")
+    assert_row_counts_survive_restore(site, {"1": 100, "2": 20})
 
 
 def test_used_key_copies_a_part_of_its_input_but_removes_nothing(site):

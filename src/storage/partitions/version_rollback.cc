@@ -30,6 +30,16 @@ bool changes_catalog(const proto::SiteRetention& catalog, const PartitionList& p
   return !digests.empty();
 }
 
+bool is_late_retry(const proto::Manifest& manifest, const proto::SiteRetention& catalog,
+                   const PartitionList& partitions, const IngestOptions& options) {
+  try {
+    check_not_late_retry(manifest, catalog, partitions, options);
+    return false;
+  } catch (const Error&) {
+    return true;
+  }
+}
+
 }  // namespace
 
 bool DatasetWriter::try_roll_back_version(const PartitionList& interrupted_partitions) {
@@ -112,15 +122,16 @@ void DatasetWriter::roll_back_outdated_copy() {
     if (options.should_replace || entry->added_version() == version) partitions.push_back(entry);
   }
   if (!changes_catalog(catalog_, partitions, interrupted.order(), options.should_replace)) return;
-  try {
-    check_not_late_retry(manifest_, catalog_, partitions, options);
-  } catch (const Error&) {
-    std::erase_if(partitions,
-                  [&](const auto* entry) { return entry->added_version() < version || entry->row_count() == 0; });
-    if (!try_roll_back_version(partitions)) return;
-    spdlog::warn("rolled back the interrupted version={} of dataset={:?}, which would undo a command at another holder",
-                 version, context_.dataset);
-  }
+  // A restore may have lost this version's record, and have that of a later copy of a part of its input.
+  const bool has_reused_key =
+      !catalog_.is_restore_unconfirmed() && is_key_reused(catalog_, options.key, interrupted.input_digest());
+  if (!has_reused_key && !is_late_retry(manifest_, catalog_, partitions, options)) return;
+  std::erase_if(partitions,
+                [&](const auto* entry) { return entry->added_version() < version || entry->row_count() == 0; });
+  if (!try_roll_back_version(partitions)) return;
+  spdlog::warn(
+      "rolled back the interrupted version={} of dataset={:?}, which conflicts with a command at another holder",
+      version, context_.dataset);
 }
 
 void DatasetWriter::repeat_lost_rollback(const proto::SiteVersion& recorded) {
