@@ -41,6 +41,24 @@ def test_retry_of_a_rolled_back_copy_returns_no_purged_rows(
     assert_row_counts_survive_restore(site, {"0": 5, "1": 100})
 
 
+@pytest.mark.parametrize("removing_holder", [A, B])
+@pytest.mark.parametrize("is_first_version", [False, True])
+def test_retry_after_a_repeated_rollback_returns_no_purged_rows(site, start_ingest, is_first_version, removing_holder):
+    site.ingest_rows([B] if is_first_version else [A, B], 5, partition="0")
+    site.ingest_rows([B], 100, partition="1")
+    replacement = start_ingest(B, NEW_ROW_COUNT, "--partition", "1")
+    site.interrupt_ingest(A, 100, partition="1")
+    assert finish_ingest(replacement) == 0
+    disk_copy = site.copy_disk(A, "copy")
+    site.accept_disk(A)
+    site.fleet.replace_disk(A, disk_copy)
+    site.accept_disk(A)
+    site.drop_partition(removing_holder, "1", purge=True)
+    with pytest.raises(coreset.ConflictError, match="have since been purged"):
+        site.ingest_rows([A], 100, partition="1")
+    assert site.count_job_rows() == 5
+
+
 @pytest.mark.parametrize("has_later_version", [False, True])
 @pytest.mark.parametrize("is_purge", [False, True])
 @pytest.mark.parametrize("holders", [[A], [A, B]])

@@ -40,6 +40,15 @@ bool is_late_retry(const proto::Manifest& manifest, const proto::SiteRetention& 
   }
 }
 
+// Returns the partitions with rows that the newest version added.
+PartitionList list_added_partitions(const proto::Manifest& manifest) {
+  PartitionList partitions = list_current_partitions(manifest);
+  std::erase_if(partitions, [&](const auto* entry) {
+    return entry->added_version() < get_newest_version(manifest) || entry->row_count() == 0;
+  });
+  return partitions;
+}
+
 }  // namespace
 
 bool DatasetWriter::try_roll_back_version(const PartitionList& interrupted_partitions) {
@@ -126,9 +135,7 @@ void DatasetWriter::roll_back_outdated_copy() {
   const bool has_reused_key =
       !catalog_.is_restore_unconfirmed() && is_key_reused(catalog_, options.key, interrupted.input_digest());
   if (!has_reused_key && !is_late_retry(manifest_, catalog_, partitions, options)) return;
-  std::erase_if(partitions,
-                [&](const auto* entry) { return entry->added_version() < version || entry->row_count() == 0; });
-  if (!try_roll_back_version(partitions)) return;
+  if (!try_roll_back_version(list_added_partitions(manifest_))) return;
   spdlog::warn(
       "rolled back the interrupted version={} of dataset={:?}, which conflicts with a command at another holder",
       version, context_.dataset);
@@ -153,7 +160,8 @@ void DatasetWriter::repeat_lost_rollback(const proto::SiteVersion& recorded) {
   // A rollback changes the version's digest and keeps its commit time.
   const bool is_rollback_recorded =
       recorded.version() == version && recorded.commit_unix_ms() == newest.commit_unix_ms();
-  if ((is_rollback_recorded || std::ranges::any_of(newest.removals(), was_refused)) && try_roll_back_version()) {
+  if ((is_rollback_recorded || std::ranges::any_of(newest.removals(), was_refused)) &&
+      try_roll_back_version(list_added_partitions(manifest_))) {
     spdlog::warn("rolled back version={} of dataset={:?}, which the catalog had refused", version, context_.dataset);
   }
 }
