@@ -221,6 +221,24 @@ def test_purge_erases_an_interrupted_append_of_the_same_file_that_was_replaced(s
     assert not site.has_stored_rows(B, 20)
 
 
+is_not_recorded = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its record would drop a partition")
+
+
+@pytest.mark.parametrize("has_earlier_partition", [False, pytest.param(True, marks=is_not_recorded)])
+def test_purge_erases_an_interrupted_unnamed_replacement_whose_name_was_dropped(site, has_earlier_partition):
+    site.ingest_rows([A, B], 100)
+    if has_earlier_partition:
+        site.ingest_rows([A], 5, partition="earlier")
+    site.interrupt_ingest(B, 20, replace=True)
+    site.drop_partition(A, "+00000001")
+    site.ingest_rows([A], 3, partition="later")
+    site.ingest_rows([A], 20, partition="1")
+    site.drop_partition(A, "1", purge=True)
+    site.fleet.run_command("site-collect", site=B)
+    assert site.count_job_rows() == (8 if has_earlier_partition else 3)
+    assert not site.has_stored_rows(B, 20)
+
+
 @pytest.mark.parametrize("is_dropped", [False, True])
 def test_purge_erases_an_interrupted_append_whose_name_was_taken(site, is_dropped):
     site.interrupt_ingest(B, 20)

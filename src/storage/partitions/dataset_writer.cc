@@ -137,7 +137,11 @@ bool is_superseded_append(const proto::Manifest& manifest, const proto::SiteRete
   };
   if (has_later_removal("")) return true;
   const proto::VersionEntry& version = manifest.versions(static_cast<int>(entry.added_version() - 1));
-  if (version.is_replacement() || std::ranges::contains(version.removals(), "", &proto::Removal::partition)) {
+  const auto is_earlier = [&](const proto::Partition& other) {
+    return other.order() < get_order(manifest, entry.added_version());
+  };
+  if ((version.is_replacement() || std::ranges::contains(version.removals(), "", &proto::Removal::partition)) &&
+      std::ranges::any_of(catalog.current(), is_earlier)) {
     return false;
   }
   return has_later_removal(entry.name()) || std::ranges::any_of(catalog.current(), [&](const proto::Partition& other) {
