@@ -683,7 +683,9 @@ proto::SiteVersion DatasetWriter::accept_state() {
   mark_acknowledged();
   // The disk may be older than a purge. Only now does the catalog know the contents that were ingested again.
   catalog_ = registry_.get_retention();
-  if (std::ranges::any_of(manifest_.partitions(), make_purge_filter(catalog_))) {
+  if (std::ranges::any_of(manifest_.partitions(), make_purge_filter(catalog_)) ||
+      (!catalog_.is_restore_unconfirmed() &&
+       std::ranges::any_of(manifest_.partitions(), make_stale_content_filter()))) {
     apply_catalog_removals();
     CollectionReport report;
     collect_garbage(report);
