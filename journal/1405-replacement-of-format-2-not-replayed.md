@@ -5,7 +5,15 @@ After the upgrade and a restore, that partition was back from a holder that had 
 
 **Cause.** Manifest format 2 stores no removals, and a record [derives them](0620-drop-of-format-2-replayed-too-late.md) only for its holder's own partitions.
 
-**Why it stays.** Deriving a removal of all names was rejected from the code, without a trial. Job store version 2 has no orders, so the removal of an
-interrupted replacement would also drop what other holders had ingested after it. The manifest does not store that the command purged other holders' names either.
+**Why it stays.** A trial derived a removal of all names for each replacement in format 2. It was run on two histories of the release's programs. In both, the replica alone had
+partition 2 and was stopped, and the other holder ran `ingest --replace --purge` after the backup and then ingested another partition.
+
+| The replacement | Partition 2 under 6a70870 | After the upgrade and restore | With the trial |
+|---|---|---|---|
+| Completed | Purged | Back | Erased |
+| Failed before its record | Current | Current | **Erased** |
+
+That release sends a replacement only in the command's own record, and stores no acknowledgment. Neither the disks nor the backup tell the two histories apart, so any rule that
+fixes the first erases the only copy of current rows in the second.
 
 **Test.** `ManifestTest.ReplacementInFormat2HasARemoval` is expected to fail. It shows only the cause.
