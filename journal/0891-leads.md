@@ -17,13 +17,13 @@
 | A site does not listen after a restart | Run: seen in 3 of about 240 restores, and in none of 809 instrumented ones. No rows were lost. [Not reproduced](1240-site-did-not-listen.md), except by taking its port |
 | `assign --newest` skips new zero vectors without `--skip-zero-vectors` | Run: each is counted and has the label -1, so no result is wrong |
 | The nightly recipe accepts exit code 7, which hides an unknown site | Run: `ingest` and `export-labels`, which precede that step, both fail with the site's name |
+| Two holders use one key for different rows if both reserve before either records | Run: a bug, and [fixed](1540-two-holders-used-one-key.md) |
+| A retry returns purged rows after `site-accept` has repeated a rollback | Run: a bug, and [fixed](1541-retry-after-a-repeated-rollback.md) |
+| An interrupted unnamed `--replace` survives a purge of its file | Run: a bug, and [partly fixed](1542-purge-missed-an-interrupted-replacement.md) |
+| The key of an append that was lost under release 6a70870 is refused for other rows | Run with that release: accepted after a lost disk, and refused after missing files. Not changed: that is the documented result for a used key, and the error asks for a new one |
 | A site's clock that steps back misorders commands | Run: no effect |
 
 Not examined:
 
 - Rows that keep the column moments unchanged can stay in the projection's null space.
 - The labels of the run on 103 GB of Parquet ([0202](0202-thirty-billion-rows.md)) were not verified on this code. All 20 million of a 5.2 GB file were right.
-- Two holders may use one key for different rows if both reserve their versions before either records it.
-- An interrupted unnamed `--replace` may survive a purge of its file, if another holder only dropped its name.
-- The key of an append that was lost under release 6a70870 may be refused for other rows.
-- A retry may return purged rows after `site-accept` has repeated a rollback.
