@@ -6,6 +6,7 @@ import pytest
 from test_holder_ingests import ENTRY_TABLES, A, B, damage_catalog, site
 from test_overlapping_copies import (
     NEW_ROW_COUNT,
+    assert_row_counts_survive_restore,
     delay_record,
     finish_ingest,
     list_row_counts,
@@ -18,18 +19,7 @@ import coreset
 __all__ = ["site", "start_ingest"]
 
 
-@pytest.mark.parametrize(
-    "is_control",
-    [
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the repeated rollback discards a current partition"
-            ),
-        ),
-        True,
-    ],
-)
+@pytest.mark.parametrize("is_control", [False, True])
 def test_disk_backup_with_an_interrupted_replacement_keeps_a_current_partition(site, start_ingest, is_control):
     site.ingest_rows([A, B], 5, partition="0")
     site.ingest_rows([B], 100, partition="1")
@@ -60,11 +50,7 @@ def test_disk_backup_with_a_refused_replacement_keeps_earlier_partitions(site, e
     expected = {"1": 100, "2": 20}
     site.ingest_rows([A], write_days(site, expected))
     site.back_up_job_store()
-    with delay_record(site, A, {}, replace=True) as replacement:
-        disk_copy = shutil.copytree(site.fleet.get_disk(A), site.directory / "copy")
-        site.ingest_rows([B], 20, partition="2")
-    with pytest.raises(coreset.ConflictError):
-        replacement.result()
+    disk_copy = back_up_refused_replacement(site, {})
     if is_control:
         disk_copy = site.copy_disk(A, "later")
     if event == "replacement":
@@ -103,3 +89,36 @@ def test_rows_that_a_purge_spared_can_be_ingested_after_a_rolled_back_copy(site,
     site.drop_partition(A, "2")
     site.ingest_rows([A], directory)
     assert site.count_job_rows() == 50
+
+
+def back_up_refused_replacement(site, row_counts):
+    """Returns a copy of A's disk with a replacement that B's copy of partition 2 overtakes."""
+    with delay_record(site, A, row_counts, replace=True) as replacement:
+        disk_copy = shutil.copytree(site.fleet.get_disk(A), site.directory / "copy")
+        site.ingest_rows([B], 20, partition="2")
+    with pytest.raises(coreset.ConflictError):
+        replacement.result()
+    return disk_copy
+
+
+@pytest.mark.parametrize("change", ["none", "drop", "purge", "ingest"])
+def test_repeated_rollback_keeps_later_ingests_and_drops(site, change):
+    site.ingest_rows([A], write_days(site, {"1": 100, "2": 20}))
+    site.back_up_job_store()
+    disk_copy = back_up_refused_replacement(site, {"1": 50, "3": 3})
+    site.ingest_rows([A], 7, partition="late")
+    # Without a current partition at B, an older disk returns its replaced and dropped contents.
+    site.drop_partition(A, "2")
+    expected = {"1": 100, "late": 7}
+    if change == "ingest":
+        site.ingest_rows([A], 60, partition="1")
+    elif change != "none":
+        site.drop_partition(A, "1", purge=change == "purge")
+        del expected["1"]
+    for _ in range(2):
+        site.fleet.replace_disk(A, disk_copy)
+        site.accept_disk(A)
+        assert site.count_job_rows() == sum(expected.values())
+    assert change != "purge" or not site.has_stored_rows(A, 100)
+    site.ingest_rows([A], 3, partition="3")
+    assert_row_counts_survive_restore(site, expected | {"3": 3})

@@ -156,7 +156,9 @@ class DatasetWriter {
   bool try_roll_back_command();
   // Durably discards the changes of the newest version, which must be unrecorded. Returns false if the manifest or a
   // partition of the version before it is gone. `interrupted_partitions` become the version's rolled_back_partitions.
-  bool try_roll_back_version(const PartitionList& interrupted_partitions = {});
+  // Keeps the added partitions that are current in `later_catalog`.
+  bool try_roll_back_version(const PartitionList& interrupted_partitions = {},
+                             const proto::SiteRetention& later_catalog = {});
   // Rolls back an interrupted ingest that has become a late retry. A restore of the job store would replay it by its
   // order, and so undo the command that it overlapped.
   void roll_back_outdated_copy();

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "base/error.h"
 #include "storage/partitions/dataset_writer.h"
@@ -30,6 +31,40 @@ bool changes_catalog(const proto::SiteRetention& catalog, const PartitionList& p
   return !digests.empty();
 }
 
+// Returns `parent` with one more version. It has those partitions of the newest version of `refused` that a later
+// ingest has made current in `catalog`, since this disk may have their only copy.
+proto::Manifest keep_current_partitions(proto::Manifest parent, const proto::Manifest& refused,
+                                        const proto::SiteRetention& catalog) {
+  const std::set<PartitionKey> current_keys = collect_partition_keys(catalog.current());
+  const bool has_other_schema = parent.schema().SerializeAsString() != refused.schema().SerializeAsString();
+  VersionDraft draft(std::move(parent), true);
+  std::set<PartitionKey> retained_keys = current_keys;
+  PartitionList kept;
+  for (const proto::PartitionEntry* entry : list_current_partitions(refused)) {
+    retained_keys.insert(make_partition_key(*entry));
+    if (entry->added_version() == get_newest_version(refused) && entry->has_layout() &&
+        current_keys.contains(make_partition_key(*entry))) {
+      kept.push_back(entry);
+    }
+  }
+  if (std::ranges::any_of(kept, &proto::PartitionEntry::row_count)) {
+    // What both `refused` and the catalog have removed may have the rows of `kept`, or other columns.
+    const std::set<PartitionKey> superseded_keys = collect_partition_keys(catalog.superseded());
+    draft.drop_partitions([&](const proto::PartitionEntry& entry) {
+      const bool is_dropped =
+          superseded_keys.contains(make_partition_key(entry)) &&
+          (entry.name().starts_with(kUnnamedPrefix) ||
+           !std::ranges::binary_search(catalog.current(), entry.name(), {}, &proto::Partition::name));
+      return !retained_keys.contains(make_partition_key(entry)) && (is_dropped || has_other_schema);
+    });
+    if (std::ranges::none_of(list_current_partitions(draft.get_manifest()), &proto::PartitionEntry::row_count)) {
+      draft.set_schema(refused.schema());
+    }
+  }
+  for (const proto::PartitionEntry* entry : kept) draft.add_partition(*entry);
+  return std::move(draft.get_manifest());
+}
+
 bool is_late_retry(const proto::Manifest& manifest, const proto::SiteRetention& catalog,
                    const PartitionList& partitions, const IngestOptions& options) {
   try {
@@ -51,18 +86,20 @@ PartitionList list_added_partitions(const proto::Manifest& manifest) {
 
 }  // namespace
 
-bool DatasetWriter::try_roll_back_version(const PartitionList& interrupted_partitions) {
+bool DatasetWriter::try_roll_back_version(const PartitionList& interrupted_partitions,
+                                          const proto::SiteRetention& later_catalog) {
   const DatasetDirectory& directory = context_.directory;
   const std::uint64_t version = get_newest_version(manifest_);
+  std::optional<proto::Manifest> manifest = version == 1 ? proto::Manifest() : directory.load_parent_manifest();
+  if (!manifest) return false;
+  manifest = keep_current_partitions(*std::move(manifest), manifest_, later_catalog);
   // Jobs would take an empty first version for an ingest of zero rows, unless it copied another holder's ingest.
-  if (version == 1 && interrupted_partitions.empty()) {
+  if (version == 1 && interrupted_partitions.empty() && manifest->partitions().empty()) {
     context_.get_file_system().remove_file(directory.get_manifest_path(version));
     directory.sync_entries();
     manifest_.Clear();
     return true;
   }
-  std::optional<proto::Manifest> manifest = version == 1 ? proto::Manifest() : directory.load_parent_manifest();
-  if (!manifest) return false;
   std::set<std::uint64_t> available_file_ids;
   std::vector<std::filesystem::path> cache_paths;
   for (const proto::PartitionEntry& entry : manifest_.partitions()) {
@@ -86,6 +123,7 @@ bool DatasetWriter::try_roll_back_version(const PartitionList& interrupted_parti
   unchanged.set_commit_unix_ms(manifest_.versions().rbegin()->commit_unix_ms());
   unchanged.set_order(get_order(manifest_, version));
   for (const proto::PartitionEntry* entry : interrupted_partitions) {
+    if (std::ranges::contains(manifest->partitions(), entry->file_id(), &proto::PartitionEntry::file_id)) continue;
     proto::Partition& partition = *unchanged.add_rolled_back_partitions();
     partition.set_name(entry->name());
     partition.set_digest(entry->digest());
@@ -161,7 +199,7 @@ void DatasetWriter::repeat_lost_rollback(const proto::SiteVersion& recorded) {
   const bool is_rollback_recorded =
       recorded.version() == version && recorded.commit_unix_ms() == newest.commit_unix_ms();
   if ((is_rollback_recorded || std::ranges::any_of(newest.removals(), was_refused)) &&
-      try_roll_back_version(list_added_partitions(manifest_))) {
+      try_roll_back_version(list_added_partitions(manifest_), catalog)) {
     spdlog::warn("rolled back version={} of dataset={:?}, which the catalog had refused", version, context_.dataset);
   }
 }
