@@ -66,19 +66,16 @@ def test_disk_backup_with_a_refused_replacement_keeps_earlier_partitions(site, e
     assert list_row_counts(site) == expected
 
 
-@pytest.mark.parametrize(
-    "is_control",
-    [
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=coreset.ConflictError, reason="rows that the purge spared count as purged"
-            ),
-        ),
-        True,
-    ],
+counts_as_purged = pytest.mark.xfail(
+    strict=True, raises=coreset.ConflictError, reason="rows that the purge spared count as purged"
 )
-def test_rows_that_a_purge_spared_can_be_ingested_after_a_rolled_back_copy(site, start_ingest, is_control):
+
+
+@pytest.mark.parametrize(
+    ("holders", "is_control"),
+    [([B, A], False), ([B, A], True), pytest.param([B], False, marks=counts_as_purged), ([B], True)],
+)
+def test_rows_that_a_purge_spared_can_be_ingested_after_a_rolled_back_copy(site, start_ingest, holders, is_control):
     directory = write_days(site, {"1": 100, "2": 20})
     site.ingest_rows([B], directory)
     ingest = start_ingest(B, NEW_ROW_COUNT, "--partition", "1")
@@ -86,7 +83,7 @@ def test_rows_that_a_purge_spared_can_be_ingested_after_a_rolled_back_copy(site,
         site.interrupt_command(A, "ingest", directory)
     assert finish_ingest(ingest) == 0
     site.accept_disk(A)
-    site.ingest_rows([B, A], write_days(site, {"1": 30, "2": 20}), replace=True, purge=True)
+    site.ingest_rows(holders, write_days(site, {"1": 30, "2": 20}), replace=True, purge=True)
     site.drop_partition(A, "2")
     site.ingest_rows([A], directory)
     assert site.count_job_rows() == 50

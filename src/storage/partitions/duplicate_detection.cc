@@ -160,8 +160,17 @@ std::set<std::string_view> list_purged_attempts(const proto::Manifest& manifest,
       const auto is_later_purge = [&](const proto::Removal& purge) {
         return (purge.partition().empty() || purge.partition() == partition.name()) && version.order() < purge.order();
       };
-      if (purged_keys.contains(make_partition_key(partition)) || std::ranges::any_of(catalog.purges(), is_later_purge))
+      // The catalog has recorded such contents, so `purged_keys` has them unless every purge spared them.
+      const auto is_completed_retry = [&](const proto::PartitionEntry& entry) {
+        const proto::VersionEntry& added = manifest.versions(static_cast<int>(entry.added_version() - 1));
+        return added.order() > version.order() && !added.is_interrupted() &&
+               make_retry_key(entry) == make_retry_key(partition);
+      };
+      if (purged_keys.contains(make_partition_key(partition)) ||
+          (std::ranges::any_of(catalog.purges(), is_later_purge) &&
+           std::ranges::none_of(manifest.partitions(), is_completed_retry))) {
         digests.insert(partition.digest());
+      }
     }
   }
   return digests;
