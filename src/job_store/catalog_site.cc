@@ -247,9 +247,45 @@ std::set<std::pair<std::string, std::string>> list_spared_contents(const proto::
   return contents;
 }
 
+// Job store version 2 stored no orders, so all of its lifetimes count as earlier than any purge. Returns `history` in
+// which those that began after a purge of that time, which `record` repeats at `site`, have that purge's order.
+std::vector<PartitionLifetime> infer_missing_orders(const proto::CatalogSite& site, const proto::SiteRecord& record,
+                                                    std::vector<PartitionLifetime> history) {
+  const proto::CatalogHolder* holder = find_holder(site, record.holder());
+  // By the order of a repeated purge, the site's first version without any of the contents that it erased.
+  std::map<std::uint64_t, std::uint64_t> end_versions;
+  for (const proto::Partition& purged : record.purged()) {
+    // Since that release, a holder stores a removal for each purge.
+    const bool follows_upgrade = std::ranges::any_of(record.removals(), [&](const proto::Removal& removal) {
+      return removal.is_purge() && removal.order() <= purged.order();
+    });
+    const bool is_repeated =
+        holder == nullptr ? site.is_rebuilt()
+                          : purged.order() <= get_recorded_order(*holder) && contains_partition(site.purged(), purged);
+    if (follows_upgrade || !is_repeated) continue;
+    std::uint64_t& end_version = end_versions[purged.order()];
+    for (const PartitionLifetime& lifetime : history) {
+      const proto::Partition& partition = lifetime.partition;
+      if (partition.order() > 0 || partition.name() != purged.name() || partition.digest() != purged.digest()) continue;
+      // A backup from before the purge has no end of these contents.
+      end_version = std::max(end_version, lifetime.removed_version > 0 ? lifetime.removed_version
+                                                                       : std::numeric_limits<std::uint64_t>::max());
+    }
+  }
+  for (PartitionLifetime& lifetime : history) {
+    if (lifetime.partition.order() > 0 || contains_partition(record.purged(), lifetime.partition)) continue;
+    for (const auto& [order, end_version] : end_versions) {
+      if (lifetime.added_version < end_version) break;
+      lifetime.partition.set_order(order);
+    }
+  }
+  return history;
+}
+
 // A purge of a name also covers the earlier contents that only other holders have, or that were collected. It spares
-// contents that a later command stored.
-void apply_purges(proto::CatalogSite& site, const proto::SiteRecord& record, const HistoryLoader& load_history) {
+// contents that a later command stored. `previous` is `site` before any part of `record` was applied.
+void apply_purges(proto::CatalogSite& site, const proto::CatalogSite& previous, const proto::SiteRecord& record,
+                  const HistoryLoader& load_history) {
   const auto is_current = [&](const auto& partition) { return contains_partition(site.partitions(), partition); };
   erase_elements(*site.mutable_purged(), is_current);
   restore_followed_purges(site, record, load_history);
@@ -265,7 +301,7 @@ void apply_purges(proto::CatalogSite& site, const proto::SiteRecord& record, con
   if (record.retirement_purge_order() > 0) add_purge("", record.retirement_purge_order());
   if (purge_orders.empty()) return;
 
-  const std::vector<PartitionLifetime> history = load_history();
+  const std::vector<PartitionLifetime> history = infer_missing_orders(previous, record, load_history());
   const auto spared_contents = list_spared_contents(site, record, history, purge_orders);
   const auto is_purged = [&](const proto::Partition& partition) {
     return !is_current(partition) && !spared_contents.contains({partition.name(), partition.digest()});
@@ -594,7 +630,7 @@ proto::CatalogSite apply_record(const proto::CatalogSite& site, const proto::Sit
   }
   if (!site.is_retired()) set_partitions(result, partitions, record);
   update_holder(result, record);
-  apply_purges(result, record, load_history);
+  apply_purges(result, site, record, load_history);
   return result;
 }
 
@@ -671,7 +707,7 @@ proto::CatalogSite accept_record(const proto::CatalogSite& site, const proto::Si
     partition.set_order(partitions.at(partition.name()).order());
   }
   proto::CatalogHolder& holder = update_holder(result, record);
-  apply_purges(result, record, load_history);
+  apply_purges(result, site, record, load_history);
   erase_elements(*result.mutable_revocations(), [&](const proto::Revocation& revocation) {
     const auto entry = partitions.find(revocation.partition());
     if (revocation.cause() == proto::Revocation::CAUSE_RETIREMENT) return true;
