@@ -1,10 +1,10 @@
-# Open: a second restore drops a day that a directory ingest had kept
+# A second restore dropped a day that a directory ingest had kept
 
 **Found by** an independent test of recent fixes. One holder dropped or purged a day after the backup. After a restore, another ingested a
 directory with that day and a new one, without a key. Restoring the same backup again lost the first day.
 
 **Cause.** Only the catalog has the kept day's new order. Storing it on the disk made [a late retry](1401-retry-during-a-restore.md) permanent.
 
-**Untried.** Refusing an ingest that keeps a partition until the site's other holders are accepted.
+**Fix.** The ingest [waits for the acceptances](1500-ingests-wait-for-acceptances.md); that entry has the cost. It then sees the drop, and stores the day again.
 
-**Test.** `test_day_that_a_directory_ingest_kept_outlives_a_second_restore` is expected to fail, and has a passing control.
+**Test.** `test_day_that_a_directory_ingest_kept_outlives_a_second_restore`.

@@ -13,6 +13,6 @@ Refusing it until `confirm-restore` failed the history tests, which repeat inges
 
 **Tests.** `test_retry_during_a_restore_undoes_no_ingest_of_another_holder` and `test_restore_refuses_no_ingest_that_cannot_be_a_late_retry`.
 
-**Open.** An ingest that also adds a partition at its holder still gives stale contents a new order, as does a retry if the backup lacks the other holder.
-Refusing the first would block the copies and repeated ingests that the restore's steps ask for. A second restore returns the rows if the stale
-holder had those contents before. One case of `test_stale_directory_with_a_new_day_undoes_no_ingest_during_a_restore` is expected to fail.
+**Second fix.** An ingest that also added a partition at its holder still gave stale contents a new order. Every ingest now [waits for the acceptances](1500-ingests-wait-for-acceptances.md),
+which replaces the first fix. `test_stale_directory_with_a_new_day_undoes_no_ingest_during_a_restore` fails without that.
+A retry beside [a disk that the coordinator cannot know](1345-retry-beside-an-unknown-disk.md) is still open.

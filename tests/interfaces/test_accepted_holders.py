@@ -306,8 +306,9 @@ def test_ingest_that_prevailed_over_an_interrupted_drop_outlives_a_second_restor
     if is_confirmed:
         site.fleet.client.confirm_restore()
     if key is None:
-        with pytest.raises(coreset.ConflictError, match="new --key"):
+        with pytest.raises(coreset.ConflictError, match="site-accept"):
             site.ingest_rows([B], 100, partition="1")
-    site.ingest_rows([B], 100, partition="1", key="new")
+        accept_holders(site, [A, B])
+    site.ingest_rows([B], 100, partition="1", key=key)
     restore_and_accept(site, [A, B])
     assert list_row_counts(site) == {"1": 100}

@@ -100,6 +100,7 @@ def test_acceptance_of_other_columns_keeps_the_rows_from_before_an_earlier_resto
     fleet.ingest_rows(A, make_rows(100), partition="1")
     fleet.back_up_job_store(tmp_path / "backup.sqlite")
     fleet.restore_job_store(tmp_path / "empty.sqlite")
+    fleet.client.confirm_restore()
     fleet.ingest_rows(B, make_rows(20)[:, :2], replica_of=A, partition="2")
     fleet.restore_job_store(tmp_path / "backup.sqlite")
     assert "1" in accept_replica_first(fleet)

@@ -288,6 +288,7 @@ def test_appends_on_both_sides_of_a_restore_do_not_replace_each_other(site):
     site.back_up_job_store()
     site.ingest_rows([A], 20)
     site.restore_job_store()
+    site.fleet.client.confirm_restore()
     site.ingest_rows([B], 3)
     with pytest.raises(CommandError, match=r"appended other rows as partition=\+00000002"):
         site.accept_disk(A)

@@ -76,6 +76,7 @@ def test_interrupted_append_that_was_retried_after_its_acceptance_is_not_replace
     reuse_interrupted_append_name(site)
     site.restore_job_store()
     site.accept_disk(A)
+    site.fleet.client.confirm_restore()
     site.ingest_rows([A], 7, key="interrupted")
     with pytest.raises(CommandError, match="another holder has appended other rows"):
         site.accept_disk(B)

@@ -9,7 +9,6 @@ import coreset
 
 __all__ = ["site"]
 
-takes_new_order = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stale partition takes a new order")
 lacks_order = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no disk has the order of the later ingest")
 
 
@@ -44,14 +43,15 @@ def test_restore_refuses_no_ingest_that_cannot_be_a_late_retry(site, holders):
     assert site.count_job_rows() == 123
 
 
-@pytest.mark.parametrize("is_restored_again", [True, pytest.param(False, marks=takes_new_order)])
+@pytest.mark.parametrize("is_restored_again", [True, False])
 def test_stale_directory_with_a_new_day_undoes_no_ingest_during_a_restore(site, is_restored_again):
     directory = write_day(site.directory / "days", 1, 100)
     site.ingest_rows([A, B], directory)
     site.back_up_job_store()
     site.ingest_rows([A], 20, partition="1")
     site.restore_job_store()
-    site.ingest_rows([B], write_day(directory, 2, 3))
+    with pytest.raises(coreset.ConflictError, match="site-accept"):
+        site.ingest_rows([B], write_day(directory, 2, 3))
     (restore_and_accept if is_restored_again else accept_holders)(site, [A, B])
     assert list_row_counts(site)["1"] == 20
 

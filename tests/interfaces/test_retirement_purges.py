@@ -59,8 +59,9 @@ def test_late_acceptance_of_a_purge_spares_the_ingests_after_the_restore(site):
     purge_without_replica(site)
     site.restore_job_store()
     site.fleet.replace_disk(B, stale_disk)
-    with pytest.raises(coreset.ConflictError, match="new --key"):
+    with pytest.raises(coreset.ConflictError, match="site-accept"):
         site.ingest_rows([B], 20, partition="2")
+    site.fleet.client.confirm_restore()
     site.ingest_rows([B], 20, partition="2", key="new")
     site.ingest_rows([B], 40, partition="4")
     site.accept_disk(A)

@@ -38,6 +38,22 @@ bool is_lost_before_retirement(Catalog& catalog, RestoreDetector& detector, cons
          is_retirement_verified(catalog.get_snapshot(dataset), confirmation, record.version().site());
 }
 
+// Adds the configured holders of `site`, which a backup may predate, and marks those outside its region as accepted.
+void add_configured_holders(const ClusterConfig& config, const CatalogSnapshot& catalog, const std::string& site,
+                            proto::SiteRetention& retention) {
+  const SiteRegions regions = locate_all_sites(config, catalog);
+  if (!regions.contains(site)) return;
+  const std::vector<NodeConfig>& nodes = regions.at(site)->sites;
+  for (const NodeConfig& node : nodes) {
+    if (node.name == site || std::ranges::contains(node.replicated_sites, site)) {
+      retention.mutable_recorded_orders()->try_emplace(node.name, 0);
+    }
+  }
+  for (const auto& [holder, order] : retention.recorded_orders()) {
+    if (!std::ranges::contains(nodes, holder, &NodeConfig::name)) retention.add_accepted_holders(holder);
+  }
+}
+
 }  // namespace
 
 std::vector<std::string> JobLifecycle::record_version(const std::string& dataset, const proto::SiteRecord& record) {
@@ -194,9 +210,12 @@ proto::SiteRetention JobLifecycle::get_retention(const std::string& dataset, con
   lock.unlock();
   store_.get_catalog().check_current();
   retention.set_is_restore_unconfirmed(is_restore_unconfirmed());
-  if (retention.is_restore_unconfirmed()) retention.mutable_accepted_holders()->Assign(holders.begin(), holders.end());
   const std::uint64_t min_order = get_catalog().compute_min_order(dataset, site_name, runtime_.get_unix_time());
   retention.MergeFrom(describe_partitions(site ? *site : proto::CatalogSite::default_instance(), min_order));
+  if (retention.is_restore_unconfirmed()) {
+    retention.mutable_accepted_holders()->Assign(holders.begin(), holders.end());
+    add_configured_holders(config_, get_catalog().get_snapshot(dataset), site_name, retention);
+  }
   for (const auto& [holder, order] : get_catalog().get_reserved_orders(dataset, site_name)) {
     (*retention.mutable_reserved_orders())[holder] = order;
   }

@@ -1,4 +1,6 @@
 // The members of DatasetWriter that order its command among those of other holders.
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <limits>
 #include <ranges>
@@ -104,19 +106,20 @@ void DatasetWriter::check_later_commands(const proto::Manifest& manifest, const 
   }
 }
 
-void DatasetWriter::check_unchanged_ingest(const CommandIntent& intent) const {
-  if (!catalog_.is_restore_unconfirmed() || intent.ingested_partitions.empty() || has_new_key(catalog_, intent) ||
-      !list_removed_partitions(catalog_, manifest_, intent).empty()) {
-    return;
-  }
-  for (const auto& [holder, order] : catalog_.recorded_orders()) {
-    if (holder == registry_.get_holder() || std::ranges::contains(catalog_.accepted_holders(), holder)) continue;
-    throw Error(ErrorCode::kConflict,
-                "cannot ingest into dataset={:?}: this holder has these rows already, and the restored job store may "
-                "lack later ingests of other holders, which this one would undo; nothing was changed. Repeat it after "
-                "`coreset confirm-restore`, or with a new --key unless it is an append",
-                context_.dataset);
-  }
+void DatasetWriter::check_holders_accepted() const {
+  if (!catalog_.is_restore_unconfirmed()) return;
+  std::set<std::string> holders = {registry_.get_holder()};
+  for (const auto& [holder, order] : catalog_.recorded_orders()) holders.insert(holder);
+  // An ingest records its own holder's lost commands.
+  if (holders.size() == 1) return;
+  for (const std::string& holder : catalog_.accepted_holders()) holders.erase(holder);
+  if (holders.empty()) return;
+  throw Error(ErrorCode::kConflict,
+              "cannot ingest into dataset={:?}: the restored job store may lack commands of site={} that this one "
+              "would undo; nothing was changed. Run `coreset site-accept` at holders={}, with --replica-of for a "
+              "replica, also if an earlier leader accepted them. If one is lost, accept an empty directory for it, or "
+              "remove it from the configuration. `coreset confirm-restore` also ends this check",
+              context_.dataset, context_.site, fmt::join(holders, ","));
 }
 
 void DatasetWriter::renew_overtaken_order(const proto::Manifest& manifest, const CommandIntent& intent) {

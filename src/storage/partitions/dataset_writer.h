@@ -94,9 +94,9 @@ class DatasetWriter {
   // Returns the current partitions of `manifest` without those that another holder has replaced or dropped.
   [[nodiscard]] PartitionList list_held_partitions(const proto::Manifest& manifest) const;
 
-  // For an ingest that adds and drops no partition at this holder. Throws kConflict if it may be a late retry that a
-  // restored catalog cannot detect.
-  void check_unchanged_ingest(const CommandIntent& intent) const;
+  // Throws kConflict during an unconfirmed restore if the site has several holders, and one of them is not accepted.
+  // Until then, the catalog cannot tell any ingest from a late retry or copy.
+  void check_holders_accepted() const;
 
   // Makes `new_partitions`, whose files are not synced yet, and then `draft` durable. If this throws, the version may
   // still be committed.

@@ -169,7 +169,6 @@ class Ingest {
         intent.ingested_partitions.insert(entry->name());
       }
     }
-    if (report_.added_partitions.empty() && report_.dropped_partitions.empty()) writer_.check_unchanged_ingest(intent);
     if (options_.should_purge) {
       intent.purged_partitions = {names_.begin(), names_.end()};
       draft_.purge_partitions([&](const proto::PartitionEntry& entry) {
@@ -539,6 +538,7 @@ void validate_ingest_request(const IngestRequest& request) {
 }
 
 IngestReport run_ingest(const IngestRequest& request, DatasetWriter& writer) {
+  writer.check_holders_accepted();
   writer.complete_interrupted_command();
   writer.register_holder();
   // Frees the space of a crashed attempt before this one needs it.
