@@ -6,14 +6,22 @@ new key. After a second restore of that backup, the partition was gone.
 **Cause.** `store_raised_orders` relied on the drop's reservation, which the first restore had lost.
 
 **Fix.** The manifest also stores the raised order of the kept partitions for a new key, if the site has several holders or a restore is unconfirmed.
-Without a new key, such an ingest is [refused](1401-retry-during-a-restore.md) until the confirmation.
+Before the confirmation, every ingest is now [refused](1500-ingests-wait-for-acceptances.md) until the holders are accepted.
 
 **Test.** `test_ingest_that_prevailed_over_an_interrupted_drop_outlives_a_second_restore`.
 
 **Cost.** Such an ingest writes one more manifest if it keeps a partition.
 
-**Open.** After a confirmed or undetected restore, an ingest without a new key stores no order for the partitions that it keeps, and neither does one
-that also adds a partition before the confirmation. The drop then counts as the later command in a second restore. Storing that order was tried for
-unconfirmed restores, and undone: it let a late retry undo acknowledged ingests for good, and the holder and the catalog look the same in both cases.
-Untried: rolling back an interrupted removal whose reservation is lost. That could undo half of a replacement that other holders had already followed.
-The `restore` cases of `test_unkeyed_ingest_prevails_over_a_replacement_whose_reservation_was_lost` are expected to fail.
+**Second fix.** After a confirmed restore, an ingest without a new key stored no order either. The leader now reports the confirming epoch as a
+reservation of every holder, once a job or a record has shown that none has a lost, acknowledged version. That costs each holder one manifest per
+restore and kept partition, and the leader one or two queries per read of a replicated site's retention.
+`test_unkeyed_ingest_after_a_job_prevails_over_a_removal_whose_reservation_was_lost` fails without it.
+
+**Open.** The ingest still stores no order between the confirmation and that job, after an undetected restore, or if a recorded holder has left the
+configuration. The `restore` cases of `test_unkeyed_ingest_prevails_over_a_replacement_whose_reservation_was_lost` are expected to fail.
+
+**Tried.** Reporting that reservation without the verification passes those cases, but lets a late retry undo an acknowledged ingest for good:
+`test_second_restore_returns_an_ingest_that_a_retry_undid_after_an_early_confirmation` then ends with the stale 100 rows instead of 20. The holder and the
+catalog look the same in both cases. Storing the order during unconfirmed restores was undone for the same reason.
+
+**Untried.** Rolling back an interrupted removal whose reservation is lost. That could undo half of a replacement that other holders had already followed.

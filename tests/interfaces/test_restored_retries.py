@@ -95,3 +95,34 @@ def test_late_retry_is_refused_after_every_holder_was_accepted(site):
     with pytest.raises(coreset.ConflictError, match="replaced or dropped"):
         site.ingest_rows([B], 100, partition="1")
     assert list_row_counts(site) == {"1": 20}
+
+
+def test_second_restore_returns_an_ingest_that_a_retry_undid_after_an_early_confirmation(site):
+    site.ingest_rows([A, B], 100, partition="1")
+    site.back_up_job_store()
+    site.ingest_rows([A], 20, partition="1")
+    site.restore_job_store()
+    site.fleet.client.confirm_restore()
+    site.fleet.expect_refusal("but the job store has recorded", allow_empty_sites=True)
+    site.ingest_rows([B], 100, partition="1")
+    restore_and_accept(site, [A, B])
+    assert list_row_counts(site) == {"1": 20}
+
+
+@each_sequence
+@pytest.mark.parametrize("is_drop", [False, True])
+def test_unkeyed_ingest_after_a_job_prevails_over_a_removal_whose_reservation_was_lost(site, is_drop, holders):
+    directory = write_day(site.directory / "days", 1, 100)
+    site.ingest_rows([A, B], directory)
+    site.back_up_job_store()
+    if is_drop:
+        site.interrupt_command(A, "drop-partition", "1")
+    else:
+        site.interrupt_ingest(A, 20, partition="2", replace=True)
+    site.restore_job_store()
+    site.fleet.client.confirm_restore()
+    assert site.count_job_rows() == 100
+    versions = [site.ingest_rows([B], directory)["duplicate_version"] for _ in range(3)]
+    restore_and_accept(site, holders)
+    assert list_row_counts(site).get("1") == 100
+    assert versions == [1, 2, 2]
