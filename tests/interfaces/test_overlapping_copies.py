@@ -172,10 +172,16 @@ def test_replacement_that_is_overtaken_before_its_record_succeeds_or_changes_not
     assert "3" not in list_row_counts(site)
 
 
-@contextmanager
 def delay_record(site, holder, row_counts, **options):
-    """Yields the future of an ingest that also adds partition `late`, between its manifest and its record."""
-    directory = write_days(site, row_counts | {"late": 7})
+    """Delays an ingest that also adds partition `late`."""
+    return delay_command_record(
+        site, holder, coreset.ingest_rows, write_days(site, row_counts | {"late": 7}), **options
+    )
+
+
+@contextmanager
+def delay_command_record(site, holder, command, argument, **options):
+    """Yields the future of `command`, between its manifest and its record."""
     disk = site.fleet.get_disk(holder)
     old_paths = set(disk.rglob("manifest-*"))
     is_paused, is_resumed = threading.Event(), threading.Event()
@@ -191,7 +197,7 @@ def delay_record(site, holder, row_counts, **options):
         config_path = site.fleet.config_path.with_name("proxy.toml")
         config_path.write_text(config.replace(f'"{address}"', f'"{proxy_address}"'))
         options |= site.get_options(holder)
-        future = executor.submit(coreset.ingest_rows, directory, config_path=config_path, **options)
+        future = executor.submit(command, argument, config_path=config_path, **options)
         try:
             assert is_paused.wait(120)
             yield future
@@ -223,6 +229,21 @@ def test_replacement_that_a_copy_overtakes_before_its_record_changes_nothing_and
     site.ingest_rows([A], write_days(site, {"late": 7}), **options)
     assert site.count_job_rows() == 7
     assert_row_counts_survive_restore(site, {"late": 7})
+
+
+@pytest.mark.parametrize("holders", [[A], [A, B]], ids=["copied", "kept"])
+def test_drop_that_a_copy_overtakes_before_its_record_changes_nothing_and_can_be_repeated(site, holders):
+    site.ingest_rows([A, B], write_days(site, {"1": 100, "3": 7}))
+    site.ingest_rows(holders, 20, partition="2")
+    site.back_up_job_store()
+    with delay_command_record(site, A, coreset.drop_partitions, ["2", "3"]) as drop:
+        site.ingest_rows([B], 20, partition="2")
+    with pytest.raises(coreset.ConflictError, match="partition=2 was not removed"):
+        drop.result()
+    assert site.list_partitions() == {"1": (100, [A, B]), "2": (20, [A, B]), "3": (7, [A, B])}
+    site.drop_partition(A, ["2", "3"])
+    assert site.count_job_rows() == 100
+    assert_row_counts_survive_restore(site, {"1": 100})
 
 
 @pytest.mark.parametrize("holders", [[A], [A, B]], ids=["first version", "later version"])

@@ -563,7 +563,8 @@ void DatasetWriter::mark_acknowledged() {
 std::vector<std::string> DatasetWriter::record_version(const CommandIntent& intent) {
   proto::SiteRecord record = make_record(manifest_, intent);
   const bool has_committed = get_newest_version(manifest_) != parent_version_;
-  if (!intent.ingested_partitions.empty() || intent.is_replacement || intent.is_purge) {
+  if (!intent.ingested_partitions.empty() || !intent.dropped_partitions.empty() || intent.is_replacement ||
+      intent.is_purge) {
     record.set_command_order(has_committed ? record.order() : get_next_order());
     for (const auto& [name, digest] : list_removed_partitions(catalog_, manifest_, intent)) {
       proto::Partition& removed = *record.add_removed_partitions();
@@ -678,6 +679,10 @@ proto::SiteVersion DatasetWriter::accept_state() {
   }
   for (proto::Partition& partition : *record.mutable_partitions()) {
     partition.set_is_unacknowledged(unacknowledged_names.contains(partition.name()));
+  }
+  if (!has_recorded_version) {
+    // The disk may have a higher version of another history, so only its stored removals are drops.
+    for (const proto::Partition& partition : catalog_.current()) record.add_followed_drops(partition.name());
   }
   registry_.accept_version(record);
   mark_acknowledged();
