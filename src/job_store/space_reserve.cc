@@ -10,10 +10,6 @@ constexpr std::string_view kOperation = "reserve space for the job store";
 
 }  // namespace
 
-SpaceReserve::~SpaceReserve() {
-  if (file_.is_open()) unlink(path_.c_str());
-}
-
 std::int64_t SpaceReserve::get_size() const {
   std::error_code error;
   const std::uintmax_t size_bytes = std::filesystem::file_size(path_, error);

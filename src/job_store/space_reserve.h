@@ -7,11 +7,11 @@
 
 namespace coreset {
 
-// A file that only occupies disk space, from the first call of grow_to until destruction. Not thread-safe.
+// A file that only occupies disk space, from the first call of grow_to. It outlives the process, since another writer
+// could take the space during a restart. Not thread-safe.
 class SpaceReserve {
  public:
   explicit SpaceReserve(std::filesystem::path path) : path_(std::move(path)) {}
-  ~SpaceReserve();
 
   // Throws kResourceExhausted if the disk is full.
   void grow_to(std::int64_t min_size_bytes);

@@ -180,6 +180,13 @@ def test_full_table_disk_is_reported_and_lets_a_job_be_deleted(tmp_path: Path, s
         assert deployment.count_clustered_rows() == 8000
 
 
+def test_sqlite_reserve_outlives_a_shutdown(tmp_path: Path, rows: np.ndarray) -> None:
+    with Deployment(tmp_path) as deployment:
+        deployment.start_nodes(rows)
+        deployment.stop_node("main")
+        assert (tmp_path / "jobs.sqlite.reserve").stat().st_size >= 16 << 20
+
+
 def test_damaged_records_affect_only_their_jobs_and_can_be_deleted(tmp_path: Path, rows: np.ndarray) -> None:
     with Deployment(tmp_path) as deployment:
         deployment.start_nodes(rows)
