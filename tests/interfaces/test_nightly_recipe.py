@@ -11,8 +11,7 @@ from interface_support import REPOSITORY
 
 from harness.product import BINARY_DIRECTORY
 
-PREAMBLE = f"""set -eo pipefail
-jq() {{ "{sys.executable}" -c "import json, sys; print(json.load(sys.stdin)['job_id'])"; }}
+PREAMBLE = f"""jq() {{ "{sys.executable}" -c "import json, sys; print(json.load(sys.stdin)['job_id'])"; }}
 """
 
 
@@ -40,4 +39,7 @@ def test_recipe_runs_on_the_first_night_and_the_next(fleet, tmp_path):
         output = subprocess.check_output(command, env=environment, cwd=tmp_path, text=True, timeout=120)
         environment["LAST_JOB"] = output.split()[-1]
     assert (tmp_path / "moves.parquet").exists()
+    command = ["bash", "-c", PREAMBLE + recipe.replace("3600", "1")]
+    environment |= {"day": "day3", "first": "day3", "expired": "day2"}  # No site has that day.
+    assert subprocess.run(command, env=environment, cwd=tmp_path, timeout=120).returncode == 3
     assert [partition["name"] for partition in fleet.client.list_partitions()[0]["partitions"]] == ["day2"]
