@@ -173,6 +173,15 @@ TEST_F(CsvReaderTest, RepeatedHeaderIsRefusedIfAmbiguousOrReordered) {
   EXPECT_THAT(get_refusal("a,b\n1,2\nb,a\n2,1\n", {.skip_invalid_rows = true}), HasSubstr("another order"));
 }
 
+TEST_F(CsvReaderTest, NumericSecondHeaderOfPivotTableIsRefused) {
+  for (const char* text :
+       {"a,a,a\n2028,2029,2030\n1.5,2,3\n", "a,a,b,b\n1,2,1,2\n7,3,0,0\n", ",a,a\n,2029,2030\nid,,\n0,1.5,2.5\n"}) {
+    EXPECT_THAT(get_refusal(text, {.skip_invalid_rows = true}), HasSubstr("second header")) << text;
+  }
+  EXPECT_THAT(read_text("a,a\n1.5,2.5\n", {}).values, ElementsAre(1.5, 2.5));
+  EXPECT_THAT(read_text("a,a,b\n2,2,3\n", {}).values, ElementsAre(2, 2, 3));
+}
+
 TEST_F(CsvReaderTest, EmptySparkPartHasNoRows) {
   EXPECT_EQ(read_contents(*open_row_reader(write_file("part-00001-c000.csv", ""), {.id_column = "id"})).dimension, 0);
 }

@@ -139,6 +139,22 @@ void check_header_is_first(const std::vector<Row>& rows, std::size_t column_coun
                  path.string(), names.front().substr(0, 40));
 }
 
+// A pivot table repeats each value's name, above a second header of sorted labels such as years.
+void check_names_are_no_groups(const std::vector<Row>& rows, const std::filesystem::path& path) {
+  if (rows.size() == 1) return;
+  std::string_view repeated_name;
+  for (std::size_t index = 1; index < rows[0].size(); ++index) {
+    if (rows[0][index].empty() || rows[0][index] != rows[0][index - 1]) continue;
+    const Row labels{rows[1][index - 1], rows[1][index]};
+    if (!is_ascending(labels) || std::ranges::any_of(labels, is_fractional)) return;
+    repeated_name = rows[0][index];
+  }
+  check_argument(repeated_name.empty(),
+                 "cannot read {}: the first line repeats the name {:?} above ascending integers, which could be a "
+                 "second header; the file must start with one line of distinct column names",
+                 path.string(), repeated_name.substr(0, 40));
+}
+
 }  // namespace
 
 std::string_view trim_field(std::string_view field) {
@@ -203,7 +219,10 @@ CsvLayout infer_csv_layout(const std::vector<Row>& rows, const ReaderOptions& op
   while (column_count > 1 && std::ranges::all_of(rows, [&](const Row& row) { return row[column_count - 1].empty(); })) {
     --column_count;
   }
-  if (layout.has_header) check_header_is_first(rows, column_count, path);
+  if (layout.has_header) {
+    check_header_is_first(rows, column_count, path);
+    check_names_are_no_groups(rows, path);
+  }
   for (std::size_t index = 0; index < column_count; ++index) {
     layout.columns.push_back(describe_column(rows, index, layout.has_header));
   }
