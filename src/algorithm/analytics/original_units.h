@@ -1,9 +1,13 @@
 #pragma once
 
+#include <algorithm>
+#include <cmath>
 #include <span>
+#include <vector>
 
 #include "base/error.h"
 #include "base/matrix.h"
+#include "base/matrix_operations.h"
 
 namespace coreset {
 
@@ -19,6 +23,22 @@ inline void restore_original_units(std::span<const double> means, std::span<cons
       center[column] = center[column] * scales[column] + means[column];
     }
   }
+}
+
+// Like restore_original_units, for centers that may be directions. A standardized direction first gets the root mean
+// square length of the standardized rows, in which each column has variance 1 unless it is 0 in every row.
+inline void restore_original_centers(std::span<const double> means, std::span<const double> scales, bool is_cosine,
+                                     Float64Matrix& centers) {
+  if (is_cosine && !means.empty()) {
+    std::vector<bool> is_varying(centers.get_dimension());
+    for (std::size_t row = 0; row < centers.get_row_count(); ++row) {
+      for (std::size_t column = 0; column < is_varying.size(); ++column) {
+        if (centers.get_row(row)[column] != 0) is_varying[column] = true;
+      }
+    }
+    scale_values(centers.get_mutable_view(), std::sqrt(static_cast<double>(std::ranges::count(is_varying, true))));
+  }
+  restore_original_units(means, scales, centers);
 }
 
 // Adds sign * offsets to every row. Empty `offsets` change nothing.

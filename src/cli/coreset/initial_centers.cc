@@ -16,7 +16,7 @@ Model read_original_centers(std::filesystem::path path) {
     path /= std::filesystem::exists(path / kCentersFile) ? kCentersFile : "model.cbor";
   if (path.extension() == ".cbor") {
     Model model = read_model(path);
-    restore_original_units(model.transform.means, model.transform.scales, model.centers);
+    restore_original_centers(model.transform.means, model.transform.scales, model.transform.is_cosine, model.centers);
     return model;
   }
   Model model{.centers = read_npy_float64_matrix(path)};
@@ -25,8 +25,9 @@ Model read_original_centers(std::filesystem::path path) {
     check_argument(report.is_object(), "cannot read the units of {}: report.json beside it is not a JSON object",
                    path.string());
     if (report.value("feature_mean", Json()).is_array()) {
-      restore_original_units(report.at("feature_mean").get<std::vector<double>>(),
-                             report.at("feature_scale").get<std::vector<double>>(), model.centers);
+      restore_original_centers(report.at("feature_mean").get<std::vector<double>>(),
+                               report.at("feature_scale").get<std::vector<double>>(),
+                               report.value(Json::json_pointer("/parameters/metric"), "") == "cosine", model.centers);
     }
     if (report.value("feature_names", Json()).is_array()) model.feature_names = report.at("feature_names");
     if (report.value("vector_column", Json()).is_string()) model.vector_column = report.at("vector_column");
