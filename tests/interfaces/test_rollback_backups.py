@@ -118,6 +118,8 @@ def test_repeated_rollback_keeps_later_ingests_and_drops(site, change):
         site.accept_disk(A)
         assert site.count_job_rows() == sum(expected.values())
     assert change != "purge" or not site.has_stored_rows(A, 100)
+    # The restored disk and job store both lack the drop of partition 2, so B must have applied it.
+    site.fleet.run_command("site-collect", site=B)
     site.ingest_rows([A], 3, partition="3")
     assert_row_counts_survive_restore(site, expected | {"3": 3})
 
