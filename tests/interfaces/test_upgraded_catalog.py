@@ -88,13 +88,12 @@ def test_late_copy_with_a_key_undoes_no_removal_from_before_the_upgrade(site, pa
     assert list_row_counts(site) == {"+00000001": 100, name: 20}
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="job store version 2 stored no replacements")
 def test_late_copy_of_a_keyed_replacement_from_before_the_upgrade_drops_no_later_partition(site):
     site.ingest_rows([A], 100, partition="1", key="old", replace=True)
     # Gives an unknown field number to the digest of the replacement in CatalogSite.superseded.
     edit_site_entry(site.fleet, lambda value: value.replace(bytes.fromhex("5a1b1210"), bytes.fromhex("5a1b7a10")))
     site.ingest_rows([A], 20, partition="2")
-    with pytest.raises(coreset.ConflictError, match="partition=2 was stored since"):
+    with pytest.raises(coreset.ConflictError, match="would only drop partition=2"):
         site.ingest_rows([B], 100, partition="1", key="old", replace=True)
     site.ingest_rows([B], 100, partition="1", key="old")
     assert site.list_partitions() == {"1": (100, [A, B]), "2": (20, [A])}

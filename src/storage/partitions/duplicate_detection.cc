@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "base/error.h"
@@ -283,10 +284,17 @@ void check_not_late_retry(const proto::Manifest& manifest, const proto::SiteRete
           fmt::format("the rows for partition={} were ingested before, and have since been purged", entry->name()));
     }
   }
-  if (options.should_replace && !other_keys.empty() &&
-      superseded_keys.contains({"", compute_list_digest(partitions)})) {
+  if (!options.should_replace || other_keys.empty()) return;
+  if (superseded_keys.contains({"", compute_list_digest(partitions)})) {
     refuse_retry(fmt::format("these rows replaced the site's before, and partition={} was stored since",
                              other_keys.begin()->first));
+  }
+  // Job store version 2 stored no replacements. A restored catalog may have the key only from a later copy.
+  const bool adds_partitions = std::cmp_greater(other_keys.size() + partitions.size(), catalog.current_size());
+  if (has_used_key && !adds_partitions && !catalog.is_restore_unconfirmed() &&
+      !is_key_reused(catalog, options.key, compute_input_digest(partitions))) {
+    refuse_retry(fmt::format("the site has these rows from key={:?}, and --replace would only drop partition={}",
+                             options.key, other_keys.begin()->first));
   }
 }
 
