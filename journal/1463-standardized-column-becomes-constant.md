@@ -1,4 +1,4 @@
-# Open: `relocated_ids` lists unchanged segments if a standardized column becomes constant
+# `relocated_ids` listed unchanged segments if a standardized column became constant
 
 **Found by** an independent test of the fix in [1420](1420-changed-constant-with-outliers.md).
 
@@ -6,7 +6,7 @@
 
 **Cause.** By reading: the column's scale becomes 1, so the earlier centers' converted values in it dominate the matching.
 
-**Status.** No fix has been tried. The matching could omit columns in which the new centers agree, but such a column also identifies the
-segments that vanished with a category.
+**Fix.** The matching measures such a column in its earlier scale, if that was larger. It does not omit the column, which also identifies the
+segments that vanished with a category. Initial centers have no earlier scale, so the symptom remains with them.
 
-**Test.** `tests/interfaces/test_changed_constants.py`: `test_no_id_is_relocated_if_a_standardized_column_becomes_constant`, expected to fail.
+**Test.** `tests/interfaces/test_changed_constants.py`: `test_no_id_is_relocated_if_a_standardized_column_becomes_constant`.

@@ -6,6 +6,7 @@
 
 **Cause.** `find_changed_constants` compares ranges and shifts with distances between earlier centers. One center has none.
 
-**Status.** No fix has been tried. One center does not show which columns were constant.
+**Status.** One center does not show which columns were constant. A segment that shrinks to 3 rows beside a new one of 6,000 gives the matching the same centers
+and sizes, and there the 3 must keep the ID. A fix needs the earlier rows' variance in each column, and none was built.
 
 **Test.** `tests/interfaces/test_changed_constants.py`: `test_late_rows_do_not_take_the_only_id`, expected to fail.

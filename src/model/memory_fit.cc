@@ -3,6 +3,7 @@
 #include <limits>
 #include <numeric>
 
+#include "algorithm/analytics/constant_columns.h"
 #include "algorithm/analytics/original_units.h"
 #include "algorithm/solver/row_solver.h"
 #include "base/matrix_operations.h"
@@ -103,13 +104,18 @@ void solve_transformed_rows(BasicMatrixView<const T> rows, const FitOptions& opt
   FeatureTransform center_transform = fit.model.transform;
   center_transform.skips_zero_vectors = false;
   Float64Matrix initial_centers = transform_rows(options.initial_centers, center_transform, center_weights);
+  std::vector<double> column_factors;
+  if (options.initial_centers.row_count > 0)
+    column_factors = infer_column_factors(initial_centers, center_transform.scales);
   translate_rows(initial_centers, origin, -1);
 
   RoundingMeter meter(rows.dimension);
   Float64Matrix& centers = fit.model.centers;
-  centers = solve_rows(
-      {round_rows(rows, weights, origin, meter), weights},
-      {.k = options.k, .seed = options.seed, .is_cosine = options.is_cosine, .initial_centers = initial_centers});
+  centers = solve_rows({round_rows(rows, weights, origin, meter), weights}, {.k = options.k,
+                                                                             .seed = options.seed,
+                                                                             .is_cosine = options.is_cosine,
+                                                                             .initial_centers = initial_centers,
+                                                                             .column_factors = column_factors});
   translate_rows(centers, origin, 1);
 
   Buffer<std::int64_t> labels(rows.row_count);

@@ -75,13 +75,11 @@ def test_new_segment_in_a_zero_column_takes_no_id_of_the_initial_centers():
     np.testing.assert_array_equal(second.fit(np.r_[rows, make_new_segment(300)]).labels_[:1000], first.labels_)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an outlier's center hides a changed constant")
 def test_warm_start_keeps_its_ids_if_the_previous_constant_had_outliers(fleet):
     first_rows, rows = (make_rows(6000, time, missing_count=3) for time in (TODAY, TOMORROW))
     assert run_warm_start(fleet, rows, 13, first_rows=first_rows, first_k=13)[1] > 5000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the scale of 1 dominates the matching")
 def test_no_id_is_relocated_if_a_standardized_column_becomes_constant(fleet):
     random = np.random.default_rng(0)
     features = np.repeat(5 * random.normal(size=(12, 20)), 500, axis=0) + 0.3 * random.normal(size=(6000, 20))
@@ -103,7 +101,6 @@ def test_standardized_late_rows_take_no_id(fleet):
     assert run_warm_start(fleet, rows, 24, first_rows=first_rows, standardize=True)[1] == 6000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the size rule needs a majority of all rows")
 def test_late_rows_take_no_id_if_only_their_segment_has_a_new_constant(fleet):
     rows = make_rows(6000, TODAY)
     segment_indexes = np.flatnonzero(np.linalg.norm(rows[:, :4] - MEANS[0], axis=1) < 2)
@@ -111,7 +108,6 @@ def test_late_rows_take_no_id_if_only_their_segment_has_a_new_constant(fleet):
     assert run_warm_start(fleet, rows, 13)[1] >= 5990
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="unchanged rows count as late")
 def test_new_segment_with_most_rows_takes_no_id(fleet):
     first_rows = make_rows(7000, 0)
     assert run_warm_start(fleet, np.r_[first_rows[:1000], make_new_segment(1100)], 13, first_rows=first_rows)[1] == 1000
@@ -132,7 +128,6 @@ def test_new_segments_take_no_id_of_the_initial_centers():
     np.testing.assert_array_equal(second.labels_[:3000], first.labels_)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pooled late rows pass the size rule")
 def test_pooled_late_rows_take_no_id(fleet):
     random = np.random.default_rng(0)
     features = np.tile(5 * random.normal(size=(12, 32)), (550, 1)) + 0.3 * random.normal(size=(6600, 32))
@@ -147,7 +142,6 @@ def test_late_rows_of_another_day_take_no_id(fleet, day, late_day):
     assert run_warm_start(fleet, rows, 13, first_rows=make_rows(6000, 86400 * 10))[1] == 6000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fit measures the shift in its own scale")
 def test_standardized_late_rows_take_no_id_of_the_initial_centers():
     random = np.random.default_rng(0)
     means = 5 * random.normal(size=(12, 32))
@@ -166,10 +160,38 @@ def test_fit_in_memory_keeps_its_ids_if_all_values_grow():
     np.testing.assert_array_equal(second.labels_, first.labels_)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="unchanged rows count as late")
 def test_standardized_new_segment_with_most_rows_takes_no_id(fleet):
     random = np.random.default_rng(0)
     means = 5 * random.normal(size=(12, 32))
     first_rows = np.c_[np.tile(means, (500, 1)) + 0.3 * random.normal(size=(6000, 32)), np.zeros(6000)]
     rows = np.r_[first_rows[:1000], np.r_[means[0] + 1, 200] + 0.3 * random.normal(size=(1100, 33))]
     assert run_warm_start(fleet, rows, 13, first_rows=first_rows, standardize=True)[1] == 1000
+
+
+@pytest.mark.parametrize(("other_day", "other_count", "k"), [(-1, 3, 13), (-1, 600, 24), (1, 3, 13)])
+@pytest.mark.parametrize("large_segment_row_count", [0, 8000])
+def test_ids_are_kept_if_both_jobs_have_rows_of_another_day(fleet, other_day, other_count, k, large_segment_row_count):
+    first_rows = make_rows(6000 + large_segment_row_count, TODAY)
+    first_rows[6000:, :4] = MEANS[0] + 0.05 * np.random.default_rng(0).normal(size=(large_segment_row_count, 4))
+    first_rows = np.r_[first_rows, make_rows(other_count, TODAY + 86400 * other_day)]
+    fleet.ingest_rows(fleet.A, first_rows)
+    first_id = fleet.run_job(k, allow_empty_sites=True)["job_id"]
+    rows = first_rows + np.array([0.05, 0.05, 0.05, 0.05, 86400])
+    fleet.ingest_rows(fleet.A, rows, replace=True)
+    report = fleet.run_job(k, allow_empty_sites=True, warm_start_job_id=first_id)
+
+    def find_labels(points, job_id):
+        return np.square(points[:, None] - fleet.client.fetch_centers(job_id)).sum(axis=2).argmin(axis=1)
+
+    labels = find_labels(rows, report["job_id"])
+    np.testing.assert_array_equal(labels[:-other_count], find_labels(first_rows, first_id)[:-other_count])
+    expected_share = np.mean(labels != find_labels(rows, first_id))
+    assert report["drift"]["changed_row_share"] == pytest.approx(expected_share, abs=0.01)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the late rows set the earlier scale")
+def test_standardized_ids_are_kept_if_both_jobs_have_many_late_rows(fleet):
+    random = np.random.default_rng(0)
+    features = np.tile(5 * random.normal(size=(12, 32)), (550, 1)) + 0.3 * random.normal(size=(6600, 32))
+    first_rows, rows = (np.c_[features, np.repeat([time, time - 86400], [6000, 600])] for time in (TODAY, TOMORROW))
+    assert run_warm_start(fleet, rows, 24, first_rows=first_rows, first_k=24, standardize=True)[1] >= 6000

@@ -93,45 +93,84 @@ Float64Matrix clear_columns(Float64Matrix rows, std::span<const std::size_t> col
   return rows;
 }
 
-}  // namespace
+// Returns each ID's previous size times the median growth of all IDs. Without `previous_sizes`, all were equal.
+std::vector<double> predict_sizes(std::span<const double> previous_sizes, std::span<const double> max_sizes) {
+  std::vector<double> sizes(std::from_range, previous_sizes);
+  sizes.resize(max_sizes.size(), 1);
+  std::vector<double> ratios;
+  for (const auto [size, max_size] : std::views::zip(sizes, max_sizes)) {
+    if (size > 0 && max_size > 0) ratios.push_back(max_size / size);
+  }
+  if (ratios.empty()) return sizes;
+  std::ranges::sort(ratios);
+  for (double& size : sizes) size *= ratios[(ratios.size() - 1) / 2];
+  return sizes;
+}
 
+// Returns `previous`, whose rows agree in `constant_columns`, with each row's values there taken from its successor.
+// An ID's candidates are the `centers` whose nearest previous center it is, which those columns cannot affect. Its
+// successor is the closest that does not hold late rows, or else the nearest of all `centers` in the other columns.
 Float64Matrix align_to_successors(Float64Matrix previous, std::span<const double> previous_sizes,
-                                  Float64MatrixView centers, std::span<const double> sizes,
-                                  std::span<const std::size_t> constant_columns, std::vector<double> column_factors) {
+                                  Float64MatrixView centers, std::span<const double> sizes, double spread,
+                                  std::span<const std::size_t> constant_columns,
+                                  std::span<const double> column_factors) {
   if (constant_columns.empty()) return previous;
   const Float64Matrix projected_previous = clear_columns(previous, constant_columns);
   const Float64Matrix projected_centers = clear_columns(Float64Matrix(centers), constant_columns);
   const auto find_labels = make_label_finder(projected_previous, projected_centers);
   std::vector<std::uint32_t> successors = find_labels(projected_previous, projected_centers);
   const std::vector<std::uint32_t> nearest_ids = find_labels(projected_centers, projected_previous);
-  std::vector<double> expected_sizes(successors.size());
+  std::vector<double> projected_distances;
+  std::vector<double> max_sizes(successors.size());
+  // Of the candidates that continue the ID's segment in the other columns.
+  std::vector<double> max_near_sizes(successors.size());
+  for (const auto [center, id] : std::views::enumerate(nearest_ids)) {
+    projected_distances.push_back(
+        std::sqrt(compute_float64_cost(projected_centers.get_row(center), projected_previous.get_row(id))));
+    max_sizes[id] = std::max(max_sizes[id], sizes[center]);
+    if (2 * projected_distances[center] <= spread) max_near_sizes[id] = std::max(max_near_sizes[id], sizes[center]);
+  }
+  // Rows beyond an ID's predicted size are new, and do not show whether the previous segments have shifted.
+  const std::vector<double> predicted_sizes = predict_sizes(previous_sizes, max_sizes);
+  std::vector<double> capped_sizes;
   for (const auto [id, size] : std::views::zip(nearest_ids, sizes))
-    expected_sizes[id] = std::max(expected_sizes[id], size);
-  for (auto [expected_size, previous_size] : std::views::zip(expected_sizes, previous_sizes))
-    expected_size = std::min(expected_size, previous_size);
-  // If most rows still have a column's previous value, a center that has shifted in it is a new segment.
-  const std::vector<ColumnShift> shifts = measure_column_shifts(previous.get_row(0), centers, sizes);
-  column_factors.resize(centers.dimension, 1);
+    capped_sizes.push_back(std::min(size, predicted_sizes[id]));
+  const std::vector<ColumnShift> segment_shifts = measure_column_shifts(previous.get_row(0), centers, capped_sizes);
+  const std::vector<ColumnShift> row_shifts = measure_column_shifts(previous.get_row(0), centers, sizes);
   const double min_center_distance = find_min_center_distance(scale_columns(previous, column_factors));
-  const auto is_late = [&](std::uint32_t center) {
+  const auto is_late = [&](std::size_t center, std::span<const ColumnShift> shifts) {
     return std::ranges::any_of(constant_columns, [&](std::size_t column) {
       const double shift = std::abs(centers.get_row(center)[column] - previous.get_row(0)[column]);
       return column_factors[column] * (shifts[column].median - shift) > min_center_distance;
     });
   };
+  const auto is_behind_most_segments = [&](std::size_t center) {
+    return is_late(center, row_shifts) && is_late(center, segment_shifts);
+  };
+  std::vector<double> min_shifted_distances(successors.size(), std::numeric_limits<double>::infinity());
+  for (const auto [center, id] : std::views::enumerate(nearest_ids)) {
+    if (!is_behind_most_segments(center))
+      min_shifted_distances[id] = std::min(min_shifted_distances[id], projected_distances[center]);
+  }
   std::vector<double> min_distances(successors.size(), std::numeric_limits<double>::infinity());
   for (std::uint32_t center = 0; center < centers.row_count; ++center) {
     const std::uint32_t id = nearest_ids[center];
-    // A few late rows with the previous constant must not take the ID from the rest of their segment.
-    if (2 * sizes[center] < expected_sizes[id] && is_late(center)) continue;
+    // The less shows that the constant has advanced, the fewer larger candidates are the same segment and not a new
+    // one.
+    double expected_size = previous_sizes.empty() ? 0 : std::min(max_near_sizes[id], predicted_sizes[id]);
+    if (is_late(center, row_shifts)) expected_size = max_near_sizes[id];
+    if (is_behind_most_segments(center)) expected_size = max_sizes[id];
+    if (!previous_sizes.empty()) expected_size = std::min(expected_size, previous_sizes[id]);
+    if (2 * sizes[center] < expected_size) continue;
+    // A center with the late rows of several segments lies between them.
+    if (is_behind_most_segments(center) && projected_distances[center] > min_shifted_distances[id] + spread) continue;
     double squared_shift = 0;
     for (const std::size_t column : constant_columns) {
       const double difference = centers.get_row(center)[column] - previous.get_row(id)[column];
       squared_shift += difference * difference;
     }
     // A sum of squares would multiply the noise in the constant columns by the shift.
-    const double distance = std::sqrt(squared_shift) + std::sqrt(compute_float64_cost(projected_centers.get_row(center),
-                                                                                      projected_previous.get_row(id)));
+    const double distance = std::sqrt(squared_shift) + projected_distances[center];
     if (distance >= min_distances[id]) continue;
     min_distances[id] = distance;
     successors[id] = center;
@@ -141,6 +180,52 @@ Float64Matrix align_to_successors(Float64Matrix previous, std::span<const double
       previous.get_row(id)[column] = centers.get_row(successors[id])[column];
   }
   return previous;
+}
+
+}  // namespace
+
+CenterAlignment align_previous_centers(Float64Matrix previous, std::span<const double> previous_sizes,
+                                       Float64MatrixView centers, std::span<const double> sizes, double cost,
+                                       std::vector<double> column_factors) {
+  column_factors.resize(centers.dimension, 1);
+  const double spread = std::sqrt(cost / std::accumulate(sizes.begin(), sizes.end(), 0.0));
+  const auto align_centers = [&](Float64Matrix source, std::span<const double> source_sizes, Float64MatrixView targets,
+                                 std::span<const double> target_sizes) -> CenterAlignment {
+    const std::vector<std::size_t> columns =
+        find_changed_constants(source, measure_column_shifts(source.get_row(0), targets, target_sizes), column_factors);
+    return {.centers = align_to_successors(std::move(source), source_sizes, targets, target_sizes, spread, columns,
+                                           column_factors),
+            .constant_columns = columns};
+  };
+  const InlierCenters inliers = find_inlier_centers(previous, previous_sizes, centers, sizes);
+  if (inliers.previous_ids.size() > 1 && inliers.previous_ids.size() < previous.get_row_count() &&
+      !inliers.center_indexes.empty()) {
+    const auto gather_sizes = [](std::span<const double> all_sizes, std::span<const std::size_t> indexes) {
+      std::vector<double> selected_sizes;
+      if (all_sizes.empty()) return selected_sizes;
+      for (const std::size_t index : indexes) selected_sizes.push_back(all_sizes[index]);
+      return selected_sizes;
+    };
+    const CenterAlignment alignment = align_centers(
+        gather_rows<double>(previous, inliers.previous_ids), gather_sizes(previous_sizes, inliers.previous_ids),
+        gather_rows<double>(centers, inliers.center_indexes), gather_sizes(sizes, inliers.center_indexes));
+    // Unless most segments reappear at the new value, its rows are new segments.
+    const std::vector<std::uint32_t> labels = make_label_finder(alignment.centers, centers)(alignment.centers, centers);
+    std::size_t advanced_count = 0;
+    for (const auto [index, label] : std::views::enumerate(labels)) {
+      const std::span<const double> center = alignment.centers.get_row(index);
+      const bool has_advanced = std::ranges::all_of(inliers.constants, [&](const ConstantChange& change) {
+        return std::abs(center[change.column] - change.value) < std::abs(center[change.column] - change.previous_value);
+      });
+      if (has_advanced && compute_float64_cost(center, centers.get_row(label)) <= spread * spread) ++advanced_count;
+    }
+    if (2 * advanced_count > inliers.previous_ids.size()) {
+      for (const auto [index, id] : std::views::enumerate(inliers.previous_ids))
+        std::ranges::copy(alignment.centers.get_row(index), previous.get_row(id).begin());
+      return {.centers = std::move(previous), .has_outliers = true};
+    }
+  }
+  return align_centers(std::move(previous), previous_sizes, centers, sizes);
 }
 
 CenterMatching match_centers(Float64MatrixView previous, Float64MatrixView centers) {
@@ -198,6 +283,12 @@ CenterMatching match_centers(Float64MatrixView previous, Float64MatrixView cente
   return matching;
 }
 
+CenterMatching match_scaled_centers(Float64MatrixView previous, Float64MatrixView centers,
+                                    std::span<const double> column_factors) {
+  return match_centers(scale_columns(Float64Matrix(previous), column_factors),
+                       scale_columns(Float64Matrix(centers), column_factors));
+}
+
 double find_min_center_distance(Float64MatrixView centers) {
   std::vector<double> min_costs(centers.row_count, std::numeric_limits<double>::infinity());
   run_parallel(centers.row_count, [&](std::size_t row) {
@@ -212,6 +303,15 @@ double find_min_center_distance(Float64MatrixView centers) {
 double measure_changed_share(const WeightedPoints& rows, Float64MatrixView previous, Float64MatrixView centers,
                              std::span<const double> column_factors) {
   return compute_changed_share(rows.weights, find_scaled_nearest_centers(rows.points, previous, column_factors),
+                               find_nearest_centers(rows.points, centers));
+}
+
+double measure_float64_changed_share(const WeightedPoints& rows, Float64MatrixView previous, Float64MatrixView centers,
+                                     std::span<const double> column_factors) {
+  const std::vector<std::uint32_t> labels =
+      find_float64_labels(scale_columns(convert_matrix<double>(rows.points.get_view()), column_factors),
+                          scale_columns(Float64Matrix(previous), column_factors));
+  return compute_changed_share(rows.weights, {.labels = {labels.begin(), labels.end()}},
                                find_nearest_centers(rows.points, centers));
 }
 

@@ -28,4 +28,27 @@ struct ColumnShift {
                                                               std::span<const ColumnShift> shifts,
                                                               std::vector<double> column_factors = {});
 
+struct ConstantChange {
+  std::size_t column = 0;
+  double previous_value = 0;
+  double value = 0;
+};
+
+struct InlierCenters {
+  // Those in which a previous center is an outlier.
+  std::vector<ConstantChange> constants;
+  std::vector<std::size_t> previous_ids;
+  std::vector<std::size_t> center_indexes;
+};
+
+// Considers the columns in which most rows had one value and now have one that almost none had. Omits the
+// previous centers with another value there, and the `centers` that are nearer to such a value than to those two.
+// Without `previous_sizes`, all are equal.
+[[nodiscard]] InlierCenters find_inlier_centers(Float64MatrixView previous, std::span<const double> previous_sizes,
+                                                Float64MatrixView centers, std::span<const double> sizes);
+
+// Returns the column factors for `previous` centers that have no scales of their own and were standardized with
+// `scales`. A column in which they agree, on a value that few rows still have, gets a constant's scale of 1.
+[[nodiscard]] std::vector<double> infer_column_factors(Float64MatrixView previous, std::span<const double> scales);
+
 }  // namespace coreset

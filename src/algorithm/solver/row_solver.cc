@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <numeric>
 #include <optional>
 #include <utility>
 
@@ -28,28 +29,30 @@ float find_max_magnitude(MatrixView points) {
   return std::bit_cast<float>(max_bits);
 }
 
-// Returns `centers`, whose clusters have `sizes`, in the order of `initial_centers`.
-Float64Matrix order_centers(const Float64Matrix& centers, std::span<const double> sizes, Float64Matrix initial_centers,
-                            bool is_cosine) {
+// Returns `centers`, whose clusters have `sizes` and the total `cost`, in the order of `initial_centers`.
+Float64Matrix order_centers(const Float64Matrix& centers, std::span<const double> sizes, double cost,
+                            Float64Matrix initial_centers, bool is_cosine, std::span<const double> column_factors) {
   initial_centers.resize_rows(std::min(initial_centers.get_row_count(), centers.get_row_count()));
-  std::vector<std::size_t> constant_columns;
   if (!is_cosine && initial_centers.get_row_count() > 0) {
-    constant_columns =
-        find_changed_constants(initial_centers, measure_column_shifts(initial_centers.get_row(0), centers, sizes));
+    initial_centers =
+        align_previous_centers(std::move(initial_centers), {}, centers, sizes, cost, {std::from_range, column_factors})
+            .centers;
   }
-  const Float64Matrix aligned = align_to_successors(std::move(initial_centers), {}, centers, sizes, constant_columns);
-  return gather_rows<double>(centers, match_centers(aligned, centers).order);
+  return gather_rows<double>(centers, match_centers(initial_centers, centers).order);
 }
 
 // The rows are all there is, so they also judge the warm start.
-Float64Matrix start_warm(WeightedView rows, Float64Matrix initial_centers, const SolverOptions& options) {
+Float64Matrix start_warm(WeightedView rows, Float64Matrix initial_centers, const SolverOptions& options,
+                         std::span<const double> column_factors) {
   for (std::size_t center = 0; options.is_cosine && center < initial_centers.get_row_count(); ++center)
     normalize_center(initial_centers.get_row(center));
   Float64Matrix centers;
   std::vector<double> sizes;
+  double cost = 0;
   const auto solve_cold = [&]() -> Float64MatrixView {
     if (centers.get_row_count() == 0) {
       auto clusters = solve_kmeans(rows, options).clusters;
+      cost = std::accumulate(clusters.costs.begin(), clusters.costs.end(), 0.0);
       centers = std::move(clusters.means);
       sizes = std::move(clusters.weights);
     }
@@ -65,10 +68,11 @@ Float64Matrix start_warm(WeightedView rows, Float64Matrix initial_centers, const
     // try_warm_start() compared the cost at the clusters' means, and centers that stay in place cost more.
     if (refined.estimated_cost > (1 + kMinRestartGain) * refine_centers(solve_cold(), Mobility::kNone).estimated_cost)
       refined = refine_centers(refined.centers, Mobility::kAll);
-    return order_centers(refined.centers, refined.weights, std::move(initial_centers), options.is_cosine);
+    return order_centers(refined.centers, refined.weights, refined.estimated_cost, std::move(initial_centers),
+                         options.is_cosine, column_factors);
   }
   solve_cold();
-  return order_centers(centers, sizes, std::move(initial_centers), options.is_cosine);
+  return order_centers(centers, sizes, cost, std::move(initial_centers), options.is_cosine, column_factors);
 }
 
 }  // namespace
@@ -86,8 +90,8 @@ Float64Matrix solve_rows(WeightedPoints rows, const RowSolverOptions& options) {
   // Scaling can round distinct rows to equal ones, so they are counted before and after it.
   if (const Matrix distinct_rows = list_distinct_rows(rows.points, k + 1); distinct_rows.get_row_count() <= k) {
     return order_centers(convert_matrix<double>(distinct_rows.get_view()),
-                         std::vector<double>(distinct_rows.get_row_count(), 1), Float64Matrix(initial_centers),
-                         options.is_cosine);
+                         std::vector<double>(distinct_rows.get_row_count(), 1), 0, Float64Matrix(initial_centers),
+                         options.is_cosine, options.column_factors);
   }
   const float max_magnitude = find_max_magnitude(rows.points);
   const double scale = compute_value_scale(max_magnitude);
@@ -95,9 +99,9 @@ Float64Matrix solve_rows(WeightedPoints rows, const RowSolverOptions& options) {
   if (list_distinct_rows(rows.points, k + 1).get_row_count() <= k) throw_underflow_error(max_magnitude, k);
 
   const SolverOptions solver_options{k, options.seed, max_magnitude, options.is_cosine};
-  Float64Matrix centers = initial_centers.row_count == 0
-                              ? solve_kmeans(rows, solver_options).clusters.means
-                              : start_warm(rows, scale_centers(initial_centers, scale), solver_options);
+  Float64Matrix centers = initial_centers.row_count == 0 ? solve_kmeans(rows, solver_options).clusters.means
+                                                         : start_warm(rows, scale_centers(initial_centers, scale),
+                                                                      solver_options, options.column_factors);
   scale_values(centers.get_mutable_view(), 1 / scale);
   return centers;
 }

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
 
 #include "base/matrix.h"
 
@@ -14,6 +15,8 @@ struct RowSolverOptions {
   bool is_cosine = false;
   // Empty, or at most k centers of a warm start, whose indexes the result keeps.
   Float64MatrixView initial_centers;
+  // Empty, or the result of infer_column_factors() for standardized rows.
+  std::span<const double> column_factors;
 };
 
 // Returns min(k, distinct rows) centers for `rows`, which have any finite values and positive weights. Deterministic.

@@ -137,6 +137,16 @@ std::vector<double> compute_column_factors(const proto::RowTransform& previous, 
   return {std::from_range, std::views::zip_transform(std::divides(), transform.scales(), previous.scales())};
 }
 
+// A column that has become constant has the arbitrary scale 1, in which the previous centers' noise can exceed all
+// other distances. Returns the factors that restore its previous scale if that was larger.
+std::vector<double> compute_matching_factors(const proto::RowTransform& previous,
+                                             const proto::RowTransform& transform) {
+  std::vector<double> factors = compute_column_factors(previous, transform);
+  for (auto [factor, scale] : std::views::zip(factors, transform.scales()))
+    factor = scale == 1 ? std::min(factor, 1.0) : 1;
+  return factors;
+}
+
 WeightedPoints read_drift_sample(ScaledCoreset& coreset) {
   return coreset.read_sample(0, choose_sample_fraction(coreset.get_row_count(), kDriftRowCount));
 }
@@ -149,7 +159,7 @@ double get_mean_cost(const proto::JobResult& result) {
 // if the coreset cannot give the previous labels: they need the rows' lengths, which unit rows lack, or the
 // quantization noise in the previous units exceeds the previous clusters' variance or reaches from center to center.
 double estimate_changed_share(ScaledCoreset& coreset, Float64MatrixView previous, Float64MatrixView centers,
-                              std::span<const std::size_t> constant_columns, const proto::JobResult& previous_result,
+                              const CenterAlignment& alignment, const proto::JobResult& previous_result,
                               const proto::JobResult& result) {
   const proto::RowTransform& previous_transform = previous_result.transform();
   const proto::RowTransform& transform = result.transform();
@@ -161,7 +171,7 @@ double estimate_changed_share(ScaledCoreset& coreset, Float64MatrixView previous
   std::vector<double> column_factors = compute_column_factors(previous_transform, transform);
   if (column_factors.empty() && std::ranges::equal(previous.get_values(), centers.get_values())) return 0;
   column_factors.resize(centers.dimension, 1);
-  for (const std::size_t column : constant_columns) column_factors[column] = 0;
+  for (const std::size_t column : alignment.constant_columns) column_factors[column] = 0;
   const double max_factor = std::ranges::max(column_factors);
   const double noise_cost = result.accuracy().distortion() * get_mean_cost(result) * max_factor * max_factor;
   // Centers from a file have no cost.
@@ -174,23 +184,26 @@ double estimate_changed_share(ScaledCoreset& coreset, Float64MatrixView previous
   const double scaled_noise_cost = result.accuracy().distortion() * result.estimated_cost() * value_scale * value_scale;
   if (simulate_relabeled_share(rows, scaled_previous, scaled_noise_cost, column_factors) > kMaxRelabeledShare)
     return std::numeric_limits<double>::quiet_NaN();
-  return measure_changed_share(rows, scaled_previous, scale_centers(centers, value_scale), column_factors);
+  const auto measure_share = alignment.has_outliers ? measure_float64_changed_share : measure_changed_share;
+  return measure_share(rows, scaled_previous, scale_centers(centers, value_scale), column_factors);
 }
 
 Float64Matrix keep_segment_ids(Float64MatrixView centers, const SourceJob& source, ScaledCoreset& coreset,
                                proto::JobResult& result) {
   const Float64Matrix unaligned = convert_centers(source, result.transform());
-  const std::vector<double> column_factors = compute_column_factors(source.result.transform(), result.transform());
-  std::vector<std::size_t> constant_columns;
+  CenterAlignment alignment{.centers = unaligned};
   if (!result.transform().should_normalize()) {
-    constant_columns = find_changed_constants(
-        unaligned, measure_column_shifts(unaligned.get_row(0), centers, result.cluster_sizes()), column_factors);
+    alignment = align_previous_centers(unaligned, source.result.cluster_sizes(), centers, result.cluster_sizes(),
+                                       result.estimated_cost(),
+                                       source.result.transform().scales().empty()
+                                           ? infer_column_factors(unaligned, result.transform().scales())
+                                           : compute_column_factors(source.result.transform(), result.transform()));
   }
-  const Float64Matrix all_previous = align_to_successors(unaligned, source.result.cluster_sizes(), centers,
-                                                         result.cluster_sizes(), constant_columns, column_factors);
+  const Float64Matrix& all_previous = alignment.centers;
   const Float64MatrixView previous =
       all_previous.get_view().slice_rows(0, std::min(all_previous.get_row_count(), centers.row_count));
-  const CenterMatching matching = match_centers(previous, centers);
+  const CenterMatching matching =
+      match_scaled_centers(previous, centers, compute_matching_factors(source.result.transform(), result.transform()));
   const auto cluster_sizes = result.cluster_sizes();
   result.clear_cluster_sizes();
   for (const std::size_t center : matching.order) result.add_cluster_sizes(cluster_sizes[static_cast<int>(center)]);
@@ -205,8 +218,8 @@ Float64Matrix keep_segment_ids(Float64MatrixView centers, const SourceJob& sourc
     if (!source.result.cluster_sizes().empty())
       drift.add_previous_cluster_sizes(source.result.cluster_sizes(static_cast<int>(id)));
   }
-  drift.set_changed_row_share(
-      estimate_changed_share(coreset, all_previous, ordered, constant_columns, source.result, result));
+  drift.set_changed_row_share(estimate_changed_share(coreset, alignment.has_outliers ? unaligned : all_previous,
+                                                     ordered, alignment, source.result, result));
   return ordered;
 }
 
