@@ -253,6 +253,9 @@ void DatasetWriter::synchronize_with_catalog() {
 void DatasetWriter::repeat_record() {
   const proto::SiteVersion recorded = registry_.get_recorded_version().value_or(proto::SiteVersion());
   if (recorded.version() != get_newest_version(manifest_) || !includes_version(manifest_, recorded)) return;
+  // The record would acknowledge the version, so that a retry of its command would count as a new one.
+  find_acknowledged_version();
+  if (mark_interrupted_versions()) return;
   catalog_ = registry_.get_retention();
   // Job store version 2 stored no order of the names, so the record would undo their correction at another holder.
   if (has_column_names(manifest_.schema()) &&

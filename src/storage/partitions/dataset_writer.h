@@ -82,7 +82,7 @@ class DatasetWriter {
   // accept_state.
   void synchronize_with_catalog();
   // Repeats the record of the newest version, which gives an upgraded catalog this holder's keys. Does nothing if that
-  // version is not the recorded one, or if its column names are outdated. Needs no synchronize_with_catalog.
+  // version is unrecorded or unacknowledged, or if its column names are outdated. Needs no synchronize_with_catalog.
   void repeat_record();
   // Records a version whose command ended before it could, unless the catalog refuses it.
   void complete_interrupted_command();
