@@ -50,3 +50,26 @@ def test_cosine_warm_start_keeps_its_ids_if_a_constant_column_falls(fleet, tmp_p
     first, _ = fit_model(fleet, first_rows, tmp_path / "first", k=20, metric="cosine")
     second, _ = fit_model(fleet, second_rows, tmp_path / "second", k=20, metric="cosine", warm_start=first.job_id_)
     assert np.mean(first.predict(first_rows) != second.predict(second_rows)) < 0.01
+
+
+def end_discounts(fleet, tmp_path, k, *, is_from_file, **options):
+    """Returns both models' labels and the later one's drift, on rows whose widest column has become 0."""
+    random = np.random.default_rng(0)
+    means = np.c_[random.normal(size=(k, 12)), random.uniform(0, 1000, k)]
+    rows = random.choice(means, 6000) + 0.05 * random.normal(size=(6000, 13))
+    first, _ = fit_model(fleet, rows, tmp_path / "first", k=k, **options)
+    first_labels = first.predict(rows)
+    rows[:, -1] = 0
+    start = {"initial_centers": tmp_path / "first"} if is_from_file else {"warm_start": first.job_id_}
+    second, report = fit_model(fleet, rows, tmp_path / "second", k=k, **options, **start)
+    return first_labels, second.predict(rows), report["drift"]
+
+
+@pytest.mark.parametrize("standardize", [False, True])
+def test_many_segments_keep_their_ids_if_a_wide_column_becomes_zero(fleet, tmp_path, standardize):
+    first_labels, labels, _ = end_discounts(fleet, tmp_path, 200, is_from_file=False, standardize=standardize)
+    assert np.mean(first_labels != labels) < 0.01
+
+
+def test_standardized_job_from_saved_centers_reports_no_changed_share(fleet, tmp_path):
+    assert end_discounts(fleet, tmp_path, 20, is_from_file=True, standardize=True)[2]["changed_row_share"] is None

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "algorithm/analytics/constant_columns.h"
+#include "algorithm/analytics/greedy_pairing.h"
 #include "algorithm/clusters/center_arithmetic.h"
 #include "base/matrix_operations.h"
 #include "base/parallel.h"
@@ -16,7 +17,8 @@
 namespace coreset {
 namespace {
 
-// A round pairs about half of the remaining centers, but on a chain of growing gaps only one.
+// A round pairs about half of the remaining centers, but on a chain of growing gaps only one. pair_closest_rows pairs
+// the rest.
 constexpr std::size_t kMaxRoundCount = 32;
 // The largest scaled magnitude. More noise, on a row of tiny weight, could overflow float32 distances.
 constexpr double kMaxNoiseDeviation = 0x1p45;
@@ -276,6 +278,10 @@ CenterMatching match_centers(Float64MatrixView previous, Float64MatrixView cente
   }
   close_pairs();
   for (std::size_t round = 1; round < kMaxRoundCount; ++round) pair_nearest(open_ids, open_centers);
+  const std::vector<std::size_t> indexes =
+      pair_closest_rows(gather_rows<double>(previous, open_ids), gather_rows<double>(centers, open_centers));
+  for (const auto [id, index] : std::views::zip(open_ids, indexes)) pair_center(id, open_centers[index]);
+  close_pairs();
   auto next_center = open_centers.begin();
   for (std::size_t& center : matching.order) {
     if (center == unmatched) center = *next_center++;

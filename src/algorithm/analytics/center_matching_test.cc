@@ -39,6 +39,7 @@ TEST(CenterMatchingTest, OrderIsPermutationWhenEachRoundPairsOneCenter) {
   std::vector<std::size_t> expected_indexes(100);
   std::ranges::iota(expected_indexes, 0);
   EXPECT_TRUE(std::ranges::is_permutation(matching.order, expected_indexes));
+  EXPECT_TRUE(std::ranges::is_sorted(matching.order, std::greater()));  // The closest pair is matched first.
   EXPECT_EQ(matching.relocated_ids.size(), 99);
 }
 

@@ -156,8 +156,9 @@ double get_mean_cost(const proto::JobResult& result) {
 }
 
 // `previous` is in the units of `result`, but its own job measured distances in those of `previous_result`. Returns NaN
-// if the coreset cannot give the previous labels: they need the rows' lengths, which unit rows lack, or the
-// quantization noise in the previous units exceeds the previous clusters' variance or reaches from center to center.
+// if the coreset cannot give the previous labels: they need the rows' lengths, which unit rows lack, or the scales,
+// which centers from a file lack, or the quantization noise in the previous units exceeds the previous clusters'
+// variance or reaches from center to center.
 double estimate_changed_share(ScaledCoreset& coreset, Float64MatrixView previous, Float64MatrixView centers,
                               const CenterAlignment& alignment, const proto::JobResult& previous_result,
                               const proto::JobResult& result) {
@@ -168,6 +169,7 @@ double estimate_changed_share(ScaledCoreset& coreset, Float64MatrixView previous
       !(has_same_scales && std::ranges::equal(previous_transform.means(), transform.means()))) {
     return std::numeric_limits<double>::quiet_NaN();
   }
+  if (previous_transform.scales_size() != transform.scales_size()) return std::numeric_limits<double>::quiet_NaN();
   std::vector<double> column_factors = compute_column_factors(previous_transform, transform);
   if (column_factors.empty() && std::ranges::equal(previous.get_values(), centers.get_values())) return 0;
   column_factors.resize(centers.dimension, 1);
