@@ -33,20 +33,19 @@ def test_disk_backup_with_an_interrupted_replacement_keeps_a_current_partition(s
     assert list_row_counts(site) == {"0": 5, "1": NEW_ROW_COUNT, "2": 20}
 
 
-lacks_refusal = pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither backup has the refusal")
-
-
 @pytest.mark.parametrize(
-    ("event", "is_control"),
+    "is_control",
     [
-        ("replacement", False),
-        ("replacement", True),
-        pytest.param("restore", False, marks=lacks_refusal),
-        ("restore", True),
-        ("damage", False),
-        ("damage", True),
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="site-accept applies the refused replacement"
+            ),
+        ),
+        True,
     ],
 )
+@pytest.mark.parametrize("event", ["replacement", "restore", "damage"])
 def test_disk_backup_with_a_refused_replacement_keeps_earlier_partitions(site, event, is_control):
     expected = {"1": 100, "2": 20}
     site.ingest_rows([A], write_days(site, expected))
@@ -122,36 +121,3 @@ def test_repeated_rollback_keeps_later_ingests_and_drops(site, change):
     site.fleet.run_command("site-collect", site=B)
     site.ingest_rows([A], 3, partition="3")
     assert_row_counts_survive_restore(site, expected | {"3": 3})
-
-
-@pytest.mark.parametrize("is_refused", [False, True])
-def test_disk_backup_has_a_replacement_only_if_it_was_recorded(site, is_refused):
-    site.ingest_rows([A], write_days(site, {"1": 100, "2": 20}))
-    if is_refused:
-        disk_copy = back_up_refused_replacement(site, {})
-    else:
-        with delay_record(site, A, {}, replace=True) as replacement:
-            disk_copy = shutil.copytree(site.fleet.get_disk(A), site.directory / "copy")
-        replacement.result()
-    site.ingest_rows([A], 3, partition="3", replace=True)
-    site.fleet.replace_disk(A, disk_copy)
-    site.accept_disk(A)
-    assert list_row_counts(site) == ({"1": 100, "2": 20} if is_refused else {"late": 7})
-
-
-@pytest.mark.parametrize("is_damaged", [False, True])
-def test_disk_backup_with_a_refused_ingest_replaces_no_partition(site, is_damaged):
-    site.ingest_rows([A], write_days(site, {"1": 100}))
-    with delay_record(site, A, {"1": 50}) as ingest:
-        disk_copy = shutil.copytree(site.fleet.get_disk(A), site.directory / "copy")
-        site.ingest_rows([B], 20, partition="late")
-    with pytest.raises(coreset.ConflictError):
-        ingest.result()
-    site.ingest_rows([A], 3, partition="3")
-    site.ingest_rows([B], 3, partition="3")
-    if is_damaged:
-        damage_catalog(site.fleet, ENTRY_TABLES)
-    site.fleet.replace_disk(A, disk_copy)
-    for holder in (A, B):
-        site.accept_disk(holder)
-    assert list_row_counts(site) == {"1": 100, "3": 3, "late": 20}

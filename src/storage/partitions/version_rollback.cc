@@ -84,39 +84,6 @@ PartitionList list_added_partitions(const proto::Manifest& manifest) {
   return partitions;
 }
 
-// Whether the command of the newest version of `manifest` removed contents that are current in `catalog`.
-bool removes_current_partition(const proto::Manifest& manifest, const proto::SiteRetention& catalog) {
-  // A release before manifest format 3 stored neither orders nor acknowledgments.
-  if (manifest.versions().rbegin()->order() == 0) return false;
-  std::set<PartitionKey> missing_keys = collect_partition_keys(catalog.current());
-  for (const auto* entry : list_current_partitions(manifest)) missing_keys.erase(make_partition_key(*entry));
-  return std::ranges::any_of(manifest.partitions(), [&](const proto::PartitionEntry& entry) {
-    return entry.removed_version() == get_newest_version(manifest) && !entry.follows_drop() &&
-           missing_keys.contains(make_partition_key(entry));
-  });
-}
-
-// Whether `catalog`, which has recorded a later version of `holder`, may have refused the newest one of `manifest`.
-bool may_be_refused(const proto::Manifest& manifest, const proto::SiteRetention& catalog, std::string_view holder) {
-  const std::set<PartitionKey> superseded_keys = collect_partition_keys(catalog.superseded());
-  for (const proto::Removal& removal : manifest.versions().rbegin()->removals()) {
-    if (!removal.holder().empty()) continue;
-    bool is_repeated = false;
-    for (const auto* removals : {&catalog.named_removals(), &catalog.unnamed_removals()}) {
-      for (const proto::Removal& stored : *removals) {
-        if (stored.partition() != removal.partition()) continue;
-        if (stored.order() == removal.order() && stored.holder() == holder) return false;
-        is_repeated |= stored.order() > removal.order();
-      }
-    }
-    // The catalog has the order of only a holder's last replacement, but the digest of each.
-    if (!is_repeated || (!removal.digest().empty() && !superseded_keys.contains({"", std::string(removal.digest())})))
-      return true;
-  }
-  // If the version was recorded instead, its rollback loses no current partition.
-  return removes_current_partition(manifest, catalog);
-}
-
 }  // namespace
 
 bool DatasetWriter::try_roll_back_version(const PartitionList& interrupted_partitions,
@@ -177,13 +144,6 @@ bool DatasetWriter::try_roll_back_command() {
   // An attempt whose reply was lost may have recorded the version.
   const proto::SiteVersion recorded = registry_.get_recorded_version().value_or(proto::SiteVersion());
   if (recorded.version() >= get_newest_version(manifest_) || !try_roll_back_version()) return false;
-  if (get_newest_version(manifest_) > 0) {
-    // This order outlives damage to the site's entry, and shows that a disk backup with the refused version is
-    // outdated.
-    proto::SiteRecord record = make_record(manifest_, {});
-    record.set_order(get_next_order());
-    registry_.reserve_version(record);
-  }
   // Either call releases the reservation.
   register_holder();
   try_record_interrupted_version();
@@ -221,25 +181,26 @@ void DatasetWriter::roll_back_outdated_copy() {
 
 void DatasetWriter::repeat_lost_rollback(const proto::SiteVersion& recorded) {
   const std::uint64_t version = get_newest_version(manifest_);
-  const std::set<std::uint64_t> acknowledged_versions = context_.directory.list_files().acknowledged_versions;
-  if (version == 0 || acknowledged_versions.lower_bound(version) != acknowledged_versions.end()) return;
+  if (version == 0 || recorded.store_id() != manifest_.store_id() || recorded.version() < version ||
+      includes_version(manifest_, recorded) ||
+      context_.directory.list_files().acknowledged_versions.contains(version)) {
+    return;
+  }
   const proto::VersionEntry& newest = *manifest_.versions().rbegin();
   const proto::SiteRetention catalog = registry_.get_retention();
-  bool should_roll_back = false;
-  if (recorded.store_id() == manifest_.store_id()) {
-    if (recorded.version() < version || includes_version(manifest_, recorded)) return;
-    // A rollback changes the version's digest and keeps its commit time.
-    should_roll_back = (recorded.version() == version && recorded.commit_unix_ms() == newest.commit_unix_ms()) ||
-                       may_be_refused(manifest_, catalog, registry_.get_holder());
-  } else if (!catalog.recorded_orders().contains(registry_.get_holder())) {
-    // A rebuilt entry has no holders or removals, but a later reservation shows that the disk may be a backup.
-    const auto reserved = catalog.reserved_orders().find(registry_.get_holder());
-    should_roll_back = reserved != catalog.reserved_orders().end() && reserved->second > newest.order() &&
-                       removes_current_partition(manifest_, catalog);
-  }
-  if (should_roll_back && try_roll_back_version(list_added_partitions(manifest_), catalog)) {
-    spdlog::warn("rolled back the unacknowledged version={} of dataset={:?}, which the catalog has refused or undone",
-                 version, context_.dataset);
+  const auto was_refused = [&](const proto::Removal& removal) {
+    const auto is_same_or_later = [&](const proto::Removal& stored) {
+      return stored.partition() == removal.partition() && stored.order() >= removal.order();
+    };
+    return removal.holder().empty() && std::ranges::none_of(catalog.named_removals(), is_same_or_later) &&
+           std::ranges::none_of(catalog.unnamed_removals(), is_same_or_later);
+  };
+  // A rollback changes the version's digest and keeps its commit time.
+  const bool is_rollback_recorded =
+      recorded.version() == version && recorded.commit_unix_ms() == newest.commit_unix_ms();
+  if ((is_rollback_recorded || std::ranges::any_of(newest.removals(), was_refused)) &&
+      try_roll_back_version(list_added_partitions(manifest_), catalog)) {
+    spdlog::warn("rolled back version={} of dataset={:?}, which the catalog had refused", version, context_.dataset);
   }
 }
 
