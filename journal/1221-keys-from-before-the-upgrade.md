@@ -9,11 +9,8 @@ with that key at another holder undid the replacement.
 
 **Test.** `IngestTest.RecordHasTheEarlierKeysThatAnUpgradedCatalogLacks`.
 
-## Before the holder's first command
+**Open.** Until the holder's first record after the upgrade, only its disk has the key. One case of
+`test_key_from_before_the_upgrade_is_known_at_another_holder` is marked as expected to fail.
 
-Until that record, only the disk had the key. A daemon that starts with a key which the catalog lacks now repeats its record.
-It does not if it has an interrupted command, which that would complete, or column names that another holder has corrected, which that would undo.
-`test_key_from_before_the_upgrade_is_known_at_another_holder` shows it, and so did a run with the programs of 6a70870.
-
-**Open.** The key stays unknown in those two cases, while that holder is down, and if it has no write permission for the site. One case of that test is marked as expected to fail.
-No other node has the key, so the only fix is to refuse every new key for earlier contents until each holder has reported. That would refuse valid ingests, and was not tried.
+**Tried, and undone.** `a41dcd3` repeated the record when the daemon started. That [acknowledged a killed ingest](1490-daemon-start-acknowledged-an-ingest.md), and still missed
+the keys if the sites started first, the job store was full, or it was restored. It was undone with the [start-up check](1406-disk-restored-after-a-purge.md) on which it was built.

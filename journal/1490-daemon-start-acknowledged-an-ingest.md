@@ -4,6 +4,4 @@
 
 **Cause.** The start repeated the record of the newest version, and every record writes the acknowledgment.
 
-**Fix.** It repeats only an acknowledged version's record.
-
-**Test.** `IngestTest.ReconciliationAcknowledgesNoInterruptedIngest`.
+**Fix.** That fix was undone, so a daemon's start records nothing.

@@ -1,15 +1,11 @@
 """An ingest's key has the same effect at every holder of the site."""
 
-import sqlite3
-from contextlib import closing
-
 import pytest
 from test_holder_ingests import A, B, site, write_day  # noqa: F401 (a fixture)
 from test_overlapping_copies import assert_row_counts_survive_restore, delay_record
 from test_returned_schema import edit_site_entry
 
 import coreset
-from polling import wait_until
 
 # ruff: noqa: F811
 
@@ -197,34 +193,17 @@ def test_keyed_purge_that_omitted_a_dropped_day_can_be_repeated(site):
     assert site.has_stored_rows(A, 30)
 
 
-# The tag and length of CatalogSite.keys, and the tag of IngestKey.key_checksum.
-KEY_PREFIX = bytes.fromhex("da011209")
-
-
-def discard_keys(value):
-    """Gives CatalogSite.keys an unknown field number, since job store version 2 had no such field."""
-    return value.replace(KEY_PREFIX, bytes.fromhex("fa7f1209"))
-
-
-def has_recorded_key(site):
-    with closing(sqlite3.connect(site.fleet.directory / "jobs.sqlite", timeout=60)) as database:
-        return KEY_PREFIX in database.execute("SELECT value FROM catalog_sites").fetchone()[0]
-
-
-lacks_key = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only its holder's disk has the key")
-
-
-@pytest.mark.parametrize("event", ["acceptance", "start", pytest.param("unmounted_disk", marks=lacks_key)])
-def test_key_from_before_the_upgrade_is_known_at_another_holder(site, event):
+@pytest.mark.parametrize(
+    "is_recorded",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="only its holder's disk has the key"))],
+)
+def test_key_from_before_the_upgrade_is_known_at_another_holder(site, is_recorded):
     site.ingest_rows([A, B], 100, partition="1")
     site.ingest_rows([A], 100, partition="1", key="old")
-    if event == "unmounted_disk":
-        site.fleet.replace_disk(A)
-    edit_site_entry(site.fleet, discard_keys)
-    if event == "acceptance":
+    # Gives CatalogSite.keys an unknown field number, since job store version 2 had no such field.
+    edit_site_entry(site.fleet, lambda value: value.replace(bytes.fromhex("da011209"), bytes.fromhex("fa7f1209")))
+    if is_recorded:
         site.accept_disk(A)
-    elif event == "start":
-        wait_until(lambda: has_recorded_key(site))
     site.ingest_rows([B], 20, partition="1")
     with pytest.raises(coreset.ConflictError, match="ingested before"):
         site.ingest_rows([B], 100, partition="1", key="old")

@@ -5,7 +5,6 @@ from contextlib import closing
 
 import pytest
 from test_holder_ingests import ENTRY_TABLES, A, B, damage_catalog, site  # noqa: F401 (a fixture)
-from test_holder_keys import KEY_PREFIX, discard_keys
 from test_overlapping_copies import list_row_counts
 from test_returned_schema import edit_site_entry
 
@@ -13,13 +12,16 @@ import coreset
 
 # ruff: noqa: F811
 
+# The tag and length of CatalogSite.keys, and the tag of IngestKey.key_checksum.
+KEY_PREFIX = bytes.fromhex("da011209")
+
 
 def discard_only_key(value):
     """Gives an unknown field number to CatalogSite.keys, Partition.key_checksum and Removal.key_checksum."""
     checksum = value.split(KEY_PREFIX, 1)[1][:8]
     for tag in (b"\x51", b"\x29"):
         value = value.replace(tag + checksum, b"\x79" + checksum)
-    return discard_keys(value)
+    return value.replace(KEY_PREFIX, bytes.fromhex("fa7f1209"))
 
 
 def discard_reservations(fleet):

@@ -28,8 +28,6 @@ namespace {
 
 constexpr std::chrono::seconds kShutdownTimeout{3};
 constexpr std::chrono::seconds kMaintenanceInterval{5};
-constexpr Milliseconds kFirstRetryDelay{1000};
-constexpr Milliseconds kMaxRetryDelay{60'000};
 // A process that used less CPU time in one interval is idle.
 constexpr std::clock_t kMaxIdleCpuTime = CLOCKS_PER_SEC / 10;
 // Hundreds of threads receive sample pages, and each arena fragments separately.
@@ -63,36 +61,19 @@ void wait_for_shutdown(const NodeConfig& node, const std::function<void()>& expi
   spdlog::info("stopping");
 }
 
-RegistryFactory make_registry_factory(const std::filesystem::path& config_path, const ApiClientOptions& options) {
-  return [=](const std::string& site, const std::string& dataset) {
-    return std::make_unique<NodeRegistry>(config_path, options, site, dataset);
-  };
-}
-
-void reconcile_datasets(const std::stop_token& stop_token, SegmentStore& store,
-                        const std::filesystem::path& config_path) {
-  // The client's own retries are too frequent for a whole fleet that starts before its coordinator.
-  const RegistryFactory open_registry =
-      make_registry_factory(config_path, {.retry_seconds = 0, .stop_token = stop_token, .site = store.get_site()});
-  for (Milliseconds delay = kFirstRetryDelay; !stop_token.stop_requested();
-       delay = std::min(2 * delay, kMaxRetryDelay)) {
-    if (store.try_reconcile_datasets(open_registry)) return;
-    get_system_runtime().sleep_for(delay, stop_token);
-  }
-}
-
 void run_site(ClusterConfig config, const std::filesystem::path& config_path, const NodeConfig& node) {
   SegmentStore store(get_system_file_system(), node.directory, node.name, get_system_runtime(),
                      {.open_row_source = &open_synthetic_source,
                       .open_row_reader = &open_row_reader_in_module,
                       .retention = config.limits.get_retention()});
-  SiteService service(store, get_system_runtime(), make_registry_factory(config_path, {.site = node.name}));
+  SiteService service(store, get_system_runtime(), [&](const std::string& site, const std::string& dataset) {
+    return std::make_unique<NodeRegistry>(config_path, node.name, site, dataset);
+  });
   const RpcServer server(
       config, node, add_probe_handler(config, node, nullptr, std::bind_front(&SiteService::handle_request, &service)));
   // Parsing a large cluster's configuration takes more memory than the rest of an idle site.
   config = {};
   release_free_memory();
-  const std::jthread reconciliation(reconcile_datasets, std::ref(store), config_path);
   wait_for_shutdown(node, [&] { service.expire_sessions(); });
 }
 

@@ -12,11 +12,10 @@ namespace coreset {
 // since an idle site keeps none in memory.
 class NodeRegistry final : private ApiClient, public SiteRegistry {
  public:
-  // `options.site` is the holder.
-  NodeRegistry(const std::filesystem::path& config_path, const ApiClientOptions& options, const std::string& site,
+  NodeRegistry(const std::filesystem::path& config_path, const std::string& holder, const std::string& site,
                const std::string& dataset)
-      : ApiClient(load_cluster_config(config_path), options),
-        SiteRegistry(static_cast<ApiClient&>(*this), dataset, site, options.site) {}
+      : ApiClient(load_cluster_config(config_path), {.site = holder}),
+        SiteRegistry(static_cast<ApiClient&>(*this), dataset, site, holder) {}
 };
 
 }  // namespace coreset

@@ -250,22 +250,6 @@ void DatasetWriter::synchronize_with_catalog() {
   try_record_version();
 }
 
-void DatasetWriter::repeat_record() {
-  const proto::SiteVersion recorded = registry_.get_recorded_version().value_or(proto::SiteVersion());
-  if (recorded.version() != get_newest_version(manifest_) || !includes_version(manifest_, recorded)) return;
-  // The record would acknowledge the version, so that a retry of its command would count as a new one.
-  find_acknowledged_version();
-  if (mark_interrupted_versions()) return;
-  catalog_ = registry_.get_retention();
-  // Job store version 2 stored no order of the names, so the record would undo their correction at another holder.
-  if (has_column_names(manifest_.schema()) &&
-      !std::ranges::contains(catalog_.column_name_checksums(), compute_column_name_checksum(manifest_.schema()))) {
-    return;
-  }
-  parent_version_ = recorded_version_ = recorded.version();
-  try_record_version();
-}
-
 void DatasetWriter::find_acknowledged_version() {
   for (const std::uint64_t version : context_.directory.list_files().acknowledged_versions) {
     if (version <= get_newest_version(manifest_)) acknowledged_version_ = version;

@@ -81,9 +81,6 @@ class DatasetWriter {
   // catalog refuses such a version. Does neither while a restore is unconfirmed. Call before any method below, except
   // accept_state.
   void synchronize_with_catalog();
-  // Repeats the record of the newest version, which gives an upgraded catalog this holder's keys. Does nothing if that
-  // version is unrecorded or unacknowledged, or if its column names are outdated. Needs no synchronize_with_catalog.
-  void repeat_record();
   // Records a version whose command ended before it could, unless the catalog refuses it.
   void complete_interrupted_command();
   // Ensures that later purges reach this holder even if it never records a version. Call before writing any row.

@@ -168,28 +168,6 @@ TEST_F(IngestTest, RecordHasTheEarlierKeysThatAnUpgradedCatalogLacks) {
   EXPECT_EQ(catalog.reserved.keys_size(), 0);
 }
 
-TEST_F(IngestTest, ReconciliationAcknowledgesNoInterruptedIngest) {
-  const auto count_reconciliation_records = [&] {
-    int record_count = 0;
-    catalog.on_record = [&] { ++record_count; };
-    EXPECT_TRUE(open_store().try_reconcile_datasets([&](const std::string& /*site*/, const std::string& /*dataset*/) {
-      return std::make_unique<MockRegistry>(catalog);
-    }));
-    catalog.on_record = nullptr;
-    return record_count;
-  };
-  ingest_rows(make_rows(100, 1), {.key = "unrecorded"});
-  catalog.retention.mutable_current(0)->clear_key_checksum();
-  EXPECT_EQ(count_reconciliation_records(), 1);
-
-  catalog.on_record = [&] {
-    catalog.recorded = catalog.reserved.version();
-    throw Error(ErrorCode::kUnavailable, "lost reply");
-  };
-  EXPECT_ERROR(ingest_rows(make_rows(10, 2)), ErrorCode::kUnavailable, "lost reply");
-  EXPECT_EQ(count_reconciliation_records(), 0);
-}
-
 TEST_F(IngestTest, MixtureOfOldAndNewFilesIsRefused) {
   const IngestInput monday = make_input({.rows = make_rows(70, 1)}, "monday.csv");
   const IngestInput tuesday = make_input({.rows = make_rows(70, 2)}, "tuesday.csv");

@@ -102,38 +102,6 @@ bool try_collect_dataset(const StoreContext& context, VersionRegistry& registry,
   return true;
 }
 
-// Needs no lock: a writer stores a version before it records it, and this reads them in the opposite order.
-bool lacks_recorded_version(const StoreContext& context, VersionRegistry& registry) {
-  const proto::SiteVersion recorded = registry.get_recorded_version().value_or(proto::SiteVersion());
-  return !includes_version(context.directory.load_manifest(context.site), recorded);
-}
-
-// Job store version 2 stored no keys. A manifest of format 1 may be another site's, and the coordinator requests its
-// record.
-bool has_unrecorded_keys(const StoreContext& context, VersionRegistry& registry) {
-  const proto::Manifest manifest = context.directory.load_manifest(context.site);
-  std::set<std::uint64_t> checksums;
-  for (const proto::VersionEntry& version : manifest.versions()) {
-    if (!version.key().empty()) checksums.insert(compute_key_checksum(version.key()));
-  }
-  if (checksums.empty() || manifest.site().empty()) return false;
-  const proto::SiteRetention catalog = registry.get_retention();
-  return std::ranges::any_of(
-      checksums, [&](std::uint64_t checksum) { return !is_key_used(catalog, catalog.current(), checksum); });
-}
-
-// Takes the writer lock only if the disk differs from the catalog, since other collections skip a locked dataset.
-bool try_reconcile_dataset(const StoreContext& context, VersionRegistry& registry) {
-  if (!lacks_recorded_version(context, registry) && !has_unrecorded_keys(context, registry)) return true;
-  if (registry.get_retention().is_restore_unconfirmed()) return false;
-  std::unique_ptr<FileLock> lock = context.directory.try_lock_writer();
-  if (!lock) return false;
-  DatasetWriter writer(context, {.file_lock = std::move(lock)}, registry);
-  purge_outdated_disk(context, registry, writer.get_manifest());
-  writer.repeat_record();
-  return true;
-}
-
 }  // namespace
 
 SegmentStore::SegmentStore(FileSystem& file_system, const std::filesystem::path& directory, std::string site,
@@ -384,7 +352,8 @@ void SegmentStore::restore_reservation(const std::string& dataset, const Registr
   registry->reserve_version(record);
 }
 
-void SegmentStore::visit_datasets(const std::function<void(const StoreContext&)>& visit_dataset) const {
+CollectionReport SegmentStore::collect_garbage(const RegistryFactory& open_registry) {
+  CollectionReport report{.removed_file_count = locate_labels().remove_expired_labels()};
   std::vector<DatasetDirectory> directories = DatasetDirectory::list_datasets(file_system_, directory_);
   directories.append_range(list_replica_datasets());
   std::exception_ptr first_failure;
@@ -394,7 +363,8 @@ void SegmentStore::visit_datasets(const std::function<void(const StoreContext&)>
       // Without a manifest, the dataset's name is unknown, and so is its record.
       if (get_newest_version(manifest) == 0) continue;
       const bool is_replica = directory.get_path().parent_path() != directory_;
-      visit_dataset(locate_site(is_replica ? manifest.site() : site_).locate_dataset(manifest.dataset()));
+      const StoreContext context = locate_site(is_replica ? manifest.site() : site_).locate_dataset(manifest.dataset());
+      try_collect_dataset(context, *open_registry(context.site, context.dataset), report);
     } catch (const Error& error) {
       if (first_failure) {
         spdlog::error("cannot collect {}: {}", directory.get_path().string(), error.what());
@@ -404,35 +374,7 @@ void SegmentStore::visit_datasets(const std::function<void(const StoreContext&)>
     }
   }
   if (first_failure) std::rethrow_exception(first_failure);
-}
-
-CollectionReport SegmentStore::collect_garbage(const RegistryFactory& open_registry) {
-  CollectionReport report{.removed_file_count = locate_labels().remove_expired_labels()};
-  visit_datasets([&](const StoreContext& context) {
-    const std::unique_ptr<VersionRegistry> registry = open_registry(context.site, context.dataset);
-    // No ingest runs on an outdated disk, so this wait is short. Skipping the dataset would hide its error.
-    while (!try_collect_dataset(context, *registry, report) && lacks_recorded_version(context, *registry)) {
-      runtime_.sleep_for(kLockPollInterval, {});
-    }
-  });
   return report;
-}
-
-bool SegmentStore::try_reconcile_datasets(const RegistryFactory& open_registry) {
-  bool is_complete = true;
-  try {
-    visit_datasets([&](const StoreContext& context) {
-      try {
-        is_complete &= try_reconcile_dataset(context, *open_registry(context.site, context.dataset));
-      } catch (const Error& error) {
-        if (error.get_code() != ErrorCode::kUnavailable && error.get_code() != ErrorCode::kCancelled) throw;
-        is_complete = false;
-      }
-    });
-  } catch (const Error& error) {
-    spdlog::warn("cannot compare every dataset with the catalog; run `coreset site-collect`: {}", error.what());
-  }
-  return is_complete;
 }
 
 std::vector<std::string> SegmentStore::list_datasets() {

@@ -111,10 +111,6 @@ class SegmentStore {
   // The same for every dataset of this site and of the replicas here. Skips one that is being written or has no
   // manifest; its next writer collects it. Throws the first failure after it has collected the others.
   CollectionReport collect_garbage(const RegistryFactory& open_registry);
-  // For a daemon's start, which follows every restore of a disk and every upgrade: applies purge_outdated_disk to the
-  // same datasets, and records the keys that the catalog lacks. Returns false if the call must be repeated because no
-  // coordinator answered, a dataset was locked, or a restore is unconfirmed. Logs other failures.
-  [[nodiscard]] bool try_reconcile_datasets(const RegistryFactory& open_registry);
 
   // Returns the datasets that have a version, in ascending order.
   [[nodiscard]] std::vector<std::string> list_datasets();
@@ -126,8 +122,6 @@ class SegmentStore {
  private:
   [[nodiscard]] StoreContext locate_dataset(const std::string& dataset) const;
   [[nodiscard]] std::vector<DatasetDirectory> list_replica_datasets() const;
-  // Covers the datasets with a manifest, also of replicas. Throws the first failure after it has visited the others.
-  void visit_datasets(const std::function<void(const StoreContext&)>& visit_dataset) const;
 
   FileSystem& file_system_;
   std::filesystem::path directory_;
