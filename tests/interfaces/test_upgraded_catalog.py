@@ -5,7 +5,7 @@ from contextlib import closing
 
 import pytest
 from test_holder_ingests import ENTRY_TABLES, A, B, damage_catalog, site  # noqa: F401 (a fixture)
-from test_overlapping_copies import list_row_counts
+from test_overlapping_copies import list_row_counts, write_days
 from test_returned_schema import edit_site_entry
 
 import coreset
@@ -99,3 +99,19 @@ def test_late_copy_of_a_keyed_replacement_from_before_the_upgrade_drops_no_later
         site.ingest_rows([B], 100, partition="1", key="old", replace=True)
     site.ingest_rows([B], 100, partition="1", key="old")
     assert site.list_partitions() == {"1": (100, [A, B]), "2": (20, [A])}
+
+
+loss_equals_drop = pytest.mark.xfail(strict=True, raises=AssertionError, reason="version 2 stored this loss as a drop")
+
+
+@pytest.mark.filterwarnings("ignore:.*dropped")
+@pytest.mark.parametrize("is_upgraded", [False, pytest.param(True, marks=loss_equals_drop)])
+def test_keyed_copy_has_a_day_whose_missing_file_was_accepted(site, is_upgraded):
+    directory = write_days(site, {"1": 100, "2": 2000})
+    site.ingest_rows([A], directory, key="old")
+    max(site.fleet.get_disk(A).rglob("*.rows"), key=lambda path: path.stat().st_size).unlink()
+    site.accept_disk(A)
+    if is_upgraded:
+        repeat_migration_from_version_2(site.fleet)
+    site.ingest_rows([B], directory, key="old")
+    assert list_row_counts(site) == {"1": 100, "2": 2000}
