@@ -800,6 +800,14 @@ proto::SiteRetention describe_partitions(const proto::CatalogSite& site, std::ui
   for (const proto::Revocation& revocation : site.revocations()) former_names.insert(revocation.partition());
   former_names.erase("");
   retention.mutable_former_names()->Assign(former_names.begin(), former_names.end());
+  for (const proto::Revocation& revocation : site.revocations()) {
+    if (revocation.cause() != proto::Revocation::CAUSE_ACCEPTANCE ||
+        !revocation.partition().starts_with(kUnnamedPrefix))
+      continue;
+    proto::Partition& lost = *retention.add_lost_appends();
+    lost.set_name(revocation.partition());
+    lost.set_digest(revocation.digest());
+  }
   retention.set_order(std::max(site.order() + 1, min_order));
   std::map<std::string, std::uint64_t> purge_orders;
   for (const proto::Removal& removal : site.removals() | std::views::filter(&proto::Removal::is_purge)) {

@@ -89,6 +89,23 @@ const proto::PartitionEntry* find_partition(const PartitionList& partitions, std
   return match != partitions.end() && (*match)->name() == name ? *match : nullptr;
 }
 
+// The repetition of a lost append takes its former name if that is free, since the other lost commands refer to it.
+std::string choose_unnamed_name(const proto::SiteRetention& catalog, const PartitionList& held,
+                                std::string_view digest) {
+  std::vector<std::string> free_names;
+  for (const proto::Partition& lost : catalog.lost_appends()) {
+    if (lost.digest() == digest && find_partition(held, lost.name()) == nullptr &&
+        !std::ranges::binary_search(catalog.current(), lost.name(), {}, &proto::Partition::name)) {
+      free_names.push_back(lost.name());
+    }
+  }
+  const std::string next_name = find_next_unnamed_name(catalog, held);
+  // The catalog refuses a replica's purged contents under their former name.
+  const bool is_purged = std::ranges::contains(catalog.purged(), digest, &proto::Partition::digest);
+  return free_names.empty() || is_purged || std::ranges::contains(free_names, next_name) ? next_name
+                                                                                         : free_names.front();
+}
+
 // The destructor removes the files of the partitions that were not committed.
 class Ingest {
  public:
@@ -234,8 +251,9 @@ class Ingest {
     });
     const auto original = std::ranges::find(candidates, entry.digest(), &proto::Partition::digest);
     if (original == candidates.end()) check_holds_all_partitions();
-    const std::string name =
-        original != candidates.end() ? (*original)->name() : find_next_unnamed_name(writer_.get_catalog(), held_);
+    const std::string name = original != candidates.end()
+                                 ? (*original)->name()
+                                 : choose_unnamed_name(writer_.get_catalog(), held_, entry.digest());
     if (name == entry.name()) return;
     unnamed_input_.name = name;
     names_ = {unnamed_input_.name};

@@ -1,0 +1,55 @@
+"""The repetition of the commands that a site's disk lacks after its restore from a backup."""
+
+import pytest
+from test_holder_ingests import A, B, ReplicatedSite
+
+
+@pytest.fixture
+def site(fleet, tmp_path):
+    return ReplicatedSite(fleet, tmp_path)
+
+
+def restore_disk(site, backup):
+    site.fleet.replace_disk(A, backup)
+    site.accept_disk(A)
+
+
+@pytest.mark.parametrize("key", [None, "load"])
+def test_repeated_purge_spares_a_repeated_append(site, key):
+    site.ingest_rows([A], 100)
+    site.ingest_rows([A], 3)
+    backup = site.copy_disk(A, "backup")
+    for is_repetition in (False, True):
+        if is_repetition:
+            restore_disk(site, backup)
+        site.ingest_rows([A], 20, key=key)
+        site.drop_partition(A, "+00000002", purge=True)
+        assert site.list_partitions() == {"+00000001": (100, [A]), "+00000003": (20, [A])}
+    assert site.count_job_rows() == 120
+
+
+def test_appends_that_were_repeated_in_another_order_count_once_if_their_disk_returns(site):
+    site.ingest_rows([A, B], 100)
+    backup = site.copy_disk(A, "backup")
+    site.ingest_rows([A], 20)
+    site.ingest_rows([A], 3)
+    expected_digest = site.run_job()["digest"]
+    newest_disk = site.copy_disk(A, "newest")
+    restore_disk(site, backup)
+    site.ingest_rows([B], 3)
+    site.ingest_rows([B], 20)
+    assert site.run_job()["digest"] == expected_digest
+    restore_disk(site, newest_disk)
+    assert site.count_job_rows() == 123
+
+
+def test_replica_appends_lost_rows_again_after_their_purge(site):
+    site.ingest_rows([A, B], 100)
+    backup = site.copy_disk(A, "backup")
+    site.ingest_rows([A], 20)
+    restore_disk(site, backup)
+    site.ingest_rows([B], 20)
+    site.ingest_rows([B], 3)
+    site.drop_partition(B, "+00000002", purge=True)
+    site.ingest_rows([B], 20, key="again")
+    assert site.count_job_rows() == 123
