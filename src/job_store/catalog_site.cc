@@ -636,6 +636,16 @@ proto::CatalogSite apply_record(const proto::CatalogSite& site, const proto::Sit
 
 namespace {
 
+// The repetition of a replacement is no late retry if an acceptance has returned `partition`, which it had removed.
+void erase_undone_replacements(proto::CatalogSite& site, const proto::Partition& partition) {
+  for (const proto::Removal& removal : site.removals()) {
+    if (removal.digest().empty() || !is_removed_by(partition, removal)) continue;
+    erase_elements(*site.mutable_superseded(), [&](const proto::Partition& superseded) {
+      return superseded.name().empty() && superseded.digest() == removal.digest();
+    });
+  }
+}
+
 // apply_acceptance for a site that is not retired.
 proto::CatalogSite accept_record(const proto::CatalogSite& site, const proto::SiteRecord& record,
                                  std::uint64_t reserved_order, const HistoryLoader& load_history) {
@@ -674,8 +684,9 @@ proto::CatalogSite accept_record(const proto::CatalogSite& site, const proto::Si
       return is_removed_by(partition, removal) && (has_replica || !may_be_own);
     };
     if ((!has_replica || std::ranges::any_of(site.revocations(), is_lost_earlier)) &&
-        !contains_partition(result.purged(), partition) && std::ranges::none_of(result.removals(), is_binding)) {
-      partitions.try_emplace(partition.name(), partition);
+        !contains_partition(result.purged(), partition) && std::ranges::none_of(result.removals(), is_binding) &&
+        partitions.try_emplace(partition.name(), partition).second) {
+      erase_undone_replacements(result, partition);
     }
   }
   // Jobs wait for a partition that the site has never had, but not for one that it has lost or dropped.

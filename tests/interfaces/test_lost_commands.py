@@ -1,7 +1,9 @@
 """The repetition of the commands that a site's disk lacks after its restore from a backup."""
 
 import pytest
-from test_holder_ingests import A, B, ReplicatedSite
+from test_holder_ingests import A, B, ReplicatedSite, write_day
+
+import coreset
 
 
 @pytest.fixture
@@ -53,3 +55,30 @@ def test_replica_appends_lost_rows_again_after_their_purge(site):
     site.drop_partition(B, "+00000002", purge=True)
     site.ingest_rows([B], 20, key="again")
     assert site.count_job_rows() == 123
+
+
+@pytest.mark.parametrize("key", [None, "window"])
+def test_replacement_that_only_removed_a_partition_can_be_repeated(site, tmp_path, key):
+    directory = write_day(write_day(tmp_path / "table", 1, 100), 2, 20)
+    site.ingest_rows([A], directory, replace=True)
+    backup = site.copy_disk(A, "backup")
+    (directory / "dt=1").rename(tmp_path / "expired")
+    site.ingest_rows([A], directory, replace=True, key=key)
+    restore_disk(site, backup)
+    assert site.count_job_rows() == 120
+    site.ingest_rows([A], directory, replace=True, key=key)
+    assert site.list_partitions() == {"2": (20, [A])}
+    site.ingest_rows([A], 3, partition="3")
+    with pytest.raises(coreset.ConflictError, match="partition=3 was stored since"):
+        site.ingest_rows([A], directory, replace=True)
+
+
+@pytest.mark.xfail(strict=True, raises=coreset.ConflictError, reason="the repetition counts as a late retry")
+def test_keyed_ingest_whose_rows_a_lost_command_dropped_can_be_repeated(site):
+    site.ingest_rows([A], 100, partition="1")
+    backup = site.copy_disk(A, "backup")
+    site.ingest_rows([A], 20, partition="2", key="day-2")
+    site.drop_partition(A, "2")
+    restore_disk(site, backup)
+    site.ingest_rows([A], 20, partition="2", key="day-2")
+    assert site.count_job_rows() == 120
