@@ -140,6 +140,24 @@ class Catalog::DatasetState {
     set_claim({site, record.holder()}, schema, record.partitions());
   }
 
+  // Returns the names of the partitions of `record` whose columns or files contradict another site's.
+  [[nodiscard]] std::set<std::string> list_conflicting_names(const proto::SiteRecord& record) const {
+    const std::string& site = record.version().site();
+    const std::scoped_lock lock(mutex_);
+    const bool has_other_schema = std::ranges::any_of(claims_, [&](const auto& entry) {
+      return entry.first.first != site && !describe_schema_difference(record.schema(), entry.second.schema).empty();
+    });
+    const auto is_claimed = [&](const proto::PartitionFile& file) {
+      const auto [first, end] = file_owners_.equal_range(file.id_file_checksum());
+      return std::any_of(first, end, [&](const auto& entry) { return entry.second->first != site; });
+    };
+    std::set<std::string> names;
+    for (const proto::Partition& partition : record.partitions()) {
+      if (has_other_schema || std::ranges::any_of(partition.files(), is_claimed)) names.insert(partition.name());
+    }
+    return names;
+  }
+
   void release_record(const proto::SiteRecord& record) {
     const std::scoped_lock lock(mutex_);
     erase_claim({record.version().site(), record.holder()});
@@ -569,8 +587,9 @@ void Catalog::accept_version(const std::string& dataset, const proto::SiteRecord
   const std::uint64_t min_order =
       reserved_order > 0 ? reserved_order + 1 : compute_min_order(dataset, record.version().site(), unix_time);
   const std::uint64_t holder_order = state.get_reserved_orders(record.version().site())[record.holder()];
+  const std::set<std::string> conflicting_names = state.list_conflicting_names(record);
   const auto accept_record = [&](const proto::CatalogSite& site, const HistoryLoader& load_history) {
-    return apply_acceptance(site, record, min_order, holder_order, load_history);
+    return apply_acceptance(site, record, min_order, holder_order, load_history, conflicting_names);
   };
   // The first reservation must also bound the orders that only the damaged entry had.
   if (reserved_order == 0 && !lifetimes.empty()) {

@@ -648,7 +648,8 @@ void erase_undone_replacements(proto::CatalogSite& site, const proto::Partition&
 
 // apply_acceptance for a site that is not retired.
 proto::CatalogSite accept_record(const proto::CatalogSite& site, const proto::SiteRecord& record,
-                                 std::uint64_t reserved_order, const HistoryLoader& load_history) {
+                                 std::uint64_t reserved_order, const HistoryLoader& load_history,
+                                 const std::set<std::string>& conflicting_names) {
   const bool is_unknown_holder = site.is_rebuilt() && find_holder(site, record.holder()) == nullptr;
   // A rebuilt entry may lack other holders too.
   const auto is_held_by_other = [&](const proto::Partition& partition) {
@@ -683,8 +684,13 @@ proto::CatalogSite accept_record(const proto::CatalogSite& site, const proto::Si
       const bool may_be_own = removal.holder() == record.holder() || (removal.holder().empty() && !removal.is_purge());
       return is_removed_by(partition, removal) && (has_replica || !may_be_own);
     };
-    if ((!has_replica || std::ranges::any_of(site.revocations(), is_lost_earlier)) &&
-        !contains_partition(result.purged(), partition) && std::ranges::none_of(result.removals(), is_binding) &&
+    const bool was_lost = std::ranges::any_of(site.revocations(), is_lost_earlier);
+    if (conflicting_names.contains(partition.name()) &&
+        (has_removal(site, partition) || (!was_lost && contains_partition(site.superseded(), partition)))) {
+      continue;
+    }
+    if ((!has_replica || was_lost) && !contains_partition(result.purged(), partition) &&
+        std::ranges::none_of(result.removals(), is_binding) &&
         partitions.try_emplace(partition.name(), partition).second) {
       erase_undone_replacements(result, partition);
     }
@@ -757,10 +763,10 @@ proto::CatalogSite accept_record(const proto::CatalogSite& site, const proto::Si
 
 proto::CatalogSite apply_acceptance(const proto::CatalogSite& site, const proto::SiteRecord& record,
                                     std::uint64_t min_order, std::uint64_t reserved_order,
-                                    const HistoryLoader& load_history) {
+                                    const HistoryLoader& load_history, const std::set<std::string>& conflicting_names) {
   proto::CatalogSite result = site.is_retired() ? undo_retirement(site, record) : site;
   if (site.is_rebuilt() && site.repair_order() == 0) result.set_repair_order(std::max(site.order() + 1, min_order));
-  result = accept_record(result, record, reserved_order, load_history);
+  result = accept_record(result, record, reserved_order, load_history, conflicting_names);
   // The retirement's version has no partitions.
   if (site.is_retired() && !result.partitions().empty() && result.version().version() == site.version().version()) {
     result.mutable_version()->set_version(site.version().version() + 1);

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -70,10 +71,12 @@ void check_column_names_applied(const proto::CatalogSite& site, const proto::Sit
 // lacks are applied, and partitions that no holder has any more are dropped and revoked. A retired site returns with
 // the partitions that any holder still has. A holder's first acceptance at a rebuilt site accepts no loss.
 // `min_order` exceeds the order of every command that this job store has recorded. `reserved_order` is that of the
-// holder's last reservation, or 0.
+// holder's last reservation, or 0. The partitions with `conflicting_names` contradict another site, so
+// they do not return if a command has removed them.
 [[nodiscard]] proto::CatalogSite apply_acceptance(const proto::CatalogSite& site, const proto::SiteRecord& record,
                                                   std::uint64_t min_order, std::uint64_t reserved_order,
-                                                  const HistoryLoader& load_history);
+                                                  const HistoryLoader& load_history,
+                                                  const std::set<std::string>& conflicting_names = {});
 
 // Returns `site` without partitions, and with all of its versions revoked. `min_order` is a lower bound of the purge's
 // order.

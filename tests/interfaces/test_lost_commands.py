@@ -1,6 +1,7 @@
 """The repetition of the commands that a site's disk lacks after its restore from a backup."""
 
 import pytest
+from fleet import make_rows
 from test_holder_ingests import A, B, ReplicatedSite, write_day
 
 import coreset
@@ -82,3 +83,39 @@ def test_keyed_ingest_whose_rows_a_lost_command_dropped_can_be_repeated(site):
     restore_disk(site, backup)
     site.ingest_rows([A], 20, partition="2", key="day-2")
     assert site.count_job_rows() == 120
+
+
+@pytest.mark.parametrize("is_dropped", [False, True])
+def test_acceptance_omits_only_the_partition_whose_file_has_moved(site, tmp_path, is_dropped):
+    paths = {row_count: tmp_path / f"{row_count}.csv" for row_count in (100, 20, 3)}
+    for row_count, path in paths.items():
+        path.write_text("id,x\n" + "".join(f"r{index},{row[0]}\n" for index, row in enumerate(make_rows(row_count))))
+    site.ingest_rows([A], paths[100], partition="1", id_column="id")
+    site.ingest_rows([A], paths[20], partition="2", id_column="id")
+    backup = site.copy_disk(A, "backup")
+    site.drop_partition(A, "1")
+    if is_dropped:
+        site.drop_partition(A, "2")
+    else:
+        site.ingest_rows([A], paths[3], partition="2", id_column="id")
+    site.fleet.ingest_rows(B, paths[20], partition="2", id_column="id")
+    restore_disk(site, backup)
+    assert site.list_partitions() == {"1": (100, [A])}
+    site.ingest_rows([A], paths[3], partition="2", id_column="id")
+    assert site.count_job_rows() == 123
+
+
+def test_acceptance_omits_dropped_partitions_with_outdated_columns(site, tmp_path):
+    path = tmp_path / "rows.csv"
+    path.write_text("x,y\n" + "".join(f"{row[0]},{row[1]}\n" for row in make_rows(20)))
+    for name in (A, B):
+        site.fleet.ingest_rows(name, path, partition="1")
+    backup = site.copy_disk(A, "backup")
+    site.drop_partition(A, "1")
+    options = {"partition": "2", "replace": True, "feature_columns": ["y", "x"]}
+    for name in (B, A):
+        site.fleet.ingest_rows(name, path, **options)
+    restore_disk(site, backup)
+    assert site.list_partitions() == {}
+    site.ingest_rows([A], path, **options)
+    assert site.count_job_rows() == 40
