@@ -106,6 +106,34 @@ std::string choose_unnamed_name(const proto::SiteRetention& catalog, const Parti
                                                                                          : free_names.front();
 }
 
+// Throws kConflict if the site has kept a partition that the replacement of `version` removed from `manifest`, because
+// another holder ingested it before that version was recorded. The catalog cannot tell whether that was only a copy.
+void check_replacement_applied(const proto::Manifest& manifest, std::uint64_t version,
+                               const proto::SiteRetention& catalog, const IngestOptions& options) {
+  const std::set<PartitionKey> superseded_keys = collect_partition_keys(catalog.superseded());
+  const PartitionList committed = list_partitions(manifest, version);
+  for (const proto::PartitionEntry& entry : manifest.partitions()) {
+    if (entry.removed_version() != version ||
+        std::ranges::binary_search(committed, entry.name(), {}, &proto::PartitionEntry::name)) {
+      continue;
+    }
+    const auto current = std::ranges::equal_range(catalog.current(), entry.name(), {}, &proto::Partition::name);
+    if (current.empty() || current.front().digest() != entry.digest() ||
+        current.front().order() < get_order(manifest, version)) {
+      continue;
+    }
+    // Contents that were removed return only without a key or with a new one.
+    const std::string_view key = manifest.versions(static_cast<int>(entry.added_version() - 1)).key();
+    const bool has_same_key = !key.empty() && current.front().key_checksum() == compute_key_checksum(key);
+    if (!has_same_key && superseded_keys.contains(make_partition_key(entry))) continue;
+    throw Error(ErrorCode::kConflict,
+                "cannot ingest into dataset={:?}: key={:?} was committed as version {}, but partition={} was not "
+                "removed, because another holder ingested it before that version was recorded; check `coreset "
+                "partitions`, and pass a new --key to replace all of them",
+                options.dataset, options.key, version, entry.name());
+  }
+}
+
 // The destructor removes the files of the partitions that were not committed.
 class Ingest {
  public:
@@ -157,6 +185,9 @@ class Ingest {
     const std::optional<DuplicateIngest> duplicate =
         find_duplicate_ingest(writer_.get_manifest(), writer_.get_catalog(), held_, partitions, options_);
     if (duplicate) {
+      if (options_.should_replace) {
+        check_replacement_applied(writer_.get_manifest(), duplicate->version, writer_.get_catalog(), options_);
+      }
       // No digest covers the names of the columns.
       proto::DatasetSchema stored_schema = writer_.get_manifest().schema();
       if (!duplicate->partitions.empty()) {
