@@ -148,8 +148,10 @@ void merge_partition(proto::CatalogSite& site, const proto::CatalogHolder& holde
     is_removed = true;
     if (removal.is_purge()) add_purged_partition(site, partition);
   }
-  if (!is_removed && current != partitions.end() && partition.name().starts_with(kUnnamedPrefix) &&
-      !contains_partition(holder.partitions(), current->second)) {
+  const bool has_name_collision = !is_removed && current != partitions.end() &&
+                                  partition.name().starts_with(kUnnamedPrefix) &&
+                                  !contains_partition(holder.partitions(), current->second);
+  if (has_name_collision) {
     const bool is_acknowledged = record.is_acknowledged() && !partition.is_unacknowledged();
     if (is_acknowledged && !current->second.is_unacknowledged()) {
       throw Error(ErrorCode::kConflict,
@@ -162,8 +164,9 @@ void merge_partition(proto::CatalogSite& site, const proto::CatalogHolder& holde
     is_outdated = !is_acknowledged;
   }
   if (is_outdated || is_removed || is_repeated_elsewhere(holder, record, partition, partitions)) {
-    add_superseded(site, partition);
+    add_superseded(site, partition, has_name_collision && is_outdated);
   } else {
+    if (has_name_collision) add_superseded(site, current->second, true);
     // After a restore, an interrupted attempt may have been accepted before this repetition.
     std::erase_if(partitions, [&](const auto& entry) {
       return record.is_acknowledged() && entry.second.order() < partition.order() &&
@@ -194,10 +197,10 @@ void add_purged_partition(proto::CatalogSite& site, const proto::Partition& part
   if (!contains_partition(site.purged(), partition)) insert_sorted(*site.mutable_purged(), extract_identity(partition));
 }
 
-void add_superseded(proto::CatalogSite& site, const proto::Partition& partition) {
+void add_superseded(proto::CatalogSite& site, const proto::Partition& partition, bool is_name_collision) {
   const auto is_equal = [&](const proto::Partition& other) {
     return other.digest() == partition.digest() && other.key_checksum() == partition.key_checksum() &&
-           other.order() == 0;
+           (other.order() == 0 || other.is_unacknowledged());
   };
   if (std::ranges::any_of(std::ranges::equal_range(site.superseded(), partition.name(), {}, &proto::Partition::name),
                           is_equal)) {
@@ -205,11 +208,20 @@ void add_superseded(proto::CatalogSite& site, const proto::Partition& partition)
   }
   proto::Partition superseded = extract_identity(partition);
   superseded.set_key_checksum(partition.key_checksum());
+  if (is_name_collision) {
+    superseded.set_is_unacknowledged(true);
+    superseded.set_order(partition.order());
+  }
   insert_sorted(*site.mutable_superseded(), std::move(superseded));
 }
 
 void store_removal(proto::CatalogSite& site, const proto::Removal& removal) {
   site.set_order(std::max(site.order(), removal.order()));
+  for (proto::Partition& superseded : *site.mutable_superseded()) {
+    if (!superseded.is_unacknowledged() || !is_removed_by(superseded, removal)) continue;
+    superseded.clear_is_unacknowledged();
+    superseded.clear_order();
+  }
   if (!removal.digest().empty()) {
     proto::Partition replacement;
     replacement.set_digest(removal.digest());

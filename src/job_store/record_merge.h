@@ -28,7 +28,8 @@ void erase_elements(google::protobuf::RepeatedPtrField<Element>& elements, const
 
 void add_purged_partition(proto::CatalogSite& site, const proto::Partition& partition);
 
-void add_superseded(proto::CatalogSite& site, const proto::Partition& partition);
+// With `is_name_collision`, `partition` is an interrupted append whose name another has taken, so it may be retried.
+void add_superseded(proto::CatalogSite& site, const proto::Partition& partition, bool is_name_collision = false);
 
 // Remembers `removal` for the records that arrive later. Changes no partition.
 void store_removal(proto::CatalogSite& site, const proto::Removal& removal);

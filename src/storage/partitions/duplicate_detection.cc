@@ -111,6 +111,26 @@ bool is_keyed_append(const proto::Partition& partition, std::string_view key) {
   return partition.name().starts_with(kUnnamedPrefix) && partition.key_checksum() == compute_key_checksum(key);
 }
 
+bool is_append_ingest(const PartitionList& partitions, const IngestOptions& options) {
+  return !options.should_replace && !partitions.empty() && partitions.front()->name().starts_with(kUnnamedPrefix);
+}
+
+// Whether the ingest repeats an interrupted append whose name another has taken, and no command has added or removed
+// its rows. Its key then counts as new.
+bool is_retry_after_name_collision(const proto::SiteRetention& catalog, const PartitionList& partitions,
+                                   const IngestOptions& options) {
+  if (!is_append_ingest(partitions, options)) return false;
+  bool has_attempt = false;
+  for (const auto* list : {&catalog.current(), &catalog.purged(), &catalog.superseded()}) {
+    for (const proto::Partition& partition : *list) {
+      if (partition.digest() != partitions.front()->digest()) continue;
+      if (list != &catalog.superseded() || !partition.is_unacknowledged()) return false;
+      has_attempt |= is_keyed_append(partition, options.key);
+    }
+  }
+  return has_attempt;
+}
+
 // Returns the holder's copy of the rows that another holder has appended with the same key, or null.
 const proto::PartitionEntry* find_copy_of_keyed_append(const proto::SiteRetention& catalog, const PartitionList& held,
                                                        const proto::PartitionEntry& staged,
@@ -197,17 +217,16 @@ bool has_unchanged_inputs(FileSystem& file_system, const proto::PartitionEntry& 
 std::optional<DuplicateIngest> find_duplicate_ingest(const proto::Manifest& manifest,
                                                      const proto::SiteRetention& catalog, const PartitionList& held,
                                                      const PartitionList& partitions, const IngestOptions& options) {
-  const bool is_append =
-      !options.should_replace && !partitions.empty() && partitions.front()->name().starts_with(kUnnamedPrefix);
+  const bool is_append = is_append_ingest(partitions, options);
   DuplicateIngest duplicate;
   std::vector<StoredExtent> matches;
   if (!options.key.empty()) {
     duplicate.version = find_keyed_version(manifest, partitions, options).value_or(0);
-    // Another holder may have repeated an interrupted append under another name.
+    // The repetition of an interrupted append may have another name.
     if (duplicate.version > 0 && is_append &&
-        manifest.versions(static_cast<int>(duplicate.version - 1)).is_interrupted() &&
-        std::ranges::any_of(catalog.current(),
-                            [&](const auto& other) { return is_keyed_append(other, options.key); })) {
+        (is_retry_after_name_collision(catalog, partitions, options) ||
+         std::ranges::any_of(catalog.current(),
+                             [&](const auto& other) { return is_keyed_append(other, options.key); }))) {
       duplicate.version = 0;
     }
     if (duplicate.version > 0) {
@@ -253,7 +272,8 @@ bool is_copy_of_dropped_partition(const proto::SiteRetention& catalog, const pro
 
 void check_not_late_retry(const proto::Manifest& manifest, const proto::SiteRetention& catalog,
                           const PartitionList& partitions, const IngestOptions& options) {
-  const bool has_used_key = is_key_used(catalog, catalog.current(), compute_key_checksum(options.key));
+  const bool has_used_key = is_key_used(catalog, catalog.current(), compute_key_checksum(options.key)) &&
+                            !is_retry_after_name_collision(catalog, partitions, options);
   std::set<PartitionKey> superseded_keys;
   for (const proto::Partition& partition : catalog.superseded()) {
     // Without a key, a dropped partition and the rows of an append may be ingested again.
