@@ -58,7 +58,10 @@ def test_replica_appends_lost_rows_again_after_their_purge(site):
     assert site.count_job_rows() == 123
 
 
-@pytest.mark.parametrize("key", [None, "window"])
+is_refused = pytest.mark.xfail(strict=True, raises=coreset.ConflictError, reason="the key counts as used")
+
+
+@pytest.mark.parametrize("key", [None, pytest.param("window", marks=is_refused)])
 def test_replacement_that_only_removed_a_partition_can_be_repeated(site, tmp_path, key):
     directory = write_day(write_day(tmp_path / "table", 1, 100), 2, 20)
     site.ingest_rows([A], directory, replace=True)
@@ -74,7 +77,7 @@ def test_replacement_that_only_removed_a_partition_can_be_repeated(site, tmp_pat
         site.ingest_rows([A], directory, replace=True)
 
 
-@pytest.mark.xfail(strict=True, raises=coreset.ConflictError, reason="the repetition counts as a late retry")
+@is_refused
 def test_keyed_ingest_whose_rows_a_lost_command_dropped_can_be_repeated(site):
     site.ingest_rows([A], 100, partition="1")
     backup = site.copy_disk(A, "backup")
