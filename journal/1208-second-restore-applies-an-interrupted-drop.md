@@ -12,13 +12,14 @@ Before the confirmation, every ingest is now [refused](1500-ingests-wait-for-acc
 
 **Cost.** Such an ingest writes one more manifest if it keeps a partition.
 
-**Second fix.** After a confirmed restore, an ingest without a new key stored no order either. The leader now reports the confirming epoch as a
-reservation of every holder, once a job or a record has shown that none has a lost, acknowledged version. That costs each holder one manifest per
-restore and kept partition, and the leader one or two queries per read of a replicated site's retention.
-`test_unkeyed_ingest_after_a_job_prevails_over_a_removal_whose_reservation_was_lost` fails without it.
+**Open.** After a confirmed or undetected restore, an ingest without a new key stores no order for the partitions that it keeps. The `restore` cases of
+`test_unkeyed_ingest_prevails_over_a_replacement_whose_reservation_was_lost` are expected to fail, and so is
+`test_unkeyed_ingest_after_a_job_prevails_over_a_removal_whose_reservation_was_lost`.
 
-**Open.** The ingest still stores no order between the confirmation and that job, after an undetected restore, or if a recorded holder has left the
-configuration. The `restore` cases of `test_unkeyed_ingest_prevails_over_a_replacement_whose_reservation_was_lost` are expected to fail.
+**Tried, and undone.** The leader reported the confirming epoch as a reservation of every holder, once a job or a record had verified that none has a lost,
+acknowledged version. That passed the second test. But an independent test of recent fixes showed that an accepted older disk counts as verified. A late
+retry then stored its order, and a second restore no longer recovered the ingest or purge on the newest disk.
+`test_second_restore_returns_the_commands_that_a_retry_undid_beside_an_older_disk` guards against that.
 
 **Tried.** Reporting that reservation without the verification passes those cases, but lets a late retry undo an acknowledged ingest for good:
 `test_second_restore_returns_an_ingest_that_a_retry_undid_after_an_early_confirmation` then ends with the stale 100 rows instead of 20. The holder and the

@@ -109,6 +109,7 @@ def test_second_restore_returns_an_ingest_that_a_retry_undid_after_an_early_conf
     assert list_row_counts(site) == {"1": 20}
 
 
+@lacks_order
 @each_sequence
 @pytest.mark.parametrize("is_drop", [False, True])
 def test_unkeyed_ingest_after_a_job_prevails_over_a_removal_whose_reservation_was_lost(site, is_drop, holders):
@@ -126,3 +127,26 @@ def test_unkeyed_ingest_after_a_job_prevails_over_a_removal_whose_reservation_wa
     restore_and_accept(site, holders)
     assert list_row_counts(site).get("1") == 100
     assert versions == [1, 2, 2]
+
+
+@pytest.mark.parametrize("is_purge", [False, True])
+def test_second_restore_returns_the_commands_that_a_retry_undid_beside_an_older_disk(site, is_purge):
+    site.ingest_rows([A, B], 100, partition="1")
+    site.back_up_job_store()
+    older_disk = site.copy_disk(A, "older")
+    if is_purge:
+        site.fleet.set_node_state(B, "cut")
+        site.drop_partition(A, "1", purge=True)
+    else:
+        site.ingest_rows([A], 20, partition="1")
+    site.restore_job_store()
+    newest_disk = site.copy_disk(A, "newest")
+    site.fleet.replace_disk(A, older_disk)
+    accept_holders(site, [A, B])
+    site.fleet.client.confirm_restore()
+    assert site.count_job_rows() == 100
+    site.ingest_rows([B], 100, partition="1")
+    site.restore_job_store()
+    site.fleet.replace_disk(A, newest_disk)
+    accept_holders(site, [A, B])
+    assert list_row_counts(site) == ({} if is_purge else {"1": 20})

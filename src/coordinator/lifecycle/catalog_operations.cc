@@ -54,21 +54,6 @@ void add_configured_holders(const ClusterConfig& config, const CatalogSnapshot& 
   }
 }
 
-// A restore may have lost any reservation before the epoch that confirmed it. Adds none while a holder may have a lost,
-// acknowledged version, since a late retry would then store an order that undoes that version in every later restore.
-void add_lost_reservations(const std::shared_ptr<const proto::CatalogSite>& site,
-                           const RestoreConfirmation& confirmation, proto::SiteRetention& retention) {
-  if (confirmation.epoch == 0) return;
-  const std::string& name = site->version().site();
-  for (const proto::CatalogHolder& holder : site->holders()) {
-    if (!is_holder_verified({{name, site}}, confirmation, {name, holder.name()})) return;
-  }
-  for (const proto::CatalogHolder& holder : site->holders()) {
-    std::uint64_t& order = (*retention.mutable_reserved_orders())[holder.name()];
-    order = std::max(order, confirmation.epoch);
-  }
-}
-
 }  // namespace
 
 std::vector<std::string> JobLifecycle::record_version(const std::string& dataset, const proto::SiteRecord& record) {
@@ -233,9 +218,6 @@ proto::SiteRetention JobLifecycle::get_retention(const std::string& dataset, con
   }
   for (const auto& [holder, order] : get_catalog().get_reserved_orders(dataset, site_name)) {
     (*retention.mutable_reserved_orders())[holder] = order;
-  }
-  if (site && site->holders_size() > 1 && !retention.is_restore_unconfirmed()) {
-    add_lost_reservations(site, restore_detector_->load_confirmation(dataset), retention);
   }
   if (!site || !site->is_retired() || retention.is_restore_unconfirmed()) return retention;
   retention.clear_job_ids();
