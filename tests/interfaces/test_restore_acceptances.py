@@ -47,6 +47,7 @@ def test_lost_holder_blocks_no_ingest_after_a_remedy(site, holders, remedy):
     elif remedy == "configuration":
         with site.fleet.stop_nodes((remaining_holder, C)):
             pass
+        site.fleet.client.confirm_restore()
     else:
         site.fleet.set_node_state(lost_holder, "cut")
         site.fleet.client.confirm_restore()
@@ -115,3 +116,19 @@ def test_repeated_ingest_prevails_over_a_drop_on_a_disk_that_is_accepted_later(s
     site.fleet.replace_disk(A, newest_disk)
     site.accept_disk(A)
     assert list_row_counts(site) == {"1": 100}
+
+
+def test_retry_undoes_no_ingest_of_a_holder_outside_the_configuration(site):
+    site.ingest_rows([A, B], 100, partition="1")
+    site.back_up_job_store()
+    site.ingest_rows([B], 20, partition="1")
+    site.restore_job_store()
+    with site.fleet.stop_nodes((A, C)):
+        pass
+    site.accept_disk(A)
+    with pytest.raises(coreset.ConflictError, match=f"holders={B}, with"):
+        site.ingest_rows([A], 100, partition="1")
+    with site.fleet.stop_nodes((A, B, C)):
+        pass
+    accept_holders(site, [B, A])
+    assert list_row_counts(site) == {"1": 20}

@@ -38,7 +38,7 @@ bool is_lost_before_retirement(Catalog& catalog, RestoreDetector& detector, cons
          is_retirement_verified(catalog.get_snapshot(dataset), confirmation, record.version().site());
 }
 
-// Adds the configured holders of `site`, which a backup may predate, and marks those outside its region as accepted.
+// Adds the configured holders of `site`, which a backup may predate.
 void add_configured_holders(const ClusterConfig& config, const CatalogSnapshot& catalog, const std::string& site,
                             proto::SiteRetention& retention) {
   const SiteRegions regions = locate_all_sites(config, catalog);
@@ -48,9 +48,6 @@ void add_configured_holders(const ClusterConfig& config, const CatalogSnapshot& 
     if (node.name == site || std::ranges::contains(node.replicated_sites, site)) {
       retention.mutable_recorded_orders()->try_emplace(node.name, 0);
     }
-  }
-  for (const auto& [holder, order] : retention.recorded_orders()) {
-    if (!std::ranges::contains(nodes, holder, &NodeConfig::name)) retention.add_accepted_holders(holder);
   }
 }
 

@@ -118,7 +118,7 @@ void DatasetWriter::check_holders_accepted() const {
               "cannot ingest into dataset={:?}: the restored job store may lack commands of site={} that this one "
               "would undo; nothing was changed. Run `coreset site-accept` at holders={}, with --replica-of for a "
               "replica, also if an earlier leader accepted them. If one is lost, accept an empty directory for it, or "
-              "remove it from the configuration. `coreset confirm-restore` also ends this check",
+              "accept the others and run `coreset confirm-restore`, after which an ingest can undo its commands",
               context_.dataset, context_.site, fmt::join(holders, ","));
 }
 
