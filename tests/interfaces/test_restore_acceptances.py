@@ -132,3 +132,15 @@ def test_retry_undoes_no_ingest_of_a_holder_outside_the_configuration(site):
         pass
     accept_holders(site, [B, A])
     assert list_row_counts(site) == {"1": 20}
+
+
+def test_ingest_at_a_retired_site_reports_the_retirement(site):
+    site.ingest_rows([A, B], 100, partition="1")
+    for node in (A, B):
+        site.fleet.set_node_state(node, "cut")
+    site.fleet.run_command("site-retire", site=A)
+    site.back_up_job_store()
+    site.fleet.ingest_rows(C, make_rows(9), partition="1")
+    site.restore_job_store()
+    with pytest.raises(coreset.ConflictError, match="the site is retired"):
+        site.ingest_rows([A], 3, partition="3")

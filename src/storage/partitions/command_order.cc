@@ -114,6 +114,11 @@ void DatasetWriter::check_holders_accepted() const {
   if (holders.size() == 1) return;
   for (const std::string& holder : catalog_.accepted_holders()) holders.erase(holder);
   if (holders.empty()) return;
+  if (catalog_.is_retired()) {
+    throw Error(ErrorCode::kConflict,
+                "the site is retired; `coreset site-accept` at holders={} returns it to dataset={:?}",
+                fmt::join(holders, ","), context_.dataset);
+  }
   throw Error(ErrorCode::kConflict,
               "cannot ingest into dataset={:?}: the restored job store may lack commands of site={} that this one "
               "would undo; nothing was changed. Run `coreset site-accept` at holders={}, with --replica-of for a "
