@@ -144,3 +144,26 @@ def test_ingest_at_a_retired_site_reports_the_retirement(site):
     site.restore_job_store()
     with pytest.raises(coreset.ConflictError, match="the site is retired"):
         site.ingest_rows([A], 3, partition="3")
+
+
+records_empty_site = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the acceptance counts as an ingest of zero rows"
+)
+
+
+@pytest.mark.parametrize("is_accepted", [False, pytest.param(True, marks=records_empty_site)])
+def test_job_waits_for_a_site_without_an_ingest(site, is_accepted):
+    site.fleet.ingest_rows(B, make_rows(10))
+    site.back_up_job_store()
+    site.fleet.ingest_rows(C, make_rows(9))
+    site.restore_job_store()
+    site.fleet.run_json("site-accept", site=C)
+    if is_accepted:
+        accept_holders(site, [A, B])
+    site.fleet.client.confirm_restore()
+    message = ""
+    try:
+        site.fleet.run_job(site_timeout_seconds=2)
+    except coreset.CoresetError as error:
+        message = str(error)
+    assert "has no version" in message
