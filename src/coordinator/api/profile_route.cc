@@ -43,7 +43,7 @@ Json encode_centers(BlobReader& blobs, const proto::JobResult& result) {
   Float64Matrix centers = load_centers(blobs, result);
   proto::RowTransform transform = result.transform();
   rebase_centers(transform, centers, {});
-  restore_original_centers(transform.means(), transform.scales(), transform.should_normalize(), centers);
+  restore_original_units(transform.means(), transform.scales(), centers);
   Json rows = Json::array();
   for (std::size_t row = 0; row < centers.get_row_count(); ++row) rows.push_back(centers.get_row(row));
   return rows;
