@@ -179,6 +179,7 @@ TEST_F(CsvReaderTest, NumericSecondHeaderOfPivotTableIsRefused) {
     EXPECT_THAT(get_refusal(text, {.skip_invalid_rows = true}), HasSubstr("second header")) << text;
   }
   EXPECT_THAT(read_text("a,a\n1.5,2.5\n", {}).values, ElementsAre(1.5, 2.5));
+  EXPECT_THAT(read_text("id,id,x\n1,2,3.5\n", {.feature_columns = {"x"}}).values, ElementsAre(3.5));
   EXPECT_THAT(read_text("a,a,b\n2,2,3\n", {}).values, ElementsAre(2, 2, 3));
 }
 

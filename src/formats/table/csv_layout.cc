@@ -141,12 +141,11 @@ void check_header_is_first(const std::vector<Row>& rows, std::size_t column_coun
 
 // A pivot table repeats each value's name, above a second header of sorted labels such as years.
 void check_names_are_no_groups(const std::vector<Row>& rows, const std::filesystem::path& path) {
-  if (rows.size() == 1) return;
+  if (rows.size() == 1 || std::ranges::any_of(rows[1], is_fractional)) return;
   std::string_view repeated_name;
   for (std::size_t index = 1; index < rows[0].size(); ++index) {
     if (rows[0][index].empty() || rows[0][index] != rows[0][index - 1]) continue;
-    const Row labels{rows[1][index - 1], rows[1][index]};
-    if (!is_ascending(labels) || std::ranges::any_of(labels, is_fractional)) return;
+    if (!is_ascending({rows[1][index - 1], rows[1][index]})) return;
     repeated_name = rows[0][index];
   }
   check_argument(repeated_name.empty(),
