@@ -21,9 +21,14 @@
 | A retry returns purged rows after `site-accept` has repeated a rollback | Run: a bug, and [fixed](1541-retry-after-a-repeated-rollback.md) |
 | An interrupted unnamed `--replace` survives a purge of its file | Run: a bug, and [partly fixed](1542-purge-missed-an-interrupted-replacement.md) |
 | The key of an append that was lost under release 6a70870 is refused for other rows | Run with that release: accepted after a lost disk, and refused after missing files. Not changed: that is the documented result for a used key, and the error asks for a new one |
+| Accepting a disk without its newest manifest, and then retrying, loses rows | Run: no loss, with or without keys, replicas or an upgrade. With a restore too, it was a bug, and is [fixed](1482-inferred-drop-on-a-diverged-disk.md) |
 | A site's clock that steps back misorders commands | Run: no effect |
 
 Not examined:
 
 - Rows that keep the column moments unchanged can stay in the projection's null space.
 - The labels of the run on 103 GB of Parquet ([0202](0202-thirty-billion-rows.md)) were not verified on this code. All 20 million of a 5.2 GB file were right.
+- `site-accept` may keep a registered partition whose `.ids` file is missing.
+- Once, a keyed copy of a current partition was refused as replaced or dropped; and once, a relay exited with 0 without a known signal.
+- Two of 308 chains of warm starts kept 5 and 10% fewer labels than before `compute_matching_factors`, which also scales cosine directions.
+- On some weighted or cosine nights, an optimal matching of IDs would have kept over 12% more of the weight.

@@ -74,3 +74,17 @@ def test_many_segments_keep_their_ids_if_a_wide_column_becomes_zero(fleet, tmp_p
 
 def test_standardized_job_from_saved_centers_reports_no_changed_share(fleet, tmp_path):
     assert end_discounts(fleet, tmp_path, 20, is_from_file=True, standardize=True)[2]["changed_row_share"] is None
+
+
+takes_nearest_id = pytest.mark.xfail(strict=True, raises=AssertionError, reason="another tier's centers are nearer")
+
+
+@pytest.mark.parametrize("increase", [100, pytest.param(500, marks=takes_nearest_id)])
+def test_warm_start_keeps_its_ids_if_both_price_tiers_rise(fleet, tmp_path, increase):
+    random = np.random.default_rng(0)
+    segments = np.arange(3000) % 20
+    features = 3 * random.normal(size=(20, 8))[segments] + 0.1 * random.normal(size=(3000, 8))
+    first_rows, second_rows = (np.c_[features, np.where(segments < 15, 500, 1000) + offset] for offset in (0, increase))
+    first, _ = fit_model(fleet, first_rows, tmp_path / "first", k=20)
+    second, _ = fit_model(fleet, second_rows, tmp_path / "second", k=20, warm_start=first.job_id_)
+    assert np.mean(first.predict(first_rows) != second.predict(second_rows)) < 0.01
