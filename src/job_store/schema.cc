@@ -54,9 +54,12 @@ void migrate_to_version_4(const SqlDialect& /*dialect*/, Transaction& transactio
 // Version 5 only adds optional fields to the catalog's messages.
 void migrate_to_version_5(const SqlDialect& /*dialect*/, Transaction& /*transaction*/) {}
 
+// Version 6 only adds orders and is_unacknowledged to CatalogSite.superseded.
+void migrate_to_version_6(const SqlDialect& /*dialect*/, Transaction& /*transaction*/) {}
+
 // Element i converts version i to version i + 1. A released migration never changes.
-constexpr std::array kMigrations = {create_version_1, migrate_to_version_2, migrate_to_version_3, migrate_to_version_4,
-                                    migrate_to_version_5};
+constexpr std::array kMigrations = {create_version_1,     migrate_to_version_2, migrate_to_version_3,
+                                    migrate_to_version_4, migrate_to_version_5, migrate_to_version_6};
 static_assert(kMigrations.size() == kSchemaVersion);
 
 }  // namespace
