@@ -101,13 +101,6 @@ def test_standardized_late_rows_take_no_id(fleet):
     assert run_warm_start(fleet, rows, 24, first_rows=first_rows, standardize=True)[1] == 6000
 
 
-def test_late_rows_take_no_id_if_only_their_segment_has_a_new_constant(fleet):
-    rows = make_rows(6000, TODAY)
-    segment_indexes = np.flatnonzero(np.linalg.norm(rows[:, :4] - MEANS[0], axis=1) < 2)
-    rows[segment_indexes[3:], -1] = TOMORROW
-    assert run_warm_start(fleet, rows, 13)[1] >= 5990
-
-
 def test_new_segment_with_most_rows_takes_no_id(fleet):
     first_rows = make_rows(7000, 0)
     assert run_warm_start(fleet, np.r_[first_rows[:1000], make_new_segment(1100)], 13, first_rows=first_rows)[1] == 1000
@@ -195,3 +188,36 @@ def test_standardized_ids_are_kept_if_both_jobs_have_many_late_rows(fleet):
     features = np.tile(5 * random.normal(size=(12, 32)), (550, 1)) + 0.3 * random.normal(size=(6600, 32))
     first_rows, rows = (np.c_[features, np.repeat([time, time - 86400], [6000, 600])] for time in (TODAY, TOMORROW))
     assert run_warm_start(fleet, rows, 24, first_rows=first_rows, first_k=24, standardize=True)[1] >= 6000
+
+
+def mark_failing_case(value, reason):
+    return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+
+
+def advance_first_segment(offset=0, late_count=3):
+    """Returns today's rows, in which all but `late_count` rows of segment 0 have tomorrow's time and `offset` added."""
+    rows = make_rows(6000, TODAY)
+    segment_indexes = np.flatnonzero(np.linalg.norm(rows[:, :4] - MEANS[0], axis=1) < 2)
+    rows[segment_indexes[late_count:]] += [offset] * 4 + [TOMORROW - TODAY]
+    return rows
+
+
+@pytest.mark.parametrize("offset", [0, mark_failing_case(0.5, "the moved segment counts as a new one")])
+def test_late_rows_take_no_id_if_only_their_segment_has_a_new_constant(fleet, offset):
+    assert run_warm_start(fleet, advance_first_segment(offset), 13)[1] >= 5990
+
+
+@pytest.mark.parametrize("late_count", [0, mark_failing_case(3, "initial centers have no sizes")])
+def test_only_segment_with_a_new_constant_keeps_the_id_of_its_initial_center(late_count):
+    first = coreset.CoresetKMeans(12, thread_count=2).fit(make_rows(6000, TODAY))
+    second = coreset.CoresetKMeans(13 if late_count else 12, init=first.cluster_centers_, thread_count=2)
+    assert np.sum(second.fit(advance_first_segment(late_count=late_count)).labels_ == first.labels_) >= 5990
+
+
+@pytest.mark.parametrize("other_day", [-1, mark_failing_case(1, "a center with the new time counts as a category")])
+def test_ids_are_kept_if_an_initial_center_has_another_day(other_day):
+    rows = np.r_[make_rows(6000, TODAY), make_rows(3, TODAY + 86400 * other_day)]
+    first = coreset.CoresetKMeans(13, thread_count=2).fit(rows)
+    rows[:, -1] += 86400
+    second = coreset.CoresetKMeans(13, init=first.cluster_centers_, thread_count=2).fit(rows)
+    np.testing.assert_array_equal(second.labels_[:6000], first.labels_[:6000])

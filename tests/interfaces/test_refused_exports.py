@@ -1,5 +1,7 @@
 """When a holder refuses to export labels."""
 
+from contextlib import nullcontext
+
 import pyarrow.parquet as pq
 import pytest
 from fleet import make_rows
@@ -48,3 +50,23 @@ def test_purge_of_an_empty_partition_leaves_the_labels_of_the_others(deployment,
     coreset.drop_partitions("closed", purge=True, **site)
     coreset.export_labels(job_id, tmp_path / "labels.parquet", **site)
     assert pq.read_metadata(tmp_path / "labels.parquet").num_rows == row_count > 0
+
+
+reports_disk_loss = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a missing selection counts as a loss")
+
+
+@pytest.mark.parametrize("is_lagging", [False, pytest.param(True, marks=reports_disk_loss)])
+def test_export_at_an_intact_replica_reports_no_disk_loss(fleet, tmp_path, is_lagging):
+    for day in (1, 2):
+        fleet.ingest_rows(fleet.A, make_rows(10 * day), partition=str(day))
+        if day == 1 or not is_lagging:
+            fleet.ingest_rows(fleet.B, make_rows(10 * day), partition=str(day), replica_of=fleet.A)
+    job_id = fleet.run_job(allow_empty_sites=True)["job_id"]
+    job_id = fleet.finish_job(fleet.client.assign_labels(job_id))["job_id"]
+    replica = {"site": fleet.B, "replica_of": fleet.A, "config_path": fleet.config_path}
+    with pytest.raises(coreset.CoresetError) if is_lagging else nullcontext() as refusal:
+        coreset.export_labels(job_id, tmp_path / "labels.parquet", **replica)
+    if is_lagging:
+        assert "site-accept" not in str(refusal.value)
+    else:
+        assert pq.read_metadata(tmp_path / "labels.parquet").num_rows == 30
