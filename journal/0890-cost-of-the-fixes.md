@@ -90,4 +90,7 @@ the additional commits of [0628](0628-purge-misses-an-interrupted-ingest.md).
 | | Ingest, s | 4.06, 4.01, 4.06 | 5.35, 5.31, 5.52 |
 | | Coordinator, MiB | 1,346, 1,359, 1,403 | 1,768, 1,812, 1,899 |
 
-**Not run:** `embeddings`, the later nights, the crashes, the peers, and any commit after `157ef00`. The step times of the first two nights were not kept.
+**Repeated on `b926662`**, by the same method. All six runs passed. The nights' median job times rose from 23.8, 11.2 and 10.7 s to 30.3, 26.5 and 26.9 s,
+and their ingests from 7.8, 4.2 and 4.1 s to 9.9, 5.4 and 5.4 s. The bytes are as above.
+
+**Not run:** `embeddings`, the later nights, the crashes, the peers, and any commit after `b926662`. The step times of the first two nights were not kept.

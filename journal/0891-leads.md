@@ -32,3 +32,5 @@ Not examined:
 - Once, a keyed copy of a current partition was refused as replaced or dropped; and once, a relay exited with 0 without a known signal.
 - Two of 308 chains of warm starts kept 5 and 10% fewer labels than before `compute_matching_factors`, which also scales cosine directions.
 - On some weighted or cosine nights, an optimal matching of IDs would have kept over 12% more of the weight.
+- In one request record, a partition ended with only one of its two holders.
+- A recorded holder that was removed long ago may block the repeated ingests of a restore until `confirm-restore`.

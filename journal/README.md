@@ -311,7 +311,7 @@ One entry per bug: who found it, its cause, the fix and its test.
 | [0880](0880-chance-sums-were-refused.md) | Ordinary tables were refused as holding sums |
 | [0881](0881-rerun-preferred-a-missing-file.md) | A rerun preferred a missing registered file to its copy |
 | [0882](0882-fill-values-in-upgraded-rows.md) | Fill values in upgraded rows block jobs |
-| [0890](0890-cost-of-the-fixes.md) | What the bug fixes cost |
+| [0890](0890-cost-of-the-fixes.md) | 0890: What the bug fixes cost |
 | [0891](0891-leads.md) | Suspected bugs that were not shown |
 | [0900](0900-holders-that-a-backup-lacks.md) | After a restore, jobs omitted the rows of a returned site or of a new replica |
 | [0901](0901-acceptance-during-pin-step.md) | A job omitted rows that were accepted during its pin step |
@@ -474,20 +474,20 @@ One entry per bug: who found it, its cause, the fix and its test.
 | [1327](1327-assign-at-a-retired-site.md) | `assign --newest` ignored a retired site in `--site` |
 | [1328](1328-purge-with-an-unreadable-commit-file.md) | A stored purge refused no waiting job after a read error |
 | [1329](1329-race-in-the-mock-registry.md) | A storage test raced on its mock catalog |
-| [1330](1330-second-restore-drops-a-kept-day.md) | Open: a second restore drops a day that a directory ingest had kept |
-| [1331](1331-late-retries-during-a-restore.md) | Open: two kinds of late retry undo an ingest during a restore |
+| [1330](1330-second-restore-drops-a-kept-day.md) | A second restore dropped a day that a directory ingest had kept |
+| [1331](1331-late-retries-during-a-restore.md) | Two kinds of late retry undid an ingest during a restore |
 | [1332](1332-repair-undoes-a-replacement.md) | Open: a repair during a restore undoes an acknowledged replacement |
-| [1333](1333-recorded-retry-is-refused.md) | Open: the retry of an interrupted ingest is recorded, and then refused |
+| [1333](1333-recorded-retry-is-refused.md) | The retry of an interrupted ingest was recorded, and then refused |
 | [1334](1334-standardized-late-rows.md) | With standardization, late rows took their segments' IDs |
 | [1335](1335-new-segment-beside-an-advancing-time.md) | Beside an advancing time, a new segment took an unchanged one's ID |
 | [1336](1336-ids-of-a-fit-from-init.md) | A fit in memory from `init` gave unchanged segments' IDs to new ones |
-| [1337](1337-late-rows-of-a-minority.md) | Open: late rows take an ID if the time advances for under half of the rows |
-| [1338](1338-new-segments-with-most-rows.md) | Open: new segments with most rows take unchanged segments' IDs |
-| [1339](1339-pooled-late-rows.md) | Open: a center that pools many segments' late rows takes one segment's ID |
-| [1340](1340-repair-repeats-an-old-purge.md) | Open: a repair extends a purge of release 6a70870 to later rows |
+| [1337](1337-late-rows-of-a-minority.md) | Late rows took an ID if the time advanced for under half of the rows |
+| [1338](1338-new-segments-with-most-rows.md) | New segments with most rows took unchanged segments' IDs |
+| [1339](1339-pooled-late-rows.md) | A center that pooled many segments' late rows took one segment's ID |
+| [1340](1340-repair-repeats-an-old-purge.md) | A repair extended a purge of release 6a70870 to later rows |
 | [1341](1341-backup-applies-a-refused-replacement.md) | Open: a disk backup can still apply a refused replacement |
-| [1342](1342-repeated-rollback-discards-a-partition.md) | Open: accepting a disk backup discards a partition that it holds |
-| [1343](1343-spared-rows-refused-as-purged.md) | Open: rows that a purge spared are refused as purged |
+| [1342](1342-repeated-rollback-discards-a-partition.md) | Accepting a disk backup discarded a partition that it held |
+| [1343](1343-spared-rows-refused-as-purged.md) | Rows that a purge spared were refused as purged |
 | [1344](1344-empty-slice-of-strings.md) | `ingest_rows` refused a table with an empty chunk |
 | [1345](1345-retry-beside-an-unknown-disk.md) | Open: during a restore, a late retry undoes the ingests of a disk that is accepted later |
 | [1360](1360-deletion-after-an-abandoned-commit.md) | A deleted job's result stayed after an outage of the synchronous replica |
@@ -518,7 +518,42 @@ One entry per bug: who found it, its cause, the fix and its test.
 | [1442](1442-repair-after-an-upgrade.md) | After an upgrade, the repair of a damaged entry returned purged rows |
 | [1443](1443-backup-with-a-refused-version.md) | Accepting a disk backup applied part of a refused replacement |
 | [1460](1460-new-segment-in-a-constant-column.md) | A new segment in a formerly zero column took the ID of an unchanged segment |
-| [1461](1461-outliers-in-the-previous-constant.md) | Open: a warm start permutes its IDs if the earlier job's constant had outliers |
+| [1461](1461-outliers-in-the-previous-constant.md) | A warm start permuted its IDs if the earlier job's constant had outliers |
 | [1462](1462-short-decimals-merged-across-files.md) | Open: prices that merge across a partition's files pass as an exact fit |
-| [1463](1463-standardized-column-becomes-constant.md) | Open: `relocated_ids` lists unchanged segments if a standardized column becomes constant |
+| [1463](1463-standardized-column-becomes-constant.md) | `relocated_ids` listed unchanged segments if a standardized column became constant |
 | [1464](1464-late-rows-after-one-center.md) | Open: after a job with one center, late rows take its ID |
+| [1480](1480-lost-jobs-exceeded-the-lock-table.md) | The results of many lost jobs were never erased |
+| [1481](1481-open-data-frame-output-with-skipped-rows.md) | Open: `transform` fails with pandas output if it skips a row |
+| [1482](1482-inferred-drop-on-a-diverged-disk.md) | Accepting a diverged disk deleted a partition at the replica |
+| [1483](1483-drop-overtaken-by-a-copy.md) | A drop succeeded although a concurrent copy kept its partition |
+| [1484](1484-shutdown-freed-the-reserve.md) | A restart on a full disk lost the job store's reserve |
+| [1485](1485-recipe-hid-exit-codes.md) | The nightly recipe hid its steps' exit codes |
+| [1486](1486-numeric-second-header.md) | A pivot table's second header was clustered as a row |
+| [1487](1487-standardized-directions-as-initial-centers.md) | Saved centers of a standardized cosine job lost their IDs |
+| [1488](1488-standardized-directions-in-a-profile.md) | Open: a standardized cosine job's profile has centers outside their segments |
+| [1489](1489-open-changed-constant-under-cosine.md) | Open: a cosine warm start permutes its IDs if a constant column changes much |
+| [1490](1490-daemon-start-acknowledged-an-ingest.md) | A daemon's start acknowledged a killed ingest |
+| [1491](1491-matching-stopped-after-32-rounds.md) | A warm start gave most IDs by index if a wide column became 0 |
+| [1492](1492-changed-share-without-scales.md) | A standardized job from initial centers reported a wrong changed share |
+| [1493](1493-open-keyed-copy-omits-a-lost-day.md) | Open: a keyed copy omits a day that was lost before the upgrade |
+| [1494](1494-refused-export-of-a-join.md) | The export of a join was refused as a pivot table |
+| [1495](1495-open-price-tier-takes-another-value.md) | Open: segments swap IDs if they move to other segments' earlier values |
+| [1496](1496-open-repeated-append-takes-a-pinned-name.md) | Open: the purge of a repeated append erases dropped rows that a job pins |
+| [1497](1497-open-retry-returns-a-purged-file.md) | Open: the keyed retry of an append of several files returns a purged one |
+| [1498](1498-open-false-refusals-of-keyed-retries.md) | Open: some keyed retries are refused with a false reason |
+| [1500](1500-ingests-wait-for-acceptances.md) | During a restore, a replicated site's ingests wait for its acceptances |
+| [1510](1510-retry-beside-a-removed-holder.md) | A retry undid the ingest of a holder outside the configuration |
+| [1511](1511-refusal-omitted-the-retirement.md) | A refusal during a restore omitted the site's retirement |
+| [1512](1512-open-accepted-site-without-an-ingest.md) | Open: jobs do not wait for an accepted site that never had an ingest |
+| [1513](1513-configured-holder-hid-a-rebuilt-entry.md) | Open: a disk backup applies a refused ingest during a restore and a repair |
+| [1540](1540-two-holders-used-one-key.md) | Two holders stored different rows under one key |
+| [1541](1541-retry-after-a-repeated-rollback.md) | A retry returned purged rows after `site-accept` had repeated a rollback |
+| [1542](1542-purge-missed-an-interrupted-replacement.md) | A purge missed an interrupted unnamed `--replace` of the same file |
+| [1543](1543-acceptance-kept-unlisted-purged-rows.md) | `site-accept` kept an older disk's interrupted ingest of a purged partition |
+| [1544](1544-late-copy-of-an-earlier-replacement.md) | The late copy of a `--replace` from before the upgrade dropped later partitions |
+| [1560](1560-comparison-of-id-matchings.md) | Comparing ID matchings on planted segments |
+| [1580](1580-retry-of-an-overtaken-replacement.md) | The retry of a replacement succeeded although an earlier partition remained |
+| [1581](1581-keyed-retry-after-a-name-collision.md) | The keyed retry of a killed append was refused as a late retry |
+| [1582](1582-repeated-append-took-another-name.md) | A repeated purge erased a repeated append |
+| [1583](1583-repetition-of-a-lost-replacement.md) | A lost replacement could not be repeated |
+| [1584](1584-acceptance-conflicted-with-another-site.md) | An older disk could not be accepted after a file had moved or the columns had changed |
