@@ -4,7 +4,7 @@ import pytest
 
 import harness  # noqa: F401 (selects the BLAS kernels before NumPy loads)
 
-pytest_plugins = ["failure_reporting"]
+pytest_plugins = ["failure_reporting", "cluster_fixtures"]
 
 # Workers of pytest-xdist share the cores.
 if worker_count := int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 0)):

@@ -1,3 +1,5 @@
+"""The fixtures of the tests that use the Python package or a cluster."""
+
 import numpy as np
 import pytest
 from fleet import Fleet
