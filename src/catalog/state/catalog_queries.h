@@ -1,0 +1,33 @@
+// What jobs and listings read from the catalog.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "catalog/state/catalog_state.h"
+#include "proto/job.pb.h"
+
+namespace coreset {
+
+using PartitionPointers = std::span<const PartitionState* const>;
+
+// Returns the site's version for `partitions`, which are in ascending order of name, with their digest, totals and
+// partition_runs. It has no holders and no bounds.
+[[nodiscard]] proto::SiteVersion describe_selection(const SiteState& site, PartitionPointers partitions);
+
+// Returns the holders whose disks had all `partitions` at their last synchronization: first the node with the site's
+// name, then the others in ascending order. Partitions without rows need no disk.
+[[nodiscard]] std::vector<std::string> list_holders(const SiteState& site, PartitionPointers partitions);
+
+// Returns the input files of the object that `holder` reads for a job that was pinned at `pin_index`.
+[[nodiscard]] const PartitionFiles& get_partition_files(const PartitionState& partition, std::string_view holder,
+                                                        std::uint64_t pin_index);
+
+// Throws kNotFound, with the cause, if one of `partitions` is purged, revoked or expired.
+void check_partitions_live(const SiteState& site, PartitionPointers partitions);
+
+// Returns the IDs of the jobs that have selected a purged partition of the site, including deleted ones.
+[[nodiscard]] std::vector<std::string> list_jobs_with_purged_rows(const CatalogState& state, const SiteState& site);
+
+}  // namespace coreset

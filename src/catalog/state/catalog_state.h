@@ -1,0 +1,84 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "catalog/state/site_state.h"
+
+namespace coreset {
+
+// A job that has pinned partitions, or is deleted. It stays after its release, for its report, reruns and purges.
+struct JobPin {
+  struct Selection {
+    const SiteState* site = nullptr;
+    // Interned, since a series of jobs selects equal runs at most sites.
+    const PartitionRuns* runs = nullptr;
+    // Of the entry that pinned them.
+    std::uint64_t index = 0;
+  };
+
+  std::string job_id;
+  std::string dataset;
+  // Of its last pin.
+  std::int64_t pin_unix_ms = 0;
+  // In ascending order of site name, without the sites at which it selects no partition.
+  std::vector<Selection> selections;
+  bool is_released = false;
+  bool is_deleted = false;
+
+  // Returns null if the job selects no partition there.
+  [[nodiscard]] const Selection* find_selection(std::string_view site) const;
+};
+
+struct DatasetCatalog {
+  // Includes sites of which only a holder is recorded; those have version 0.
+  std::map<std::string, SiteState, std::less<>> sites;
+  // Maps get_stored_checksum of each file with IDs in a current partition to the sites that have it, once per file.
+  std::unordered_multimap<std::uint64_t, const SiteState*> id_files;
+};
+
+// The catalog after a sequence of entries. Performs no I/O and reads no clock. Not thread-safe.
+//
+// Datasets, sites and jobs are never removed, so pointers to them stay valid. Those to partitions do not.
+class CatalogState {
+ public:
+  CatalogState() = default;
+  CatalogState(const CatalogState&) = delete;
+  CatalogState& operator=(const CatalogState&) = delete;
+
+  // `index` exceeds that of every earlier entry. Throws kInvalidArgument if the entry names an unknown partition; the
+  // state is then unusable.
+  void apply_entry(std::uint64_t index, const proto::CatalogEntry& entry);
+
+  // Of the last applied entry.
+  [[nodiscard]] std::uint64_t get_index() const { return index_; }
+  [[nodiscard]] bool has_import() const { return has_import_; }
+
+  [[nodiscard]] const std::map<std::string, DatasetCatalog, std::less<>>& get_datasets() const { return datasets_; }
+  // Returns an empty one for an unknown dataset.
+  [[nodiscard]] const DatasetCatalog& get_dataset(std::string_view dataset) const;
+  // These return null if the catalog has none.
+  [[nodiscard]] const SiteState* find_site(std::string_view dataset, std::string_view site) const;
+  [[nodiscard]] const JobPin* find_job(std::string_view job_id) const;
+  [[nodiscard]] const JobPin* find_job_by_digest(std::string_view job_digest) const;
+  // By compute_digest of the job's ID.
+  [[nodiscard]] const std::map<std::string, JobPin, std::less<>>& get_jobs() const { return jobs_; }
+
+ private:
+  SiteState& open_site(const std::string& dataset, const std::string& site);
+  void apply_job_change(const proto::JobChange& change);
+  void release_selection(const JobPin& job, const JobPin::Selection& selection);
+
+  std::uint64_t index_ = 0;
+  bool has_import_ = false;
+  std::map<std::string, DatasetCatalog, std::less<>> datasets_;
+  std::map<std::string, JobPin, std::less<>> jobs_;
+  std::set<PartitionRuns> interned_runs_;
+};
+
+}  // namespace coreset

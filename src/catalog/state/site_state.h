@@ -1,0 +1,115 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "catalog/state/partition_runs.h"
+#include "proto/catalog_entry.pb.h"
+
+namespace coreset {
+
+using ObjectId = std::uint64_t;
+using PartitionFiles = google::protobuf::RepeatedPtrField<proto::PartitionFile>;
+
+// One object that holds a partition's rows, on one holder's disk.
+struct PartitionCopy {
+  ObjectId object_id = 0;
+  std::string holder;
+  // Of the entry that bound the object.
+  std::uint64_t bound_index = 0;
+  // Of the last entry that recorded it on this disk, or 0 if the disk no longer has it.
+  std::uint64_t present_index = 0;
+  // Empty if the object has the partition's files.
+  PartitionFiles files;
+};
+
+struct PartitionState {
+  proto::CatalogPartition description;
+  // The first version without it, or 0 while it is current.
+  std::uint64_t removed_version = 0;
+  // The version that purged it, or 0.
+  std::uint64_t purge_version = 0;
+  // Removed with its site's retirement, or lost under an earlier release.
+  bool is_revoked = false;
+  std::vector<PartitionCopy> copies;
+
+  [[nodiscard]] PartitionNumber get_number() const { return description.number(); }
+  [[nodiscard]] const std::string& get_name() const { return description.name(); }
+  [[nodiscard]] bool is_current() const { return removed_version == 0; }
+  [[nodiscard]] bool is_purged() const { return purge_version != 0; }
+};
+
+// Everything that has happened to one partition name.
+struct NameState {
+  // 0 if the site has no partition of this name.
+  PartitionNumber current = 0;
+  // Every partition that has had the name, in ascending order.
+  std::vector<PartitionNumber> partitions;
+  // Of the last command that named it, whether or not that changed anything.
+  std::uint64_t touch_index = 0;
+  // The last versions that changed it and that purged it.
+  std::uint64_t change_version = 0;
+  std::uint64_t purge_version = 0;
+};
+
+// A node that has, had or was about to write objects of the site.
+struct HolderRecord {
+  // It has erased everything that was dead at this index.
+  std::uint64_t confirmed_index = 0;
+  // The last entries that gave it something to erase, and that purged rows of the site.
+  std::uint64_t garbage_index = 0;
+  std::uint64_t purge_index = 0;
+  bool needs_import = false;
+
+  [[nodiscard]] bool needs_synchronization() const { return needs_import || confirmed_index < garbage_index; }
+  [[nodiscard]] bool has_pending_purge() const { return confirmed_index < purge_index; }
+};
+
+// The catalog of one site of a dataset. Only CatalogState changes it.
+struct SiteState {
+  std::string dataset;
+  std::string name;
+  // Counts the commits that changed or purged partitions, and the first one. 0 before that.
+  std::uint64_t version = 0;
+  std::int64_t commit_unix_ms = 0;
+  std::uint64_t store_id = 0;
+  std::uint64_t last_imported_version = 0;
+  bool is_retired = false;
+  proto::DatasetSchema schema;
+
+  // Element i has number i + 1.
+  std::vector<PartitionState> partitions;
+  std::map<std::string, NameState, std::less<>> names;
+  // Maps each decided object to its partition, or to 0 if it is aborted.
+  std::unordered_map<ObjectId, PartitionNumber> objects;
+  std::map<std::string, HolderRecord, std::less<>> holders;
+  // Maps the partitions of each unreleased pin to the indexes of the entries that pinned them.
+  std::map<PartitionRuns, std::multiset<std::uint64_t>> pins;
+
+  // Of the last --replace or retirement.
+  std::uint64_t touch_all_index = 0;
+  std::unordered_map<std::string, proto::CommandRecord> commands;  // By command_id.
+  std::set<std::string, std::less<>> fingerprints;
+  std::set<std::uint64_t> key_checksums;
+  std::set<std::uint64_t> column_name_checksums;
+
+  // Throws kInvalidArgument for an unknown number.
+  [[nodiscard]] const PartitionState& get_partition(PartitionNumber number) const;
+  // Returns null if the site has no current partition of that name.
+  [[nodiscard]] const PartitionState* find_current_partition(std::string_view partition_name) const;
+  // Both are in ascending byte order of name, which is the order of a job's rows.
+  [[nodiscard]] std::vector<const PartitionState*> list_current_partitions() const;
+  [[nodiscard]] std::vector<const PartitionState*> list_partitions(std::span<const std::uint32_t> runs) const;
+
+  // Whether a pin that was committed before `end_index` and is not released covers the partition.
+  [[nodiscard]] bool is_pinned(PartitionNumber number, std::uint64_t end_index = UINT64_MAX) const;
+  // Whether its objects may be deleted. This is final, since no job can pin a dead partition.
+  [[nodiscard]] bool is_dead(const PartitionState& partition) const;
+};
+
+}  // namespace coreset
