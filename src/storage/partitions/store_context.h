@@ -24,6 +24,9 @@ struct SegmentStoreOptions {
   RowSourceFactory open_row_source;
   // Required only for registered files that are not flat.
   RowReaderFactory open_row_reader;
+  // Converts a directory that an earlier release wrote. Called with the writer lock held, before each synchronization
+  // of a directory that has unknown files. It writes the headers and the view, and removes the other files last.
+  std::function<void(const DatasetDirectory&)> import_directory;
   // A pin protects its version from garbage collection for this long.
   Milliseconds retention = std::chrono::days(30);
   // Affects job results, so only tests lower it.
