@@ -51,12 +51,18 @@ class CatalogLeader {
  private:
   using QueuedEntry = std::pair<std::uint64_t, proto::CatalogEntry>;
 
-  // Runs `decide` on the planned state with a function that appends an entry, and waits until its outcome holds.
-  void run_decision(
-      const std::function<void(const CatalogState&, const std::function<void(proto::CatalogEntry)>&)>& decide);
+  struct PlannedState {
+    CatalogState state;
+    // Of the last entry that this leader has appended.
+    proto::LogPosition position;
+  };
+  class Decision;
+
+  // Calls `decide` under the lock of planned_, and returns or rethrows once its outcome holds.
+  void run_decision(const std::function<void(Decision&)>& decide);
 
   CatalogLog& log_;
-  Guarded<CatalogState> planned_;
+  Guarded<PlannedState> planned_;
   // The entries of planned_ that committed_ lacks. Locked after either of them.
   Guarded<std::deque<QueuedEntry>> queue_;
   Guarded<CatalogState> committed_;

@@ -17,7 +17,7 @@ using PartitionPointers = std::span<const PartitionState* const>;
 [[nodiscard]] proto::SiteVersion describe_selection(const SiteState& site, PartitionPointers partitions);
 
 // Returns the holders whose disks had all `partitions` at their last synchronization: first the node with the site's
-// name, then the others in ascending order. Partitions without rows need no disk.
+// name, then the others in ascending order.
 [[nodiscard]] std::vector<std::string> list_holders(const SiteState& site, PartitionPointers partitions);
 
 // Returns the input files of the object that `holder` reads for a job that was pinned at `pin_index`.

@@ -81,6 +81,8 @@ struct SiteState {
   std::uint64_t last_imported_version = 0;
   bool is_retired = false;
   proto::DatasetSchema schema;
+  // Of the current partitions.
+  std::uint64_t row_count = 0;
 
   // Element i has number i + 1.
   std::vector<PartitionState> partitions;
@@ -91,8 +93,9 @@ struct SiteState {
   // Maps the partitions of each unreleased pin to the indexes of the entries that pinned them.
   std::map<PartitionRuns, std::multiset<std::uint64_t>> pins;
 
-  // Of the last --replace or retirement.
+  // Of the last --replace or retirement, and of the last one that changed the version.
   std::uint64_t touch_all_index = 0;
+  std::uint64_t touch_all_version = 0;
   std::unordered_map<std::string, proto::CommandRecord> commands;  // By command_id.
   std::set<std::string, std::less<>> fingerprints;
   std::set<std::uint64_t> key_checksums;
@@ -105,6 +108,9 @@ struct SiteState {
   // Both are in ascending byte order of name, which is the order of a job's rows.
   [[nodiscard]] std::vector<const PartitionState*> list_current_partitions() const;
   [[nodiscard]] std::vector<const PartitionState*> list_partitions(std::span<const std::uint32_t> runs) const;
+
+  // Returns null unless the object is bound to a partition.
+  [[nodiscard]] const PartitionState* find_bound_partition(ObjectId object_id) const;
 
   // Whether a pin that was committed before `end_index` and is not released covers the partition.
   [[nodiscard]] bool is_pinned(PartitionNumber number, std::uint64_t end_index = UINT64_MAX) const;

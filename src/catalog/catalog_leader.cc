@@ -1,0 +1,154 @@
+#include "catalog/catalog_leader.h"
+
+#include <algorithm>
+#include <exception>
+
+#include "base/message.h"
+#include "catalog/commands/command_planner.h"
+#include "catalog/commands/put_matching.h"
+#include "catalog/commands/synchronization.h"
+#include "catalog/state/catalog_queries.h"
+
+namespace coreset {
+namespace {
+
+Error make_divergence_error(const std::string& holder, std::string_view evidence) {
+  return {ErrorCode::kDataLoss,
+          "holder={} has diverged from the catalog: {}. Either the disk is another cluster's, or the catalog has lost "
+          "commits; run `coreset site-accept` there",
+          holder, evidence};
+}
+
+Error make_watermark_error(const std::string& holder, const proto::LogPosition& watermark) {
+  return make_divergence_error(holder, fmt::format("it has seen log_index={}, which the log lacks", watermark.index()));
+}
+
+// A holder writes its view before any object, so nothing shows that the log has seen a disk without one.
+void check_objects_decided(const SiteState& site, const RequestContext& context, const proto::DiskListing& listing) {
+  const auto undecided_count = std::ranges::count_if(
+      listing.object_ids(), [&](ObjectId object_id) { return !site.objects.contains(object_id); });
+  if (listing.watermark().index() > 0 || listing.is_accepted() || undecided_count == 0) return;
+  throw make_divergence_error(context.holder,
+                              fmt::format("it has no view, and object_count={} that the log lacks", undecided_count));
+}
+
+void describe_site(const SiteState& site, const RequestContext& context, proto::CatalogReply& reply) {
+  *reply.mutable_version() = describe_selection(site, site.list_current_partitions());
+  reply.mutable_version()->set_site(context.site);
+  reply.mutable_version()->clear_partition_runs();
+  *reply.mutable_schema() = site.schema;
+  reply.set_is_retired(site.is_retired);
+  reply.set_next_append_name(get_next_append_name(site));
+}
+
+}  // namespace
+
+// Exclusive access to the planned state.
+class CatalogLeader::Decision {
+ public:
+  explicit Decision(CatalogLeader& leader) : leader_(leader), planned_(leader.planned_.lock()) {}
+
+  [[nodiscard]] const CatalogState& get_state() const { return planned_->state; }
+  [[nodiscard]] bool has_appended() const { return has_appended_; }
+
+  // Of an entry that includes the planned state.
+  [[nodiscard]] proto::LogPosition get_position() const {
+    return std::ranges::max(planned_->position, leader_.log_.get_committed_position(), {}, &proto::LogPosition::index);
+  }
+
+  // Does nothing with an empty entry.
+  void append_entry(const proto::CatalogEntry& planned_entry) {
+    std::string payload = planned_entry.SerializeAsString();
+    if (payload.empty()) return;
+    // An entry that a later leader could not parse, such as one with invalid UTF-8, must never be stored.
+    auto entry = parse_message<proto::CatalogEntry>(payload);
+    planned_->position = leader_.log_.append_entry(std::move(payload));
+    has_appended_ = true;
+    planned_->state.apply_entry(planned_->position.index(), entry);
+    leader_.queue_.lock()->emplace_back(planned_->position.index(), std::move(entry));
+  }
+
+ private:
+  CatalogLeader& leader_;
+  Locked<PlannedState> planned_;
+  bool has_appended_ = false;
+};
+
+CatalogLeader::CatalogLeader(CatalogLog& log) : log_(log) {
+  const auto planned = planned_.lock();
+  const auto committed = committed_.lock();
+  log_.replay_entries([&](std::uint64_t index, std::string_view payload) {
+    const auto entry = parse_message<proto::CatalogEntry>(payload);
+    planned->state.apply_entry(index, entry);
+    committed->apply_entry(index, entry);
+  });
+}
+
+Locked<const CatalogState> CatalogLeader::read_state() {
+  {
+    const auto committed = committed_.lock();
+    const std::uint64_t committed_index = log_.get_committed_position().index();
+    for (const auto queue = queue_.lock(); !queue->empty() && queue->front().first <= committed_index;
+         queue->pop_front()) {
+      committed->apply_entry(queue->front().first, queue->front().second);
+    }
+  }
+  return std::as_const(committed_).lock();
+}
+
+void CatalogLeader::run_decision(const std::function<void(Decision&)>& decide) {
+  std::exception_ptr refusal;
+  std::uint64_t index = 0;
+  bool has_appended = false;
+  {
+    Decision decision(*this);
+    try {
+      decide(decision);
+    } catch (const Error& error) {
+      // These claim nothing about the catalog.
+      if (error.get_code() == ErrorCode::kUnavailable || error.get_code() == ErrorCode::kResourceExhausted) throw;
+      refusal = std::current_exception();
+    }
+    index = decision.get_position().index();
+    has_appended = decision.has_appended();
+  }
+  if (!has_appended) log_.confirm_leadership();
+  log_.wait_for_commit(index);
+  std::ignore = read_state();
+  if (refusal) std::rethrow_exception(refusal);
+}
+
+void CatalogLeader::commit_entry(const Planner& plan) {
+  run_decision([&](Decision& decision) { decision.append_entry(plan(decision.get_state())); });
+}
+
+proto::CatalogReply CatalogLeader::handle_request(const RequestContext& context, const proto::CatalogRequest& request) {
+  proto::CatalogReply reply;
+  run_decision([&](Decision& decision) {
+    const CatalogState& state = decision.get_state();
+    const proto::DiskListing& listing = request.listing();
+    if (!log_.has_position(listing.watermark())) throw make_watermark_error(context.holder, listing.watermark());
+    check_objects_decided(get_request_site(state, context), context, listing);
+    if (request.has_command()) {
+      const CommandPlan plan = plan_command(state, context, request);
+      decision.append_entry(plan.entry);
+      reply.mutable_outcome()->set_required_name(plan.required_name);
+      if (plan.required_name.empty()) *reply.mutable_outcome() = describe_outcome(state, context, request.command());
+    }
+    if (request.has_listing() && reply.outcome().required_name().empty()) {
+      decision.append_entry(plan_synchronization(state, context, listing));
+      describe_synchronization(state, context, listing, reply);
+    }
+    describe_site(get_request_site(state, context), context, reply);
+    *reply.mutable_position() = decision.get_position();
+  });
+  return reply;
+}
+
+void CatalogLeader::check_watermark(const proto::LogPosition& watermark, const std::string& holder) {
+  if (log_.has_position(watermark)) return;
+  log_.confirm_leadership();
+  throw make_watermark_error(holder, watermark);
+}
+
+}  // namespace coreset

@@ -1,0 +1,177 @@
+#include "catalog/commands/command_difference.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <array>
+#include <map>
+#include <unordered_set>
+
+#include "catalog/state/partition_contents.h"
+
+namespace coreset {
+namespace {
+
+using PartitionList = std::vector<const PartitionState*>;
+using PutsByName = std::map<std::string_view, const MatchedPut*>;
+
+// Returns every partition that has had one of the command's names.
+PartitionList list_covered_partitions(const CommandInput& input, const PutsByName& puts) {
+  PartitionList covered;
+  if (input.command.is_replacement()) {
+    for (const PartitionState& partition : input.site.partitions) covered.push_back(&partition);
+    return covered;
+  }
+  std::set<std::string_view> names(input.command.drops().begin(), input.command.drops().end());
+  for (const auto& [name, put] : puts) names.insert(name);
+  for (const std::string_view name : names) {
+    const auto entry = input.site.names.find(name);
+    if (entry == input.site.names.end()) continue;
+    for (const PartitionNumber number : entry->second.partitions) covered.push_back(&input.site.get_partition(number));
+  }
+  return covered;
+}
+
+// A user cannot name an append that was replaced or dropped, so a purge covers those that had one of its files.
+void add_former_appends(const SiteState& site, PartitionList& purged) {
+  std::unordered_set<std::uint64_t> stored_checksums;
+  std::unordered_set<std::uint64_t> checksums;
+  for (const PartitionState* partition : purged) {
+    for (const proto::PartitionFile* file : list_partition_files(*partition)) {
+      std::ranges::copy(list_stored_origin_checksums(*file), std::inserter(stored_checksums, stored_checksums.end()));
+      std::ranges::copy(list_origin_checksums(*file), std::inserter(checksums, checksums.end()));
+    }
+  }
+  if (std::ranges::none_of(purged, [](const auto* partition) { return partition->description.row_count() > 0; }))
+    return;
+  const auto is_purged_file = [&](const proto::PartitionFile* file) {
+    const std::vector<std::uint64_t> stored = list_stored_origin_checksums(*file);
+    return stored.empty() || std::ranges::any_of(stored, [&](auto value) { return checksums.contains(value); }) ||
+           std::ranges::any_of(list_origin_checksums(*file),
+                               [&](auto value) { return stored_checksums.contains(value); });
+  };
+  const std::set<const PartitionState*> named(purged.begin(), purged.end());
+  for (const PartitionState& partition : site.partitions) {
+    if (partition.is_current() || partition.is_purged() || !is_unnamed_partition(partition.get_name()) ||
+        named.contains(&partition)) {
+      continue;
+    }
+    // An imported append may lack its files or their checksums, and then counts as a match.
+    const std::vector<const proto::PartitionFile*> files = list_partition_files(partition);
+    if (files.empty() || std::ranges::any_of(files, is_purged_file)) purged.push_back(&partition);
+  }
+}
+
+void copy_column_names(const proto::DatasetSchema& source, proto::DatasetSchema& target) {
+  *target.mutable_feature_names() = source.feature_names();
+  target.set_feature_name_checksum(source.feature_name_checksum());
+  target.set_vector_column(source.vector_column());
+}
+
+void merge_command_schema(const CommandInput& input, CommandDifference& difference) {
+  const proto::DatasetSchema& added = input.command.schema();
+  proto::DatasetSchema& schema = difference.schema = input.site.schema;
+  if (added.dimension() == 0) return;
+  check_argument(schema.dimension() == 0 || added.dimension() == schema.dimension(),
+                 "cannot ingest into dataset={:?}: dimension={}, expected {}; another dimension needs another dataset",
+                 input.context.dataset, added.dimension(), schema.dimension());
+  std::uint64_t kept_row_count = input.site.row_count;
+  for (const PartitionState* removed : difference.removed_partitions)
+    kept_row_count -= removed->description.row_count();
+  if (kept_row_count == 0) {
+    schema = added;
+    return;
+  }
+  std::uint64_t read_row_count = 0;
+  for (const MatchedPut& put : difference.puts) {
+    if (!put.adds_partition()) read_row_count += put.put->partition().row_count();
+  }
+  if (input.command.has_names_for_all_rows() && !input.command.is_append() && read_row_count == kept_row_count) {
+    difference.renames_columns = !describe_schema_mismatch(added, schema).empty();
+    if (difference.renames_columns) copy_column_names(added, schema);
+  }
+  const std::string mismatch = describe_schema_mismatch(added, schema);
+  check_argument(mismatch.empty(), "cannot ingest into dataset={:?}: {} as in the other rows of site={}",
+                 input.context.dataset, mismatch, input.context.site);
+  if (schema.vector_column().empty()) schema.set_vector_column(added.vector_column());
+  if (schema.feature_name_checksum() == 0) {
+    *schema.mutable_feature_names() = added.feature_names();
+    schema.set_feature_name_checksum(added.feature_name_checksum());
+  }
+  if (!schema.has_id_type() && added.has_id_type()) schema.set_id_type(added.id_type());
+}
+
+}  // namespace
+
+bool CommandDifference::changes_rows() const {
+  const auto count_puts = [&](PutEffect effect) { return std::ranges::count(puts, effect, &MatchedPut::effect); };
+  return !purged_partitions.empty() || count_puts(PutEffect::kAddition) > 0 ||
+         std::ssize(removed_partitions) > count_puts(PutEffect::kRestatement);
+}
+
+bool CommandDifference::is_empty() const { return !changes_rows() && removed_partitions.empty() && !renames_columns; }
+
+std::vector<const proto::PartitionFile*> list_partition_files(const PartitionState& partition) {
+  std::vector<const proto::PartitionFile*> files;
+  const auto add_files = [&](const PartitionFiles& list) {
+    for (const proto::PartitionFile& file : list) {
+      if (file.row_count() > 0) files.push_back(&file);
+    }
+  };
+  add_files(partition.description.files());
+  for (const PartitionCopy& copy : partition.copies) add_files(copy.files);
+  return files;
+}
+
+std::string describe_schema_mismatch(const proto::DatasetSchema& schema, const proto::DatasetSchema& expected) {
+  if (schema.dimension() == 0 || expected.dimension() == 0) return {};
+  if (schema.dimension() != expected.dimension()) {
+    return fmt::format("dimension={}, expected {}", schema.dimension(), expected.dimension());
+  }
+  if (!schema.vector_column().empty() && !expected.vector_column().empty() &&
+      schema.vector_column() != expected.vector_column()) {
+    return fmt::format("vector_column={}, expected {}", schema.vector_column(), expected.vector_column());
+  }
+  if (schema.feature_name_checksum() != 0 && expected.feature_name_checksum() != 0 &&
+      schema.feature_name_checksum() != expected.feature_name_checksum()) {
+    return fmt::format(
+        "the feature columns differ in name or order; instead of {:.300}, use --feature-columns to list the same ones",
+        fmt::format("{::?}", schema.feature_names()));
+  }
+  if (schema.has_id_type() && expected.has_id_type() && schema.id_type() != expected.id_type()) {
+    constexpr std::array<std::string_view, 3> kIdTypeNames{"none", "integer", "string"};
+    return fmt::format("--id-column gives id_type={}, expected {}", kIdTypeNames.at(schema.id_type()),
+                       kIdTypeNames.at(expected.id_type()));
+  }
+  if (schema.has_weights() != expected.has_weights()) {
+    return fmt::format("--weight-column gives has_weights={}, expected {}", schema.has_weights(),
+                       expected.has_weights());
+  }
+  return {};
+}
+
+CommandDifference compute_difference(const CommandInput& input) {
+  CommandDifference difference{.puts = match_puts(input)};
+  PutsByName puts;
+  for (const MatchedPut& put : difference.puts) {
+    // The name of a repeated append is only a guess of its holder.
+    if (!input.command.is_append() || put.adds_partition()) puts.emplace(put.name, &put);
+  }
+  for (const PartitionState* partition : list_covered_partitions(input, puts)) {
+    const auto entry = puts.find(partition->get_name());
+    const MatchedPut* put = entry == puts.end() ? nullptr : entry->second;
+    if (partition->is_current()) {
+      if (put != nullptr && !put->adds_partition()) continue;
+      difference.removed_partitions.push_back(partition);
+    }
+    if (input.command.is_purge() && !partition->is_purged() &&
+        (put == nullptr || !has_same_rows(partition->description, put->put->partition()))) {
+      difference.purged_partitions.push_back(partition);
+    }
+  }
+  add_former_appends(input.site, difference.purged_partitions);
+  merge_command_schema(input, difference);
+  return difference;
+}
+
+}  // namespace coreset

@@ -1,0 +1,234 @@
+#include "catalog/commands/command_planner.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "catalog/commands/content_rules.h"
+#include "catalog/commands/retry_rules.h"
+#include "catalog/commands/synchronization.h"
+#include "catalog/state/partition_contents.h"
+
+namespace coreset {
+namespace {
+
+// Of a command ID, a digest and a row set hash.
+constexpr std::size_t kIdentifierSizeBytes = 16;
+
+void validate_request(const proto::CatalogRequest& request) {
+  const proto::Command& command = request.command();
+  check_argument(command.command_id().size() == kIdentifierSizeBytes, "command_id has size_bytes={}, expected {}",
+                 command.command_id().size(), kIdentifierSizeBytes);
+  check_argument(
+      command.drops().empty() || (command.puts().empty() && !command.is_replacement() && !command.is_append()),
+      "a command has drop_count={} and is an ingest, expected only one of them", command.drops_size());
+  check_argument(!command.is_append() || (command.puts_size() <= 1 && !command.is_replacement() && !command.is_purge()),
+                 "an append has put_count={}, expected at most 1, and neither --replace nor --purge",
+                 command.puts_size());
+  check_argument(command.schema().id_type() <= 2, "id_type={}, expected at most 2", command.schema().id_type());
+  std::set<ObjectId> unused_objects(request.listing().object_ids().begin(), request.listing().object_ids().end());
+  std::string_view previous_name;
+  for (const proto::PartitionPut& put : command.puts()) {
+    const proto::CatalogPartition& partition = put.partition();
+    check_argument(partition.name() > previous_name, "partition={:?} follows partition={:?}, expected ascending names",
+                   partition.name(), previous_name);
+    previous_name = partition.name();
+    check_argument(partition.digest().size() == kIdentifierSizeBytes &&
+                       (partition.row_set_hash().empty() || partition.row_set_hash().size() == kIdentifierSizeBytes),
+                   "partition={} has a digest or row_set_hash whose size_bytes is not {}", partition.name(),
+                   kIdentifierSizeBytes);
+    check_argument(std::isfinite(partition.max_magnitude()) && std::isfinite(partition.total_weight()),
+                   "partition={} has max_magnitude={} and total_weight={}, expected finite values", partition.name(),
+                   partition.max_magnitude(), partition.total_weight());
+    check_argument(partition.row_count() == 0 || command.schema().dimension() > 0,
+                   "partition={} has row_count={}, but dimension=0", partition.name(), partition.row_count());
+    check_argument(request.listing().is_locked() && unused_objects.erase(put.object_id()) == 1,
+                   "partition={} has object_id={:016x}, expected one of its own in a locked listing", partition.name(),
+                   put.object_id());
+  }
+}
+
+void check_site_accepts_command(const CommandInput& input) {
+  const RequestContext& context = input.context;
+  for (const auto& [name, holder] : input.site.holders) {
+    if (!holder.needs_import || !context.is_configured(name)) continue;
+    throw Error(ErrorCode::kUnavailable,
+                "cannot change dataset={:?} at site={}: holder={} has not run since the upgrade; start it, or remove "
+                "it from the configuration",
+                context.dataset, context.site, name);
+  }
+  if (input.command.drops().empty()) {
+    if (!input.site.is_retired) return;
+    throw Error(ErrorCode::kConflict,
+                "cannot ingest into dataset={:?}: site={} is retired; `coreset site-retire --undo` returns it",
+                context.dataset, context.site);
+  }
+  check_argument(input.site.version > 0, "site={} has no version of dataset={:?}; nothing was dropped", context.site,
+                 context.dataset);
+  for (const std::string& name : input.command.drops()) {
+    if (input.site.names.contains(name)) continue;
+    throw Error(ErrorCode::kNotFound, "site={} has never had partition={:?} in dataset={:?}; nothing was dropped",
+                context.site, name, context.dataset);
+  }
+}
+
+// A binding is final, so a decided object can serve only the partition that it already has.
+void check_objects_usable(const CommandInput& input, const CommandDifference& difference) {
+  for (const MatchedPut& put : difference.puts) {
+    if (!input.site.objects.contains(put.put->object_id())) continue;
+    const PartitionState* bound = input.site.find_bound_partition(put.put->object_id());
+    if (!put.adds_partition() && std::ranges::contains(put.matches, bound)) continue;
+    throw Error(ErrorCode::kConflict,
+                "cannot ingest into dataset={:?}: another command {} partition={} while this one ran; nothing was "
+                "changed. Check `coreset partitions`, and repeat the ingest",
+                input.context.dataset, bound == nullptr ? "removed the new files of" : "changed", put.name);
+  }
+}
+
+bool has_same_file_list(const PartitionFiles& left, const PartitionFiles& right) {
+  return std::ranges::equal(left, right, [](const proto::PartitionFile& first, const proto::PartitionFile& second) {
+    return first.name() == second.name() && first.row_count() == second.row_count() &&
+           first.path_checksum() == second.path_checksum();
+  });
+}
+
+void bind_copies(const CommandInput& input, const CommandDifference& difference, proto::SiteChange& change) {
+  for (const MatchedPut& put : difference.puts) {
+    if (put.effect != PutEffect::kCopy || input.site.objects.contains(put.put->object_id())) continue;
+    const proto::CatalogPartition& stored = put.matches.front()->description;
+    proto::ObjectBinding& binding = *change.add_objects();
+    binding.set_object_id(put.put->object_id());
+    binding.set_partition_number(stored.number());
+    if (!has_same_file_list(stored.files(), put.put->partition().files())) {
+      *binding.mutable_files() = put.put->partition().files();
+    }
+  }
+}
+
+void add_partitions(const CommandInput& input, const CommandDifference& difference, proto::SiteChange& change) {
+  proto::CommandRecord& record = *change.mutable_command();
+  auto number = static_cast<PartitionNumber>(input.site.partitions.size());
+  for (const MatchedPut& put : difference.puts) {
+    if (!put.adds_partition()) {
+      for (const PartitionState* match : put.matches) record.add_repeated_partitions(match->get_number());
+      continue;
+    }
+    proto::CatalogPartition& added = *change.add_added_partitions() = put.put->partition();
+    added.set_number(++number);
+    added.clear_float32_digest();
+    added.set_added_version(change.version());
+    // A restatement remains the outcome of the command that added its rows.
+    added.set_key_checksum(put.matches.empty() ? input.key_checksum : put.matches.front()->description.key_checksum());
+    record.add_added_partitions(number);
+    proto::ObjectBinding& binding = *change.add_objects();
+    binding.set_object_id(put.put->object_id());
+    binding.set_partition_number(number);
+  }
+}
+
+void remove_partitions(const CommandDifference& difference, proto::SiteChange& change) {
+  for (const PartitionState* removed : difference.removed_partitions) {
+    proto::PartitionRemoval& removal = *change.add_removals();
+    removal.set_number(removed->get_number());
+    removal.set_version(change.version());
+    change.mutable_command()->add_removed_partitions(removed->get_number());
+  }
+  for (const PartitionState* purged : difference.purged_partitions) change.add_purged_partitions(purged->get_number());
+}
+
+// Even a command without effect touches its names: one that started earlier must not undo what this one has confirmed.
+void touch_names(const CommandInput& input, const CommandDifference& difference, proto::SiteChange& change) {
+  std::set<std::string_view> names(input.command.drops().begin(), input.command.drops().end());
+  for (const MatchedPut& put : difference.puts) {
+    if (put.matches.empty()) names.insert(put.name);
+    for (const PartitionState* match : put.matches) names.insert(match->get_name());
+  }
+  if (input.command.is_replacement()) {
+    change.set_touches_all_names(true);
+    for (const auto& [name, state] : input.site.names) names.insert(name);
+  } else {
+    for (const std::string_view name : names) change.add_touched_names(name);
+  }
+  if (!input.command.is_purge()) return;
+  for (const std::string_view name : names) change.add_purged_names(name);
+}
+
+void add_effects(const CommandInput& input, const CommandDifference& difference, proto::SiteChange& change) {
+  const SiteState& site = input.site;
+  // A purge counts even without effect, so that --if-version tells the commands before it from those after it.
+  if (!difference.is_empty() || input.command.is_purge() || site.version == 0) {
+    change.set_version(site.version + 1);
+    change.set_commit_unix_ms(input.context.unix_ms);
+  }
+  if (site.store_id == 0) change.set_store_id(compute_checksum(input.command.command_id()));
+  if (difference.schema.SerializeAsString() != site.schema.SerializeAsString()) {
+    *change.mutable_schema() = difference.schema;
+  }
+  proto::CommandRecord& record = *change.mutable_command();
+  record.set_key_checksum(input.key_checksum);
+  record.set_fingerprint(compute_fingerprint(input, difference));
+  record.set_version(std::max(site.version, change.version()));
+  add_partitions(input, difference, change);
+  remove_partitions(difference, change);
+  touch_names(input, difference, change);
+}
+
+}  // namespace
+
+CommandPlan plan_command(const CatalogState& state, const RequestContext& context,
+                         const proto::CatalogRequest& request) {
+  validate_request(request);
+  const proto::Command& command = request.command();
+  const SiteState& site = get_request_site(state, context);
+  if (site.commands.contains(command.command_id())) return {};
+  const CommandInput input{context, site, command, list_held_partitions(site, request.listing()),
+                           command.key().empty() ? 0 : compute_checksum(command.key())};
+  check_site_accepts_command(input);
+  const CommandDifference difference = compute_difference(input);
+  check_objects_usable(input, difference);
+
+  CommandPlan plan;
+  proto::SiteChange& change = *plan.entry.add_site_changes();
+  change.set_dataset(context.dataset);
+  change.set_site(context.site);
+  change.mutable_command()->set_command_id(command.command_id());
+  change.mutable_command()->set_refusal(describe_supersession(input, difference));
+  if (change.command().refusal().empty()) {
+    if (!difference.is_empty()) check_not_late(input, difference);
+    check_contents(state.get_dataset(context.dataset), input, difference);
+    for (const MatchedPut& put : difference.puts) {
+      if (put.effect != PutEffect::kRepetition && put.name != put.put->partition().name()) {
+        return {.required_name = put.name};
+      }
+    }
+    add_effects(input, difference, change);
+  }
+  bind_copies(input, difference, change);
+  if (!change.objects().empty()) change.mutable_holder()->set_name(context.holder);
+  return plan;
+}
+
+proto::CommandOutcome describe_outcome(const CatalogState& state, const RequestContext& context,
+                                       const proto::Command& command) {
+  const SiteState& site = get_request_site(state, context);
+  const proto::CommandRecord& record = site.commands.at(command.command_id());
+  if (!record.refusal().empty()) throw Error(ErrorCode::kConflict, "{}", record.refusal());
+  proto::CommandOutcome outcome;
+  outcome.set_version(record.version());
+  const auto describe_partitions = [&](std::span<const PartitionNumber> numbers, auto& summaries) {
+    for (const PartitionNumber number : numbers) {
+      proto::PartitionSummary& summary = *summaries.Add();
+      summary.set_number(number);
+      summary.set_name(site.get_partition(number).get_name());
+      summary.set_row_count(site.get_partition(number).description.row_count());
+    }
+  };
+  describe_partitions(record.added_partitions(), *outcome.mutable_added_partitions());
+  describe_partitions(record.removed_partitions(), *outcome.mutable_removed_partitions());
+  describe_partitions(record.repeated_partitions(), *outcome.mutable_repeated_partitions());
+  for (const auto& [name, holder] : site.holders) {
+    if (command.is_purge() && holder.has_pending_purge() && name != context.holder) outcome.add_pending_holders(name);
+  }
+  return outcome;
+}
+
+}  // namespace coreset

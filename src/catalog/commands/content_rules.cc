@@ -1,0 +1,126 @@
+#include "catalog/commands/content_rules.h"
+
+#include <algorithm>
+#include <ranges>
+#include <unordered_map>
+
+#include "catalog/state/partition_contents.h"
+
+namespace coreset {
+namespace {
+
+void check_replacements(const CommandInput& input, const CommandDifference& difference) {
+  const auto check_keeps_rows = [&](const std::string& subject, std::uint64_t old_count, std::uint64_t new_count) {
+    check_argument(old_count == 0 || new_count > 0 || input.command.allows_empty_replacement(),
+                   "cannot ingest into dataset={:?}: the input has no rows, and would replace the row_count={} of {}; "
+                   "check the input, or pass --allow-empty",
+                   input.context.dataset, old_count, subject);
+  };
+  std::uint64_t row_count = 0;
+  for (const MatchedPut& put : difference.puts) {
+    row_count += put.put->partition().row_count();
+    const PartitionState* replaced = input.site.find_current_partition(put.name);
+    if (put.effect != PutEffect::kAddition || replaced == nullptr || replaced->description.row_count() == 0) continue;
+    check_keeps_rows("partition=" + put.name, replaced->description.row_count(), put.put->partition().row_count());
+    if (!put.put->replacement_refusal().empty())
+      throw Error(ErrorCode::kConflict, "{}", put.put->replacement_refusal());
+  }
+  if (input.command.is_replacement()) check_keeps_rows("site=" + input.context.site, input.site.row_count, row_count);
+}
+
+// A job needs one holder with all partitions, and an append cannot be named, so it cannot be left out by bounds.
+void check_holds_all_partitions(const CommandInput& input) {
+  for (const PartitionState* partition : input.site.list_current_partitions()) {
+    if (input.is_held(*partition)) continue;
+    throw Error(ErrorCode::kConflict,
+                "cannot append to dataset={:?}: holder={} lacks the current partition={} (row_count={}) of site={}, "
+                "and the input has other rows or another --key; ingest that partition here first, drop it, or append "
+                "at a holder that has it",
+                input.context.dataset, input.context.holder, partition->get_name(), partition->description.row_count(),
+                input.context.site);
+  }
+}
+
+void check_other_schemas(const DatasetCatalog& dataset, const CommandInput& input, const proto::DatasetSchema& schema) {
+  for (const auto& [name, site] : dataset.sites) {
+    // The columns of a site without rows bind no other site, except for their number.
+    if (&site == &input.site || (site.row_count == 0 && site.schema.dimension() == schema.dimension())) continue;
+    const std::string mismatch = describe_schema_mismatch(schema, site.schema);
+    if (mismatch.empty()) continue;
+    throw Error(ErrorCode::kConflict, "cannot ingest into dataset={:?} at site={}: {} as at site={}",
+                input.context.dataset, input.context.site, mismatch, name);
+  }
+}
+
+void check_other_sites_files(const DatasetCatalog& dataset, const CommandInput& input, const MatchedPut& put) {
+  for (const proto::PartitionFile& file : put.put->partition().files()) {
+    if (file.id_file_checksum() == 0) continue;
+    for (const std::uint64_t checksum : list_row_checksums(file)) {
+      const auto [begin, end] = dataset.id_files.equal_range(checksum);
+      for (const SiteState* owner : std::ranges::subrange(begin, end) | std::views::values) {
+        if (owner == &input.site) continue;
+        throw Error(ErrorCode::kConflict,
+                    "cannot ingest into dataset={:?} at site={}: the rows and IDs of {} are also at site={}, so they "
+                    "would count twice; to move them, first drop them there",
+                    input.context.dataset, input.context.site, file.name(), owner->name);
+      }
+    }
+  }
+}
+
+// Two named partitions may have equal rows from different files. An append's files are identified by their rows alone.
+void check_files_are_new(const CommandInput& input, const CommandDifference& difference) {
+  struct StoredFile {
+    const proto::CatalogPartition* partition = nullptr;
+    const proto::PartitionFile* file = nullptr;
+  };
+  std::unordered_multimap<std::uint64_t, StoredFile> stored_files;
+  const std::set<const PartitionState*> removed(difference.removed_partitions.begin(),
+                                                difference.removed_partitions.end());
+  for (const PartitionState* partition : input.site.list_current_partitions()) {
+    if (removed.contains(partition)) continue;
+    for (const proto::PartitionFile* file : list_partition_files(*partition)) {
+      stored_files.emplace(get_stored_checksum(*file), StoredFile{&partition->description, file});
+    }
+  }
+  for (const MatchedPut& put : difference.puts) {
+    if (put.effect != PutEffect::kAddition) continue;
+    const proto::CatalogPartition& added = put.put->partition();
+    for (const proto::PartitionFile& file : added.files()) {
+      for (const std::uint64_t checksum : list_row_checksums(file)) {
+        const auto [begin, end] = stored_files.equal_range(checksum);
+        for (const StoredFile& stored : std::ranges::subrange(begin, end) | std::views::values) {
+          const bool has_same_path = file.path_checksum() != 0 && file.path_checksum() == stored.file->path_checksum();
+          if (stored.partition == &added || !(has_same_path || is_unnamed_partition(stored.partition->name())))
+            continue;
+          throw Error(ErrorCode::kConflict,
+                      "cannot ingest partition={} into dataset={:?}: the rows of {} are already in partition={}, from "
+                      "{}; drop that partition, pass --replace, or pass a new --key to count them twice",
+                      put.name, input.context.dataset, file.name(), stored.partition->name(), stored.file->name());
+        }
+      }
+      stored_files.emplace(get_stored_checksum(file), StoredFile{&added, &file});
+    }
+  }
+}
+
+}  // namespace
+
+void check_contents(const DatasetCatalog& dataset, const CommandInput& input, const CommandDifference& difference) {
+  check_replacements(input, difference);
+  const bool has_addition = std::ranges::contains(difference.puts, PutEffect::kAddition, &MatchedPut::effect);
+  if (has_addition || difference.schema.SerializeAsString() != input.site.schema.SerializeAsString()) {
+    check_other_schemas(dataset, input, difference.schema);
+  }
+  if (!has_addition) return;
+  for (const MatchedPut& put : difference.puts) {
+    if (put.effect == PutEffect::kAddition) check_other_sites_files(dataset, input, put);
+  }
+  if (input.command.is_append()) {
+    check_holds_all_partitions(input);
+  } else if (!input.has_new_key()) {
+    check_files_are_new(input, difference);
+  }
+}
+
+}  // namespace coreset

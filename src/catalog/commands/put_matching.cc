@@ -1,0 +1,150 @@
+#include "catalog/commands/put_matching.h"
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <tuple>
+#include <unordered_map>
+
+#include "catalog/state/partition_contents.h"
+
+namespace coreset {
+namespace {
+
+using PartitionList = std::vector<const PartitionState*>;
+
+Error make_other_order_error(const CommandInput& input, const PartitionState& partition) {
+  return {ErrorCode::kConflict,
+          "cannot ingest into dataset={:?}: site={} has these rows in partition={}, but in another order or division, "
+          "and holder={} lacks that partition; nothing was changed. A copy needs the same rows in the same order: "
+          "ingest the files that its other holder read",
+          input.context.dataset,
+          input.context.site,
+          partition.get_name(),
+          input.context.holder};
+}
+
+// `current` is the partition whose name the put has or takes.
+PutEffect classify_put(const CommandInput& input, const proto::PartitionPut& put, const PartitionState& current) {
+  const proto::CatalogPartition& stored = current.description;
+  if (stored.digest() == put.partition().digest()) return PutEffect::kCopy;
+  if (!may_have_same_rows(stored, put.partition())) return PutEffect::kAddition;
+  const bool is_reordered = has_same_rows(stored, put.partition());
+  if (!input.is_held(current)) {
+    const bool has_other_holder = std::ranges::any_of(current.copies, [&](const PartitionCopy& copy) {
+      return copy.present_index != 0 && copy.holder != input.context.holder && input.context.is_configured(copy.holder);
+    });
+    if (is_reordered && has_other_holder) throw make_other_order_error(input, current);
+    return PutEffect::kRestatement;
+  }
+  // Without IDs, labels identify a row by its position, so they must follow the order of the newest files.
+  const bool keeps_stored_rows =
+      input.command.is_append() || (is_reordered ? input.command.schema().id_type() != 0 : input.has_used_key());
+  return keeps_stored_rows && !put.is_stored_order_lost() ? PutEffect::kRepetition : PutEffect::kRestatement;
+}
+
+MatchedPut match_partition(const CommandInput& input, const proto::PartitionPut& put, const PartitionState& current) {
+  MatchedPut matched{&put, current.get_name(), classify_put(input, put, current)};
+  if (matched.effect != PutEffect::kAddition) matched.matches = {&current};
+  return matched;
+}
+
+// Whether the put has all rows of `partitions`, and no others.
+bool has_all_rows(const PartitionList& partitions, const proto::CatalogPartition& put) {
+  using Lanes = std::array<std::uint64_t, 2>;
+  if (put.row_set_hash().empty()) return false;
+  auto remainder = ByteReader(put.row_set_hash(), "row_set_hash").read_value<Lanes>();
+  for (const PartitionState* partition : partitions) {
+    if (partition->description.row_set_hash().empty()) return false;
+    const auto lanes = ByteReader(partition->description.row_set_hash(), "row_set_hash").read_value<Lanes>();
+    remainder = {remainder[0] - lanes[0], remainder[1] - lanes[1]};
+  }
+  return remainder == Lanes{};
+}
+
+// Returns those of `partitions` that have the put's files, or none.
+PartitionList match_files(const CommandInput& input, const PartitionList& partitions,
+                          const proto::CatalogPartition& put) {
+  std::unordered_map<std::uint64_t, const PartitionState*> owners;
+  for (const PartitionState* partition : partitions) {
+    for (const proto::PartitionFile& file : partition->description.files()) {
+      owners.emplace(get_stored_checksum(file), partition);
+    }
+  }
+  PartitionList matches;
+  const proto::PartitionFile* new_file = nullptr;
+  const proto::PartitionFile* old_file = nullptr;
+  const PartitionState* old_owner = nullptr;
+  for (const proto::PartitionFile& file : put.files()) {
+    const std::vector<std::uint64_t> checksums = list_row_checksums(file);
+    const auto checksum = std::ranges::find_if(checksums, [&](std::uint64_t value) { return owners.contains(value); });
+    if (checksum != checksums.end()) {
+      old_file = &file;
+      old_owner = owners.at(*checksum);
+      if (!std::ranges::contains(matches, old_owner)) matches.push_back(old_owner);
+    } else if (file.row_count() > 0) {
+      new_file = &file;
+    }
+  }
+  if (old_file == nullptr || new_file == nullptr) return matches;
+  throw Error(ErrorCode::kConflict,
+              "cannot ingest into dataset={:?}: {} is new, but {} has the same rows as a file of partition={}; omit "
+              "the files that were ingested before, pass --replace, or pass a new --key to append them again",
+              input.context.dataset, new_file->name(), old_file->name(), old_owner->get_name());
+}
+
+MatchedPut match_append(const CommandInput& input, const proto::PartitionPut& put) {
+  MatchedPut addition{&put, get_next_append_name(input.site)};
+  if (input.has_new_key()) return addition;
+  // Only their keys distinguish two appends of the same rows.
+  const auto has_key = [&](const PartitionState& partition) {
+    return input.key_checksum != 0 && partition.description.key_checksum() == input.key_checksum;
+  };
+  const bool is_key_stored = std::ranges::any_of(input.site.partitions, has_key);
+  PartitionList candidates = input.site.list_current_partitions();
+  std::erase_if(candidates, [&](const PartitionState* partition) {
+    return partition->description.row_count() == 0 || (is_key_stored && !has_key(*partition));
+  });
+
+  PartitionList matches = candidates;
+  std::erase_if(matches, [&](const auto* other) { return !may_have_same_rows(other->description, put.partition()); });
+  if (!matches.empty()) {
+    const auto rank_match = [&](const PartitionState* partition) {
+      return std::tuple(partition->description.digest() == put.partition().digest(), !input.is_held(*partition),
+                        partition->description.key_checksum() == 0);
+    };
+    return match_partition(input, put, *std::ranges::max(matches, {}, rank_match));
+  }
+  matches = has_all_rows(candidates, put.partition()) ? candidates : match_files(input, candidates, put.partition());
+  if (matches.empty()) return addition;
+  for (const PartitionState* partition : matches) {
+    if (!input.is_held(*partition)) throw make_other_order_error(input, *partition);
+  }
+  return {&put, put.partition().name(), PutEffect::kRepetition, std::move(matches)};
+}
+
+}  // namespace
+
+std::string get_next_append_name(const SiteState& site) {
+  std::uint64_t last_number = 0;
+  for (auto entry = site.names.lower_bound(std::string(1, kUnnamedPrefix));
+       entry != site.names.end() && is_unnamed_partition(entry->first); ++entry) {
+    std::uint64_t number = 0;
+    std::from_chars(entry->first.data() + 1, entry->first.data() + entry->first.size(), number);
+    last_number = std::max(last_number, number);
+  }
+  return fmt::format("{}{:08}", kUnnamedPrefix, last_number + 1);
+}
+
+std::vector<MatchedPut> match_puts(const CommandInput& input) {
+  std::vector<MatchedPut> puts;
+  for (const proto::PartitionPut& put : input.command.puts()) {
+    const PartitionState* current = input.site.find_current_partition(put.partition().name());
+    puts.push_back(input.command.is_append() ? match_append(input, put)
+                   : current != nullptr      ? match_partition(input, put, *current)
+                                             : MatchedPut{&put, put.partition().name()});
+  }
+  return puts;
+}
+
+}  // namespace coreset

@@ -1,0 +1,59 @@
+// Compares the partitions of an ingest with the site's current ones.
+#pragma once
+
+#include <cstdint>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "catalog/commands/request_context.h"
+#include "catalog/state/site_state.h"
+#include "proto/catalog_request.pb.h"
+
+namespace coreset {
+
+enum class PutEffect : std::uint8_t {
+  kAddition,     // Adds rows under a name, and removes any that it had.
+  kCopy,         // The current partition has the same digest, so the object is bound to it.
+  kRepetition,   // The holder already has the rows, in another order or form, and keeps those.
+  kRestatement,  // Replaces the current partition by its own rows, in another order or without their rounding.
+};
+
+struct MatchedPut {
+  const proto::PartitionPut* put = nullptr;
+  // An append must be sent again if this is not the name of `put`.
+  std::string name;
+  PutEffect effect = PutEffect::kAddition;
+  // The current partitions with the put's rows. Only the repetition of an append has several; an addition has none.
+  std::vector<const PartitionState*> matches;
+
+  [[nodiscard]] bool adds_partition() const {
+    return effect == PutEffect::kAddition || effect == PutEffect::kRestatement;
+  }
+};
+
+// One command and what it is planned against.
+struct CommandInput {
+  const RequestContext& context;
+  const SiteState& site;
+  const proto::Command& command;
+  // Those of which the holder's disk has an object.
+  std::set<PartitionNumber> held_partitions;
+  // 0 without a key.
+  std::uint64_t key_checksum = 0;
+
+  [[nodiscard]] bool has_used_key() const { return site.key_checksums.contains(key_checksum); }
+  [[nodiscard]] bool has_new_key() const { return key_checksum != 0 && !has_used_key(); }
+  [[nodiscard]] bool is_held(const PartitionState& partition) const {
+    return held_partitions.contains(partition.get_number());
+  }
+};
+
+// Returns one element per put. Throws kConflict if the holder can neither copy nor replace rows that the site has, or
+// if the site has only some of an append's files.
+[[nodiscard]] std::vector<MatchedPut> match_puts(const CommandInput& input);
+
+// No name is used twice, except the first, which every unnamed replacement takes.
+[[nodiscard]] std::string get_next_append_name(const SiteState& site);
+
+}  // namespace coreset

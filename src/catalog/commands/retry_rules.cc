@@ -1,0 +1,221 @@
+#include "catalog/commands/retry_rules.h"
+
+#include <algorithm>
+#include <optional>
+#include <unordered_map>
+
+#include "catalog/state/partition_contents.h"
+
+namespace coreset {
+namespace {
+
+const NameState& get_name_state(const SiteState& site, std::string_view name) {
+  static const NameState kUnusedName;
+  const auto entry = site.names.find(name);
+  return entry == site.names.end() ? kUnusedName : entry->second;
+}
+
+std::string describe_operation(const CommandInput& input) {
+  return fmt::format("cannot {} dataset={:?} at site={}", input.command.drops().empty() ? "ingest into" : "drop from",
+                     input.context.dataset, input.context.site);
+}
+
+// A put that has a current partition's rows counts with that partition's digest, so that a retry whose rows were
+// exported in another order has the same fingerprint.
+std::string compute_fingerprint(const CommandInput& input, const CommandDifference& difference,
+                                bool is_before_restatement) {
+  const proto::Command& command = input.command;
+  std::string bytes{static_cast<char>(command.is_append()), static_cast<char>(command.is_replacement()),
+                    static_cast<char>(command.is_purge())};
+  const auto append_text = [&](std::string_view text) {
+    append_value(bytes, static_cast<std::uint32_t>(text.size()));
+    bytes += text;
+  };
+  for (const MatchedPut& put : difference.puts) {
+    append_text(command.is_append() ? std::string_view() : put.name);
+    const bool uses_match = put.matches.size() == 1 && (!put.adds_partition() || is_before_restatement) &&
+                            may_have_same_rows(put.matches.front()->description, put.put->partition());
+    append_text(uses_match ? put.matches.front()->description.digest() : put.put->partition().digest());
+  }
+  for (const std::string_view name : std::set<std::string_view>(command.drops().begin(), command.drops().end())) {
+    append_text(name);
+    append_text({});
+  }
+  return compute_digest(bytes);
+}
+
+bool is_in_version(const PartitionState& partition, std::uint64_t version) {
+  return partition.description.added_version() <= version &&
+         (partition.is_current() || version < partition.removed_version);
+}
+
+// Imported versions have no fingerprints, so their partitions tell which replacements and drops may have made them.
+bool has_imported_outcome(const CommandInput& input, const CommandDifference& difference) {
+  const SiteState& site = input.site;
+  const auto has_partition = [&](std::string_view name, const auto& predicate) {
+    return std::ranges::any_of(get_name_state(site, name).partitions,
+                               [&](PartitionNumber number) { return predicate(site.get_partition(number)); });
+  };
+  const auto was_dropped = [&](const std::string& name) {
+    return has_partition(name, [&](const PartitionState& dropped) {
+      return !dropped.is_current() && dropped.removed_version <= site.last_imported_version &&
+             !has_partition(name, [&](const auto& other) { return is_in_version(other, dropped.removed_version); });
+    });
+  };
+  if (!input.command.drops().empty()) {
+    return !difference.removed_partitions.empty() && std::ranges::all_of(input.command.drops(), was_dropped);
+  }
+  // A replacement that removes no partition is complete once its puts are, and can only be a first purge.
+  if (!input.command.is_replacement() || difference.removed_partitions.empty()) return false;
+  for (std::uint64_t version = 1; version <= site.last_imported_version; ++version) {
+    const auto is_listed = [&](const PartitionState& partition) { return is_in_version(partition, version); };
+    const auto has_put = [&](const MatchedPut& put) {
+      return has_partition(put.name, [&](const PartitionState& partition) {
+        return is_listed(partition) && may_have_same_rows(partition.description, put.put->partition());
+      });
+    };
+    if (std::ranges::all_of(difference.puts, has_put) &&
+        std::ranges::count_if(site.partitions, is_listed) == std::ssize(difference.puts)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Returns the names whose partitions the command adds, removes or purges.
+std::set<std::string_view> list_changed_names(const CommandDifference& difference) {
+  std::set<std::string_view> names;
+  for (const MatchedPut& put : difference.puts) {
+    if (put.adds_partition() || difference.renames_columns) names.insert(put.name);
+  }
+  for (const auto* partitions : {&difference.removed_partitions, &difference.purged_partitions}) {
+    for (const PartitionState* partition : *partitions) names.insert(partition->get_name());
+  }
+  return names;
+}
+
+// Returns the first put that adds purged rows or files, or rows under a purged name, unless --if-version follows that
+// purge.
+const MatchedPut* find_purged_put(const CommandInput& input, const CommandDifference& difference) {
+  const std::uint64_t known_version = input.command.if_version();
+  std::vector<const PartitionState*> purged;
+  std::set<std::uint64_t> purged_checksums;
+  for (const PartitionState& partition : input.site.partitions) {
+    if (partition.purge_version <= known_version || partition.description.row_count() == 0) continue;
+    purged.push_back(&partition);
+    for (const proto::PartitionFile* file : list_partition_files(partition)) {
+      purged_checksums.insert_range(list_stored_origin_checksums(*file));
+    }
+  }
+  const auto is_purged_file = [&](const proto::PartitionFile& file) {
+    return file.row_count() > 0 && std::ranges::any_of(list_origin_checksums(file), [&](std::uint64_t checksum) {
+             return purged_checksums.contains(checksum);
+           });
+  };
+  for (const MatchedPut& put : difference.puts) {
+    const proto::CatalogPartition& added = put.put->partition();
+    const auto has_rows = [&](const PartitionState* other) { return may_have_same_rows(other->description, added); };
+    if (put.effect == PutEffect::kAddition &&
+        (get_name_state(input.site, put.name).purge_version > known_version || std::ranges::any_of(purged, has_rows) ||
+         std::ranges::any_of(added.files(), is_purged_file))) {
+      return &put;
+    }
+  }
+  return nullptr;
+}
+
+// Whether the put brings back contents that its name had, or for an append that any append had.
+bool is_revival(const CommandInput& input, const MatchedPut& put) {
+  const proto::CatalogPartition& added = put.put->partition();
+  const auto has_contents = [&](const PartitionState& former) {
+    if (former.is_current()) return false;
+    return put.effect == PutEffect::kRestatement ? former.description.digest() == added.digest()
+                                                 : may_have_same_rows(former.description, added);
+  };
+  if (!put.adds_partition()) return false;
+  if (input.command.is_append()) {
+    return std::ranges::any_of(input.site.partitions, [&](const PartitionState& former) {
+      return is_unnamed_partition(former.get_name()) && has_contents(former);
+    });
+  }
+  return std::ranges::any_of(get_name_state(input.site, put.name).partitions,
+                             [&](PartitionNumber number) { return has_contents(input.site.get_partition(number)); });
+}
+
+// Returns the flags that a deliberate repetition of the command needs.
+std::string describe_remedy(const CommandInput& input, const CommandDifference& difference) {
+  return fmt::format("nothing was changed. If this is no late retry, pass a new --key{}",
+                     find_purged_put(input, difference) == nullptr
+                         ? ""
+                         : fmt::format(" and, because of a purge, --if-version {}", input.site.version));
+}
+
+}  // namespace
+
+std::string compute_fingerprint(const CommandInput& input, const CommandDifference& difference) {
+  return compute_fingerprint(input, difference, false);
+}
+
+std::string describe_supersession(const CommandInput& input, const CommandDifference& difference) {
+  if (input.has_new_key() || !(difference.changes_rows() || (input.has_used_key() && difference.renames_columns))) {
+    return {};
+  }
+  const bool has_succeeded = input.site.fingerprints.contains(compute_fingerprint(input, difference, false)) ||
+                             input.site.fingerprints.contains(compute_fingerprint(input, difference, true)) ||
+                             has_imported_outcome(input, difference);
+  if (!has_succeeded && !input.has_used_key()) return {};
+  const std::string_view name = *list_changed_names(difference).begin();
+  return fmt::format(
+      "{}: {}, and repeating it would {}; {}", describe_operation(input),
+      has_succeeded ? std::string("this command has succeeded before and is superseded")
+                    : fmt::format("key={:?} was used before, by this command, which is then superseded, or by another",
+                                  input.command.key()),
+      input.command.is_append() ? "add rows that the site does not have" : fmt::format("change partition={}", name),
+      describe_remedy(input, difference));
+}
+
+void check_not_late(const CommandInput& input, const CommandDifference& difference) {
+  const SiteState& site = input.site;
+  const proto::Command& command = input.command;
+  if (!input.has_new_key()) {
+    for (const MatchedPut& put : difference.puts) {
+      if (!is_revival(input, put)) continue;
+      throw Error(ErrorCode::kConflict,
+                  "{}: the rows for partition={} were ingested before, and have since been replaced or dropped; {}",
+                  describe_operation(input), put.name, describe_remedy(input, difference));
+    }
+    if (difference.renames_columns &&
+        site.column_name_checksums.contains(compute_column_name_checksum(difference.schema))) {
+      throw Error(ErrorCode::kConflict, "{}: the input has column names that have since been replaced; {}",
+                  describe_operation(input), describe_remedy(input, difference));
+    }
+  }
+  if (command.if_version() > site.version) {
+    throw Error(ErrorCode::kConflict, "{}: --if-version is {}, expected at most the site's version={}",
+                describe_operation(input), command.if_version(), site.version);
+  }
+  for (const std::string_view name : list_changed_names(difference)) {
+    const NameState& state = get_name_state(site, name);
+    if (std::max(state.touch_index, site.touch_all_index) > command.base_index()) {
+      throw Error(ErrorCode::kConflict,
+                  "{}: another command named partition={} while this one ran; nothing was changed. Check `coreset "
+                  "partitions`, and repeat the command",
+                  describe_operation(input), name);
+    }
+    const std::uint64_t change_version = std::max(state.change_version, site.touch_all_version);
+    if (command.has_if_version() && change_version > command.if_version()) {
+      throw Error(ErrorCode::kConflict,
+                  "{}: version={} covered partition={} after --if-version {}; nothing was changed. The site has "
+                  "version={}",
+                  describe_operation(input), change_version, name, command.if_version(), site.version);
+    }
+  }
+  if (const MatchedPut* put = find_purged_put(input, difference)) {
+    throw Error(ErrorCode::kConflict,
+                "{}: partition={}, its rows or one of its files was purged; nothing was changed. If the input has no "
+                "rows that must stay erased, pass --if-version {}",
+                describe_operation(input), put->name, site.version);
+  }
+}
+
+}  // namespace coreset

@@ -1,0 +1,84 @@
+#include "catalog/state/catalog_queries.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/partition_digest.h"
+
+namespace coreset {
+
+proto::SiteVersion describe_selection(const SiteState& site, PartitionPointers partitions) {
+  proto::SiteVersion version;
+  version.set_site(site.name);
+  version.set_store_id(site.store_id);
+  version.set_version(site.version);
+  version.set_commit_unix_ms(site.commit_unix_ms);
+  version.set_dimension(site.schema.dimension());
+  version.set_partition_count(static_cast<std::uint32_t>(partitions.size()));
+  const auto descriptions = partitions | std::views::transform(&PartitionState::description);
+  version.set_digest(compute_partition_list_digest(descriptions));
+  std::vector<PartitionNumber> numbers;
+  for (const proto::CatalogPartition& partition : descriptions) {
+    version.set_row_count(version.row_count() + partition.row_count());
+    version.set_total_weight(version.total_weight() + partition.total_weight());
+    version.set_max_magnitude(std::max(version.max_magnitude(), partition.max_magnitude()));
+    numbers.push_back(partition.number());
+  }
+  const PartitionRuns runs = encode_partition_runs(std::move(numbers));
+  version.mutable_partition_runs()->Assign(runs.begin(), runs.end());
+  return version;
+}
+
+std::vector<std::string> list_holders(const SiteState& site, PartitionPointers partitions) {
+  std::vector<std::string> holders;
+  for (const std::string& holder : site.holders | std::views::keys) {
+    const auto is_held = [&](const PartitionState* partition) {
+      return std::ranges::any_of(partition->copies, [&](const PartitionCopy& copy) {
+        return copy.present_index != 0 && copy.holder == holder;
+      });
+    };
+    if (std::ranges::all_of(partitions, is_held)) {
+      holders.insert(holder == site.name ? holders.begin() : holders.end(), holder);
+    }
+  }
+  return holders;
+}
+
+const PartitionFiles& get_partition_files(const PartitionState& partition, std::string_view holder,
+                                          std::uint64_t pin_index) {
+  // The holder's last object from before the pin, or else its first one.
+  const PartitionCopy* served = nullptr;
+  for (const PartitionCopy& copy : partition.copies) {
+    if (copy.holder == holder && (served == nullptr || copy.bound_index < pin_index)) served = &copy;
+  }
+  return served == nullptr || served->files.empty() ? partition.description.files() : served->files;
+}
+
+void check_partitions_live(const SiteState& site, PartitionPointers partitions) {
+  for (const PartitionState* partition : partitions) {
+    if (!site.is_dead(*partition)) continue;
+    throw Error(ErrorCode::kNotFound, "partition={} of site={} was {}; submit a new job", partition->get_name(),
+                site.name,
+                partition->is_purged()  ? "purged"
+                : partition->is_revoked ? "retired by `coreset site-retire`, or lost"
+                                        : "replaced or dropped, and is no longer stored");
+  }
+}
+
+std::vector<std::string> list_jobs_with_purged_rows(const CatalogState& state, const SiteState& site) {
+  std::vector<PartitionNumber> purged;
+  for (const PartitionState& partition : site.partitions) {
+    if (partition.is_purged() && partition.description.row_count() > 0) purged.push_back(partition.get_number());
+  }
+  std::vector<std::string> job_ids;
+  for (const JobPin& job : state.get_jobs() | std::views::values) {
+    const JobPin::Selection* selection = job.dataset == site.dataset ? job.find_selection(site.name) : nullptr;
+    const auto is_selected = [&](PartitionNumber number) {
+      return contains_partition_number(*selection->runs, number);
+    };
+    if (selection != nullptr && std::ranges::any_of(purged, is_selected)) job_ids.push_back(job.job_id);
+  }
+  return job_ids;
+}
+
+}  // namespace coreset

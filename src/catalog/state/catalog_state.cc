@@ -1,0 +1,98 @@
+#include "catalog/state/catalog_state.h"
+
+#include <algorithm>
+
+#include "base/partition_digest.h"
+#include "catalog/state/site_change.h"
+
+namespace coreset {
+namespace {
+
+std::string_view get_site_name(const JobPin::Selection& selection) { return selection.site->name; }
+
+}  // namespace
+
+const JobPin::Selection* JobPin::find_selection(std::string_view site) const {
+  const auto selection = std::ranges::lower_bound(selections, site, {}, get_site_name);
+  return selection != selections.end() && selection->site->name == site ? &*selection : nullptr;
+}
+
+void CatalogState::apply_entry(std::uint64_t index, const proto::CatalogEntry& entry) {
+  index_ = index;
+  has_import_ |= entry.is_import();
+  for (const proto::SiteChange& change : entry.site_changes()) {
+    SiteState& site = open_site(change.dataset(), change.site());
+    apply_site_change(index, change, datasets_.at(change.dataset()), site);
+  }
+  for (const proto::JobChange& change : entry.job_changes()) apply_job_change(change);
+}
+
+const DatasetCatalog& CatalogState::get_dataset(std::string_view dataset) const {
+  static const DatasetCatalog kEmptyDataset;
+  const auto entry = datasets_.find(dataset);
+  return entry == datasets_.end() ? kEmptyDataset : entry->second;
+}
+
+const SiteState* CatalogState::find_site(std::string_view dataset, std::string_view site) const {
+  const auto& sites = get_dataset(dataset).sites;
+  const auto entry = sites.find(site);
+  return entry == sites.end() ? nullptr : &entry->second;
+}
+
+const JobPin* CatalogState::find_job(std::string_view job_id) const {
+  return find_job_by_digest(compute_digest(job_id));
+}
+
+const JobPin* CatalogState::find_job_by_digest(std::string_view job_digest) const {
+  const auto entry = jobs_.find(job_digest);
+  return entry == jobs_.end() ? nullptr : &entry->second;
+}
+
+SiteState& CatalogState::open_site(const std::string& dataset, const std::string& site) {
+  const auto [entry, is_new] = datasets_[dataset].sites.try_emplace(site);
+  if (is_new) {
+    entry->second.dataset = dataset;
+    entry->second.name = site;
+  }
+  return entry->second;
+}
+
+void CatalogState::apply_job_change(const proto::JobChange& change) {
+  JobPin& job = jobs_[compute_digest(change.job_id())];
+  job.job_id = change.job_id();
+  if (change.kind() != proto::JobChange::KIND_PIN) {
+    for (const JobPin::Selection& selection : job.selections) release_selection(job, selection);
+    job.is_released = true;
+    job.is_deleted |= change.kind() == proto::JobChange::KIND_DELETE;
+    return;
+  }
+  job.dataset = change.dataset();
+  job.pin_unix_ms = change.commit_unix_ms();
+  job.selections.reserve(std::max<std::size_t>(job.selections.size(), change.pins().size()));
+  for (const proto::SitePin& pin : change.pins()) {
+    SiteState& site = open_site(job.dataset, pin.site());
+    const PartitionRuns& runs = *interned_runs_.emplace(pin.partition_runs().begin(), pin.partition_runs().end()).first;
+    // The new pin precedes the release of the old one, so that no partition of both is ever dead.
+    if (!runs.empty() && !job.is_released) site.pins[runs].insert(index_);
+    auto selection = std::ranges::lower_bound(job.selections, std::string_view(pin.site()), {}, get_site_name);
+    if (selection != job.selections.end() && selection->site == &site) {
+      release_selection(job, *selection);
+      selection = job.selections.erase(selection);
+    }
+    if (!runs.empty()) job.selections.insert(selection, {&site, &runs, index_});
+  }
+}
+
+void CatalogState::release_selection(const JobPin& job, const JobPin::Selection& selection) {
+  if (job.is_released) return;
+  SiteState& site = open_site(job.dataset, selection.site->name);
+  const auto pin = site.pins.find(*selection.runs);
+  pin->second.erase(pin->second.find(selection.index));
+  if (!pin->second.empty()) return;
+  site.pins.erase(pin);
+  for (const PartitionNumber number : decode_partition_runs(*selection.runs, site.partitions.size())) {
+    mark_garbage(index_, number, site);
+  }
+}
+
+}  // namespace coreset

@@ -1,0 +1,59 @@
+// When two partitions, or two input files, count as the same. `stored` is from the catalog and may be imported.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <vector>
+
+#include "base/partition_digest.h"
+#include "proto/catalog_entry.pb.h"
+
+namespace coreset {
+
+inline bool is_unnamed_partition(std::string_view name) { return name.starts_with(kUnnamedPrefix); }
+
+// Whether both have the same source values, IDs and weights, in any order.
+inline bool has_same_rows(const proto::CatalogPartition& stored, const proto::CatalogPartition& put) {
+  return stored.digest() == put.digest() ||
+         (stored.row_count() > 0 && stored.row_count() == put.row_count() && !stored.row_set_hash().empty() &&
+          stored.row_set_hash() == put.row_set_hash());
+}
+
+// Also true if `stored` is imported, so that only its float32 roundings are known, and those of `put` are equal.
+inline bool may_have_same_rows(const proto::CatalogPartition& stored, const proto::CatalogPartition& put) {
+  return has_same_rows(stored, put) || (stored.row_set_hash().empty() && stored.digest() == put.float32_digest());
+}
+
+inline std::uint64_t get_float32_checksum(const proto::PartitionFile& file) {
+  return file.id_file_checksum() != 0 ? file.id_file_checksum() : file.row_file_checksum();
+}
+
+// A file has the rows and IDs of a stored one if list_row_checksums of it contains get_stored_checksum of that one.
+// Neither has 0, except the second if it is unknown.
+inline std::uint64_t get_stored_checksum(const proto::PartitionFile& stored) {
+  return stored.row_set_checksum() != 0 ? stored.row_set_checksum() : get_float32_checksum(stored);
+}
+inline std::vector<std::uint64_t> list_row_checksums(const proto::PartitionFile& file) {
+  if (file.row_count() == 0) return {};
+  std::vector checksums{file.row_set_checksum(), get_float32_checksum(file)};
+  std::erase(checksums, 0);
+  return checksums;
+}
+
+// The same pair for a purge, which also covers a file that was read with other options or has other IDs.
+inline std::vector<std::uint64_t> list_stored_origin_checksums(const proto::PartitionFile& stored) {
+  std::vector checksums{stored.feature_set_checksum(), stored.byte_checksum(), stored.source_checksum()};
+  if (stored.row_set_checksum() == 0) {
+    checksums.insert(checksums.end(), {get_float32_checksum(stored), stored.feature_checksum()});
+  }
+  std::erase(checksums, 0);
+  return checksums;
+}
+inline std::vector<std::uint64_t> list_origin_checksums(const proto::PartitionFile& file) {
+  std::vector checksums{file.feature_set_checksum(), file.byte_checksum(), file.source_checksum(),
+                        get_float32_checksum(file), file.feature_checksum()};
+  std::erase(checksums, 0);
+  return checksums;
+}
+
+}  // namespace coreset

@@ -1,0 +1,164 @@
+#include "catalog/state/site_change.h"
+
+#include <algorithm>
+
+#include "catalog/state/partition_contents.h"
+
+namespace coreset {
+namespace {
+
+PartitionState& get_mutable_partition(SiteState& site, PartitionNumber number) {
+  return site.partitions[site.get_partition(number).get_number() - 1];
+}
+
+void link_current_partition(const PartitionState& partition, DatasetCatalog& dataset, SiteState& site) {
+  PartitionNumber& current = site.names[partition.get_name()].current;
+  check_argument(current == 0, "partition={} of site={} has the numbers {} and {}, expected one", partition.get_name(),
+                 site.name, current, partition.get_number());
+  current = partition.get_number();
+  site.row_count += partition.description.row_count();
+  for (const proto::PartitionFile& file : partition.description.files()) {
+    if (file.id_file_checksum() != 0) dataset.id_files.emplace(get_stored_checksum(file), &site);
+  }
+}
+
+void unlink_current_partition(const PartitionState& partition, DatasetCatalog& dataset, SiteState& site) {
+  PartitionNumber& current = site.names[partition.get_name()].current;
+  if (current != partition.get_number()) return;
+  current = 0;
+  site.row_count -= partition.description.row_count();
+  for (const proto::PartitionFile& file : partition.description.files()) {
+    if (file.id_file_checksum() == 0) continue;
+    const auto [begin, end] = dataset.id_files.equal_range(get_stored_checksum(file));
+    dataset.id_files.erase(std::find_if(begin, end, [&](const auto& owner) { return owner.second == &site; }));
+  }
+}
+
+void record_name_change(const std::string& name, std::uint64_t version, SiteState& site) {
+  std::uint64_t& change_version = site.names[name].change_version;
+  change_version = std::max(change_version, version);
+}
+
+void apply_partitions(const proto::SiteChange& change, DatasetCatalog& dataset, SiteState& site) {
+  for (const proto::CatalogPartition& added : change.added_partitions()) {
+    if (added.number() == site.partitions.size() + 1) {
+      site.partitions.emplace_back();
+    } else {
+      const PartitionState& completed = site.get_partition(added.number());
+      unlink_current_partition(completed, dataset, site);
+      std::erase(site.names[completed.get_name()].partitions, added.number());
+    }
+    site.partitions[added.number() - 1].description = added;
+    std::vector<PartitionNumber>& numbers = site.names[added.name()].partitions;
+    numbers.insert(std::ranges::upper_bound(numbers, added.number()), added.number());
+    record_name_change(added.name(), added.added_version(), site);
+    if (added.key_checksum() != 0) site.key_checksums.insert(added.key_checksum());
+  }
+  for (const proto::PartitionRemoval& removal : change.removals()) {
+    PartitionState& partition = get_mutable_partition(site, removal.number());
+    unlink_current_partition(partition, dataset, site);
+    partition.removed_version = removal.version();
+    record_name_change(partition.get_name(), removal.version(), site);
+  }
+  for (const proto::CatalogPartition& added : change.added_partitions()) {
+    const PartitionState& partition = site.get_partition(added.number());
+    if (partition.is_current()) link_current_partition(partition, dataset, site);
+  }
+  for (const PartitionNumber number : change.purged_partitions()) {
+    get_mutable_partition(site, number).purge_version = site.version;
+  }
+  for (const PartitionNumber number : change.revoked_partitions()) {
+    get_mutable_partition(site, number).is_revoked = true;
+  }
+}
+
+void apply_names(std::uint64_t index, const proto::SiteChange& change, SiteState& site) {
+  for (const std::string& name : change.touched_names()) site.names[name].touch_index = index;
+  for (const std::string& name : change.purged_names()) {
+    site.names[name].purge_version = site.version;
+    record_name_change(name, site.version, site);
+  }
+  if (!change.touches_all_names()) return;
+  site.touch_all_index = index;
+  site.touch_all_version = std::max(site.touch_all_version, change.version());
+}
+
+// A copied directory brings an object to a holder other than the one that wrote it.
+void set_copy_presence(ObjectId object_id, const std::string& holder, std::uint64_t present_index, SiteState& site) {
+  const PartitionState* partition = site.find_bound_partition(object_id);
+  check_argument(partition != nullptr, "object_id={:016x} of site={} is not bound", object_id, site.name);
+  std::vector<PartitionCopy>& copies = get_mutable_partition(site, partition->get_number()).copies;
+  auto copy = std::ranges::find_if(
+      copies, [&](const PartitionCopy& other) { return other.object_id == object_id && other.holder == holder; });
+  if (copy == copies.end()) {
+    PartitionCopy added = *std::ranges::find(copies, object_id, &PartitionCopy::object_id);
+    added.holder = holder;
+    copy = copies.insert(copies.end(), std::move(added));
+  }
+  copy->present_index = present_index;
+}
+
+void apply_holder(std::uint64_t index, const proto::SiteChange& change, SiteState& site) {
+  const proto::HolderChange& holder = change.holder();
+  for (const proto::ObjectBinding& binding : change.objects()) {
+    const bool is_new = site.objects.emplace(binding.object_id(), binding.partition_number()).second;
+    if (!is_new || binding.partition_number() == 0) continue;
+    get_mutable_partition(site, binding.partition_number())
+        .copies.emplace_back(binding.object_id(), holder.name(), index, index, binding.files());
+  }
+  if (holder.name().empty()) return;
+  for (const ObjectId object_id : holder.present_objects()) set_copy_presence(object_id, holder.name(), index, site);
+  for (const ObjectId object_id : holder.missing_objects()) set_copy_presence(object_id, holder.name(), 0, site);
+  HolderRecord& record = site.holders[holder.name()];
+  record.confirmed_index = std::max(record.confirmed_index, holder.confirmed_index());
+  if (holder.has_needs_import()) record.needs_import = holder.needs_import();
+}
+
+void apply_retry_records(const proto::SiteChange& change, SiteState& site) {
+  site.key_checksums.insert(change.used_key_checksums().begin(), change.used_key_checksums().end());
+  site.column_name_checksums.insert(change.column_name_checksums().begin(), change.column_name_checksums().end());
+  site.last_imported_version = std::max(site.last_imported_version, change.last_imported_version());
+  if (!change.has_command()) return;
+  const proto::CommandRecord& command = change.command();
+  site.commands.emplace(command.command_id(), command);
+  if (command.key_checksum() != 0) site.key_checksums.insert(command.key_checksum());
+  if (!command.fingerprint().empty()) site.fingerprints.insert(command.fingerprint());
+}
+
+}  // namespace
+
+void mark_garbage(std::uint64_t index, PartitionNumber number, SiteState& site) {
+  const PartitionState& partition = site.get_partition(number);
+  if (!site.is_dead(partition)) return;
+  for (const PartitionCopy& copy : partition.copies) {
+    if (copy.present_index != 0) site.holders[copy.holder].garbage_index = index;
+  }
+}
+
+void apply_site_change(std::uint64_t index, const proto::SiteChange& change, DatasetCatalog& dataset, SiteState& site) {
+  if (change.version() > site.version) {
+    site.version = change.version();
+    site.commit_unix_ms = change.commit_unix_ms();
+  }
+  if (site.store_id == 0) site.store_id = change.store_id();
+  if (change.has_is_retired()) site.is_retired = change.is_retired();
+  if (change.has_schema()) {
+    site.schema = change.schema();
+    if (has_column_names(site.schema)) site.column_name_checksums.insert(compute_column_name_checksum(site.schema));
+  }
+  apply_partitions(change, dataset, site);
+  apply_names(index, change, site);
+  apply_holder(index, change, site);
+  apply_retry_records(change, site);
+
+  for (const proto::PartitionRemoval& removal : change.removals()) mark_garbage(index, removal.number(), site);
+  // Any holder may have labels of these rows, or the rows themselves from an interrupted ingest.
+  const bool is_purge = !change.purged_partitions().empty() || !change.purged_names().empty();
+  if (!is_purge && change.revoked_partitions().empty()) return;
+  for (auto& [name, holder] : site.holders) {
+    holder.garbage_index = index;
+    if (is_purge) holder.purge_index = index;
+  }
+}
+
+}  // namespace coreset

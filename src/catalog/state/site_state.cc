@@ -1,0 +1,54 @@
+#include "catalog/state/site_state.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace coreset {
+
+const PartitionState& SiteState::get_partition(PartitionNumber number) const {
+  check_argument(number >= 1 && number <= partitions.size(),
+                 "site={} of dataset={} has no partition_number={}, expected 1 to {}", name, dataset, number,
+                 partitions.size());
+  return partitions[number - 1];
+}
+
+const PartitionState* SiteState::find_current_partition(std::string_view partition_name) const {
+  const auto entry = names.find(partition_name);
+  return entry == names.end() || entry->second.current == 0 ? nullptr : &get_partition(entry->second.current);
+}
+
+std::vector<const PartitionState*> SiteState::list_current_partitions() const {
+  std::vector<const PartitionState*> current;
+  for (const auto& [partition_name, state] : names) {
+    if (state.current != 0) current.push_back(&get_partition(state.current));
+  }
+  return current;
+}
+
+std::vector<const PartitionState*> SiteState::list_partitions(std::span<const std::uint32_t> runs) const {
+  std::vector<const PartitionState*> selected;
+  for (const PartitionNumber number : decode_partition_runs(runs, partitions.size())) {
+    selected.push_back(&get_partition(number));
+  }
+  std::ranges::sort(selected, {}, &PartitionState::get_name);
+  return selected;
+}
+
+const PartitionState* SiteState::find_bound_partition(ObjectId object_id) const {
+  const auto binding = objects.find(object_id);
+  return binding == objects.end() || binding->second == 0 ? nullptr : &get_partition(binding->second);
+}
+
+bool SiteState::is_pinned(PartitionNumber number, std::uint64_t end_index) const {
+  return std::ranges::any_of(pins, [&](const auto& pin) {
+    return *pin.second.begin() < end_index && contains_partition_number(pin.first, number);
+  });
+}
+
+bool SiteState::is_dead(const PartitionState& partition) const {
+  return partition.is_purged() || partition.is_revoked ||
+         (!partition.is_current() && !is_pinned(partition.get_number()));
+}
+
+}  // namespace coreset
