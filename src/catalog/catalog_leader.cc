@@ -130,10 +130,8 @@ proto::CatalogReply CatalogLeader::handle_request(const RequestContext& context,
     if (!log_.has_position(listing.watermark())) throw make_watermark_error(context.holder, listing.watermark());
     check_objects_decided(get_request_site(state, context), context, listing);
     if (request.has_command()) {
-      const CommandPlan plan = plan_command(state, context, request);
-      decision.append_entry(plan.entry);
-      reply.mutable_outcome()->set_required_name(plan.required_name);
-      if (plan.required_name.empty()) *reply.mutable_outcome() = describe_outcome(state, context, request.command());
+      decision.append_entry(plan_command(state, context, request));
+      *reply.mutable_outcome() = describe_outcome(state, context, request.command());
     }
     if (request.has_listing() && reply.outcome().required_name().empty()) {
       decision.append_entry(plan_synchronization(state, context, listing));

@@ -174,8 +174,8 @@ void add_effects(const CommandInput& input, const CommandDifference& difference,
 
 }  // namespace
 
-CommandPlan plan_command(const CatalogState& state, const RequestContext& context,
-                         const proto::CatalogRequest& request) {
+proto::CatalogEntry plan_command(const CatalogState& state, const RequestContext& context,
+                                 const proto::CatalogRequest& request) {
   validate_request(request);
   const proto::Command& command = request.command();
   const SiteState& site = get_request_site(state, context);
@@ -186,8 +186,8 @@ CommandPlan plan_command(const CatalogState& state, const RequestContext& contex
   const CommandDifference difference = compute_difference(input);
   check_objects_usable(input, difference);
 
-  CommandPlan plan;
-  proto::SiteChange& change = *plan.entry.add_site_changes();
+  proto::CatalogEntry entry;
+  proto::SiteChange& change = *entry.add_site_changes();
   change.set_dataset(context.dataset);
   change.set_site(context.site);
   change.mutable_command()->set_command_id(command.command_id());
@@ -196,15 +196,17 @@ CommandPlan plan_command(const CatalogState& state, const RequestContext& contex
     if (!difference.is_empty()) check_not_late(input, difference);
     check_contents(state.get_dataset(context.dataset), input, difference);
     for (const MatchedPut& put : difference.puts) {
-      if (put.effect != PutEffect::kRepetition && put.name != put.put->partition().name()) {
-        return {.required_name = put.name};
-      }
+      if (put.effect == PutEffect::kRepetition || put.name == put.put->partition().name()) continue;
+      // An object's header and index depend on its name, and a backup of the disk may already have them.
+      change.mutable_command()->set_required_name(put.name);
+      if (!site.objects.contains(put.put->object_id())) change.add_objects()->set_object_id(put.put->object_id());
+      return entry;
     }
     add_effects(input, difference, change);
   }
   bind_copies(input, difference, change);
   if (!change.objects().empty()) change.mutable_holder()->set_name(context.holder);
-  return plan;
+  return entry;
 }
 
 proto::CommandOutcome describe_outcome(const CatalogState& state, const RequestContext& context,
@@ -213,6 +215,7 @@ proto::CommandOutcome describe_outcome(const CatalogState& state, const RequestC
   const proto::CommandRecord& record = site.commands.at(command.command_id());
   if (!record.refusal().empty()) throw Error(ErrorCode::kConflict, "{}", record.refusal());
   proto::CommandOutcome outcome;
+  outcome.set_required_name(record.required_name());
   outcome.set_version(record.version());
   const auto describe_partitions = [&](std::span<const PartitionNumber> numbers, auto& summaries) {
     for (const PartitionNumber number : numbers) {
