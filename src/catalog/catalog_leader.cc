@@ -25,8 +25,14 @@ Error make_watermark_error(const std::string& holder, const proto::LogPosition& 
 
 // A holder writes its view before any object, so nothing shows that the log has seen a disk without one.
 void check_objects_decided(const SiteState& site, const RequestContext& context, const proto::DiskListing& listing) {
-  const auto undecided_count = std::ranges::count_if(
-      listing.object_ids(), [&](ObjectId object_id) { return !site.objects.contains(object_id); });
+  // Earlier releases wrote neither view nor headers. Without a recorded version, such files are an interrupted
+  // ingest's.
+  const auto holder = site.holders.find(context.holder);
+  const bool had_manifest = holder != site.holders.end() && holder->second.imported_version.version() > 0;
+  const auto undecided_count = std::ranges::count_if(listing.object_ids(), [&](ObjectId object_id) {
+    return !site.objects.contains(object_id) &&
+           (had_manifest || !std::ranges::contains(listing.incomplete_object_ids(), object_id));
+  });
   if (listing.watermark().index() > 0 || listing.is_accepted() || undecided_count == 0) return;
   throw make_divergence_error(context.holder,
                               fmt::format("it has no view, and object_count={} that the log lacks", undecided_count));

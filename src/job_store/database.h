@@ -57,6 +57,8 @@ struct SqlDialect {
   std::string_view lock_schema = "SELECT 1";
   // A statement that aborts every other write transaction on this job store.
   std::string_view abort_writers = "SELECT 1";
+  // A query for the names of the job store's tables.
+  std::string_view list_tables = "SELECT name FROM sqlite_master WHERE type = 'table'";
   // True if a deleted row's bytes stay in its table's file until the table is dropped.
   bool retains_deleted_rows = false;
   // True if a commit becomes visible when its wait for a synchronous replica is interrupted.

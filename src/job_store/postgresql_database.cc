@@ -88,6 +88,7 @@ class PostgresqlDatabase final : public Database {
             .shared_row_lock = "FOR KEY SHARE",
             .lock_schema = "SELECT pg_advisory_xact_lock(hashtext('coreset job store'))",
             .abort_writers = kAbortWriters,
+            .list_tables = "SELECT CAST(tablename AS TEXT) FROM pg_tables WHERE schemaname = current_schema()",
             .retains_deleted_rows = true,
             .shows_unreplicated_commits = true};
   }

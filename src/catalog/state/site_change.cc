@@ -112,6 +112,7 @@ void apply_holder(std::uint64_t index, const proto::SiteChange& change, SiteStat
   HolderRecord& record = site.holders[holder.name()];
   record.confirmed_index = std::max(record.confirmed_index, holder.confirmed_index());
   if (holder.has_needs_import()) record.needs_import = holder.needs_import();
+  if (holder.has_imported_version()) record.imported_version = holder.imported_version();
 }
 
 void apply_retry_records(const proto::SiteChange& change, SiteState& site) {
@@ -141,6 +142,7 @@ void apply_site_change(std::uint64_t index, const proto::SiteChange& change, Dat
     site.commit_unix_ms = change.commit_unix_ms();
   }
   if (site.store_id == 0) site.store_id = change.store_id();
+  if (change.has_unlisted_version()) site.unlisted_version = change.unlisted_version();
   if (change.has_is_retired()) site.is_retired = change.is_retired();
   if (change.has_schema()) {
     site.schema = change.schema();

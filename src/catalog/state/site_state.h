@@ -65,6 +65,7 @@ struct HolderRecord {
   std::uint64_t garbage_index = 0;
   std::uint64_t purge_index = 0;
   bool needs_import = false;
+  proto::SiteVersion imported_version;
 
   [[nodiscard]] bool needs_synchronization() const { return needs_import || confirmed_index < garbage_index; }
   [[nodiscard]] bool has_pending_purge() const { return confirmed_index < purge_index; }
@@ -79,6 +80,7 @@ struct SiteState {
   std::int64_t commit_unix_ms = 0;
   std::uint64_t store_id = 0;
   std::uint64_t last_imported_version = 0;
+  proto::SiteVersion unlisted_version;
   bool is_retired = false;
   proto::DatasetSchema schema;
   // Of the current partitions.
