@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/runtime.h"
-#include "storage/partitions/version_registry.h"
+#include "catalog/catalog_client.h"
 
 namespace coreset {
 
@@ -16,8 +16,8 @@ class SegmentStore;
 // cache that a request can rebuild. Thread-safe.
 class SiteService {
  public:
-  // `store` and `runtime` must outlive the service. `open_registry` serves the requests to collect a dataset.
-  SiteService(SegmentStore& store, Runtime& runtime, RegistryFactory open_registry = nullptr);
+  // `store` and `runtime` must outlive the service.
+  SiteService(SegmentStore& store, Runtime& runtime, CatalogClientFactory open_catalog);
   ~SiteService();
 
   // A RequestHandler.

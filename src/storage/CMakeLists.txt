@@ -1,13 +1,11 @@
 add_coreset_library(storage SOURCES file_system/*.cc partitions/*.cc labels/*.cc
-                    LIBRARIES coreset_formats coreset_kernels coreset_proto coreset_sample_index
+                    LIBRARIES coreset_catalog coreset_formats coreset_kernels coreset_proto coreset_sample_index
                     TEST_LIBRARIES coreset_memory_file_system)
-set_source_files_properties(partitions/migration_test.cc PROPERTIES
-  COMPILE_DEFINITIONS FIXTURE_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/stored_formats")
 add_subdirectory(file_system/memory)
 if(CORESET_FUZZ)
   add_subdirectory(fuzz)
 endif()
 
 # GCC cannot compile Abseil's hash tables with UBSan's null pointer checks.
-set_source_files_properties(partitions/ingest.cc PROPERTIES
+set_source_files_properties(partitions/ingest.cc partitions/locked_dataset.cc PROPERTIES
   COMPILE_OPTIONS -fno-sanitize=null,nonnull-attribute,returns-nonnull-attribute)

@@ -1,9 +1,7 @@
 #include "cli/coreset/ingest.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/error.h"
-#include "cli/coreset/site_registry.h"
+#include "cli/coreset/site_catalog.h"
 #include "formats/arrow/open_row_reader.h"
 #include "testbed/synthetic_source.h"
 
@@ -34,37 +32,14 @@ std::vector<IngestInput> make_inputs(const std::vector<std::filesystem::path>& f
   return inputs;
 }
 
-// Adds SiteRecord.replicas to each recorded version.
-class IngestRegistry final : public SiteRegistry {
- public:
-  // `node_store` must outlive the registry.
-  IngestRegistry(ApiClient& client, const std::string& dataset, const std::string& site, const SegmentStore& node_store)
-      : SiteRegistry(client, dataset, site, node_store.get_site()), dataset_(dataset), node_store_(node_store) {}
-
-  std::vector<std::string> record_version(const proto::SiteRecord& record) override {
-    proto::SiteRecord extended = record;
-    try {
-      const std::vector<std::string> sites = node_store_.list_replica_sites(dataset_);
-      extended.mutable_replicas()->mutable_sites()->Assign(sites.begin(), sites.end());
-    } catch (const Error& error) {
-      spdlog::warn("cannot list the replicas of dataset={:?}: {}", dataset_, error.what());
-    }
-    return SiteRegistry::record_version(extended);
-  }
-
- private:
-  std::string dataset_;
-  const SegmentStore& node_store_;
-};
-
 IngestReport run_request(const ClusterConfig& config, ApiClient& client, const std::string& site, IngestRequest request,
                          const SiteIngestOptions& options) {
   SegmentStore store = open_holder_store(config, site, options.replica_of,
                                          options.is_temporary ? get_unsynced_file_system() : get_system_file_system());
+  check_daemon_marker(config, site);
   request.options = static_cast<const IngestOptions&>(options);
-  const SegmentStore node_store = open_site_store(config, site);
-  IngestRegistry registry(client, options.dataset, store.get_site(), node_store);
-  return store.ingest_rows(request, registry);
+  SiteCatalog catalog(client, options.dataset, store.get_site(), site);
+  return store.ingest_rows(request, catalog);
 }
 
 }  // namespace
@@ -77,6 +52,14 @@ SegmentStore open_site_store(const ClusterConfig& config, const std::string& sit
           {.open_row_source = open_synthetic_source,
            .open_row_reader = open_row_reader,
            .retention = config.limits.get_retention()}};
+}
+
+void check_daemon_marker(const ClusterConfig& config, const std::string& site) {
+  check_argument(
+      open_site_store(config, site).has_daemon_marker(),
+      "the daemon of site={} has never opened directory={} on this host; run the command on the site's host, "
+      "after `coresetd site` of this release has started there",
+      site, config.get_node(NodeRole::kSite, site).directory.string());
 }
 
 SegmentStore open_holder_store(const ClusterConfig& config, const std::string& site, const std::string& replica_of,

@@ -22,12 +22,15 @@ struct SiteIngestOptions : IngestOptions {
 SegmentStore open_site_store(const ClusterConfig& config, const std::string& site,
                              FileSystem& file_system = get_system_file_system());
 
+// Throws kInvalidArgument unless the site's daemon uses its directory on this host. Rows in any other would block jobs.
+void check_daemon_marker(const ClusterConfig& config, const std::string& site);
+
 // Opens the copy of `replica_of` at `site`, or the site's own store if that is empty. Throws kInvalidArgument unless
 // the two are in one region.
 SegmentStore open_holder_store(const ClusterConfig& config, const std::string& site, const std::string& replica_of,
                                FileSystem& file_system = get_system_file_system());
 
-// Ingests `files`, in order, as one unnamed partition of the site's dataset, and records the version through `client`.
+// Ingests `files`, in order, as one unnamed partition of the site's dataset, and commits it through `client`.
 // The site's directory must be on this host. Thread-safe, and parallel internally. Throws as SegmentStore::ingest_rows
 // does.
 IngestReport ingest_site(const ClusterConfig& config, ApiClient& client, const std::string& site,

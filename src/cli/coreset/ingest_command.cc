@@ -1,17 +1,16 @@
 // The commands that change a site's partitions: ingest and drop-partition.
-#include <fmt/ranges.h>
-
 #include <atomic>
 #include <memory>
 #include <optional>
 
 #include "cli/coreset/client_options.h"
 #include "cli/coreset/commands.h"
+#include "cli/coreset/commit_output.h"
 #include "cli/coreset/ingest.h"
 #include "cli/coreset/interrupt.h"
 #include "cli/coreset/progress.h"
 #include "cli/coreset/reader_options.h"
-#include "cli/coreset/site_registry.h"
+#include "cli/coreset/site_catalog.h"
 #include "formats/input_listing.h"
 
 namespace coreset {
@@ -31,9 +30,7 @@ struct DropCommandOptions {
   ClientOptions client;
   std::string site;
   std::string replica_of;
-  std::string dataset{kDefaultDataset};
-  std::vector<std::string> names;
-  bool should_purge = false;
+  DropRequest drop;
 };
 
 IngestReport ingest_with_progress(const IngestCommandOptions& options) {
@@ -72,43 +69,24 @@ IngestReport ingest_with_progress(const IngestCommandOptions& options) {
                             : ingest_partitions(config, client, options.site, partitions, ingest);
 }
 
-Json encode_commit(const CommitReport& report, const std::string& dataset) {
-  Json document = encode_site_version(report.version);
-  document.update({{"dataset", dataset},
-                   {"dropped_partitions", report.dropped_partitions},
-                   {"affected_job_ids", report.affected_job_ids}});
-  return document;
-}
-
-void print_commit(const CommitReport& report, const std::string& dataset, bool is_purge) {
-  if (is_purge) fmt::print("purged the earlier rows from this store; input files are never deleted\n");
-  if (!report.affected_job_ids.empty()) {
-    fmt::print("these jobs may hold samples of purged rows; erasure is complete once they are deleted:\n  {}\n",
-               fmt::join(report.affected_job_ids, "\n  "));
-  }
-  fmt::print("site {}, dataset {}: version {}, {} rows of dimension {}\n", report.version.site(), dataset,
-             report.version.version(), report.version.row_count(), report.version.dimension());
-}
-
-// Omits unnamed partitions.
-void print_partitions(std::string_view action, std::vector<std::string> names) {
-  std::erase_if(names, [](const std::string& name) { return name.starts_with(kUnnamedPrefix); });
-  if (!names.empty()) fmt::print("{} partitions: {}\n", action, fmt::join(names, " "));
+bool is_repetition(const IngestReport& report) {
+  return !has_changes(report.outcome) && !report.outcome.repeated_partitions().empty();
 }
 
 void print_summary(const IngestReport& report, const IngestOptions& options) {
-  if (!report.duplicate_version) {
-    fmt::print("ingested {} rows\n", report.added_row_count);
-    print_partitions("new or changed", report.added_partitions);
-    print_partitions("dropped", report.dropped_partitions);
-    if (report.registered_row_count > 0) {
-      fmt::print("{} of them were registered, not copied: keep their files unchanged\n", report.registered_row_count);
+  if (report.stored_row_count > 0 || report.outcome.repeated_partitions().empty()) {
+    fmt::print("ingested {} rows\n", report.stored_row_count);
+  }
+  if (report.registered_row_count > 0) {
+    fmt::print("{} of them were registered, not copied: keep their files unchanged\n", report.registered_row_count);
+  }
+  if (is_repetition(report)) {
+    if (report.is_append && options.key.empty()) {
+      fmt::print("nothing added: version {} already holds these {} rows; to append them again, pass a new --key\n",
+                 report.outcome.version(), report.input_row_count);
+    } else {
+      fmt::print("nothing changed: version {} already holds these rows\n", report.outcome.version());
     }
-  } else if (report.is_repeated_append) {
-    fmt::print("nothing added: version {} already holds these {} rows; to append them again, pass a new --key\n",
-               *report.duplicate_version, report.input_row_count);
-  } else {
-    fmt::print("nothing changed: this ingest was already committed as version {}\n", *report.duplicate_version);
   }
   if (report.skipped_row_count > 0) {
     fmt::print("skipped {} invalid rows, such as {}\n", report.skipped_row_count, report.skipped_row_description);
@@ -124,29 +102,50 @@ void run_ingest(const IngestCommandOptions& options) {
     return;
   }
   Json document = encode_commit(report, options.ingest.dataset);
-  document["added_partitions"] = report.added_partitions;
-  document["added_row_count"] = report.added_row_count;
+  document["stored_row_count"] = report.stored_row_count;
   document["registered_row_count"] = report.registered_row_count;
   document["skipped_row_count"] = report.skipped_row_count;
-  document["duplicate_version"] = report.duplicate_version ? Json(*report.duplicate_version) : Json();
+  document["duplicate_version"] = is_repetition(report) ? Json(report.outcome.version()) : Json();
   fmt::print("{}\n", document.dump(2));
 }
 
+// kNotFound is only for a partition that the site has never had, which a nightly script may ignore.
+SegmentStore open_dropping_store(const ClusterConfig& config, const DropCommandOptions& options) {
+  try {
+    return open_holder_store(config, options.site, options.replica_of);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kNotFound) throw;
+    throw Error(ErrorCode::kInvalidArgument, "{}", error.what());
+  }
+}
+
 void drop_partitions(const DropCommandOptions& options) {
-  validate_name("dataset", options.dataset);
-  const std::stop_token interrupt = watch_interrupts();
-  SegmentStore store =
-      open_holder_store(load_cluster_config(options.client.config_path), options.site, options.replica_of);
-  ApiClient client = options.client.create_site_client(options.site, interrupt);
-  SiteRegistry registry(client, options.dataset, store.get_site(), options.site);
-  const CommitReport report =
-      store.drop_partitions(options.dataset, options.names, options.should_purge, registry, interrupt);
+  DropRequest request = options.drop;
+  validate_name("dataset", request.dataset);
+  request.stop_token = watch_interrupts();
+  const ClusterConfig config = load_cluster_config(options.client.config_path);
+  SegmentStore store = open_dropping_store(config, options);
+  ApiClient client = options.client.create_site_client(options.site, request.stop_token);
+  SiteCatalog catalog(client, request.dataset, store.get_site(), options.site);
+  const bool has_disk = open_site_store(config, options.site).has_daemon_marker();
+  CommitReport report = store.drop_partitions(request, catalog, has_disk);
+  if (request.should_purge && !has_disk) report.outcome.add_pending_holders(options.site);
   if (options.client.is_json) {
-    fmt::print("{}\n", encode_commit(report, options.dataset).dump(2));
+    fmt::print("{}\n", encode_commit(report, request.dataset).dump(2));
     return;
   }
-  fmt::print("dropped {} partitions\n", report.dropped_partitions.size());
-  print_commit(report, options.dataset, options.should_purge);
+  fmt::print("dropped {} partitions\n", report.outcome.removed_partitions_size());
+  print_commit(report, request.dataset, request.should_purge);
+}
+
+void add_retry_options(CLI::App& command, std::string& key, std::optional<std::uint64_t>& if_version) {
+  command.add_option("--key", key, "Identifies this command for retries; by default its content does")
+      ->check([](const std::string& value) { return value.empty() ? "expected a non-empty key" : ""; });
+  command
+      .add_option_function<std::uint64_t>(
+          "--if-version", [&if_version](std::uint64_t version) { if_version = version; },
+          "Refuse the command if a later version of the site has changed one of its partitions")
+      ->transform(make_decimal_validator());
 }
 
 void add_store_options(CLI::App& command, std::string& site, std::string& replica_of, std::string& dataset) {
@@ -157,13 +156,14 @@ void add_store_options(CLI::App& command, std::string& site, std::string& replic
 }
 
 void define_drop(CLI::App& command) {
-  command.description("Remove partitions from a site's dataset as one new version; run it on the site's host");
+  command.description("Remove partitions from a site's dataset as one new version");
   auto options = std::make_shared<DropCommandOptions>();
   add_client_options(command, options->client);
-  add_store_options(command, options->site, options->replica_of, options->dataset);
-  command.add_option("NAMES", options->names, "The partitions")->required();
-  command.add_flag("--purge", options->should_purge,
+  add_store_options(command, options->site, options->replica_of, options->drop.dataset);
+  command.add_option("NAMES", options->drop.names, "The partitions")->required();
+  command.add_flag("--purge", options->drop.should_purge,
                    "Erase their rows, IDs and labels now, even if jobs have pinned them");
+  add_retry_options(command, options->drop.key, options->drop.if_version);
   command.callback([options] { drop_partitions(*options); });
 }
 
@@ -189,8 +189,7 @@ void define_ingest(CLI::App& command) {
                    "Erase the replaced rows, IDs and labels now, even if jobs have pinned them");
   command.add_flag("--register", ingest.should_register,
                    "Use Parquet, .npy and .fvecs files in place instead of copying them; they must then not change");
-  command.add_option("--key", ingest.key, "Identifies this ingest for retries; by default its content does")
-      ->check([](const std::string& key) { return key.empty() ? "expected a non-empty key" : ""; });
+  add_retry_options(command, ingest.key, ingest.if_version);
   add_reader_options(command, ingest.reader);
   command.callback([options] { run_ingest(*options); });
 }

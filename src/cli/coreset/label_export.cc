@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <array>
-#include <boost/algorithm/hex.hpp>
 #include <boost/scope/scope_exit.hpp>
 #include <functional>
 #include <memory>
@@ -18,11 +17,11 @@
 #include "cli/coreset/interrupt.h"
 #include "cli/coreset/progress.h"
 #include "cli/coreset/run_input.h"
-#include "cli/coreset/site_registry.h"
+#include "cli/coreset/site_catalog.h"
 #include "formats/arrow/parquet_writer.h"
 #include "rpc/http.h"
 #include "site/row_labeling.h"
-#include "storage/partitions/dataset_directory.h"
+#include "storage/partitions/object_files.h"
 
 namespace coreset {
 namespace {
@@ -51,18 +50,6 @@ std::uint64_t get_row_count(const Json& report, const std::string& site) {
 IdType get_id_type(const Json& report) {
   const Json name = report.value("id_type", Json());
   return name.is_null() ? IdType::kNone : name == "integer" ? IdType::kInteger : IdType::kString;
-}
-
-LabelReader open_site_labels(SegmentStore& store, const Json& report) {
-  const Json& version = get_version(report, store.get_site());
-  LabelReader reader = store.locate_labels().open_labels(report.at("job_id"));
-  // A file of format 1 does not name its site, but then the job's version names the store.
-  if (reader.get_header()) return reader;
-  const proto::SiteRecord record = store.describe_dataset(report.at("parameters").at("dataset"));
-  const std::string store_id = fmt::format("{:016x}", record.version().store_id());
-  if (version.at("store_id") == store_id) return reader;
-  throw Error(ErrorCode::kDataLoss, "cannot export labels: store_id={}, expected {}; restore the directory of site={}",
-              store_id, version.at("store_id").get<std::string>(), store.get_site());
 }
 
 std::uint64_t write_labels(const Json& report, const std::vector<std::string>& sites, const std::filesystem::path& path,
@@ -119,7 +106,8 @@ void recompute_labels(const ExportOptions& options, ApiClient& client, SegmentSt
                          encode_url_component(store.get_site()), encode_url_component(options.site))));
   std::shared_ptr<const Snapshot> snapshot;
   try {
-    snapshot = store.open_snapshot(input.setup().dataset(), input.version());
+    snapshot =
+        store.open_snapshot(input.setup().dataset(), input.version(), make_catalog_factory(client, options.site));
   } catch (const Error& error) {
     throw Error(error.get_code(),
                 "holder={} has neither the labels nor the rows of job_id={}, which had holders={}: {}", options.site,
@@ -130,38 +118,27 @@ void recompute_labels(const ExportOptions& options, ApiClient& client, SegmentSt
 }
 
 // A holder keeps its label files until it has followed a purge at another one.
-void check_rows_not_purged(const ExportOptions& options, ApiClient& client, const Json& report,
-                           const std::string& site) {
-  std::set<std::pair<std::string, std::string>> labeled_partitions;
-  for (const Json& partition : get_version(report, site).at("partitions")) {
-    if (partition.at("row_count") != 0) labeled_partitions.emplace(partition.at("name"), partition.at("digest"));
-  }
-  const proto::SiteRetention retention =
-      SiteRegistry(client, report.at("parameters").at("dataset"), site, options.site).get_retention();
-  for (const proto::Partition& partition : retention.purged()) {
-    if (!labeled_partitions.contains({partition.name(), boost::algorithm::hex_lower(partition.digest())})) continue;
-    throw Error(ErrorCode::kNotFound, "cannot export labels: partition={} of site={} was purged; submit a new job",
-                partition.name(), site);
-  }
+void check_labels_live(const ExportOptions& options, ApiClient& client, const Json& report, const std::string& site) {
+  proto::CatalogRequest request;
+  request.mutable_listing()->add_label_job_digests(compute_digest(options.job_id));
+  SiteCatalog catalog(client, report.at("parameters").at("dataset"), site, options.site);
+  if (catalog.send_request(request).dead_label_job_digests().empty()) return;
+  throw Error(ErrorCode::kNotFound,
+              "cannot export labels: a partition of job_id={} at site={} was purged or retired; submit a new job",
+              options.job_id, site);
 }
 
-// `store_directory` has a subdirectory for each replica.
-void check_output_is_not_in_store(const std::filesystem::path& output_path,
-                                  const std::filesystem::path& store_directory) {
-  std::vector<DatasetDirectory> datasets = DatasetDirectory::list_datasets(get_system_file_system(), store_directory);
-  for (const std::filesystem::directory_entry& entry : std::filesystem::directory_iterator(store_directory)) {
-    if (entry.is_directory() && ::access(entry.path().c_str(), R_OK) == 0)
-      datasets.append_range(DatasetDirectory::list_datasets(get_system_file_system(), entry.path()));
-  }
-  for (const DatasetDirectory& dataset : datasets) {
-    proto::Manifest manifest;
-    try {
-      manifest = dataset.load_manifest();
-    } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::kDataLoss) throw;  // A damaged dataset does not prevent another's export.
-    }
-    for (const proto::PartitionEntry& partition : manifest.partitions()) {
-      for (const proto::Extent& extent : partition.layout().extents())
+void check_output_is_not_in_store(const std::filesystem::path& output_path, const SegmentStore& store) {
+  for (const DatasetDirectory& dataset : store.list_directories()) {
+    for (const DatasetListing listing = dataset.list_files();
+         const auto object_id : std::views::keys(listing.objects)) {
+      proto::ObjectHeader header;
+      try {
+        header = read_object_header(dataset, object_id);
+      } catch (const Error& error) {
+        if (error.get_code() != ErrorCode::kDataLoss) throw;  // A damaged object does not prevent another's export.
+      }
+      for (const proto::Extent& extent : header.entry().layout().extents())
         check_output_is_not_input(output_path, extent.registered().path());
     }
   }
@@ -173,7 +150,8 @@ void check_output_is_not_registered(const std::filesystem::path& output_path, co
   std::set<std::filesystem::path> directories;
   for (const NodeConfig* node : config.list_nodes()) directories.insert(node->directory);
   for (const std::filesystem::path& directory : directories) {
-    if (::access(directory.c_str(), R_OK | X_OK) == 0) check_output_is_not_in_store(output_path, directory);
+    if (::access(directory.c_str(), R_OK | X_OK) == 0)
+      check_output_is_not_in_store(output_path, {get_system_file_system(), directory, "", get_system_runtime()});
   }
 }
 
@@ -205,11 +183,12 @@ void run_export(const ExportOptions& options) {
   if (is_recomputed) {
     recompute_labels(options, client, store, temporary_labels, interrupt);
   } else if (get_row_count(report, site) > 0) {
-    check_rows_not_purged(options, client, report, site);
+    check_labels_live(options, client, report, site);
   }
 
   const std::uint64_t row_count = write_labels(report, {site}, options.output_path, interrupt, [&](const std::string&) {
-    return is_recomputed ? temporary_labels.open_labels(options.job_id) : open_site_labels(store, report);
+    return is_recomputed ? temporary_labels.open_labels(options.job_id)
+                         : store.locate_labels().open_labels(options.job_id);
   });
   if (options.client.is_json) {
     fmt::print("{}\n", format_json({{"site", site}, {"row_count", row_count}, {"is_recomputed", is_recomputed}}, 2));
@@ -242,8 +221,7 @@ void check_labels_path(const std::filesystem::path& path) {
 void export_labels(const ClusterConfig& config, const Json& report, const std::vector<std::string>& sites,
                    const std::filesystem::path& path, const std::stop_token& stop_token) {
   write_labels(report, sites, path, stop_token, [&](const std::string& site) {
-    SegmentStore store = open_site_store(config, site);
-    return open_site_labels(store, report);
+    return open_site_store(config, site).locate_labels().open_labels(report.at("job_id"));
   });
 }
 

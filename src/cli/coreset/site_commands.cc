@@ -5,20 +5,29 @@
 
 #include "cli/coreset/client_options.h"
 #include "cli/coreset/commands.h"
+#include "cli/coreset/commit_output.h"
 #include "cli/coreset/ingest.h"
-#include "cli/coreset/site_registry.h"
+#include "cli/coreset/interrupt.h"
+#include "cli/coreset/site_catalog.h"
 
 namespace coreset {
 namespace {
+
+constexpr std::string_view kAllObjects = "all";
 
 struct SiteCommandOptions {
   ClientOptions client;
   std::string site;
   std::string replica_of;
   std::string dataset{kDefaultDataset};
+  // Hexadecimal object IDs, or kAllObjects.
+  std::vector<std::string> adopted_objects;
+  std::vector<std::string> discarded_objects;
 
   [[nodiscard]] SegmentStore open_store() const {
-    return open_holder_store(load_cluster_config(client.config_path), site, replica_of);
+    const ClusterConfig config = load_cluster_config(client.config_path);
+    check_daemon_marker(config, site);
+    return open_holder_store(config, site, replica_of);
   }
 };
 
@@ -38,84 +47,136 @@ void add_replica_option(CLI::App& command, SiteCommandOptions& options) {
 
 void list_versions(const SiteCommandOptions& options) {
   constexpr std::string_view kRow = "{:>7}  {:<19}  {:<7}  {:>13}  {:>4}  {:<9}  {}\n";
-  SegmentStore store = options.open_store();
-  if (!options.client.is_json)
-    fmt::print(kRow, "VERSION", "COMMITTED (UTC)", "MODE", "ROWS", "PINS", "STATE", "DATASET");
+  ApiClient client = options.client.create_site_client(options.site);
   Json entries = Json::array();
-  for (const std::string& dataset : store.list_datasets()) {
-    for (VersionStatus& status : store.list_versions(dataset)) {
-      const std::string_view mode = status.is_replacement ? "replace" : "append";
-      const std::string_view state = status.is_collected ? "collected" : "stored";
-      Json& entry = entries.emplace_back(encode_site_version(status.version));
-      entry.update({{"dataset", dataset}, {"mode", mode}, {"state", state}, {"pin_count", status.pin_count}});
-      if (options.client.is_json) continue;
-      const std::chrono::sys_seconds commit_time(std::chrono::seconds(status.version.commit_unix_ms() / 1000));
-      fmt::print(kRow, status.version.version(), fmt::format("{:%F %T}", commit_time), mode, status.version.row_count(),
-                 status.pin_count, state, dataset);
+  for (const auto& [dataset, site] : fetch_held_datasets(client, options.site)) {
+    if (site != (options.replica_of.empty() ? options.site : options.replica_of)) continue;
+    const Json reply = client.send_request("GET", make_holder_target(dataset, site, options.site) + "/versions");
+    for (const Json& version : reply.at("versions")) {
+      entries.emplace_back(version).update({{"site", site}, {"dataset", dataset}});
     }
   }
-  if (options.client.is_json) fmt::print("{}\n", Json{{"versions", entries}}.dump(2));
-}
-
-void accept_state(const SiteCommandOptions& options) {
-  validate_name("dataset", options.dataset);
-  SegmentStore store = options.open_store();
-  ApiClient client = options.client.create_site_client(options.site);
-  SiteRegistry registry(client, options.dataset, store.get_site(), options.site);
-  proto::SiteVersion previous = registry.get_recorded_version().value_or(proto::SiteVersion());
-  const proto::SiteVersion accepted = store.accept_state(options.dataset, registry);
-  previous.set_site(store.get_site());
-  const proto::SiteRetention retention = registry.get_retention();
-  std::uint64_t site_row_count = 0;
-  for (const proto::Partition& partition : retention.current()) site_row_count += partition.row_count();
   if (options.client.is_json) {
-    const Json document{{"previous", encode_site_version(previous)},
-                        {"accepted", encode_site_version(accepted)},
-                        {"site_row_count", site_row_count}};
-    fmt::print("{}\n", document.dump(2));
+    fmt::print("{}\n", Json{{"versions", entries}}.dump(2));
     return;
   }
-  fmt::print("site {}, dataset {}: accepted version {} with {} rows; the record was version {} with {} rows\n",
-             store.get_site(), options.dataset, accepted.version(), accepted.row_count(), previous.version(),
-             previous.row_count());
-  if (site_row_count != accepted.row_count()) {
-    fmt::print("the site now has {} rows across its holders; `coreset partitions` lists them\n", site_row_count);
+  fmt::print(kRow, "VERSION", "COMMITTED (UTC)", "MODE", "ROWS", "PINS", "STATE", "DATASET");
+  for (const Json& entry : entries) {
+    const auto get_number = [&](const char* name) { return entry.at(name).get<std::int64_t>(); };
+    const auto get_text = [&](const char* name) { return entry.at(name).get<std::string>(); };
+    const std::chrono::sys_seconds commit_time(std::chrono::seconds(get_number("commit_unix_ms") / 1000));
+    fmt::print(kRow, get_number("version"),
+               get_number("commit_unix_ms") == 0 ? "-" : fmt::format("{:%F %T}", commit_time), get_text("mode"),
+               get_number("row_count"), get_number("pin_count"), get_text("state"), get_text("dataset"));
   }
+}
+
+void parse_decisions(const std::vector<std::string>& objects, ObjectDecision decision, AcceptanceRequest& request) {
+  for (const std::string& object : objects) {
+    if (object == kAllObjects) {
+      check_argument(request.default_decision == ObjectDecision::kNone, "only one of --adopt and --discard may be {}",
+                     kAllObjects);
+      request.default_decision = decision;
+      continue;
+    }
+    std::string_view text = object;
+    std::uint64_t object_id = 0;
+    check_argument(consume_number(text, "", object_id, 16) && text.empty(),
+                   "object={:?}, expected {} or an ID that `coreset site-accept` lists", object, kAllObjects);
+    (decision == ObjectDecision::kAdopt ? request.adopted_object_ids : request.discarded_object_ids).insert(object_id);
+  }
+}
+
+std::string_view describe_state(const UnlistedObject& object, bool is_accepted) {
+  if (!object.is_unknown) return "removed";
+  if (!is_accepted) return "unknown";
+  return object.decision == ObjectDecision::kAdopt ? "adopted" : "discarded";
+}
+
+Json encode_acceptance(const AcceptanceReport& report, const std::string& dataset) {
+  Json document = encode_commit({report.version, report.outcome}, dataset);
+  document.update({{"was_diverged", report.was_diverged},
+                   {"previous", encode_site_version(report.previous_version)},
+                   {"accepted", report.is_accepted ? encode_site_version(report.version) : Json()},
+                   {"site_row_count", report.version.row_count()},
+                   {"objects", Json::array()}});
+  for (const UnlistedObject& object : report.objects) {
+    document["objects"].push_back({{"id", fmt::format("{:016x}", object.object_id)},
+                                   {"partition", object.partition},
+                                   {"row_count", object.row_count},
+                                   {"state", describe_state(object, report.is_accepted)}});
+  }
+  return document;
+}
+
+void print_acceptance(const AcceptanceReport& report, const std::string& dataset) {
+  constexpr std::string_view kRow = "{:<16}  {:<9}  {:>13}  {}\n";
+  if (!report.objects.empty()) fmt::print(kRow, "OBJECT", "STATE", "ROWS", "PARTITION");
+  for (const UnlistedObject& object : report.objects) {
+    fmt::print(kRow, fmt::format("{:016x}", object.object_id), describe_state(object, report.is_accepted),
+               object.row_count, object.partition.empty() ? "(incomplete)" : object.partition);
+  }
+  if (!report.is_accepted) return;
+  fmt::print("{}\n",
+             report.was_diverged
+                 ? "accepted the disk; repeat any drop, purge or job deletion that the catalog has lost"
+                 : "nothing to accept: the disk has not diverged. Ingest again or drop any partition that it has lost");
+  print_commit({report.version, report.outcome}, dataset, false);
+}
+
+void accept_disk(const SiteCommandOptions& options) {
+  validate_name("dataset", options.dataset);
+  AcceptanceRequest request{.dataset = options.dataset, .stop_token = watch_interrupts()};
+  parse_decisions(options.adopted_objects, ObjectDecision::kAdopt, request);
+  parse_decisions(options.discarded_objects, ObjectDecision::kDiscard, request);
+  SegmentStore store = options.open_store();
+  ApiClient client = options.client.create_site_client(options.site, request.stop_token);
+  SiteCatalog catalog(client, options.dataset, store.get_site(), options.site);
+  const AcceptanceReport report = store.accept_disk(request, catalog);
+  if (options.client.is_json) {
+    fmt::print("{}\n", encode_acceptance(report, options.dataset).dump(2));
+  } else {
+    print_acceptance(report, options.dataset);
+  }
+  if (report.is_accepted) return;
+  throw Error(
+      ErrorCode::kConflict,
+      "nothing was changed: pass each unknown object to --adopt or --discard, or pass `{}` for the remaining ones",
+      kAllObjects);
 }
 
 void collect_garbage(const SiteCommandOptions& options) {
+  const std::stop_token interrupt = watch_interrupts();
   SegmentStore store = options.open_store();
-  ApiClient client = options.client.create_site_client(options.site);
-  const CollectionReport report = store.collect_garbage([&](const std::string& site, const std::string& dataset) {
-    return std::make_unique<SiteRegistry>(client, dataset, site, options.site);
-  });
+  ApiClient client = options.client.create_site_client(options.site, interrupt);
+  const CollectionReport report = store.synchronize_all(fetch_held_datasets(client, options.site),
+                                                        make_catalog_factory(client, options.site), interrupt);
   if (options.client.is_json) {
-    const Json document{{"expired_pin_count", report.expired_pin_count},
-                        {"collected_version_count", report.collected_version_count},
+    const Json document{{"removed_object_count", report.removed_object_count},
                         {"removed_file_count", report.removed_file_count}};
     fmt::print("{}\n", document.dump(2));
     return;
   }
-  fmt::print("expired {} pins, collected {} versions, removed {} files\n", report.expired_pin_count,
-             report.collected_version_count, report.removed_file_count);
+  fmt::print("collected {} objects, removed {} files\n", report.removed_object_count, report.removed_file_count);
 }
 
 const CommandRegistration kVersionsRegistration("site-versions", [](CLI::App& command) {
-  const auto options =
-      define_site_command(command, "List the versions on a site's disk; run it on the site's host", list_versions);
+  const auto options = define_site_command(command, "List a site's versions in the catalog", list_versions);
   add_replica_option(command, *options);
 });
 
 const CommandRegistration kAcceptRegistration("site-accept", [](CLI::App& command) {
   const auto options = define_site_command(
-      command, "Accept the loss of data on a site's empty or older disk; run it on the site's host", accept_state);
+      command, "Adopt or discard the rows that a disk has and the catalog has lost; run it on the site's host",
+      accept_disk);
   command.add_option("--dataset", options->dataset, "Name of the dataset")->capture_default_str();
   add_replica_option(command, *options);
+  command.add_option("--adopt", options->adopted_objects, "Commit these unknown objects, or `all` others");
+  command.add_option("--discard", options->discarded_objects, "Delete these unknown objects, or `all` others");
 });
 
 const CommandRegistration kCollectRegistration("site-collect", [](CLI::App& command) {
-  define_site_command(command, "Remove a site's expired pins and unneeded rows; run it on the site's host",
-                      collect_garbage);
+  define_site_command(command, "Remove a site's unneeded rows and labels; run it on the site's host", collect_garbage);
 });
 
 }  // namespace

@@ -11,7 +11,7 @@
 #include "base/parallel.h"
 #include "cli/coreset/interrupt.h"
 #include "cli/coresetd/json_log.h"
-#include "cli/coresetd/node_registry.h"
+#include "cli/coresetd/node_catalog.h"
 #include "cli/coresetd/reader_module.h"
 #include "cli/exit_process.h"
 #include "coordinator/coordinator.h"
@@ -66,14 +66,15 @@ void run_site(ClusterConfig config, const std::filesystem::path& config_path, co
                      {.open_row_source = &open_synthetic_source,
                       .open_row_reader = &open_row_reader_in_module,
                       .retention = config.limits.get_retention()});
-  SiteService service(store, get_system_runtime(), [&](const std::string& site, const std::string& dataset) {
-    return std::make_unique<NodeRegistry>(config_path, node.name, site, dataset);
-  });
+  try_create_daemon_marker(store);
+  SiteService service(store, get_system_runtime(), make_node_catalog_factory(config_path, node.name));
   const RpcServer server(
       config, node, add_probe_handler(config, node, nullptr, std::bind_front(&SiteService::handle_request, &service)));
   // Parsing a large cluster's configuration takes more memory than the rest of an idle site.
   config = {};
   release_free_memory();
+  const std::jthread synchronizer(
+      [&](const std::stop_token& stop_token) { run_store_synchronization(store, config_path, stop_token); });
   wait_for_shutdown(node, [&] { service.expire_sessions(); });
 }
 

@@ -9,7 +9,7 @@
 #include "base/message.h"
 #include "storage/partitions/dataset_directory.h"
 #include "storage/partitions/id_file.h"
-#include "storage/partitions/manifest.h"
+#include "storage/partitions/partition_entry.h"
 
 namespace coreset {
 namespace {
@@ -145,31 +145,32 @@ LabelReader LabelDirectory::open_labels(const std::string& job_id) const {
               path_.string(), job_id, kFormat.remedy);
 }
 
-std::vector<LabelFile> LabelDirectory::list_label_files() const {
-  std::vector<LabelFile> files;
+std::vector<std::string> LabelDirectory::list_job_digests() const {
+  std::vector<std::string> digests;
   for (const std::string& name : list_files("")) {
-    if (!name.ends_with(kCompleteExtension) && !name.ends_with(kIncompleteExtension)) continue;
-    LabelFile& file = files.emplace_back(name, get_job_digest(name));
-    try {
-      if (!has_format_1(file_system_, path_ / name))
-        file.header = LabelReader(file_system_, path_ / name, "").get_header();
-    } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::kDataLoss && error.get_code() != ErrorCode::kNotFound) throw;
+    std::string digest;
+    std::string_view text = name;
+    for (std::uint64_t byte = 0; text.size() > 2; text.remove_prefix(2)) {
+      std::string_view digits = text.substr(0, 2);
+      if (!consume_number(digits, "", byte, 16)) break;
+      digest.push_back(static_cast<char>(byte));
     }
+    if (text.starts_with('-') && (digests.empty() || digests.back() != digest)) digests.push_back(digest);
   }
-  return files;
+  return digests;
 }
 
-void LabelDirectory::remove_files_durably(std::span<const LabelFile> files) const {
-  for (const LabelFile& file : files) file_system_.remove_file(path_ / file.name);
+void LabelDirectory::sync_entries() const {
   if (file_system_.has_directory(path_)) file_system_.sync_directory(path_);
 }
 
-void LabelDirectory::remove_labels(const std::string& job_id) const {
-  for (const std::string& name : list_files(format_digest(compute_digest(job_id)))) {
-    file_system_.remove_file(path_ / name);
-  }
+std::size_t LabelDirectory::remove_files(std::string_view job_digest) const {
+  const std::vector<std::string> names = list_files(format_digest(job_digest) + '-');
+  for (const std::string& name : names) file_system_.remove_file(path_ / name);
+  return names.size();
 }
+
+void LabelDirectory::remove_labels(const std::string& job_id) const { remove_files(compute_digest(job_id)); }
 
 std::size_t LabelDirectory::remove_expired_labels() const {
   const Milliseconds expiry_unix_time = runtime_.get_unix_time() - retention_;

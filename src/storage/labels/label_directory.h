@@ -29,13 +29,6 @@ struct LabelBatch {
   std::vector<std::uint64_t> file_row_indexes;
 };
 
-struct LabelFile {
-  std::string name;
-  std::string job_digest;  // Hexadecimal.
-  // Unset in format 1, and if it is damaged or not written yet.
-  std::optional<proto::LabelHeader> header;
-};
-
 // Reads one job's labels in row order. Throws kDataLoss if the file is damaged. Not thread-safe.
 class LabelReader {
  public:
@@ -79,12 +72,14 @@ class LabelDirectory {
   // Throws kNotFound if the job has no complete file, and kDataLoss if its file is another site's.
   [[nodiscard]] LabelReader open_labels(const std::string& job_id) const;
 
-  // Includes the files that are being written.
-  [[nodiscard]] std::vector<LabelFile> list_label_files() const;
+  // Returns compute_digest of the ID of each job that has a file, even one that is being written.
+  [[nodiscard]] std::vector<std::string> list_job_digests() const;
 
   void remove_labels(const std::string& job_id) const;
-  // Also makes earlier removals durable.
-  void remove_files_durably(std::span<const LabelFile> files) const;
+  // Removes the files of one of list_job_digests, and returns their number.
+  std::size_t remove_files(std::string_view job_digest) const;  // NOLINT(modernize-use-nodiscard)
+  // Makes removals durable.
+  void sync_entries() const;
   // Returns the number of files that it removed.
   [[nodiscard]] std::size_t remove_expired_labels() const;
 

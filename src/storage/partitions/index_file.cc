@@ -6,7 +6,7 @@
 #include "base/bytes.h"
 #include "base/error.h"
 #include "sample_index/index_format.h"
-#include "storage/partitions/manifest_file.h"
+#include "storage/partitions/partition_entry.h"
 #include "storage/partitions/row_checksum.h"
 
 namespace coreset {

@@ -1,14 +1,16 @@
 #pragma once
 
-#include "storage/partitions/dataset_writer.h"
+#include <cstdint>
+
 #include "storage/partitions/ingest_request.h"
+#include "storage/partitions/locked_dataset.h"
 
 namespace coreset {
 
-// Throws kInvalidArgument unless the options and the partition names are valid. Performs no I/O.
+// Performs no I/O. Throws kInvalidArgument.
 void validate_ingest_request(const IngestRequest& request);
 
-// Implements SegmentStore::ingest_rows for a valid request and a writer that is synchronized with the catalog.
-IngestReport run_ingest(const IngestRequest& request, DatasetWriter& writer);
+// Stages, commits and verifies the request's partitions. `dataset` is synchronized. See SegmentStore::ingest_rows.
+IngestReport run_ingest(const IngestRequest& request, LockedDataset& dataset, std::uint64_t base_index);
 
 }  // namespace coreset

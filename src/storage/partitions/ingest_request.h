@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "formats/row_reader.h"
-#include "storage/partitions/version_registry.h"
+#include "proto/catalog_request.pb.h"
 
 namespace coreset {
 
@@ -48,6 +48,8 @@ struct IngestOptions {
   bool skips_unchanged_files = false;
   // Identifies the ingest for retries. If empty, its content does.
   std::string key;
+  // Refuses the ingest if a later version of the site has changed one of its partitions.
+  std::optional<std::uint64_t> if_version;
   // The options with which the inputs open their readers.
   ReaderOptions reader;
   std::stop_token stop_token;
@@ -73,33 +75,36 @@ struct IngestedFile {
   bool operator==(const IngestedFile&) const = default;
 };
 
+struct DropRequest {
+  std::string dataset = "default";
+  std::vector<std::string> names;
+  // Erases all contents that the names have had, even if pinned.
+  bool should_purge = false;
+  // See IngestOptions for these two.
+  std::string key;
+  std::optional<std::uint64_t> if_version;
+  std::stop_token stop_token;
+};
+
 struct CommitReport {
-  // The store's newest version, which the job store has recorded.
+  // The site's version in the catalog.
   proto::SiteVersion version;
-  std::vector<std::string> dropped_partitions;
-  // After a purge, the stored jobs that may hold samples of purged rows.
-  std::vector<std::string> affected_job_ids;
+  // What the command added to the site and removed from it.
+  proto::CommandOutcome outcome;
 };
 
 struct IngestReport : CommitReport {
+  bool is_append = false;
   // In row order, with their valid rows.
   std::vector<IngestedFile> files;
   std::uint64_t input_row_count = 0;
-  // The partitions that were added or replaced.
-  std::vector<std::string> added_partitions;
-  // Their rows and those of partitions whose files moved, and how many of all these were left in registered files.
-  std::uint64_t added_row_count = 0;
+  // The rows that this holder has stored anew, which include copies of the site's current partitions, and how many of
+  // them were left in registered files.
+  std::uint64_t stored_row_count = 0;
   std::uint64_t registered_row_count = 0;
   std::uint64_t skipped_row_count = 0;
   // Names one skipped row and why it is invalid.
   std::string skipped_row_description;
-  // The name of each coordinate, or of the column that holds all of them, if any input of the version had one.
-  std::vector<std::string> feature_names;
-  std::string vector_column;
-  // Set if nothing was committed because this earlier version has the same key or content.
-  std::optional<std::uint64_t> duplicate_version;
-  // Whether a key would have added the rows again.
-  bool is_repeated_append = false;
 };
 
 }  // namespace coreset

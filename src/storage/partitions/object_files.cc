@@ -7,8 +7,7 @@
 
 #include "base/error.h"
 #include "formats/row_reader.h"
-#include "storage/partitions/manifest.h"
-#include "storage/partitions/manifest_file.h"
+#include "storage/partitions/partition_entry.h"
 
 namespace coreset {
 namespace {
@@ -153,7 +152,7 @@ std::optional<proto::SiteView> read_view(const DatasetDirectory& directory) {
 
 void write_view(const DatasetDirectory& directory, const proto::SiteView& view) {
   const std::filesystem::path path = directory.get_path() / kViewFileName;
-  const auto temporary_path = std::filesystem::path(path).replace_extension(kTemporaryExtension);
+  const std::filesystem::path temporary_path = directory.get_path() / kTemporaryViewFileName;
   write_synced_file(directory.get_file_system(), temporary_path, encode_view(view));
   directory.get_file_system().rename_file(temporary_path, path);
   directory.sync_entries();

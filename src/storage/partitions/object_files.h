@@ -15,8 +15,6 @@ namespace coreset {
 // A file is one of these lines, the protobuf message, and the digest of both.
 inline constexpr std::string_view kObjectHeaderFormat = "coreset object 1\n";
 inline constexpr std::string_view kViewFormat = "coreset view 1\n";
-inline constexpr std::string_view kHeaderExtension = ".header";
-inline constexpr std::string_view kViewFileName = "view";
 
 std::string encode_object_header(const proto::ObjectHeader& header);
 std::string encode_view(const proto::SiteView& view);

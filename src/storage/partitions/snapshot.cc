@@ -213,9 +213,8 @@ void Snapshot::check_files() const {
 }
 
 void Snapshot::check_not_purged() const {
-  const std::set<PartitionKey> purged = list_purged_partitions(context_.directory.load_manifest());
   for (const auto& partition : partitions_) {
-    if (!purged.contains(make_partition_key(partition->get_entry()))) continue;
+    if (context_.directory.has_header(partition->get_entry().file_id())) continue;
     throw Error(ErrorCode::kNotFound, "partition={} of dataset={:?} was purged; submit a new job",
                 partition->get_entry().name(), context_.dataset);
   }

@@ -14,7 +14,7 @@
 #include "storage/partitions/extent_scan.h"
 #include "storage/partitions/id_file.h"
 #include "storage/partitions/index_file.h"
-#include "storage/partitions/manifest_file.h"
+#include "storage/partitions/partition_entry.h"
 #include "storage/partitions/row_checksum.h"
 #include "storage/partitions/row_table.h"
 #include "storage/partitions/value_file.h"

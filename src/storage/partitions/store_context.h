@@ -14,6 +14,7 @@
 #include "formats/row_source.h"
 #include "sample_index/segment_index.h"
 #include "storage/partitions/dataset_directory.h"
+#include "storage/partitions/partition_entry.h"
 
 namespace coreset {
 
@@ -27,7 +28,7 @@ struct SegmentStoreOptions {
   // Converts a directory that an earlier release wrote. Called with the writer lock held, before each synchronization
   // of a directory that has unknown files. It writes the headers and the view, and removes the other files last.
   std::function<void(const DatasetDirectory&)> import_directory;
-  // A pin protects its version from garbage collection for this long.
+  // Label files expire after this long.
   Milliseconds retention = std::chrono::days(30);
   // Affects job results, so only tests lower it.
   std::size_t max_segment_row_count = std::numeric_limits<std::size_t>::max();

@@ -12,7 +12,7 @@
 #include "base/parallel.h"
 #include "storage/partitions/extent_scan.h"
 #include "storage/partitions/index_file.h"
-#include "storage/partitions/manifest_file.h"
+#include "storage/partitions/partition_entry.h"
 #include "storage/partitions/row_checksum.h"
 #include "storage/partitions/value_file.h"
 
@@ -126,7 +126,7 @@ void StoredPartition::rebuild_index() const {
   const std::shared_ptr<File> file = file_system.create_file(temporary_path);
   try {
     // A purge that began before the temporary file existed would not remove it.
-    if (context_.directory.list_files().collected_file_ids.contains(entry_.file_id())) {
+    if (!context_.directory.has_header(entry_.file_id())) {
       throw Error(ErrorCode::kNotFound, "partition={} of dataset={:?} was purged or garbage collected", entry_.name(),
                   context_.dataset);
     }

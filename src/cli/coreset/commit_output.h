@@ -1,0 +1,19 @@
+// What the commands that change a site's partitions print.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "coordinator/api/api_json.h"
+#include "storage/partitions/ingest_request.h"
+
+namespace coreset {
+
+[[nodiscard]] bool has_changes(const proto::CommandOutcome& outcome);
+
+[[nodiscard]] Json encode_commit(const CommitReport& report, const std::string& dataset);
+
+// Prints the rows that the command added and removed, what a purge has left to do, and the site's version.
+void print_commit(const CommitReport& report, const std::string& dataset, bool is_purge);
+
+}  // namespace coreset

@@ -1,0 +1,89 @@
+#include "cli/coresetd/node_catalog.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "cli/coreset/site_catalog.h"
+
+namespace coreset {
+namespace {
+
+constexpr Milliseconds kFirstRetryDelay{100};
+constexpr Milliseconds kMaxRetryDelay{10'000};
+constexpr Milliseconds kDiskCheckInterval{1'000};
+
+// Each caller has retries of its own, and every site may call at once.
+ApiClientOptions make_client_options(const std::string& holder, const std::stop_token& stop_token = {}) {
+  return {.retry_seconds = 0, .stop_token = stop_token, .keeps_connections = false, .site = holder};
+}
+
+class NodeCatalog final : private ApiClient, public SiteCatalog {
+ public:
+  NodeCatalog(const std::filesystem::path& config_path, const std::string& dataset, const std::string& site,
+              const std::string& holder)
+      : ApiClient(load_cluster_config(config_path), make_client_options(holder)),
+        SiteCatalog(static_cast<ApiClient&>(*this), dataset, site, holder) {}
+};
+
+void synchronize_store(SegmentStore& store, const std::filesystem::path& config_path,
+                       const std::stop_token& stop_token) {
+  const std::string& holder = store.get_site();
+  std::optional<ApiClient> client;
+  std::string last_failure;
+  for (Milliseconds delay = kFirstRetryDelay; !stop_token.stop_requested();
+       delay = std::min(2 * delay, kMaxRetryDelay)) {
+    try {
+      if (!client) client.emplace(load_cluster_config(config_path), make_client_options(holder, stop_token));
+      try_create_daemon_marker(store);
+      store.synchronize_all(fetch_held_datasets(*client, holder), make_catalog_factory(*client, holder), stop_token);
+      spdlog::info("synchronized the store with the catalog");
+      return;
+    } catch (const std::exception& error) {
+      // Nodes start in any order, so the first failures are normal.
+      if (delay == kMaxRetryDelay && std::exchange(last_failure, error.what()) != error.what()) {
+        spdlog::warn("cannot synchronize the store with the catalog; retrying: {}", error.what());
+      }
+    }
+    get_system_runtime().sleep_for(delay, stop_token);
+  }
+}
+
+// A disk that cannot be listed is not replaced yet.
+bool has_new_disk(SegmentStore& store) {
+  try {
+    if (store.has_daemon_marker()) return false;
+    store.create_daemon_marker();
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+}  // namespace
+
+CatalogClientFactory make_node_catalog_factory(const std::filesystem::path& config_path, const std::string& holder) {
+  return [config_path, holder](const std::string& dataset, const std::string& site) {
+    return std::make_unique<NodeCatalog>(config_path, dataset, site, holder);
+  };
+}
+
+void try_create_daemon_marker(SegmentStore& store) {
+  try {
+    if (!store.has_daemon_marker()) store.create_daemon_marker();
+  } catch (const Error& error) {
+    spdlog::error("cannot open the store: {}", error.what());
+  }
+}
+
+void run_store_synchronization(SegmentStore& store, const std::filesystem::path& config_path,
+                               const std::stop_token& stop_token) {
+  for (bool is_needed = true; !stop_token.stop_requested(); is_needed = has_new_disk(store)) {
+    if (is_needed) synchronize_store(store, config_path, stop_token);
+    get_system_runtime().sleep_for(kDiskCheckInterval, stop_token);
+  }
+}
+
+}  // namespace coreset
