@@ -435,7 +435,7 @@ class Ingest {
     entry = std::move(updated);
     google::protobuf::util::MessageDifferencer differencer;
     // Manifests of earlier formats lack these.
-    for (const char* name : {"feature_checksum", "byte_checksum"})
+    for (const char* name : {"feature_checksum", "byte_checksum", "row_set_checksum", "feature_set_checksum"})
       differencer.IgnoreField(proto::Extent::descriptor()->FindFieldByName(name));
     // The status of a copied file only serves to skip it later.
     if (!options_.skips_unchanged_files)

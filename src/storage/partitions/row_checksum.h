@@ -64,6 +64,30 @@ inline std::uint64_t compute_content_checksum(std::uint64_t row_term_sum, std::u
   return row_term_sum + mix_bits(attribute_term_sum);
 }
 
+// Returns a hash of a row's source values: `row_checksum`, that of their float32 roundings, unless one of the rounding
+// `errors` is not 0.
+inline std::uint64_t compute_source_hash(std::uint64_t row_checksum, std::span<const double> errors) {
+  const bool is_exact = std::ranges::all_of(errors, [](double error) { return error == 0; });
+  return is_exact ? row_checksum : compute_checksum(errors, row_checksum);
+}
+
+// Wrapping sums over rows, which therefore depend neither on their order nor on their division into files.
+struct RowSetHash {
+  // Of each row's source values, ID and weight together.
+  std::array<std::uint64_t, 2> lanes{};
+  // The first lane without IDs and weights.
+  std::uint64_t feature_lane = 0;
+
+  // `batch` has the row's ID and weight at index `row`, if there are any.
+  void add_row(std::uint64_t source_hash, const RowBatch& batch, std::size_t row) {
+    feature_lane += source_hash;
+    if (!batch.ids.empty()) source_hash = compute_checksum(batch.ids[row], source_hash);
+    if (!batch.weights.empty()) source_hash = compute_checksum(std::span(&batch.weights[row], 1), source_hash);
+    lanes[0] += source_hash;
+    lanes[1] += mix_bits(source_hash);
+  }
+};
+
 // A segment is divided into blocks of at least 256 bytes. Each has the low bits of sum_row_terms(block, 0).
 using BlockChecksum = std::uint32_t;
 

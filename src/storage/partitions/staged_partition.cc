@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "base/error.h"
 #include "base/parallel.h"
+#include "base/partition_digest.h"
 #include "formats/rounding_meter.h"
 #include "storage/partitions/extent_scan.h"
 #include "storage/partitions/id_file.h"
@@ -71,16 +72,10 @@ class PartitionWriter {
     proto::Extent& extent = *layout_.add_extents();
     extent.set_name(input.name);
     row_term_sum_ = 0;
-    if (input.open_reader) {
-      add_file(input, extent);
-      return;
-    }
-    extent.set_generator(input.generator);
-    const std::unique_ptr<RowSource> source = open_generator(context_.options.open_row_source, extent);
-    if (source->get_row_count() == 0) return;
-    begin_extent(extent, make_schema(input.name, source->get_dimension(), nullptr));
-    const ExtentReader reader(*source);
-    append_rows(extent, source->get_row_count(), true, std::bind_front(&ExtentReader::read_range, &reader));
+    const RowSetHash earlier = row_set_hash_;
+    input.open_reader ? add_file(input, extent) : add_generator(input, extent);
+    extent.set_row_set_checksum(row_set_hash_.lanes[0] - earlier.lanes[0]);
+    extent.set_feature_set_checksum(row_set_hash_.feature_lane - earlier.feature_lane);
   }
 
   void finish_partition() {
@@ -101,7 +96,11 @@ class PartitionWriter {
                                                                 merged_value_finder_->has_merged_values(index)));
     }
     *layout_.mutable_reader_options() = encode_reader_options(options_.reader, options_.should_register);
-    entry_.set_digest(compute_partition_digest(layout_));
+    entry_.set_float32_digest(compute_partition_digest(layout_));
+    std::string source_bytes = entry_.float32_digest();
+    append_value(source_bytes, rounded_term_sum_);
+    entry_.set_digest(rounded_term_sum_ == 0 ? entry_.float32_digest() : compute_digest(source_bytes));
+    entry_.set_row_set_hash(view_bytes(row_set_hash_.lanes));
   }
 
  private:
@@ -115,6 +114,15 @@ class PartitionWriter {
 
   [[nodiscard]] std::filesystem::path get_path(std::string_view extension) const {
     return context_.directory.get_data_path(entry_.file_id(), extension);
+  }
+
+  void add_generator(const IngestInput& input, proto::Extent& extent) {
+    extent.set_generator(input.generator);
+    const std::unique_ptr<RowSource> source = open_generator(context_.options.open_row_source, extent);
+    if (source->get_row_count() == 0) return;
+    begin_extent(extent, make_schema(input.name, source->get_dimension(), nullptr));
+    const ExtentReader reader(*source);
+    append_rows(extent, source->get_row_count(), std::bind_front(&ExtentReader::read_range, &reader));
   }
 
   void add_file(const IngestInput& input, proto::Extent& extent) {
@@ -142,7 +150,7 @@ class PartitionWriter {
       const bool has_gaps = file.row_stride_bytes() != reader->get_dimension() * sizeof(float);
       for (RowBatch batch; has_gaps && reader->read_batch(batch);) check_not_cancelled();
       const ExtentReader rows(file_system.open_file(file.path()), file.offset_bytes(), file.row_stride_bytes());
-      append_rows(extent, flat_layout->row_count, true, std::bind_front(&ExtentReader::read_range, &rows));
+      append_rows(extent, flat_layout->row_count, std::bind_front(&ExtentReader::read_range, &rows));
     }
     check_argument(is_stream || file_system.open_file(input.path)->get_status() == get_recorded_status(file),
                    "cannot ingest {}: the file changed while it was read; retry once it is complete", input.name);
@@ -208,9 +216,10 @@ class PartitionWriter {
       layout_.set_attribute_checksum(layout_.attribute_checksum() + sum_attribute_terms(batch, entry_.row_count()));
       store_attributes(batch, extent);
       find_merged_values(batch.rows, reader.get_batch_rounding_errors(), extent.row_count() == 0);
-      append_rows(extent, batch.rows.get_row_count(), false, [&](std::uint64_t first_row, MutableMatrixView output) {
+      const auto copy_rows = [&](std::uint64_t first_row, MutableMatrixView output) {
         std::ranges::copy(batch.rows.get_view().slice_rows(first_row, output.row_count).get_values(), output.data);
-      });
+      };
+      append_rows(extent, batch.rows.get_row_count(), copy_rows, batch, reader.get_batch_rounding_errors());
     }
     extent.set_content_checksum(compute_content_checksum(row_term_sum_, attribute_term_sum));
     if (attribute_term_sum != 0) extent.set_feature_checksum(compute_content_checksum(row_term_sum_, 0));
@@ -246,8 +255,11 @@ class PartitionWriter {
     extent.set_displaced_row_count(extent.displaced_row_count() + positions.size());
   }
 
-  // Appends the rows 0 to `row_count` of `read_range`, which is called concurrently.
-  void append_rows(proto::Extent& extent, std::uint64_t row_count, bool is_whole_input, const RangeReader& read_range) {
+  // Appends the rows 0 to `row_count` of `read_range`, which is called concurrently. They are a whole input, or else
+  // those of `batch`, which has the rounding `errors`.
+  void append_rows(proto::Extent& extent, std::uint64_t row_count, const RangeReader& read_range,
+                   const RowBatch& batch = {}, std::span<const double> errors = {}) {
+    const bool is_whole_input = batch.rows.get_row_count() == 0;
     const std::size_t chunk_row_count = get_chunk_row_count(layout_.dimension());
     const std::size_t row_size_bytes = layout_.dimension() * sizeof(float);
     for (std::uint64_t first_row = 0; first_row < row_count;) {
@@ -270,6 +282,7 @@ class PartitionWriter {
       });
       if (extent.has_copy_offset_bytes()) row_file_size_bytes_ += count * row_size_bytes;
       row_term_sum_ += sum_row_terms(checksums, extent.row_count());
+      hash_source_rows(checksums, first_row, batch, errors);
       entry_.set_max_magnitude(std::max(entry_.max_magnitude(), std::ranges::max(magnitudes)));
       entry_.set_row_count(entry_.row_count() + count);
       extent.set_row_count(extent.row_count() + count);
@@ -278,6 +291,20 @@ class PartitionWriter {
       if (buffered_row_count_ == segment_rows_.get_row_count()) flush_segment();
     }
     extent.set_content_checksum(compute_content_checksum(row_term_sum_, 0));
+  }
+
+  // `checksums` are those of the partition's next rows, which start at `first_row` of `batch` and `errors`.
+  void hash_source_rows(std::span<const std::uint64_t> checksums, std::size_t first_row, const RowBatch& batch,
+                        std::span<const double> errors) {
+    const std::size_t error_count = errors.empty() ? 0 : layout_.dimension();
+    RowSetHash sums = row_set_hash_;
+    for (std::size_t row = 0; row < checksums.size(); ++row) {
+      const std::uint64_t hash =
+          compute_source_hash(checksums[row], errors.subspan((first_row + row) * error_count, error_count));
+      if (hash != checksums[row]) rounded_term_sum_ += compute_checksum_term(hash, entry_.row_count() + row);
+      sums.add_row(hash, batch, first_row + row);
+    }
+    row_set_hash_ = sums;
   }
 
   void flush_segment() {
@@ -304,7 +331,9 @@ class PartitionWriter {
   std::vector<double> pending_weights_;
   std::size_t buffered_row_count_ = 0;
 
-  std::uint64_t row_term_sum_ = 0;  // Of the extent in progress.
+  std::uint64_t row_term_sum_ = 0;      // Of the extent in progress.
+  std::uint64_t rounded_term_sum_ = 0;  // Of the source hashes of the rows that float32 does not hold exactly.
+  RowSetHash row_set_hash_;
   std::vector<ColumnRounding> column_rounding_;
   std::optional<MergedValueFinder> merged_value_finder_;
   std::unique_ptr<File> index_file_;

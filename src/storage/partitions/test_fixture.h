@@ -86,6 +86,7 @@ inline std::vector<std::string> read_whole_index(const Snapshot& snapshot) {
 
 struct MockFile {
   Matrix rows;
+  std::vector<double> errors;  // Empty, or the source values minus `rows`.
   std::size_t batch_row_count = 50;
   std::vector<std::string> ids;
   IdType id_type = IdType::kString;
@@ -112,6 +113,8 @@ class MockReader final : public RowReader {
     return file_.row_group_sizes;
   }
 
+  [[nodiscard]] std::span<const double> get_batch_rounding_errors() const override { return errors_; }
+
   void select_rows(std::uint64_t first_row_index, std::uint64_t row_count) override {
     next_row_ = first_row_index;
     end_row_ = first_row_index + row_count;
@@ -120,11 +123,14 @@ class MockReader final : public RowReader {
 
   bool read_batch(RowBatch& batch) override {
     batch = {.rows = Matrix(0, get_dimension())};
+    errors_.clear();
     for (; next_row_ < end_row_ && batch.rows.get_row_count() < file_.batch_row_count; ++next_row_) {
       if (file_.invalid_rows.contains(next_row_)) continue;
       batch.rows.resize_rows(batch.rows.get_row_count() + 1);
       std::ranges::copy(file_.rows.get_row(next_row_), batch.rows.get_row(batch.file_row_indexes.size()).begin());
       batch.file_row_indexes.push_back(next_row_);
+      if (!file_.errors.empty())
+        errors_.append_range(std::span(file_.errors).subspan(next_row_ * get_dimension(), get_dimension()));
       if (!file_.ids.empty()) batch.ids.push_back(file_.ids[next_row_]);
       if (has_weights()) batch.weights.push_back(file_.weights[next_row_]);
     }
@@ -133,6 +139,7 @@ class MockReader final : public RowReader {
 
  private:
   MockFile file_;
+  std::vector<double> errors_;
   std::size_t next_row_ = 0;
   std::size_t end_row_;
 };

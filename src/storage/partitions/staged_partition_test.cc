@@ -1,0 +1,85 @@
+#include "storage/partitions/staged_partition.h"
+
+#include "storage/partitions/test_fixture.h"
+
+namespace coreset {
+namespace {
+
+class StagedPartitionTest : public testing::Test {
+ protected:
+  StagedPartitionTest() { create_durable_directory(disk_, context_.directory.get_path()); }
+
+  proto::PartitionEntry stage_inputs(std::vector<IngestInput> inputs) {
+    Matrix segment_buffer;
+    return stage_partition(
+               context_, {}, {"day", std::move(inputs)}, runtime_.generate_identifier(), {},
+               [](std::uint64_t /*row_count*/, std::uint64_t /*input_row_count*/) {}, segment_buffer)
+        .entry;
+  }
+  proto::PartitionEntry stage_file(MockFile file) { return stage_inputs({make_input(std::move(file))}); }
+
+  MemoryFileSystem disk_;
+  MockRuntime runtime_;
+  StoreContext context_{"a",
+                        "default",
+                        DatasetDirectory::locate_dataset(disk_, kStoreDirectory, "default"),
+                        runtime_,
+                        {.max_segment_row_count = kSegmentRowCount}};
+};
+
+// Only the last value has a rounding error.
+MockFile make_rounded_file(std::size_t row_count, std::uint64_t seed, double error) {
+  MockFile file{.rows = make_rows(row_count, seed), .errors = std::vector<double>(row_count * kDimension)};
+  file.errors.back() = error;
+  return file;
+}
+
+TEST_F(StagedPartitionTest, ExactValuesHaveTheHashesOfAFloat32File) {
+  const proto::PartitionEntry flat = stage_inputs({write_flat_input(disk_, "/rows.npy", make_rows(100, 1))});
+  const proto::PartitionEntry wide = stage_file(make_rounded_file(100, 1, 0));
+  EXPECT_EQ(flat.digest(), compute_partition_digest(flat.layout()));
+  EXPECT_EQ(wide.digest(), flat.digest());
+  EXPECT_EQ(wide.float32_digest(), flat.digest());
+  EXPECT_EQ(wide.row_set_hash(), flat.row_set_hash());
+  EXPECT_EQ(flat.layout().extents(0).row_set_checksum(), flat.layout().extents(0).feature_set_checksum());
+}
+
+TEST_F(StagedPartitionTest, OneRoundedValueChangesOnlyTheHashesOfSourceValues) {
+  const proto::PartitionEntry exact = stage_file(make_rounded_file(100, 1, 0));
+  const proto::PartitionEntry rounded = stage_file(make_rounded_file(100, 1, 1e-12));
+  EXPECT_NE(rounded.digest(), exact.digest());
+  EXPECT_NE(rounded.digest(), stage_file(make_rounded_file(100, 1, 2e-12)).digest());
+  EXPECT_NE(rounded.row_set_hash(), exact.row_set_hash());
+  EXPECT_NE(rounded.layout().extents(0).feature_set_checksum(), exact.layout().extents(0).feature_set_checksum());
+  EXPECT_EQ(rounded.float32_digest(), exact.digest());
+  EXPECT_EQ(rounded.layout().extents(0).content_checksum(), exact.layout().extents(0).content_checksum());
+}
+
+TEST_F(StagedPartitionTest, RowSetHashIgnoresTheOrderAndAddsUp) {
+  const IngestInput first = make_input(make_rounded_file(100, 1, 1e-12));
+  const IngestInput second = make_input(make_rounded_file(70, 2, 1e-12));
+  const proto::PartitionEntry both = stage_inputs({first, second});
+  EXPECT_EQ(stage_inputs({second, first}).row_set_hash(), both.row_set_hash());
+  EXPECT_NE(stage_inputs({second, first}).digest(), both.digest());
+  const auto get_lanes = [](const proto::PartitionEntry& entry) {
+    return ByteReader(entry.row_set_hash(), "row_set_hash").read_vector<std::uint64_t>(2);
+  };
+  const auto first_lanes = get_lanes(stage_inputs({first}));
+  const auto second_lanes = get_lanes(stage_inputs({second}));
+  EXPECT_THAT(get_lanes(both),
+              testing::ElementsAre(first_lanes[0] + second_lanes[0], first_lanes[1] + second_lanes[1]));
+  EXPECT_EQ(both.layout().extents(1).row_set_checksum(), second_lanes[0]);
+}
+
+TEST_F(StagedPartitionTest, RowSetHashTiesIdsAndWeightsToTheirRows) {
+  const proto::PartitionEntry entry = stage_file({.rows = make_rows(2, 1), .ids = {"a", "b"}, .weights = {1, 2}});
+  EXPECT_NE(stage_file({.rows = make_rows(2, 1), .ids = {"b", "a"}, .weights = {1, 2}}).row_set_hash(),
+            entry.row_set_hash());
+  EXPECT_NE(stage_file({.rows = make_rows(2, 1), .ids = {"a", "b"}, .weights = {2, 1}}).row_set_hash(),
+            entry.row_set_hash());
+  EXPECT_EQ(stage_file({.rows = make_rows(2, 1)}).layout().extents(0).row_set_checksum(),
+            entry.layout().extents(0).feature_set_checksum());
+}
+
+}  // namespace
+}  // namespace coreset
