@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <span>
 
+#include "base/error.h"
 #include "job_store/stored_value.h"
 
 namespace coreset {
@@ -42,6 +43,13 @@ void BlobTables::drop_chunk_table() {
   transaction_.execute_deferred("SET LOCAL lock_timeout = '3s'");
   transaction_.execute_deferred("DROP TABLE IF EXISTS " + chunk_table_);
   transaction_.execute_deferred("DELETE FROM blobs WHERE job_id = $1", {job_id_});
+  // pg_dump lists the tables before it locks them, and fails if one is dropped in between.
+  transaction_.execute_deferred("SELECT pg_stat_clear_snapshot()");
+  const std::vector<SqlRow> dumps = transaction_.execute(
+      "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'pg_dump'");
+  if (dumps.empty()) return;
+  throw Error(ErrorCode::kUnavailable, "cannot drop the table of job_id={} until pg_dump (pid={}) has ended", job_id_,
+              dumps[0].get_integer(0));
 }
 
 void BlobTables::write_blob(const std::string& key, std::string_view value, std::int64_t checksum) {

@@ -57,6 +57,8 @@ struct SqlDialect {
   std::string_view lock_schema = "SELECT 1";
   // A statement that aborts every other write transaction on this job store.
   std::string_view abort_writers = "SELECT 1";
+  // A statement that permits updates of schema_version, which has no primary key, under logical replication.
+  std::string_view permit_version_update = "SELECT 1";
   // True if a deleted row's bytes stay in its table's file until the table is dropped.
   bool retains_deleted_rows = false;
   // True if a commit becomes visible when its wait for a synchronous replica is interrupted.
@@ -84,8 +86,8 @@ enum class ProcessLock : std::uint8_t {
 
 // A SQL database that connects on demand and again after a failure. Thread-safe.
 //
-// Its methods throw kResourceExhausted if the disk is full, kDataLoss if the database is damaged, kInternal if it
-// rejects a statement, and kUnavailable if a retry may succeed.
+// Its methods throw kResourceExhausted if the disk is full, kDataLoss if the database is damaged, kInvalidArgument
+// if its encoding lacks a character, kInternal if it rejects a statement, and kUnavailable if a retry may succeed.
 class Database {
  public:
   virtual ~Database() = default;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <boost/scope/scope_exit.hpp>
 #include <future>
 #include <thread>
 
@@ -239,6 +240,18 @@ TEST_P(PostgresqlJobStoreTest, ValuesAreReadableWhateverTheConfiguredOutputForma
   open_postgresql_database(options)->run_transaction(Access::kRead, [&](Transaction& transaction) {
     EXPECT_EQ(transaction.execute("SELECT CAST($1 AS BYTEA)", {SqlBytes{"a\xff"}}).at(0).get_string(0), "a\xff");
   });
+}
+
+TEST_P(PostgresqlJobStoreTest, NewStoreWorksUnderAPublicationOfAllTables) {
+  run_statement("CREATE PUBLICATION all_changes FOR ALL TABLES");
+  const boost::scope::scope_exit drop_publication([&] { run_statement("DROP PUBLICATION all_changes"); });
+  const auto new_database = open_postgresql_database(PostgresqlServer::get_instance().create_schema());
+  JobStore new_store(*new_database, acquire_lease(*new_database, "first", 1h).epoch.value());
+  new_database->reserve_space();
+  new_store.insert_job(make_record("job"), {{"result", "value"}, {"checkpoint", "value"}});
+  new_store.update_job("job", mark_done);
+  new_store.delete_checkpoints("job");
+  EXPECT_THAT(new_store.list_blob_keys("job"), testing::ElementsAre("result"));
 }
 
 TEST_P(PostgresqlJobStoreTest, CorruptionIsDataLossAndNotAnOutage) {

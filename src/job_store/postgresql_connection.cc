@@ -23,18 +23,21 @@ constexpr auto kErrorCodes = std::to_array<std::pair<std::string_view, ErrorCode
     {"XX001", ErrorCode::kDataLoss},           // data_corrupted
     {"XX002", ErrorCode::kDataLoss},           // index_corrupted
     {"42P01", ErrorCode::kDataLoss},           // undefined_table
+    {"22P05", ErrorCode::kInvalidArgument},    // untranslatable_character
     {"08", ErrorCode::kUnavailable},           // connection_exception
     {"25", ErrorCode::kUnavailable},           // invalid_transaction_state: read-only, or timed out
     {"28", ErrorCode::kUnavailable},           // invalid_authorization_specification
     {"40", ErrorCode::kUnavailable},           // transaction_rollback
     {"53", ErrorCode::kUnavailable},           // insufficient_resources
-    {"55", ErrorCode::kUnavailable},           // object_not_in_prerequisite_state: locked, or in recovery
+    {"55006", ErrorCode::kUnavailable},        // object_in_use
+    {"55P03", ErrorCode::kUnavailable},        // lock_not_available
     {"57", ErrorCode::kUnavailable},           // operator_intervention
     {"58", ErrorCode::kUnavailable},           // system_error
 });
 
 [[noreturn]] void throw_error(ErrorCode code, std::string_view message) {
-  throw Error(code, "cannot use PostgreSQL job store: {}", message.substr(0, message.find_last_not_of('\n') + 1));
+  throw Error(code, "cannot use PostgreSQL job store: {}{}", message.substr(0, message.find_last_not_of('\n') + 1),
+              code == ErrorCode::kInvalidArgument ? "; choose another name, or move the store to a UTF8 database" : "");
 }
 
 ErrorCode translate_error(const PGresult* result) {

@@ -37,22 +37,30 @@ constexpr const char* kApplySettings =
 // The shared lock excludes nothing; it marks the transactions that kAbortWriters finds.
 constexpr const char* kMarkWriter =
     "SELECT pg_advisory_xact_lock_shared(hashtext('coreset writer'), hashtext(current_schema()))";
-constexpr const char* kAbortWriters =
-    "SELECT pg_terminate_backend(pid) FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE locktype = 'advisory'"
+
+// A macro, since the statements are concatenated literals. A server process belongs to its login user, and only that
+// user may end it, not a role that the user has set. CASE orders the calls, the last of which restores the role.
+// NOLINTNEXTLINE(cppcoreguidelines-macro-usage)
+#define CORESET_TERMINATE_LOCK_HOLDERS                                                                           \
+  "SELECT CASE WHEN set_config('role', 'none', true) <> '' THEN CASE WHEN pg_terminate_backend(pid) IS NOT NULL" \
+  " THEN set_config('role', role_name, true) END END"                                                            \
+  " FROM current_setting('role') AS role_name, pg_locks JOIN pg_stat_activity USING (pid)"                       \
+  " WHERE locktype = 'advisory' AND datname = current_database() AND usename = session_user"
+constexpr const char* kAbortWriters = CORESET_TERMINATE_LOCK_HOLDERS
     " AND classid = CAST(hashtext('coreset writer') AS OID) AND objid = CAST(hashtext(current_schema()) AS OID)"
-    " AND datname = current_database() AND usename = current_user AND pid <> pg_backend_pid()";
+    " AND pid <> pg_backend_pid()";
 
 // A server process that waits for a replica or a lock does not notice that its client has left, and its commit may
 // complete later. Each writer therefore locks an ID of its own, by which the next writers end it and wait for its end.
 constexpr const char* kLockWriterId = "SELECT pg_advisory_xact_lock($1)";
-constexpr const char* kTerminateWriter =
-    "SELECT pg_terminate_backend(pid) FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE locktype = 'advisory'"
-    " AND (CAST(classid AS BIGINT) << 32 | CAST(objid AS BIGINT)) = $1 AND objsubid = 1 AND mode = 'ExclusiveLock'"
-    " AND datname = current_database() AND usename = current_user";
+constexpr const char* kTerminateWriter = CORESET_TERMINATE_LOCK_HOLDERS
+    " AND (CAST(classid AS BIGINT) << 32 | CAST(objid AS BIGINT)) = $1 AND objsubid = 1 AND mode = 'ExclusiveLock'";
 constexpr const char* kWaitForWriter = "SELECT pg_advisory_xact_lock_shared($1)";
 
-// Each promotion of a replica starts a higher timeline. Fails on a server that is in recovery.
-constexpr const char* kSelectTimeline = "SELECT CAST('0x' || left(pg_walfile_name(pg_current_wal_lsn()), 8) AS BIGINT)";
+// Each promotion of a replica starts a higher timeline. Returns 0 on a server that is in recovery.
+constexpr const char* kSelectTimeline =
+    "SELECT CASE WHEN pg_is_in_recovery() THEN 0"
+    " ELSE CAST('0x' || left(pg_walfile_name(pg_current_wal_lsn()), 8) AS BIGINT) END";
 
 // Counts what could be promoted, if commits wait for nothing: streaming replicas, and the slots of disconnected ones.
 // Needs no privilege.
@@ -88,6 +96,7 @@ class PostgresqlDatabase final : public Database {
             .shared_row_lock = "FOR KEY SHARE",
             .lock_schema = "SELECT pg_advisory_xact_lock(hashtext('coreset job store'))",
             .abort_writers = kAbortWriters,
+            .permit_version_update = "ALTER TABLE schema_version REPLICA IDENTITY FULL",
             .retains_deleted_rows = true,
             .shows_unreplicated_commits = true};
   }
@@ -174,6 +183,8 @@ class PostgresqlDatabase final : public Database {
   }
 
   void check_timeline(std::int64_t timeline) {
+    if (timeline == 0)
+      throw Error(ErrorCode::kUnavailable, "cannot use PostgreSQL job store: the server is in recovery");
     const auto server = server_.lock();
     if (timeline < server->timeline) {
       // libpq would otherwise choose the same host again.

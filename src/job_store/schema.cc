@@ -57,7 +57,8 @@ void migrate_to_version_5(const SqlDialect& /*dialect*/, Transaction& /*transact
 // Version 6 only adds orders and is_unacknowledged to CatalogSite.superseded.
 void migrate_to_version_6(const SqlDialect& /*dialect*/, Transaction& /*transaction*/) {}
 
-// Element i converts version i to version i + 1. A released migration never changes.
+// Element i converts version i to version i + 1. A released migration never changes. A table whose rows are
+// updated or deleted needs a primary key, since a PostgreSQL publication may include it.
 constexpr std::array kMigrations = {create_version_1,     migrate_to_version_2, migrate_to_version_3,
                                     migrate_to_version_4, migrate_to_version_5, migrate_to_version_6};
 static_assert(kMigrations.size() == kSchemaVersion);
@@ -81,6 +82,7 @@ std::int64_t lock_schema(Database& database, Transaction& transaction) {
 void migrate_schema(Database& database, Transaction& transaction, std::int64_t target_version) {
   for (std::int64_t version = lock_schema(database, transaction); version < target_version; ++version) {
     kMigrations.at(version)(database.get_dialect(), transaction);
+    transaction.execute_deferred(std::string(database.get_dialect().permit_version_update));
     transaction.execute("UPDATE schema_version SET version = $1", {version + 1});
   }
 }

@@ -97,9 +97,6 @@ def test_purge_succeeds_during_a_dump_after_a_restore_has_removed_a_job(tmp_path
         assert sum(version["row_count"] for version in client.list_versions()) == 300
 
 
-@pytest.mark.xfail(
-    strict=True, raises=subprocess.CalledProcessError, reason="pg_dump lists tables before it locks them"
-)
 def test_dump_succeeds_if_a_job_is_deleted_as_it_starts(tmp_path):
     with PostgresqlServer() as server, RestorableDeployment(tmp_path, server) as deployment:
         # A dump locks the oldest table first, so a lock on that suspends it after its listing.
@@ -117,8 +114,9 @@ def test_dump_succeeds_if_a_job_is_deleted_as_it_starts(tmp_path):
             dump = executor.submit(deployment.back_up_job_store)
             wait_until(lambda: server.run_statement(lock_count_query) == "2")
             client.delete_job(job_id)
-            wait_for_dropped_table(server, job_id)
+            deployment.wait_for_log("main", "until pg_dump")
         dump.result()
+        wait_for_dropped_table(server, job_id)
 
 
 @pytest.mark.parametrize("has_new_leader", [False, True])
