@@ -1,12 +1,17 @@
 #include "formats/output_file.h"
 
 #include <fcntl.h>
+#include <linux/limits.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
+#include <boost/scope/scope_fail.hpp>
 #include <cerrno>
 #include <random>
+#include <string>
 #include <system_error>
+#include <tuple>
 #include <utility>
 
 #include "base/error.h"
@@ -16,6 +21,8 @@ namespace coreset {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr const char* kAclAttribute = "system.posix_acl_access";
 
 // Follows symbolic links, also to a missing file. Returns an empty path if the target cannot be replaced.
 fs::path find_replaceable_target(const fs::path& path) {
@@ -34,6 +41,25 @@ fs::path find_replaceable_target(const fs::path& path) {
 
 }  // namespace
 
+void copy_access_rights(const fs::path& replaced_path, const fs::path& path) {
+  struct stat status{};
+  if (::stat(replaced_path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return;
+  const bool has_same_group = ::chown(path.c_str(), static_cast<uid_t>(-1), status.st_gid) == 0;
+  std::string acl(XATTR_SIZE_MAX, '\0');
+  const ssize_t size_bytes = ::getxattr(replaced_path.c_str(), kAclAttribute, acl.data(), acl.size());
+  if (size_bytes > 0 && has_same_group) {
+    check_system_call(::setxattr(path.c_str(), kAclAttribute, acl.data(), size_bytes, 0), "write", replaced_path);
+  } else {
+    ::removexattr(path.c_str(), kAclAttribute);  // The directory may have a default list.
+  }
+  const mode_t mode = status.st_mode & (S_IRWXU | (has_same_group ? S_IRWXG : 0) | S_IRWXO);
+  // A file system without modes, such as FAT, may refuse.
+  if (::chmod(path.c_str(), mode) != 0 && errno != EPERM && errno != ENOTSUP)
+    check_error_number(errno, "write", replaced_path);
+  // Only a privileged user may change the owner.
+  std::ignore = ::chown(path.c_str(), status.st_uid, static_cast<gid_t>(-1));
+}
+
 OutputFile::OutputFile(fs::path path, std::optional<fs::perms> permissions)
     : path_(std::move(path)), target_path_(find_replaceable_target(path_)) {
   if (target_path_.empty()) {
@@ -42,20 +68,22 @@ OutputFile::OutputFile(fs::path path, std::optional<fs::perms> permissions)
     return;
   }
   std::error_code error;
-  if (const fs::file_status status = fs::status(target_path_, error); !permissions && !error)
-    permissions = status.permissions();
+  const mode_t initial_mode = permissions || fs::exists(target_path_, error) ? 0600 : 0666;
   temporary_path_ =
       target_path_.parent_path() / fmt::format(".coreset-{}-{:08x}.tmp", ::gettid(), std::random_device()());
   const int descriptor = check_system_call(
-      ::open(temporary_path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, permissions ? 0600 : 0666), "write",
-      path_);
-  if (!permissions || ::fchmod(descriptor, static_cast<mode_t>(*permissions)) == 0)
-    stream_ = ::fdopen(descriptor, "wb");
-  if (stream_ != nullptr) return;
-  const int error_number = errno;
-  ::close(descriptor);
-  discard_file();
-  check_error_number(error_number, "write", path_);
+      ::open(temporary_path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, initial_mode), "write", path_);
+  const boost::scope::scope_fail discard_on_failure([&] {
+    ::close(descriptor);
+    discard_file();
+  });
+  if (permissions) {
+    check_success(::fchmod(descriptor, static_cast<mode_t>(*permissions)) == 0);
+  } else {
+    copy_access_rights(target_path_, temporary_path_);
+  }
+  stream_ = ::fdopen(descriptor, "wb");
+  check_success(stream_ != nullptr);
 }
 
 OutputFile::~OutputFile() { discard_file(); }

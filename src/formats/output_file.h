@@ -8,6 +8,10 @@
 
 namespace coreset {
 
+// Gives the file `path` the mode, owner, group and access control list of `replaced_path`, if that is a regular file.
+// If this user may not set that group, the group gets no access. Throws like check_error_number.
+void copy_access_rights(const std::filesystem::path& replaced_path, const std::filesystem::path& path);
+
 // Writes a temporary file beside `path` and renames it on commit(), so that `path` never holds partial output. A
 // symbolic link stays, and its target is replaced. A device, a pipe or a descriptor, such as /dev/stdout, is written
 // directly. Throws like check_error_number. Not thread-safe.
@@ -16,7 +20,8 @@ class OutputFile {
   // Whether the contents and the rename are synced. If not, a power loss can leave a truncated file at `path`.
   enum class Durability : std::uint8_t { kSynced, kUnsynced };
 
-  // Without `permissions`, a file keeps those of the file that it replaces, and a new one gets those of the umask.
+  // Without `permissions`, a file keeps the access rights of the file that it replaces, and a new one follows the
+  // umask.
   explicit OutputFile(std::filesystem::path path, std::optional<std::filesystem::perms> permissions = std::nullopt);
   // Removes the temporary file unless commit() has succeeded.
   ~OutputFile();

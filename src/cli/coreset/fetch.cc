@@ -18,6 +18,7 @@
 #include "formats/arrow/parquet_reader.h"
 #include "formats/arrow/parquet_writer.h"
 #include "formats/npy.h"
+#include "formats/output_file.h"
 #include "model/model.h"
 #include "storage/file_system/file_set.h"
 #include "storage/file_system/file_system.h"
@@ -252,6 +253,7 @@ Json fetch_result(ApiClient& client, const std::string& job_id, const OutputOpti
   for (const std::string& name : names) {
     check_argument(!std::filesystem::is_directory(options.directory / name), "cannot write path={}: it is a directory",
                    (options.directory / name).string());
+    copy_access_rights(options.directory / name, directory / name);
     files.push_back({.source = directory / name, .target = options.directory / name});
   }
   const FileDescriptor lock(::open(options.directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
