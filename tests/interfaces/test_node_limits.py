@@ -87,7 +87,6 @@ def test_sigterm_stops_a_node_whose_log_pipe_is_full(deployment):
         assert process.wait(60) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="a command first waits for its read to end")
 def test_sigterm_ends_a_command_that_blocks_in_a_read(deployment, tmp_path):
     process = start_blocked_process(deployment, *build_command("fetch", "job", output_directory=tmp_path / "output"))
     process.terminate()

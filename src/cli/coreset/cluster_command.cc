@@ -132,7 +132,7 @@ LocalClusterOptions resolve_options(const ClusterOptions& given) {
 }
 
 void run_up(const ClusterOptions& options) {
-  const std::stop_token interrupt = watch_interrupts();
+  const std::stop_token interrupt = watch_interrupts(kLocalClusterExit);
   LocalCluster cluster(resolve_options(options));
   const ClusterControlServer control(cluster, [] { ::kill(::getpid(), SIGTERM); });
   print_line(options.prints_json

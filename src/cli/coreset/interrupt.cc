@@ -5,6 +5,7 @@
 #include <atomic>
 #include <chrono>
 #include <csignal>
+#include <cstdlib>
 #include <thread>
 
 namespace coreset {
@@ -22,14 +23,18 @@ void handle_signal(int signal_number) {
   sem_post(&interrupt_semaphore);
 }
 
-std::stop_token install_handlers() {
+std::stop_token install_handlers(ForcedExit forced_exit) {
   sem_init(&interrupt_semaphore, 0, 0);
   const std::stop_source stop_source;
-  std::thread([stop_source] {
+  std::thread([stop_source, forced_exit] {
     while (interrupt_signal == 0) sem_wait(&interrupt_semaphore);
-    stop_source.request_stop();
+    // A stop callback may block.
+    std::thread([stop_source] { stop_source.request_stop(); }).detach();
     std::this_thread::sleep_for(kRepeatedSignalDelay);
     std::ignore = std::signal(SIGINT, SIG_DFL);
+    std::this_thread::sleep_for(forced_exit.timeout - kRepeatedSignalDelay);
+    // Without a message, since standard error may be what blocks.
+    std::_Exit(forced_exit.exit_status.value_or(128 + interrupt_signal));
   }).detach();
   std::ignore = std::signal(SIGINT, handle_signal);
   std::ignore = std::signal(SIGTERM, handle_signal);
@@ -39,8 +44,8 @@ std::stop_token install_handlers() {
 
 }  // namespace
 
-std::stop_token watch_interrupts() {
-  static const std::stop_token stop_token = install_handlers();
+std::stop_token watch_interrupts(ForcedExit forced_exit) {
+  static const std::stop_token stop_token = install_handlers(forced_exit);
   return stop_token;
 }
 

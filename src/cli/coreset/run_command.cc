@@ -116,7 +116,7 @@ void run_local_job(const RunOptions& options) {
                  "link_rtt_ms={}, expected a finite value of at least 0", options.link.round_trip_ms);
   const RunInput input = scan_run_input(options.input_paths, options.output.directory);
   print_ignored_files(input);
-  const std::stop_token interrupt = watch_interrupts();
+  const std::stop_token interrupt = watch_interrupts(kLocalClusterExit);
   check_output_directory(options.output);
   set_thread_count(options.thread_count);
 

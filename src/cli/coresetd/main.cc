@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <csignal>
 #include <ctime>
-#include <thread>
+#include <tuple>
 
 #include "base/free_memory.h"
 #include "base/parallel.h"
@@ -26,7 +26,6 @@
 namespace coreset {
 namespace {
 
-constexpr std::chrono::seconds kShutdownTimeout{3};
 constexpr std::chrono::seconds kMaintenanceInterval{5};
 // A process that used less CPU time in one interval is idle.
 constexpr std::clock_t kMaxIdleCpuTime = CLOCKS_PER_SEC / 10;
@@ -39,14 +38,6 @@ struct DaemonOptions {
   std::filesystem::path config_path;
   std::string node_name;
 };
-
-// Every node tolerates a crash at any instruction, so work that outlasts the shutdown timeout is abandoned.
-void start_shutdown_timer() {
-  std::thread([] {
-    std::this_thread::sleep_for(kShutdownTimeout);
-    std::_Exit(0);  // Without a log entry, since the log may be what blocks.
-  }).detach();
-}
 
 // Returns when the process is asked to stop.
 void wait_for_shutdown(const NodeConfig& node, const std::function<void()>& expire_sessions = [] {}) {
@@ -109,7 +100,8 @@ void configure_allocator(NodeRole role) {
 }
 
 void run_node(const DaemonOptions& options) {
-  const std::stop_callback shutdown_timer(watch_interrupts(), start_shutdown_timer);
+  // Every node tolerates a crash at any instruction, so abandoning its work is no failure.
+  std::ignore = watch_interrupts({.exit_status = 0});
   // A closed log pipe must not end the node.
   static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
   enable_json_log(std::string(get_role_name(options.role)), options.node_name);
