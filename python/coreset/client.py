@@ -42,6 +42,8 @@ from coreset.progress import ProgressBar
 from coreset.transport import Transport, read_json, read_npy
 
 # The coordinator answers a poll as soon as the job ends, so this limits only the rate of progress updates.
+# The coordinator deletes a job that compute_cost_curve leaves behind this long after the job has ended.
+COST_CURVE_RETENTION_SECONDS = 60
 POLL_SECONDS = 0.5
 
 
@@ -137,17 +139,31 @@ class Client:
         seed: int | None = None,
         warm_start_job_id: str | None = None,
         initial_centers: ArrayLike | None = None,
+        delete_after_seconds: int | None = None,
         idempotency_key: str | None = None,
     ) -> Job:
-        """Starts a job that solves for a smaller `k` on the stored coreset, without contacting a site."""
+        """Starts a job that solves for a smaller `k` on the stored coreset, without contacting a site.
+
+        With `delete_after_seconds`, the coordinator deletes the job that long after it has ended.
+        """
         start = {"warm_start_job_id": warm_start_job_id, **encode_initial_centers(initial_centers)}
-        return self._create_job(f"{make_job_target(job_id)}/recluster", idempotency_key, k=k, seed=seed, **start)
+        target = f"{make_job_target(job_id)}/recluster"
+        return self._create_job(
+            target, idempotency_key, k=k, seed=seed, delete_after_seconds=delete_after_seconds, **start
+        )
 
     def compute_cost_curve(self, job_id: str, k_values: Iterable[int], *, seed: int | None = None) -> dict[int, float]:
         """Returns the estimated cost for each of `k_values`, from the job's stored coreset. Leaves no job behind."""
         costs = {}
         for k in sorted(set(k_values), reverse=True):
-            submit_job = partial(self.recluster_job, job_id, k, seed=seed, idempotency_key=uuid.uuid4().hex)
+            submit_job = partial(
+                self.recluster_job,
+                job_id,
+                k,
+                seed=seed,
+                delete_after_seconds=COST_CURVE_RETENTION_SECONDS,
+                idempotency_key=uuid.uuid4().hex,
+            )
             job = None
             try:
                 job = submit_job()

@@ -15,6 +15,8 @@ using Json = nlohmann::ordered_json;
 
 constexpr Milliseconds kPollInterval{10};
 constexpr std::chrono::seconds kWaitTimeout{120};
+// A `cluster up` that was started in the background is invisible until it has locked its directory.
+constexpr std::chrono::seconds kLockTimeout{10};
 
 const std::string& get_state_name(LinkState state) {
   return std::ranges::find_if(get_link_states_by_name(), [&](const auto& entry) { return entry.second == state; })
@@ -41,13 +43,14 @@ void wait_until(const std::function<bool()>& condition, std::string_view descrip
 
 Address wait_for_control_address(const fs::path& directory) {
   const fs::path path = get_local_control_path(directory);
+  const auto lock_deadline = std::chrono::steady_clock::now() + kLockTimeout;
   wait_until(
       [&] {
-        if (!is_local_cluster_running(directory)) {
-          throw Error(ErrorCode::kUnavailable, "no cluster is running in {}; start one with `coreset cluster up`",
-                      directory.string());
-        }
-        return fs::exists(path);
+        if (is_local_cluster_running(directory)) return fs::exists(path);
+        if (std::chrono::steady_clock::now() < lock_deadline) return false;
+        throw Error(ErrorCode::kUnavailable,
+                    "no cluster is running in {} after {} s; start one with `coreset cluster up`", directory.string(),
+                    kLockTimeout.count());
       },
       "the cluster to start");
   return parse_address(read_small_file(path));

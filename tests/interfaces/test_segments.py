@@ -218,7 +218,6 @@ def test_interrupted_compute_cost_curve_leaves_no_job(fleet, monkeypatch):
     assert [job["job_id"] for job in fleet.client.list_jobs()] == [job_id]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the client deletes a cost curve's jobs")
 def test_cost_curve_that_is_interrupted_without_a_coordinator_leaves_no_job(fleet, monkeypatch):
     def stop_nodes_and_raise_interrupt(_job_id):
         fleet.close()
@@ -226,11 +225,12 @@ def test_cost_curve_that_is_interrupted_without_a_coordinator_leaves_no_job(flee
 
     fleet.ingest_everywhere(100)
     job_id = fleet.run_job(4)["job_id"]
+    monkeypatch.setattr(coreset.client, "COST_CURVE_RETENTION_SECONDS", 1)
     monkeypatch.setattr(fleet.client, "wait_for_job", stop_nodes_and_raise_interrupt)
     with pytest.raises(KeyboardInterrupt):
         fleet.client.compute_cost_curve(job_id, [2])
     fleet.start_nodes(Fleet.SITES)
-    assert [job["job_id"] for job in fleet.client.list_jobs()] == [job_id]
+    wait_until(lambda: [job["job_id"] for job in fleet.client.list_jobs()] == [job_id])
 
 
 def test_compute_cost_curve_leaves_no_job_if_its_submission_is_interrupted(fleet, monkeypatch):

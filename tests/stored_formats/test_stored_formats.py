@@ -69,12 +69,11 @@ def test_stored_jobs_decode_to_the_recorded_values(cluster, expected):
         assert select_members(read_job(cluster.client, job["job_id"]), job["values"]) == job["values"], name
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a release has only its own algorithm version")
 @pytest.mark.parametrize("fixture_directory", ["fixture-1"], indirect=True)
-def test_rerun_after_an_upgrade_returns_the_identical_coreset(cluster, expected):
-    client, job_id = cluster.client, expected["jobs"]["standardized"]["job_id"]
-    rerun_id = client.wait_for_job(client.rerun_job(job_id)["job_id"])["job_id"]
-    assert np.array_equal(client.fetch_output(rerun_id).coreset_points, client.fetch_output(job_id).coreset_points)
+def test_rerun_under_another_algorithm_version_is_refused(cluster, expected):
+    with pytest.raises(coreset.ConflictError, match="it ran under algorithm_version="):
+        cluster.client.rerun_job(expected["jobs"]["standardized"]["job_id"])
+    assert len(cluster.client.list_jobs()) == len(expected["jobs"])
 
 
 def test_stored_labels_equal_the_recorded_values(cluster, expected, tmp_path):
@@ -140,7 +139,7 @@ def test_stored_replica_holds_the_rows_weights_and_positions(cluster, expected, 
 
 
 @with_partitions
-def test_stored_profile_model_and_initial_centers_are_readable(cluster, expected, fixture_directory):
+def test_stored_profile_and_model_are_readable(cluster, expected, fixture_directory):
     client, profile = cluster.client, expected["profile"]
     assert select_members(client.fetch_profile(profile["job_id"]), profile) == profile
     model = coreset.CoresetKMeans.load(fixture_directory / "model.cbor")
@@ -148,8 +147,7 @@ def test_stored_profile_model_and_initial_centers_are_readable(cluster, expected
     assert summarize_centers(model.cluster_centers_) == expected["jobs"]["initial-centers"]["values"]["centers"]
     labels = model.predict(np.array(expected["weighted_rows"])[:, :2])
     assert labels.tolist() == expected["labels"][profile["job_id"]]["label"]
-    rerun = client.wait_for_job(client.rerun_job(model.job_id_)["job_id"])
-    assert rerun["initial_centers_digest"] == client.get_job(model.job_id_)["initial_centers_digest"]
+    assert client.get_job(model.job_id_)["initial_centers_digest"]
 
 
 def write_time_files(directory, file_count):

@@ -13,6 +13,9 @@
 namespace coreset {
 namespace {
 
+// The coordinator deletes a job that this command leaves behind. A client that still waits reads the cost much sooner.
+constexpr int kDeleteAfterSeconds = 60;
+
 struct CostCurveOptions {
   ClientOptions client;
   JobOptions job;
@@ -55,7 +58,10 @@ void print_cost_curve(const CostCurveOptions& options) {
   Json points = Json::array();
   // The largest comes first, so that a k above the coreset's is refused before any work.
   for (const std::uint64_t k : k_values | std::views::reverse) {
-    const Json body = {{"k", k}, {"seed", options.job.seed}, {"idempotency_key", generate_idempotency_key()}};
+    const Json body = {{"k", k},
+                       {"seed", options.job.seed},
+                       {"delete_after_seconds", kDeleteAfterSeconds},
+                       {"idempotency_key", generate_idempotency_key()}};
     const auto submit_job = [&](ApiClient& sender) -> std::string {
       return sender.send_request("POST", make_job_target(options.job_id) + "/recluster", body).at("job_id");
     };

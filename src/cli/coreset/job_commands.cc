@@ -2,6 +2,7 @@
 #include <fmt/chrono.h>
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <memory>
 
 #include "cli/coreset/client_options.h"
@@ -12,6 +13,9 @@
 
 namespace coreset {
 namespace {
+
+// The largest limit that GET /v1/jobs accepts.
+constexpr std::size_t kMaxPageJobCount = 1000;
 
 struct JobCommandOptions {
   ClientOptions client;
@@ -25,7 +29,8 @@ struct JobCommandOptions {
   bool should_wait = false;
   // With --json, prints a done job's report instead of the job.
   bool prints_report = false;
-  int limit = 50;
+  std::size_t limit = 50;
+  bool lists_all_jobs = false;
   std::string search_text;
 };
 
@@ -82,6 +87,20 @@ void create_job(const std::string& target, Json body, const JobCommandOptions& o
   // The job continues if this process ends while it waits.
   if (options.should_wait) fmt::print(stderr, "submitted job {}\n", job.at("job_id").get<std::string>());
   report_job(client, job, options);
+}
+
+Json fetch_job_list(const JobCommandOptions& options) {
+  ApiClient client = options.client.create_client();
+  Json jobs = Json::array();
+  for (std::string cursor;;) {
+    const std::size_t page_limit =
+        options.lists_all_jobs ? kMaxPageJobCount : std::min(kMaxPageJobCount, options.limit - jobs.size());
+    Json page = client.send_request("GET", fmt::format("/v1/jobs?limit={}&search={}{}", page_limit,
+                                                       encode_url_component(options.search_text), cursor));
+    for (Json& job : page.at("jobs")) jobs.push_back(std::move(job));
+    if (page.at("jobs").size() < page_limit || (!options.lists_all_jobs && jobs.size() >= options.limit)) return jobs;
+    cursor = "&before_sequence=" + jobs.back().at("sequence").dump();
+  }
 }
 
 void print_job_table(const Json& jobs) {
@@ -204,16 +223,18 @@ const CommandRegistration kDelete("delete", [](CLI::App& command) {
 
 const CommandRegistration kList("list", [](CLI::App& command) {
   const auto options = create_options(command, "List jobs, newest first");
-  command.add_option("--limit", options->limit, "Maximum number of jobs")->capture_default_str();
+  auto* limit = command.add_option("--limit", options->limit, "Maximum number of jobs")
+                    ->transform(make_decimal_validator())
+                    ->capture_default_str();
+  command.add_flag("--all", options->lists_all_jobs, "List every job")->excludes(limit);
   command.add_option("--search", options->search_text,
                      "Only jobs in this state, or whose ID, key or dataset contains this text");
   command.callback([options] {
-    const Json response = options->client.create_client().send_request(
-        "GET", fmt::format("/v1/jobs?limit={}&search={}", options->limit, encode_url_component(options->search_text)));
+    const Json jobs = fetch_job_list(*options);
     if (options->client.is_json) {
-      fmt::print("{}\n", format_json(response, 2));
+      fmt::print("{}\n", format_json({{"jobs", jobs}}, 2));
     } else {
-      print_job_table(response.at("jobs"));
+      print_job_table(jobs);
     }
   });
 });

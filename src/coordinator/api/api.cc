@@ -147,10 +147,11 @@ HttpResponse submit_assign_job(const Call& call) {
 
 HttpResponse submit_recluster_job(const Call& call) {
   const JsonRequest body(call.request.body, {"k", "seed", "warm_start_job_id", "initial_centers",
-                                             "initial_feature_names", "idempotency_key"});
+                                             "initial_feature_names", "delete_after_seconds", "idempotency_key"});
   const ReclusterOptions options{.k = body.get_uint32("k"),
                                  .seed = body.get_uint64("seed", 0),
-                                 .warm_start_job_id = body.get_name("warm_start_job_id")};
+                                 .warm_start_job_id = body.get_name("warm_start_job_id"),
+                                 .delete_after_seconds = body.get_uint32("delete_after_seconds", 0)};
   return make_json_response(encode_job(call.get_lifecycle().submit_recluster_job(
       call.get_job_id(), options, body.get_name("idempotency_key"), body.get_matrix("initial_centers").get(),
       body.get_strings("initial_feature_names"))));

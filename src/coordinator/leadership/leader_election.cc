@@ -107,6 +107,7 @@ void LeaderElection::update_term() {
     if (state->lease.epoch != epoch) term->stop();
   }
   term->get_lifecycle().load_jobs();
+  term->get_lifecycle().delete_expired_jobs();
   term->get_lifecycle().purge_deleted_jobs();
   if (config_.coordinators.size() > 1) check_service(*epoch);
   database_.reserve_space();

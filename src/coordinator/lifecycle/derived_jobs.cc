@@ -102,6 +102,12 @@ proto::JobRecord derive_record(const proto::JobRecord& source, proto::JobKind ki
 
 proto::JobRecord make_rerun_record(const ClusterConfig& config, Catalog& catalog, const proto::JobRecord& source) {
   check_done(source, "rerun");
+  if (source.specification().algorithm_version() != kAlgorithmVersion) {
+    throw Error(ErrorCode::kConflict,
+                "cannot rerun job_id={}: it ran under algorithm_version={}, and this coordinator's {} gives another "
+                "coreset; fetch the job, or submit a new one",
+                source.specification().job_id(), source.specification().algorithm_version(), kAlgorithmVersion);
+  }
   proto::JobRecord record = copy_inputs(source);
   if (source.specification().parameters().kind() != proto::JOB_KIND_RECLUSTER) {
     update_regions(config, catalog.get_snapshot(source.specification().parameters().dataset()), true, record);
@@ -158,6 +164,7 @@ proto::JobRecord make_recluster_record(const proto::JobRecord& source, const Rec
                  "cannot recluster job_id={}: k={}, expected 1 to {}, the k of its coreset; submit a new job for more",
                  source.specification().job_id(), options.k, coreset_k);
   proto::JobParameters& parameters = *record.mutable_specification()->mutable_parameters();
+  record.set_delete_after_seconds(options.delete_after_seconds);
   parameters.set_k(options.k);
   parameters.set_seed(options.seed);
   parameters.set_warm_start_job_id(options.warm_start_job_id);

@@ -31,6 +31,7 @@ struct ReclusterOptions {
   std::uint32_t k = 0;
   std::uint64_t seed = 0;
   std::string warm_start_job_id;
+  std::uint32_t delete_after_seconds = 0;
 };
 
 // These return a new job without its job_id and state.

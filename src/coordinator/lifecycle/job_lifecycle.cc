@@ -24,6 +24,18 @@ std::unique_ptr<RestoreDetector> create_restore_detector(const JobStoreConfig& c
   return std::make_unique<RestoreDetector>(catalog.get_database());
 }
 
+// Returns the Unix time at which the leader deletes the job, or Milliseconds::max().
+Milliseconds compute_expiry_time(const proto::JobRecord& record) {
+  if (record.delete_after_seconds() == 0 || !is_final_state(record.state()) || record.is_deleted())
+    return Milliseconds::max();
+  return Milliseconds(record.finish_unix_ms()) + std::chrono::seconds(record.delete_after_seconds());
+}
+
+void lower_time(Guarded<Milliseconds>& guarded_time, Milliseconds limit) {
+  const auto time = guarded_time.lock();
+  *time = std::min(*time, limit);
+}
+
 // The jobs that count against the limits.
 struct ResourceUsage {
   std::size_t job_count = 0;
@@ -110,6 +122,7 @@ void JobLifecycle::cache_record(const proto::JobRecord& record) {
     if (job->region_shares.empty()) job->memory = memory;
     if (record.is_released()) jobs_.erase(entry);
   }
+  lower_time(next_expiry_time_, compute_expiry_time(record));
   if (is_final_state(record.state())) job->stop_source.request_stop();
   on_change_();
 }
@@ -156,6 +169,25 @@ std::vector<std::string> JobLifecycle::delete_job(const std::string& job_id) {
   const boost::scope::scope_fail repeat_purge([&] { needs_purge_ = true; });
   update_job(job_id, [](proto::JobRecord& stored) { stored.set_is_deleted(true); });
   return purge_deleted_jobs_locked()[job_id];
+}
+
+void JobLifecycle::delete_expired_jobs() {
+  const Milliseconds now = runtime_.get_unix_time();
+  if (now < *next_expiry_time_.lock()) return;
+  *next_expiry_time_.lock() = Milliseconds::max();
+  try {
+    store_.visit_jobs(std::numeric_limits<std::int64_t>::max(), [&](const proto::JobRecord& record) {
+      if (const Milliseconds expiry_time = compute_expiry_time(record); now < expiry_time) {
+        lower_time(next_expiry_time_, expiry_time);
+      } else {
+        delete_job(record.specification().job_id());
+      }
+      return true;
+    });
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kDataLoss) lower_time(next_expiry_time_, now);
+    spdlog::warn("cannot delete expired jobs: {}", error.what());
+  }
 }
 
 void JobLifecycle::purge_deleted_jobs() {

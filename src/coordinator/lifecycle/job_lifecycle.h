@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/guarded.h"
 #include "base/matrix.h"
 #include "base/runtime.h"
 #include "coordinator/lifecycle/derived_jobs.h"
@@ -84,6 +85,9 @@ class JobLifecycle {
   // Purges as delete_job does. Call it periodically: it reads the store only at first, after a failed deletion, and
   // after a job that depended on another has ended without a result. Logs the store's errors.
   void purge_deleted_jobs();
+  // Deletes the jobs whose delete_after_seconds have passed. Call it periodically: it reads the store only at first and
+  // when a job is due. Logs the store's errors.
+  void delete_expired_jobs();
 
   // For reads and reservations. Every write goes through the methods below.
   [[nodiscard]] Catalog& get_catalog() { return store_.get_catalog(); }
@@ -194,6 +198,8 @@ class JobLifecycle {
   std::atomic<bool> is_stopped_ = false;
   std::atomic<bool> needs_reload_ = true;
   std::atomic<bool> needs_purge_ = true;
+  // No job expires before this Unix time.
+  Guarded<Milliseconds> next_expiry_time_;
 
   // Held during a deletion, which reads every record. Taken before write_mutex_.
   std::mutex deletion_mutex_;

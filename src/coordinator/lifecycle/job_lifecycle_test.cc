@@ -155,9 +155,7 @@ TEST_F(JobLifecycleTest, RerunRecomputesOnTheOldVersionsAndComparesDigests) {
 
   store->update_job(original_id,
                     [](proto::JobRecord& record) { record.mutable_specification()->set_algorithm_version(0); });
-  rerun = rerun_job();
-  EXPECT_EQ(rerun["state"], "done");
-  EXPECT_EQ(rerun["rerun"]["is_identical"], false);
+  EXPECT_THAT(rerun_job, testing::ThrowsMessage<Error>(HasSubstr("it ran under algorithm_version=0")));
 }
 
 TEST_F(JobLifecycleTest, RerunWaitsForAnOlderDiskUntilItIsAcceptedAndIsThenRefusedAtOnce) {

@@ -47,7 +47,8 @@ std::uint64_t compute_request_checksum(const std::string& source_job_id, const A
 
 std::uint64_t compute_request_checksum(const std::string& source_job_id, const ReclusterOptions& options,
                                        const Float64Matrix* initial_centers) {
-  const auto& [k, seed, warm_start_job_id] = options;
+  // delete_after_seconds does not affect the result.
+  const auto& [k, seed, warm_start_job_id, delete_after_seconds] = options;
   return compute_checksum(fmt::format("recluster {} {}", std::tie(source_job_id, k, seed, warm_start_job_id),
                                       compute_request_checksum(proto::JobParameters(), initial_centers)));
 }
