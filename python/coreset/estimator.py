@@ -9,13 +9,14 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 from sklearn.base import BaseEstimator, ClassNamePrefixFeaturesOutMixin, ClusterMixin, TransformerMixin
 from sklearn.utils import check_array, check_random_state
+from sklearn.utils._set_output import _get_output_config
 from sklearn.utils.validation import check_is_fitted
 
 from coreset import _native
 from coreset.client import Dataset
 from coreset.documents import JobOutput, Metric, ReaderOptions, Report, StrPath
 from coreset.errors import CoresetError, InvalidArgumentError
-from coreset.input_files import RowSource, check_is_not_masked, list_center_columns, list_paths
+from coreset.input_files import RowSource, check_is_not_masked, list_center_columns, list_paths, make_rereadable
 from coreset.integer_rounding import check_integer_rounding
 from coreset.local_run import run_local_job
 from coreset.memory_input import MemoryInput
@@ -40,6 +41,11 @@ def check_integer(name: str, value: object, minimum: int, maximum: int) -> int:
 def check_no_sample_weight(sample_weight: ArrayLike | None) -> None:
     if sample_weight is not None:
         raise InvalidArgumentError("sample_weight applies to rows in memory; for files and ingests, pass weight_column")
+
+
+def check_no_paths(source: object) -> None:
+    if list_paths(source):
+        raise InvalidArgumentError("X names files, which transform does not read; pass an array or a table")
 
 
 def describe_model(model: _native.Model) -> dict[str, Any]:
@@ -155,6 +161,8 @@ class CoresetKMeans(ClassNamePrefixFeaturesOutMixin, TransformerMixin, ClusterMi
         sample_weight: ArrayLike | None = None,
         **reader_options: Unpack[ReaderOptions],
     ) -> NDArray[np.float64]:
+        check_no_paths(X)
+        X = make_rereadable(X)
         return self.fit(X, sample_weight=sample_weight, **reader_options).transform(X, **reader_options)
 
     def predict(self, X: RowSource, **reader_options: Unpack[ReaderOptions]) -> NDArray[np.int64]:
@@ -174,9 +182,17 @@ class CoresetKMeans(ClassNamePrefixFeaturesOutMixin, TransformerMixin, ClusterMi
     def transform(self, X: RowSource, **reader_options: Unpack[ReaderOptions]) -> NDArray[np.float64]:
         """Returns each row's distance to each center, which is NaN for a skipped zero vector."""
         predictor = self._get_predictor()
-        if list_paths(X):
-            raise InvalidArgumentError("X names files, which transform does not read; pass an array or a table")
-        return predictor.compute_distances(predictor.read_chunks(X, reader_options), self._get_thread_count())
+        check_no_paths(X)
+        distances, row_indexes = predictor.compute_distances(
+            predictor.read_chunks(X, reader_options), self._get_thread_count()
+        )
+        if reader_options.get("skip_invalid_rows") and _get_output_config("transform", self)["dense"] == "pandas":
+            import pandas as pd  # type: ignore[import-untyped]
+
+            # scikit-learn would give an array the index of all rows of X.
+            index = X.index[row_indexes] if isinstance(X, pd.DataFrame | pd.Series) else row_indexes
+            return cast(NDArray[np.float64], pd.DataFrame(distances, index=index))
+        return distances
 
     def save(self, path: StrPath) -> None:
         """Writes the centers, the transform and the feature names, for `load` and `coreset predict`."""

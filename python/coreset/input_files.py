@@ -1,7 +1,9 @@
 """Turns paths, arrays and data frames into files for the `coreset` program."""
 
 import os
-from collections.abc import Iterator, Sequence
+import weakref
+from collections.abc import Iterator, Sequence, Sized
+from contextlib import contextmanager, suppress
 from functools import cmp_to_key
 from pathlib import Path
 from types import SimpleNamespace
@@ -22,6 +24,9 @@ class ArrowStream(Protocol):
 
 RowSource: TypeAlias = StrPath | Sequence[StrPath] | Iterator[Path] | ArrowStream | ArrayLike
 
+# The single-pass streams from which this package has taken a record batch, by their id().
+_consumed_streams: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
+
 
 def sort_paths(paths: list[StrPath]) -> list[StrPath]:
     """Orders paths as the program orders the files of a directory."""
@@ -35,6 +40,53 @@ def sort_paths(paths: list[StrPath]) -> list[StrPath]:
 
 def is_table(source: object) -> bool:
     return hasattr(source, "__arrow_c_stream__")
+
+
+def is_single_pass(source: object) -> bool:
+    """Whether `source` is a stream that continues where its last reader stopped, as a RecordBatchReader does."""
+    return is_table(source) and (isinstance(source, Iterator) or hasattr(type(source), "read_next_batch"))
+
+
+def open_batch_reader(capsule: object) -> Any:
+    import pyarrow as pa
+
+    return pa.RecordBatchReader.from_stream(SimpleNamespace(__arrow_c_stream__=lambda requested_schema=None: capsule))
+
+
+def track_consumption(source: Any) -> Any:
+    """Returns a reader of a single-pass stream. Refuses one that an earlier call, even a failed one, has read."""
+    import pyarrow as pa
+
+    if id(source) in _consumed_streams:
+        raise ValueError("an earlier call has consumed rows of it, and it can be read only once; open it again")
+    reader = open_batch_reader(source.__arrow_c_stream__())
+
+    def generate_batches() -> Iterator[Any]:
+        with suppress(TypeError):  # The type has no weak references.
+            _consumed_streams[id(source)] = source
+        yield from reader
+
+    return pa.RecordBatchReader.from_batches(reader.schema, generate_batches())
+
+
+def make_rereadable(source: Any) -> Any:
+    """Reads a stream that has no length into a table, and returns any other source as it is."""
+    if not is_table(source) or isinstance(source, Sized):
+        return source
+    with translate_arrow_errors(source):
+        return open_batch_reader(export_arrow_stream(source)).read_all()
+
+
+@contextmanager
+def translate_arrow_errors(source: object) -> Iterator[None]:
+    import pyarrow as pa
+
+    try:
+        yield
+    except InvalidArgumentError:
+        raise
+    except (pa.ArrowException, ValueError) as error:
+        raise InvalidArgumentError(f"cannot read type={type(source).__name__} as an Arrow stream: {error}") from None
 
 
 def check_is_not_masked(name: str, values: Any) -> None:
@@ -72,28 +124,32 @@ def export_arrow_stream(source: Any, default_column_name: str = "vector") -> obj
     """Returns the stream of `source` as a capsule. A single column, such as a Series of vectors, becomes a table."""
     import pyarrow as pa
 
-    try:
+    with translate_arrow_errors(source):
         # These attributes are looked up on the type, since a frame's attributes include its columns.
         if hasattr(type(source), "dtype") or isinstance(source, pa.ChunkedArray):
             source = pa.table({str(getattr(source, "name", None) or default_column_name): pa.chunked_array(source)})
-        return source.__arrow_c_stream__()
-    except (pa.ArrowException, ValueError) as error:
-        raise InvalidArgumentError(f"cannot read type={type(source).__name__} as an Arrow stream: {error}") from None
+        return (track_consumption(source) if is_single_pass(source) else source).__arrow_c_stream__()
 
 
-def write_table(source: Any, path: Path) -> Path:
+def write_table(source: Any, path: Path, allow_empty: bool) -> Path:
     """Holds one record batch in memory at a time."""
     import pyarrow as pa
 
-    capsule = export_arrow_stream(source)
-    stream = SimpleNamespace(__arrow_c_stream__=lambda requested_schema=None: capsule)
-    try:
-        with pa.RecordBatchReader.from_stream(stream) as reader, pa.ipc.new_stream(path, reader.schema) as writer:
-            # PyArrow writes an invalid message for an empty slice of strings.
-            for batch in filter(len, reader):
-                writer.write_batch(batch)
-    except pa.ArrowException as error:
-        raise InvalidArgumentError(f"cannot read type={type(source).__name__} as an Arrow stream: {error}") from None
+    row_count = 0
+    with (
+        translate_arrow_errors(source),
+        open_batch_reader(export_arrow_stream(source)) as reader,
+        pa.ipc.new_stream(path, reader.schema) as writer,
+    ):
+        # PyArrow writes an invalid message for an empty slice of strings.
+        for batch in filter(len, reader):
+            writer.write_batch(batch)
+            row_count += len(batch)
+    if row_count == 0 and not allow_empty and not isinstance(source, Sized):
+        raise InvalidArgumentError(
+            f"the stream of type={type(source).__name__} has row_count=0, as it would if it had already been read; "
+            "open it again, or pass allow_empty=True if it has no rows"
+        )
     return path
 
 
@@ -142,10 +198,10 @@ def check_merged_integers(source: Any, array: NDArray[Any]) -> None:
             )
 
 
-def write_rows(rows: Any, directory: Path, allow_precision_loss: bool = False) -> Path:
+def write_rows(rows: Any, directory: Path, allow_precision_loss: bool = False, allow_empty: bool = False) -> Path:
     """Keeps the data types, so that the program can check that float32 resolves the values."""
     if is_table(rows):
-        return write_table(rows, directory / "table.arrows")
+        return write_table(rows, directory / "table.arrows", allow_empty)
     check_is_not_masked("the array", rows)
     array = np.asarray(rows)
     if array.ndim != 2 or array.dtype.kind not in "biuf":

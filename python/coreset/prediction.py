@@ -55,10 +55,15 @@ class Predictor:
                 total_cost += float(np.nansum(costs if chunk.weights is None else costs * chunk.weights))
         return concatenate_arrays(parts), total_cost
 
-    def compute_distances(self, chunks: Iterable[Chunk], thread_count: int) -> NDArray[np.float64]:
-        return concatenate_arrays(
-            [self._native.compute_distances(chunk.rows, chunk.row_indexes, thread_count) for chunk in chunks]
-        )
+    def compute_distances(
+        self, chunks: Iterable[Chunk], thread_count: int
+    ) -> tuple[NDArray[np.float64], NDArray[np.int64]]:
+        """Returns the distances of the valid rows, and each one's index among all rows."""
+        parts, index_parts = [], []
+        for chunk in chunks:
+            parts.append(self._native.compute_distances(chunk.rows, chunk.row_indexes, thread_count))
+            index_parts.append(np.arange(len(chunk.rows)) if chunk.row_indexes is None else chunk.row_indexes)
+        return concatenate_arrays(parts), concatenate_arrays(index_parts).astype(np.int64)
 
     def label_files(
         self, paths: list[Path], options: ReaderOptions, thread_count: int, show_progress: bool | None

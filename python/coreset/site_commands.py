@@ -52,7 +52,7 @@ def ingest_rows(
         }
     )
     with tempfile.TemporaryDirectory(prefix="coreset-") as directory:
-        paths = paths or [write_rows(source, Path(directory), "--allow-precision-loss" in flags)]
+        paths = paths or [write_rows(source, Path(directory), "--allow-precision-loss" in flags, allow_empty)]
         output = run_program("ingest", flags, paths, show_progress)
     return cast(IngestReport, json.loads(output))
 

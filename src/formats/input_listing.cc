@@ -6,11 +6,13 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <ranges>
 #include <set>
 #include <string>
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "formats/part_names.h"
 #include "formats/row_reader.h"
 #include "formats/table_formats.h"
 
@@ -101,6 +103,7 @@ DirectoryListing list_entries(const fs::path& directory) {
     }
   }
   check_write_is_committed(directory, listing.files);
+  check_parts_are_of_one_write(listing.files);
   std::ranges::sort(listing.directories, precedes_naturally, &fs::path::native);
   std::ranges::sort(listing.files, precedes_naturally, &fs::path::native);
   return listing;
@@ -174,16 +177,26 @@ DirectoryListing list_input_directory(const fs::path& directory) {
   return translate_errors([&] { return list_entries(directory); });
 }
 
-std::vector<fs::path> list_input_files(std::span<const fs::path> paths, const fs::path& excluded_directory) {
+std::vector<std::vector<fs::path>> list_files_by_path(std::span<const fs::path> paths,
+                                                      const fs::path& excluded_directory) {
   return translate_errors([&] {
-    std::vector<fs::path> files;
+    std::vector<std::vector<fs::path>> lists;
+    std::vector<fs::path> directory_files;
     for (const fs::path& path : paths) {
-      files.append_range(fs::is_directory(path) ? list_directory_tree(path, excluded_directory) : std::vector{path});
+      const bool is_directory = fs::is_directory(path);
+      lists.push_back(is_directory ? list_directory_tree(path, excluded_directory) : std::vector{path});
+      if (is_directory) directory_files.append_range(lists.back());
     }
+    const std::vector files(std::from_range, lists | std::views::join);
     check_files_are_distinct(files);
     check_files_are_outside_tables(files);
-    return files;
+    check_has_every_shard(directory_files);
+    return lists;
   });
+}
+
+std::vector<fs::path> list_input_files(std::span<const fs::path> paths, const fs::path& excluded_directory) {
+  return {std::from_range, list_files_by_path(paths, excluded_directory) | std::views::join};
 }
 
 void check_files_are_distinct(std::span<const fs::path> files) {

@@ -27,9 +27,13 @@ struct DirectoryListing {
 
 // Replaces each directory of `paths` by its files and those of its subdirectories, in natural order of path, and keeps
 // the other paths. A file that symbolic links repeat within one directory is listed once. Skips `excluded_directory`.
-// Throws like list_input_directory and check_files_are_distinct, and for a missing path.
+// Throws like list_input_directory and check_files_are_distinct, and for a missing path or shard.
 [[nodiscard]] std::vector<std::filesystem::path> list_input_files(std::span<const std::filesystem::path> paths,
                                                                   const std::filesystem::path& excluded_directory = {});
+
+// Like list_input_files, with one list per element of `paths`.
+[[nodiscard]] std::vector<std::vector<std::filesystem::path>> list_files_by_path(
+    std::span<const std::filesystem::path> paths, const std::filesystem::path& excluded_directory);
 
 // Throws kInvalidArgument if two paths reach one file, by name, symbolic link, hard link or bind mount.
 void check_files_are_distinct(std::span<const std::filesystem::path> files);

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -16,7 +17,7 @@ namespace coreset {
 
 struct ReaderOptions {
   // Tables: one vector column, or one column per feature. Empty selects the only vector column, or else every column
-  // without another role, and refuses one that looks like a key. The entry "*" stands for those columns, and accepts
+  // without another role, and refuses one named like a key. The entry "*" stands for those columns, and accepts
   // keys.
   std::vector<std::string> feature_columns;
   // A model's features. They replace `feature_columns` if that is empty or has "*", and the file names its columns.
@@ -32,8 +33,6 @@ struct ReaderOptions {
   bool has_decimal_comma = false;
   // CSV: the point of a number such as 6.031 is decimal, even if the file suggests that it separates thousands.
   bool has_decimal_point = false;
-  // CSV: a quoted field may span lines that look like complete rows.
-  bool allow_multiline_fields = false;
   // CSV. By default the first line decides, and an ambiguous one is refused.
   std::optional<bool> has_header;
   // Skips and counts null, ragged and non-finite rows instead of refusing the file.
@@ -44,6 +43,10 @@ struct ReaderOptions {
   bool suggests_options = true;
   // An ingest has accepted the file, perhaps by the rules of an earlier release, so it is not inspected again.
   bool is_ingested = false;
+  // CSV without a header: reordered columns keep their generated names. Set only if all files get the same options.
+  bool names_reordered_columns = false;
+  // Tables: receives the names of each file's features, possibly on several threads at once.
+  std::function<void(const std::vector<std::string>&)> report_features;
 };
 
 // The path that names an Arrow IPC stream on standard input, which can be opened only once.

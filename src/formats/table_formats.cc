@@ -59,6 +59,12 @@ void check_single_databricks_write(const fs::path& directory) {
     transaction_ids.insert(name.substr(name.rfind('_')));
   }
   if (transaction_ids.size() > 1) refuse_table(directory, "Databricks transactional commit");
+  for (const std::string& id : transaction_ids) {
+    if (fs::exists(directory / ("_committed" + id))) continue;
+    throw Error(ErrorCode::kUnavailable,
+                "cannot read directory={0}: it has _started{1} but no _committed{1}, so its write is unfinished",
+                directory.string(), id);
+  }
 }
 
 }  // namespace

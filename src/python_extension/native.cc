@@ -126,17 +126,18 @@ nb::object convert_ids(const std::vector<std::string>& ids, IdType type) {
 void check_column_order(ArrowArrayStream& stream, const std::vector<std::string>& feature_names) {
   ArrowOwner<ArrowSchema> schema;
   if (feature_names.size() < 2 || stream.get_schema(&stream, &schema) != 0) return;
-  std::map<std::string, std::size_t> column_indexes;
+  std::multimap<std::string, std::size_t> column_indexes;
   for (ColumnDescription& column : describe_arrow_columns(schema))
     column_indexes.emplace(std::move(column.name), column_indexes.size());
   std::size_t previous_index = 0;
   for (const std::string& name : feature_names) {
-    const auto column = column_indexes.find(name);
-    if (column == column_indexes.end()) continue;
+    const auto column = column_indexes.lower_bound(name);
+    if (column == column_indexes.end() || column->first != name) continue;
     check_argument(std::exchange(previous_index, column->second) <= column->second,
                    "column {:?} has index={}, expected the features in the same order as in fit; pass "
                    "feature_columns=model.feature_names_in_ to select them by name",
                    name, column->second);
+    column_indexes.erase(column);
   }
 }
 

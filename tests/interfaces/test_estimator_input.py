@@ -149,16 +149,7 @@ def test_init_can_be_the_first_rows_of_a_frame_whose_column_name_lacks_a_level(r
 
 
 @pytest.mark.filterwarnings("ignore:skipped 1 invalid rows")
-@pytest.mark.parametrize(
-    "output",
-    [
-        "default",
-        pytest.param(
-            "pandas",
-            marks=pytest.mark.xfail(strict=True, raises=ValueError, reason="scikit-learn keeps the whole index"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("output", ["default", "pandas"])
 def test_fit_transform_omits_skipped_rows(frame, output):
     frame = frame.copy()
     frame.iloc[3, 0] = np.nan

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "cli/coreset/site_registry.h"
+#include "formats/arrow/input_checks.h"
 #include "formats/arrow/open_row_reader.h"
 #include "testbed/synthetic_source.h"
 
@@ -31,6 +32,7 @@ std::vector<IngestInput> make_inputs(const std::vector<std::filesystem::path>& f
   std::vector<IngestInput> inputs;
   inputs.reserve(files.size());
   for (const std::filesystem::path& path : files) inputs.push_back(make_input(path, options));
+  check_files_are_no_copies(files, options);
   return inputs;
 }
 

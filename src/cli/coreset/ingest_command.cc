@@ -12,6 +12,7 @@
 #include "cli/coreset/progress.h"
 #include "cli/coreset/reader_options.h"
 #include "cli/coreset/site_registry.h"
+#include "formats/arrow/input_checks.h"
 #include "formats/input_listing.h"
 
 namespace coreset {
@@ -116,10 +117,13 @@ void print_summary(const IngestReport& report, const IngestOptions& options) {
   print_commit(report, options.dataset, options.should_purge);
 }
 
-void run_ingest(const IngestCommandOptions& options) {
+void run_ingest(IngestCommandOptions options) {
   validate_name("dataset", options.ingest.dataset);
+  check_parquet_summaries(options.paths);
+  FeatureSummary features(options.ingest.reader);
   const IngestReport report = ingest_with_progress(options);
   if (!options.client.is_json) {
+    features.print_features();
     print_summary(report, options.ingest);
     return;
   }

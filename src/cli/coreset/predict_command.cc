@@ -9,6 +9,7 @@
 #include "cli/coreset/progress.h"
 #include "cli/coreset/reader_options.h"
 #include "cli/coreset/run_input.h"
+#include "formats/arrow/input_checks.h"
 #include "formats/arrow/open_row_reader.h"
 #include "formats/arrow/parquet_writer.h"
 #include "formats/source_rows.h"
@@ -140,11 +141,13 @@ void run_predict(PredictOptions options) {
   check_output_is_not_input(options.output_path, options.model_path);
   check_labels_path(options.output_path);
   set_thread_count(options.thread_count);
+  FeatureSummary features(options.reader);
   FileLabeler labeler(options);
   const RunInput input = scan_run_input(options.input_paths, {});
   print_ignored_files(input);
   std::vector<std::pair<std::string, std::filesystem::path>> files;
   for (const SiteInput& site : input.sites) {
+    check_files_are_no_copies(site.files, options.reader);
     for (const std::filesystem::path& path : site.files) {
       check_output_is_not_input(options.output_path, path);
       files.emplace_back(site.site, path);
@@ -162,6 +165,7 @@ void run_predict(PredictOptions options) {
   if (options.is_json) {
     fmt::print("{}\n", format_json(totals, 2));
   } else {
+    features.print_features();
     fmt::print("wrote {} labels to {}, cost {}\n", totals.at("row_count").dump(), options.output_path.string(),
                totals.at("cost").dump());
   }

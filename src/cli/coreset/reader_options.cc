@@ -1,5 +1,8 @@
 #include "cli/coreset/reader_options.h"
 
+#include <fmt/ranges.h>
+
+#include <ranges>
 #include <string>
 
 #include "base/error.h"
@@ -14,7 +17,7 @@ void add_reader_options(CLI::App& command, ReaderOptions& options) {
   add_column_list("--feature-columns", options.feature_columns,
                   "Tables: one list column, comma-separated numeric columns, or * for all");
   add_column_list("--ignore-columns", options.ignored_columns, "Tables: comma-separated columns that are not features");
-  command.add_option("--id-column", options.id_column, "Tables: integer or string column that identifies a row")
+  command.add_option("--id-column", options.id_column, "Tables: integer, string or UUID column that identifies a row")
       ->group(group);
   command.add_option("--weight-column", options.weight_column, "Tables: column of positive row weights")->group(group);
   command
@@ -31,10 +34,7 @@ void add_reader_options(CLI::App& command, ReaderOptions& options) {
   command.add_flag("--decimal-point", options.has_decimal_point, "CSV: 6.031 is a fraction, not six thousand")
       ->excludes("--decimal-comma")
       ->group(group);
-  command
-      .add_flag("--allow-multiline-fields", options.allow_multiline_fields,
-                "CSV: accept a quoted field whose lines look like complete rows")
-      ->group(group);
+  command.add_flag("--allow-multiline-fields")->group("");  // Hidden, since it is the default.
   command
       .add_flag_function(
           "--header,!--no-header", [&options](std::int64_t count) { options.has_header = count > 0; },
@@ -48,6 +48,22 @@ void add_reader_options(CLI::App& command, ReaderOptions& options) {
       .add_flag("--allow-precision-loss", options.allow_precision_loss,
                 "Accept float64 and integer columns whose spread float32 cannot resolve")
       ->group(group);
+}
+
+FeatureSummary::FeatureSummary(ReaderOptions& options) {
+  options.report_features = [this](const std::vector<std::string>& names) {
+    const std::scoped_lock lock(mutex_);
+    name_lists_.insert(names);
+  };
+}
+
+void FeatureSummary::print_features() const {
+  constexpr std::size_t kMaxNameCount = 100;
+  const std::scoped_lock lock(mutex_);
+  for (const std::vector<std::string>& names : name_lists_) {
+    fmt::print("{:<16} {}{}\n", "feature columns", fmt::join(names | std::views::take(kMaxNameCount), ", "),
+               names.size() > kMaxNameCount ? fmt::format(" and {} more", names.size() - kMaxNameCount) : "");
+  }
 }
 
 }  // namespace coreset

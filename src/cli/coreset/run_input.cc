@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 
 #include "base/error.h"
 #include "cli/coreset/fetch.h"
+#include "formats/arrow/input_checks.h"
 #include "formats/input_listing.h"
 #include "testbed/synthetic_export.h"
 
@@ -49,7 +51,7 @@ RunInput scan_regions(const Path& input_directory, const Path& output_directory)
   RunInput input{.ignored_files = root.files};
   std::erase_if(input.ignored_files,
                 [](const Path& path) { return has_output_name(path) || path.filename() == kDatasetDescriptionName; });
-  std::vector<Path> all_files;
+  std::vector<Path> site_paths;
   for (const Path& region_path : root.directories) {
     LocalRegion& region = input.regions.emplace_back(region_path.filename().string());
     const DirectoryListing listing = list_entries(region_path, output_directory);
@@ -60,11 +62,12 @@ RunInput scan_regions(const Path& input_directory, const Path& output_directory)
     }
     for (const Path& site_path : listing.directories) {
       region.sites.push_back(make_local_site_name(region.name, site_path.filename().string()));
-      input.sites.push_back({region.sites.back(), list_input_files({&site_path, 1}, output_directory)});
-      all_files.append_range(input.sites.back().files);
+      input.sites.push_back({region.sites.back()});
+      site_paths.push_back(site_path);
     }
   }
-  check_files_are_distinct(all_files);
+  std::vector<std::vector<Path>> site_files = list_files_by_path(site_paths, output_directory);
+  for (auto&& [site, files] : std::views::zip(input.sites, site_files)) site.files = std::move(files);
   return input;
 }
 
@@ -99,6 +102,7 @@ RunInput scan_run_input(const std::vector<Path>& paths, const Path& output_direc
     RunInput input = paths.size() == 1 && has_site_directories(paths.front(), output_directory)
                          ? scan_regions(paths.front(), output_directory)
                          : scan_single_site(paths, output_directory);
+    check_parquet_summaries(paths);
     check_argument(std::ranges::any_of(input.sites, [](const SiteInput& site) { return !site.files.empty(); }),
                    "input_directory={} holds no rows; expected files, or the layout INPUT/<region>/<site>/<files>",
                    paths.front().string());

@@ -74,8 +74,17 @@ TEST_F(CsvReaderTest, NumericColumnNamesAreNotReadAsARow) {
   EXPECT_THAT(get_refusal(years), HasSubstr("--header"));
   EXPECT_THAT(read_text(years, {.has_header = true}).values, ElementsAre(1.5, 2.5, 3.5));
   EXPECT_THAT(get_refusal("11,12,13,20,21,30,31,32,40,41\n0,1,0,0,2,0,0,0,1,0\n"), HasSubstr("--header"));
-  EXPECT_EQ(read_text("1,2,3\n4,6,5\n").values.size(), 6);
   EXPECT_EQ(read_text("1.5,2,3\n4,6.5,5\n").values.size(), 6);
+}
+
+TEST_F(CsvReaderTest, DatesAndCountingNumbersAboveOtherRowsNeedAnOption) {
+  for (const char* text : {"2029,2030\n5,7\n", "2030,2029\n1.5,2\n", "203001,203002\n5,7\n", "1,2,3\n4,5,6\n4,6,5\n"}) {
+    EXPECT_THAT(get_refusal(text), HasSubstr("--header or --no-header")) << text;
+  }
+  for (const char* text :
+       {"1985,2003\n1990,2011\n1971,1999\n", "1,2\n4,3\n5,5\n", "1,2,3\n4,5,6\n", "3,4,5\n9,1,1\n"}) {
+    EXPECT_EQ(read_text(text).values.size(), 6) << text;
+  }
 }
 
 TEST_F(CsvReaderTest, FormattedNumbersAreRefusedAndNeverSkipped) {
@@ -158,9 +167,8 @@ TEST_F(CsvReaderTest, BothStylesOfEscapedQuotesKeepEveryRow) {
   EXPECT_THAT(read_text("note,a\n27\",1\n\"a\" b,2\n", {.id_column = "note"}).ids, ElementsAre("27\"", "\"a\" b"));
 }
 
-TEST_F(CsvReaderTest, StrayQuotesNeverMergeRows) {
+TEST_F(CsvReaderTest, StrayOpeningQuotesAreRefused) {
   const ReaderOptions options{.id_column = "note", .skip_invalid_rows = true};
-  EXPECT_THAT(get_refusal("note,a\n\"big,1\nx,2\n32\",3\n", options), HasSubstr("joins lines 2 to 4"));
   EXPECT_THAT(get_refusal("note,a\n\"big,1\nx,2\n\"wide,3\n", options), HasSubstr("line 2 has a field whose quote"));
 }
 
@@ -178,9 +186,10 @@ TEST_F(CsvReaderTest, NumericSecondHeaderOfPivotTableIsRefused) {
        {"a,a,a\n2028,2029,2030\n1.5,2,3\n", "a,a,b,b\n1,2,1,2\n7,3,0,0\n", ",a,a\n,2029,2030\nid,,\n0,1.5,2.5\n"}) {
     EXPECT_THAT(get_refusal(text, {.skip_invalid_rows = true}), HasSubstr("second header")) << text;
   }
-  EXPECT_THAT(read_text("a,a\n1.5,2.5\n", {}).values, ElementsAre(1.5, 2.5));
+  EXPECT_THAT(read_text("a,a\n1.5,2.5\n", {.feature_columns = {"a", "a"}}).values, ElementsAre(1.5, 2.5));
   EXPECT_THAT(read_text("id,id,x\n1,2,3.5\n", {.feature_columns = {"x"}}).values, ElementsAre(3.5));
-  EXPECT_THAT(read_text("a,a,b\n2,2,3\n", {}).values, ElementsAre(2, 2, 3));
+  EXPECT_THAT(read_text("a,a,b\n1,2,3\n", {}).values, ElementsAre(1, 2, 3));
+  EXPECT_THAT(get_refusal("a,a\n2.5,0.5\n7,3\n"), HasSubstr("second header"));
 }
 
 TEST_F(CsvReaderTest, EmptySparkPartHasNoRows) {
@@ -197,45 +206,14 @@ TEST_F(CsvReaderTest, SkippedRowsKeepWeightsAndRowIndexesAligned) {
   EXPECT_EQ(contents.skipped_row_count, 6);
 }
 
-TEST_F(CsvReaderTest, KeysAreRecognizedByTheirValues) {
-  const auto make_text = [](std::string_view name, const std::function<std::int64_t(std::int64_t)>& make_value) {
-    std::string text = fmt::format("{},spend\n", name);
-    for (int row = 0; row < 200; ++row) text += fmt::format("{},{}.5\n", make_value(row), row % 7);
-    return text;
-  };
-  for (const std::string& text : {make_text("n", [](std::int64_t row) { return row; }),
-                                  make_text("shuffled", [](std::int64_t row) { return 500 + row * 37 % 211; }),
-                                  make_text("sorted", [](std::int64_t row) { return row * row + row; }),
-                                  make_text("hash", [](std::int64_t row) { return row * 2654435761 % 1000000007; }),
-                                  make_text("customerid", [](std::int64_t row) { return row % 40; })}) {
-    EXPECT_THAT(get_refusal(text), HasSubstr("may not be a feature")) << text.substr(0, 20);
-    EXPECT_EQ(read_text(text, {.feature_columns = {"*"}}).dimension, 2);
-  }
-  for (const char* name : {"age", "amount_paid", "number_of_orders"}) {
-    EXPECT_EQ(read_text(make_text(name, [](std::int64_t row) { return row * 7 % 60; })).dimension, 2);
-  }
-  EXPECT_EQ(read_text(make_text("income", [](std::int64_t row) { return row * 7919 % 90001; })).dimension, 2);
-}
-
-TEST_F(CsvReaderTest, LastLineOfSumsWithoutALabelIsRefused) {
-  const std::string rows = "a,b\n1.25,-20\n2.33,5\n0.75,3\n4.10,7\n";
-  // Exact and rounded sums, and a sum beside a mean.
-  for (const char* line : {"8.43,-5\n", "8.435,-5\n\n", "8.43,-1.25\n"}) {
-    EXPECT_THAT(get_refusal(rows + line), HasSubstr("last row may hold sums")) << line;
-  }
-  EXPECT_EQ(read_text(rows + "8.43,-5\n1,1\n").values.size(), 12);
-  EXPECT_EQ(read_text(rows + "90,400\n").values.size(), 10);
-  EXPECT_EQ(read_text("a,b\n1,0\n0,1\n1,1\n").values.size(), 6);
-}
-
 TEST_F(CsvReaderTest, PointThatMaySeparateThousandsNeedsAnOption) {
-  for (const char* text : {"a,b\n950,1\n6.031,2\n", "a;b\n950;1\n6.031;2\n"}) {
+  for (const char* text : {"a,b\n950,1\n6.031,2\n", "a;b\n950;1\n6.031;2\n", "a;b\n12.500;1\n6.031;2\n"}) {
     EXPECT_THAT(get_refusal(text, {.skip_invalid_rows = true}),
                 AllOf(HasSubstr("column \"a\""), HasSubstr("may separate thousands"), HasSubstr("--decimal-point")));
     EXPECT_FLOAT_EQ(read_text(text, {.has_decimal_point = true}).values[2], 6.031F);
   }
   EXPECT_THAT(get_refusal("a,w\n1,950\n2,6.031\n", {.weight_column = "w"}), HasSubstr("the weight column"));
-  for (const char* text : {"a,b\n12.500,1\n6.031,2\n", "a;b\n12.500;1\n6.031;2\n", "a,b\n0,1\n6.031,2\n",
+  for (const char* text : {"a,b\n12.500,1\n6.031,2\n", "a\tb\n12.500\t1\n6.031\t2\n", "a,b\n0,1\n6.031,2\n",
                            "a;b\n950;1\n6.031;2.5\n", "a,b\n950,0.125\n6.031,2\n"}) {
     EXPECT_FLOAT_EQ(read_text(text).values[2], 6.031F) << text;
   }
@@ -251,10 +229,9 @@ TEST_F(CsvReaderTest, EveryLevelOfAnUnnamedIndexIsLeftOut) {
   EXPECT_THAT(get_refusal(",,0,1\n0,0,1.5,2\n", {.skip_invalid_rows = true}), HasSubstr("--header"));
 }
 
-TEST_F(CsvReaderTest, QuotedFieldWhoseLinesLookLikeRowsIsReadWithAnOption) {
+TEST_F(CsvReaderTest, QuotedFieldWhoseLinesLookLikeRowsIsOneField) {
   const char* text = "a,note\n1,\"sizes\n42,large\"\n2,x\n";
-  EXPECT_THAT(get_refusal(text, {.ignored_columns = {"note"}}), HasSubstr("--allow-multiline-fields"));
-  EXPECT_THAT(read_text(text, {.ignored_columns = {"note"}, .allow_multiline_fields = true}).values, ElementsAre(1, 2));
+  EXPECT_THAT(read_text(text, {.ignored_columns = {"note"}}).values, ElementsAre(1, 2));
 }
 
 TEST_F(CsvReaderTest, ShortLastNumberNeedsNoLineBreak) {

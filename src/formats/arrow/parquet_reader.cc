@@ -1,6 +1,7 @@
 #include "formats/arrow/parquet_reader.h"
 
 #include <arrow/c/bridge.h>
+#include <arrow/extension_type.h>
 #include <arrow/record_batch.h>
 #include <arrow/util/key_value_metadata.h>
 #include <parquet/arrow/reader.h>
@@ -32,6 +33,16 @@ bool contains_duration(const std::shared_ptr<arrow::Field>& field) {
          std::ranges::any_of(field->type()->fields(), contains_duration);
 }
 
+// Returns the metadata by which the C data interface names the extension type of `field` or of its list's elements.
+std::shared_ptr<const arrow::KeyValueMetadata> get_extension_metadata(const arrow::Field& field) {
+  if (const auto* type = dynamic_cast<const arrow::ExtensionType*>(field.type().get())) {
+    return arrow::key_value_metadata({"ARROW:extension:name", "ARROW:extension:metadata"},
+                                     {type->extension_name(), type->Serialize()});
+  }
+  if (field.HasMetadata() && field.metadata()->Contains("ARROW:extension:name")) return field.metadata();
+  return field.type()->num_fields() == 1 ? get_extension_metadata(*field.type()->field(0)) : nullptr;
+}
+
 class ParquetReader final : public RecordBatchReader {
  public:
   ParquetReader(const std::filesystem::path& path, const ReaderOptions& options) : RecordBatchReader(path, options) {
@@ -51,6 +62,7 @@ class ParquetReader final : public RecordBatchReader {
   }
 
   [[nodiscard]] std::optional<std::vector<std::uint64_t>> get_row_group_sizes() const override {
+    if (is_tensor_permuted()) return std::nullopt;  // So that an ingest copies the rows in their logical order.
     std::vector<std::uint64_t> sizes(group_offsets_.size() - 1);
     for (std::size_t group = 0; group < sizes.size(); ++group)
       sizes[group] = group_offsets_[group + 1] - group_offsets_[group];
@@ -83,7 +95,7 @@ class ParquetReader final : public RecordBatchReader {
   };
 
   void find_value_columns() {
-    if (!has_vector_column() && get_file_features().size() != get_dimension()) return;
+    if (has_vector_column() ? is_tensor_permuted() : get_file_features().size() != get_dimension()) return;
     std::vector<ValueColumn> columns;
     for (const Feature& feature : get_file_features()) {
       const parquet::arrow::SchemaField* field = &file_->manifest().schema_fields[feature.column_index];
@@ -150,12 +162,13 @@ class ParquetReader final : public RecordBatchReader {
     check_read_status(builder.properties(arrow_properties)->Build(&file_), get_path());
     std::shared_ptr<arrow::Schema> schema;
     check_read_status(file_->GetSchema(&schema), get_path());
-    // Only the stored schema tells a duration, whose unit varies between files, from an integer.
+    // Only the stored schema has extension types, and tells a duration, whose unit varies, from an integer.
+    arrow::FieldVector fields = schema->fields();
     for (int index = 0; stored_schema && index < stored_schema->num_fields(); ++index) {
-      if (!contains_duration(stored_schema->field(index))) continue;
-      schema = unwrap_read_result(schema->SetField(index, stored_schema->field(index)), get_path());
+      const std::shared_ptr<arrow::Field>& stored = stored_schema->field(index);
+      fields[index] = contains_duration(stored) ? stored : fields[index]->WithMetadata(get_extension_metadata(*stored));
     }
-    return schema;
+    return arrow::schema(std::move(fields), schema->metadata());
   }
 
   void add_leaf_columns(const parquet::arrow::SchemaField& field) {

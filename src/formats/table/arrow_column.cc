@@ -5,14 +5,20 @@
 #include <algorithm>
 #include <array>
 #include <boost/multiprecision/cpp_int.hpp>
+#include <boost/uuid/uuid_io.hpp>
 #include <charconv>
 #include <cmath>
 #include <cstring>
 #include <nlohmann/json.hpp>
 #include <ranges>
 
+#include "formats/validating_reader.h"
+
 namespace coreset {
 namespace {
+
+constexpr std::string_view kTensorExtension = "arrow.fixed_shape_tensor";
+constexpr std::string_view kUuidFormat = "w:16";
 
 // The type of the values, also if they are dictionary-encoded.
 std::string_view get_value_format(const ArrowSchema& field) {
@@ -91,6 +97,13 @@ std::string_view find_metadata(const ArrowSchema& schema, std::string_view key) 
   return {};
 }
 
+// Searches the field and its children. Ray's tensors are stored in row-major order.
+std::string_view find_unknown_extension(const ArrowSchema& field) {
+  const std::string_view name = find_metadata(field, "ARROW:extension:name");
+  if (!name.empty() && name != kTensorExtension && !name.starts_with("ray.data.arrow_tensor")) return name;
+  return field.n_children == 1 ? find_unknown_extension(*field.children[0]) : std::string_view();
+}
+
 struct Decimal {
   boost::multiprecision::int512_t unscaled_value;
   int scale = 0;
@@ -128,15 +141,54 @@ std::vector<ColumnDescription> describe_arrow_columns(const ArrowSchema& schema)
                        .content = "type " + describe_type(*field),
                        .is_index = name.starts_with("__index_level_") ||
                                    std::ranges::any_of(index_names, [&](const auto& other) { return other == name; }),
-                       .is_floating_point = contains_floating_point(field)});
+                       .is_floating_point = contains_floating_point(field),
+                       .unknown_extension = std::string(find_unknown_extension(*field))});
   }
   return columns;
+}
+
+std::optional<std::vector<std::size_t>> list_tensor_coordinates(const ArrowSchema& field) {
+  using Indexes = std::vector<std::size_t>;
+  if (find_metadata(field, "ARROW:extension:name") != kTensorExtension) return Indexes();
+  Indexes shape;
+  Indexes permutation;
+  try {
+    const auto metadata = nlohmann::json::parse(find_metadata(field, "ARROW:extension:metadata"));
+    metadata.at("shape").get_to(shape);
+    // Some writers give null for the identity.
+    if (!metadata.value("permutation", nlohmann::json()).is_null()) metadata.at("permutation").get_to(permutation);
+  } catch (const nlohmann::json::exception&) {
+    return std::nullopt;
+  }
+  if (std::ranges::is_sorted(permutation)) return Indexes();
+  if (!std::ranges::is_permutation(permutation, std::views::iota(std::size_t{0}, shape.size()))) return std::nullopt;
+  // PyArrow writes the inverse of the permutation that the format specifies, so the two must be equal.
+  if (!std::ranges::is_sorted(permutation, {}, [&](std::size_t axis) { return permutation[axis]; }))
+    return std::nullopt;
+  // Logical dimension i is stored as dimension permutation[i].
+  Indexes strides(shape.size());
+  std::size_t value_count = 1;
+  for (const std::size_t axis : permutation | std::views::reverse) {
+    if (shape[axis] == 0 || shape[axis] > ValidatingReader::kMaxColumnCount / value_count) return std::nullopt;
+    strides[axis] = std::exchange(value_count, value_count * shape[axis]);
+  }
+  Indexes coordinates(value_count);
+  for (std::size_t index = 0; index < value_count; ++index) {
+    for (std::size_t axis = shape.size(), rest = index; axis-- > 0; rest /= shape[axis])
+      coordinates[index] += rest % shape[axis] * strides[axis];
+  }
+  return coordinates;
+}
+
+bool is_arrow_string(const ArrowSchema& field) {
+  return has_scalar_format(field, "uU") || get_value_format(field) == "vu";
 }
 
 IdType find_arrow_id_type(const ArrowSchema& field) {
   // kInteger promises that the IDs fit int64.
   if (has_scalar_format(field, "cCsSiIl")) return IdType::kInteger;
-  return has_scalar_format(field, "LuUd") || get_value_format(field) == "vu" ? IdType::kString : IdType::kNone;
+  const bool is_uuid = get_value_format(field) == kUuidFormat;
+  return has_scalar_format(field, "Ld") || is_arrow_string(field) || is_uuid ? IdType::kString : IdType::kNone;
 }
 
 bool ArrowColumn::is_null(std::size_t index) const {
@@ -160,6 +212,10 @@ void ArrowColumn::format_id(std::size_t index, std::string& output) const {
   };
   if (field_->format[0] == 'd') {
     output = format_decimal(read_decimal(field_->format, get_buffer<std::uint8_t>(1), offset_ + index));
+  } else if (field_->format == kUuidFormat) {
+    boost::uuids::uuid uuid;
+    std::copy_n(get_buffer<std::uint8_t>(1) + (offset_ + index) * uuid.size(), uuid.size(), uuid.begin());
+    output = to_string(uuid);
   } else if (!visit_primitive_values(format_integer)) {
     output = get_string(index);
   }

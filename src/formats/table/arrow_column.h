@@ -6,6 +6,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -31,10 +32,16 @@ struct ArrowOwner : Structure {
 // Describes the fields of a record batch.
 std::vector<ColumnDescription> describe_arrow_columns(const ArrowSchema& schema);
 
+// Returns the index of each stored value in the row-major order of a tensor's logical dimensions. The result is empty
+// if the field has no permuted tensors, and unset if their metadata is invalid or ambiguous.
+std::optional<std::vector<std::size_t>> list_tensor_coordinates(const ArrowSchema& field);
+
+bool is_arrow_string(const ArrowSchema& field);
+
 // Returns kNone if a column of this type cannot hold IDs.
 IdType find_arrow_id_type(const ArrowSchema& field);
 
-// A view of a valid array. Its methods apply to the types that the two functions above accept.
+// A view of a valid array. Its methods apply to the types that the functions above accept.
 class ArrowColumn {
  public:
   // Skips the first `offset` values of `array`.

@@ -1,18 +1,39 @@
 #include "formats/table/column_selection.h"
 
 #include <fmt/ranges.h>
+#include <fnmatch.h>
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 #include <unordered_map>
 
 #include "base/error.h"
-#include "formats/table/key_detector.h"
 
 namespace coreset {
 namespace {
 
 constexpr std::size_t kMaxListedNameCount = 10;
+// Pattern matching is quadratic in the length of a name.
+constexpr std::size_t kMaxMatchedNameLength = 256;
+
+bool matches_pattern(const std::string& name, const char* pattern, int flags = FNM_CASEFOLD) {
+  return name.size() <= kMaxMatchedNameLength && ::fnmatch(pattern, name.c_str(), FNM_EXTMATCH | flags) == 0;
+}
+
+// Endings such as "id" and "number" also end "android" and "visit_number", so they count only after a kind of record.
+bool is_key_name(const std::string& name) {
+  return matches_pattern(name,
+                         "@(id|ids|idx|index|key|pk|row|rownum|level_0|sku|label|labels|target|class|cluster|"
+                         "unnamed: *|__index_level_*|*_ids|id[ _]+([a-z])|"
+                         "?(*[-_. ])@(id|uuid|guid)?(_x|_y|_left|_right|.+([0-9]))|"
+                         "?(*[-_. ])@(account|card|client|cust|customer|device|employee|invoice|item|member|order|"
+                         "patient|phone|product|record|row|serial|session|shop|shopper|store|transaction|user|visitor)"
+                         "?([-_. ])@(id|idx|key|sku|no|nr|number|#))") ||
+         matches_pattern(name, "@(*Id|*[a-z]ID)", 0);
+}
+
+bool is_vector_name(const std::string& name) { return matches_pattern(name, "*@(emb|vec|feature)*"); }
 
 class ColumnSelector {
  public:
@@ -21,24 +42,32 @@ class ColumnSelector {
     for (std::size_t index = 0; index < columns.size(); ++index) indexes_.emplace(columns[index].name, index);
   }
 
-  std::size_t claim_column(std::string_view option, const std::string& name) {
-    const std::size_t count = indexes_.count(name);
-    if (count != 1) {
-      const auto names = columns_ | std::views::take(kMaxListedNameCount) |  //
-                         std::views::transform(&ColumnDescription::name);
-      throw Error(ErrorCode::kInvalidArgument,
-                  "cannot read {}: {}={:?} matches {} columns, expected 1; the columns are {:?}{}", path_, option, name,
-                  count, fmt::join(names, ", "), columns_.size() > kMaxListedNameCount ? ", ..." : "");
+  // A name that the table has several times must be listed as often, and then stands for those columns in order.
+  std::vector<std::size_t> claim_columns(std::string_view option, const std::vector<std::string>& names) {
+    std::unordered_map<std::string_view, std::size_t> name_counts;
+    for (const std::string& name : names) ++name_counts[name];
+    std::vector<std::size_t> indexes;
+    for (const std::string& name : names) {
+      const auto [begin, end] = indexes_.equal_range(name);
+      const auto count = static_cast<std::size_t>(std::distance(begin, end));
+      if (count == 0 || count > name_counts[name]) {
+        const auto listed_names = columns_ | std::views::take(kMaxListedNameCount) |  //
+                                  std::views::transform(&ColumnDescription::name);
+        throw Error(ErrorCode::kInvalidArgument,
+                    "cannot read {}: {}={:?} matches {} columns, expected {}; the columns are {:?}{}", path_, option,
+                    name, count, name_counts[name], fmt::join(listed_names, ", "),
+                    columns_.size() > kMaxListedNameCount ? ", ..." : "");
+      }
+      const auto column = std::find_if(begin, end, [&](const auto& entry) { return !has_role_[entry.second]; });
+      check_argument(column != end, "cannot read {}: column {:?} is named twice in the options", path_, name);
+      has_role_[indexes.emplace_back(column->second)] = true;
     }
-    const std::size_t index = indexes_.find(name)->second;
-    check_argument(!has_role_[index], "cannot read {}: column {:?} is named twice in the options", path_, name);
-    has_role_[index] = true;
-    return index;
+    return indexes;
   }
 
   std::optional<std::size_t> claim_file_column(std::string_view option, const std::string& name) {
     if (name.empty()) return std::nullopt;
-    const std::size_t index = claim_column(option, name);
+    const std::size_t index = claim_columns(option, {name}).front();
     check_argument(!columns_[index].directory_value,
                    "cannot read {}: {}={:?} exists only in a directory name, expected a column of the file", path_,
                    option, name);
@@ -69,12 +98,37 @@ class ColumnSelector {
         if (columns_[index].is_floating_point) refuse_candidates(vectors[0], index);
       }
     }
-    const std::vector<std::size_t>& features = vectors.empty() ? scalars : vectors;
-    for (const std::size_t index : features) {
-      const std::string& name = columns_[index].name;
-      if (!selects_all && is_key_name(name)) refuse_key_column(path_, name, "its name suggests a key or a label");
+    return vectors.empty() ? scalars : vectors;
+  }
+
+  // For a feature that no option has named.
+  void check_is_plain_feature(std::size_t index) const {
+    const ColumnDescription& column = columns_[index];
+    // Beside other columns, an empty name is either a level of a pandas index or an omission.
+    check_argument(!column.name.empty() || column.kind != ColumnKind::kNumber || columns_.size() == 1,
+                   "cannot read {}: the column at index={} has no name, so it may be a level of a pandas index; list "
+                   "the features in --feature-columns, or pass --feature-columns '*' if it is one of them",
+                   path_, index);
+    check_argument(!is_key_name(column.name),
+                   "cannot read {0}: column {1:?} may not be a feature, since its name suggests a key or a label; pass "
+                   "--id-column {1:?} or --ignore-columns {1:?}, or --feature-columns '*' if it is one",
+                   path_, column.name);
+    check_argument(column.unknown_extension.empty() || column.kind == ColumnKind::kOther,
+                   "cannot read {}: column {:?} has the extension type {:?}, whose meaning is unknown; convert it to "
+                   "numbers, or name it in --ignore-columns, or in --feature-columns to use its stored values",
+                   path_, column.name, column.unknown_extension);
+  }
+
+  [[nodiscard]] std::vector<std::size_t> list_competing_columns(const ColumnDescription& feature) const {
+    std::vector<std::size_t> indexes;
+    if (feature.kind != ColumnKind::kVector || is_vector_name(feature.name)) return indexes;
+    for (std::size_t index = 0; index < columns_.size(); ++index) {
+      const ColumnDescription& column = columns_[index];
+      if (column.kind == ColumnKind::kNumber && !has_role_[index] && !column.is_index && !column.directory_value &&
+          !is_key_name(column.name))
+        indexes.push_back(index);
     }
-    return features;
+    return indexes;
   }
 
   void check_features(const std::vector<std::size_t>& indexes) const {
@@ -101,7 +155,7 @@ class ColumnSelector {
   const std::vector<ColumnDescription>& columns_;
   std::string path_;
   std::vector<bool> has_role_;
-  std::unordered_multimap<std::string_view, std::size_t> indexes_;
+  std::multimap<std::string_view, std::size_t> indexes_;
 };
 
 }  // namespace
@@ -112,29 +166,23 @@ ColumnSelection select_columns(const std::vector<ColumnDescription>& columns, co
   ColumnSelection selection;
   selection.id_index = selector.claim_file_column("--id-column", options.id_column);
   selection.weight_index = selector.claim_file_column("--weight-column", options.weight_column);
-  for (const std::string& name : options.ignored_columns) selector.claim_column("--ignore-columns", name);
-  const char* option =
-      options.feature_columns == options.default_feature_columns ? "the model's feature" : "--feature-columns";
-  for (const std::string& name : options.feature_columns) {
-    if (name != "*") selection.feature_indexes.push_back(selector.claim_column(option, name));
+  selector.claim_columns("--ignore-columns", options.ignored_columns);
+  std::vector<std::string> names = options.feature_columns;
+  const auto wildcard_index = std::ranges::find(names, "*") - names.begin();
+  const bool selects_all = std::erase(names, "*") > 0;
+  std::vector<std::size_t>& features = selection.feature_indexes;
+  features = selector.claim_columns(
+      options.feature_columns == options.default_feature_columns ? "the model's feature" : "--feature-columns", names);
+  if (selects_all || names.empty())
+    features.insert_range(features.begin() + wildcard_index, selector.infer_features(selects_all));
+  if (options.feature_columns.empty() && !options.is_ingested) {
+    for (const std::size_t index : features) selector.check_is_plain_feature(index);
   }
-  const auto wildcard = std::ranges::find(options.feature_columns, "*");
-  const bool selects_all = wildcard != options.feature_columns.end();
-  if (selects_all || options.feature_columns.empty()) {
-    selection.feature_indexes.insert_range(
-        selection.feature_indexes.begin() + (wildcard - options.feature_columns.begin()),
-        selector.infer_features(selects_all));
-  }
-  selector.check_features(selection.feature_indexes);
-  for (const std::size_t index : selection.feature_indexes) selection.feature_names.push_back(columns[index].name);
+  selector.check_features(features);
+  if (names.empty() && !options.is_ingested)
+    selection.competing_indexes = selector.list_competing_columns(columns[features.front()]);
+  for (const std::size_t index : features) selection.feature_names.push_back(columns[index].name);
   return selection;
-}
-
-void refuse_key_column(const std::filesystem::path& path, std::string_view name, std::string_view evidence) {
-  throw Error(ErrorCode::kInvalidArgument,
-              "cannot read {0}: column {1:?} may not be a feature, since {2}; pass --id-column {1:?} or "
-              "--ignore-columns {1:?}, or --feature-columns '*' if it is one",
-              path.string(), name, evidence);
 }
 
 }  // namespace coreset

@@ -29,7 +29,7 @@ std::optional<ThousandsPointDetector::Evidence> ThousandsPointDetector::find_evi
   for (std::size_t index = 0; index < columns_.size(); ++index) {
     const Column& column = columns_[index];
     // A format with three decimal places would write them for integers too.
-    if (!column.grouped_field.empty() && !column.has_long_integer && column.has_short_integer)
+    if (!column.grouped_field.empty() && !column.has_long_integer && (column.has_short_integer || has_semicolons_))
       return Evidence{index, column.grouped_field};
   }
   return std::nullopt;

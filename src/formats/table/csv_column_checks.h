@@ -17,7 +17,9 @@ class ThousandsPointDetector {
     std::string field;
   };
 
-  explicit ThousandsPointDetector(std::size_t column_count = 0) : columns_(column_count) {}
+  // Semicolons delimit the fields in the locales that separate thousands by points.
+  explicit ThousandsPointDetector(std::size_t column_count = 0, bool has_semicolons = false)
+      : columns_(column_count), has_semicolons_(has_semicolons) {}
 
   // `field` is a valid number.
   void add_field(std::size_t column_index, std::string_view field);
@@ -31,6 +33,7 @@ class ThousandsPointDetector {
   };
 
   std::vector<Column> columns_;  // Cleared once a field has shown that the point is decimal.
+  bool has_semicolons_;
 };
 
 }  // namespace coreset

@@ -1,6 +1,7 @@
 #include "formats/table/csv_layout.h"
 
 #include <fmt/ranges.h>
+#include <fnmatch.h>
 
 #include <algorithm>
 #include <array>
@@ -37,10 +38,10 @@ bool is_fractional(std::string_view field) {
   return is_number(field) && field.find_first_of(".,") != std::string_view::npos;
 }
 
-// Whether the fields are 0, 1, 2 and so on, which are the default column names of pandas.
-bool is_index_sequence(std::span<const std::string_view> fields) {
+// Whether the fields count up from `first_value`. The default column names of pandas do so from 0.
+bool is_index_sequence(std::span<const std::string_view> fields, std::size_t first_value = 0) {
   for (std::size_t index = 0; index < fields.size(); ++index) {
-    if (fields[index] != std::to_string(index)) return false;
+    if (fields[index] != std::to_string(first_value + index)) return false;
   }
   return !fields.empty();
 }
@@ -50,25 +51,31 @@ bool is_ascending(const Row& row) {
          std::ranges::adjacent_find(row, std::greater_equal(), parse_any_number) == row.end();
 }
 
-// Whether `row` has ascending integers within 1% of each other, as years, months and dates are.
-bool is_period_sequence(const Row& row) {
-  constexpr double kMaxRatio = 1.01;
-  return is_ascending(row) && std::ranges::none_of(row, is_fractional) &&
-         parse_any_number(row.back()) <= kMaxRatio * parse_any_number(row.front()).value_or(0);
+// Whether every field is a year, a month such as 203001, or a day such as 20300131.
+bool has_only_dates(const Row& row) {
+  return std::ranges::all_of(row, [](std::string_view field) {
+    return ::fnmatch("@(19|20)[0-9][0-9]?([01][0-9]?([0-3][0-9]))", std::string(field).c_str(), FNM_EXTMATCH) == 0;
+  });
 }
 
-// Whether the first row could be numeric column names, such as years, item numbers or wavelengths: it ascends, and
-// differs in kind from the other rows.
+// Whether the first row has a usual form of numeric column names, which the rows below it lack.
 bool has_numeric_names(const std::vector<Row>& rows) {
-  constexpr std::size_t kMinLengthAboveFractions = 3;
-  constexpr std::size_t kMinLength = 10;
+  // Shorter rows often ascend by chance.
+  constexpr std::size_t kMinIntegerCount = 3;
+  constexpr std::size_t kMinNumberCount = 10;
   const Row& first = rows.front();
-  if (rows.size() == 1 || first.size() < kMinLengthAboveFractions || !is_ascending(first)) return false;
-  const auto has_fraction = [](const Row& row) { return std::ranges::any_of(row, is_fractional); };
-  // A short row often ascends by chance.
-  const auto has_pattern = first.size() >= kMinLength ? is_ascending : is_period_sequence;
-  return (!has_fraction(first) && has_fraction(rows[1])) ||
-         (has_pattern(first) && std::ranges::none_of(rows | std::views::drop(1), has_pattern));
+  if (rows.size() == 1 || first.size() == 1) return false;
+  if (has_only_dates(first) && !has_only_dates(rows[1])) return true;
+  if (first.size() < kMinIntegerCount || !is_ascending(first)) return false;
+  // Small counts are often consecutive by chance.
+  constexpr std::size_t kMinItemNumber = 100;
+  std::size_t first_value = 0;
+  std::from_chars(first.front().begin(), first.front().end(), first_value);
+  const bool is_numbering =
+      (first_value == 1 || first_value >= kMinItemNumber) && is_index_sequence(first, first_value);
+  if (is_numbering && !std::ranges::all_of(rows, is_ascending)) return true;
+  if (std::ranges::none_of(first, is_fractional) && std::ranges::any_of(rows[1], is_fractional)) return true;
+  return first.size() >= kMinNumberCount && std::ranges::none_of(rows | std::views::drop(1), is_ascending);
 }
 
 // Returns nothing if the first row is ambiguous.
@@ -139,21 +146,6 @@ void check_header_is_first(const std::vector<Row>& rows, std::size_t column_coun
                  path.string(), names.front().substr(0, 40));
 }
 
-// A pivot table repeats each value's name, above a second header of sorted labels such as years.
-void check_names_are_no_groups(const std::vector<Row>& rows, const std::filesystem::path& path) {
-  if (rows.size() == 1 || std::ranges::any_of(rows[1], is_fractional)) return;
-  std::string_view repeated_name;
-  for (std::size_t index = 1; index < rows[0].size(); ++index) {
-    if (rows[0][index].empty() || rows[0][index] != rows[0][index - 1]) continue;
-    if (!is_ascending({rows[1][index - 1], rows[1][index]})) return;
-    repeated_name = rows[0][index];
-  }
-  check_argument(repeated_name.empty(),
-                 "cannot read {}: the first line repeats the name {:?} above ascending integers, which could be a "
-                 "second header; the file must start with one line of distinct column names",
-                 path.string(), repeated_name.substr(0, 40));
-}
-
 }  // namespace
 
 std::string_view trim_field(std::string_view field) {
@@ -199,11 +191,6 @@ bool is_formatted_number(std::string_view field) {
   return value && std::isfinite(*value);
 }
 
-bool is_total_label(std::string_view field) {
-  constexpr std::array kLabels = {"total", "totals", "total:", "grand total", "sum"};
-  return std::ranges::contains(kLabels, boost::algorithm::to_lower_copy(std::string(field)));
-}
-
 CsvLayout infer_csv_layout(const std::vector<Row>& rows, const ReaderOptions& options,
                            const std::filesystem::path& path) {
   const std::optional<bool> has_header = options.has_header ? options.has_header : detect_header(rows, options);
@@ -218,10 +205,7 @@ CsvLayout infer_csv_layout(const std::vector<Row>& rows, const ReaderOptions& op
   while (column_count > 1 && std::ranges::all_of(rows, [&](const Row& row) { return row[column_count - 1].empty(); })) {
     --column_count;
   }
-  if (layout.has_header) {
-    check_header_is_first(rows, column_count, path);
-    check_names_are_no_groups(rows, path);
-  }
+  if (layout.has_header) check_header_is_first(rows, column_count, path);
   for (std::size_t index = 0; index < column_count; ++index) {
     layout.columns.push_back(describe_column(rows, index, layout.has_header));
   }

@@ -24,9 +24,6 @@ std::optional<double> parse_decimal_comma_number(std::string_view field);
 // Whether a field that parse_number refuses is a number in a display format, such as 1,250.5, 2,5, (4.75) or 12%.
 bool is_formatted_number(std::string_view field);
 
-// Whether a field is the usual label of a line of column sums.
-bool is_total_label(std::string_view field);
-
 struct CsvLayout {
   bool has_header = false;
   // Whether a later line that equals the header is certainly a repetition of it, and not a row.

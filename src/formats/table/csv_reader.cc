@@ -17,8 +17,6 @@ constexpr std::uint64_t kMaxTitleLineCount = 20;
 // Bounds the memory of a batch whose lines have long fields that are not features.
 constexpr std::size_t kBatchSizeBytes = std::size_t{1} << 18U;
 constexpr std::size_t kMaxBatchRowCount = 1024;
-// Even a short spreadsheet often ends with sums. With fewer terms, small integers equal a sum by chance.
-constexpr std::uint64_t kMinTotalTermCount = 3;
 
 auto get_fields(const CsvRecord& record) {
   return std::views::iota(std::size_t{0}, record.fields.size()) |
@@ -56,9 +54,10 @@ class CsvReader final : public TableReader {
       unread_records_.pop_front();
     }
     select_table_columns(layout_.columns, layout_.has_header);
-    total_detector_ = TotalDetector(get_dimension());
+    check_names_are_no_groups();
     // The weight follows the features.
-    if (!options.has_decimal_point) point_detector_ = ThousandsPointDetector(get_dimension() + 1);
+    if (!options.has_decimal_point)
+      point_detector_ = ThousandsPointDetector(get_dimension() + 1, tokenizer_.get_delimiter() == ';');
   }
 
   [[nodiscard]] IdType get_id_type() const override {
@@ -94,28 +93,17 @@ class CsvReader final : public TableReader {
     return get_options().has_decimal_comma ? parse_decimal_comma_number(field) : parse_number(field);
   }
 
-  [[nodiscard]] bool has_numeric_features(const CsvRecord& record) const {
-    return record.fields.size() == field_count_ &&
-           std::ranges::all_of(get_file_features(), [&](const Feature& feature) {
-             return parse_value(record.get_field(feature.column_index)).has_value();
-           });
-  }
-
-  // A writer that never quotes can emit two stray quotes that enclose several rows.
-  void check_lines_are_one_row(const CsvRecord& record) const {
-    std::size_t row_count = 0;
-    CsvRecord line_record;
-    for (std::string_view text = record.get_source(); !text.empty();) {
-      const std::string_view line = text.substr(0, text.find_first_of("\r\n"));
-      text.remove_prefix(std::min(text.size(), line.size() + 1));
-      split_csv_line(line, tokenizer_.get_delimiter(), line_record);
-      row_count += has_numeric_features(line_record) ? 1 : 0;
-    }
-    if (row_count < 2) return;
+  // A pivot table repeats the name of each value above a second header, whose labels may be numbers.
+  void check_names_are_no_groups() const {
+    const std::vector<std::string>& names = get_selection().feature_names;
+    const auto is_single = [](const auto& group) { return group.size() == 1; };
+    if (names == get_options().feature_columns ||
+        std::ranges::any_of(names | std::views::chunk_by(std::equal_to()), is_single))
+      return;
     refuse_file(
-        "a quoted field joins lines {} to {}, of which {} are complete rows; remove or escape its quotes, or pass "
-        "--allow-multiline-fields if the lines are one row",
-        record.line_number, record.line_number + record.line_count - 1, row_count);
+        "the first line repeats every feature's name, such as {:?}, so the next may be a second header; write one line "
+        "of distinct names, or list every feature in --feature-columns if the next line is a row",
+        names.front().substr(0, 40));
   }
 
   // Appending to a file, or concatenating files, repeats the header.
@@ -156,7 +144,6 @@ class CsvReader final : public TableReader {
         record.line_number = next_line_number_;
       }
       next_line_number_ = record.line_number + record.line_count;
-      if (record.line_count > 1 && !get_options().allow_multiline_fields) check_lines_are_one_row(record);
       if (!is_repeated_header(record)) return true;
     }
   }
@@ -181,22 +168,18 @@ class CsvReader final : public TableReader {
     return true;
   }
 
-  // A line of column sums would be the farthest outlier, and get a center of its own.
   void check_last_row() const {
-    for (const std::string_view field : get_fields(last_row_)) {
-      if (!is_total_label(field)) continue;
-      refuse_file("the last line has the label {:?}, so it may hold sums; remove it, or move it up if it is data",
-                  field);
+    for (std::size_t index = 0; index < std::min(last_row_.fields.size(), layout_.columns.size()); ++index) {
+      check_is_no_total_label(last_row_.get_field(index),
+                              index == 0 || index == get_selection().id_index || layout_.columns[index].is_index);
     }
-    check_has_no_total_row(total_detector_, kMinTotalTermCount);
   }
 
   void check_point_is_decimal() const {
     const auto evidence = point_detector_.find_evidence();
     if (!evidence) return;
     refuse_file(
-        "{} has the value {:?}, whose point may separate thousands, since the column also has integers below 1000 and "
-        "three digits follow every point in the file; "
+        "{} has the value {:?}, whose point may separate thousands, since three digits follow every point in the file; "
         "export it without number formatting, or pass --decimal-point if it is a fraction",
         evidence->column_index < get_dimension() ? describe_column(evidence->column_index) : "the weight column",
         evidence->field);
@@ -255,7 +238,6 @@ class CsvReader final : public TableReader {
   void decode_feature(std::string_view field, std::size_t row, std::size_t coordinate, RowBatch& batch) {
     const std::optional<double> value = parse_value(field);
     if (!value) return reject_field(field, row, describe_column(coordinate));
-    total_detector_.add_value(coordinate, static_cast<float>(*value));
     point_detector_.add_field(coordinate, field);
     const std::size_t offset = row * get_dimension() + coordinate;
     // Above 2^53 a double would hide an integer's low digits from the rounding error.
@@ -288,7 +270,6 @@ class CsvReader final : public TableReader {
   std::uint64_t pending_empty_row_count_ = 0;  // Copies of empty_row_ that precede unread_records_.
   std::vector<CsvRecord> rows_;                // Of the current batch.
   CsvRecord last_row_;
-  TotalDetector total_detector_;
   ThousandsPointDetector point_detector_;
 };
 

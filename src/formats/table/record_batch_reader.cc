@@ -1,7 +1,5 @@
 #include "formats/table/record_batch_reader.h"
 
-#include <map>
-
 #include "base/file_descriptor.h"
 
 namespace coreset {
@@ -68,13 +66,12 @@ std::vector<std::size_t> RecordBatchReader::select_fields(ArrowSchema& schema, b
   if (std::ranges::any_of(fields, is_untyped) && !has_rows()) return {};
   const std::vector<ColumnDescription> columns = describe_arrow_columns(*schema_);
   select_table_columns(columns);
-  if (!has_vector_column() && !get_options().is_ingested) total_detector_.emplace(get_dimension());
   std::vector<std::size_t> field_indexes;
   for (const Feature& feature : get_file_features()) field_indexes.push_back(feature.column_index);
   if (const std::optional<std::size_t> index = get_selection().id_index) {
     id_type_ = find_arrow_id_type(*schema_->children[*index]);
     if (id_type_ == IdType::kNone) {
-      refuse_file("--id-column={:?} has {}, expected an integer or string type", columns[*index].name,
+      refuse_file("--id-column={:?} has {}, expected an integer, string or UUID type", columns[*index].name,
                   columns[*index].content);
     }
     field_indexes.push_back(*index);
@@ -84,6 +81,23 @@ std::vector<std::size_t> RecordBatchReader::select_fields(ArrowSchema& schema, b
       refuse_file("--weight-column={:?} has {}, expected numbers", columns[*index].name, columns[*index].content);
     }
     field_indexes.push_back(*index);
+  }
+  // Files that an earlier release has registered keep the order in which it read them.
+  if (has_vector_column() && !get_options().is_ingested) {
+    const auto coordinates = list_tensor_coordinates(*fields[field_indexes.front()]);
+    if (!coordinates) {
+      refuse_file(
+          "the tensors of column {:?} have invalid metadata, or a permutation that differs from its inverse, on which "
+          "writers disagree; store them in row-major order, as numpy.ascontiguousarray does",
+          get_vector_column_name());
+    }
+    tensor_coordinates_ = *coordinates;
+  }
+  for (std::size_t index = 0; index < fields.size() && !has_vector_column() && !get_options().is_ingested; ++index) {
+    const bool is_id = index == get_selection().id_index;
+    if (!is_arrow_string(*fields[index]) || (index > 0 && !is_id && !columns[index].is_index)) continue;
+    last_labels_.emplace(index, "");
+    if (!is_id) field_indexes.push_back(index);
   }
   std::ranges::sort(field_indexes);
   child_indexes_.resize(columns.size());
@@ -116,6 +130,23 @@ void RecordBatchReader::find_dimension() {
   if (row_count == 0) return;
   if (best_length == 0) refuse_file("every list in column {:?} is null or empty", get_vector_column_name());
   set_columns(best_length);
+  if (is_tensor_permuted() && tensor_coordinates_.size() != best_length) {
+    refuse_file("the tensors of column {:?} have {} values, expected {} as in their shape", get_vector_column_name(),
+                best_length, tensor_coordinates_.size());
+  }
+  check_vector_has_no_competitors();
+}
+
+// An embedding is longer than the list of its attributes. A short list, such as a location, is itself an attribute.
+void RecordBatchReader::check_vector_has_no_competitors() const {
+  const std::vector<std::size_t>& indexes = get_selection().competing_indexes;
+  const bool is_spark_vector =
+      std::string_view(schema_->children[get_file_features().front().column_index]->format) == "+s";
+  if (is_spark_vector || indexes.size() < std::max<std::size_t>(2, get_dimension())) return;
+  refuse_file(
+      "column {0:?} with dimension={1} and the {2} numeric columns such as {3:?} could both hold the features; pass "
+      "--feature-columns {0:?} or --ignore-columns {0:?}",
+      get_vector_column_name(), get_dimension(), indexes.size(), schema_->children[indexes.front()]->name);
 }
 
 bool RecordBatchReader::has_rows() {
@@ -146,6 +177,7 @@ bool RecordBatchReader::decode_batch(RowBatch& batch) {
     if (!loaded_records_.empty()) {
       loaded_records_.pop_front();
     } else if (!append_records(row_index)) {
+      for (const auto& [index, label] : last_labels_) check_is_no_total_label(label, /*is_row_name=*/true);
       return false;
     }
   }
@@ -164,19 +196,15 @@ bool RecordBatchReader::decode_batch(RowBatch& batch) {
   }
   if (const auto index = get_selection().id_index) decode_ids(get_column(records, *index, offset), batch);
   if (const auto index = get_selection().weight_index) decode_weights(get_column(records, *index, offset), batch);
+  decode_last_labels(records, offset + row_count - 1);
   return true;
 }
 
-void RecordBatchReader::inspect_row(std::span<const float> row, std::span<const double> errors) {
-  TableReader::inspect_row(row, errors);
-  if (!total_detector_) return;
-  for (const Feature& feature : get_file_features())
-    total_detector_->add_value(feature.coordinate, row[feature.coordinate]);
-}
-
-void RecordBatchReader::finish_inspection() {
-  TableReader::finish_inspection();
-  if (total_detector_) check_has_no_total_row(*total_detector_, TotalDetector::kMinTermCount);
+void RecordBatchReader::decode_last_labels(const Records& records, std::size_t offset) {
+  for (auto& [index, label] : last_labels_) {
+    const ArrowColumn column = get_column(records, index, offset);
+    column.is_null(0) ? label.clear() : column.format_id(0, label);
+  }
 }
 
 void RecordBatchReader::decode_scalars(const Records& records, std::size_t offset, RowBatch& batch) {
@@ -207,7 +235,11 @@ void RecordBatchReader::decode_list(const ArrowColumn& lists, std::size_t row, R
   if (length != get_dimension()) {
     return reject_row(row, fmt::format("the list has {} values, expected {}", length, get_dimension()));
   }
-  elements.visit_numbers(0, length, [&](auto values) { store_values(batch, values, row * length); });
+  elements.visit_numbers(0, length, [&](auto values) {
+    if (!is_tensor_permuted()) return store_values(batch, values, row * length);
+    for (std::size_t index = 0; index < length; ++index)
+      store_values(batch, values.subspan(index, 1), row * length + tensor_coordinates_[index]);
+  });
   if (!elements.may_have_nulls()) return;
   for (std::size_t coordinate = 0; coordinate < length; ++coordinate) {
     if (elements.is_null(coordinate)) return reject_null(row, coordinate);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 
 #include "formats/table/arrow_column.h"
@@ -26,6 +27,8 @@ class RecordBatchReader : public TableReader {
   std::vector<std::size_t> select_fields(ArrowSchema& schema, bool omits_unused_fields);
   void find_dimension();
 
+  [[nodiscard]] bool is_tensor_permuted() const { return !tensor_coordinates_.empty(); }
+
   // Called before any field is selected. By default, loads record batches until one has rows.
   virtual bool has_rows();
 
@@ -37,20 +40,21 @@ class RecordBatchReader : public TableReader {
   bool decode_batch(RowBatch& batch) final;
   bool append_records(std::uint64_t row_index);
   [[nodiscard]] ArrowColumn get_column(const Records& records, std::size_t field_index, std::size_t offset) const;
-  void inspect_row(std::span<const float> row, std::span<const double> errors) final;
-  void finish_inspection() final;
+  void check_vector_has_no_competitors() const;
   void decode_scalars(const Records& records, std::size_t offset, RowBatch& batch);
   void decode_list(const ArrowColumn& lists, std::size_t row, RowBatch& batch);
   void decode_spark_vector(const ArrowColumn& vectors, std::size_t row, RowBatch& batch);
   void decode_ids(const ArrowColumn& ids, RowBatch& batch);
+  void decode_last_labels(const Records& records, std::size_t offset);
   void decode_weights(const ArrowColumn& weights, RowBatch& batch);
   void reject_null(std::size_t row, std::size_t coordinate);
 
   std::unique_ptr<ArrowOwner<ArrowSchema>> schema_;
   std::vector<std::size_t> child_indexes_;  // By field index: the index among the columns of a record batch.
   IdType id_type_ = IdType::kNone;
-  std::optional<TotalDetector> total_detector_;
-  std::deque<Records> loaded_records_;  // Consecutive. Only the constructor loads more than one.
+  std::vector<std::size_t> tensor_coordinates_;     // By stored index. Empty unless a tensor's dimensions are permuted.
+  std::map<std::size_t, std::string> last_labels_;  // Of the last decoded row, by the index of a text field.
+  std::deque<Records> loaded_records_;              // Consecutive. Only the constructor loads more than one.
 };
 
 // Moves from `stream`. `name` stands for it in error messages.

@@ -1,8 +1,12 @@
 #include "formats/table/table_reader.h"
 
+#include <fmt/ranges.h>
+
+#include <array>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/nowide/utf/utf.hpp>
+#include <map>
 #include <ranges>
-#include <unordered_map>
 
 #include "formats/table/csv_layout.h"
 
@@ -25,6 +29,12 @@ void append_directory_columns(const std::filesystem::path& path, std::vector<Col
   }
 }
 
+bool have_same_names(std::vector<std::string> left, std::vector<std::string> right) {
+  std::ranges::sort(left);
+  std::ranges::sort(right);
+  return left == right;
+}
+
 }  // namespace
 
 void TableReader::select_table_columns(std::vector<ColumnDescription> columns, bool has_names) {
@@ -37,6 +47,8 @@ void TableReader::select_table_columns(std::vector<ColumnDescription> columns, b
   selection_ = select_columns(columns, options, get_path());
   // A generated name is an index in one file, so it says nothing about the order of another file's columns.
   if (has_names) align_features(model_names);
+  if (!has_names && options.feature_columns.empty()) check_model_keeps_file_order(model_names);
+  if (options.report_features) options.report_features(selection_.feature_names);
   const std::size_t feature_count = selection_.feature_indexes.size();
   for (std::size_t coordinate = 0; coordinate < feature_count; ++coordinate) {
     const std::size_t index = selection_.feature_indexes[coordinate];
@@ -51,28 +63,30 @@ void TableReader::select_table_columns(std::vector<ColumnDescription> columns, b
     vector_column_name_ = selection_.feature_names.front();
     return;
   }
-  set_columns(feature_count,
-              has_names || feature_count != file_column_count ? selection_.feature_names : std::vector<std::string>{});
-  if (!options.feature_columns.empty() || options.is_ingested) return;
-  key_detector_.emplace(selection_.feature_names);
-  // Beside other columns, an empty name is either a level of a pandas index or an omission.
-  for (const std::size_t index : selection_.feature_indexes) {
-    if (!columns[index].name.empty() || file_column_count == 1) continue;
-    refuse_file(
-        "the column at index={} has no name, so it may be a level of a pandas index; list the features in "
-        "--feature-columns, or pass --feature-columns '*' if it is one of them",
-        index);
-  }
+  const bool keeps_names = has_names || feature_count != file_column_count ||
+                           (options.names_reordered_columns && !std::ranges::is_sorted(selection_.feature_indexes));
+  set_columns(feature_count, keeps_names ? selection_.feature_names : std::vector<std::string>{});
+}
+
+void TableReader::check_model_keeps_file_order(const std::vector<std::string>& model_names) const {
+  const std::vector<std::string>& names = selection_.feature_names;
+  if (model_names == names || !have_same_names(model_names, names)) return;
+  refuse_file(
+      "it has no header, and the model's features are these columns in another order; pass --feature-columns {} if "
+      "the file is like those of the fit, or --feature-columns '*' if it already has the model's order",
+      fmt::join(model_names, ","));
 }
 
 void TableReader::align_features(const std::vector<std::string>& model_names) {
   if (model_names.size() != selection_.feature_names.size() || model_names == selection_.feature_names) return;
-  std::unordered_map<std::string, std::size_t> column_indexes(
+  // Columns of one name keep their order.
+  std::multimap<std::string, std::size_t> column_indexes(
       std::from_range, std::views::zip(selection_.feature_names, selection_.feature_indexes));
-  if (std::ranges::all_of(model_names, [&](const std::string& name) { return column_indexes.contains(name); })) {
+  if (have_same_names(model_names, selection_.feature_names)) {
     selection_.feature_names = model_names;
-    std::ranges::transform(model_names, selection_.feature_indexes.begin(),
-                           [&](const std::string& name) { return column_indexes.at(name); });
+    std::ranges::transform(model_names, selection_.feature_indexes.begin(), [&](const std::string& name) {
+      return column_indexes.extract(column_indexes.lower_bound(name)).mapped();
+    });
     return;
   }
   // Other names stand for renamed columns, by position.
@@ -99,28 +113,12 @@ void TableReader::check_id_encoding(std::size_t batch_row_index, std::string_vie
   }
 }
 
-void TableReader::check_has_no_total_row(const TotalDetector& detector, std::uint64_t min_last_term_count) const {
-  const std::optional<TotalDetector::Total> total = detector.find_total(min_last_term_count);
-  if (!total) return;
-  refuse_file(
-      "{} may hold sums, since its value in {} equals the sum of the values above; remove it, or move it to the top "
-      "if it is data",
-      total->later_row_count == 0 ? "the last row" : fmt::format("row {} from the end", total->later_row_count + 1),
-      describe_column(total->column_index));
-}
-
-void TableReader::inspect_row(std::span<const float> row, std::span<const double> errors) {
-  if (!key_detector_) return;
-  key_detector_->add_row(row, errors);
-  if (!key_detector_->needs_rows()) finish_inspection();
-}
-
-void TableReader::finish_inspection() {
-  if (!key_detector_) return;
-  if (const std::optional<KeyColumn> key = key_detector_->find_key_column()) {
-    refuse_key_column(get_path(), selection_.feature_names[key->column_index], key->evidence);
-  }
-  key_detector_.reset();
+void TableReader::check_is_no_total_label(std::string_view label, bool is_row_name) const {
+  constexpr std::array kLabels = {"total", "totals", "total:", "grand total", "sum"};
+  // pandas names its margins and aggregates so. In other columns these are ordinary values.
+  const bool is_pandas_label = is_row_name && (label == "All" || label == "mean");
+  if (!is_pandas_label && !std::ranges::contains(kLabels, boost::algorithm::to_lower_copy(std::string(label)))) return;
+  refuse_file("the last row has the label {:?}, so it may hold sums; remove it, or move it up if it is data", label);
 }
 
 }  // namespace coreset

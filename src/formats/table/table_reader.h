@@ -1,13 +1,10 @@
 #pragma once
 
-#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "formats/table/column_selection.h"
-#include "formats/table/key_detector.h"
-#include "formats/table/total_detector.h"
 #include "formats/validating_reader.h"
 
 namespace coreset {
@@ -38,22 +35,20 @@ class TableReader : public ValidatingReader {
   void begin_table_batch(RowBatch& batch, std::size_t row_count);
   // Refuses the file unless `id` is UTF-8.
   void check_id_encoding(std::size_t batch_row_index, std::string_view id) const;
-  // Refuses a row of column sums, which would be the farthest outlier, and get a center of its own.
-  void check_has_no_total_row(const TotalDetector& detector, std::uint64_t min_last_term_count) const;
-
-  void inspect_row(std::span<const float> row, std::span<const double> errors) override;
-  void finish_inspection() override;
+  // Refuses a last row whose `label` marks it as column sums, which would get a center of their own. `is_row_name` is
+  // set for the first column, the ID and an index.
+  void check_is_no_total_label(std::string_view label, bool is_row_name) const;
 
  private:
   // Puts the selected features in the order of the model, if it has their names.
   void align_features(const std::vector<std::string>& model_names);
+  void check_model_keeps_file_order(const std::vector<std::string>& model_names) const;
 
   ColumnSelection selection_;
   bool has_vector_column_ = false;
   std::string vector_column_name_;
   std::vector<Feature> file_features_;
   std::vector<std::pair<std::size_t, double>> directory_features_;  // Coordinate and value.
-  std::optional<KeyDetector> key_detector_;                         // Set while it needs rows.
 };
 
 }  // namespace coreset

@@ -18,7 +18,9 @@ def write_counts(path, names):
     [
         [2021, 2022, 2023, 2024],
         [202311, 202312, 202401],
-        pytest.param([1, 2, 3], marks=pytest.mark.xfail(strict=True, reason="the same bytes are a row of counts")),
+        [2029, 2030],
+        [1, 2, 3],
+        [101, 102, 103],
     ],
 )
 def test_periods_above_counts_are_not_read_as_a_row(tmp_path, names):

@@ -62,8 +62,6 @@ def test_data_frame_follows_the_rules_for_files(rows):
     expected = coreset.CoresetKMeans(4).fit(rows).labels_
     np.testing.assert_array_equal(coreset.CoresetKMeans(4).fit_predict(frame), expected)
     frame["shopper"] = np.random.default_rng(0).permutation(len(rows))
-    with pytest.raises(ValueError, match='column "shopper" may not be a feature'):
-        coreset.CoresetKMeans(4).fit(frame)
     model = coreset.CoresetKMeans(4).fit(frame, id_column="shopper")
     np.testing.assert_array_equal(model.ids_, frame["shopper"])
     np.testing.assert_array_equal(model.predict(frame), expected)

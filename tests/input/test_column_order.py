@@ -62,13 +62,15 @@ def test_column_order_of_one_csv_without_a_header_does_not_apply_to_others(rows,
         coreset.ingest_rows(pd.DataFrame(rows[:100] + 1, columns=COLUMN_NAMES), **options)
 
 
-@pytest.mark.xfail(strict=True, reason="a model cannot tell which column order a file without a header has")
-def test_model_keeps_the_column_order_of_a_csv_without_a_header(frame, tmp_path):
+def test_model_of_reordered_columns_without_a_header_needs_the_option(frame, tmp_path):
     frame.to_csv(path := tmp_path / "rows.csv", header=False, index=False)
-    model = coreset.CoresetKMeans(4, thread_count=2).fit(
-        path, feature_columns=[f"f{index}" for index in (5, 0, 1, 2, 3, 4)]
-    )
-    np.testing.assert_array_equal(model.predict(path), model.labels_)
+    names = [f"f{index}" for index in (5, 0, 1, 2, 3, 4)]
+    model = coreset.CoresetKMeans(4, thread_count=2).fit(path, feature_columns=names)
+    with pytest.raises(coreset.InvalidArgumentError, match="pass --feature-columns f5,f0,f1,f2,f3,f4"):
+        model.predict(path)
+    np.testing.assert_array_equal(model.predict(path, feature_columns=names), model.labels_)
+    frame[list("fabcde")].to_csv(path, header=False, index=False)
+    np.testing.assert_array_equal(model.predict(path, feature_columns=["*"]), model.labels_)
 
 
 def test_model_without_names_refuses_files_whose_columns_differ(frame, rows, tmp_path):

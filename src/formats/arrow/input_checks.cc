@@ -1,0 +1,101 @@
+#include "formats/arrow/input_checks.h"
+
+#include <parquet/exception.h>
+#include <parquet/file_reader.h>
+
+#include <algorithm>
+#include <fstream>
+#include <iterator>
+#include <map>
+#include <set>
+#include <string>
+
+#include "base/error.h"
+#include "formats/arrow/open_row_reader.h"
+#include "formats/input_listing.h"
+
+namespace coreset {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Returns null if `path` is no Parquet file.
+std::shared_ptr<parquet::FileMetaData> read_footer(const fs::path& path) {
+  try {
+    return parquet::ParquetFileReader::OpenFile(path)->metadata();
+  } catch (const parquet::ParquetException&) {
+    return nullptr;
+  }
+}
+
+// Returns nothing if the summary does not name its files by relative paths.
+std::set<fs::path> list_summarized_files(const fs::path& directory) {
+  const auto summary = fs::is_regular_file(directory / "_metadata") ? read_footer(directory / "_metadata") : nullptr;
+  std::set<fs::path> files;
+  for (int index = 0; summary && summary->num_columns() > 0 && index < summary->num_row_groups(); ++index) {
+    const fs::path path = summary->RowGroup(index)->ColumnChunk(0)->file_path();
+    if (path.empty() || path.is_absolute()) return {};
+    files.insert((directory / path).lexically_normal());
+  }
+  return files;
+}
+
+void check_summary(const fs::path& directory) {
+  const std::set<fs::path> listed_files = list_summarized_files(directory);
+  if (listed_files.empty()) return;
+  const auto check_agreement = [&](bool agrees, std::string_view difference, const fs::path& path) {
+    check_argument(agrees,
+                   "cannot read directory={}: its _metadata {} path={}, so the files are not those of one complete "
+                   "write; write the directory again, or remove _metadata if that is stale",
+                   directory.string(), difference, path.string());
+  };
+  for (const fs::path& path : listed_files) check_agreement(fs::exists(path), "lists the missing", path);
+  for (const fs::path& path : list_input_files({&directory, 1})) {
+    // A summary lists row groups, so it omits a file without rows.
+    const auto footer = listed_files.contains(path.lexically_normal()) ? nullptr : read_footer(path);
+    check_agreement(!footer || footer->num_rows() == 0, "does not list", path);
+  }
+}
+
+bool precedes_bytewise(const fs::path& left, const fs::path& right) {
+  std::ifstream left_stream(left, std::ios::binary);
+  std::ifstream right_stream(right, std::ios::binary);
+  using Iterator = std::istreambuf_iterator<char>;
+  return std::lexicographical_compare(Iterator(left_stream), Iterator(), Iterator(right_stream), Iterator());
+}
+
+}  // namespace
+
+void check_parquet_summaries(std::span<const fs::path> paths) {
+  std::set<fs::path> visited_paths;
+  for (std::vector pending(std::from_range, paths); !pending.empty();) {
+    const fs::path path = std::move(pending.back());
+    pending.pop_back();
+    if (std::error_code ignored; !fs::is_directory(path, ignored) || !visited_paths.insert(fs::canonical(path)).second)
+      continue;
+    pending.append_range(list_input_directory(path).directories);
+    check_summary(path);
+  }
+}
+
+void check_files_are_no_copies(std::span<const fs::path> files, const ReaderOptions& options) {
+  if (options.id_column.empty()) return;
+  using ContentSet =
+      std::set<fs::path,
+               decltype([](const fs::path& left, const fs::path& right) { return precedes_bytewise(left, right); })>;
+  std::map<std::pair<fs::path, std::uintmax_t>, ContentSet> groups;  // By KEY=VALUE directories and size.
+  for (const fs::path& path : files) {
+    fs::path directory_columns;
+    for (const fs::path& name : path.parent_path()) {
+      if (name.native().contains('=')) directory_columns /= name;
+    }
+    std::error_code ignored;
+    const auto [original, is_new] = groups[{directory_columns, fs::file_size(path, ignored)}].insert(path);
+    RowBatch batch;
+    check_argument(is_new || !open_row_reader(path, options)->read_batch(batch),
+                   "cannot read path={}: it has the same bytes as path={}, so each ID would count twice; remove one",
+                   path.string(), original->string());
+  }
+}
+
+}  // namespace coreset

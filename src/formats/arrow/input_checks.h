@@ -1,0 +1,17 @@
+// Checks of a command's input that read its files. Each function throws kInvalidArgument.
+#pragma once
+
+#include <filesystem>
+#include <span>
+
+#include "formats/row_reader.h"
+
+namespace coreset {
+
+// Refuses a directory at or below one of `paths` whose Parquet summary, _metadata, lists other files than it has.
+void check_parquet_summaries(std::span<const std::filesystem::path> paths);
+
+// Refuses two files of the same bytes whose rows have IDs, unless their KEY=VALUE directories differ.
+void check_files_are_no_copies(std::span<const std::filesystem::path> files, const ReaderOptions& options);
+
+}  // namespace coreset

@@ -1,0 +1,101 @@
+"""Directories that themselves show that they are stale or incomplete."""
+
+import shutil
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import coreset
+
+
+def write_parts(directory, names, row_count=100):
+    """Returns the footers."""
+    footers = []
+    for index, name in enumerate(names):
+        (directory / name).parent.mkdir(parents=True, exist_ok=True)
+        values = np.random.default_rng(index).normal(size=row_count)
+        table = pa.table({"name": pa.array([f"{name}/{row}" for row in range(row_count)], pa.string()), "x": values})
+        if name.endswith(".arrow"):
+            with pa.ipc.new_stream(directory / name, table.schema) as writer:
+                writer.write_table(table)
+        else:
+            pq.write_table(table, directory / name, metadata_collector=footers)
+            footers[-1].set_file_path(name)
+    return footers
+
+
+def write_summarized_parts(directory, names):
+    footers = write_parts(directory, names)
+    pq.write_metadata(footers[0].schema.to_arrow_schema(), directory / "_metadata", metadata_collector=footers)
+
+
+def count_rows(source):
+    return len(coreset.CoresetKMeans(1).fit(np.zeros((1, 1))).predict(source, id_column="name"))
+
+
+@pytest.mark.parametrize("names", [["part.0.parquet", "part.1.parquet"], ["day=1/0.parquet", "day=2/0.parquet"]])
+def test_summary_must_list_the_files_of_its_directory(fleet, tmp_path, names):
+    write_summarized_parts(directory := tmp_path / "rows", names)
+    write_parts(directory, ["day=3/empty.parquet"], row_count=0)
+    assert count_rows(directory) == 200
+    write_parts(directory, [stale_name := names[0].replace("0", "7")])
+    with pytest.raises(coreset.InvalidArgumentError, match=f"_metadata does not list path=.*{stale_name}"):
+        fleet.ingest_rows(fleet.A, directory, id_column="name")
+    (directory / stale_name).unlink()
+    (directory / names[1]).unlink()
+    with pytest.raises(coreset.InvalidArgumentError, match=f"_metadata lists the missing path=.*{names[1]}"):
+        count_rows(directory)
+
+
+@pytest.mark.parametrize(
+    ("names", "message"),
+    [
+        (["t-00000-of-00002.parquet", "t-00001-of-00002.parquet", "t-00002-of-00003.parquet"], "different writes"),
+        ([f"t-00000-of-00001-{digit * 16}.parquet" for digit in "ab"], "different writes"),
+        (["t-00000-of-00003.parquet", "t-00002-of-00003.parquet"], "shard_count=3, but file_count=2"),
+        (["part_1_of_3.parquet", "part_2_of_3.parquet"], "shard_count=3, but file_count=2"),
+        (["a/t-000-of-002.parquet", "a/t-001-of-002.parquet", "b/t-000-of-002.parquet"], "missing shards"),
+        (["shop-train.arrow", "cache-0123456789abcdef.arrow"], "cache-0123456789abcdef.arrow: it is a Hugging Face"),
+    ],
+)
+def test_stale_or_missing_shards_are_refused_unless_the_files_are_named(tmp_path, names, message):
+    write_parts(tmp_path, names)
+    with pytest.raises(coreset.InvalidArgumentError, match=message):
+        count_rows(tmp_path)
+    assert count_rows([tmp_path / name for name in names]) == 100 * len(names)
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        ["train-00000-of-00002.parquet", "train-00001-of-00002.parquet", "test-00000-of-00001.parquet"],
+        ["east/a/t-00000-of-00002.parquet", "west/b/t-00001-of-00002.parquet"],
+        ["week_1_of_52.parquet", "top_10_of_2030.parquet"],
+    ],
+)
+def test_complete_shards_are_read(tmp_path, names):
+    write_parts(tmp_path, names)
+    assert count_rows(tmp_path) == 100 * len(names)
+
+
+def test_uncommitted_databricks_write_is_refused(tmp_path):
+    write_parts(tmp_path, ["part-0.parquet"])
+    (tmp_path / "_started_17").touch()
+    with pytest.raises(coreset.UnavailableError, match="no _committed_17"):
+        count_rows(tmp_path)
+    (tmp_path / "_committed_17").touch()
+    assert count_rows(tmp_path) == 100
+
+
+def test_copy_of_a_file_with_ids_is_refused(fleet, tmp_path):
+    write_parts(directory := tmp_path / "rows", ["day=1/a.parquet", "day=1/b.parquet"])
+    write_parts(directory, ["day=1/empty-1.parquet", "day=1/empty-2.parquet"], row_count=0)
+    shutil.copytree(directory / "day=1", directory / "day=2")
+    assert count_rows(directory) == 400
+    shutil.copy(directory / "day=1/a.parquet", directory / "day=1/a (1).parquet")
+    with pytest.raises(coreset.InvalidArgumentError, match="same bytes"):
+        count_rows(directory)
+    with pytest.raises(coreset.InvalidArgumentError, match="same bytes"):
+        fleet.ingest_rows(fleet.A, directory, id_column="name")
