@@ -59,6 +59,8 @@ struct SqlDialect {
   std::string_view abort_writers = "SELECT 1";
   // A query for the names of the job store's tables.
   std::string_view list_tables = "SELECT name FROM sqlite_master WHERE type = 'table'";
+  // A statement that permits updates of schema_version, which has no primary key, under logical replication.
+  std::string_view permit_version_update = "SELECT 1";
   // True if a deleted row's bytes stay in its table's file until the table is dropped.
   bool retains_deleted_rows = false;
   // True if a commit becomes visible when its wait for a synchronous replica is interrupted.
@@ -86,8 +88,8 @@ enum class ProcessLock : std::uint8_t {
 
 // A SQL database that connects on demand and again after a failure. Thread-safe.
 //
-// Its methods throw kResourceExhausted if the disk is full, kDataLoss if the database is damaged, kInternal if it
-// rejects a statement, and kUnavailable if a retry may succeed.
+// Its methods throw kResourceExhausted if the disk is full, kDataLoss if the database is damaged, kInvalidArgument
+// if its encoding lacks a character, kInternal if it rejects a statement, and kUnavailable if a retry may succeed.
 class Database {
  public:
   virtual ~Database() = default;
