@@ -1,0 +1,23 @@
+// Compares partition names by the values that they stand for (docs/catalog.md). Digests and the order of a job's rows
+// use byte order instead.
+#pragma once
+
+#include <compare>
+#include <string_view>
+
+namespace coreset {
+
+// The name that Hive, Spark and PyArrow give the partition of a null value.
+inline constexpr std::string_view kNullPartitionName = "__HIVE_DEFAULT_PARTITION__";
+
+// A name that is a number, and each run of digits in any other name, compares by its numeric value. An escape such as
+// %3A compares as its character. So "9" precedes "10", and "2024-1-5" is equivalent to "2024-01-05". Null is last.
+[[nodiscard]] std::weak_ordering compare_partition_values(std::string_view left, std::string_view right);
+
+// A total order: by value, and equivalent names by their bytes.
+[[nodiscard]] bool is_partition_before(std::string_view left, std::string_view right);
+
+// Both bounds are inclusive, and an empty one is open. Null is within no bound other than its own name.
+[[nodiscard]] bool is_partition_in_range(std::string_view name, std::string_view first, std::string_view last);
+
+}  // namespace coreset
