@@ -53,10 +53,12 @@ proto::JobRecord JobStore::insert_job(proto::JobRecord record, const std::map<st
                                  {record.idempotency_key()});
     const proto::JobSpecification& specification = record.specification();
     const std::string value = record.SerializeAsString();
-    transaction.execute_deferred("INSERT INTO jobs VALUES ($1, $2, NULLIF($3, ''), 0, 0, $4, $5, $6, $7, $8, 0)",
+    transaction.execute_deferred("INSERT INTO jobs VALUES ($1, $2, NULLIF($3, ''), $9, $10, $4, $5, $6, $7, $8, $11)",
                                  {specification.job_id(), sequence, record.idempotency_key(),
                                   compute_sql_checksum(value), SqlBytes{value}, specification.parameters().dataset(),
-                                  std::int64_t{record.state()}, std::int64_t{specification.parameters().kind()}});
+                                  std::int64_t{record.state()}, std::int64_t{specification.parameters().kind()},
+ std::int64_t{is_final_state(record.state())}, std::int64_t{record.is_released()}, record.finish_unix_ms()});
+    if (is_final_state(record.state())) return;
     BlobTables tables(database_.get_dialect(), transaction, specification.job_id());
     tables.create_chunk_table();
     for (const auto& [key, blob] : blobs) tables.write_blob(key, blob, compute_sql_checksum(blob));
@@ -119,6 +121,12 @@ std::vector<proto::JobRecord> JobStore::list_jobs(std::int64_t before_sequence, 
       kSelectJobs, "LIKE lower($3) ESCAPE '!'");
   return parse_jobs(database_.run_durable_query(
       statement, {before_sequence, limit, pattern, is_state_name ? std::int64_t{state} : -1}));
+}
+
+std::set<std::string> JobStore::list_job_ids() {
+  std::set<std::string> job_ids;
+  for (const SqlRow& row : database_.run_query("SELECT job_id FROM jobs")) job_ids.insert(row.get_string(0));
+  return job_ids;
 }
 
 std::map<std::string, std::int64_t> JobStore::get_last_success_times() {

@@ -4,11 +4,11 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include "job_store/catalog.h"
 #include "job_store/fenced_database.h"
 #include "job_store/job_table.h"
 
@@ -29,10 +29,9 @@ inline constexpr std::size_t kMaxCachedJobCount = 3;
 class JobStore {
  public:
   // `epoch` comes from acquire_lease. `database` must outlive the store.
-  JobStore(Database& database, std::uint64_t epoch) : database_(database, epoch), catalog_(database_) {}
+  JobStore(Database& database, std::uint64_t epoch) : database_(database, epoch) {}
 
   [[nodiscard]] std::uint64_t get_epoch() const { return database_.get_epoch(); }
-  [[nodiscard]] Catalog& get_catalog() { return catalog_; }
 
   // Stores a new job and returns it with its sequence number. Its job_id must be unused. `blobs` are stored
   // atomically with it. If an earlier job retains its idempotency_key, stores nothing and returns that job.
@@ -53,6 +52,8 @@ class JobStore {
   // Passes those jobs to `visit_job` until it returns false. Reads them in pages, each in its own transaction.
   void visit_jobs(std::int64_t before_sequence, const std::function<bool(proto::JobRecord)>& visit_job,
                   const std::string& search_text = "");
+  // Includes the deleted jobs. Reads no record.
+  [[nodiscard]] std::set<std::string> list_job_ids();
   // Maps each dataset to the Unix time in milliseconds at which a cluster job on it was last done.
   [[nodiscard]] std::map<std::string, std::int64_t> get_last_success_times();
   // Returns the jobs that are not released, oldest first.
@@ -71,10 +72,11 @@ class JobStore {
   // Deletes the blobs of a job in a final state, except its result's and its cached ones, and the cached blobs that the
   // job supersedes. Removes every byte of a purged job's blobs from the database's files. Idempotent, but not atomic.
   void delete_checkpoints(const std::string& job_id);
-  // Likewise removes the blobs of every job of `dataset` that has ended without a result. Returns the jobs whose blobs
-  // may remain since their deletion is unavailable, as it is while a backup locks them.
-  std::vector<std::string> delete_cached_blobs(const std::string& dataset);
-  // Drops the tables of the jobs that a restore has removed.
+  // Likewise removes the blobs of each job of `dataset` that has ended without a result and that `is_selected`. Returns
+  // the jobs whose blobs may remain since their deletion is unavailable, as it is while a backup locks them.
+  std::vector<std::string> delete_cached_blobs(const std::string& dataset,
+                                               const std::function<bool(const std::string& job_id)>& is_selected);
+  // Drops the tables whose blobs a restore has removed.
   void drop_orphaned_tables();
 
  private:
@@ -84,7 +86,6 @@ class JobStore {
   void delete_all_blobs(const std::string& job_id);
 
   FencedDatabase database_;
-  Catalog catalog_;
 };
 
 }  // namespace coreset

@@ -126,10 +126,11 @@ void JobStore::delete_checkpoints(const std::string& job_id) {
   }
 }
 
-std::vector<std::string> JobStore::delete_cached_blobs(const std::string& dataset) {
+std::vector<std::string> JobStore::delete_cached_blobs(const std::string& dataset, const std::function<bool(const std::string&)>& is_selected) {
   std::vector<std::string> job_ids;
   for (const proto::JobRecord& cached : list_cached_jobs(dataset))
     job_ids.emplace_back(cached.specification().job_id());
+  std::erase_if(job_ids, std::not_fn(is_selected));
   try {
     for (; !job_ids.empty(); job_ids.pop_back()) delete_all_blobs(job_ids.back());
   } catch (const Error& error) {

@@ -4,13 +4,12 @@
 
 #include "base/error.h"
 #include "job_store/blob_tables.h"
-#include "job_store/catalog_schema.h"
 #include "job_store/job_table.h"
 
 namespace coreset {
 namespace {
 
-// `value` is a JobRecord in `jobs` and a SiteVersion in `site_versions`; `checksum` is its XXH3.
+// `value` is a JobRecord in `jobs`; `checksum` is its XXH3.
 constexpr std::array kVersion1Statements = {
     "CREATE TABLE lease (id BIGINT PRIMARY KEY, epoch BIGINT NOT NULL, holder TEXT NOT NULL,"
     " expiry_unix_ms BIGINT NOT NULL)",
@@ -20,10 +19,6 @@ constexpr std::array kVersion1Statements = {
     "CREATE INDEX unreleased_jobs ON jobs (sequence) WHERE is_released = 0",
     "CREATE TABLE blobs (job_id TEXT NOT NULL, key TEXT NOT NULL, checksum BIGINT NOT NULL, value BYTEA NOT NULL,"
     " PRIMARY KEY (job_id, key))",
-    "CREATE TABLE site_versions (dataset TEXT NOT NULL, site TEXT NOT NULL, checksum BIGINT NOT NULL,"
-    " value BYTEA NOT NULL, PRIMARY KEY (dataset, site))",
-    "CREATE TABLE site_dimensions (dataset TEXT NOT NULL, site TEXT NOT NULL, dimension BIGINT NOT NULL,"
-    " projection_seed BIGINT NOT NULL, feature_name_checksum BIGINT NOT NULL, PRIMARY KEY (dataset, site))",
 };
 
 void create_version_1(const SqlDialect& /*dialect*/, Transaction& transaction) {
@@ -34,32 +29,14 @@ void migrate_to_version_2(const SqlDialect& dialect, Transaction& transaction) {
   BlobTables::migrate_to_version_2(dialect, transaction);
   transaction.execute("ALTER TABLE lease ADD COLUMN handover BIGINT NOT NULL DEFAULT 0");
   migrate_jobs_to_version_2(transaction);
-  migrate_catalog_to_version_2(transaction);
 }
 
-void migrate_to_version_3(const SqlDialect& /*dialect*/, Transaction& transaction) {
-  migrate_catalog_to_version_3(transaction);
-  // See RestoreDetector.
-  transaction.execute("CREATE TABLE restore_state (is_restored BIGINT NOT NULL, confirmed_epoch BIGINT NOT NULL)");
-  transaction.execute("INSERT INTO restore_state VALUES (0, 0)");
-  transaction.execute(
-      "CREATE TABLE verified_holders (dataset TEXT NOT NULL, site TEXT NOT NULL, holder TEXT NOT NULL,"
-      " PRIMARY KEY (dataset, site, holder))");
-}
+// Versions 3 to 6 changed only the catalog's tables, and version 7 replaces those by the log. src/migration reads them.
+void keep_tables(const SqlDialect& /*dialect*/, Transaction& /*transaction*/) {}
 
-void migrate_to_version_4(const SqlDialect& /*dialect*/, Transaction& transaction) {
-  migrate_catalog_to_version_4(transaction);
-}
-
-// Version 5 only adds optional fields to the catalog's messages.
-void migrate_to_version_5(const SqlDialect& /*dialect*/, Transaction& /*transaction*/) {}
-
-// Version 6 only adds orders and is_unacknowledged to CatalogSite.superseded.
-void migrate_to_version_6(const SqlDialect& /*dialect*/, Transaction& /*transaction*/) {}
-
-// Element i converts version i to version i + 1. A released migration never changes.
-constexpr std::array kMigrations = {create_version_1,     migrate_to_version_2, migrate_to_version_3,
-                                    migrate_to_version_4, migrate_to_version_5, migrate_to_version_6};
+// Element i converts version i to version i + 1.
+constexpr std::array kMigrations = {create_version_1, migrate_to_version_2, keep_tables, keep_tables,
+                                    keep_tables, keep_tables, keep_tables};
 static_assert(kMigrations.size() == kSchemaVersion);
 
 }  // namespace

@@ -4,7 +4,6 @@
 #include "algorithm/plan/message_bounds.h"
 #include "base/message.h"
 #include "relay/step_handlers.h"
-#include "rpc/node_name.h"
 
 namespace coreset {
 
@@ -22,13 +21,10 @@ proto::SiteRequest make_site_request(const proto::PinRequest& request, const pro
   proto::PinRequest& pin = *site_request.mutable_pin();
   pin.set_dataset(request.dataset());
   *pin.add_required() = selection;
-  for (const proto::CheckedEpoch& checked : request.checked_epochs()) {
-    if (checked.site() == selection.site()) *pin.add_checked_epochs() = checked;
-  }
   return site_request;
 }
 
-// An empty payload gives an empty list. The coordinator would take another site's version for a sign of a restore.
+// An empty payload gives an empty list.
 proto::VersionList parse_pin_reply(const std::string& payload, const std::string& site) {
   proto::VersionList reply;
   if (payload.empty()) return reply;
@@ -44,39 +40,7 @@ proto::VersionList send_pin(StepContext& context, const proto::SiteVersion& sele
                          selection.site());
 }
 
-// Makes one call per replica, since a reply's size needs a bound and the node's replica count is unknown.
-void list_replicas(StepContext& context, const std::string& node, proto::VersionList& replicas) {
-  proto::HolderProbe probe;
-  probe.set_site(node);
-  probe.set_holder(node);
-  probe.set_is_required(true);
-  proto::SiteRequest request = make_site_request(context.request.pin(), {});
-  for (std::string previous_site;;) {
-    request.mutable_pin()->set_previous_replica_site(previous_site);
-    const std::string payload = context.client.probe_holder(context.access, probe, request,
-                                                            node.size() + kMaxNameSizeBytes + kSiteEntrySizeBytes);
-    if (payload.empty()) break;
-    auto replica = parse_message<proto::SiteVersion>(payload);
-    check_argument(replica.site() > previous_site, "cannot list the replicas: site={:?}, expected a name after {:?}",
-                   replica.site(), previous_site);
-    previous_site = replica.site();
-    // The node's own pin or probe reports the same jobs.
-    replica.clear_previous_jobs();
-    if (replica.version() > 0) *replicas.add_versions() = std::move(replica);
-  }
-  replicas.add_versions()->add_holders(node);
-}
-
 proto::VersionList send_probe(StepContext& context, const proto::HolderProbe& probe) {
-  if (probe.is_replica_listing()) {
-    proto::VersionList replicas;
-    try {
-      list_replicas(context, probe.holder(), replicas);
-    } catch (const Error&) {
-      if (probe.is_required()) throw;
-    }
-    return replicas;
-  }
   proto::SiteVersion selection;
   selection.set_site(probe.site());
   return parse_pin_reply(
@@ -105,6 +69,8 @@ std::string handle_pin(StepContext& context) {
       [&](std::size_t index) { return calls[index].second(); });
   proto::VersionList reply;
   for (const auto& versions : state->replies) reply.MergeFrom(versions.value());
+  // A repetition asks for the holders' new watermarks.
+  *state = {};
   return reply.SerializeAsString();
 }
 

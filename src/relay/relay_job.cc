@@ -16,11 +16,17 @@ Error make_revocation_error(const proto::RelayCall& call) {
 
 }  // namespace
 
-RelayJob::RelayJob(const std::string& job_id, Transport& transport, Runtime& runtime, SharedStates& shared_states)
+RelayJob::RelayJob(const std::string& job_id, std::uint64_t epoch, Transport& transport, Runtime& runtime, SharedStates& shared_states)
     : runtime_(runtime),
       shared_states_(shared_states),
       session_id_(runtime.generate_identifier()),
+      first_epoch_(epoch),
       client_(job_id, transport, runtime) {}
+
+bool RelayJob::is_restarted_by(const proto::RelayCall& call) const {
+  return call.epoch() > first_epoch_ && call.has_prepare() && get_prefix_size(call.prepare().request().log()) == 0 &&
+         log_.lock()->bytes.get_size() > 0;
+}
 
 void RelayJob::admit_call(const proto::RelayCall& call) {
   const auto calls = calls_.lock();

@@ -35,7 +35,7 @@ struct RelayService::State {
     } catch (const BlockedRequest&) {
       reply.mutable_blocked_status();
     }
-    if (release.collected_sites_size() + release.candidate_sites_size() > 0) {
+    if (!release.collected_sites().empty()) {
       client.report_traffic(0, reply);
       reply.mutable_site_traffic()->clear_step_times();
     }
@@ -66,9 +66,18 @@ std::string RelayService::handle_request(std::string_view request) {
   if (parsed.has_ping()) return {};
   state_->check_epoch(parsed.epoch());
   if (parsed.has_release()) return state_->release_job(parsed).SerializeAsString();
-  const auto job = state_->sessions.open_session(parsed.job_id(), parsed.epoch(), [&] {
-    return std::make_shared<RelayJob>(parsed.job_id(), state_->transport, state_->runtime, state_->shared_states);
-  });
+  const auto open_session = [&] {
+    return state_->sessions.open_session(parsed.job_id(), parsed.epoch(), [&] {
+      return std::make_shared<RelayJob>(parsed.job_id(), parsed.epoch(), state_->transport, state_->runtime,
+                                        state_->shared_states);
+    });
+  };
+  auto job = open_session();
+  if (job->is_restarted_by(parsed)) {
+    job->cancel_calls();
+    state_->sessions.release_session(parsed.job_id(), parsed.epoch() - 1);
+    job = open_session();
+  }
   return job->handle_call(parsed).SerializeAsString();
 }
 

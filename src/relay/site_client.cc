@@ -248,7 +248,6 @@ std::string SiteClient::probe_holder(const SiteAccess& access, const proto::Hold
         {access, "pin", probe.site(), probe.holder(), {max_payload_bytes + kEnvelopeSizeBytes, std::move(stop_token)}},
         request);
   };
-  if (probe.is_required()) return call_probed_holder(stop_source_.get_token());
   std::stop_source timeout;
   const auto timer = runtime_.start_task([&] {
     // The time until the job's first reply measures the load on this relay and its link.

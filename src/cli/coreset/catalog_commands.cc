@@ -1,4 +1,4 @@
-// The commands that read or change the catalog from any host: partitions, site-retire and confirm-restore.
+// The commands that read or change the catalog from any host: partitions and site-retire.
 #include <fmt/ranges.h>
 
 #include <memory>
@@ -7,6 +7,7 @@
 #include "cli/coreset/client_options.h"
 #include "cli/coreset/commands.h"
 #include "rpc/http.h"
+#include "base/partition_order.h"
 
 namespace coreset {
 namespace {
@@ -16,6 +17,7 @@ struct CatalogCommandOptions {
   std::string dataset;
   std::string site;
   bool should_purge = false;
+  bool should_undo = false;
 };
 
 std::shared_ptr<CatalogCommandOptions> define_command(CLI::App& command, const std::string& description,
@@ -28,17 +30,18 @@ std::shared_ptr<CatalogCommandOptions> define_command(CLI::App& command, const s
 }
 
 void print_site_table(const Json& sites) {
-  std::set<std::string> all_names;
+  using NameSet = std::set<std::string, decltype(&is_partition_before)>;
+  NameSet all_names(is_partition_before);
   for (const Json& site : sites) {
     for (const Json& partition : site.at("partitions")) all_names.emplace(partition.at("name"));
   }
-  // Unnamed ingests are numbered at each site.
-  std::erase_if(all_names, [](const std::string& name) { return name.starts_with('+'); });
+  // Unnamed ingests are numbered at each site, and only some sites have null values.
+  std::erase_if(all_names, [](const std::string& name) { return name.starts_with('+') || name == kNullPartitionName; });
   constexpr std::string_view kRow = "{:<24}  {:>7}  {:>13}  {:>10}  {:<16}  {:<16}  {}\n";
   fmt::print(kRow, "SITE", "VERSION", "ROWS", "PARTITIONS", "FIRST", "LAST", "MISSING");
   for (const Json& site : sites) {
     const Json& partitions = site.at("partitions");
-    std::set<std::string> missing_names = all_names;
+    NameSet missing_names = all_names;
     for (const Json& partition : partitions) missing_names.erase(partition.at("name").get<std::string>());
     fmt::print(
         kRow, site.at("site").get<std::string>(), site.at("version").dump(), site.at("row_count").dump(),
@@ -59,20 +62,30 @@ void print_partition_table(const Json& sites) {
   }
 }
 
+void print_pending_purges(const Json& purges) {
+  for (const Json& purge : purges) {
+    fmt::print("holder {} has not yet erased the purged rows of site {}\n", purge.at("holder").get<std::string>(),
+               purge.at("site").get<std::string>());
+  }
+}
+
 void list_partitions(const CatalogCommandOptions& options) {
   ApiClient client = options.client.create_client();
   const Json names = options.dataset.empty() ? client.send_request("GET", "/v1/datasets").at("datasets")
                                              : Json::array({options.dataset});
   Json datasets = Json::array();
   for (const std::string& name : names.get<std::vector<std::string>>()) {
-    auto sites = client.send_request("GET", fmt::format("/v1/datasets/{}/partitions", encode_url_component(name)))
-                     .at("sites")
-                     .get<Json::array_t>();
-    std::erase_if(sites, [&](const Json& site) { return !options.site.empty() && site.at("site") != options.site; });
-    datasets.push_back({{"dataset", name}, {"sites", sites}});
+    Json listing = client.send_request("GET", fmt::format("/v1/datasets/{}/partitions", encode_url_component(name)));
+    for (const char* member : {"sites", "pending_purges"}) {
+      std::erase_if(listing.at(member).get_ref<Json::array_t&>(),
+                    [&](const Json& entry) { return !options.site.empty() && entry.at("site") != options.site; });
+    }
+    listing["dataset"] = name;
+    datasets.push_back(listing);
     if (options.client.is_json) continue;
     fmt::print("{}dataset {}\n", datasets.size() > 1 ? "\n" : "", name);
-    (options.site.empty() ? print_site_table : print_partition_table)(sites);
+    (options.site.empty() ? print_site_table : print_partition_table)(listing.at("sites"));
+    print_pending_purges(listing.at("pending_purges"));
   }
   if (options.client.is_json) fmt::print("{}\n", format_json({{"datasets", datasets}}, 2));
 }
@@ -80,20 +93,20 @@ void list_partitions(const CatalogCommandOptions& options) {
 void retire_site(const CatalogCommandOptions& options) {
   const Json response = options.client.create_client().send_request(
       "POST", fmt::format("/v1/sites/{}/retire", encode_url_component(options.site)),
-      {{"dataset", options.dataset.empty() ? Json() : Json(options.dataset)}, {"purge", options.should_purge}});
+      {{"dataset", options.dataset.empty() ? Json() : Json(options.dataset)}, {"purge", options.should_purge}, {"undo", options.should_undo}});
   if (options.client.is_json) {
     fmt::print("{}\n", format_json(response, 2));
     return;
   }
+  const auto datasets = response.at("datasets").get<std::vector<std::string>>();
+  if (options.should_undo) {
+    fmt::print("returned site {} to {}, without rows\n", options.site, fmt::join(datasets, ", "));
+    return;
+  }
   fmt::print("retired site {} from {}; each holder applies that as soon as it is reachable\n", options.site,
-             fmt::join(response.at("datasets").get<std::vector<std::string>>(), ", "));
+             fmt::join(datasets, ", "));
   const auto job_ids = response.at("affected_job_ids").get<std::vector<std::string>>();
   if (!job_ids.empty()) fmt::print("delete these jobs, which may hold purged rows: {}\n", fmt::join(job_ids, " "));
-}
-
-void confirm_restore(const CatalogCommandOptions& options) {
-  const Json response = options.client.create_client().send_request("POST", "/v1/restore/confirm");
-  fmt::print("{}\n", options.client.is_json ? format_json(response) : "jobs now use the recorded versions");
 }
 
 const CommandRegistration kPartitions("partitions", [](CLI::App& command) {
@@ -107,10 +120,7 @@ const CommandRegistration kRetire("site-retire", [](CLI::App& command) {
   command.add_option("--site", options->site, "Name of the site")->required()->check(make_name_validator("site"));
   command.add_option("--dataset", options->dataset, "Only from this dataset")->check(make_name_validator("dataset"));
   command.add_flag("--purge", options->should_purge, "Also erase its rows, and list the jobs that may hold samples");
-});
-
-const CommandRegistration kConfirmRestore("confirm-restore", [](CLI::App& command) {
-  define_command(command, "Confirm that a restored job store's versions are complete", confirm_restore);
+  command.add_flag("--undo", options->should_undo, "Let a retired site ingest again; it starts without rows")->excludes("--purge");
 });
 
 }  // namespace

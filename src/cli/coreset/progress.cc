@@ -66,6 +66,10 @@ void print_result(const Json& job) {
   const auto center_count = result.at("center_count").get<std::uint64_t>();
   print_field("data", fmt::format("{} rows x {}", result.at("point_count").get<std::uint64_t>(),
                                   result.at("dimension").get<int>()));
+  // Unnamed ingests are numbered at each site.
+  if (const Json& last = job.at("last_partition_read"); last.is_string() && !last.get<std::string>().starts_with('+')) {
+    print_field("partitions", fmt::format("{} to {}", get_text(job, "first_partition_read"), last.get<std::string>()));
+  }
   print_field("coreset", fmt::format("{} rows, digest {}", result.at("coreset_row_count").get<std::uint64_t>(),
                                      get_text(result, "digest")));
   print_field("centers", fmt::format("{}, estimated cost {}{}", center_count, result.at("estimated_cost").dump(),

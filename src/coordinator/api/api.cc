@@ -14,6 +14,7 @@
 #include "coordinator/api/result_download.h"
 #include "coordinator/lifecycle/job_admission.h"
 #include "coordinator/lifecycle/job_estimate.h"
+#include "coordinator/api/holder_routes.h"
 
 namespace coreset {
 namespace {
@@ -157,7 +158,8 @@ HttpResponse submit_recluster_job(const Call& call) {
 }
 
 HttpResponse get_report(const Call& call) {
-  Json report = encode_full_report(call.get_store().get_catalog(), call.get_done_job());
+  const proto::JobRecord record = call.get_done_job();
+  Json report = encode_full_report(*call.read_catalog(), record);
   const Caller& caller = call.context.caller;
   if (caller.is_reader) return make_json_response(report);
   // A site gets what it needs to export its labels.
@@ -187,7 +189,7 @@ HttpResponse get_estimate(const Call& call) {
   options.link_rtt_ms = body.get_number("link_rtt_ms", options.link_rtt_ms);
   if (body.has_member("row_count")) options.row_count = body.get_uint64("row_count");
   if (body.has_member("dimension")) options.dimension = body.get_uint32("dimension");
-  return make_json_response(estimate_job(call.context.config, call.get_lifecycle(), decode_parameters(body), options));
+  return make_json_response(estimate_job(call.context.config, call.get_term().get_catalog(), call.get_lifecycle(), decode_parameters(body), options));
 }
 
 struct Route {
@@ -223,17 +225,12 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/datasets/{dataset}", get_dataset, Audience::kReaders},
     {"GET", "/v1/datasets/{dataset}/partitions", list_partitions, Audience::kReaders},
     {"GET", "/v1/datasets/{dataset}/sites/{site}/version", get_site_version, Audience::kReaders},
-    {"GET", "/v1/datasets/{dataset}/sites/{site}/holders/{holder}/version", get_holder_version,
+    {"POST", "/v1/datasets/{dataset}/sites/{site}/holders/{holder}/catalog", handle_catalog_request,
      Audience::kRestrictedHolder},
-    {"PUT", "/v1/datasets/{dataset}/sites/{site}/holders/{holder}/version", record_holder_version,
+    {"GET", "/v1/datasets/{dataset}/sites/{site}/holders/{holder}/versions", list_site_versions,
      Audience::kRestrictedHolder},
-    {"PUT", "/v1/datasets/{dataset}/sites/{site}/holders/{holder}/reservation", reserve_holder_version,
-     Audience::kRestrictedHolder},
-    {"POST", "/v1/datasets/{dataset}/sites/{site}/holders/{holder}/accept", accept_holder_version, Audience::kHolder},
-    {"GET", "/v1/datasets/{dataset}/sites/{site}/holders/{holder}/retention", get_holder_retention,
-     Audience::kRestrictedHolder},
+    {"GET", "/v1/holders/{holder}/datasets", list_holder_datasets, Audience::kRestrictedHolder},
     {"POST", "/v1/sites/{site}/retire", retire_site},
-    {"POST", "/v1/restore/confirm", confirm_restore},
 });
 
 // Returns the path parameters if `segments` match `path`.

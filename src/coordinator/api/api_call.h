@@ -24,6 +24,8 @@ struct Call {
                 store_error.empty() ? "" : ": ", store_error);
   }
   [[nodiscard]] JobLifecycle& get_lifecycle() const { return get_term().get_lifecycle(); }
+  // Hold the lock only briefly, and call nothing else of the term under it.
+  [[nodiscard]] Locked<const CatalogState> read_catalog() const { return get_term().get_catalog().read_state(); }
   [[nodiscard]] JobStore& get_store() const { return get_term().get_store(); }
   [[nodiscard]] const std::string& get_job_id() const { return parameters.at("job_id"); }
   [[nodiscard]] const std::string& get_dataset() const { return parameters.at("dataset"); }

@@ -122,6 +122,8 @@ Json encode_common_members(const proto::JobRecord& record) {
       {"comparison_job_id", encode_name(parameters.comparison_job_id())},
       {"initial_centers_digest", encode_name(boost::algorithm::hex_lower(parameters.initial_centers_digest()))},
       {"parameters", encode_parameters(parameters)},
+      {"first_partition_read", encode_name(record.first_partition())},
+      {"last_partition_read", encode_name(record.last_partition())},
       {"algorithm_version", record.specification().algorithm_version()},
       {"submit_unix_ms", record.submit_unix_ms()},
       {"start_unix_ms", encode_time(record.start_unix_ms())},

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/api/job_blobs.h"
-#include "coordinator/lifecycle/version_selection.h"
+#include "coordinator/lifecycle/pinned_versions.h"
 #include "coordinator/results/stored_centers.h"
 #include "coordinator/steps/assign_step.h"
 
@@ -19,13 +19,17 @@ HttpResponse get_labeling_input(const Call& call) {
   if (parameters.kind() != proto::JOB_KIND_ASSIGN || version == versions.end() || version->row_count() == 0) {
     throw Error(ErrorCode::kNotFound, "job_id={} labeled no rows of site={}", call.get_job_id(), site_name);
   }
-  // The holder may not have applied a purge yet.
-  if (const auto site = call.get_store().get_catalog().find_site(parameters.dataset(), site_name)) {
-    check_not_revoked(*site, *version);
+  proto::VersionList pinned;
+  *pinned.add_versions() = *version;
+  {
+    const auto state = call.read_catalog();
+    pinned = apply_pin(*state, call.get_job_id(), pinned);
+    // The holder may not have applied a purge yet.
+    list_live_partitions(state->get_dataset(parameters.dataset()), pinned.versions(0));
   }
   JobBlobs blobs({call.context.leadership.term, &call.get_store()}, call.get_job_id());
   return make_response("application/x-protobuf",
-                       make_labeling_input(record, load_centers(blobs, record.result()), *version).SerializeAsString());
+                       make_labeling_input(record, load_centers(blobs, record.result()), pinned.versions(0)).SerializeAsString());
 }
 
 }  // namespace coreset

@@ -3,7 +3,7 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "coordinator/api/api_json.h"
-#include "coordinator/lifecycle/version_selection.h"
+#include "coordinator/lifecycle/site_location.h"
 
 namespace coreset {
 namespace {
@@ -78,16 +78,15 @@ void add_node_metrics(MetricsWriter& writer, const std::vector<NodeStatus>& node
             [](const NodeStatus& status) { return status.has_other_membership; });
 }
 
-void add_dataset_metrics(MetricsWriter& writer, const ClusterConfig& config, JobStore& store) {
+void add_dataset_metrics(MetricsWriter& writer, const ClusterConfig& config, LeaderTerm& term) {
   std::map<std::string, proto::SiteVersion> versions_by_labels;
-  for (const std::string& dataset : store.get_catalog().list_datasets()) {
-    CatalogSnapshot sites = store.get_catalog().get_snapshot(dataset);
-    for (const auto& [name, region] : locate_sites(config, sites))
-      sites.try_emplace(name, std::make_shared<proto::CatalogSite>());
-    for (const auto& [name, site] : sites) {
-      if (site->is_retired()) continue;
-      versions_by_labels[fmt::format(R"({{dataset="{}",site="{}"}})", escape_label(dataset), escape_label(name))] =
-          select_partitions(*site, "", "");
+  for (const auto state = term.get_catalog().read_state(); const auto& [dataset, catalog] : state->get_datasets()) {
+    if (!has_version(catalog)) continue;
+    for (const auto& [name, site] : list_unretired_sites(config, catalog)) {
+      proto::SiteVersion& version = versions_by_labels[fmt::format(R"({{dataset="{}",site="{}"}})", escape_label(dataset), escape_label(name))];
+      version.set_partition_count(static_cast<std::uint32_t>(site->list_current_partitions().size()));
+      version.set_row_count(site->row_count);
+      version.set_commit_unix_ms(site->commit_unix_ms);
     }
   }
   writer.begin_metric("site_partitions", "gauge", "Partitions in the site's newest version of the dataset.");
@@ -97,7 +96,7 @@ void add_dataset_metrics(MetricsWriter& writer, const ClusterConfig& config, Job
   writer.begin_metric("site_last_ingest_timestamp_seconds", "gauge", "When it was committed; 0 if there is none.");
   for (const auto& [labels, version] : versions_by_labels) writer.add_sample(version.commit_unix_ms() / 1000, labels);
   writer.begin_metric("dataset_last_success_timestamp_seconds", "gauge", "When a cluster job was last done.");
-  for (const auto& [dataset, unix_ms] : store.get_last_success_times()) {
+  for (const auto& [dataset, unix_ms] : term.get_store().get_last_success_times()) {
     writer.add_sample(unix_ms / 1000, fmt::format(R"({{dataset="{}"}})", escape_label(dataset)));
   }
 }
@@ -116,7 +115,7 @@ std::string format_metrics(const ApiContext& context) {
     add_job_metrics(writer, term->get_lifecycle().get_statistics());
     add_node_metrics(writer, context.monitor.list_nodes());
     try {
-      if (is_store_up) add_dataset_metrics(writer, context.config, term->get_store());
+      if (is_store_up) add_dataset_metrics(writer, context.config, *term);
     } catch (const Error&) {
       is_store_up = false;
     }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/testing/memory_log.h"
+
 namespace coreset {
 namespace {
 
@@ -100,7 +102,7 @@ void LeaderElection::update_term() {
     return;
   }
   if (!term) {
-    term = std::make_shared<LeaderTerm>(config_, database_, *epoch, monitor_, runtime_);
+    term = std::make_shared<LeaderTerm>(config_, database_, *epoch, std::make_shared<MemoryLog>(), monitor_, runtime_);
     spdlog::info("coordinator={} leads in epoch={}", node_name_, *epoch);
     const auto state = state_.lock();
     state->term = term;
@@ -110,8 +112,6 @@ void LeaderElection::update_term() {
   term->get_lifecycle().purge_deleted_jobs();
   if (config_.coordinators.size() > 1) check_service(*epoch);
   database_.reserve_space();
-  // The recorded identity depends on synchronous_standby_names, which can change while no job or ingest runs.
-  std::ignore = term->get_lifecycle().is_restore_unconfirmed();
 }
 
 void LeaderElection::check_service(std::uint64_t epoch) {

@@ -18,20 +18,22 @@ constexpr Milliseconds kIdleInterval = std::chrono::hours(1);
 
 }  // namespace
 
-LeaderTerm::LeaderTerm(const ClusterConfig& config, Database& database, std::uint64_t epoch, Transport& transport,
-                       Runtime& runtime)
-    : runtime_(runtime),
+LeaderTerm::LeaderTerm(const ClusterConfig& config, Database& database, std::uint64_t epoch,
+                       std::shared_ptr<CatalogLog> log, Transport& transport, Runtime& runtime)
+    : log_(std::move(log)),
+      runtime_(runtime),
       store_(database, epoch),
-      lifecycle_(config, store_, transport, runtime, [this] { notify_change(); }) {
-  lifecycle_.load_jobs();
+      catalog_(*log_),
+      lifecycle_(config, store_, catalog_, transport, runtime, [this] { notify_change(); }),
+      catalog_operations_(config, catalog_, store_, lifecycle_, runtime) {
+  // The import of an earlier release's catalog belongs here, before anything reads catalog_.
+  catalog_operations_.recover_jobs();
   scheduler_ = std::jthread([this] { run_scheduler(); });
-  notifier_ = std::jthread([this, &config, &transport](const std::stop_token& stop_token) {
-    HolderNotifier(config, store_, lifecycle_, transport, runtime_).notify_holders(stop_token);
+  notifier_ = std::jthread([this, &config, epoch, &transport](const std::stop_token& stop_token) {
+    HolderNotifier(config, catalog_, epoch, transport, runtime_).notify_holders(stop_token);
   });
-  if (database.get_dialect().retains_deleted_rows) {
-    lost_job_eraser_ =
-        std::jthread([this](const std::stop_token& stop_token) { lifecycle_.erase_lost_jobs(stop_token); });
-  }
+  maintainer_ =
+      std::jthread([this](const std::stop_token& stop_token) { catalog_operations_.maintain_jobs(stop_token); });
 }
 
 LeaderTerm::~LeaderTerm() { stop(); }

@@ -2,23 +2,27 @@
 
 #include <condition_variable>
 #include <cstdint>
+#include <memory>
 #include <mutex>
 #include <thread>
 
 #include "coordinator/lifecycle/job_lifecycle.h"
+#include "coordinator/lifecycle/catalog_operations.h"
 
 namespace coreset {
 
 // One epoch of leadership: drives a JobLifecycle with a thread per stage in progress. Thread-safe.
 class LeaderTerm {
  public:
-  // Loads the unreleased jobs and resumes them. The references must outlive the object.
-  LeaderTerm(const ClusterConfig& config, Database& database, std::uint64_t epoch, Transport& transport,
+  // Replays `log`, brings the job store in line with it, and resumes the unreleased jobs. The references must outlive the object.
+  LeaderTerm(const ClusterConfig& config, Database& database, std::uint64_t epoch, std::shared_ptr<CatalogLog> log, Transport& transport,
              Runtime& runtime);
   // Calls stop() and waits for the stages in progress.
   ~LeaderTerm();
 
   [[nodiscard]] JobStore& get_store() { return store_; }
+  [[nodiscard]] CatalogLeader& get_catalog() { return catalog_; }
+  [[nodiscard]] CatalogOperations& get_catalog_operations() { return catalog_operations_; }
   [[nodiscard]] JobLifecycle& get_lifecycle() { return lifecycle_; }
 
   // Returns the job as soon as its state is final, and otherwise after `timeout` or when the term ends.
@@ -28,7 +32,7 @@ class LeaderTerm {
   void stop() {
     lifecycle_.stop();
     notifier_.request_stop();
-    lost_job_eraser_.request_stop();
+    maintainer_.request_stop();
   }
 
  private:
@@ -38,15 +42,18 @@ class LeaderTerm {
   bool wait_for_change(std::uint64_t change_count, std::chrono::steady_clock::time_point deadline);
   void run_scheduler();
 
+  std::shared_ptr<CatalogLog> log_;
   Runtime& runtime_;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::uint64_t change_count_ = 0;
   JobStore store_;
+  CatalogLeader catalog_;
   JobLifecycle lifecycle_;
+  CatalogOperations catalog_operations_;
   std::jthread scheduler_;
   std::jthread notifier_;
-  std::jthread lost_job_eraser_;
+  std::jthread maintainer_;
 };
 
 }  // namespace coreset

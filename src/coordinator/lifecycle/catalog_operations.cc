@@ -1,229 +1,202 @@
-// JobLifecycle's operations on the catalog that also concern jobs.
+#include "coordinator/lifecycle/catalog_operations.h"
+
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <limits>
-#include <utility>
+#include <ranges>
 
-#include "coordinator/lifecycle/active_job.h"
-#include "coordinator/lifecycle/holder_check.h"
-#include "coordinator/lifecycle/job_lifecycle.h"
-#include "coordinator/lifecycle/returned_rows.h"
-#include "coordinator/lifecycle/version_selection.h"
+#include "catalog/commands/catalog_plans.h"
+#include "catalog/state/catalog_queries.h"
+#include "coordinator/lifecycle/site_location.h"
+#include "coordinator/steps/job_runner.h"
 
 namespace coreset {
-
 namespace {
 
-// Returns the version of the site that an unfinished job needs. A job that has selected none yet must include the rows
-// of `acknowledged`, if that is not null.
-proto::SiteVersion find_needed_version(const proto::JobRecord& record, const std::string& site,
-                                       const proto::CatalogSite* acknowledged) {
-  const proto::JobParameters& parameters = record.specification().parameters();
-  if (parameters.kind() == proto::JOB_KIND_RECLUSTER || std::ranges::contains(parameters.excluded_sites(), site)) {
-    return {};
+constexpr Milliseconds kMaintenanceInterval{500};
+constexpr Milliseconds kMaxMaintenanceInterval{30'000};
+
+std::size_t count_revoked_partitions(const DatasetCatalog& catalog) {
+  std::size_t count = 0;
+  for (const SiteState& site : catalog.sites | std::views::values) {
+    // A purge may follow a revocation of the same partition.
+    count += std::ranges::count_if(site.partitions, &PartitionState::is_purged) +
+             std::ranges::count_if(site.partitions, &PartitionState::is_revoked);
   }
-  const auto version = std::ranges::find(record.versions().versions(), site, &proto::SiteVersion::site);
-  if (version != record.versions().versions().end()) return *version;
-  if (acknowledged == nullptr || record.has_versions()) return {};
-  return select_partitions(*acknowledged, parameters.first_partition(), parameters.last_partition());
+  return count;
 }
 
-// Whether a restore has lost `record`, and an operator has retired its site since that restore.
-bool is_lost_before_retirement(Catalog& catalog, RestoreDetector& detector, const std::string& dataset,
-                               const proto::SiteRecord& record) {
-  if (!record.is_acknowledged() || detector.is_restored()) return false;
-  const RestoreConfirmation confirmation = detector.load_confirmation(dataset);
-  return std::cmp_less(record.version().commit_unix_ms(), confirmation.epoch) &&
-         is_retirement_verified(catalog.get_snapshot(dataset), confirmation, record.version().site());
+// A job that ended under an earlier release may have no pin.
+bool may_have_purged_rows(const CatalogState& state, const std::string& job_id) {
+  const JobPin* pin = state.find_job(job_id);
+  return pin == nullptr || std::ranges::any_of(pin->selections, [](const JobPin::Selection& selection) {
+           return std::ranges::any_of(selection.site->list_partitions(*selection.runs), &PartitionState::is_purged);
+         });
 }
 
-// Adds the configured holders of `site`, which a backup may predate.
-void add_configured_holders(const ClusterConfig& config, const CatalogSnapshot& catalog, const std::string& site,
-                            proto::SiteRetention& retention) {
-  const SiteRegions regions = locate_all_sites(config, catalog);
-  if (!regions.contains(site)) return;
-  const std::vector<NodeConfig>& nodes = regions.at(site)->sites;
-  for (const NodeConfig& node : nodes) {
-    if (node.name == site || std::ranges::contains(node.replicated_sites, site)) {
-      retention.mutable_recorded_orders()->try_emplace(node.name, 0);
-    }
-  }
+proto::JobRecord make_lost_record(const JobPin& pin) {
+  proto::JobRecord record;
+  record.mutable_specification()->set_job_id(pin.job_id);
+  record.mutable_specification()->set_algorithm_version(kAlgorithmVersion);
+  record.mutable_specification()->mutable_parameters()->set_dataset(pin.dataset);
+  record.set_state(proto::JOB_STATE_FAILED);
+  record.set_submit_unix_ms(pin.pin_unix_ms);
+  record.set_finish_unix_ms(pin.pin_unix_ms);
+  record.set_error_code(std::to_underlying(ErrorCode::kDataLoss));
+  record.set_error_message(
+      "the job is lost: the catalog has its pin, but the job store was restored or replaced; submit it again");
+  record.set_is_released(true);
+  return record;
 }
 
 }  // namespace
 
-std::vector<std::string> JobLifecycle::record_version(const std::string& dataset, const proto::SiteRecord& record) {
-  const std::string& site = record.version().site();
-  try {
-    get_catalog().record_version(dataset, record);
-  } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kConflict ||
-        !is_lost_before_retirement(get_catalog(), *restore_detector_, dataset, record)) {
-      throw;
-    }
-    // The retirement covers these partitions, and the holder follows it only once its version is recorded.
-    proto::SiteRecord retired_record = record;
-    retired_record.clear_partitions();
-    retired_record.mutable_version()->set_row_count(0);
-    get_catalog().record_version(dataset, retired_record);
+CatalogOperations::CatalogOperations(const ClusterConfig& config, CatalogLeader& catalog, JobStore& store,
+                                     JobLifecycle& lifecycle, Runtime& runtime)
+    : config_(config),
+      node_names_(std::from_range, locate_nodes(config) | std::views::keys),
+      catalog_(catalog),
+      store_(store),
+      lifecycle_(lifecycle),
+      runtime_(runtime) {}
+
+void CatalogOperations::recover_jobs() {
+  lifecycle_.load_jobs();
+  const std::set<std::string> stored_job_ids = store_.list_job_ids();
+  std::vector<std::string> deleted_job_ids;
+  std::vector<proto::JobRecord> lost_jobs;
+  for (const auto state = catalog_.read_state(); const JobPin& pin : state->get_jobs() | std::views::values) {
+    const bool is_stored = stored_job_ids.contains(pin.job_id);
+    if (pin.is_deleted && is_stored) deleted_job_ids.push_back(pin.job_id);
+    if (!pin.is_deleted && !is_stored) lost_jobs.push_back(make_lost_record(pin));
   }
-  if (record.is_acknowledged()) {
-    restore_detector_->report_lost_write(
-        record.version().commit_unix_ms(),
-        fmt::format("it lacked an acknowledged version of dataset={} at node={}", dataset, record.holder()));
+  for (const std::string& job_id : deleted_job_ids) lifecycle_.mark_job_deleted(job_id);
+  std::ranges::sort(lost_jobs, {}, &proto::JobRecord::submit_unix_ms);
+  std::vector<std::string> lost_job_ids;
+  lost_job_ids.reserve(lost_jobs.size());
+  for (const proto::JobRecord& record : lost_jobs) lost_job_ids.push_back(record.specification().job_id());
+  release_jobs(lost_job_ids);
+  for (const proto::JobRecord& record : lost_jobs) {
+    spdlog::warn("job_id={}: {}", record.specification().job_id(), record.error_message());
+    store_.insert_job(record);
   }
-  std::vector<std::string> job_ids = enforce_revocations(dataset, site);
-  if (record.has_replicas()) {
-    const RestoreConfirmation confirmation = restore_detector_->load_confirmation(dataset);
-    const HolderKey listing{.holder = record.holder()};
-    if (confirmation.epoch > 0 && !confirmation.verified_holders.contains(listing) &&
-        has_only_verified_replicas(get_catalog().get_snapshot(dataset), confirmation, record)) {
-      restore_detector_->add_verified_holders(dataset, {listing});
-    }
+  std::set<std::string> datasets;
+  for (const proto::JobRecord& record : store_.list_unreleased_jobs()) {
+    datasets.insert(record.specification().parameters().dataset());
   }
-  if (record.is_purge() || !record.purged().empty()) job_ids.append_range(store_.delete_cached_blobs(dataset));
-  return job_ids;
+  for (const std::string& dataset : datasets) lifecycle_.refuse_jobs_with_dead_partitions(dataset);
+  enforce_all_revocations();
 }
 
-void JobLifecycle::record_followed_removals(const std::string& dataset, const proto::SiteRecord& record) {
-  get_catalog().record_followed_removals(dataset, record);
-  restore_detector_->record_commit();
-}
-
-void JobLifecycle::accept_version(const std::string& dataset, const proto::SiteRecord& record) {
-  check_returned_rows_distinct(get_catalog(), dataset, record);
-  const auto previous = get_catalog().find_site(dataset, record.version().site());
-  get_catalog().accept_version(dataset, record, runtime_.get_unix_time());
-  spdlog::warn("an operator accepted version={} of dataset={} at site={} (holder={})", record.version().version(),
-               dataset, record.version().site(), record.holder());
-  enforce_revocations(dataset, record.version().site(), previous.get());
-  const std::scoped_lock lock(write_mutex_);
-  accepted_holders_[{dataset, record.version().site()}].insert(record.holder());
-}
-
-std::vector<std::string> JobLifecycle::retire_site(const std::string& dataset, const std::string& site,
-                                                   bool should_purge) {
-  get_catalog().retire_site(dataset, site, should_purge, runtime_.get_unix_time());
-  restore_detector_->record_retirement(dataset, site);
-  spdlog::warn("an operator retired site={} from dataset={} (purge={})", site, dataset, should_purge);
-  std::vector<std::string> job_ids = enforce_revocations(dataset, site);
-  if (should_purge) job_ids.append_range(store_.delete_cached_blobs(dataset));
-  return job_ids;
-}
-
-bool JobLifecycle::is_restore_unconfirmed() {
-  try {
-    return restore_detector_->is_restored();
-  } catch (const Error& error) {
-    if (error.get_code() == ErrorCode::kFenced) stop();
-    throw;
-  }
-}
-
-bool JobLifecycle::has_been_restored(const std::string& dataset) {
-  return is_restore_unconfirmed() || restore_detector_->load_confirmation(dataset).epoch > 0;
-}
-
-void JobLifecycle::confirm_restore() { restore_detector_->confirm_catalog(); }
-
-void JobLifecycle::erase_lost_jobs(const std::stop_token& stop_token) {
-  constexpr Milliseconds kMaxRetryDelay{60'000};
-  for (Milliseconds delay{1000}; !stop_token.stop_requested(); delay = std::min(2 * delay, kMaxRetryDelay)) {
-    try {
-      if (has_been_restored({})) store_.drop_orphaned_tables();
-      return;
-    } catch (const std::exception& error) {
-      spdlog::warn("cannot yet erase the blobs of the jobs that a restore has removed: {}", error.what());
-    }
-    runtime_.sleep_for(delay, stop_token);
-  }
-}
-
-std::vector<std::string> JobLifecycle::enforce_revocations(const std::string& dataset, const std::string& site_name,
-                                                           const proto::CatalogSite* acknowledged) {
-  // The revocations are stored, so they must take effect even if record_commit fails.
-  std::vector<std::string> job_ids = refuse_revoked_jobs(dataset, site_name, acknowledged);
-  restore_detector_->record_commit();
-  return job_ids;
-}
-
-std::vector<std::string> JobLifecycle::refuse_revoked_jobs(const std::string& dataset, const std::string& site_name,
-                                                           const proto::CatalogSite* acknowledged) {
-  const auto site = store_.get_catalog().find_site(dataset, site_name);
-  if (site->revocations().empty()) return {};
-  const std::scoped_lock lock(write_mutex_);
-  load_jobs_locked();
-  std::unique_lock jobs_lock(mutex_);
-  const auto jobs = jobs_;
-  jobs_lock.unlock();
-  for (const auto& [job_id, job] : jobs) {
-    // Only a holder of write_mutex_ changes a record.
-    const proto::JobRecord& record = job->record;
-    if (is_final_state(record.state()) || record.specification().parameters().dataset() != dataset) continue;
-    try {
-      check_not_revoked(*site, find_needed_version(record, site_name, acknowledged));
-    } catch (const Error& error) {
-      const proto::JobProgress progress = job->get_progress();
-      write_record([&] {
-        return store_.update_job(job_id, [&](proto::JobRecord& stored) {
-          if (!is_final_state(stored.state())) set_error(stored, error, progress);
-        });
-      });
+proto::CatalogReply CatalogOperations::handle_request(const std::string& dataset, const std::string& site,
+                                                      const std::string& holder, const proto::CatalogRequest& request) {
+  proto::CatalogReply reply =
+      catalog_.handle_request({.dataset = dataset,
+                               .site = site,
+                               .holder = holder,
+                               .unix_ms = runtime_.get_unix_time().count(),
+                               .is_configured = [&](std::string_view node) { return node_names_.contains(node); }},
+                              request);
+  if (request.command().is_purge()) {
+    for (const std::string& job_id : list_affected_jobs(dataset, site)) {
+      reply.mutable_outcome()->add_affected_job_ids(job_id);
     }
   }
-  return load_pin_index().list_jobs_with_purged_rows(dataset, *site);
+  return reply;
 }
 
-const PinIndex& JobLifecycle::load_pin_index() {
-  load_jobs_locked();
-  if (!pin_index_) {
-    PinIndex index;
-    store_.visit_jobs(std::numeric_limits<std::int64_t>::max(), [&](const proto::JobRecord& record) {
-      index.update_job(record);
-      return true;
-    });
-    pin_index_ = std::move(index);
-  }
-  return *pin_index_;
-}
-
-std::optional<proto::JobRecord> JobLifecycle::find_similar_job(const proto::JobRecord& record) {
-  const std::scoped_lock lock(write_mutex_);
-  const std::string job_id = load_pin_index().find_similar_job(record);
-  return job_id.empty() ? std::nullopt : std::optional(get_record(job_id));
-}
-
-proto::SiteRetention JobLifecycle::get_retention(const std::string& dataset, const std::string& site_name) {
-  // A job reads the catalog and stores its versions under this lock. It thus either appears in the result, or selects
-  // from a version at least as new as the one that the caller has recorded.
-  std::unique_lock lock(write_mutex_);
-  proto::SiteRetention retention =
-      load_pin_index().get_retention(dataset, site_name, runtime_.get_unix_time() - config_.limits.get_retention());
-  const auto site = store_.get_catalog().find_site(dataset, site_name);
-  const auto accepted = accepted_holders_.find({dataset, site_name});
-  const std::set<std::string> holders =
-      accepted == accepted_holders_.end() ? std::set<std::string>() : accepted->second;
-  lock.unlock();
-  store_.get_catalog().check_current();
-  retention.set_is_restore_unconfirmed(is_restore_unconfirmed());
-  const std::uint64_t min_order = get_catalog().compute_min_order(dataset, site_name, runtime_.get_unix_time());
-  retention.MergeFrom(describe_partitions(site ? *site : proto::CatalogSite::default_instance(), min_order));
-  if (retention.is_restore_unconfirmed()) {
-    retention.mutable_accepted_holders()->Assign(holders.begin(), holders.end());
-    add_configured_holders(config_, get_catalog().get_snapshot(dataset), site_name, retention);
-  }
-  for (const auto& [holder, order] : get_catalog().get_reserved_orders(dataset, site_name)) {
-    (*retention.mutable_reserved_orders())[holder] = order;
-  }
-  if (!site || !site->is_retired() || retention.is_restore_unconfirmed()) return retention;
-  retention.clear_job_ids();
-  // `purged` lacks the partitions that were replaced under job store version 1.
-  google::protobuf::erase_if(*retention.mutable_versions(), [&](const proto::SiteVersion& version) {
-    const proto::Revocation* revocation = find_revocation(*site, version);
-    return revocation != nullptr && revocation->cause() == proto::Revocation::CAUSE_PURGE;
+std::vector<std::string> CatalogOperations::retire_site(const std::string& dataset, const std::string& site,
+                                                        bool should_purge) {
+  catalog_.commit_entry([&](const CatalogState& state) {
+    return plan_site_retirement(state, dataset, site, should_purge, runtime_.get_unix_time().count());
   });
-  return retention;
+  spdlog::warn("an operator retired site={} from dataset={} (purge={})", site, dataset, should_purge);
+  return list_affected_jobs(dataset, site);
+}
+
+void CatalogOperations::return_site(const std::string& dataset, const std::string& site) {
+  catalog_.commit_entry([&](const CatalogState& state) {
+    return plan_site_return(state, dataset, site, runtime_.get_unix_time().count());
+  });
+  spdlog::warn("an operator returned site={} to dataset={}", site, dataset);
+}
+
+std::vector<std::string> CatalogOperations::list_affected_jobs(const std::string& dataset, const std::string& site) {
+  const std::vector<std::string> locked_job_ids = enforce_revocations(dataset);
+  auto state = catalog_.read_state();
+  const SiteState* entry = state->find_site(dataset, site);
+  if (entry == nullptr || std::ranges::none_of(entry->partitions, &PartitionState::is_purged)) return {};
+  const std::set<std::string> reader_job_ids(std::from_range, list_jobs_with_purged_rows(*state, *entry));
+  state.unlock();
+  std::vector<std::string> job_ids = lifecycle_.list_jobs_with_samples(dataset, reader_job_ids);
+  job_ids.append_range(locked_job_ids);
+  return job_ids;
+}
+
+std::vector<std::string> CatalogOperations::enforce_revocations(const std::string& dataset) {
+  const auto enforcements = enforcements_.lock();
+  Enforcement& enforcement = (*enforcements)[dataset];
+  const std::size_t count = count_revoked_partitions(catalog_.read_state()->get_dataset(dataset));
+  if (count == enforcement.revoked_partition_count && enforcement.locked_job_ids.empty()) return {};
+  lifecycle_.refuse_jobs_with_dead_partitions(dataset);
+  enforcement = {count, store_.delete_cached_blobs(dataset, [&](const std::string& job_id) {
+                   return may_have_purged_rows(*catalog_.read_state(), job_id);
+                 })};
+  return enforcement.locked_job_ids;
+}
+
+void CatalogOperations::enforce_all_revocations() {
+  const std::vector<std::string> datasets(std::from_range, catalog_.read_state()->get_datasets() | std::views::keys);
+  for (const std::string& dataset : datasets) enforce_revocations(dataset);
+}
+
+void CatalogOperations::release_jobs(const std::vector<std::string>& job_ids) {
+  if (job_ids.empty()) return;
+  catalog_.commit_entry([&](const CatalogState& state) {
+    proto::CatalogEntry entry;
+    for (const std::string& job_id : job_ids) entry.MergeFrom(plan_job_release(state, job_id));
+    return entry;
+  });
+}
+
+void CatalogOperations::release_expired_jobs() {
+  const Milliseconds expiry_unix_time = runtime_.get_unix_time() - config_.limits.get_retention();
+  // A job ends after its pin, so no later pin needs its record read.
+  std::vector<std::string> job_ids;
+  for (const auto state = catalog_.read_state(); const JobPin& pin : state->get_jobs() | std::views::values) {
+    if (!pin.is_released && Milliseconds(pin.pin_unix_ms) <= expiry_unix_time) job_ids.push_back(pin.job_id);
+  }
+  std::erase_if(job_ids, [&](const std::string& job_id) {
+    if (!finish_unix_times_.contains(job_id)) {
+      const proto::JobRecord record = lifecycle_.get_record(job_id);
+      if (!is_final_state(record.state())) return true;
+      finish_unix_times_[job_id] = Milliseconds(record.finish_unix_ms());
+    }
+    return finish_unix_times_.at(job_id) > expiry_unix_time;
+  });
+  release_jobs(job_ids);
+  for (const std::string& job_id : job_ids) finish_unix_times_.erase(job_id);
+}
+
+void CatalogOperations::maintain_jobs(const std::stop_token& stop_token) {
+  std::uint64_t enforced_index = 0;
+  bool has_dropped_tables = false;
+  for (Milliseconds interval = kMaintenanceInterval; !stop_token.stop_requested();) {
+    try {
+      if (const std::uint64_t index = catalog_.read_state()->get_index(); index != enforced_index) {
+        enforce_all_revocations();
+        enforced_index = index;
+      }
+      release_expired_jobs();
+      if (!has_dropped_tables) store_.drop_orphaned_tables();
+      has_dropped_tables = true;
+      interval = kMaintenanceInterval;
+    } catch (const std::exception& error) {
+      spdlog::warn("cannot yet apply the catalog to the stored jobs: {}", error.what());
+      interval = std::min(2 * interval, kMaxMaintenanceInterval);
+    }
+    runtime_.sleep_for(interval, stop_token);
+  }
 }
 
 }  // namespace coreset

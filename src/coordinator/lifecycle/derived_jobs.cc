@@ -6,9 +6,10 @@
 
 #include "coordinator/api/api_json.h"
 #include "coordinator/lifecycle/job_admission.h"
-#include "coordinator/lifecycle/version_selection.h"
+#include "coordinator/lifecycle/site_location.h"
 #include "coordinator/steps/job_runner.h"
 #include "rpc/node_name.h"
+#include "coordinator/lifecycle/pinned_versions.h"
 
 namespace coreset {
 namespace {
@@ -25,6 +26,9 @@ proto::JobRecord copy_inputs(const proto::JobRecord& source) {
   record.mutable_specification()->set_algorithm_version(kAlgorithmVersion);
   *record.mutable_versions() = source.versions();
   record.set_has_fixed_versions(true);
+  record.set_source_pin_job_id(get_pin_job_id(source));
+  record.set_first_partition(source.first_partition());
+  record.set_last_partition(source.last_partition());
   if (source.result().has_row_offsets())
     *record.mutable_specification()->mutable_row_offsets() = source.result().row_offsets();
   *record.mutable_schema() = source.schema();
@@ -33,7 +37,7 @@ proto::JobRecord copy_inputs(const proto::JobRecord& source) {
 
 // Gives the job's sites, apart from the excluded ones, their current regions and relays. A result depends on the
 // regions, so a rerun cannot follow a site that has moved.
-void update_regions(const ClusterConfig& config, const CatalogSnapshot& catalog, bool is_rerun,
+void update_regions(const ClusterConfig& config, const DatasetCatalog& catalog, bool is_rerun,
                     proto::JobRecord& record) {
   proto::JobSpecification& specification = *record.mutable_specification();
   const SiteRegions current = locate_sites(config, catalog);
@@ -64,10 +68,10 @@ void update_regions(const ClusterConfig& config, const CatalogSnapshot& catalog,
 }
 
 // Adds the sites that `options` leave out to the excluded ones.
-void exclude_sites(const ClusterConfig& config, const CatalogSnapshot& catalog, const AssignOptions& options,
+void exclude_sites(const ClusterConfig& config, const DatasetCatalog& catalog, const AssignOptions& options,
                    proto::JobSpecification& specification) {
   auto known_sites = locate_sites(config, catalog) | std::views::keys | std::ranges::to<std::set>();
-  known_sites.insert_range(catalog | std::views::keys);
+  known_sites.insert_range(catalog.sites | std::views::keys);
   proto::JobParameters& parameters = *specification.mutable_parameters();
   std::set<std::string> excluded(parameters.excluded_sites().begin(), parameters.excluded_sites().end());
   for (const std::string& site : options.excluded_sites) {
@@ -100,11 +104,11 @@ proto::JobRecord derive_record(const proto::JobRecord& source, proto::JobKind ki
 
 }  // namespace
 
-proto::JobRecord make_rerun_record(const ClusterConfig& config, Catalog& catalog, const proto::JobRecord& source) {
+proto::JobRecord make_rerun_record(const ClusterConfig& config, const CatalogState& state, const proto::JobRecord& source) {
   check_done(source, "rerun");
   proto::JobRecord record = copy_inputs(source);
   if (source.specification().parameters().kind() != proto::JOB_KIND_RECLUSTER) {
-    update_regions(config, catalog.get_snapshot(source.specification().parameters().dataset()), true, record);
+    update_regions(config, state.get_dataset(source.specification().parameters().dataset()), true, record);
   }
   record.set_start_job_id(source.start_job_id());
   record.mutable_original()->set_job_id(source.specification().job_id());
@@ -113,7 +117,7 @@ proto::JobRecord make_rerun_record(const ClusterConfig& config, Catalog& catalog
   return record;
 }
 
-proto::JobRecord make_assign_record(const ClusterConfig& config, Catalog& catalog, const proto::JobRecord& source,
+proto::JobRecord make_assign_record(const ClusterConfig& config, const CatalogState& state, const proto::JobRecord& source,
                                     const AssignOptions& options) {
   check_done(source, "assign");
   check_argument(options.site_timeout_seconds > 0, "site_timeout_seconds=0, expected at least 1");
@@ -133,17 +137,20 @@ proto::JobRecord make_assign_record(const ClusterConfig& config, Catalog& catalo
   }
   record.set_has_fixed_versions(!has_other_rows && !options.uses_newest_versions);
   if (!record.has_fixed_versions()) parameters.clear_excluded_sites();
-  const CatalogSnapshot snapshot = catalog.get_snapshot(parameters.dataset());
-  exclude_sites(config, snapshot, options, specification);
+  const DatasetCatalog& catalog = state.get_dataset(parameters.dataset());
+  exclude_sites(config, catalog, options, specification);
   if (record.has_fixed_versions()) {
-    update_regions(config, snapshot, false, record);
+    update_regions(config, catalog, false, record);
   } else {
-    const SiteRegions current = locate_sites(config, snapshot);
+    const SiteRegions current = locate_sites(config, catalog);
     for (const std::string& site : options.sites) {
       check_argument(current.contains(site), "sites names site={}, which is retired or no longer in the cluster", site);
     }
-    *specification.mutable_regions() = make_specification(config, snapshot, parameters).regions();
+    *specification.mutable_regions() = make_specification(config, catalog, parameters).regions();
     record.clear_versions();
+    record.clear_source_pin_job_id();
+    record.clear_first_partition();
+    record.clear_last_partition();
   }
   // The rounding check of `source` covered neither other rows nor a part of its own.
   if (record.versions().versions_size() != source.versions().versions_size()) specification.clear_row_offsets();

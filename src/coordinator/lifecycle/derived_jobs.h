@@ -12,6 +12,8 @@
 // kInvalidArgument, naming the parameter, if the new job does not fit it.
 namespace coreset {
 
+class CatalogState;
+
 struct AssignOptions {
   std::uint32_t site_timeout_seconds = 0;
   // If not empty, every other site is excluded.
@@ -34,9 +36,9 @@ struct ReclusterOptions {
 };
 
 // These return a new job without its job_id and state.
-[[nodiscard]] proto::JobRecord make_rerun_record(const ClusterConfig& config, Catalog& catalog,
+[[nodiscard]] proto::JobRecord make_rerun_record(const ClusterConfig& config, const CatalogState& state,
                                                  const proto::JobRecord& source);
-[[nodiscard]] proto::JobRecord make_assign_record(const ClusterConfig& config, Catalog& catalog,
+[[nodiscard]] proto::JobRecord make_assign_record(const ClusterConfig& config, const CatalogState& state,
                                                   const proto::JobRecord& source, const AssignOptions& options);
 [[nodiscard]] proto::JobRecord make_recluster_record(const proto::JobRecord& source, const ReclusterOptions& options);
 

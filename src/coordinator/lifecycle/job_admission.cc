@@ -5,9 +5,10 @@
 
 #include "algorithm/plan/scan_budget.h"
 #include "base/error.h"
-#include "coordinator/lifecycle/version_selection.h"
+#include "coordinator/lifecycle/site_location.h"
 #include "coordinator/steps/job_runner.h"
 #include "rpc/node_name.h"
+#include "base/partition_order.h"
 
 namespace coreset {
 namespace {
@@ -43,7 +44,7 @@ void validate_transform(const proto::JobParameters& parameters) {
                  "skip_zero_vectors=true with metric=euclidean, expected metric=cosine");
 }
 
-proto::JobSpecification make_specification(const ClusterConfig& config, const CatalogSnapshot& catalog,
+proto::JobSpecification make_specification(const ClusterConfig& config, const DatasetCatalog& catalog,
                                            proto::JobParameters parameters) {
   validate_parameters(parameters.k(), parameters.epsilon());
   check_argument(parameters.site_timeout_seconds() > 0, "site_timeout_seconds=0, expected at least 1");
@@ -51,15 +52,15 @@ proto::JobSpecification make_specification(const ClusterConfig& config, const Ca
   if (!parameters.first_partition().empty()) validate_name("first_partition", parameters.first_partition());
   if (!parameters.last_partition().empty()) {
     validate_name("last_partition", parameters.last_partition());
-    check_argument(parameters.first_partition() <= parameters.last_partition(),
-                   "first_partition={} follows last_partition={}; names are compared as bytes",
+    check_argument(std::is_lteq(compare_partition_values(parameters.first_partition(), parameters.last_partition())),
+                   "first_partition={} follows last_partition={}; numbers in names are compared by value",
                    parameters.first_partition(), parameters.last_partition());
   }
   const std::set<std::string> excluded_sites(parameters.excluded_sites().begin(), parameters.excluded_sites().end());
   parameters.mutable_excluded_sites()->Assign(excluded_sites.begin(), excluded_sites.end());
   SiteRegions sites = locate_sites(config, catalog);
   for (const std::string& site : excluded_sites) {
-    check_argument(sites.erase(site) > 0 || catalog.contains(site),
+    check_argument(sites.erase(site) > 0 || find_site(catalog, site) != nullptr,
                    "excluded_sites names site={}, which is not in the cluster", escape_name(site));
   }
   check_argument(!sites.empty(), "site_count=0 without the {} excluded_sites, expected at least 1",

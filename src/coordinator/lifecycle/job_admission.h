@@ -7,11 +7,12 @@
 #include <vector>
 
 #include "algorithm/plan/budget.h"
-#include "job_store/catalog.h"
 #include "proto/job_record.pb.h"
 #include "rpc/cluster_config.h"
 
 namespace coreset {
+
+struct DatasetCatalog;
 
 inline constexpr std::string_view kDefaultDataset = "default";
 inline constexpr std::uint32_t kDefaultSiteTimeoutSeconds = 300;
@@ -24,7 +25,7 @@ void validate_transform(const proto::JobParameters& parameters);
 
 // Returns the specification, without a job_id, of a job on the cluster's current membership. Sorts the excluded sites.
 // Throws kInvalidArgument, naming the parameter.
-[[nodiscard]] proto::JobSpecification make_specification(const ClusterConfig& config, const CatalogSnapshot& catalog,
+[[nodiscard]] proto::JobSpecification make_specification(const ClusterConfig& config, const DatasetCatalog& catalog,
                                                          proto::JobParameters parameters);
 
 // Maps each site's name to its version. Keys and values point into `versions`, which must outlive the map.

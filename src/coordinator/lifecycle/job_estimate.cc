@@ -37,21 +37,21 @@ proto::VersionList apply_overrides(const proto::JobSpecification& specification,
 }
 
 // Returns the share of the larger of two selections that is in the same partitions as the other.
-double compute_shared_fraction(const Catalog& catalog, const std::string& dataset, const proto::VersionList& versions,
-                               const proto::VersionList& earlier_versions) {
-  auto earlier_partitions = catalog.load_partitions(dataset, earlier_versions);
+double compute_shared_fraction(const CatalogState& state, const proto::VersionList& versions,
+                               const proto::JobRecord& earlier) {
+  const JobPin* pin = state.find_job(earlier.specification().job_id());
   std::uint64_t shared_row_count = 0;
-  for (const auto& [site, partitions] : catalog.load_partitions(dataset, versions)) {
-    const std::vector<proto::Partition>& earlier = earlier_partitions[site];
-    for (const proto::Partition& partition : partitions) {
-      const auto same_name = std::ranges::equal_range(earlier, partition.name(), {}, &proto::Partition::name);
-      if (!same_name.empty() && same_name.front().digest() == partition.digest()) {
-        shared_row_count += partition.row_count();
+  for (const proto::SiteVersion& version : versions.versions()) {
+    const JobPin::Selection* selection = pin == nullptr ? nullptr : pin->find_selection(version.site());
+    if (selection == nullptr) continue;
+    for (const PartitionState* partition : selection->site->list_partitions(version.partition_runs())) {
+      if (contains_partition_number(*selection->runs, partition->get_number())) {
+        shared_row_count += partition->description.row_count();
       }
     }
   }
   return static_cast<double>(shared_row_count) /
-         static_cast<double>(std::max(count_rows(versions), count_rows(earlier_versions)));
+         static_cast<double>(std::max(count_rows(versions), count_rows(earlier.versions())));
 }
 
 Json encode_bytes(const ByteBudget& bytes) { return {{"total", bytes.total}, {"cross_region", bytes.cross_region}}; }
@@ -94,24 +94,26 @@ Json estimate_regions(const proto::JobSpecification& specification, const JobSiz
 
 }  // namespace
 
-Json estimate_job(const ClusterConfig& config, JobLifecycle& lifecycle, const proto::JobParameters& parameters,
+Json estimate_job(const ClusterConfig& config, CatalogLeader& catalog, JobLifecycle& lifecycle, const proto::JobParameters& parameters,
                   const EstimateOptions& options) {
   check_argument(options.link_mbit > 0, "link_mbit={}, expected a positive value", options.link_mbit);
   check_argument(options.link_rtt_ms >= 0, "link_rtt_ms={}, expected at least 0", options.link_rtt_ms);
   validate_name("dataset", parameters.dataset());
-  const CatalogSnapshot catalog = lifecycle.get_catalog().get_snapshot(parameters.dataset());
+  auto state = catalog.read_state();
+  const DatasetCatalog& dataset = state->get_dataset(parameters.dataset());
   proto::JobRecord job;
   const proto::JobSpecification& specification = *job.mutable_specification() =
-      make_specification(config, catalog, parameters);
+      make_specification(config, dataset, parameters);
   *job.mutable_versions() =
-      apply_overrides(specification, select_versions(config, catalog, specification).versions, options);
+      apply_overrides(specification, select_versions(config, dataset, specification).versions, options);
+  state.unlock();
   SampleHistory history;
   if (const auto earlier = options.row_count || options.dimension ? std::nullopt : lifecycle.find_similar_job(job)) {
     *job.mutable_region_shares() = earlier->region_shares();
     history.coreset_fraction = static_cast<double>(earlier->result().coreset_row_count()) /
                                static_cast<double>(earlier->result().reservoir_row_count());
     history.reused_fraction =
-        compute_shared_fraction(lifecycle.get_catalog(), parameters.dataset(), job.versions(), earlier->versions());
+        compute_shared_fraction(*catalog.read_state(), job.versions(), *earlier);
     // Standardization changes every row whenever any row changes.
     if (earlier->specification().parameters().seed() != parameters.seed() ||
         (parameters.should_standardize() && history.reused_fraction < 1)) {

@@ -5,24 +5,21 @@
 
 #include <algorithm>
 #include <boost/scope/scope_fail.hpp>
+#include <limits>
 
 #include "coordinator/api/api_json.h"
 #include "coordinator/lifecycle/active_job.h"
 #include "coordinator/lifecycle/job_admission.h"
 #include "coordinator/lifecycle/job_dependents.h"
 #include "rpc/node_name.h"
+#include "catalog/commands/catalog_plans.h"
+#include "catalog/state/catalog_queries.h"
 
 namespace coreset {
 namespace {
 
 // Bounds the threads that wait for unreachable nodes on behalf of jobs that have ended.
 constexpr std::size_t kMaxConcurrentReleases = 8;
-
-std::unique_ptr<RestoreDetector> create_restore_detector(const JobStoreConfig& config, const Catalog& catalog) {
-  if (!config.postgresql_url.empty()) return create_postgresql_restore_detector(catalog);
-  if (!config.sqlite_path.empty()) return create_sqlite_restore_detector(catalog, config.sqlite_path);
-  return std::make_unique<RestoreDetector>(catalog.get_database());
-}
 
 // The jobs that count against the limits.
 struct ResourceUsage {
@@ -43,16 +40,31 @@ struct ResourceUsage {
   }
 };
 
+// Throws kNotFound unless the catalog keeps the partitions of an unfinished job that has selected them.
+void check_pin_live(const CatalogState& state, const proto::JobRecord& record) {
+  if (record.specification().parameters().kind() == proto::JOB_KIND_RECLUSTER) return;
+  const JobPin* pin = state.find_job(record.specification().job_id());
+  if (pin == nullptr && record.state() == proto::JOB_STATE_PINNING) return;
+  if (pin == nullptr || pin->is_released) {
+    throw Error(ErrorCode::kNotFound,
+                "the catalog does not keep the job's partitions, since the job had ended before a restore, or its pin "
+                "was lost; submit a new job");
+  }
+  for (const JobPin::Selection& selection : pin->selections) {
+    check_partitions_live(*selection.site, selection.site->list_partitions(*selection.runs));
+  }
+}
+
 }  // namespace
 
-JobLifecycle::JobLifecycle(const ClusterConfig& config, JobStore& store, Transport& transport, Runtime& runtime,
+JobLifecycle::JobLifecycle(const ClusterConfig& config, JobStore& store, CatalogLeader& catalog, Transport& transport, Runtime& runtime,
                            std::function<void()> on_change)
     : config_(config),
       store_(store),
+      catalog_(catalog),
       transport_(transport),
       runtime_(runtime),
-      on_change_(std::move(on_change)),
-      restore_detector_(create_restore_detector(config.job_store, store.get_catalog())) {}
+      on_change_(std::move(on_change)) {}
 
 JobLifecycle::~JobLifecycle() = default;
 
@@ -64,7 +76,6 @@ void JobLifecycle::load_jobs() {
 
 void JobLifecycle::load_jobs_locked() {
   if (!needs_reload_) return;
-  std::ignore = is_restore_unconfirmed();
   for (const proto::JobRecord& record : store_.list_unreleased_jobs()) cache_record(record);
   needs_reload_ = false;
 }
@@ -84,7 +95,7 @@ proto::JobRecord JobLifecycle::write_record(const std::function<proto::JobRecord
 void JobLifecycle::cache_record(const proto::JobRecord& record) {
   const std::string& job_id = record.specification().job_id();
   const MemoryEstimate memory = compute_job_size(record).memory;
-  if (pin_index_) pin_index_->update_job(record);
+  if (job_index_) job_index_->update_job(record);
   std::shared_ptr<ActiveJob> job;
   {
     const std::scoped_lock lock(mutex_);
@@ -148,14 +159,73 @@ proto::JobRecord JobLifecycle::cancel_job(const std::string& job_id) {
 }
 
 std::vector<std::string> JobLifecycle::delete_job(const std::string& job_id) {
-  const std::scoped_lock lock(deletion_mutex_);
   if (const proto::JobState state = get_record(job_id).state(); !is_final_state(state)) {
     throw Error(ErrorCode::kConflict, "cannot delete job_id={}: state={}, expected a final state; cancel it first",
                 job_id, get_state_name(state));
   }
+  catalog_.commit_entry([&](const CatalogState& state) { return plan_job_deletion(state, job_id); });
+  const std::scoped_lock lock(deletion_mutex_);
   const boost::scope::scope_fail repeat_purge([&] { needs_purge_ = true; });
   update_job(job_id, [](proto::JobRecord& stored) { stored.set_is_deleted(true); });
   return purge_deleted_jobs_locked()[job_id];
+}
+
+void JobLifecycle::mark_job_deleted(const std::string& job_id) {
+  const std::scoped_lock lock(deletion_mutex_);
+  if (get_record(job_id).is_deleted()) return;
+  needs_purge_ = true;
+  update_job(job_id, [&](proto::JobRecord& stored) {
+    if (!is_final_state(stored.state())) set_final_state(stored, proto::JOB_STATE_CANCELLED, {});
+    stored.set_is_deleted(true);
+  });
+}
+
+void JobLifecycle::refuse_jobs_with_dead_partitions(const std::string& dataset) {
+  const std::scoped_lock lock(write_mutex_);
+  load_jobs_locked();
+  std::unique_lock jobs_lock(mutex_);
+  const auto jobs = jobs_;
+  jobs_lock.unlock();
+  for (const auto& [job_id, job] : jobs) {
+    // Only a holder of write_mutex_ changes a record.
+    const proto::JobRecord& record = job->record;
+    if (is_final_state(record.state()) || record.specification().parameters().dataset() != dataset) continue;
+    try {
+      check_pin_live(*catalog_.read_state(), record);
+    } catch (const Error& error) {
+      const proto::JobProgress progress = job->get_progress();
+      write_record([&] {
+        return store_.update_job(job_id, [&](proto::JobRecord& stored) {
+          if (!is_final_state(stored.state())) set_error(stored, error, progress);
+        });
+      });
+    }
+  }
+}
+
+const JobIndex& JobLifecycle::load_job_index() {
+  load_jobs_locked();
+  if (!job_index_) {
+    JobIndex index;
+    store_.visit_jobs(std::numeric_limits<std::int64_t>::max(), [&](const proto::JobRecord& record) {
+      index.update_job(record);
+      return true;
+    });
+    job_index_ = std::move(index);
+  }
+  return *job_index_;
+}
+
+std::vector<std::string> JobLifecycle::list_jobs_with_samples(const std::string& dataset,
+                                                              const std::set<std::string>& reader_job_ids) {
+  const std::scoped_lock lock(write_mutex_);
+  return load_job_index().list_jobs_with_samples(dataset, reader_job_ids);
+}
+
+std::optional<proto::JobRecord> JobLifecycle::find_similar_job(const proto::JobRecord& record) {
+  const std::scoped_lock lock(write_mutex_);
+  const std::string job_id = load_job_index().find_similar_job(record);
+  return job_id.empty() ? std::nullopt : std::optional(get_record(job_id));
 }
 
 void JobLifecycle::purge_deleted_jobs() {
@@ -176,7 +246,7 @@ std::map<std::string, std::vector<std::string>> JobLifecycle::purge_deleted_jobs
     dependent_job_ids[deleted_job_id] = dependents.job_ids;
     if (!dependents.needs_purge) continue;
     update_job(deleted_job_id, [&](proto::JobRecord& stored) {
-      // A purge of rows finds the indirect dependents through these versions.
+      // A purge of rows lists the job while it has these versions.
       if (dependents.job_ids.empty()) stored.clear_versions();
       if (stored.has_purge_unix_ms()) return;
       stored.set_purge_unix_ms(runtime_.get_unix_time().count());

@@ -15,20 +15,18 @@
 #include "base/matrix.h"
 #include "base/runtime.h"
 #include "coordinator/lifecycle/derived_jobs.h"
-#include "coordinator/lifecycle/pin_index.h"
 #include "job_store/job_store.h"
-#include "job_store/restore_detector.h"
 #include "proto/job_record.pb.h"
 #include "rpc/cluster_config.h"
 #include "rpc/transport.h"
+#include "coordinator/lifecycle/job_index.h"
+#include "catalog/catalog_leader.h"
 
 namespace coreset {
 
 // A done job keeps its memory on the nodes for this long, unless another job needs it. Clients thus see the job done,
 // and can read their own byte counters, before any traffic that its report does not include.
 inline constexpr Milliseconds kDoneReleaseDelay{2000};
-
-struct VersionSelection;
 
 struct LifecycleStatistics {
   // Jobs in memory, by state.
@@ -51,7 +49,7 @@ class JobLifecycle {
   // The references must outlive the object. `on_change` is called, with no lock that readers need, when a job's state
   // or readiness may have changed other than by the passage of time.
   JobLifecycle(
-      const ClusterConfig& config, JobStore& store, Transport& transport, Runtime& runtime,
+      const ClusterConfig& config, JobStore& store, CatalogLeader& catalog, Transport& transport, Runtime& runtime,
       std::function<void()> on_change = [] {});
   ~JobLifecycle();
 
@@ -77,39 +75,31 @@ class JobLifecycle {
                                         const std::vector<std::string>& initial_feature_names = {});
   // Idempotent. Throws kConflict if the job has ended in another state.
   proto::JobRecord cancel_job(const std::string& job_id);
-  // Makes a job unknown to every other method, and purges each deleted job on which no remaining job depends: its next
-  // release removes its blobs, pins and labels. Returns the jobs that still depend on this one, newest first.
+  // Commits the deletion to the catalog, makes the job unknown to every other method, and purges each deleted job on which no remaining job depends: its next
+  // release removes its blobs and labels. Returns the jobs that still depend on this one, newest first.
   // Idempotent. Throws kConflict unless the job's state is final.
   std::vector<std::string> delete_job(const std::string& job_id);
   // Purges as delete_job does. Call it periodically: it reads the store only at first, after a failed deletion, and
   // after a job that depended on another has ended without a result. Logs the store's errors.
   void purge_deleted_jobs();
 
-  // For reads and reservations. Every write goes through the methods below.
-  [[nodiscard]] Catalog& get_catalog() { return store_.get_catalog(); }
-  // These call the catalog's method of the same name, and refuse each unfinished job whose version that revokes. The
-  // result lists the stored jobs that may hold samples of the site's purged rows.
-  std::vector<std::string> record_version(const std::string& dataset, const proto::SiteRecord& record);
-  void record_followed_removals(const std::string& dataset, const proto::SiteRecord& record);
-  void accept_version(const std::string& dataset, const proto::SiteRecord& record);
-  std::vector<std::string> retire_site(const std::string& dataset, const std::string& site, bool should_purge);
-  // Returns what the site's holders must keep of what they had recorded before this call.
-  [[nodiscard]] proto::SiteRetention get_retention(const std::string& dataset, const std::string& site_name);
-  // While this is true, no new job uses the catalog, and no holder follows its drops, purges and retirements.
-  [[nodiscard]] bool is_restore_unconfirmed();
-  // Whether a restore was ever detected or confirmed.
-  [[nodiscard]] bool has_been_restored(const std::string& dataset);
-  void confirm_restore();
-  // Erases the blobs of the jobs that a restore has removed. Retries after any failure, such as a backup's lock.
-  void erase_lost_jobs(const std::stop_token& stop_token);
+  // Repeats a deletion that the catalog has, and cancels the job if a restore has returned it unfinished.
+  void mark_job_deleted(const std::string& job_id);
+  // Refuses each unfinished job of `dataset` whose pin no longer keeps its partitions.
+  void refuse_jobs_with_dead_partitions(const std::string& dataset);
+  // See JobIndex.
+  [[nodiscard]] std::vector<std::string> list_jobs_with_samples(const std::string& dataset,
+                                                                const std::set<std::string>& reader_job_ids);
 
   // Returns the record with the job's current progress. Does not use the store for an unreleased job. Throws kNotFound
   // for an unknown or deleted job.
   [[nodiscard]] proto::JobRecord get_job(const std::string& job_id);
+  // Like get_job, but also returns a deleted job.
+  [[nodiscard]] proto::JobRecord get_record(const std::string& job_id);
   // Returns at most `limit` such records whose sequence is below `before_sequence`, newest first.
   [[nodiscard]] std::vector<proto::JobRecord> list_jobs(std::int64_t before_sequence, std::int64_t limit,
                                                         const std::string& search_text = "");
-  // See PinIndex::find_similar_job.
+  // See JobIndex::find_similar_job.
   [[nodiscard]] std::optional<proto::JobRecord> find_similar_job(const proto::JobRecord& record);
   [[nodiscard]] LifecycleStatistics get_statistics() const;
   [[nodiscard]] bool has_unreleased_jobs() const;
@@ -136,7 +126,7 @@ class JobLifecycle {
   void load_jobs_locked();
   proto::JobRecord write_record(const std::function<proto::JobRecord()>& write);
   void cache_record(const proto::JobRecord& record);
-  const PinIndex& load_pin_index();
+  const JobIndex& load_job_index();
 
   // `check_new_job` runs under write_mutex_, so no deletion can come between it and the insert. `blobs` are stored
   // with the record.
@@ -149,32 +139,27 @@ class JobLifecycle {
   // the sites have changed.
   std::optional<proto::JobRecord> find_repeated_job(const std::string& idempotency_key, std::uint64_t request_checksum);
   [[nodiscard]] proto::JobRecord get_parent_job(const std::string& job_id);
-  // Like get_job, but also returns a deleted job.
-  [[nodiscard]] proto::JobRecord get_record(const std::string& job_id);
   proto::JobRecord update_job(const std::string& job_id, const RecordUpdate& modify);
   // Retries until the store commits, and does nothing to a job whose state is already final.
   proto::JobRecord update_active_job(ActiveJob& job, const RecordUpdate& modify);
   void set_final_state(proto::JobRecord& record, proto::JobState state, const proto::JobProgress& progress);
   void set_error(proto::JobRecord& record, const Error& error, const proto::JobProgress& progress);
-  // Follows each write to the catalog. `acknowledged` is the site before a write that may have lost rows.
-  std::vector<std::string> enforce_revocations(const std::string& dataset, const std::string& site_name,
-                                               const proto::CatalogSite* acknowledged = nullptr);
-  std::vector<std::string> refuse_revoked_jobs(const std::string& dataset, const std::string& site_name,
-                                               const proto::CatalogSite* acknowledged);
 
   void run_stage(ActiveJob& job, const proto::JobRecord& record);
   void pin_job(ActiveJob& job, const proto::JobRecord& record);
-  // Both return the nodes that make another attempt necessary.
-  std::vector<proto::BlockingNode> try_pin_job(ActiveJob& job, const proto::JobRecord& record);
-  VersionSelection store_versions(const proto::JobRecord& record);
-  // Passes the restore detector each version and job in the holders' replies that the store lacks.
-  void report_lost_writes(const std::string& dataset, const proto::VersionList& pinned);
-  // Returns a job's `versions` with the holders that can serve them now.
-  VersionSelection select_current_holders(const std::string& dataset, const proto::VersionList& versions);
+  // Waits for late sites, commits the job's pin, stores its versions and returns them.
+  proto::VersionList commit_pin(ActiveJob& job, const proto::JobRecord& record);
+  void clear_pin(const proto::JobRecord& record);
+  // Returns true if the log has every watermark in `replies`. Otherwise waits until those holders no longer answer with
+  // such a watermark, and returns false.
+  bool check_watermarks(ActiveJob& job, const proto::JobRecord& record, proto::VersionList replies);
   // See JobDependencies.
   std::vector<proto::SiteHolders> find_late_holders(ActiveJob& job, const std::vector<std::string>& sites);
-  // Sleeps briefly. Throws kDeadlineExceeded once the job's site_timeout_seconds have passed since its submission.
-  void wait_for_nodes(ActiveJob& job, const proto::JobRecord& record, std::vector<proto::BlockingNode> nodes);
+  // Both throw kDeadlineExceeded once the job's site_timeout_seconds have passed since its submission. The first sleeps
+  // for `duration`, and the second repeats `operation` while the catalog has no quorum.
+  void wait_for_nodes(ActiveJob& job, const proto::JobRecord& record, std::vector<proto::BlockingNode> nodes,
+                      Milliseconds duration);
+  void wait_for_catalog(ActiveJob& job, const proto::JobRecord& record, const std::function<void()>& operation);
   void compute_job(ActiveJob& job, const proto::JobRecord& record);
   // Admits the job again, with the true row count of each region that has rows. Waits while other jobs' reservoirs fill
   // the relays. Throws kResourceExhausted if the job alone exceeds the limit.
@@ -187,10 +172,10 @@ class JobLifecycle {
 
   const ClusterConfig& config_;
   JobStore& store_;
+  CatalogLeader& catalog_;
   Transport& transport_;
   Runtime& runtime_;
   std::function<void()> on_change_;
-  std::unique_ptr<RestoreDetector> restore_detector_;
   std::atomic<bool> is_stopped_ = false;
   std::atomic<bool> needs_reload_ = true;
   std::atomic<bool> needs_purge_ = true;
@@ -200,9 +185,7 @@ class JobLifecycle {
   // Held across a write to the store and the matching change of jobs_. Taken before mutex_.
   std::mutex write_mutex_;
   // Guarded by write_mutex_, and loaded on first use.
-  std::optional<PinIndex> pin_index_;
-  // By dataset and site. Guarded by write_mutex_. Not stored, since a backup would restore it.
-  std::map<std::pair<std::string, std::string>, std::set<std::string>> accepted_holders_;
+  std::optional<JobIndex> job_index_;
   // Never held during I/O.
   mutable std::mutex mutex_;
   std::map<std::string, std::shared_ptr<ActiveJob>> jobs_;

@@ -1,58 +1,88 @@
-// The first stage of a job: it takes its versions from one snapshot of the catalog, and has the holders pin them.
+// The first stage of a job: it commits a pin of its partitions, and has a holder of each site prove that it has them.
 #include <fmt/ranges.h>
 
 #include <ranges>
 
+#include "catalog/commands/catalog_plans.h"
 #include "coordinator/lifecycle/active_job.h"
-#include "coordinator/lifecycle/dropped_partitions.h"
-#include "coordinator/lifecycle/holder_check.h"
 #include "coordinator/lifecycle/job_admission.h"
 #include "coordinator/lifecycle/job_lifecycle.h"
-#include "coordinator/lifecycle/late_holders.h"
+#include "coordinator/lifecycle/pinned_versions.h"
 #include "coordinator/lifecycle/version_selection.h"
 
 namespace coreset {
 namespace {
 
 constexpr Milliseconds kCatalogPollInterval{200};
+// Each probe of a diverged holder crosses the metered links.
+constexpr Milliseconds kMaxProbeInterval{5000};
 constexpr std::size_t kMaxNamedNodeCount = 20;
 
-// Returns an empty value unless `record` is an assign job that selects its own versions.
-ClusteredRows load_clustered_rows(JobStore& store, const CatalogSnapshot& catalog, const proto::JobRecord& record) {
+// Returns the cluster job behind the centers of `record`, if that is an assign job that selects its own versions.
+std::optional<proto::JobRecord> load_cluster_job(JobStore& store, const proto::JobRecord& record) {
   const proto::JobParameters& parameters = record.specification().parameters();
-  if (parameters.kind() != proto::JOB_KIND_ASSIGN || record.has_fixed_versions()) return {};
+  if (parameters.kind() != proto::JOB_KIND_ASSIGN || record.has_fixed_versions()) return std::nullopt;
   proto::JobRecord source = store.get_job(parameters.source_job_id());
-  if (!source.result().coreset_job_id().empty()) source = store.get_job(source.result().coreset_job_id());
+  if (source.result().coreset_job_id().empty()) return source;
+  return store.get_job(source.result().coreset_job_id());
+}
+
+ClusteredRows describe_clustered_rows(const CatalogState& state, const proto::JobRecord& record,
+                                      const proto::JobRecord& source) {
   ClusteredRows clustered;
   for (const proto::Region& region : source.specification().regions()) clustered.sites.insert_range(region.sites());
   for (const std::string& site : record.explicitly_excluded_sites()) clustered.sites.erase(site);
 
   // Only a job with first_partition waits for a dropped partition.
+  const proto::JobParameters& parameters = record.specification().parameters();
   const proto::JobParameters& source_parameters = source.specification().parameters();
-  if (parameters.first_partition().empty() || source_parameters.dataset() != parameters.dataset()) return clustered;
-  // With bounds, every site had the same named partitions, so one tells.
-  const auto version = std::ranges::find_if(source.versions().versions(), [&](const proto::SiteVersion& other) {
-    return other.partition_count() > 0 && (!other.first_partition().empty() || !other.last_partition().empty()) &&
-           clustered.sites.contains(other.site());
-  });
-  const proto::CatalogSite* site =
-      version == source.versions().versions().end() ? nullptr : find_site(catalog, version->site());
-  if (site == nullptr ||
-      select_partitions(*site, version->first_partition(), version->last_partition()).digest() == version->digest()) {
+  const JobPin* pin = state.find_job(source.specification().job_id());
+  if (pin == nullptr || parameters.first_partition().empty() || source_parameters.dataset() != parameters.dataset() ||
+      (source_parameters.first_partition().empty() && source_parameters.last_partition().empty())) {
     return clustered;
   }
-  proto::VersionList versions;
-  *versions.add_versions() = *version;
-  auto partitions = store.get_catalog().load_partitions(parameters.dataset(), versions);
-  clustered.partitions = std::move(partitions[version->site()]);
+  // With bounds, every site had the same named partitions, so one tells.
+  const auto selection = std::ranges::find_if(
+      pin->selections, [&](const JobPin::Selection& other) { return clustered.sites.contains(other.site->name); });
+  if (selection == pin->selections.end()) return clustered;
+  for (const PartitionState* partition : selection->site->list_partitions(*selection->runs)) {
+    clustered.partition_names.push_back(partition->get_name());
+  }
   return clustered;
 }
 
-proto::BlockingNode describe_restore() {
-  return make_blocking_node("job store",
-                            "was restored from a backup and may lack acknowledged ingests; run `coreset site-accept "
-                            "--dataset NAME` at each holder for each dataset that has changed since the backup, check "
-                            "`coreset partitions`, and run `coreset confirm-restore`");
+// The outcome of selecting a job's partitions from the catalog at `index`.
+struct JobSelection {
+  std::uint64_t index = 0;
+  // With its versions, schema and range.
+  proto::JobRecord record;
+  std::vector<proto::BlockingNode> late_sites;
+};
+
+JobSelection select_job_rows(const ClusterConfig& config, const CatalogState& state, proto::JobRecord record,
+                             const std::optional<proto::JobRecord>& cluster_job) {
+  const proto::JobSpecification& specification = record.specification();
+  const DatasetCatalog& catalog = state.get_dataset(specification.parameters().dataset());
+  VersionSelection selection;
+  if (record.has_fixed_versions()) {
+    selection = select_holders(config, catalog, apply_pin(state, record.source_pin_job_id(), record.versions()));
+  } else if (const JobPin* pin = state.find_job(specification.job_id()); pin != nullptr && !pin->selections.empty()) {
+    // An earlier leader has pinned the job. If the job store was restored, the nodes have already served those rows.
+    selection = select_holders(config, catalog, describe_pin(*pin, specification));
+  } else {
+    selection = select_versions(config, catalog, specification,
+                                cluster_job ? describe_clustered_rows(state, record, *cluster_job) : ClusteredRows());
+  }
+  // A misspelled dataset is refused at once, unless the job names a partition to wait for.
+  const bool is_dataset_expected = has_version(catalog) || !specification.parameters().last_partition().empty();
+  if (!selection.late_sites.empty() && is_dataset_expected) {
+    return {.index = state.get_index(), .late_sites = std::move(selection.late_sites)};
+  }
+  check_row_count(specification, compute_job_size(specification, selection.versions).shape);
+  if (!record.has_fixed_versions()) *record.mutable_schema() = select_schema(catalog, selection.versions);
+  *record.mutable_versions() = std::move(selection.versions);
+  set_partition_range(catalog, record);
+  return {.index = state.get_index(), .record = std::move(record)};
 }
 
 Error make_timeout_error(const proto::JobParameters& parameters, const std::vector<proto::BlockingNode>& nodes) {
@@ -64,21 +94,16 @@ Error make_timeout_error(const proto::JobParameters& parameters, const std::vect
 
 }  // namespace
 
-VersionSelection JobLifecycle::select_current_holders(const std::string& dataset, const proto::VersionList& versions) {
-  return select_holders(config_, get_catalog().get_snapshot(dataset),
-                        add_late_holders(get_catalog(), dataset, versions));
-}
-
 std::vector<proto::SiteHolders> JobLifecycle::find_late_holders(ActiveJob& job, const std::vector<std::string>& sites) {
   std::unique_lock lock(mutex_);
   const std::string dataset = job.record.specification().parameters().dataset();
   proto::VersionList stored;
   for (const proto::SiteVersion& version : job.record.versions().versions()) {
-    if (version.partition_count() > 0 && std::ranges::contains(sites, version.site())) *stored.add_versions() = version;
+    if (std::ranges::contains(sites, version.site())) *stored.add_versions() = version;
   }
   lock.unlock();
-  proto::VersionList current;
-  job.context.retry_operation([&] { current = select_current_holders(dataset, stored).versions; });
+  const proto::VersionList current =
+      select_holders(config_, catalog_.read_state()->get_dataset(dataset), stored).versions;
   std::vector<proto::SiteHolders> late_holders;
   for (const auto& [before, after] : std::views::zip(stored.versions(), current.versions())) {
     proto::SiteHolders added;
@@ -91,135 +116,117 @@ std::vector<proto::SiteHolders> JobLifecycle::find_late_holders(ActiveJob& job, 
   return late_holders;
 }
 
-VersionSelection JobLifecycle::store_versions(const proto::JobRecord& record) {
-  const proto::JobSpecification& specification = record.specification();
-  if (!record.has_fixed_versions() && is_restore_unconfirmed()) return {.late_sites = {describe_restore()}};
-  // See get_retention and enforce_revocations, which rely on this lock.
-  const std::scoped_lock lock(write_mutex_);
-  const std::string& dataset = specification.parameters().dataset();
-  const CatalogSnapshot catalog = store_.get_catalog().get_snapshot(dataset);
-  const ClusteredRows source = load_clustered_rows(store_, catalog, record);
-  VersionSelection selection = record.has_fixed_versions() ? select_current_holders(dataset, record.versions())
-                                                           : select_versions(config_, catalog, specification, source);
-  if (!record.has_fixed_versions() && selection.late_sites.empty()) {
-    selection.late_sites = list_sites_with_dropped_partitions(catalog, specification, source);
-  }
-  // A misspelled dataset is refused at once, unless the job names a partition to wait for.
-  const bool is_dataset_expected = !catalog.empty() || !specification.parameters().last_partition().empty();
-  if (!selection.late_sites.empty() && is_dataset_expected) return selection;
-  const JobSize size = compute_job_size(specification, selection.versions);
-  check_row_count(specification, size.shape);
-  write_record([&] {
-    return store_.update_job(specification.job_id(), [&](proto::JobRecord& stored) {
-      if (stored.state() != proto::JOB_STATE_PINNING) return;
-      *stored.mutable_versions() = selection.versions;
-      if (!stored.has_fixed_versions()) *stored.mutable_schema() = select_schema(catalog, selection.versions);
-    });
-  });
-  return selection;
-}
-
-std::vector<proto::BlockingNode> JobLifecycle::try_pin_job(ActiveJob& job, const proto::JobRecord& record) {
-  const proto::JobParameters& parameters = record.specification().parameters();
-  const std::string& dataset = parameters.dataset();
-  CatalogSnapshot initial_catalog;  // No newer than the selection.
-  VersionSelection selection;
-  job.context.retry_operation([&] {
-    initial_catalog = get_catalog().get_snapshot(dataset);
-    selection = store_versions(record);
-  });
-  if (!selection.late_sites.empty()) return selection.late_sites;
-  job.set_late_nodes({});
-  check_memory(compute_job_size(record.specification(), selection.versions), config_.limits);
-  RestoreConfirmation confirmation;
-  HolderQueries queries;
-  if (!record.has_fixed_versions()) {
-    job.context.retry_operation([&] { confirmation = restore_detector_->load_confirmation(dataset); });
-    queries = make_holder_queries(config_, initial_catalog, parameters, selection.versions, confirmation);
-  }
-  proto::VersionList pinned;
-  for (bool has_further_jobs = true; has_further_jobs;) {
-    const proto::VersionList replies = job.get_runner()->pin_versions(selection.versions, queries);
-    job.context.retry_operation([&] { report_lost_writes(dataset, replies); });
-    pinned.MergeFrom(replies);
-    has_further_jobs = update_checked_epochs(replies, queries);
-  }
-  if (record.has_fixed_versions()) return {};
-  erase_empty_removed_sites(config_, initial_catalog, pinned);
-  RestoreConfirmation latest_confirmation;
-  // A holder acknowledges a version after the catalog has it, so only a restored catalog can lack one.
-  const auto list_nodes = [&] {
-    bool is_restored = false;
-    job.context.retry_operation([&] {
-      is_restored = is_restore_unconfirmed();
-      latest_confirmation = restore_detector_->load_confirmation(dataset);
-    });
-    const CatalogSnapshot catalog = get_catalog().get_snapshot(dataset);
-    std::vector<proto::BlockingNode> nodes = list_unrecorded_holders(
-        dataset, catalog, select_relevant_replies(config_, catalog, parameters, latest_confirmation, pinned));
-    if (is_restored) nodes.push_back(describe_restore());
-    return nodes;
-  };
-  std::vector<proto::BlockingNode> nodes = list_nodes();
-  for (auto remaining = nodes; !remaining.empty(); remaining = list_nodes()) wait_for_nodes(job, record, remaining);
-  // The selection and the queries precede a confirmation during the pin step.
-  if (nodes.empty() && latest_confirmation.epoch != confirmation.epoch) nodes.push_back(describe_restore());
-  if (!nodes.empty() || confirmation.epoch == 0) return nodes;
-  // An acceptance during the pin step may have recorded rows that the selection lacks, so the job selects again.
-  proto::VersionList unverified = select_relevant_replies(config_, initial_catalog, parameters, confirmation, pinned);
-  google::protobuf::erase_if(*unverified.mutable_versions(), [&](const proto::SiteVersion& reply) {
-    return is_holder_verified(initial_catalog, confirmation, get_holder_key(reply));
-  });
-  nodes = list_unrecorded_holders(dataset, initial_catalog, unverified);
-  if (!nodes.empty()) return nodes;
-  const RestoreConfirmation added = verify_holders(get_catalog().get_snapshot(dataset), confirmation, pinned);
-  job.context.retry_operation(
-      [&] { restore_detector_->add_verified_holders(dataset, added.verified_holders, added.unrecorded_replicas); });
-  return {};
-}
-
-void JobLifecycle::report_lost_writes(const std::string& dataset, const proto::VersionList& pinned) {
-  const CatalogSnapshot catalog = get_catalog().get_snapshot(dataset);
-  std::set<std::string_view> checked_job_ids;
-  for (const proto::SiteVersion& reply : pinned.versions()) {
-    const std::string holder = get_holder_key(reply).holder;
-    if (is_later_than_catalog(catalog, reply)) {
-      restore_detector_->report_lost_write(
-          reply.commit_unix_ms(),
-          fmt::format("it lacks version={} of dataset={} at node={}", reply.version(), dataset, holder));
-    }
-    for (const proto::PinnedJob& job : reply.previous_jobs()) {
-      if (!checked_job_ids.insert(job.job_id()).second) continue;
-      try {
-        // Even a deleted job keeps a record.
-        std::ignore = store_.get_job(job.job_id());
-      } catch (const Error& error) {
-        if (error.get_code() != ErrorCode::kNotFound) throw;
-        restore_detector_->report_lost_write(
-            job.epoch(), fmt::format("it lacks job_id={}, which node={} has served", job.job_id(), holder));
-      }
-    }
-  }
-}
-
 void JobLifecycle::wait_for_nodes(ActiveJob& job, const proto::JobRecord& record,
-                                  std::vector<proto::BlockingNode> nodes) {
+                                  std::vector<proto::BlockingNode> nodes, Milliseconds duration) {
   const proto::JobParameters& parameters = record.specification().parameters();
-  const std::chrono::duration<double> blocked_time = runtime_.get_unix_time() - Milliseconds(record.submit_unix_ms());
-  for (proto::BlockingNode& node : nodes) node.set_blocked_seconds(blocked_time.count());
+  const Milliseconds blocked_time = runtime_.get_unix_time() - Milliseconds(record.submit_unix_ms());
+  const Milliseconds remaining_time = std::chrono::seconds(parameters.site_timeout_seconds()) - blocked_time;
+  for (proto::BlockingNode& node : nodes) node.set_blocked_seconds(std::chrono::duration<double>(blocked_time).count());
   job.set_late_nodes(nodes);
-  if (blocked_time.count() >= parameters.site_timeout_seconds()) throw make_timeout_error(parameters, nodes);
-  runtime_.sleep_for(kCatalogPollInterval, job.stop_source.get_token());
+  if (remaining_time <= Milliseconds(0)) throw make_timeout_error(parameters, nodes);
+  runtime_.sleep_for(std::min(duration, remaining_time), job.stop_source.get_token());
   if (job.stop_source.stop_requested()) {
     throw Error(ErrorCode::kCancelled, "job_id={} stopped while it waited for late sites", job.job_id);
   }
 }
 
+void JobLifecycle::wait_for_catalog(ActiveJob& job, const proto::JobRecord& record,
+                                    const std::function<void()>& operation) {
+  while (true) {
+    std::string reason;
+    try {
+      operation();
+      job.set_late_nodes({});
+      return;
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kUnavailable && error.get_code() != ErrorCode::kResourceExhausted) throw;
+      reason = error.what();
+    }
+    wait_for_nodes(job, record, {make_blocking_node("catalog", reason)}, kCatalogPollInterval);
+  }
+}
+
+proto::VersionList JobLifecycle::commit_pin(ActiveJob& job, const proto::JobRecord& record) {
+  std::optional<proto::JobRecord> cluster_job;
+  job.context.retry_operation([&] { cluster_job = load_cluster_job(store_, record); });
+  std::optional<JobSelection> selection;
+  const auto select_rows = [&](const CatalogState& state) {
+    if (!selection || selection->index != state.get_index()) {
+      selection = select_job_rows(config_, state, record, cluster_job);
+    }
+    return selection->late_sites.empty();
+  };
+  const auto plan_pin = [&](const CatalogState& state) {
+    if (!select_rows(state)) return proto::CatalogEntry();
+    return plan_job_pin(state, job.job_id, record.specification().parameters().dataset(), selection->record.versions(),
+                        runtime_.get_unix_time().count());
+  };
+  while (true) {
+    // A job that waits for a late site costs no round.
+    if (const bool is_ready = select_rows(*catalog_.read_state()); is_ready) {
+      wait_for_catalog(job, record, [&] { catalog_.commit_entry(plan_pin); });
+    }
+    if (selection->late_sites.empty()) break;
+    wait_for_nodes(job, record, selection->late_sites, kCatalogPollInterval);
+  }
+  const proto::JobRecord& pinned = selection->record;
+  update_active_job(job, [&](proto::JobRecord& stored) {
+    *stored.mutable_versions() = pinned.versions();
+    *stored.mutable_schema() = pinned.schema();
+    stored.set_first_partition(pinned.first_partition());
+    stored.set_last_partition(pinned.last_partition());
+  });
+  return pinned.versions();
+}
+
+void JobLifecycle::clear_pin(const proto::JobRecord& record) {
+  proto::VersionList versions;
+  for (const proto::Region& region : record.specification().regions()) {
+    for (const std::string& site : region.sites()) versions.add_versions()->set_site(site);
+  }
+  catalog_.commit_entry([&](const CatalogState& state) {
+    return plan_job_pin(state, record.specification().job_id(), record.specification().parameters().dataset(), versions,
+                        runtime_.get_unix_time().count());
+  });
+}
+
+bool JobLifecycle::check_watermarks(ActiveJob& job, const proto::JobRecord& record, proto::VersionList replies) {
+  bool has_diverged = false;
+  for (Milliseconds interval = kCatalogPollInterval;; interval = std::min(2 * interval, kMaxProbeInterval)) {
+    std::vector<proto::BlockingNode> nodes;
+    std::vector<proto::HolderProbe> probes;
+    std::set<std::pair<std::string, std::string>> checked_holders;
+    for (const proto::SiteVersion& reply : replies.versions()) {
+      const std::string& holder = reply.holders().empty() ? reply.site() : reply.holders(0);
+      if (!checked_holders.emplace(reply.site(), holder).second) continue;
+      try {
+        wait_for_catalog(job, record, [&] { catalog_.check_watermark(reply.watermark(), holder); });
+      } catch (const Error& error) {
+        if (error.get_code() != ErrorCode::kDataLoss) throw;
+        nodes.push_back(make_blocking_node(holder, error.what()));
+        probes.emplace_back().set_site(reply.site());
+        probes.back().set_holder(holder);
+      }
+    }
+    if (nodes.empty()) return !has_diverged;
+    // The pin may lack rows that the operator is about to adopt, so no leader may resume from it.
+    if (!has_diverged && !record.has_fixed_versions()) wait_for_catalog(job, record, [&] { clear_pin(record); });
+    has_diverged = true;
+    wait_for_nodes(job, record, nodes, interval);
+    replies = job.get_runner()->probe_holders(probes);
+  }
+}
+
 void JobLifecycle::pin_job(ActiveJob& job, const proto::JobRecord& record) {
-  while (record.specification().parameters().kind() != proto::JOB_KIND_RECLUSTER) {
-    const std::vector<proto::BlockingNode> late_nodes = try_pin_job(job, record);
-    if (late_nodes.empty()) break;
-    wait_for_nodes(job, record, late_nodes);
+  const proto::JobParameters& parameters = record.specification().parameters();
+  while (parameters.kind() != proto::JOB_KIND_RECLUSTER) {
+    const proto::VersionList versions = commit_pin(job, record);
+    check_memory(compute_job_size(record.specification(), versions), config_.limits);
+    std::vector<proto::HolderProbe> probes;
+    if (!record.has_fixed_versions()) {
+      probes = list_holder_probes(config_, catalog_.read_state()->get_dataset(parameters.dataset()), versions);
+    }
+    if (check_watermarks(job, record, job.get_runner()->pin_versions(versions, probes))) break;
   }
   update_active_job(job, [&](proto::JobRecord& stored) {
     if (stored.state() == proto::JOB_STATE_PINNING) stored.set_state(proto::JOB_STATE_QUEUED);

@@ -7,14 +7,15 @@
 #include "coordinator/lifecycle/job_admission.h"
 #include "coordinator/lifecycle/job_lifecycle.h"
 #include "coordinator/lifecycle/job_sources.h"
-#include "coordinator/lifecycle/version_selection.h"
+#include "coordinator/lifecycle/site_location.h"
+#include "catalog/commands/catalog_plans.h"
 
 namespace coreset {
 namespace {
 
 constexpr Milliseconds kMemoryPollInterval{100};
 constexpr Milliseconds kMaxReleaseDelay = std::chrono::minutes(1);
-// After this time a node has freed a job's memory by itself. A release that removes pins and labels continues until the
+// After this time a node has freed a job's memory by itself. A release that removes labels continues until the
 // node answers or leaves the configuration, but less often, since it crosses the metered links.
 constexpr Milliseconds kReleaseTimeout = std::chrono::days(1);
 constexpr Milliseconds kOverdueReleaseDelay = std::chrono::hours(1);
@@ -127,10 +128,8 @@ void JobLifecycle::run_stage(ActiveJob& job, const proto::JobRecord& record) {
                    "the job was submitted under algorithm_version={}, but the coordinator now runs {}; submit it again",
                    record.specification().algorithm_version(), kAlgorithmVersion);
     create_runner();
-    job.context.retry_operation([&] {
-      const CatalogSnapshot catalog = get_catalog().get_snapshot(record.specification().parameters().dataset());
-      check_sites_unmoved(record, locate_sites(config_, catalog));
-    });
+    const std::string& dataset = record.specification().parameters().dataset();
+    check_sites_unmoved(record, locate_sites(config_, catalog_.read_state()->get_dataset(dataset)));
     if (record.state() == proto::JOB_STATE_PINNING) {
       pin_job(job, record);
     } else {
@@ -240,13 +239,17 @@ void JobLifecycle::release_job(ActiveJob& job, const proto::JobRecord& record) {
     spdlog::warn("cannot yet delete the checkpoints of job_id={}: {}", job.job_id, error.what());
     has_checkpoints = true;
   }
-  // A done job keeps its pins for the retention period, so that it can be rerun.
   const bool is_purged = record.has_purge_unix_ms();
   const std::vector<proto::Region> nodes = locate_job_nodes(
-      config_, get_catalog().get_snapshot(record.specification().parameters().dataset()), record.specification());
+      config_, catalog_.read_state()->get_dataset(record.specification().parameters().dataset()), record.specification());
   const bool should_remove_files = record.state() != proto::JOB_STATE_DONE || is_purged;
   const bool is_confirmed = record.specification().parameters().kind() == proto::JOB_KIND_RECLUSTER ||
                             job.get_runner()->release_nodes(nodes, should_remove_files);
+  // A done job keeps its pin for the retention period, so that it can be rerun.
+  const auto plan_release = [&](const CatalogState& state) { return plan_job_release(state, job.job_id); };
+  if (should_remove_files && !plan_release(*catalog_.read_state()).job_changes().empty()) {
+    catalog_.commit_entry(plan_release);
+  }
   if (has_checkpoints) return;
   const Milliseconds start_unix_time(is_purged ? record.purge_unix_ms() : record.finish_unix_ms());
   if (!is_confirmed && runtime_.get_unix_time() - start_unix_time <= kReleaseTimeout) return;

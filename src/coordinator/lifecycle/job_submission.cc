@@ -81,17 +81,19 @@ proto::JobRecord JobLifecycle::submit_job(const proto::JobParameters& parameters
   const std::uint64_t checksum = compute_request_checksum(parameters, initial_centers);
   if (auto job = find_repeated_job(idempotency_key, checksum)) return *std::move(job);
   validate_name("dataset", parameters.dataset());
-  const CatalogSnapshot catalog = get_catalog().get_snapshot(parameters.dataset());
   proto::JobRecord record;
   record.set_request_checksum(checksum);
-  *record.mutable_specification() = make_specification(config_, catalog, parameters);
+  *record.mutable_specification() = make_specification(config_, catalog_.read_state()->get_dataset(parameters.dataset()), parameters);
   const auto blobs = make_initial_blobs(attach_initial_centers(initial_centers, record), initial_feature_names);
   return insert_job(std::move(record), idempotency_key, blobs, [&](proto::JobRecord& job) {
     // The job as it would be if it pinned now.
     proto::JobRecord pinned = job;
+    auto state = catalog_.read_state();
+    const DatasetCatalog& catalog = state->get_dataset(parameters.dataset());
     const VersionSelection selection = select_versions(config_, catalog, job.specification());
     *pinned.mutable_versions() = selection.versions;
     *pinned.mutable_schema() = select_schema(catalog, selection.versions);
+    state.unlock();
     check_initial_feature_names(initial_feature_names, list_feature_columns(pinned.schema()));
     const JobSize size = compute_job_size(job.specification(), selection.versions);
     if (selection.late_sites.empty()) check_row_count(job.specification(), size.shape);
@@ -106,7 +108,8 @@ proto::JobRecord JobLifecycle::submit_job(const proto::JobParameters& parameters
 proto::JobRecord JobLifecycle::rerun_job(const std::string& original_job_id, const std::string& idempotency_key) {
   const std::uint64_t checksum = compute_checksum("rerun " + original_job_id);
   if (auto job = find_repeated_job(idempotency_key, checksum)) return *std::move(job);
-  proto::JobRecord record = make_rerun_record(config_, get_catalog(), get_parent_job(original_job_id));
+  const proto::JobRecord original = get_parent_job(original_job_id);
+  proto::JobRecord record = make_rerun_record(config_, *catalog_.read_state(), original);
   record.set_request_checksum(checksum);
   const bool has_initial_centers = !record.specification().parameters().initial_centers_digest().empty();
   return insert_derived_job(
@@ -118,7 +121,8 @@ proto::JobRecord JobLifecycle::submit_assign_job(const std::string& source_job_i
                                                  const std::string& idempotency_key) {
   const std::uint64_t checksum = compute_request_checksum(source_job_id, options);
   if (auto job = find_repeated_job(idempotency_key, checksum)) return *std::move(job);
-  proto::JobRecord record = make_assign_record(config_, get_catalog(), get_parent_job(source_job_id), options);
+  const proto::JobRecord source = get_parent_job(source_job_id);
+  proto::JobRecord record = make_assign_record(config_, *catalog_.read_state(), source, options);
   record.mutable_explicitly_excluded_sites()->Assign(options.excluded_sites.begin(), options.excluded_sites.end());
   record.set_request_checksum(checksum);
   return insert_derived_job(source_job_id, std::move(record), idempotency_key, "");
@@ -206,7 +210,7 @@ proto::JobRecord JobLifecycle::insert_job(proto::JobRecord record, const std::st
                   job_count, limits.max_concurrent_jobs, limits.max_queued_jobs);
     }
   }
-  // Random, so that a restored job store cannot repeat an ID under which sites hold a pin.
+  // Random, so that a restored job store cannot repeat an ID that the catalog has.
   record.mutable_specification()->set_job_id(fmt::format("{:016x}", runtime_.generate_identifier()));
   record.set_state(proto::JOB_STATE_PINNING);
   record.set_submit_unix_ms(runtime_.get_unix_time().count());

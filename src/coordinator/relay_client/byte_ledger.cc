@@ -170,7 +170,7 @@ void ByteLedger::set_budget(const ByteBudget& budget, const proto::VersionList& 
   for (const proto::LinkBytes& link : stored.links())
     state->links[{link.region(), link.is_site_link(), link.step(), link.is_cross_region()}] = link;
   for (const proto::RelayAccount& copy : stored.accounts()) {
-    // An account of add_probed_sites is not in the specification.
+    // The previous leader's configuration may have had other relays.
     const auto [entry, is_new] = state->accounts.try_emplace(copy.relay());
     Account& account = entry->second;
     const bool is_cross_region = (is_new ? copy : account.stored).is_cross_region();
@@ -188,14 +188,6 @@ void ByteLedger::set_budget(const ByteBudget& budget, const proto::VersionList& 
       account.stored.set_is_cross_region(is_cross_region);
     }
   }
-}
-
-void ByteLedger::add_probed_sites(const proto::Region& region) {
-  const auto state = state_.lock();
-  state->add_accounts(region);
-  std::uint64_t& allowance = state->site_allowances[region.name()];
-  allowance =
-      std::min(allowance + region.sites_size() * kSiteOverheadBytes, state->budget.total / kSiteAllowanceDivisor);
 }
 
 std::uint64_t ByteLedger::get_site_allowance(const std::string& region) const {

@@ -64,9 +64,6 @@ class ByteLedger {
   ByteLedger(const proto::JobSpecification& specification, JobContext& context, Runtime& runtime);
   ~ByteLedger();
 
-  // Allows calls to sites that the specification lacks. Call it after set_budget; the budget stays the same.
-  void add_probed_sites(const proto::Region& region);
-
   // Loads the stored ledger on the first call. `versions` are those known so far.
   void set_budget(const ByteBudget& budget, const proto::VersionList& versions);
 

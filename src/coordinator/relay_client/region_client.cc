@@ -95,11 +95,10 @@ struct RegionClient::Request {
   std::uint64_t denied_bytes = 0;
 };
 
-RegionClient::RegionClient(JobOperation& operation, const proto::Region& region, bool is_required)
+RegionClient::RegionClient(JobOperation& operation, const proto::Region& region)
     : operation_(operation),
       runtime_(operation.dependencies.runtime),
       region_(region),
-      is_required_(is_required),
       site_timeout_(std::chrono::seconds(operation.specification.parameters().site_timeout_seconds())),
       max_report_bytes_(bound_report_bytes(region)),
       blocked_sites_("blockage/" + region.name(), operation.dependencies.context, runtime_),
@@ -391,12 +390,7 @@ std::string RegionClient::call_relay(const std::string& step, proto::RelayReques
       if (!lacks_rows || !request.late_holders.empty()) throw;
       missing_rows_error = std::current_exception();
     }
-    if (failure && is_required_) {
-      handle_relay_failure(request, *failure);
-    } else if (failure) {
-      if (std::cmp_greater_equal(++request.failure_count, region_.relays_size())) return {};
-      channel_.select_next_relay(request.relay);
-    }
+    if (failure) handle_relay_failure(request, *failure);
     if (!missing_rows_error) continue;
     request.late_holders = operation_.dependencies.find_late_holders({std::from_range, region_.sites()});
     if (request.late_holders.empty()) std::rethrow_exception(missing_rows_error);

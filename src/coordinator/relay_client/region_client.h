@@ -25,9 +25,8 @@ enum class CallPriority : std::uint8_t { kInteractive, kBulk };
 // One job's requests to one region: the job's log, transfers in ranges, and retries. Thread-safe.
 class RegionClient {
  public:
-  // Both references must outlive the client. Unless `is_required`, call_relay makes one attempt per relay, and then
-  // returns an empty payload.
-  RegionClient(JobOperation& operation, const proto::Region& region, bool is_required = true);
+  // Both references must outlive the client.
+  RegionClient(JobOperation& operation, const proto::Region& region);
 
   [[nodiscard]] const proto::Region& get_region() const { return region_; }
   [[nodiscard]] std::size_t get_log_size() const;
@@ -88,7 +87,6 @@ class RegionClient {
   JobOperation& operation_;
   Runtime& runtime_;
   const proto::Region& region_;
-  const bool is_required_;
   const Milliseconds site_timeout_;
   const std::uint64_t max_report_bytes_;
   BlockedSites blocked_sites_;

@@ -57,17 +57,14 @@ ByteBudget derive_budget(const proto::JobSpecification& specification, const pro
 }
 
 proto::PinRequest make_pin_request(const proto::Region& region, const proto::VersionList& versions,
-                                   const HolderQueries& queries) {
+                                   std::span<const proto::HolderProbe> probes) {
   const std::set<std::string_view> sites(std::from_range, region.sites());
   proto::PinRequest pin;
   for (const proto::SiteVersion& version : versions.versions()) {
     if (version.row_count() > 0 && sites.contains(version.site())) *pin.add_required() = version;
   }
-  for (const proto::HolderProbe& probe : queries.probes) {
+  for (const proto::HolderProbe& probe : probes) {
     if (sites.contains(probe.site())) *pin.add_probes() = probe;
-  }
-  for (const proto::CheckedEpoch& checked : queries.checked_epochs) {
-    if (sites.contains(checked.site())) *pin.add_checked_epochs() = checked;
   }
   return pin;
 }
@@ -134,6 +131,30 @@ struct JobRunner::State {
     progress.restore_steps(dependencies.context, specification.parameters().kind(), dependencies.submit_unix_time);
   }
 
+  // Calls the regions that have any of `versions` with rows, or if `versions` is empty, those with a probe.
+  proto::VersionList run_pin_step(const proto::VersionList& versions, std::span<const proto::HolderProbe> probes) {
+    JobOperation operation(specification, dependencies, ledger, progress);
+    RegionClients regions;
+    std::vector<proto::RelayRequest> requests;
+    for (const proto::Region& region : specification.regions()) {
+      proto::PinRequest pin = make_pin_request(region, versions, probes);
+      pin.set_dataset(specification.parameters().dataset());
+      if (versions.versions().empty() ? pin.probes().empty() : pin.required().empty()) continue;
+      *requests.emplace_back().mutable_pin() = std::move(pin);
+      regions.push_back(std::make_unique<RegionClient>(operation, region));
+    }
+    progress.start_step("pin");
+    proto::VersionList replies;
+    for (const std::string& payload :
+         call_regions(operation, regions, "pin", "", [&](std::size_t region) { return requests[region]; })) {
+      replies.MergeFrom(parse_message<proto::VersionList>(payload));
+    }
+    regions.clear();
+    ledger.flush();
+    progress.finish_step("pin");
+    return replies;
+  }
+
   proto::JobSpecification specification;
   JobDependencies dependencies;
   ByteLedger ledger;
@@ -145,43 +166,14 @@ JobRunner::JobRunner(proto::JobSpecification specification, JobDependencies depe
 
 JobRunner::~JobRunner() = default;
 
-proto::VersionList JobRunner::pin_versions(const proto::VersionList& versions, const HolderQueries& queries) {
-  const proto::JobSpecification& specification = state_->specification;
+proto::VersionList JobRunner::pin_versions(const proto::VersionList& versions, std::span<const proto::HolderProbe> probes) {
   state_->restore_steps();
-  state_->ledger.set_budget(derive_budget(specification, versions), versions);
-  JobOperation operation(specification, state_->dependencies, state_->ledger, state_->progress);
-  std::vector<proto::Region> queried_regions(std::from_range, specification.regions());
-  for (const proto::Region& retired : queries.retired_sites) {
-    state_->ledger.add_probed_sites(retired);
-    const auto region = std::ranges::find(queried_regions, retired.name(), &proto::Region::name);
-    if (region == queried_regions.end()) {
-      queried_regions.push_back(retired);
-    } else {
-      region->mutable_sites()->MergeFrom(retired.sites());
-    }
-  }
-  RegionClients regions;
-  std::vector<proto::RelayRequest> requests;
-  for (const proto::Region& region : queried_regions) {
-    proto::PinRequest pin = make_pin_request(region, versions, queries);
-    pin.set_dataset(specification.parameters().dataset());
-    const bool is_required =
-        !pin.required().empty() || std::ranges::any_of(pin.probes(), &proto::HolderProbe::is_required);
-    if (!is_required && std::ranges::none_of(pin.probes(), &proto::HolderProbe::is_replica_listing)) continue;
-    *requests.emplace_back().mutable_pin() = std::move(pin);
-    regions.push_back(std::make_unique<RegionClient>(operation, region, is_required));
-  }
+  state_->ledger.set_budget(derive_budget(state_->specification, versions), versions);
+  return state_->run_pin_step(versions, probes);
+}
 
-  operation.progress.start_step("pin");
-  proto::VersionList pinned;
-  for (const std::string& payload :
-       call_regions(operation, regions, "pin", "", [&](std::size_t region) { return requests[region]; })) {
-    pinned.MergeFrom(parse_message<proto::VersionList>(payload));
-  }
-  regions.clear();
-  state_->ledger.flush();
-  operation.progress.finish_step("pin");
-  return pinned;
+proto::VersionList JobRunner::probe_holders(std::span<const proto::HolderProbe> probes) {
+  return state_->run_pin_step({}, probes);
 }
 
 proto::JobResult JobRunner::compute_result(const proto::VersionList& versions, const JobSources& sources) {

@@ -37,14 +37,6 @@ struct JobDependencies {
       [](const std::vector<std::string>&) { return std::vector<proto::SiteHolders>(); };
 };
 
-// What the pin step asks the nodes apart from the pins. See PinRequest.
-struct HolderQueries {
-  std::vector<proto::HolderProbe> probes;
-  std::vector<proto::CheckedEpoch> checked_epochs;
-  // The probed sites that are not in the job's specification, including excluded ones whose nodes list replicas.
-  std::vector<proto::Region> retired_sites;
-};
-
 // Runs the protocol for one job. After a crash, a new runner with the same context resumes from the job's blobs.
 // Methods block and are called from one thread, except get_progress.
 //
@@ -61,15 +53,18 @@ class JobRunner {
   JobRunner(proto::JobSpecification specification, JobDependencies dependencies);
   ~JobRunner();
 
-  // Has a holder of each site with rows prove that it has the version in `versions`, and pin it. Returns, for each such
-  // site and each answered probe, the holder and its newest acknowledged version.
-  [[nodiscard]] proto::VersionList pin_versions(const proto::VersionList& versions, const HolderQueries& queries);
+  // Has a holder of each site with rows prove that it has the partitions in `versions`. Returns the holder and its
+  // watermark for each such site, and for each answered probe in the regions of those.
+  [[nodiscard]] proto::VersionList pin_versions(const proto::VersionList& versions,
+                                                std::span<const proto::HolderProbe> probes);
+  // Repeats some probes after pin_versions, and returns the answers.
+  [[nodiscard]] proto::VersionList probe_holders(std::span<const proto::HolderProbe> probes);
 
   // Computes the job on the pinned `versions` and stores its coreset and centers as blobs. The caller commits the
   // result.
   [[nodiscard]] proto::JobResult compute_result(const proto::VersionList& versions, const JobSources& sources = {});
 
-  // Frees the job's memory on the relays and nodes of `regions`, and with `release_pins` its pins. Makes one attempt,
+  // Frees the job's memory on the relays and nodes of `regions`, and with `release_pins` its labels. Makes one attempt,
   // ignores stop_token, and returns whether every node confirmed. Idempotent.
   bool release_nodes(const std::vector<proto::Region>& regions, bool release_pins);
 

@@ -1,0 +1,13 @@
+// The handlers of a holder's calls to the catalog (docs/api.md).
+#pragma once
+
+#include "coordinator/api/api_call.h"
+
+namespace coreset {
+
+// The bodies are the messages of proto/catalog_request.proto.
+HttpResponse handle_catalog_request(const Call& call);
+HttpResponse list_holder_datasets(const Call& call);
+HttpResponse list_site_versions(const Call& call);
+
+}  // namespace coreset

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "base/guarded.h"
+#include "catalog/catalog_leader.h"
+#include "coordinator/lifecycle/job_lifecycle.h"
+
+namespace coreset {
+
+// The catalog's operations, with their consequences for the stored jobs. Thread-safe, but starts no thread.
+class CatalogOperations {
+ public:
+  // The references must outlive the object.
+  CatalogOperations(const ClusterConfig& config, CatalogLeader& catalog, JobStore& store, JobLifecycle& lifecycle,
+                    Runtime& runtime);
+
+  // Loads the jobs, and repeats in the job store what the log has and a restore may have undone: it deletes jobs,
+  // refuses those whose partitions are dead, erases purged rows from the cache, and stores a failed job for each pin
+  // without a record. Call it before the leader serves.
+  void recover_jobs();
+
+  // See CatalogLeader::handle_request. After a purge, the outcome has affected_job_ids.
+  proto::CatalogReply handle_request(const std::string& dataset, const std::string& site, const std::string& holder,
+                                     const proto::CatalogRequest& request);
+  // Returns the stored jobs that may hold samples of the site's purged rows.
+  std::vector<std::string> retire_site(const std::string& dataset, const std::string& site, bool should_purge);
+  void return_site(const std::string& dataset, const std::string& site);
+
+  // Commits a release of each ended job whose retention_days have passed. Not thread-safe.
+  void release_expired_jobs();
+  // Calls that periodically, follows the entries that commit after their request has failed, and drops the blobs of
+  // lost jobs. Returns once `stop_token` is signaled.
+  void maintain_jobs(const std::stop_token& stop_token);
+
+ private:
+  struct Enforcement {
+    std::size_t revoked_partition_count = 0;
+    // Their cached rows could not be deleted yet.
+    std::vector<std::string> locked_job_ids;
+  };
+
+  // Refuses the dataset's unfinished jobs whose partitions are dead, and deletes the cached rows of those that read
+  // purged ones. Returns the jobs whose rows remain. Does nothing if that has been done for every revocation.
+  std::vector<std::string> enforce_revocations(const std::string& dataset);
+  void enforce_all_revocations();
+  std::vector<std::string> list_affected_jobs(const std::string& dataset, const std::string& site);
+  void release_jobs(const std::vector<std::string>& job_ids);
+
+  const ClusterConfig& config_;
+  const std::set<std::string, std::less<>> node_names_;
+  CatalogLeader& catalog_;
+  JobStore& store_;
+  JobLifecycle& lifecycle_;
+  Runtime& runtime_;
+  // By dataset. Locked during an enforcement.
+  Guarded<std::map<std::string, Enforcement>> enforcements_;
+  // Of the ended jobs whose pins are older than the retention period.
+  std::map<std::string, Milliseconds> finish_unix_times_;
+};
+
+}  // namespace coreset

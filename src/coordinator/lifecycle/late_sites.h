@@ -1,0 +1,32 @@
+// Which sites a job must wait for, because they lack partitions that it expects (docs/catalog.md). Performs no I/O.
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "catalog/state/catalog_state.h"
+#include "proto/job.pb.h"
+
+namespace coreset {
+
+inline constexpr const char* kImportReason = "has rows of an earlier release; start a holder of them with this one";
+
+// Whether a holder's disk may still be in an earlier release's format.
+[[nodiscard]] bool needs_import(const SiteState& site);
+
+[[nodiscard]] proto::BlockingNode make_blocking_node(const std::string& name, const std::string& reason);
+
+// What the cluster job behind an assign job's centers has read.
+struct ClusteredRows {
+  // Without those that the assign request excludes by name.
+  std::set<std::string> sites;
+  // The assign job requires these, even if those sites have since dropped them.
+  std::vector<std::string> partition_names;
+};
+
+[[nodiscard]] std::vector<proto::BlockingNode> list_late_sites(const DatasetCatalog& catalog,
+                                                               const proto::JobSpecification& specification,
+                                                               const ClusteredRows& source);
+
+}  // namespace coreset
