@@ -1,6 +1,6 @@
 pkg_check_modules(SQLITE REQUIRED IMPORTED_TARGET sqlite3)
 pkg_check_modules(LIBPQ REQUIRED IMPORTED_TARGET libpq)
-add_coreset_library(job_store LIBRARIES coreset_base coreset_proto PkgConfig::SQLITE PkgConfig::LIBPQ
+add_coreset_library(job_store LIBRARIES coreset_catalog PkgConfig::SQLITE PkgConfig::LIBPQ
                     TEST_LIBRARIES coreset_job_store_testing)
 
 # Test support, which the coordinator's tests use too.

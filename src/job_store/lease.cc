@@ -64,6 +64,17 @@ LeaseAttempt acquire_lease(Database& database, const std::string& holder, std::c
   return attempt;
 }
 
+std::uint64_t raise_lease_epoch(Database& database, std::uint64_t epoch, std::uint64_t min_epoch) {
+  if (epoch >= min_epoch) return epoch;
+  database.run_transaction(Access::kLease, [&](Transaction& transaction) {
+    // Waits for the writes that have checked `epoch`.
+    std::ignore = read_lease(database, transaction, database.get_dialect().exclusive_row_lock);
+    check_lease(database, transaction, epoch);
+    transaction.execute_deferred("UPDATE lease SET epoch = $1", {static_cast<std::int64_t>(min_epoch)});
+  });
+  return min_epoch;
+}
+
 void renew_lease(Database& database, std::uint64_t epoch, std::chrono::milliseconds duration) {
   database.run_transaction(Access::kLease, [&](Transaction& transaction) {
     check_lease(database, transaction, epoch);

@@ -27,6 +27,9 @@ struct LeaseAttempt {
 [[nodiscard]] LeaseAttempt acquire_lease(Database& database, const std::string& holder,
                                          std::chrono::milliseconds duration);
 
+// Gives the lease of `epoch` an epoch of at least `min_epoch`, and returns it. Throws kFenced if a later epoch exists.
+[[nodiscard]] std::uint64_t raise_lease_epoch(Database& database, std::uint64_t epoch, std::uint64_t min_epoch);
+
 // Makes the lease expire `duration` from now; zero releases it. Throws kFenced if a later epoch exists.
 void renew_lease(Database& database, std::uint64_t epoch, std::chrono::milliseconds duration);
 

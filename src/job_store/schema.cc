@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "job_store/blob_tables.h"
 #include "job_store/job_table.h"
+#include "job_store/log_tables.h"
 
 namespace coreset {
 namespace {
@@ -34,9 +35,13 @@ void migrate_to_version_2(const SqlDialect& dialect, Transaction& transaction) {
 // Versions 3 to 6 changed only the catalog's tables, and version 7 replaces those by the log. src/migration reads them.
 void keep_tables(const SqlDialect& /*dialect*/, Transaction& /*transaction*/) {}
 
+void migrate_to_version_7(const SqlDialect& /*dialect*/, Transaction& transaction) {
+  LogTables::create_tables(transaction);
+}
+
 // Element i converts version i to version i + 1.
-constexpr std::array kMigrations = {create_version_1, migrate_to_version_2, keep_tables, keep_tables,
-                                    keep_tables, keep_tables, keep_tables};
+constexpr std::array kMigrations = {create_version_1, migrate_to_version_2, keep_tables,         keep_tables,
+                                    keep_tables,      keep_tables,          migrate_to_version_7};
 static_assert(kMigrations.size() == kSchemaVersion);
 
 }  // namespace

@@ -1,1 +1,5 @@
-add_coreset_library(relay LIBRARIES coreset_algorithm coreset_rpc)
+add_coreset_library(relay LIBRARIES coreset_algorithm coreset_catalog coreset_rpc coreset_storage
+                    TEST_LIBRARIES coreset_memory_file_system)
+if(CORESET_FUZZ)
+  add_subdirectory(fuzz)
+endif()

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "base/message.h"
+#include "catalog/log/log_replica.h"
 #include "relay/relay_job.h"
 #include "rpc/session_table.h"
 
@@ -48,10 +49,13 @@ struct RelayService::State {
   SessionTable<RelayJob> sessions;
   std::mutex epoch_mutex;
   std::uint64_t max_epoch = 0;  // Sites hold the durable copy.
+  std::optional<LogReplica> log_replica;
 };
 
-RelayService::RelayService(Transport& transport, Runtime& runtime)
-    : state_(new State{transport, runtime, {}, SessionTable<RelayJob>(runtime)}) {}
+RelayService::RelayService(Transport& transport, Runtime& runtime, LogStorage* log_storage)
+    : state_(new State{transport, runtime, {}, SessionTable<RelayJob>(runtime)}) {
+  if (log_storage != nullptr) state_->log_replica.emplace(*log_storage, runtime);
+}
 
 RelayService::~RelayService() = default;
 
@@ -64,6 +68,11 @@ std::string RelayService::handle_request(std::string_view request) {
   check_argument(parsed.kind_case() != proto::RelayCall::KIND_NOT_SET, "cannot serve job_id={}: the call has no kind",
                  parsed.job_id());
   if (parsed.has_ping()) return {};
+  if (parsed.has_log_request()) {
+    check_argument(state_->log_replica.has_value(), "this relay has no replica of the catalog log");
+    return state_->log_replica->handle_request(parse_message<proto::LogRequest>(parsed.log_request()))
+        .SerializeAsString();
+  }
   state_->check_epoch(parsed.epoch());
   if (parsed.has_release()) return state_->release_job(parsed).SerializeAsString();
   const auto open_session = [&] {

@@ -10,11 +10,15 @@
 
 namespace coreset {
 
-// Answers the coordinator's requests for one region. Holds no durable state. Thread-safe.
+class LogStorage;
+
+// Answers the coordinator's requests for one region. Its only durable state is a replica of the catalog log.
+// Thread-safe.
 class RelayService {
  public:
-  // `transport` reaches the region's sites. It and `runtime` must outlive the service.
-  RelayService(Transport& transport, Runtime& runtime);
+  // `transport` reaches the region's sites. The arguments must outlive the service. Without `log_storage`, it serves
+  // only jobs.
+  RelayService(Transport& transport, Runtime& runtime, LogStorage* log_storage = nullptr);
   ~RelayService();
 
   // A RequestHandler.

@@ -147,7 +147,7 @@ class NodeReader {
              ? parent.read_tables(key, {"name", "address", "listen_address", "thread_count", "directory", "replica_of"})
          : role == NodeRole::kCoordinator
              ? parent.read_tables(key, {"name", "address", "listen_address", "thread_count", "region", "host_aliases"})
-             : parent.read_tables(key, {"name", "address", "listen_address", "thread_count"})) {
+             : parent.read_tables(key, {"name", "address", "listen_address", "thread_count", "directory"})) {
       nodes.push_back(read_node(table, role, region));
     }
     if (nodes.empty() && role != NodeRole::kSite) parent.fail(key, "is missing or empty, expected at least one entry");
@@ -169,7 +169,7 @@ class NodeReader {
     };
     check_unique("name", node.name);
     check_unique("address", format_address(node.address));
-    if (role == NodeRole::kSite) {
+    if (role == NodeRole::kSite || table.contains("directory")) {
       node.directory = table.read_path("directory");
       check_unique("directory", fmt::format("{}:{}", node.address.host, (node.directory / "").string()));
     }
@@ -233,7 +233,7 @@ toml::array format_nodes(const std::vector<NodeConfig>& nodes, const fs::path& b
     toml::table table{{"name", node.name}, {"address", format_address(node.address)}};
     if (node.listen_address != node.address) table.insert("listen_address", format_address(node.listen_address));
     if (node.thread_count != 0) table.insert("thread_count", static_cast<std::int64_t>(node.thread_count));
-    if (node.role == NodeRole::kSite) table.insert("directory", format_path(node.directory, base_directory));
+    if (!node.directory.empty()) table.insert("directory", format_path(node.directory, base_directory));
     if (node.role == NodeRole::kCoordinator && !node.region.empty()) table.insert("region", node.region);
     for (const auto& [key, values] :
          {std::pair("host_aliases", node.host_aliases), {"replica_of", node.replicated_sites}}) {

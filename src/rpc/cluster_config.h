@@ -27,7 +27,8 @@ struct NodeConfig {
   Address address;
   // What the node binds. Equals `address` unless the file says otherwise.
   Address listen_address;
-  // A site's segment store, as an absolute path. Empty for the other roles, which keep no local state.
+  // An absolute path: a site's segment store, or a relay's replica of the catalog log, for which empty selects a
+  // default.
   std::filesystem::path directory;
   // Compute threads. Zero means one per available core.
   std::size_t thread_count = 0;

@@ -129,7 +129,7 @@ struct LocalCluster::State {
     node.listen_address = {.host = kLoopbackHost, .port = get_bound_port(entry.port_reservation)};
     if (link_index) entry.route_index = emulator.add_route(*link_index, node.listen_address);
     node.address = entry.route_index ? emulator.get_route_address(*entry.route_index) : node.listen_address;
-    if (node.role == NodeRole::kSite) node.directory = node_directory / "store";
+    if (node.role != NodeRole::kCoordinator) node.directory = node_directory / "store";
     return node;
   }
 
@@ -186,7 +186,10 @@ struct LocalCluster::State {
 
   void start_processes(const fs::path& daemon_path) {
     std::vector<ProcessCommand> commands;
-    for (const NodeConfig* node : config.list_nodes()) {
+    std::vector<const NodeConfig*> ordered_nodes = config.list_nodes();
+    // A coordinator leads once the relays answer.
+    std::ranges::stable_partition(ordered_nodes, [](const NodeConfig* node) { return node->role == NodeRole::kRelay; });
+    for (const NodeConfig* node : ordered_nodes) {
       Node& entry = nodes.at(node->name);
       entry.process_index = commands.size();
       fs::create_directories(entry.log_path.parent_path());

@@ -4,6 +4,8 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <csignal>
+#include <cstdlib>
+#include <cstring>
 #include <ctime>
 #include <thread>
 
@@ -15,8 +17,10 @@
 #include "cli/coresetd/reader_module.h"
 #include "cli/exit_process.h"
 #include "coordinator/coordinator.h"
+#include "relay/log_file.h"
 #include "relay/relay_service.h"
 #include "rpc/health_probe.h"
+#include "rpc/node_name.h"
 #include "rpc/rpc_server.h"
 #include "rpc/tls_transport.h"
 #include "site/site_service.h"
@@ -78,9 +82,25 @@ void run_site(ClusterConfig config, const std::filesystem::path& config_path, co
   wait_for_shutdown(node, [&] { service.expire_sessions(); });
 }
 
-void run_relay(const ClusterConfig& config, const NodeConfig& node) {
+LogFile open_log_file(const std::filesystem::path& config_path, const NodeConfig& node) {
+  // systemd names the one directory that the unit can write.
+  const char* state_directory = std::getenv("STATE_DIRECTORY");
+  const std::filesystem::path base_directory = state_directory != nullptr
+                                                   ? std::string(state_directory, std::strcspn(state_directory, ":"))
+                                                   : std::filesystem::absolute(config_path).parent_path().string();
+  try {
+    return {get_system_file_system(),
+            node.directory.empty() ? base_directory / "relays" / make_file_name(node.name) : node.directory};
+  } catch (const Error& error) {
+    throw Error(error.get_code(), "relay={} cannot store the catalog log: {}; set its key `directory` in {}", node.name,
+                error.what(), config_path.string());
+  }
+}
+
+void run_relay(const ClusterConfig& config, const std::filesystem::path& config_path, const NodeConfig& node) {
   TlsTransport transport(config, node);
-  RelayService service(transport, get_system_runtime());
+  LogFile log_file = open_log_file(config_path, node);
+  RelayService service(transport, get_system_runtime(), &log_file);
   const RpcServer server(
       config, node,
       add_probe_handler(config, node, &transport, std::bind_front(&RelayService::handle_request, &service)));
@@ -124,7 +144,7 @@ void run_node(const DaemonOptions& options) {
       run_site(std::move(config), options.config_path, node);
       break;
     case NodeRole::kRelay:
-      run_relay(config, node);
+      run_relay(config, options.config_path, node);
       break;
     case NodeRole::kCoordinator:
       run_coordinator(config, node);

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <string>
+
+#include "proto/catalog_log.pb.h"
+
+namespace coreset {
+
+using SerializedEntries = google::protobuf::RepeatedPtrField<std::string>;
+
+// Bounds a message unless it has a single entry. Takes 0.4 s at 20 Mbit/s.
+inline constexpr std::uint64_t kMaxLogBatchBytes = 1 << 20;
+
+// One copy of the log in memory: serialized LogEntry messages with chained hashes. Indexes start at 1. Not thread-safe.
+//
+// Invariant: the first entry is an EpochEntry. Two chains that have one position are equal up to it.
+class EntryChain {
+ public:
+  // Throws kInvalidArgument without effect if `entry` is malformed.
+  void append_entry(std::string entry);
+  // Keeps the first `entry_count` entries.
+  void truncate_entries(std::uint64_t entry_count);
+
+  [[nodiscard]] std::uint64_t get_entry_count() const { return entries_.size(); }
+  [[nodiscard]] std::uint64_t get_size_bytes() const { return size_bytes_; }
+  [[nodiscard]] const std::string& get_entry(std::uint64_t index) const { return entries_.at(index - 1).bytes; }
+  // Returns the entries after `previous_index` that fit `max_size_bytes`, and at least one if any exists.
+  [[nodiscard]] SerializedEntries list_entries(std::uint64_t previous_index, std::uint64_t max_size_bytes) const;
+
+  [[nodiscard]] proto::LogPosition get_position(std::uint64_t index) const;
+  [[nodiscard]] proto::LogPosition get_last_position() const { return get_position(entries_.size()); }
+  [[nodiscard]] bool has_position(const proto::LogPosition& position) const;
+
+  // Returns the hash of the first entry, or 0.
+  [[nodiscard]] std::uint64_t get_cluster_id() const { return entries_.empty() ? 0 : entries_.front().hash; }
+  // Whether the creation has committed. Until then, another creation may overwrite this one.
+  [[nodiscard]] bool is_created() const;
+  // By index.
+  [[nodiscard]] const std::map<std::uint64_t, proto::EpochEntry>& get_epoch_entries() const { return epoch_entries_; }
+
+ private:
+  struct Entry {
+    std::string bytes;
+    std::uint64_t hash = 0;
+  };
+
+  std::deque<Entry> entries_;
+  std::map<std::uint64_t, proto::EpochEntry> epoch_entries_;
+  std::uint64_t size_bytes_ = 0;
+};
+
+}  // namespace coreset

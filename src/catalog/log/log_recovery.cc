@@ -1,0 +1,270 @@
+#include "catalog/log/log_recovery.h"
+
+#include <fmt/chrono.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/error.h"
+#include "catalog/log/replica_round.h"
+
+namespace coreset {
+namespace {
+
+constexpr std::string_view kRecoveryHint = "If relays are lost for good, run `coreset catalog-recover --lost NODE...`";
+
+// What the replies to one round show.
+struct Survey {
+  // The replies that count. Each other node has an error.
+  RoundReplies round;
+  ReplicaRoster roster;
+  // The node with the highest last epoch and index, unless no replica has an entry.
+  std::optional<std::string> best_node;
+  // Whether the job store has no log, and the relays have those of several clusters.
+  bool is_ambiguous = false;
+  bool has_quorum = false;
+
+  [[nodiscard]] const proto::LogReply& get_best_reply() const {
+    return best_node ? round.replies.at(*best_node) : proto::LogReply::default_instance();
+  }
+  [[nodiscard]] const proto::EpochEntry& get_epoch_entry() const {
+    return get_best_reply().summary().last_epoch_entry();
+  }
+};
+
+std::pair<std::uint64_t, std::uint64_t> rank_log(const proto::LogReply& reply) {
+  return {reply.summary().last_epoch_entry().epoch(), reply.last().index()};
+}
+
+proto::LogRequest make_request(proto::LogRequest::Kind kind, std::uint64_t cluster_id = 0, std::uint64_t epoch = 0) {
+  proto::LogRequest request;
+  request.set_kind(kind);
+  request.set_cluster_id(cluster_id);
+  request.set_epoch(epoch);
+  return request;
+}
+
+class Recovery {
+ public:
+  Recovery(LogPeers& peers, Runtime& runtime, const RecoveryOptions& options, LeaderHistory& history)
+      : peers_(peers), runtime_(runtime), options_(options), history_(history) {}
+
+  SealedLog seal_log() {
+    if (!options_.forced && !history_.standby_reason.empty()) stand_by(history_.standby_reason);
+    Survey probe = run_round(make_request(proto::LogRequest::KIND_PROBE), {std::from_range, options_.relays});
+    const std::uint64_t store_promise = probe.round.replies.at(kJobStoreNode).promised_epoch();
+    const bool needs_new_id = check_job_store(probe, store_promise);
+    const std::uint64_t epoch = options_.acquire_epoch(history_.max_promised_epoch + 1);
+    history_.standby_reason.clear();
+    if (needs_new_id) {
+      peers_.call_replica(kJobStoreNode, make_request(proto::LogRequest::KIND_REPLACE_ID), options_.stop_token);
+    }
+
+    std::vector<std::string> first_relays = options_.default_relays;
+    std::erase_if(first_relays, [&](const std::string& relay) { return probe.roster.is_declared_lost(relay); });
+    const Survey seal = run_round(
+        make_request(proto::LogRequest::KIND_SEAL, probe.get_best_reply().cluster_id(), epoch),
+        probe.best_node ? list_member_nodes(probe.get_epoch_entry()) : std::set(std::from_range, first_relays));
+    if (check_job_store(seal, store_promise) || (probe.best_node && !seal.best_node)) {
+      throw Error(ErrorCode::kUnavailable, "the catalog log changed during its recovery in epoch={}", epoch);
+    }
+    history_.led_epoch = epoch;
+
+    SealedLog log{.roster = seal.roster};
+    proto::LogEntry entry;
+    entry.set_unix_ms(runtime_.get_unix_time().count());
+    proto::EpochEntry& start = *entry.mutable_epoch() = seal.get_epoch_entry();
+    start.set_epoch(epoch);
+    if (seal.best_node) {
+      // The job store is near, and usually has the whole log.
+      read_entries(kJobStoreNode, seal.round.replies.at(kJobStoreNode), log.chain);
+      read_entries(*seal.best_node, seal.get_best_reply(), log.chain);
+      if (!is_change_in_progress(start))
+        *start.mutable_new_members() = seal.roster.substitute_members(start.old_members());
+    } else {
+      *start.mutable_new_members() = seal.roster.make_members(first_relays);
+    }
+    log.chain.append_entry(entry.SerializeAsString());
+    return log;
+  }
+
+ private:
+  // Returns a survey with a recovery quorum, or throws.
+  Survey run_round(const proto::LogRequest& request, std::set<std::string> relays) {
+    relays.erase(kJobStoreNode);
+    if (options_.forced)
+      std::erase_if(relays, [&](const auto& relay) { return options_.forced->lost_nodes.contains(relay); });
+    const auto is_sufficient = [&](const RoundReplies& round) { return survey_replies(round, relays).has_quorum; };
+    Survey survey = survey_replies(
+        run_replica_round(peers_, runtime_, relays, request, options_.stop_token, is_sufficient), relays);
+    if (!survey.has_quorum) throw describe_failure(survey);
+    check_data_loss(survey);
+    return survey;
+  }
+
+  Survey survey_replies(const RoundReplies& round, const std::set<std::string>& relays) {
+    Survey survey{.round = {.errors = round.errors}};
+    if (options_.forced) survey.roster.force_recovery(options_.forced->lost_nodes);
+    // The job store sorts first, so its cluster prevails.
+    const auto created = std::ranges::find_if(round.replies, [](const auto& pair) { return pair.second.is_created(); });
+    const std::uint64_t cluster_id = created == round.replies.end() ? 0 : created->second.cluster_id();
+    for (const auto& [node, reply] : round.replies) {
+      if (is_other_cluster(reply, cluster_id)) {
+        survey.round.errors[node] = kOtherClusterMessage;
+        survey.is_ambiguous = created->first != kJobStoreNode;
+        continue;
+      }
+      history_.max_promised_epoch = std::max(history_.max_promised_epoch, reply.promised_epoch());
+      if (!reply.is_accepted()) {
+        survey.round.errors[node] = fmt::format("it has promised epoch={}", reply.promised_epoch());
+        continue;
+      }
+      survey.round.replies[node] = reply;
+      survey.roster.record_reply(node, reply);
+      // The first entry of a creation that lost a race is in no committed log.
+      if (cluster_id != 0 && reply.cluster_id() != cluster_id) continue;
+      if (rank_log(reply) > rank_log(survey.get_best_reply())) survey.best_node = node;
+    }
+    const auto has_voted = [&](const std::string& node) { return survey.round.replies.contains(node); };
+    survey.has_quorum =
+        !survey.is_ambiguous && has_voted(kJobStoreNode) &&
+        (survey.best_node ? survey.roster.has_quorum(survey.get_epoch_entry(), QuorumKind::kRecovery, has_voted)
+                          : std::ranges::all_of(relays, has_voted));
+    return survey;
+  }
+
+  [[nodiscard]] Error describe_failure(const Survey& survey) const {
+    const proto::EpochEntry& entry = survey.get_epoch_entry();
+    std::map<std::string, std::string> problems = survey.round.errors;
+    if (survey.is_ambiguous) {
+      return {ErrorCode::kConflict,
+              "cannot recover the catalog log: the job store has none, and the logs of relay={} and of relays {} "
+              "belong to different clusters; empty the directories of the other cluster's relays, and restart them",
+              survey.best_node.value_or(""), fmt::join(std::views::keys(problems), ", ")};
+    }
+    if (survey.best_node) {
+      const std::set<std::string> nodes = list_member_nodes(entry);
+      std::erase_if(problems, [&](const auto& problem) { return !nodes.contains(problem.first); });
+      for (const MemberSet* members : {&entry.old_members(), &entry.new_members()}) {
+        for (const proto::LogMember& member : *members) {
+          if (survey.roster.is_declared_lost(member.node())) continue;
+          if (survey.roster.is_replaced(member))
+            problems[member.node()] = "it is empty, damaged or moved, and has no vote";
+          if (!survey.round.replies.contains(member.node()))
+            problems.try_emplace(member.node(), "it is not configured");
+        }
+      }
+    }
+    std::string causes;
+    for (const auto& [node, problem] : problems) causes += fmt::format("; {}: {}", describe_log_node(node), problem);
+    if (!survey.best_node) {
+      return {ErrorCode::kUnavailable,
+              "cannot create the catalog log until every relay has answered that it has none{}. {}", causes,
+              kRecoveryHint};
+    }
+    const std::size_t member_count = entry.new_members_size();
+    return {ErrorCode::kUnavailable,
+            "cannot recover the catalog log without {} of its {} members{}. {}",
+            entry.old_members().empty() ? member_count : get_quorum_size(QuorumKind::kRecovery, member_count),
+            member_count,
+            causes,
+            kRecoveryHint};
+  }
+
+  // A commit may be missing if the lost members are a write quorum.
+  void check_data_loss(const Survey& survey) const {
+    if (options_.forced && options_.forced->accepts_data_loss) return;
+    constexpr std::string_view kRemedy =
+        "Erase the lost nodes or revoke their certificates, and then run `coreset catalog-recover` with "
+        "--accept-data-loss";
+    if (!survey.best_node) {
+      const bool is_damaged = std::ranges::any_of(survey.round.replies,
+                                                  [](const auto& pair) { return pair.second.summary().is_damaged(); });
+      if (!is_damaged && (!options_.forced || options_.forced->lost_nodes.empty())) return;
+      throw Error(ErrorCode::kConflict,
+                  "no replica that answers has a catalog log, so a new log would lack every commit of a lost or "
+                  "damaged one. {}",
+                  kRemedy);
+    }
+    const proto::EpochEntry& entry = survey.get_epoch_entry();
+    for (const MemberSet* members : {&entry.old_members(), &entry.new_members()}) {
+      const std::size_t lost_count = survey.roster.count_lost_members(*members);
+      if (!options_.forced || lost_count == 0 || lost_count < get_quorum_size(QuorumKind::kWrite, members->size()))
+        continue;
+      const std::chrono::sys_seconds time(
+          std::chrono::seconds(survey.get_best_reply().summary().last_unix_ms() / 1000));
+      throw Error(ErrorCode::kConflict,
+                  "{} of the catalog log's {} members are lost, so the others may lack commits after their last entry, "
+                  "of {:%F %T} UTC. {}",
+                  lost_count, members->size(), time, kRemedy);
+    }
+  }
+
+  // Stands by if another job store has taken over the log. Returns whether this one needs a new ID to take it back.
+  bool check_job_store(const Survey& survey, std::uint64_t store_promise) {
+    if (!survey.best_node) return false;
+    const proto::LogReply& store = survey.round.replies.at(kJobStoreNode);
+    const proto::LogMember& member = survey.get_epoch_entry().new_members(0);
+    const std::uint64_t last_epoch = survey.get_epoch_entry().epoch();
+    // Every coordinator of this job store seals it first.
+    if (!options_.forced && history_.led_epoch > 0 && last_epoch > std::max(store_promise, history_.led_epoch) &&
+        member.location() == store.location()) {
+      stand_by(
+          fmt::format("a copy of its job store has led in epoch={}; stop the coordinators of one copy, and restart "
+                      "those of the other",
+                      last_epoch));
+    }
+    if (member.replica_id() == store.replica_id() ||
+        !std::ranges::contains(survey.get_best_reply().summary().job_store_ids(), store.replica_id())) {
+      return false;
+    }
+    // At the member's own location, a backup has overwritten it.
+    if (!options_.forced && member.location() != store.location()) {
+      stand_by(fmt::format(
+          "the catalog log has replaced its job store with that at {}; to return to this one, stop the other's "
+          "coordinators and run `coreset catalog-recover`",
+          member.location()));
+    }
+    return true;
+  }
+
+  [[noreturn]] void stand_by(const std::string& reason) {
+    history_.standby_reason = reason;
+    throw Error(ErrorCode::kConflict, "this coordinator stands by: {}", reason);
+  }
+
+  // Makes `chain` the log that `sealed` describes.
+  void read_entries(const std::string& node, const proto::LogReply& sealed, EntryChain& chain) {
+    proto::LogRequest request = make_request(proto::LogRequest::KIND_READ, sealed.cluster_id());
+    chain.truncate_entries(sealed.last().index());
+    for (std::uint64_t step = 1; !chain.has_position(sealed.last());) {
+      *request.mutable_previous() = chain.get_last_position();
+      proto::LogReply reply = peers_.call_replica(node, request, options_.stop_token);
+      if (!reply.is_accepted() && chain.get_entry_count() > 0 && reply.promised_epoch() == sealed.promised_epoch()) {
+        chain.truncate_entries(chain.get_entry_count() - std::min(step, chain.get_entry_count()));
+        step *= 2;
+        continue;
+      }
+      if (reply.entries().empty() || reply.promised_epoch() != sealed.promised_epoch()) {
+        throw Error(ErrorCode::kUnavailable, "the catalog log of {} changed during its recovery",
+                    describe_log_node(node));
+      }
+      for (std::string& entry : *reply.mutable_entries()) chain.append_entry(std::move(entry));
+    }
+    chain.truncate_entries(sealed.last().index());
+  }
+
+  LogPeers& peers_;
+  Runtime& runtime_;
+  const RecoveryOptions& options_;
+  LeaderHistory& history_;
+};
+
+}  // namespace
+
+SealedLog seal_log(LogPeers& peers, Runtime& runtime, const RecoveryOptions& options, LeaderHistory& history) {
+  return Recovery(peers, runtime, options, history).seal_log();
+}
+
+}  // namespace coreset

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "catalog/log/entry_chain.h"
+
+namespace coreset {
+
+struct ReplicaState {
+  // 0 if the storage is empty, damaged, or a copy from another location.
+  std::uint64_t replica_id = 0;
+  std::uint64_t promised_epoch = 0;
+  EntryChain chain;
+  // See LogMember.
+  std::string location;
+  // Unless empty, describes the damage, and `chain` has the entries before it.
+  std::string damage;
+};
+
+// The durable state of one replica. LogReplica serializes the calls.
+class LogStorage {
+ public:
+  virtual ~LogStorage() = default;
+
+  // Returns a state that is durable.
+  [[nodiscard]] virtual ReplicaState load_state() = 0;
+
+  // Atomically and durably replaces the stored state with `state`, whose first `kept_count` entries are stored already.
+  // After an error, either state may be stored. Throws kDataLoss if the storage turns out to lack those entries.
+  virtual void store_state(const ReplicaState& state, std::uint64_t kept_count) = 0;
+
+  // Throws kFenced if another process may have written to the storage since load_state.
+  virtual void check_ownership() {}
+};
+
+}  // namespace coreset

@@ -1,0 +1,116 @@
+#include "catalog/log/membership.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "catalog/log/log_peers.h"
+
+namespace coreset {
+namespace {
+
+// Up to this size, a recovery quorum is the whole set.
+constexpr int kMaxUnanimousMemberCount = 3;
+// With the job store, the smallest set that commits and recovers without two members.
+constexpr std::size_t kMaxDefaultRelayCount = 5;
+
+}  // namespace
+
+std::size_t get_quorum_size(QuorumKind kind, std::size_t member_count) {
+  const std::size_t majority = member_count / 2 + 1;
+  return std::min(member_count, kind == QuorumKind::kWrite ? majority : member_count + 2 - majority);
+}
+
+bool are_members_equal(const MemberSet& left, const MemberSet& right) {
+  return std::ranges::equal(left, right, [](const proto::LogMember& first, const proto::LogMember& second) {
+    return first.node() == second.node() && first.replica_id() == second.replica_id();
+  });
+}
+
+std::set<std::string> list_member_nodes(const proto::EpochEntry& entry) {
+  std::set<std::string> nodes;
+  for (const proto::LogMember& member : entry.old_members()) nodes.insert(member.node());
+  for (const proto::LogMember& member : entry.new_members()) nodes.insert(member.node());
+  return nodes;
+}
+
+bool ReplicaRoster::record_reply(const std::string& node, const proto::LogReply& reply) {
+  proto::LogMember& replica = replicas_[node];
+  const bool has_changed = replica.replica_id() != 0 && replica.replica_id() != reply.replica_id();
+  replica.set_node(node);
+  replica.set_replica_id(reply.replica_id());
+  replica.set_location(reply.location());
+  return has_changed;
+}
+
+void ReplicaRoster::force_recovery(std::set<std::string> lost_nodes) {
+  is_forced_ = true;
+  lost_nodes_ = std::move(lost_nodes);
+}
+
+void ReplicaRoster::end_forced_recovery() {
+  is_forced_ = false;
+  lost_nodes_.clear();
+}
+
+bool ReplicaRoster::is_replaced(const proto::LogMember& member) const {
+  const auto replica = replicas_.find(member.node());
+  return replica != replicas_.end() && replica->second.replica_id() != member.replica_id();
+}
+
+bool ReplicaRoster::is_lost(const proto::LogMember& member, const MemberSet& members) const {
+  if (is_declared_lost(member.node())) return true;
+  if (!is_replaced(member)) return false;
+  return is_forced_ || (members.size() <= kMaxUnanimousMemberCount &&
+                        std::ranges::count_if(members, [&](const auto& other) { return is_replaced(other); }) == 1);
+}
+
+std::size_t ReplicaRoster::count_lost_members(const MemberSet& members) const {
+  return std::ranges::count_if(members, [&](const proto::LogMember& member) { return is_lost(member, members); });
+}
+
+bool ReplicaRoster::has_quorum(const proto::EpochEntry& entry, QuorumKind kind, const NodePredicate& has_voted) const {
+  const auto has_set_quorum = [&](const MemberSet& members) {
+    const std::size_t member_count = members.size();
+    const std::size_t quorum_size = entry.old_members().empty() ? member_count : get_quorum_size(kind, member_count);
+    const std::size_t vote_count = std::ranges::count_if(members, [&](const proto::LogMember& member) {
+      return !is_declared_lost(member.node()) && !is_replaced(member) && has_voted(member.node());
+    });
+    return vote_count >= std::min(quorum_size, member_count - count_lost_members(members));
+  };
+  return has_set_quorum(entry.old_members()) && has_set_quorum(entry.new_members());
+}
+
+MemberSet ReplicaRoster::substitute_members(const MemberSet& members) const {
+  MemberSet substitutes;
+  for (const proto::LogMember& member : members) {
+    if (!is_declared_lost(member.node()))
+      *substitutes.Add() = is_replaced(member) ? replicas_.at(member.node()) : member;
+  }
+  return substitutes;
+}
+
+MemberSet ReplicaRoster::make_members(const std::vector<std::string>& relays) const {
+  MemberSet members;
+  *members.Add() = replicas_.at(kJobStoreNode);
+  for (const std::string& relay : std::set(relays.begin(), relays.end())) *members.Add() = replicas_.at(relay);
+  return members;
+}
+
+std::vector<std::string> select_default_relays(const std::vector<RelayRegion>& regions) {
+  // The members that a relay's region has before it, whether that region is local, and the relay.
+  std::vector<std::tuple<std::size_t, bool, std::string>> candidates;
+  for (const RelayRegion& region : regions) {
+    std::size_t member_count = region.is_local ? 1 : 0;
+    for (const std::string& relay : region.relays) candidates.emplace_back(member_count++, region.is_local, relay);
+  }
+  std::ranges::sort(candidates);
+  // Four members in four regions recover without any one region. A fifth would only enlarge the recovery quorum.
+  const bool has_four_regions = candidates.size() == 4 && std::get<0>(candidates[2]) == 0;
+  candidates.resize(std::min(candidates.size(), has_four_regions ? 3 : kMaxDefaultRelayCount));
+  std::vector<std::string> relays;
+  relays.reserve(candidates.size());
+  for (const auto& [member_count, is_local, relay] : candidates) relays.push_back(relay);
+  return relays;
+}
+
+}  // namespace coreset

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "proto/catalog_log.pb.h"
+
+namespace coreset {
+
+using MemberSet = google::protobuf::RepeatedPtrField<proto::LogMember>;
+
+enum class QuorumKind : std::uint8_t { kWrite, kRecovery };
+
+// A write quorum is a majority. A recovery quorum shares two members with each, so that one may be rolled back.
+[[nodiscard]] std::size_t get_quorum_size(QuorumKind kind, std::size_t member_count);
+
+[[nodiscard]] bool are_members_equal(const MemberSet& left, const MemberSet& right);
+[[nodiscard]] inline bool is_change_in_progress(const proto::EpochEntry& entry) {
+  return !are_members_equal(entry.old_members(), entry.new_members());
+}
+// Of both sets.
+[[nodiscard]] std::set<std::string> list_member_nodes(const proto::EpochEntry& entry);
+
+// What a leader knows about the replicas behind the members' nodes, and the quorums that follow. Not thread-safe.
+//
+// A member is replaced if its node has answered with another ID. It is lost, and no quorum waits for it, if the
+// operator has declared its node lost, or if it is replaced and either the recovery is forced or it is the only
+// replaced member of a set of at most three, whose recovery quorum would otherwise need it.
+class ReplicaRoster {
+ public:
+  using NodePredicate = std::function<bool(const std::string& node)>;
+
+  // Returns whether the node had answered with another ID before.
+  bool record_reply(const std::string& node, const proto::LogReply& reply);
+  void force_recovery(std::set<std::string> lost_nodes);
+  void end_forced_recovery();
+
+  [[nodiscard]] bool is_declared_lost(const std::string& node) const { return lost_nodes_.contains(node); }
+  [[nodiscard]] bool is_replaced(const proto::LogMember& member) const;
+  [[nodiscard]] std::size_t count_lost_members(const MemberSet& members) const;
+
+  // Whether the members whose nodes satisfy `has_voted` are a quorum of both sets of `entry`. A quorum is never larger
+  // than the members that are not lost, and that of a creation is all of them.
+  [[nodiscard]] bool has_quorum(const proto::EpochEntry& entry, QuorumKind kind, const NodePredicate& has_voted) const;
+
+  // Returns `members` without the nodes that are declared lost, and with the current ID of each other node.
+  [[nodiscard]] MemberSet substitute_members(const MemberSet& members) const;
+  // Returns the replicas of the job store and of `relays`, which have all answered.
+  [[nodiscard]] MemberSet make_members(const std::vector<std::string>& relays) const;
+
+ private:
+  [[nodiscard]] bool is_lost(const proto::LogMember& member, const MemberSet& members) const;
+
+  std::map<std::string, proto::LogMember> replicas_;
+  bool is_forced_ = false;
+  std::set<std::string> lost_nodes_;
+};
+
+struct RelayRegion {
+  // Whether the job store is in this region.
+  bool is_local = false;
+  std::vector<std::string> relays;
+};
+
+// Returns up to five relays, spread so that the loss of a region costs the fewest members.
+[[nodiscard]] std::vector<std::string> select_default_relays(const std::vector<RelayRegion>& regions);
+
+}  // namespace coreset

@@ -1,0 +1,216 @@
+// The operations of ReplicatedLog's callers. log_replication.cc has the tasks that call the replicas.
+#include "catalog/log/replicated_log.h"
+
+#include <algorithm>
+
+#include "base/message.h"
+
+namespace coreset {
+namespace {
+
+// Outlasts the restart of a relay, and is below the clients' timeouts, so that they learn the cause.
+constexpr Milliseconds kQuorumTimeout{3000};
+
+}  // namespace
+
+bool ReplicatedLog::State::is_established() const {
+  const proto::EpochEntry& entry = get_epoch_entry();
+  return committed_index >= get_epoch_index() && !is_change_in_progress(entry) &&
+         are_members_equal(entry.new_members(), roster.substitute_members(entry.new_members()));
+}
+
+bool ReplicatedLog::State::needs_quorum() const {
+  return committed_index < chain.get_entry_count() || confirmed_round < requested_round;
+}
+
+bool ReplicatedLog::State::has_working_quorum(QuorumKind kind) const {
+  return roster.has_quorum(get_epoch_entry(), kind, [&](const std::string& node) { return !peers.at(node).error; });
+}
+
+std::set<std::string> ReplicatedLog::State::list_active_nodes() const {
+  std::set<std::string> nodes = list_member_nodes(get_epoch_entry());
+  if (requested_relays) nodes.insert_range(*requested_relays);
+  std::erase_if(nodes, [&](const std::string& node) { return roster.is_declared_lost(node); });
+  return nodes;
+}
+
+ReplicatedLog::ReplicatedLog(SealedLog log, std::shared_ptr<LogPeers> peers, Runtime& runtime)
+    : peers_(std::move(peers)),
+      runtime_(runtime),
+      epoch_(log.chain.get_epoch_entries().rbegin()->second.epoch()),
+      state_(State{std::move(log)}) {
+  const auto state = state_.lock();
+  state->max_promised_epoch = epoch_;
+  state->commit_wait_start_time = runtime_.get_monotonic_time();
+  start_peers(*state);
+}
+
+ReplicatedLog::~ReplicatedLog() {
+  stop();
+  std::vector<std::shared_future<void>> tasks;
+  for (const auto state = state_.lock(); const auto& [node, peer] : state->peers) tasks.push_back(peer.task);
+  for (const auto& task : tasks) task.wait();
+}
+
+void ReplicatedLog::stop() {
+  fence_log(*state_.lock(), "its term has ended");
+  stop_source_.request_stop();
+}
+
+void ReplicatedLog::fence_log(State& state, std::string reason) {
+  if (state.fence_reason.empty()) state.fence_reason = std::move(reason);
+  state.work_signal.notify_waiters();
+  state.progress_signal.notify_waiters();
+}
+
+void ReplicatedLog::check_fence(const State& state) const {
+  if (state.fence_reason.empty()) return;
+  throw Error(ErrorCode::kFenced, "the leader of epoch={} cannot use the catalog log: {}", epoch_, state.fence_reason);
+}
+
+void ReplicatedLog::throw_quorum_error(const State& state) const {
+  ErrorCode code = ErrorCode::kUnavailable;
+  std::string causes;
+  for (const std::string& node : state.list_active_nodes()) {
+    const std::optional<Error>& error = state.peers.at(node).error;
+    if (!error) continue;
+    if (error->get_code() == ErrorCode::kResourceExhausted) code = ErrorCode::kResourceExhausted;
+    causes += fmt::format("; {}: {}", describe_log_node(node), error->what());
+  }
+  const std::size_t member_count = state.get_epoch_entry().new_members_size();
+  if (state.has_working_quorum(QuorumKind::kWrite))
+    throw Error(code, "cannot change the catalog log's members{}", causes);
+  throw Error(code, "cannot commit to the catalog log without {} of its {} members{}",
+              get_quorum_size(QuorumKind::kWrite, member_count), member_count, causes);
+}
+
+void ReplicatedLog::wait_until(Locked<State>& state, const std::function<bool()>& is_done,
+                               const std::vector<std::string>& required_nodes) {
+  const Milliseconds deadline = runtime_.get_monotonic_time() + kQuorumTimeout;
+  const auto is_failing = [&](const std::string& node) { return state->peers.at(node).error.has_value(); };
+  for (check_fence(*state); !is_done(); check_fence(*state)) {
+    const Milliseconds timeout = deadline - runtime_.get_monotonic_time();
+    if (timeout <= Milliseconds(0) &&
+        (!state->has_working_quorum(QuorumKind::kWrite) || std::ranges::any_of(required_nodes, is_failing))) {
+      throw_quorum_error(*state);
+    }
+    state->progress_signal.wait_for_change(state, runtime_, timeout > Milliseconds(0) ? timeout : kQuorumTimeout);
+  }
+}
+
+void ReplicatedLog::wait_until_established() {
+  auto state = state_.lock();
+  wait_until(state, [&] { return state->is_established(); });
+}
+
+void ReplicatedLog::replay_entries(const std::function<void(std::uint64_t, std::string_view)>& visit_entry) {
+  const std::uint64_t entry_count = state_.lock()->chain.get_entry_count();
+  wait_for_commit(entry_count);
+  for (std::uint64_t index = 1; index <= entry_count; ++index) {
+    const auto entry = parse_message<proto::LogEntry>(state_.lock()->chain.get_entry(index));
+    if (entry.has_payload()) visit_entry(index, entry.payload());
+  }
+}
+
+void ReplicatedLog::queue_entry(State& state, proto::LogEntry& entry) {
+  if (state.committed_index == state.chain.get_entry_count())
+    state.commit_wait_start_time = runtime_.get_monotonic_time();
+  entry.set_unix_ms(runtime_.get_unix_time().count());
+  state.chain.append_entry(entry.SerializeAsString());
+  state.work_signal.notify_waiters();
+}
+
+proto::LogPosition ReplicatedLog::append_entry(std::string payload) {
+  const auto state = state_.lock();
+  check_fence(*state);
+  if (state->committed_index < state->chain.get_entry_count() &&
+      runtime_.get_monotonic_time() >= state->commit_wait_start_time + kQuorumTimeout &&
+      !state->has_working_quorum(QuorumKind::kWrite)) {
+    throw_quorum_error(*state);
+  }
+  proto::LogEntry entry;
+  entry.set_payload(std::move(payload));
+  queue_entry(*state, entry);
+  return state->chain.get_last_position();
+}
+
+void ReplicatedLog::wait_for_commit(std::uint64_t index) {
+  auto state = state_.lock();
+  wait_until(state, [&] { return state->committed_index >= index; });
+}
+
+std::uint64_t ReplicatedLog::request_round(State& state) {
+  state.work_signal.notify_waiters();
+  return ++state.requested_round;
+}
+
+void ReplicatedLog::confirm_leadership() {
+  auto state = state_.lock();
+  const std::uint64_t round = request_round(*state);
+  wait_until(state, [&] { return state->confirmed_round >= round; });
+}
+
+proto::LogPosition ReplicatedLog::get_committed_position() const {
+  const auto state = state_.lock();
+  return state->chain.get_position(state->committed_index);
+}
+
+bool ReplicatedLog::has_position(const proto::LogPosition& position) const {
+  return state_.lock()->chain.has_position(position);
+}
+
+void ReplicatedLog::change_members(const std::vector<std::string>& relays) {
+  auto state = state_.lock();
+  check_fence(*state);
+  if (state->requested_relays)
+    throw Error(ErrorCode::kConflict, "another change of the catalog log's members is running");
+  state->requested_relays = relays;
+  state->change_round = request_round(*state);
+  start_peers(*state);
+  std::set<std::string> nodes(std::from_range, relays);
+  nodes.insert(kJobStoreNode);
+  try {
+    wait_until(
+        state, [&] { return state->is_established() && list_member_nodes(state->get_epoch_entry()) == nodes; }, relays);
+  } catch (const Error&) {
+    state->requested_relays.reset();
+    throw;
+  }
+  state->requested_relays.reset();
+}
+
+void ReplicatedLog::probe_members(Milliseconds timeout) {
+  const Milliseconds deadline = runtime_.get_monotonic_time() + timeout;
+  auto state = state_.lock();
+  const std::uint64_t round = request_round(*state);
+  const auto is_pending = [&](const std::string& node) { return state->peers.at(node).finished_round < round; };
+  while (state->fence_reason.empty() && std::ranges::any_of(state->list_active_nodes(), is_pending) &&
+         runtime_.get_monotonic_time() < deadline) {
+    state->progress_signal.wait_for_change(state, runtime_, deadline - runtime_.get_monotonic_time());
+  }
+}
+
+LogStatus ReplicatedLog::get_status() const {
+  const auto state = state_.lock();
+  LogStatus status{.committed_index = state->committed_index,
+                   .size_bytes = state->chain.get_size_bytes(),
+                   .can_commit = state->has_working_quorum(QuorumKind::kWrite),
+                   .can_recover = state->has_working_quorum(QuorumKind::kRecovery),
+                   .is_repaired = state->is_established()};
+  for (const proto::LogMember& member : state->get_epoch_entry().new_members()) {
+    if (state->roster.is_declared_lost(member.node())) continue;
+    const Peer& peer = state->peers.at(member.node());
+    const bool is_current = !peer.error && peer.current_time && !state->roster.is_replaced(member);
+    status.is_repaired &= is_current && runtime_.get_monotonic_time() >= *peer.current_time + kRoundTimeout;
+    status.members.push_back(
+        {.node = member.node(),
+         .state = peer.error   ? MemberStatus::State::kFailing
+                  : is_current ? MemberStatus::State::kCurrent
+                               : MemberStatus::State::kCatchingUp,
+         .missing_entry_count = state->committed_index - std::min(state->committed_index, peer.matched_index),
+         .error = peer.error ? peer.error->what() : ""});
+  }
+  return status;
+}
+
+}  // namespace coreset

@@ -1,0 +1,127 @@
+#include "job_store/log_tables.h"
+
+#include <unistd.h>
+
+#include <array>
+#include <climits>
+
+#include "base/error.h"
+#include "base/file_descriptor.h"
+#include "base/hash.h"
+#include "job_store/fenced_database.h"
+#include "job_store/lease.h"
+#include "job_store/stored_value.h"
+
+namespace coreset {
+namespace {
+
+constexpr std::int64_t kRowsPerQuery = 4096;
+
+std::int64_t encode_integer(std::uint64_t value) { return static_cast<std::int64_t>(value); }
+
+// Describes the replica without its entries.
+std::string encode_state(const ReplicaState& state) {
+  proto::LogReply stored;
+  stored.set_replica_id(state.replica_id);
+  stored.set_location(state.location);
+  stored.set_promised_epoch(state.promised_epoch);
+  *stored.mutable_last() = state.chain.get_last_position();
+  return stored.SerializeAsString();
+}
+
+}  // namespace
+
+void LogTables::create_tables(Transaction& transaction) {
+  transaction.execute("CREATE TABLE log_state (key TEXT PRIMARY KEY, checksum BIGINT NOT NULL, value BYTEA NOT NULL)");
+  transaction.execute(
+      "CREATE TABLE log_entries (entry_index BIGINT PRIMARY KEY, hash BIGINT NOT NULL, value BYTEA NOT NULL)");
+}
+
+std::string LogTables::read_location() const {
+  if (sqlite_path_.empty()) {
+    return FencedDatabase(database_, epoch_)
+        .run_query(
+            "SELECT format('PostgreSQL system_identifier=%s, database=%s, schema=%s', system_identifier,"
+            " current_database(), current_schema()) FROM pg_control_system()")
+        .at(0)
+        .get_string(0);
+  }
+  std::array<char, HOST_NAME_MAX + 1> host_name{};
+  check_system_call(gethostname(host_name.data(), host_name.size()), "find the host of", sqlite_path_);
+  return fmt::format("{}:{}", host_name.data(), std::filesystem::weakly_canonical(sqlite_path_).string());
+}
+
+void LogTables::read_entries(EntryChain& chain) const {
+  const FencedDatabase database(database_, epoch_);
+  for (bool has_more = true; has_more;) {
+    std::vector<SqlRow> rows;
+    database.run_read_transaction(
+        [&](Transaction& transaction) {
+          rows = transaction.execute(
+              "SELECT hash, value FROM log_entries WHERE entry_index > $1 ORDER BY entry_index LIMIT $2",
+              {encode_integer(chain.get_entry_count()), kRowsPerQuery});
+        },
+        Access::kBulkRead);
+    for (SqlRow& row : rows) {
+      auto* value = std::get_if<std::string>(&row.columns.at(1));
+      const auto* hash = std::get_if<std::int64_t>(&row.columns.at(0));
+      if (value == nullptr || hash == nullptr ||
+          encode_integer(compute_checksum(*value, chain.get_last_position().hash())) != *hash) {
+        return;
+      }
+      chain.append_entry(std::move(*value));
+    }
+    has_more = std::ssize(rows) == kRowsPerQuery;
+  }
+}
+
+ReplicaState LogTables::load_state() {
+  ReplicaState state{.location = read_location()};
+  const std::vector<SqlRow> rows =
+      FencedDatabase(database_, epoch_).run_durable_query("SELECT key, checksum, value FROM log_state");
+  read_entries(state.chain);
+  try {
+    const auto stored = parse_optional_message<proto::LogReply>(rows).value_or(proto::LogReply());
+    state.promised_epoch = stored.promised_epoch();
+    if (stored.last().index() != state.chain.get_entry_count() || !state.chain.has_position(stored.last())) {
+      throw Error(ErrorCode::kDataLoss, "valid_entry_count={}, expected {}", state.chain.get_entry_count(),
+                  stored.last().index());
+    }
+    if (stored.location() == state.location) state.replica_id = stored.replica_id();
+  } catch (const Error& error) {
+    state.damage = fmt::format("the job store's catalog log is damaged: {}", error.what());
+  }
+  return state;
+}
+
+void LogTables::store_state(const ReplicaState& state, std::uint64_t kept_count) {
+  const EntryChain& chain = state.chain;
+  const std::string value = encode_state(state);
+  const auto write_state = [&](Transaction& transaction) {
+    // A failover to an asynchronous replica can remove entries, and keep the lease.
+    if (kept_count > 0 &&
+        transaction
+            .execute("SELECT 1 FROM log_entries WHERE entry_index = $1 AND hash = $2",
+                     {encode_integer(kept_count), encode_integer(chain.get_position(kept_count).hash())})
+            .empty()) {
+      throw Error(ErrorCode::kDataLoss, "the job store has lost the catalog log's entry at index={}", kept_count);
+    }
+    transaction.execute_deferred("DELETE FROM log_entries WHERE entry_index > $1", {encode_integer(kept_count)});
+    std::vector<SqlParameters> rows;
+    for (std::uint64_t index = kept_count + 1; index <= chain.get_entry_count(); ++index) {
+      rows.push_back(
+          {encode_integer(index), encode_integer(chain.get_position(index).hash()), SqlBytes{chain.get_entry(index)}});
+    }
+    transaction.insert_rows("log_entries", rows);
+    transaction.execute_deferred("DELETE FROM log_state");
+    transaction.insert_rows("log_state", {{"replica", compute_sql_checksum(value), SqlBytes{value}}});
+  };
+  FencedDatabase(database_, epoch_).run_write_transaction(write_state, Access::kReservedWrite);
+}
+
+void LogTables::check_ownership() {
+  database_.run_transaction(Access::kRead,
+                            [&](Transaction& transaction) { check_lease(database_, transaction, epoch_); });
+}
+
+}  // namespace coreset

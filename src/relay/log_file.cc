@@ -1,0 +1,158 @@
+#include "relay/log_file.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstddef>
+
+#include "base/error.h"
+#include "base/hash.h"
+
+namespace coreset {
+namespace {
+
+constexpr std::array<char, 12> kMagic = {'c', 'o', 'r', 'e', 's', 'e', 't', ' ', 'l', 'o', 'g', '\n'};
+constexpr std::uint32_t kFormatVersion = 1;
+
+struct FileHeader {
+  std::array<char, 12> magic = kMagic;
+  std::uint32_t version = kFormatVersion;
+  std::uint64_t synced_size_bytes = 0;
+  std::uint64_t checksum = 0;
+};
+
+struct RecordHeader {
+  std::uint64_t size_bytes = 0;
+  std::uint64_t checksum = 0;
+};
+
+static_assert(sizeof(FileHeader) == 32 && sizeof(RecordHeader) == 16);
+
+template <typename Header>
+std::string encode_header(const Header& header) {
+  const auto bytes = std::bit_cast<std::array<char, sizeof(Header)>>(header);
+  return {bytes.begin(), bytes.end()};
+}
+
+template <typename Header>
+Header read_header(File& file, std::uint64_t offset) {
+  std::array<char, sizeof(Header)> bytes{};
+  file.read_at(offset, bytes);
+  return std::bit_cast<Header>(bytes);
+}
+
+std::uint64_t compute_header_checksum(const FileHeader& header) {
+  return compute_checksum(encode_header(header).substr(0, offsetof(FileHeader, checksum)));
+}
+
+void write_file_header(File& file, std::uint64_t synced_size_bytes) {
+  FileHeader header{.synced_size_bytes = synced_size_bytes};
+  header.checksum = compute_header_checksum(header);
+  file.write_at(0, encode_header(header));
+}
+
+// Returns false if the record is malformed.
+bool apply_record(const std::string& bytes, ReplicaState& state) {
+  proto::LogFileRecord record;
+  if (!record.ParseFromString(bytes) || record.kept_count() > state.chain.get_entry_count()) return false;
+  state.replica_id = record.replica_id();
+  state.promised_epoch = record.promised_epoch();
+  state.chain.truncate_entries(record.kept_count());
+  try {
+    for (std::string& entry : *record.mutable_entries()) state.chain.append_entry(std::move(entry));
+  } catch (const Error&) {
+    return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+LogFile::LogFile(FileSystem& file_system, std::filesystem::path directory)
+    : file_system_(file_system), directory_(std::move(directory)), path_(directory_ / kFileName) {
+  create_durable_directory(file_system_, directory_);
+  lock_ = file_system_.lock_path(directory_, false);
+  if (!lock_) throw Error(ErrorCode::kConflict, "another process uses directory={}", directory_.string());
+}
+
+LogFile::End LogFile::read_records(File& file, ReplicaState& state) {
+  const std::uint64_t file_size_bytes = file.get_status().size_bytes;
+  End end{.size_bytes = sizeof(FileHeader)};
+  while (end.size_bytes + sizeof(RecordHeader) <= file_size_bytes) {
+    const auto header = read_header<RecordHeader>(file, end.size_bytes);
+    const std::uint64_t offset = end.size_bytes + sizeof(RecordHeader);
+    if (header.size_bytes > file_size_bytes - offset) break;
+    std::string bytes(header.size_bytes, '\0');
+    file.read_at(offset, bytes);
+    if (compute_checksum(bytes, end.checksum) != header.checksum || !apply_record(bytes, state)) break;
+    end = {offset + header.size_bytes, header.checksum};
+  }
+  return end;
+}
+
+ReplicaState LogFile::load_state() {
+  ReplicaState state;
+  if (!std::ranges::contains(file_system_.list_directory(directory_), kFileName)) return state;
+  file_ = file_system_.create_file(path_);
+  const FileHeader header =
+      file_->get_status().size_bytes >= sizeof(FileHeader) ? read_header<FileHeader>(*file_, 0) : FileHeader();
+  const bool is_header_valid = header.magic == kMagic && header.checksum == compute_header_checksum(header);
+  if (is_header_valid && header.version != kFormatVersion) {
+    throw Error(ErrorCode::kConflict, "cannot read {}: format_version={}, expected {}; run the release that wrote it",
+                path_.string(), header.version, kFormatVersion);
+  }
+  end_ = read_records(*file_, state);
+  if (!is_header_valid || end_.size_bytes < header.synced_size_bytes) {
+    state.replica_id = 0;
+    state.damage = fmt::format("{} is damaged at offset={}", path_.string(), is_header_valid ? end_.size_bytes : 0);
+    return state;
+  }
+  // The previous process may have ended before its syncs.
+  file_->sync_contents();
+  file_system_.sync_directory(directory_);
+  if (end_.size_bytes > header.synced_size_bytes) write_file_header(*file_, end_.size_bytes);
+  return state;
+}
+
+LogFile::End LogFile::write_record(File& file, End end, const ReplicaState& state, std::uint64_t kept_count,
+                                   SerializedEntries entries) {
+  proto::LogFileRecord record;
+  record.set_replica_id(state.replica_id);
+  record.set_promised_epoch(state.promised_epoch);
+  record.set_kept_count(kept_count);
+  *record.mutable_entries() = std::move(entries);
+  const std::string bytes = record.SerializeAsString();
+  const RecordHeader header{.size_bytes = bytes.size(), .checksum = compute_checksum(bytes, end.checksum)};
+  file.write_at(end.size_bytes, encode_header(header) + bytes);
+  return {end.size_bytes + sizeof(header) + bytes.size(), header.checksum};
+}
+
+void LogFile::store_state(const ReplicaState& state, std::uint64_t kept_count) {
+  if (kept_count == 0) return rewrite_file(state);
+  const End end =
+      write_record(*file_, end_, state, kept_count, state.chain.list_entries(kept_count, state.chain.get_size_bytes()));
+  file_->sync_contents();
+  end_ = end;
+  write_file_header(*file_, end_.size_bytes);
+}
+
+void LogFile::rewrite_file(const ReplicaState& state) {
+  const std::filesystem::path pending_path = path_.string() + ".pending";
+  file_system_.remove_file(pending_path);
+  std::unique_ptr<File> file = file_system_.create_file(pending_path);
+  End end{.size_bytes = sizeof(FileHeader)};
+  std::uint64_t entry_count = 0;
+  do {
+    SerializedEntries entries = state.chain.list_entries(entry_count, kMaxLogBatchBytes);
+    const std::uint64_t kept_count = std::exchange(entry_count, entry_count + entries.size());
+    end = write_record(*file, end, state, kept_count, std::move(entries));
+  } while (entry_count < state.chain.get_entry_count());
+  write_file_header(*file, end.size_bytes);
+  file->sync_contents();
+  file_system_.rename_file(pending_path, path_);
+  file_system_.sync_directory(directory_);
+  file_ = std::move(file);
+  end_ = end;
+}
+
+}  // namespace coreset

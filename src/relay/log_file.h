@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+
+#include "catalog/log/log_storage.h"
+#include "storage/file_system/file_system.h"
+
+namespace coreset {
+
+// A relay's replica of the catalog log: one file of checksummed records, as specified in docs/stored-formats.md. Each
+// write takes one sync. Not thread-safe.
+//
+// Invariant: the header's size never exceeds the bytes that are durable. An invalid record below it is thus damage, and
+// one above it is a write that was never acknowledged.
+class LogFile final : public LogStorage {
+ public:
+  static constexpr std::string_view kFileName = "catalog.log";
+
+  // Creates and locks `directory`; throws kConflict if another process has it. `file_system` must outlive the object.
+  LogFile(FileSystem& file_system, std::filesystem::path directory);
+
+  // Throws kConflict for the format of a later release.
+  [[nodiscard]] ReplicaState load_state() override;
+  void store_state(const ReplicaState& state, std::uint64_t kept_count) override;
+
+ private:
+  // Where the next record starts, and the seed of its checksum.
+  struct End {
+    std::uint64_t size_bytes = 0;
+    std::uint64_t checksum = 0;
+  };
+
+  // Applies the valid records to `state`, and returns their end.
+  static End read_records(File& file, ReplicaState& state);
+  static End write_record(File& file, End end, const ReplicaState& state, std::uint64_t kept_count,
+                          SerializedEntries entries);
+  void rewrite_file(const ReplicaState& state);
+
+  FileSystem& file_system_;
+  std::filesystem::path directory_;
+  std::filesystem::path path_;
+  std::unique_ptr<FileLock> lock_;
+  std::unique_ptr<File> file_;
+  End end_;
+};
+
+}  // namespace coreset
