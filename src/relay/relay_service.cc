@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "base/message.h"
+#include "catalog/log/log_replica.h"
 #include "relay/relay_job.h"
 #include "rpc/session_table.h"
 
@@ -35,7 +36,7 @@ struct RelayService::State {
     } catch (const BlockedRequest&) {
       reply.mutable_blocked_status();
     }
-    if (release.collected_sites_size() + release.candidate_sites_size() > 0) {
+    if (!release.collected_sites().empty()) {
       client.report_traffic(0, reply);
       reply.mutable_site_traffic()->clear_step_times();
     }
@@ -48,10 +49,13 @@ struct RelayService::State {
   SessionTable<RelayJob> sessions;
   std::mutex epoch_mutex;
   std::uint64_t max_epoch = 0;  // Sites hold the durable copy.
+  std::optional<LogReplica> log_replica;
 };
 
-RelayService::RelayService(Transport& transport, Runtime& runtime)
-    : state_(new State{transport, runtime, {}, SessionTable<RelayJob>(runtime)}) {}
+RelayService::RelayService(Transport& transport, Runtime& runtime, LogStorage* log_storage)
+    : state_(new State{transport, runtime, {}, SessionTable<RelayJob>(runtime)}) {
+  if (log_storage != nullptr) state_->log_replica.emplace(*log_storage, runtime);
+}
 
 RelayService::~RelayService() = default;
 
@@ -64,11 +68,25 @@ std::string RelayService::handle_request(std::string_view request) {
   check_argument(parsed.kind_case() != proto::RelayCall::KIND_NOT_SET, "cannot serve job_id={}: the call has no kind",
                  parsed.job_id());
   if (parsed.has_ping()) return {};
+  if (parsed.has_log_request()) {
+    check_argument(state_->log_replica.has_value(), "this relay has no replica of the catalog log");
+    return state_->log_replica->handle_request(parse_message<proto::LogRequest>(parsed.log_request()))
+        .SerializeAsString();
+  }
   state_->check_epoch(parsed.epoch());
   if (parsed.has_release()) return state_->release_job(parsed).SerializeAsString();
-  const auto job = state_->sessions.open_session(parsed.job_id(), parsed.epoch(), [&] {
-    return std::make_shared<RelayJob>(parsed.job_id(), state_->transport, state_->runtime, state_->shared_states);
-  });
+  const auto open_session = [&] {
+    return state_->sessions.open_session(parsed.job_id(), parsed.epoch(), [&] {
+      return std::make_shared<RelayJob>(parsed.job_id(), parsed.epoch(), state_->transport, state_->runtime,
+                                        state_->shared_states);
+    });
+  };
+  auto job = open_session();
+  if (job->is_restarted_by(parsed)) {
+    job->cancel_calls();
+    state_->sessions.release_session(parsed.job_id(), parsed.epoch() - 1);
+    job = open_session();
+  }
   return job->handle_call(parsed).SerializeAsString();
 }
 
