@@ -40,7 +40,7 @@ include(cmake/add_coreset_library.cmake)
 
 # Each directory depends only on those before it.
 include(cmake/generate_protobuf.cmake)
-foreach(directory base kernels codec sample_index algorithm formats model catalog storage job_store rpc site relay coordinator testbed cli)
+foreach(directory base kernels codec sample_index algorithm formats model catalog storage job_store rpc migration site relay coordinator testbed cli)
   add_subdirectory(src/${directory})
 endforeach()
 add_subdirectory(bench/native)

@@ -36,7 +36,7 @@ std::vector<IngestInput> make_inputs(const std::vector<std::filesystem::path>& f
 
 IngestReport run_request(const ClusterConfig& config, ApiClient& client, const std::string& site, IngestRequest request,
                          const SiteIngestOptions& options) {
-  SegmentStore store = open_holder_store(config, site, options.replica_of,
+  SegmentStore store = open_holder_store(config, site, options.replica_of, &client,
                                          options.is_temporary ? get_unsynced_file_system() : get_system_file_system());
   check_daemon_marker(config, site);
   request.options = static_cast<const IngestOptions&>(options);
@@ -46,14 +46,14 @@ IngestReport run_request(const ClusterConfig& config, ApiClient& client, const s
 
 }  // namespace
 
-SegmentStore open_site_store(const ClusterConfig& config, const std::string& site, FileSystem& file_system) {
-  return {file_system,
-          config.get_node(NodeRole::kSite, site).directory,
-          site,
-          get_system_runtime(),
-          {.open_row_source = open_synthetic_source,
-           .open_row_reader = open_row_reader,
-           .retention = config.limits.get_retention()}};
+SegmentStore open_site_store(const ClusterConfig& config, const std::string& site, ApiClient* client,
+                             FileSystem& file_system) {
+  SegmentStoreOptions options{.open_row_source = open_synthetic_source,
+                              .open_row_reader = open_row_reader,
+                              .retention = config.limits.get_retention()};
+  if (client != nullptr) options.import_directory = std::bind_front(import_holder_directory, std::ref(*client), site);
+  return {file_system, config.get_node(NodeRole::kSite, site).directory, site, get_system_runtime(),
+          std::move(options)};
 }
 
 void check_daemon_marker(const ClusterConfig& config, const std::string& site) {
@@ -65,7 +65,7 @@ void check_daemon_marker(const ClusterConfig& config, const std::string& site) {
 }
 
 SegmentStore open_holder_store(const ClusterConfig& config, const std::string& site, const std::string& replica_of,
-                               FileSystem& file_system) {
+                               ApiClient* client, FileSystem& file_system) {
   const NodeConfig& holder = config.get_node(NodeRole::kSite, site);
   // Only the coordinator knows the sites whose own node has left the configuration.
   for (const RegionConfig& region : config.regions) {
@@ -73,7 +73,7 @@ SegmentStore open_holder_store(const ClusterConfig& config, const std::string& s
     check_argument(holder.region == region.name, "site={} cannot hold a replica of site={}: region={}, expected {}",
                    site, replica_of, holder.region, region.name);
   }
-  return open_site_store(config, site, file_system).locate_site(replica_of.empty() ? site : replica_of);
+  return open_site_store(config, site, client, file_system).locate_site(replica_of.empty() ? site : replica_of);
 }
 
 IngestReport ingest_site(const ClusterConfig& config, ApiClient& client, const std::string& site,

@@ -18,8 +18,9 @@ struct SiteIngestOptions : IngestOptions {
   bool is_temporary = false;
 };
 
-// Opens the site's directory on this host. Throws kNotFound if `config` has no such site.
-SegmentStore open_site_store(const ClusterConfig& config, const std::string& site,
+// Opens the site's directory on this host. Throws kNotFound if `config` has no such site. A store
+// that synchronizes needs `client`, which must outlive it.
+SegmentStore open_site_store(const ClusterConfig& config, const std::string& site, ApiClient* client = nullptr,
                              FileSystem& file_system = get_system_file_system());
 
 // Throws kInvalidArgument unless the site's daemon uses its directory on this host. Rows in any other would block jobs.
@@ -28,7 +29,7 @@ void check_daemon_marker(const ClusterConfig& config, const std::string& site);
 // Opens the copy of `replica_of` at `site`, or the site's own store if that is empty. Throws kInvalidArgument unless
 // the two are in one region.
 SegmentStore open_holder_store(const ClusterConfig& config, const std::string& site, const std::string& replica_of,
-                               FileSystem& file_system = get_system_file_system());
+                               ApiClient* client = nullptr, FileSystem& file_system = get_system_file_system());
 
 // Ingests `files`, in order, as one unnamed partition of the site's dataset, and commits it through `client`.
 // The site's directory must be on this host. Thread-safe, and parallel internally. Throws as SegmentStore::ingest_rows

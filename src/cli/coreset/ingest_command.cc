@@ -114,9 +114,9 @@ void run_ingest(IngestCommandOptions options) {
 }
 
 // kNotFound is only for a partition that the site has never had, which a nightly script may ignore.
-SegmentStore open_dropping_store(const ClusterConfig& config, const DropCommandOptions& options) {
+SegmentStore open_dropping_store(const ClusterConfig& config, ApiClient& client, const DropCommandOptions& options) {
   try {
-    return open_holder_store(config, options.site, options.replica_of);
+    return open_holder_store(config, options.site, options.replica_of, &client);
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kNotFound) throw;
     throw Error(ErrorCode::kInvalidArgument, "{}", error.what());
@@ -128,8 +128,8 @@ void drop_partitions(const DropCommandOptions& options) {
   validate_name("dataset", request.dataset);
   request.stop_token = watch_interrupts();
   const ClusterConfig config = load_cluster_config(options.client.config_path);
-  SegmentStore store = open_dropping_store(config, options);
   ApiClient client = options.client.create_site_client(options.site, request.stop_token);
+  SegmentStore store = open_dropping_store(config, client, options);
   SiteCatalog catalog(client, request.dataset, store.get_site(), options.site);
   const bool has_disk = open_site_store(config, options.site).has_daemon_marker();
   CommitReport report = store.drop_partitions(request, catalog, has_disk);

@@ -6,6 +6,7 @@
 #include "base/message.h"
 #include "catalog/catalog_client.h"
 #include "cli/coreset/api_client.h"
+#include "migration/directory_import.h"
 #include "rpc/http.h"
 #include "storage/partitions/segment_store.h"
 
@@ -36,6 +37,14 @@ inline CatalogClientFactory make_catalog_factory(ApiClient& client, const std::s
   return [&client, holder](const std::string& dataset, const std::string& site) {
     return std::make_unique<SiteCatalog>(client, dataset, site, holder);
   };
+}
+
+// See SegmentStoreOptions::import_directory.
+inline void import_holder_directory(ApiClient& client, const std::string& holder, const DatasetDirectory& directory) {
+  import_directory(directory, holder, [&](const auto& dataset, const auto& site, const proto::HolderImport& request) {
+    return parse_message<proto::HolderImportReply>(
+        client.send_bytes("POST", make_holder_target(dataset, site, holder) + "/import", request.SerializeAsString()));
+  });
 }
 
 // Returns those at which the catalog has recorded `holder`.

@@ -24,10 +24,10 @@ struct SiteCommandOptions {
   std::vector<std::string> adopted_objects;
   std::vector<std::string> discarded_objects;
 
-  [[nodiscard]] SegmentStore open_store() const {
+  [[nodiscard]] SegmentStore open_store(ApiClient& api_client) const {
     const ClusterConfig config = load_cluster_config(client.config_path);
     check_daemon_marker(config, site);
-    return open_holder_store(config, site, replica_of);
+    return open_holder_store(config, site, replica_of, &api_client);
   }
 };
 
@@ -129,8 +129,8 @@ void accept_disk(const SiteCommandOptions& options) {
   AcceptanceRequest request{.dataset = options.dataset, .stop_token = watch_interrupts()};
   parse_decisions(options.adopted_objects, ObjectDecision::kAdopt, request);
   parse_decisions(options.discarded_objects, ObjectDecision::kDiscard, request);
-  SegmentStore store = options.open_store();
   ApiClient client = options.client.create_site_client(options.site, request.stop_token);
+  SegmentStore store = options.open_store(client);
   SiteCatalog catalog(client, options.dataset, store.get_site(), options.site);
   const AcceptanceReport report = store.accept_disk(request, catalog);
   if (options.client.is_json) {
@@ -147,8 +147,8 @@ void accept_disk(const SiteCommandOptions& options) {
 
 void collect_garbage(const SiteCommandOptions& options) {
   const std::stop_token interrupt = watch_interrupts();
-  SegmentStore store = options.open_store();
   ApiClient client = options.client.create_site_client(options.site, interrupt);
+  SegmentStore store = options.open_store(client);
   const CollectionReport report = store.synchronize_all(fetch_held_datasets(client, options.site),
                                                         make_catalog_factory(client, options.site), interrupt);
   if (options.client.is_json) {

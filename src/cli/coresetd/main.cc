@@ -60,6 +60,7 @@ void run_site(ClusterConfig config, const std::filesystem::path& config_path, co
   SegmentStore store(get_system_file_system(), node.directory, node.name, get_system_runtime(),
                      {.open_row_source = &open_synthetic_source,
                       .open_row_reader = &open_row_reader_in_module,
+                      .import_directory = std::bind_front(import_node_directory, config_path, node.name),
                       .retention = config.limits.get_retention()});
   try_create_daemon_marker(store);
   SiteService service(store, get_system_runtime(), make_node_catalog_factory(config_path, node.name));

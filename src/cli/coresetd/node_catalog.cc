@@ -70,6 +70,12 @@ CatalogClientFactory make_node_catalog_factory(const std::filesystem::path& conf
   };
 }
 
+void import_node_directory(const std::filesystem::path& config_path, const std::string& holder,
+                           const DatasetDirectory& directory) {
+  ApiClient client(load_cluster_config(config_path), make_client_options(holder));
+  import_holder_directory(client, holder, directory);
+}
+
 void try_create_daemon_marker(SegmentStore& store) {
   try {
     if (!store.has_daemon_marker()) store.create_daemon_marker();

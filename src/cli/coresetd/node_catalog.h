@@ -12,6 +12,10 @@ namespace coreset {
 // The clients present the certificate of `holder`.
 CatalogClientFactory make_node_catalog_factory(const std::filesystem::path& config_path, const std::string& holder);
 
+// See SegmentStoreOptions::import_directory.
+void import_node_directory(const std::filesystem::path& config_path, const std::string& holder,
+                           const DatasetDirectory& directory);
+
 // Marks the store as this daemon's. Only logs a failure, since jobs and purges work on a full disk.
 void try_create_daemon_marker(SegmentStore& store);
 

@@ -8,13 +8,13 @@
 
 #include "coordinator/api/api_call.h"
 #include "coordinator/api/dataset_routes.h"
+#include "coordinator/api/holder_routes.h"
 #include "coordinator/api/labeling_route.h"
 #include "coordinator/api/metrics.h"
 #include "coordinator/api/profile_route.h"
 #include "coordinator/api/result_download.h"
 #include "coordinator/lifecycle/job_admission.h"
 #include "coordinator/lifecycle/job_estimate.h"
-#include "coordinator/api/holder_routes.h"
 
 namespace coreset {
 namespace {
@@ -190,7 +190,8 @@ HttpResponse get_estimate(const Call& call) {
   options.link_rtt_ms = body.get_number("link_rtt_ms", options.link_rtt_ms);
   if (body.has_member("row_count")) options.row_count = body.get_uint64("row_count");
   if (body.has_member("dimension")) options.dimension = body.get_uint32("dimension");
-  return make_json_response(estimate_job(call.context.config, call.get_term().get_catalog(), call.get_lifecycle(), decode_parameters(body), options));
+  return make_json_response(estimate_job(call.context.config, call.get_term().get_catalog(), call.get_lifecycle(),
+                                         decode_parameters(body), options));
 }
 
 struct Route {
@@ -227,6 +228,8 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/datasets/{dataset}/partitions", list_partitions, Audience::kReaders},
     {"GET", "/v1/datasets/{dataset}/sites/{site}/version", get_site_version, Audience::kReaders},
     {"POST", "/v1/datasets/{dataset}/sites/{site}/holders/{holder}/catalog", handle_catalog_request,
+     Audience::kRestrictedHolder},
+    {"POST", "/v1/datasets/{dataset}/sites/{site}/holders/{holder}/import", handle_holder_import,
      Audience::kRestrictedHolder},
     {"GET", "/v1/datasets/{dataset}/sites/{site}/holders/{holder}/versions", list_site_versions,
      Audience::kRestrictedHolder},

@@ -38,6 +38,8 @@ Json encode_site(const std::string& name, const SiteState& site, const SiteRegio
 }
 
 Json encode_newest_version(const SiteState& site) {
+  if (site.version > 0 && site.version == site.unlisted_version.version())
+    return encode_site_version(site.unlisted_version);
   return encode_site_version(describe_selection(site, site.list_current_partitions()));
 }
 
@@ -71,7 +73,8 @@ HttpResponse list_datasets(const Call& call) {
 
 HttpResponse get_dataset(const Call& call) {
   Json versions = Json::array();
-  for (const auto state = call.read_catalog(); const auto& [name, site] : state->get_dataset(call.get_dataset()).sites) {
+  for (const auto state = call.read_catalog();
+       const auto& [name, site] : state->get_dataset(call.get_dataset()).sites) {
     if (site.version > 0 && !site.is_retired) versions.push_back(encode_newest_version(site));
   }
   return make_json_response({{"versions", versions}});
@@ -98,7 +101,8 @@ HttpResponse get_site_version(const Call& call) {
   const auto state = call.read_catalog();
   const SiteState* site = find_site(state->get_dataset(call.get_dataset()), get_site(call));
   if (site == nullptr) std::ignore = call.context.config.get_node(NodeRole::kSite, get_site(call));
-  return make_json_response({{"version", site != nullptr && !site->is_retired ? encode_newest_version(*site) : Json()}});
+  return make_json_response(
+      {{"version", site != nullptr && !site->is_retired ? encode_newest_version(*site) : Json()}});
 }
 
 HttpResponse retire_site(const Call& call) {
@@ -135,7 +139,9 @@ Json encode_full_report(const CatalogState& state, const proto::JobRecord& recor
     const std::string& holder = get_serving_holder(record, site);
     for (const PartitionState* partition : selection->site->list_partitions(*selection->runs)) {
       Json& files = entries.emplace_back(encode_partition(*partition))["files"] = Json::array();
-      for (const proto::PartitionFile& file : get_partition_files(*partition, holder, selection->index)) {
+      const PartitionFiles* imported = find_imported_files(*selection->site, *partition, version.at("version"));
+      for (const proto::PartitionFile& file :
+           imported != nullptr ? *imported : get_partition_files(*partition, holder, selection->index)) {
         files.push_back({{"name", file.name()}, {"row_count", file.row_count()}});
       }
     }

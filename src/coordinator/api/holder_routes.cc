@@ -8,6 +8,7 @@
 #include "catalog/state/catalog_queries.h"
 #include "coordinator/lifecycle/job_admission.h"
 #include "coordinator/lifecycle/site_location.h"
+#include "migration/holder_import_planner.h"
 
 namespace coreset {
 namespace {
@@ -93,6 +94,18 @@ HttpResponse handle_catalog_request(const Call& call) {
                            .get_catalog_operations()
                            .handle_request(call.get_dataset(), get_site(call), get_holder(call), request)
                            .SerializeAsString());
+}
+
+HttpResponse handle_holder_import(const Call& call) {
+  if (!is_recorded_holder(call)) {
+    check_write_permission(call);
+    check_holder_region(call);
+  }
+  const auto request = parse_message<proto::HolderImport>(call.request.body);
+  for (const auto& held : request.partitions()) validate_name("partition", held.description().name());
+  const RequestContext context{call.get_dataset(), get_site(call), get_holder(call)};
+  return make_response("application/x-protobuf",
+                       commit_holder_import(call.get_term().get_catalog(), context, request).SerializeAsString());
 }
 
 HttpResponse list_holder_datasets(const Call& call) {

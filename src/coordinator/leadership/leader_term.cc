@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "coordinator/lifecycle/holder_notifier.h"
+#include "migration/job_store_import.h"
 
 namespace coreset {
 namespace {
@@ -26,7 +27,7 @@ LeaderTerm::LeaderTerm(const ClusterConfig& config, Database& database, std::uin
       catalog_(*log_),
       lifecycle_(config, store_, catalog_, transport, runtime, [this] { notify_change(); }),
       catalog_operations_(config, catalog_, store_, lifecycle_, runtime) {
-  // The import of an earlier release's catalog belongs here, before anything reads catalog_.
+  import_job_store({database, epoch}, catalog_, config.job_store.sqlite_path);
   catalog_operations_.recover_jobs();
   scheduler_ = std::jthread([this] { run_scheduler(); });
   notifier_ = std::jthread([this, &config, epoch, &transport](const std::stop_token& stop_token) {

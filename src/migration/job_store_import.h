@@ -1,0 +1,18 @@
+#pragma once
+
+#include <filesystem>
+
+#include "catalog/catalog_leader.h"
+#include "job_store/fenced_database.h"
+
+namespace coreset {
+
+// Moves the catalog tables of job store versions 1 to 6, if `database` has any, into the first entry of `catalog`. Call
+// it before the leader commits anything else. `sqlite_path` is empty for PostgreSQL.
+//
+// The tables are dropped only once the log has an import, so a call that was interrupted can be repeated, and a backup
+// from before the upgrade loses nothing. Throws kConflict if the log has other entries but no import, and kDataLoss as
+// read_earlier_sites does; both keep the tables.
+void import_job_store(const FencedDatabase& database, CatalogLeader& catalog, const std::filesystem::path& sqlite_path);
+
+}  // namespace coreset

@@ -1,0 +1,254 @@
+"""Commands across the upgrade. Commit f3085ca wrote `upgrade-3`, in which N stands for make_table(N):
+
+replicas     at both holders 9=10, 10=20, 11=30; the job "range" from 11 to 9; 9=12; jobs "replicas", "assign", "deleted"
+replaced     an append of 10; 1=20 with --replace; 2=30
+keyed        at both holders an append of 10; at the replica an append of 20 with --key old, and its drop
+retired      10 at the site and 20 at the remote site; the job "retired"; the remote site's retirement
+returned     1=10; the job "returned"; 1=11; 1=10 with a key
+accepted     1=10; 2=200 with --key old; the loss of its row file, and site-accept
+interrupted  1=10; 1=20 with --key night, which only the manifest has, unacknowledged
+lost         1=10; 2=20, acknowledged, which only the manifest has
+purged       at both holders 1=10, 2=20; jobs "purged", "assign-purged"; a purge of 2 that the replica has not applied
+"""
+
+import json
+import shutil
+import sqlite3
+import subprocess
+from contextlib import closing, contextmanager, suppress
+from pathlib import Path
+
+import numpy as np
+import psutil
+import pyarrow as pa
+import pytest
+from fixture_values import CLUSTER_OPTIONS, read_labels
+from interface_support import set_node_state
+
+import coreset
+from coreset.program import start_program, stop_program
+from harness.product import BINARY_DIRECTORY, run_command
+from history.postgresql import PostgresqlServer
+from polling import wait_until
+
+FIXTURE_DIRECTORY = Path(__file__).parent / "upgrade-3"
+SITE, REMOTE_SITE, REPLICA = "region-0/site-0", "region-1/site-1", "region-0/site-2"
+
+
+def make_table(row_count):
+    rows = np.random.default_rng(row_count).normal(size=(row_count, 2))
+    return pa.table({"x": rows[:, 0], "y": rows[:, 1]})
+
+
+@pytest.fixture
+def directory(tmp_path, monkeypatch):
+    monkeypatch.setenv("CORESET_PROGRAM", str(BINARY_DIRECTORY / "coreset"))
+    return shutil.copytree(FIXTURE_DIRECTORY / "cluster", tmp_path / "cluster")
+
+
+@pytest.fixture
+def cluster(directory):
+    with coreset.LocalCluster(directory, **CLUSTER_OPTIONS) as cluster:
+        yield cluster
+
+
+def ingest_table(cluster, dataset, row_count, holder=SITE, **options):
+    options |= {"site": holder, "replica_of": SITE if holder == REPLICA else None, "config_path": cluster.config_path}
+    return coreset.ingest_rows(make_table(row_count), dataset=dataset, **options)
+
+
+def list_row_counts(client, dataset):
+    site = next(site for site in client.list_partitions(dataset) if site["site"] == SITE)
+    return {partition["name"]: partition["row_count"] for partition in site["partitions"]}
+
+
+def find_job(client, key):
+    return next(job["job_id"] for job in client.list_jobs() if job["idempotency_key"] == key)
+
+
+def count_job_rows(client, job):
+    return client.fetch_report(client.wait_for_job(job["job_id"])["job_id"])["point_count"]
+
+
+def submit_job(client, dataset, site_timeout_seconds=60):
+    return client.submit_job(2, dataset=dataset, allow_empty_sites=True, site_timeout_seconds=site_timeout_seconds)
+
+
+def list_files_with_rows(directory, row_count):
+    first_row = np.float32(list(make_table(row_count).to_pylist()[0].values())).tobytes()
+    paths = []
+    for path in directory.rglob("*.rows"):
+        with suppress(FileNotFoundError):
+            if first_row in path.read_bytes():
+                paths.append(path)
+    return paths
+
+
+def check_upgraded_cluster(client, directory):
+    for dataset, listing in json.loads((FIXTURE_DIRECTORY / "partitions.json").read_text()).items():
+        if dataset != "lost":
+            expected = listing["datasets"][0]["sites"]
+            wait_until(lambda dataset=dataset, expected=expected: client.list_partitions(dataset) == expected)
+    for key, row_count in {"range": 40, "replicas": 62, "returned": 10}.items():
+        assert count_job_rows(client, client.rerun_job(find_job(client, key))) == row_count
+    assert count_job_rows(client, submit_job(client, "purged")) == 10
+    for key, cause in {"purged": "purged", "retired": "retired"}.items():
+        with pytest.raises(coreset.CoresetError, match=f"was {cause}"):
+            count_job_rows(client, client.rerun_job(find_job(client, key)))
+    assert "deleted" not in [job["idempotency_key"] for job in client.list_jobs() if not job.get("is_deleted")]
+    wait_until(lambda: not list(directory.rglob("manifest-*")))
+
+
+def test_store_opens_whole_and_copies_no_row(directory):
+    inodes = {path.stat().st_ino for path in directory.rglob("*.rows")}
+    with coreset.LocalCluster(directory, **CLUSTER_OPTIONS) as cluster:
+        check_upgraded_cluster(cluster.client, directory)
+    assert {path.stat().st_ino for path in directory.rglob("*.rows")} < inodes
+
+
+def test_replica_erases_the_rows_and_labels_of_an_earlier_purge(directory):
+    (replica_directory,) = directory.glob("nodes/*/store/replica-*")
+    assert len(list_files_with_rows(replica_directory, 20)) == 2  # The other is that of the dataset "replicas".
+    with coreset.LocalCluster(directory, **CLUSTER_OPTIONS) as cluster:
+        wait_until(lambda: len(list_files_with_rows(replica_directory, 20)) == 1)
+        with pytest.raises(coreset.ConflictError, match="--if-version"):
+            ingest_table(cluster, "purged", 20, partition="2", key="new")
+        assert len(read_labels(cluster, find_job(cluster.client, "assign"), SITE, directory)["label"]) == 62
+
+
+@pytest.mark.parametrize(
+    ("dataset", "row_count", "options", "expected"),
+    [
+        ("replicas", 10, {"partition": "9"}, {"9": 12, "10": 20, "11": 30}),
+        ("replaced", 10, {}, {"1": 20, "2": 30}),
+        ("replaced", 20, {"partition": "1", "replace": True}, {"1": 20, "2": 30}),
+        ("keyed", 20, {"key": "old"}, {"+00000001": 10}),
+        ("accepted", 200, {"partition": "2", "key": "old"}, {"1": 10}),
+    ],
+)
+@pytest.mark.parametrize("holder", [SITE, REPLICA])
+def test_late_retry_undoes_no_earlier_command(cluster, dataset, row_count, options, expected, holder):
+    with pytest.raises(coreset.ConflictError, match="new --key"):
+        ingest_table(cluster, dataset, row_count, holder, **options)
+    assert list_row_counts(cluster.client, dataset) == expected
+
+
+def test_retry_and_copy_of_current_rows_add_none(cluster):
+    for holder in (SITE, REPLICA):
+        ingest_table(cluster, "keyed", 10, holder)
+        ingest_table(cluster, "returned", 10, holder, partition="1", key="again")
+    set_node_state(cluster, SITE, "cut")
+    for dataset in ("keyed", "returned"):
+        assert count_job_rows(cluster.client, submit_job(cluster.client, dataset)) == 10
+
+
+def test_interrupted_ingest_has_no_effect_and_can_be_repeated_with_its_key(cluster):
+    assert count_job_rows(cluster.client, submit_job(cluster.client, "interrupted")) == 10
+    ingest_table(cluster, "interrupted", 20, partition="1", key="night")
+    assert list_row_counts(cluster.client, "interrupted") == {"1": 20}
+
+
+def test_acknowledged_rows_that_the_catalog_lacks_block_jobs_until_they_are_adopted(cluster):
+    with pytest.raises(coreset.CoresetError, match="site-accept"):
+        count_job_rows(cluster.client, submit_job(cluster.client, "lost", site_timeout_seconds=5))
+    run_command("site-accept", config=cluster.config_path, site=SITE, dataset="lost", adopt="all")
+    assert count_job_rows(cluster.client, submit_job(cluster.client, "lost")) == 30
+
+
+def test_backups_from_before_the_upgrade_return_no_purged_rows(directory):
+    with coreset.LocalCluster(directory, **CLUSTER_OPTIONS) as cluster:
+        options = {"site": SITE, "dataset": "replicas", "config_path": cluster.config_path}
+        report = coreset.drop_partitions("9", purge=True, **options)
+        assert set(report["affected_job_ids"]) >= {find_job(cluster.client, key) for key in ("range", "assign")}
+    for path in directory.glob("jobs.sqlite*"):
+        path.unlink()
+    for path in directory.glob("nodes/*site*/store"):
+        shutil.rmtree(path)
+    shutil.copytree(FIXTURE_DIRECTORY / "cluster", directory, dirs_exist_ok=True)
+    assert list_files_with_rows(directory, 12)
+    with coreset.LocalCluster(directory, **CLUSTER_OPTIONS) as cluster:
+        assert count_job_rows(cluster.client, submit_job(cluster.client, "replicas")) == 50
+        wait_until(lambda: not list_files_with_rows(directory, 12))
+
+
+@contextmanager
+def start_cluster(directory, *flags):
+    """Unlike LocalCluster, it does not wait for the nodes."""
+    arguments = ["cluster", "up", f"--directory={directory}", "--sites=3", "--regions=2", "--threads=2", "--json"]
+    process = start_program([*arguments, *flags], subprocess.PIPE, subprocess.DEVNULL)
+    try:
+        yield process
+    finally:
+        stop_program(process)
+
+
+def has_log_text(directory, text):
+    return any(text in path.read_text() for path in directory.glob("nodes/*/log.jsonl"))
+
+
+def test_kills_during_each_step_lose_nothing(directory):
+    steps = [
+        lambda: (directory / "jobs.sqlite-wal").exists(),
+        lambda: has_log_text(directory, "importing the earlier catalog"),
+        lambda: any(directory.rglob("*.header")),
+        lambda: any(directory.rglob("view")),
+        lambda: len(list(directory.rglob("view"))) >= 6,
+    ]
+    for has_reached_step in steps:
+        with start_cluster(directory) as process:
+            while not has_reached_step():
+                assert process.poll() is None
+            supervisor = psutil.Process(process.pid)
+            processes = [supervisor, *supervisor.children(recursive=True)]
+            for node in processes:
+                with suppress(psutil.NoSuchProcess):
+                    node.kill()
+        wait_until(lambda processes=processes: not any(map(is_running, processes)))
+    with coreset.LocalCluster(directory, **CLUSTER_OPTIONS) as cluster:
+        check_upgraded_cluster(cluster.client, directory)
+
+
+def is_running(process):
+    with suppress(psutil.NoSuchProcess):
+        return process.status() != psutil.STATUS_ZOMBIE
+    return False
+
+
+def format_literal(value):
+    if isinstance(value, bytes):
+        return f"'\\x{value.hex()}'"
+    return "NULL" if value is None else "'" + str(value).replace("'", "''") + "'"
+
+
+def copy_to_postgresql(sqlite_path, server):
+    """Both back ends have the same tables, except that PostgreSQL has one table of chunks for each job."""
+    statements = []
+    with closing(sqlite3.connect(sqlite_path)) as database:
+        for name, definition in database.execute("SELECT name, sql FROM sqlite_master WHERE type = 'table'").fetchall():
+            statements.append(definition)
+            for row in database.execute(f"SELECT * FROM {name}"):
+                statements.append(f"INSERT INTO {name} VALUES ({', '.join(map(format_literal, row))})")
+            if name == "chunks":
+                for (job_id,) in database.execute("SELECT DISTINCT job_id FROM chunks"):
+                    rows = f"SELECT * FROM chunks WHERE job_id = '{job_id}'"
+                    statements.append(f"CREATE TABLE coreset_chunks_{job_id.encode().hex()} AS {rows}")
+                statements.append("DROP TABLE chunks")
+    statements.append("UPDATE lease SET expiry_unix_ms = 0")
+    command = ["psql", "-Xq", "--set=ON_ERROR_STOP=1", "--single-transaction", "--file=-", server.url]
+    subprocess.run(command, input=";\n".join(statements), text=True, check=True)
+    sqlite_path.unlink()
+
+
+@pytest.mark.parametrize("name", ["fixture-1", "fixture-3", "upgrade-3"])
+def test_postgresql_store_opens_whole(directory, name):
+    shutil.rmtree(directory)
+    shutil.copytree(Path(__file__).parent / name / "cluster", directory)
+    with PostgresqlServer() as server:
+        copy_to_postgresql(directory / "jobs.sqlite", server)
+        with start_cluster(directory, f"--postgresql-url={server.url}") as process:
+            client = coreset.Client.from_config(json.loads(process.stdout.readline())["config"])
+            if name == "upgrade-3":
+                check_upgraded_cluster(client, directory)
+            else:
+                assert count_job_rows(client, client.rerun_job(find_job(client, "exact-strings"))) == 12
+        assert server.run_statement("SELECT to_regclass('catalog_sites'), to_regclass('site_versions')") == "|"
