@@ -25,13 +25,15 @@ def ingest_rows(
     purge: bool = False,
     register: bool = False,
     key: str | None = None,
+    if_version: int | None = None,
     show_progress: bool | None = None,
     **reader_options: Unpack[ReaderOptions],
 ) -> IngestReport:
     """Adds files, an array or a data frame to a site's dataset as one version, as `coreset ingest` does.
 
     The rows add or replace `partition`. Without it, KEY=VALUE directories are partitions; other rows are appended.
-    Returns once the version is durable. Repeating a call adds nothing, unless it has a new `key`.
+    Returns once the version is durable. Repeating a call adds nothing and undoes no later command, unless it has a new
+    `key`. With `if_version`, it is refused if a later version of the site has changed one of its partitions.
     """
     paths = list_paths(source)
     if register and paths is None:
@@ -48,6 +50,7 @@ def ingest_rows(
             "purge": check_boolean("purge", purge),
             "register": check_boolean("register", register),
             "key": key,
+            "if_version": if_version,
             "json": True,
         }
     )
@@ -65,10 +68,13 @@ def drop_partitions(
     dataset: str = "default",
     replica_of: str | None = None,
     purge: bool = False,
+    key: str | None = None,
+    if_version: int | None = None,
 ) -> CommitReport:
     """Commits a version without the named partitions, as `coreset drop-partition` does.
 
     With `purge`, erases their rows, IDs and labels even if pinned; `affected_job_ids` may still hold samples of them.
+    `key` and `if_version` are as for `ingest_rows`.
     """
     flags = format_flags(
         {
@@ -77,6 +83,8 @@ def drop_partitions(
             "dataset": dataset,
             "replica_of": replica_of,
             "purge": check_boolean("purge", purge),
+            "key": key,
+            "if_version": if_version,
             "json": True,
         }
     )

@@ -180,6 +180,9 @@ void run_export(const ExportOptions& options) {
   const LabelDirectory temporary_labels =
       SegmentStore(get_system_file_system(), temporary_directory, site, runtime).locate_labels();
   const bool is_recomputed = get_row_count(report, site) > 0 && !store.locate_labels().has_labels(options.job_id);
+  // Refuses another site's disk, which a label file of format 1 does not reveal.
+  std::ignore =
+      store.check_selection(report.at("parameters").at("dataset"), {}, make_catalog_factory(client, options.site));
   if (is_recomputed) {
     recompute_labels(options, client, store, temporary_labels, interrupt);
   } else if (get_row_count(report, site) > 0) {

@@ -89,7 +89,7 @@ void parse_decisions(const std::vector<std::string>& objects, ObjectDecision dec
 
 std::string_view describe_state(const UnlistedObject& object, bool is_accepted) {
   if (!object.is_unknown) return "removed";
-  if (!is_accepted) return "unknown";
+  if (!is_accepted) return object.is_intact ? "unknown" : "incomplete";
   return object.decision == ObjectDecision::kAdopt ? "adopted" : "discarded";
 }
 
@@ -110,11 +110,11 @@ Json encode_acceptance(const AcceptanceReport& report, const std::string& datase
 }
 
 void print_acceptance(const AcceptanceReport& report, const std::string& dataset) {
-  constexpr std::string_view kRow = "{:<16}  {:<9}  {:>13}  {}\n";
+  constexpr std::string_view kRow = "{:<16}  {:<10}  {:>13}  {}\n";
   if (!report.objects.empty()) fmt::print(kRow, "OBJECT", "STATE", "ROWS", "PARTITION");
   for (const UnlistedObject& object : report.objects) {
     fmt::print(kRow, fmt::format("{:016x}", object.object_id), describe_state(object, report.is_accepted),
-               object.row_count, object.partition.empty() ? "(incomplete)" : object.partition);
+               object.row_count, object.partition.empty() ? "-" : object.partition);
   }
   if (!report.is_accepted) return;
   fmt::print("{}\n",

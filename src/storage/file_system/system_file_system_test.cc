@@ -87,13 +87,11 @@ TEST_F(SystemFileSystemTest, RegisteredFileTruncatedDuringAJobIsAnError) {
   const std::filesystem::path path = directory_ / "rows.npy";
   write_npy(path, rows.get_view());
   SegmentStore store(file_system_, directory_ / "new/site/", "a", get_system_runtime());
-  MockCatalog catalog;
-  MockRegistry registry(catalog);
-  const IngestReport report =
-      store.ingest_rows({{.should_register = true},
-                         {{.name = "rows", .path = path, .open_reader = [&] { return open_npy_reader(path); }}}},
-                        registry);
-  const auto snapshot = store.open_snapshot("default", report.version);
+  const SiteFixture site;
+  store.ingest_rows({{.should_register = true},
+                     {{.name = "rows", .path = path, .open_reader = [&] { return open_npy_reader(path); }}}},
+                    *site.open_catalog());
+  const auto snapshot = store.open_snapshot("default", site.select_partitions(), site.get_catalog_factory());
   EXPECT_EQ(read_all_rows(*snapshot), rows);
   std::filesystem::resize_file(path, 1000);
   EXPECT_ERROR(read_all_rows(*snapshot), ErrorCode::kDataLoss, "rows.npy");

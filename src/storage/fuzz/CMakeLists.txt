@@ -1,4 +1,6 @@
 target_compile_options(coreset_storage PRIVATE -fsanitize=fuzzer-no-link)
 target_compile_options(coreset_kernels PRIVATE -fsanitize=fuzzer-no-link)
-add_coreset_fuzzers(coreset_memory_file_system index_file label_file manifest)
-target_link_libraries(index_file_fuzzer PRIVATE GTest::gmock)  # For test_fixture.h.
+add_coreset_fuzzers(coreset_memory_file_system index_file label_file object_files)
+foreach(fuzzer index_file_fuzzer object_files_fuzzer)
+  target_link_libraries(${fuzzer} PRIVATE GTest::gmock)  # For test_fixture.h.
+endforeach()

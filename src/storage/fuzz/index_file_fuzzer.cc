@@ -15,7 +15,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   rewrite_index_directory(
       site, [&](const proto::IndexDirectory& directory) { return mutate_fields(directory, input.edits); });
   try {
-    const auto snapshot = site.open_store().open_snapshot("default", version);
+    const auto snapshot = site.open_snapshot(version);
     std::uint64_t row_count = 0;
     for (const SnapshotSegment& segment : snapshot->list_segments()) row_count += segment.row_count;
     check_invariant(row_count == rows.get_row_count());

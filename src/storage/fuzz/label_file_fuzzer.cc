@@ -20,7 +20,7 @@ std::vector<std::string> make_blocks() {
     append_batch({{"a", "", "b"}, {2, kNoLabel, 1}, {0.5, 0, 1}, "x.csv", {0, 4, 5}});
     append_batch({{std::string(40, '\0')}, {0}, {3}, "y.csv", {1}});
   });
-  const std::string bytes = read_whole_file(disk, "/site/labels/" + directory.list_label_files().front().name);
+  const std::string bytes = read_whole_file(disk, "/site/labels/" + disk.list_directory("/site/labels").front());
   ByteReader reader(std::string_view(bytes).substr(kFormat.header.size()), "label file");
   std::vector<std::string> blocks;
   while (reader.get_remaining_size() > 0) {

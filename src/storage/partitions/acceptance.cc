@@ -5,27 +5,18 @@
 
 #include "base/error.h"
 #include "storage/partitions/new_object.h"
+#include "storage/partitions/snapshot.h"
 
 namespace coreset {
 namespace {
 
 bool is_append(const std::string& partition) { return partition.starts_with(kUnnamedPrefix); }
 
-bool try_synchronize(LockedDataset& dataset) {
-  try {
-    dataset.synchronize();
-    return true;
-  } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kDataLoss) throw;
-    return false;
-  }
-}
-
 ObjectDecision get_decision(const AcceptanceRequest& request, const UnlistedObject& object) {
   if (request.adopted_object_ids.contains(object.object_id)) return ObjectDecision::kAdopt;
   if (request.discarded_object_ids.contains(object.object_id)) return ObjectDecision::kDiscard;
-  // Files without a header can only be discarded, which must be explicit.
-  if (object.partition.empty() && request.default_decision == ObjectDecision::kAdopt) return ObjectDecision::kNone;
+  // A damaged object can only be discarded, which must be explicit.
+  if (!object.is_intact && request.default_decision == ObjectDecision::kAdopt) return ObjectDecision::kNone;
   return request.default_decision;
 }
 
@@ -44,6 +35,8 @@ std::vector<UnlistedObject> list_objects(const AcceptanceRequest& request, Locke
     if (const proto::ObjectHeader* header = dataset.find_header(object_id)) {
       object.partition = header->entry().name();
       object.row_count = header->entry().row_count();
+      object.is_intact = completes_without_data_loss(
+          [&] { Snapshot(dataset.get_context(), {}, header->schema(), {&header->entry()}).check_files(); });
     }
     object.is_unknown = !removed_ids.contains(object_id);
     if (object.is_unknown) object.decision = get_decision(request, object);
@@ -66,7 +59,7 @@ void validate_decisions(const AcceptanceRequest& request, const std::vector<Unli
   std::set<std::string_view> names;
   for (const UnlistedObject& object : objects) {
     if (object.decision != ObjectDecision::kAdopt) continue;
-    check_argument(!object.partition.empty(), "object={:016x} has no header, and cannot be adopted", object.object_id);
+    check_argument(object.is_intact, "object={:016x} is incomplete, and cannot be adopted", object.object_id);
     check_argument(is_append(object.partition) || names.insert(object.partition).second,
                    "partition={} has several objects; adopt one, and discard the others", object.partition);
   }
@@ -102,7 +95,7 @@ proto::CommandOutcome adopt_object(LockedDataset& dataset, proto::ObjectHeader h
 }  // namespace
 
 AcceptanceReport run_acceptance(const AcceptanceRequest& request, LockedDataset& dataset) {
-  AcceptanceReport report{.was_diverged = !try_synchronize(dataset)};
+  AcceptanceReport report{.was_diverged = !completes_without_data_loss([&] { dataset.synchronize(); })};
   proto::CatalogReply reply = report.was_diverged ? dataset.classify_objects() : dataset.get_reply();
   report.previous_version = report.version = reply.version();
   if (!report.was_diverged) return report;

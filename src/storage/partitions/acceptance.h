@@ -29,6 +29,8 @@ struct UnlistedObject {
   // Empty and 0 if its header is missing or damaged.
   std::string partition;
   std::uint64_t row_count = 0;
+  // Whether it has its header, and all its files with their sizes.
+  bool is_intact = false;
   // Otherwise the catalog has removed its partition, and it cannot be adopted.
   bool is_unknown = false;
   ObjectDecision decision = ObjectDecision::kNone;

@@ -11,6 +11,7 @@ namespace {
 
 enum class FaultKind : std::uint8_t {
   kError,        // One mutation fails, and the process continues.
+  kFullDisk,     // From this mutation on, no file grows until the step ends.
   kProcessKill,  // No further mutation runs; the page cache survives.
   kPowerLoss,    // As kProcessKill, and unsynced changes are lost.
   kTornPowerLoss,
@@ -38,10 +39,10 @@ class Workload : public SiteFixture {
         [&] { ingest_step({make_input(file_with_ids_)}, {.should_replace = true}, 3); },
         [&] { pin_job("second"); },
         [&] { ingest_step({registered_input_}, {.should_replace = true, .should_register = true}, 4); },
-        [&] { release_job("second"); },
+        [&] { release_pin("second"); },
         [&] { collect_garbage(); },
         [&] { expire_pins(); },
-        [&] { ingest_step({flat_input_}, {}, 5); },
+        [&] { ingest_step({flat_input_}, {.key = "revived"}, 5); },
         [&] { raise_epoch(2); },
         [&] {
           acknowledge_version(
@@ -59,7 +60,7 @@ class Workload : public SiteFixture {
 
   // A user's file is not synced before ingest, so a power loss may have damaged it; the user then writes it again.
   void prepare_step(std::size_t step) {
-    if (step != 7 || open_store().list_versions("default").size() >= 4) return;
+    if (step != 7 || select_partitions().version() >= 4) return;
     registered_input_ = write_flat_input(disk, "/registered.npy", make_rows(9, 4));
   }
 
@@ -67,13 +68,21 @@ class Workload : public SiteFixture {
   void check_acknowledged_state() {
     SiteFixture site;
     site.disk = disk;
-    site.catalog = {.recorded = catalog.recorded, .retention = catalog.retention};
-    site.runtime.unix_time = runtime.unix_time;
-    EXPECT_GE(site.pin_newest("checker").version(), acknowledged_version_);
+    site.catalog = catalog;
+    site.runtime.identifier_count = std::uint64_t{1} << 32;
+    // The catalog's version is complete, whether or not its command has returned.
+    const proto::SiteVersion newest = select_partitions();
+    EXPECT_GE(newest.version(), acknowledged_version_);
+    EXPECT_GE(site.open_store().check_selection("default", {}, site.get_catalog_factory()).index(),
+              acknowledged_index_);
+    if (newest.version() > 0) {
+      const RowBatch batch = read_all_batches(*site.open_snapshot(newest));
+      EXPECT_EQ(batch.rows, get_expected_rows(newest));
+      EXPECT_EQ(batch.ids, get_expected_ids(newest));
+    }
     for (const auto& [job_id, version] : pins_) {
       if (version.version() == 0) continue;
-      EXPECT_EQ(site.read_version(version), get_expected_rows(version.version())) << job_id;
-      EXPECT_THAT(site.find_files(format_digest(compute_digest(job_id))), testing::Not(testing::IsEmpty())) << job_id;
+      EXPECT_EQ(site.read_version(version), get_expected_rows(version)) << job_id;
     }
     for (const std::uint64_t seed : purged_seeds_) {
       EXPECT_FALSE(site.has_stored_bytes(make_day_id(seed)));
@@ -82,21 +91,21 @@ class Workload : public SiteFixture {
     if (epoch_ > 0) {
       EXPECT_ERROR(site.open_store().check_epoch(epoch_ - 1), ErrorCode::kFenced);
     }
-    // Every version is either refused by name or complete.
-    for (const VersionStatus& status : site.open_store().list_versions("default")) {
-      if (status.is_collected) continue;
-      const auto snapshot = site.open_snapshot(status.version);
-      EXPECT_EQ(read_all_rows(*snapshot), get_expected_rows(status.version.version()));
-      std::map<std::uint64_t, std::vector<std::string>> expected_ids{{3, file_with_ids_.ids},
-                                                                     {6, {make_day_id(5), make_day_id(6)}},
-                                                                     {7, {make_day_id(7), make_day_id(6)}},
-                                                                     {8, {make_day_id(7)}}};
-      EXPECT_EQ(read_all_batches(*snapshot).ids, expected_ids[status.version.version()]);
-    }
   }
 
  private:
-  static Matrix get_expected_rows(std::uint64_t version) {
+  // Every repetition of a purge takes a version, so the last two states differ by their partitions.
+  static std::uint64_t get_state_number(const proto::SiteVersion& version) {
+    return version.version() < 7 ? version.version() : 9 - version.partition_count();
+  }
+  [[nodiscard]] std::vector<std::string> get_expected_ids(const proto::SiteVersion& version) const {
+    std::map<std::uint64_t, std::vector<std::string>> ids{{3, file_with_ids_.ids},
+                                                          {6, {make_day_id(5), make_day_id(6)}},
+                                                          {7, {make_day_id(7), make_day_id(6)}},
+                                                          {8, {make_day_id(7)}}};
+    return ids[get_state_number(version)];
+  }
+  static Matrix get_expected_rows(const proto::SiteVersion& version) {
     const std::vector<std::vector<Matrix>> contents{{make_rows(70, 2)},
                                                     {make_rows(70, 2), make_rows(70, 2), make_rows(5, 1)},
                                                     {make_rows(3, 3)},
@@ -105,7 +114,7 @@ class Workload : public SiteFixture {
                                                     {make_rows(1, 5), make_rows(1, 6)},
                                                     {make_rows(1, 7), make_rows(1, 6)},
                                                     {make_rows(1, 7)}};
-    return concatenate_rows(contents.at(version - 1));
+    return concatenate_rows(contents.at(get_state_number(version) - 1));
   }
 
   static std::string make_day_id(std::uint64_t seed) { return fmt::format("shopper-{}", seed); }
@@ -128,17 +137,17 @@ class Workload : public SiteFixture {
   }
   void acknowledge_version(const CommitReport& report, std::uint64_t expected_version) {
     acknowledged_version_ = report.version.version();
-    EXPECT_EQ(acknowledged_version_, expected_version);
-    EXPECT_EQ(catalog.recorded->version(), expected_version);
+    EXPECT_EQ(get_state_number(report.version), expected_version);
+    // A drop needs no disk.
+    if (expected_version < 8) acknowledged_index_ = catalog->log.get_committed_position().index();
   }
   void pin_job(const std::string& job_id) { pins_.emplace(job_id, pin_newest(job_id)); }
-  void release_job(const std::string& job_id) {
+  void release_pin(const std::string& job_id) {
     pins_.erase(job_id);
-    open_store().release_pin(job_id, "default");
+    release_job(job_id);
   }
   void expire_pins() {
-    pins_.clear();
-    runtime.unix_time += std::chrono::days(31);
+    while (!pins_.empty()) release_pin(std::string(pins_.begin()->first));
     collect_garbage();
   }
   void raise_epoch(std::uint64_t epoch) {
@@ -150,6 +159,7 @@ class Workload : public SiteFixture {
   IngestInput registered_input_;
   MockFile file_with_ids_{.rows = make_rows(3, 3), .batch_row_count = 2, .ids = {"a", "b", "c"}};
   std::uint64_t acknowledged_version_ = 0;
+  std::uint64_t acknowledged_index_ = 0;
   std::map<std::string, proto::SiteVersion> pins_;
   std::vector<std::uint64_t> purged_seeds_;
   std::uint64_t epoch_ = 0;
@@ -165,30 +175,40 @@ void check_power_loss(Workload& workload, std::uint64_t seed) {
   }
 }
 
-// Returns false if the workload has no mutation with this index. The job store's write counts as a mutation.
+// Returns false if the workload has no mutation with this index. A request to the catalog and its reply each count as
+// one.
 bool run_with_fault(FaultKind kind, std::size_t fault_index, std::uint64_t seed) {
   Workload workload;
   std::size_t mutation_count = 0;
   bool is_dead = false;
-  const auto inject_fault = [&] {
+  const auto inject_fault = [&](bool needs_space) {
     const bool is_fault = mutation_count++ == fault_index;
     is_dead = is_dead || (is_fault && kind != FaultKind::kError);
-    if (is_fault || is_dead) throw Error(ErrorCode::kUnavailable, "injected fault");
+    if (kind == FaultKind::kFullDisk) {
+      if (is_dead && needs_space) throw Error(ErrorCode::kResourceExhausted, "injected fault");
+    } else if (is_fault || is_dead) {
+      throw Error(ErrorCode::kUnavailable, "injected fault");
+    }
   };
-  workload.catalog.on_record = inject_fault;
   for (std::size_t step = 0; step < Workload::kStepCount;) {
     workload.prepare_step(step);
-    workload.disk.set_fault_hook([&](FileOperation, const std::filesystem::path&) { inject_fault(); });
+    workload.disk.set_fault_hook([&](FileOperation operation, const std::filesystem::path&) {
+      inject_fault(operation == FileOperation::kCreate || operation == FileOperation::kWrite);
+    });
+    workload.catalog->before_request = workload.catalog->after_request = [&](const auto&) { inject_fault(false); };
     const std::size_t first_mutation = mutation_count;
     bool is_acknowledged = false;
     try {
       workload.run_step(step);
       is_acknowledged = true;
     } catch (const Error& error) {
-      if (!std::string_view(error.what()).ends_with("injected fault")) throw;
+      if (!std::string_view(error.what()).contains("injected fault")) throw;
+      // The last step is a drop.
+      EXPECT_FALSE(kind == FaultKind::kFullDisk && step + 1 == Workload::kStepCount);
     }
     workload.disk.set_fault_hook(nullptr);
-    if (std::exchange(is_dead, false) && kind != FaultKind::kProcessKill) {
+    workload.catalog->before_request = workload.catalog->after_request = nullptr;
+    if (std::exchange(is_dead, false) && kind >= FaultKind::kPowerLoss) {
       workload.disk.simulate_crash(kind == FaultKind::kPowerLoss ? 0 : 0.5, seed);
     }
     // From the fault on, also check what a power loss after each step would leave.
@@ -199,6 +219,7 @@ bool run_with_fault(FaultKind kind, std::size_t fault_index, std::uint64_t seed)
     if (is_acknowledged) ++step;
   }
   workload.collect_garbage();
+  EXPECT_THAT(workload.find_files(".header"), testing::SizeIs(1));
   EXPECT_THAT(workload.find_files(".rows"), testing::SizeIs(1));
   EXPECT_THAT(workload.find_files(".ids"), testing::SizeIs(1));
   EXPECT_THAT(workload.find_files(".temporary"), testing::IsEmpty());
@@ -228,48 +249,9 @@ TEST_P(FaultInjectionTest, FaultAtEachMutationLosesAndDuplicatesNothing) {
   }
 }
 
-// Leaves version 2, a replacement, renamed into place but not durable.
-void kill_replacement_after_rename(SiteFixture& site) {
-  site.ingest_rows(make_rows(10, 1));
-  site.disk.set_fault_hook([is_dead = std::make_shared<bool>()](FileOperation operation, const std::filesystem::path&) {
-    if (*is_dead) throw Error(ErrorCode::kUnavailable, "injected fault");
-    *is_dead = operation == FileOperation::kRename;
-  });
-  EXPECT_ERROR(site.ingest_rows(make_rows(10, 2), {.should_replace = true}), ErrorCode::kUnavailable);
-  site.disk.set_fault_hook(nullptr);
-}
-
-TEST(DoubleFaultTest, PowerLossDuringRetryOfKilledReplacementKeepsOneVersion) {
-  spdlog::set_level(spdlog::level::off);
-  for (std::uint64_t seed = 0; seed < 200; ++seed) {
-    SiteFixture site;
-    kill_replacement_after_rename(site);
-    // The recorded version stays until its replacement is recorded.
-    EXPECT_EQ(site.collect_garbage().removed_file_count, 0);
-    std::uint64_t mutation_count = 0;
-    site.disk.set_fault_hook([&](FileOperation, const std::filesystem::path&) {
-      if (mutation_count++ >= seed % 8) throw Error(ErrorCode::kUnavailable, "injected fault");
-    });
-    EXPECT_ERROR(site.ingest_rows(make_rows(10, 2), {.should_replace = true, .should_purge = true}),
-                 ErrorCode::kUnavailable);
-    site.disk.set_fault_hook(nullptr);
-    site.disk.simulate_crash(0.5, seed);
-    const proto::SiteVersion version = site.pin_newest("job");
-    ASSERT_EQ(site.read_version(version), make_rows(10, version.version())) << seed;
-  }
-}
-
-TEST(DoubleFaultTest, AcceptedVersionOfKilledIngestSurvivesPowerLoss) {
-  SiteFixture site;
-  kill_replacement_after_rename(site);
-  EXPECT_EQ(site.open_store().accept_state("default", site.registry).version(), 2);
-  site.disk.simulate_crash();
-  EXPECT_EQ(site.read_version(site.pin_newest("job")), make_rows(10, 2));
-}
-
 INSTANTIATE_TEST_SUITE_P(AllFaults, FaultInjectionTest,
-                         testing::Values(FaultKind::kError, FaultKind::kProcessKill, FaultKind::kPowerLoss,
-                                         FaultKind::kTornPowerLoss));
+                         testing::Values(FaultKind::kError, FaultKind::kFullDisk, FaultKind::kProcessKill,
+                                         FaultKind::kPowerLoss, FaultKind::kTornPowerLoss));
 
 }  // namespace
 }  // namespace coreset

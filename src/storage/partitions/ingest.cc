@@ -34,16 +34,6 @@ struct PartitionTask {
   [[nodiscard]] bool is_new() const { return stored == nullptr || stored->entry().file_id() != staged.entry.file_id(); }
 };
 
-bool completes_without_data_loss(const std::function<void()>& operation) {
-  try {
-    operation();
-    return true;
-  } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kDataLoss) throw;
-    return false;
-  }
-}
-
 // Whether the store has any file of the partition besides its header and index.
 bool has_data_files(const proto::PartitionLayout& layout) {
   return layout.has_weights() || std::ranges::any_of(layout.extents(), [](const proto::Extent& extent) {

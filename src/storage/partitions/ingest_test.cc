@@ -22,7 +22,7 @@ TEST_F(IngestTest, AppendKeepsEarlierRowsAndReplaceDropsThem) {
   EXPECT_EQ(read_version(version_3), make_rows(5, 3));
   EXPECT_LE(version_3.max_magnitude(), 0.5);
   EXPECT_EQ(version_3.store_id(), version_1.store_id());
-  EXPECT_EQ(catalog.recorded->digest(), version_3.digest());
+  EXPECT_EQ(select_partitions().digest(), version_3.digest());
 }
 
 TEST_F(IngestTest, DigestAndIndexDoNotDependOnFormatBatchingThreadsOrStorage) {
@@ -56,7 +56,7 @@ TEST_F(IngestTest, DigestAndIndexDoNotDependOnFormatBatchingThreadsOrStorage) {
 TEST_F(IngestTest, GeneratedRowsStoreOnlyTheirIndex) {
   const IngestReport report = ingest_inputs({{.name = "a.synthetic", .generator = std::to_string(kSegmentRowCount)}});
   EXPECT_EQ(read_version(report.version), make_rows(kSegmentRowCount, 1));
-  EXPECT_EQ(find_files("data-"), find_files(".index"));
+  EXPECT_THAT(find_files("data-"), testing::ElementsAre(find_files(".header").at(0), find_files(".index").at(0)));
 }
 
 TEST_F(IngestTest, CopiedRowsOutliveTheInputFile) {
@@ -93,22 +93,10 @@ TEST_F(IngestTest, RefusedInputChangesNothingStored) {
   EXPECT_ERROR(
       ingest_inputs({write_flat_input(disk, "/changing.npy", make_rows(9, 6))}, {.report_progress = modify_input}),
       ErrorCode::kInvalidArgument, "changed while it was read");
-  catalog.on_reserve = [] { throw Error(ErrorCode::kConflict, "another site has another dimension"); };
-  EXPECT_ERROR(ingest_inputs({valid}), ErrorCode::kConflict);
+  EXPECT_ERROR(ingest_inputs({valid}, {.if_version = 7}), ErrorCode::kConflict, "--if-version is 7");
 
   EXPECT_EQ(read_stored_files(), expected_files);
-  EXPECT_EQ(catalog.recorded->version(), 1);
-}
-
-TEST_F(IngestTest, OrderOfColumnNamesIsReservedWithTheCoordinator) {
-  const auto reserve_names = [](std::vector<std::string> names) {
-    SiteFixture site;
-    site.ingest_inputs({make_input({.rows = make_rows(1, 1, 2), .feature_names = std::move(names)})});
-    return site.catalog.reserved.schema().feature_name_checksum();
-  };
-  EXPECT_EQ(reserve_names({}), 0);
-  EXPECT_EQ(reserve_names({"x", "y"}), reserve_names({"x", "y"}));
-  EXPECT_NE(reserve_names({"x", "y"}), reserve_names({"y", "x"}));
+  EXPECT_EQ(select_partitions().version(), 1);
 }
 
 TEST_F(IngestTest, FullDiskIsRefusedAndLeavesNoFiles) {
@@ -137,35 +125,14 @@ TEST_F(IngestTest, IdenticalContentIsSkippedUnlessItHasANewKey) {
   ingest_rows(make_rows(10, 2));
   const IngestReport repeated = ingest_inputs({make_input({.rows = Matrix(rows.get_view().slice_rows(0, 40))}),
                                                make_input({.rows = Matrix(rows.get_view().slice_rows(40, 60))})});
-  EXPECT_EQ(repeated.duplicate_version, 1);
+  EXPECT_TRUE(is_repetition(repeated));
   EXPECT_EQ(repeated.version.row_count(), 110);
 
   EXPECT_EQ(ingest_rows(rows, {.key = "again"}).version.row_count(), 210);
-  EXPECT_EQ(ingest_rows(rows, {.key = "again"}).duplicate_version, 3);
-  EXPECT_ERROR(ingest_rows(make_rows(100, 3), {.key = "again"}), ErrorCode::kConflict, "used by version 3");
-  EXPECT_ERROR(ingest_rows(rows, {.should_replace = true, .key = "again"}), ErrorCode::kConflict, "--replace");
+  EXPECT_TRUE(is_repetition(ingest_rows(rows, {.key = "again"})));
+  EXPECT_ERROR(ingest_rows(make_rows(100, 3), {.key = "again"}), ErrorCode::kConflict, "was used before");
+  EXPECT_ERROR(ingest_rows(rows, {.should_replace = true, .key = "again"}), ErrorCode::kConflict, "was used before");
   EXPECT_THAT(find_files(".rows"), testing::SizeIs(3));
-}
-
-TEST_F(IngestTest, ReplacementForgetsContentButNotKeys) {
-  ingest_rows(make_rows(100, 1), {.key = "first"});
-  ingest_rows(make_rows(10, 2), {.should_replace = true});
-  EXPECT_EQ(ingest_rows(make_rows(10, 2), {.should_replace = true}).duplicate_version, 2);
-  EXPECT_ERROR(ingest_rows(make_rows(100, 1), {.key = "first"}), ErrorCode::kConflict, "since been replaced");
-  EXPECT_EQ(ingest_rows(make_rows(100, 1)).version.row_count(), 110);
-  EXPECT_EQ(ingest_rows(make_rows(10, 2), {.should_replace = true}).version.row_count(), 10);
-}
-
-TEST_F(IngestTest, RecordHasTheEarlierKeysThatAnUpgradedCatalogLacks) {
-  ingest_rows(make_rows(100, 1), {.key = "append"});
-  ingest_rows(make_rows(100, 1), {.should_replace = true, .key = "unchanged"});
-  ingest_rows(make_rows(10, 2));
-  ASSERT_EQ(catalog.reserved.keys_size(), 1);
-  EXPECT_EQ(catalog.reserved.keys(0).key_checksum(), compute_key_checksum("unchanged"));
-
-  *catalog.retention.mutable_keys() = catalog.reserved.keys();
-  ingest_rows(make_rows(10, 3));
-  EXPECT_EQ(catalog.reserved.keys_size(), 0);
 }
 
 TEST_F(IngestTest, MixtureOfOldAndNewFilesIsRefused) {
@@ -174,26 +141,7 @@ TEST_F(IngestTest, MixtureOfOldAndNewFilesIsRefused) {
   ingest_inputs({monday});
   EXPECT_ERROR(ingest_inputs({tuesday, monday}), ErrorCode::kConflict, "tuesday.csv is new, but monday.csv");
   ingest_inputs({tuesday});
-  EXPECT_EQ(ingest_inputs({tuesday, monday}).duplicate_version, 2);
-}
-
-TEST_F(IngestTest, DuplicateIsNotAcknowledgedUnlessAnIntactCopyIsStored) {
-  const IngestInput input = write_flat_input(disk, "/a.npy", make_rows(100, 1));
-  ingest_inputs({input}, {.should_register = true});
-  EXPECT_ERROR(ingest_inputs({input}), ErrorCode::kConflict, "as registered file /a.npy");
-
-  EXPECT_EQ(ingest_inputs({input}, {.should_replace = true}).version.version(), 2);
-  flip_bit(find_files(".rows").at(0), 5000);
-  EXPECT_ERROR(ingest_inputs({input}), ErrorCode::kDataLoss, "--replace");
-  EXPECT_EQ(read_version(ingest_inputs({input}, {.should_replace = true}).version), make_rows(100, 1));
-}
-
-TEST_F(IngestTest, RetryAfterLostRecordRecordsTheSameVersion) {
-  catalog.on_record = [] { throw Error(ErrorCode::kUnavailable, "coordinator is down"); };
-  EXPECT_ERROR(ingest_rows(make_rows(100, 1)), ErrorCode::kUnavailable);
-  catalog.on_record = nullptr;
-  EXPECT_EQ(ingest_rows(make_rows(100, 1)).duplicate_version, 1);
-  EXPECT_EQ(catalog.recorded->row_count(), 100);
+  EXPECT_TRUE(is_repetition(ingest_inputs({tuesday, monday})));
 }
 
 TEST_F(IngestTest, EmptyInputIsAVersionButReplacesRowsOnlyOnRequest) {
@@ -206,16 +154,15 @@ TEST_F(IngestTest, EmptyInputIsAVersionButReplacesRowsOnlyOnRequest) {
       ingest_rows(Matrix(), {.should_replace = true, .allows_empty_replacement = true}).version;
   EXPECT_EQ(emptied.row_count(), 0);
   EXPECT_THAT(open_snapshot(emptied)->list_segments(), testing::IsEmpty());
-  EXPECT_EQ(read_version(ingest_rows(make_rows(3, 1)).version), make_rows(3, 1));
+  EXPECT_EQ(read_version(ingest_rows(make_rows(3, 2)).version), make_rows(3, 2));
 }
 
 TEST_F(IngestTest, DatasetNamesAreNeverPaths) {
   const std::vector<std::string> datasets{"..", "../../escape", "/etc/passwd", "A", "a", std::string(1000, 'z')};
   for (std::size_t index = 0; index < datasets.size(); ++index) {
-    catalog = {};
     EXPECT_EQ(ingest_rows(make_rows(index + 1, 1), {.dataset = datasets[index]}).version.row_count(), index + 1);
   }
-  EXPECT_EQ(open_store().list_datasets(), datasets);
+  EXPECT_THAT(open_store().list_directories(), testing::SizeIs(datasets.size()));
   EXPECT_THAT(disk.list_directory("/"), testing::ElementsAre("data"));
   EXPECT_THAT(disk.list_directory("/data"), testing::ElementsAre("site"));
 }
@@ -223,8 +170,8 @@ TEST_F(IngestTest, DatasetNamesAreNeverPaths) {
 TEST_F(IngestTest, IdTypeAndVectorColumnMustMatchTheOtherRows) {
   MockFile file{.rows = make_rows(1, 1), .ids = {"7"}, .id_type = IdType::kInteger, .vector_column = "embedding"};
   ingest_inputs({make_input(file)});
-  EXPECT_EQ(catalog.reserved.schema().id_type(), 1);
-  EXPECT_EQ(catalog.reserved.schema().vector_column(), "embedding");
+  EXPECT_EQ(open_catalog()->send_request({}).schema().id_type(), 1);
+  EXPECT_EQ(open_catalog()->send_request({}).schema().vector_column(), "embedding");
   file.vector_column = "other";
   EXPECT_ERROR(ingest_inputs({make_input(file)}), ErrorCode::kInvalidArgument, R"("other", expected "embedding")");
   file.id_type = IdType::kString;
@@ -236,9 +183,10 @@ TEST_F(IngestTest, IdTypeAndVectorColumnMustMatchTheOtherRows) {
 
 TEST_F(IngestTest, PinProceedsWhileAnIngestRuns) {
   ingest_rows(make_rows(100, 1));
-  catalog.on_reserve = [&] {
+  catalog->before_request = [&](const proto::CatalogRequest& request) {
+    if (!request.has_command()) return;
     EXPECT_EQ(read_version(pin_newest("job")), make_rows(100, 1));
-    EXPECT_EQ(collect_garbage().removed_file_count, 0);
+    EXPECT_FALSE(open_store().try_synchronize_dataset("default", *open_catalog()));
   };
   EXPECT_EQ(read_version(ingest_rows(make_rows(100, 2)).version).get_row_count(), 200);
   EXPECT_EQ(pin_newest("job").version(), 2);
@@ -247,6 +195,77 @@ TEST_F(IngestTest, PinProceedsWhileAnIngestRuns) {
 TEST_F(IngestTest, ConcurrentIngestsAddEachContentOnce) {
   run_concurrently(runtime, 12, 6, [&](std::size_t index) { ingest_rows(make_rows(100, index / 3)); });
   EXPECT_EQ(read_version(pin_newest("job")).get_row_count(), 400);
+}
+
+TEST_F(IngestTest, IngestTakesTwoRequests) {
+  std::size_t request_count = 0;
+  catalog->before_request = [&](const auto&) { ++request_count; };
+  ingest_rows(make_rows(10, 1));
+  ingest_partition("a", make_rows(10, 2));
+  EXPECT_EQ(request_count, 4);
+}
+
+TEST_F(IngestTest, RepeatedAppendReplacesARegisteredOrDamagedObjectByACopy) {
+  const IngestInput input = write_flat_input(disk, "/a.npy", make_rows(100, 1));
+  const proto::SiteVersion version = ingest_inputs({input}, {.should_register = true}).version;
+  EXPECT_EQ(ingest_inputs({input}).stored_row_count, 100);
+  EXPECT_EQ(ingest_inputs({input}).stored_row_count, 0);
+  flip_bit(find_files(".rows").at(0), 5000);
+  EXPECT_EQ(ingest_inputs({input}).version.version(), 1);
+  disk.remove_file("/a.npy");
+  EXPECT_EQ(read_version(version), make_rows(100, 1));
+  EXPECT_THAT(find_files(".header"), testing::SizeIs(1));
+}
+
+TEST_F(IngestTest, RepetitionOfSeveralPartitionsIsNotAcknowledgedUnlessIntactCopiesAreStored) {
+  const IngestInput first = write_flat_input(disk, "/a.npy", make_rows(100, 1));
+  const IngestInput second = write_flat_input(disk, "/b.npy", make_rows(100, 2));
+  ingest_inputs({first});
+  ingest_inputs({second}, {.should_register = true});
+  EXPECT_ERROR(ingest_inputs({first, second}), ErrorCode::kConflict, "as registered file /b.npy");
+  EXPECT_TRUE(is_repetition(ingest_inputs({first, second}, {.should_register = true})));
+  flip_bit(find_files(".rows").at(0), 5000);
+  EXPECT_ERROR(ingest_inputs({first, second}, {.should_register = true}), ErrorCode::kDataLoss, "row file");
+}
+
+TEST_F(IngestTest, AppendThatLosesItsNameMovesToANewObjectWithTheSameIndex) {
+  MockFile file{.rows = make_rows(100, 1), .invalid_rows = {3}};
+  for (int row = 0; row < 100; ++row) {
+    file.ids.push_back(std::to_string(row));
+    file.weights.push_back(row + 1);
+  }
+  const MockFile dropped{.rows = make_rows(1, 2), .ids = {"x"}, .weights = {1}};
+  SiteFixture other;
+  other.join_catalog(*this, "b");
+  catalog->before_request = [&, is_first = true](const proto::CatalogRequest& request) mutable {
+    if (!request.has_command() || !std::exchange(is_first, false)) return;
+    other.ingest_inputs({make_input(dropped)});
+    other.drop_partitions({"+00000001"});
+  };
+  const IngestReport report = ingest_inputs({make_input(file)});
+  EXPECT_THAT(list_names(report.outcome.added_partitions()), testing::ElementsAre("+00000002"));
+  disk.simulate_crash();
+  EXPECT_THAT(find_files(".header"), testing::SizeIs(1));
+
+  other.ingest_inputs({make_input(file)});
+  EXPECT_EQ(read_whole_index(*open_snapshot(report.version)), read_whole_index(*other.open_snapshot(report.version)));
+  RowBatch expected{.rows = Matrix(0, kDimension)};
+  append_batches(*std::make_unique<MockReader>(file), expected);
+  const RowBatch actual = read_all_batches(*open_snapshot(report.version));
+  EXPECT_EQ(std::tie(actual.rows, actual.ids, actual.weights, actual.file_row_indexes),
+            std::tie(expected.rows, expected.ids, expected.weights, expected.file_row_indexes));
+}
+
+TEST_F(IngestTest, IngestThatWaitedForTheLockDoesNotUndoALaterDrop) {
+  ingest_partition("a", make_rows(10, 1));
+  std::unique_ptr<FileLock> lock = open_store().list_directories().at(0).try_lock_writer();
+  catalog->after_request = [&, is_first = true](const auto&) mutable {
+    if (!std::exchange(is_first, false)) return;
+    drop_partitions({"a"});
+    lock.reset();
+  };
+  EXPECT_ERROR(ingest_partition("a", make_rows(10, 2)), ErrorCode::kConflict, "while this one ran");
+  EXPECT_THAT(find_files("data-"), testing::IsEmpty());
 }
 
 }  // namespace

@@ -4,10 +4,12 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/error.h"
 #include "base/parallel.h"
 #include "storage/partitions/id_file.h"
 #include "storage/partitions/object_files.h"
 #include "storage/partitions/snapshot.h"
+#include "storage/partitions/stored_partition.h"
 #include "storage/partitions/value_file.h"
 
 namespace coreset {
@@ -86,8 +88,8 @@ proto::ObjectHeader rename_object(const StoreContext& context, proto::ObjectHead
     context.get_file_system().rename_file(directory.get_data_path(source_id, kRowExtension),
                                           directory.get_data_path(entry.file_id(), kRowExtension));
   }
-  // Rebuilds the index.
-  std::ignore = Snapshot(context, {}, header.schema(), {&entry}).list_segments();
+  DecodedFilePool decoded_files(context, header.schema(), PartitionList{&entry});
+  StoredPartition(context, entry, decoded_files).build_index();
   return header;
 }
 
@@ -95,6 +97,16 @@ void remove_unsent_objects(const StoreContext& context, const std::set<std::uint
   for (const auto& [object_id, paths] : context.directory.list_files().objects) {
     if (!object_ids.contains(object_id)) continue;
     for (const std::filesystem::path& path : paths) context.get_file_system().remove_file(path);
+  }
+}
+
+bool completes_without_data_loss(const std::function<void()>& operation) {
+  try {
+    operation();
+    return true;
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kDataLoss) throw;
+    return false;
   }
 }
 

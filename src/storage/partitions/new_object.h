@@ -1,7 +1,8 @@
-// Operations on the files of an object that no command has bound. All require the writer lock.
+// What a command does with an object before the catalog binds it. All functions require the writer lock.
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <set>
 #include <span>
 #include <string>
@@ -24,5 +25,8 @@ void remove_unsent_objects(const StoreContext& context, const std::set<std::uint
 
 // Reads all rows of the object. Throws kDataLoss if any is missing or damaged.
 void verify_object(const StoreContext& context, const proto::ObjectHeader& header);
+
+// Returns false if `operation` throws kDataLoss.
+bool completes_without_data_loss(const std::function<void()>& operation);
 
 }  // namespace coreset

@@ -1,4 +1,4 @@
-// Named partitions, purges, replicas, and collection by the catalog.
+// Named partitions, drops and purges.
 #include "storage/partitions/test_fixture.h"
 
 namespace coreset {
@@ -43,21 +43,9 @@ TEST_F(PartitionTest, SlidingWindowWithEveryNightPinnedStoresEachDayOnce) {
   }
   EXPECT_THAT(find_files(".rows"), SizeIs(2 * kDayCount - 1));
   EXPECT_EQ(read_all_batches(*open_snapshot(first_night)).ids.front(), "shopper-0");
-  runtime.unix_time += std::chrono::days(31);
+  for (std::uint64_t night = 0; night < kDayCount; ++night) release_job(std::to_string(night));
   collect_garbage();
   EXPECT_THAT(find_files(".rows"), SizeIs(kDayCount));
-}
-
-TEST_F(PartitionTest, SyncCountDoesNotGrowWithTheGeneratedPartitions) {
-  ingest_inputs({});
-  std::vector<PartitionInput> partitions;
-  while (partitions.size() < 28) partitions.push_back({std::to_string(partitions.size()), {{.generator = "100"}}});
-  std::atomic<int> sync_count = 0;
-  disk.set_fault_hook([&](FileOperation operation, const auto&) {
-    if (operation == FileOperation::kSyncFile || operation == FileOperation::kSyncDirectory) ++sync_count;
-  });
-  EXPECT_EQ(ingest_partitions(partitions).version.row_count(), 2800);
-  EXPECT_EQ(sync_count, 3);
 }
 
 TEST_F(PartitionTest, OnlyNewAndChangedFilesAreRead) {
@@ -72,15 +60,16 @@ TEST_F(PartitionTest, OnlyNewAndChangedFilesAreRead) {
                         }};
   const auto ingest_again = [&] {
     read_row_count = 0;
-    return ingest_partitions(partitions, options).added_partitions;
+    return list_names(ingest_partitions(partitions, options).outcome.added_partitions());
   };
   EXPECT_THAT(ingest_again(), ElementsAre("1", "2", "3"));
   pin_newest("job");
   write_flat_input(disk, "/1.npy", make_rows(10, 1));
   EXPECT_THAT(ingest_again(), IsEmpty());
   EXPECT_EQ(read_row_count, 10);
-  EXPECT_THAT(find_files(".rows"), SizeIs(2));
+  release_job("job");
   EXPECT_THAT(ingest_again(), IsEmpty());
+  EXPECT_THAT(find_files(".rows"), SizeIs(2));
   EXPECT_EQ(read_row_count, 0);
 
   partitions[1].inputs = {write_flat_input(disk, "/2.npy", make_rows(20, 5))};
@@ -88,8 +77,9 @@ TEST_F(PartitionTest, OnlyNewAndChangedFilesAreRead) {
   EXPECT_THAT(ingest_again(), ElementsAre("2", "3"));
   EXPECT_EQ(read_row_count, 61);
   options.should_register = true;
-  EXPECT_THAT(ingest_again(), ElementsAre("1", "2"));
-  EXPECT_EQ(read_version(pin_newest("job")), concatenate_rows({make_rows(10, 1), make_rows(20, 5), make_rows(41, 1)}));
+  EXPECT_THAT(ingest_again(), IsEmpty());
+  EXPECT_THAT(find_files(".rows"), IsEmpty());
+  EXPECT_EQ(read_version(pin_newest("next")), concatenate_rows({make_rows(10, 1), make_rows(20, 5), make_rows(41, 1)}));
 }
 
 TEST_F(PartitionTest, RefusedRequestsChangeNothing) {
@@ -112,7 +102,7 @@ TEST_F(PartitionTest, IngestingADamagedPartitionAgainRepairsPinnedVersions) {
   ingest_partition("a", make_rows(100, 1));
   const proto::SiteVersion version = pin_newest("job");
   flip_bit(find_files(".rows").at(0), 5000);
-  EXPECT_THAT(ingest_partition("a", make_rows(100, 1)).added_partitions, ElementsAre("a"));
+  EXPECT_EQ(ingest_partition("a", make_rows(100, 1)).stored_row_count, 100);
   EXPECT_EQ(read_version(version), make_rows(100, 1));
 }
 
@@ -123,98 +113,36 @@ TEST_F(PartitionTest, PurgeErasesPinnedRowsIdsAndLabelsAndKeepsTheOthers) {
   write_labels("both", both_days);
   write_labels("second", second_day);
   const auto running_job = open_snapshot(both_days);
-  EXPECT_THAT(drop_partitions({"01"}).dropped_partitions, ElementsAre("01"));
+  EXPECT_THAT(list_names(drop_partitions({"01"}).outcome.removed_partitions()), ElementsAre("01"));
   EXPECT_TRUE(has_stored_bytes("shopper-1"));
 
   EXPECT_EQ(drop_partitions({"01"}, true).version.version(), 3);
   disk.simulate_crash();
   EXPECT_FALSE(has_stored_bytes("shopper-1"));
   EXPECT_FALSE(has_stored_bytes(view_bytes(make_rows(1, 1).get_row(0))));
-  EXPECT_ERROR(pin_exact("both", both_days), ErrorCode::kNotFound, "was purged");
+  EXPECT_ERROR(pin_exact("rerun", both_days), ErrorCode::kNotFound, "was purged");
   EXPECT_ERROR(running_job->check_not_purged(), ErrorCode::kNotFound, "partition=01");
   EXPECT_EQ(read_version(second_day), make_rows(1, 2));
-  EXPECT_THAT(open_store().locate_labels().list_label_files(), SizeIs(1));
-  EXPECT_EQ(drop_partitions({"01"}, true).version.version(), 3);
+  EXPECT_THAT(open_store().locate_labels().list_job_digests(), SizeIs(1));
 
-  ingest_partitions({make_day(1)});
-  EXPECT_THAT(open_store().describe_dataset("default").purged(), IsEmpty());
-  EXPECT_THAT(read_all_batches(*open_snapshot(both_days)).ids, ElementsAre("shopper-1", "shopper-2"));
-}
-
-TEST_F(PartitionTest, CatalogKeepsRowsWhosePinIsLostAndFreesThoseOfDeletedJobs) {
-  ingest_partitions({make_day(1), make_day(2), make_day(3)});
-  *catalog.retention.add_versions() = select_partitions("02", "02");
-  write_labels("deleted", pin_newest("deleted"));
-  drop_partitions({"01", "02", "03"});
-  EXPECT_THAT(find_files(".rows"), SizeIs(3));
-  catalog.retention.clear_job_ids();
-  EXPECT_EQ(collect_garbage().expired_pin_count, 1);
+  EXPECT_ERROR(ingest_partitions({make_day(1)}, {.key = "new"}), ErrorCode::kConflict, "--if-version 3");
   EXPECT_FALSE(has_stored_bytes("shopper-1"));
-  EXPECT_EQ(read_version(catalog.retention.versions(0)), make_rows(1, 2));
+  const auto version = ingest_partitions({make_day(1)}, {.key = "new", .if_version = 3}).version;
+  EXPECT_THAT(read_all_batches(*open_snapshot(version)).ids, ElementsAre("shopper-1", "shopper-2"));
 }
 
 TEST_F(PartitionTest, StoreOfAnotherSiteIsRejected) {
   const proto::SiteVersion version = ingest_rows(make_rows(10, 1)).version;
   site_name = "c";
-  catalog = {};
-  EXPECT_ERROR(open_snapshot(version), ErrorCode::kDataLoss, "belongs to site=a, expected c");
+  EXPECT_ERROR(open_snapshot(version), ErrorCode::kDataLoss, "belongs to site=a");
   EXPECT_ERROR(pin_newest("job"), ErrorCode::kDataLoss, "belongs to site=a");
   EXPECT_ERROR(ingest_rows(make_rows(10, 2)), ErrorCode::kDataLoss, "belongs to site=a");
-  EXPECT_ERROR(open_store().accept_state("default", registry), ErrorCode::kDataLoss, "belongs to site=a");
-}
-
-TEST_F(PartitionTest, AcceptingAnOlderManifestOmitsItsCollectedPartitions) {
-  ingest_partitions({make_day(1), make_day(2)});
-  drop_partitions({"01"});
-  disk.remove_file(find_files("manifest-").back());
-  EXPECT_EQ(open_store().accept_state("default", registry).row_count(), 1);
-  EXPECT_EQ(read_version(ingest_partitions({make_day(3)}).version),
-            concatenate_rows({make_rows(1, 2), make_rows(1, 3)}));
-}
-
-TEST_F(PartitionTest, DamagedDatasetDoesNotStopTheCollectionOfOthers) {
-  ingest_partitions({make_day(1)});
-  pin_newest("job");
-  drop_partitions({"01"});
-  create_durable_directory(disk, kStoreDirectory / "dataset-0");
-  disk.create_file(kStoreDirectory / "dataset-0/manifest-00000001");
-  catalog.retention.clear_job_ids();
-  EXPECT_ERROR(collect_garbage(), ErrorCode::kDataLoss, "dataset-0");
-  EXPECT_THAT(find_files(".rows"), IsEmpty());
-}
-
-TEST_F(PartitionTest, ReplicaServesTheSameIndexAndFollowsDropsAndPurgesThatItMissed) {
-  const IngestRequest request{.partitions = {make_day(1), make_day(2), make_day(3)}};
-  SiteFixture holder;
-  holder.site_name = "b";
-  SegmentStore replica = holder.open_store().locate_site("a");
-  const proto::SiteVersion version = ingest_partitions(request.partitions).version;
-  EXPECT_ERROR(replica.open_snapshot("default", version), ErrorCode::kDataLoss, "lacks");
-  replica.ingest_rows(request, holder.registry);
-  EXPECT_THAT(holder.open_store().list_replica_sites(), ElementsAre("a"));
-  EXPECT_EQ(read_whole_index(*replica.open_snapshot("default", version)), read_whole_index(*open_snapshot(version)));
-  replica.pin_version("job", "default", pin_newest("job"));
-
-  drop_partitions({"01"});
-  const IngestReport purge = ingest_partitions({{"02", make_day(4).inputs}}, {.should_purge = true});
-  EXPECT_ERROR(replica.open_snapshot("default", purge.version), ErrorCode::kDataLoss, "lacks");
-  holder.catalog.retention = catalog.retention;
-  holder.collect_garbage();
-  EXPECT_EQ(replica.describe_dataset("default").partitions_size(), 1);
-  EXPECT_THAT(holder.catalog.reserved.followed_drops(), ElementsAre("01", "02"));
-  EXPECT_THAT(holder.catalog.reserved.purged(), IsEmpty());
-  EXPECT_TRUE(holder.has_stored_bytes("shopper-1"));
-  EXPECT_FALSE(holder.has_stored_bytes("shopper-2"));
+  EXPECT_ERROR(accept_disk(), ErrorCode::kDataLoss, "belongs to site=a");
 }
 
 TEST_F(PartitionTest, DropAndPurgeSucceedOnAFullDisk) {
   ingest_partition("empty", Matrix(0, kDimension));
   for (std::uint64_t day = 1; day <= 3; ++day) ingest_partition(std::to_string(day), make_rows(100, day));
-  const auto fill_disk = [&] {
-    std::uint64_t size_bytes = 0;
-    for (const auto& [path, contents] : read_stored_files()) size_bytes += contents.size();
-    disk.set_capacity(size_bytes);
-  };
   fill_disk();
   EXPECT_ERROR(ingest_partition("4", make_rows(1, 4)), ErrorCode::kResourceExhausted);
   drop_partitions({"3"});
@@ -223,9 +151,11 @@ TEST_F(PartitionTest, DropAndPurgeSucceedOnAFullDisk) {
   fill_disk();
   drop_partitions({"2"}, true);
   EXPECT_THAT(find_files(".rows"), SizeIs(1));
-  // This partition has no index of its own.
-  fill_disk();
-  drop_partitions({"empty"});
+  // Not even the view can be written.
+  disk.set_capacity(0);
+  drop_partitions({"empty"}, true);
+  EXPECT_THAT(find_files(".header"), SizeIs(1));
+  EXPECT_FALSE(catalog->leader->read_state()->find_site("default", "a")->holders.at("a").has_pending_purge());
   disk.set_capacity();
   EXPECT_EQ(read_version(pin_newest("job")), make_rows(100, 1));
 }

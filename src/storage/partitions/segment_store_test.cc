@@ -6,170 +6,52 @@
 namespace coreset {
 namespace {
 
-using std::chrono::days;
-
 class SegmentStoreTest : public testing::Test, public SiteFixture {};
 
-TEST_F(SegmentStoreTest, PinIsDurableAndIdempotentUntilItIsReleased) {
-  ingest_rows(make_rows(10, 1));
-  const proto::SiteVersion version = pin_newest("job");
-  disk.simulate_crash();
-  ingest_rows(make_rows(10, 2), {.should_replace = true});
-  runtime.unix_time += days(1);
-  EXPECT_EQ(read_version(pin_exact("job", version)), make_rows(10, 1));
-  EXPECT_THAT(find_files("pin"), testing::SizeIs(1));
-  open_store().release_pin("job", "default");
-  EXPECT_EQ(collect_garbage().collected_version_count, 1);
-}
-
-TEST_F(SegmentStoreTest, RepeatedPinKeepsOnlyTheLatestSelectionInAnyOrderOfArrival) {
-  // In ascending order. The last epoch has a restored catalog, and therefore a lower version.
-  const proto::SiteVersion first = ingest_rows(make_rows(10, 1)).version;
-  const std::vector<std::pair<std::uint64_t, proto::SiteVersion>> requests = {
-      {7, ingest_rows(make_rows(10, 2)).version}, {7, ingest_rows(make_rows(10, 3)).version}, {8, first}};
-  std::vector<std::size_t> arrival_order = {0, 0, 1, 2};
-  do {
-    std::size_t latest_index = 0;
-    for (const std::size_t index : arrival_order) {
-      open_store().pin_version("job", "default", requests[index].second, requests[index].first);
-      disk.simulate_crash();
-      latest_index = std::max(latest_index, index);
-      EXPECT_THAT(find_files("pin"), testing::SizeIs(1));
-      EXPECT_EQ(open_store().list_versions("default").at(requests[latest_index].second.version() - 1).pin_count, 1);
-    }
-    open_store().release_pin("job", "default");
-  } while (std::ranges::next_permutation(arrival_order).found);
-}
-
-TEST_F(SegmentStoreTest, PinOfARangeThatIsRepeatedAfterAnIngestReplacesTheFirst) {
-  ingest_partition("01", make_rows(10, 1));
-  pin_exact("job", select_partitions("01", "01"));
-  ingest_partition("02", make_rows(10, 2));
-  pin_exact("job", select_partitions("01", "01"));
-  EXPECT_THAT(find_files("pin"), testing::SizeIs(1));
-}
-
-TEST_F(SegmentStoreTest, StoredPinsOfBothFormatsAreCountedAndReplaced) {
+TEST_F(SegmentStoreTest, PinWritesNothingAndAsksNothing) {
   const proto::SiteVersion version = ingest_rows(make_rows(10, 1)).version;
-  const std::filesystem::path directory = find_files("manifest-").front().parent_path();
-  for (const std::string prefix : {"pin1-00000001-1799384159638-", "pin2-7-5-00000001-1799384159638-"}) {
-    disk.create_file(directory / (prefix + format_digest(compute_digest(std::string("job")))));
-  }
-  EXPECT_EQ(open_store().list_versions("default").at(0).pin_count, 2);
-  open_store().pin_version("job", "default", version, 8);
-  EXPECT_THAT(find_files("pin"), testing::SizeIs(1));
-  EXPECT_THAT(find_files("pin2-8-1-00000001-"), testing::SizeIs(1));
-}
-
-TEST_F(SegmentStoreTest, PinReportsOnlyAcknowledgedVersions) {
-  const proto::SiteVersion version = ingest_rows(make_rows(10, 1)).version;
-  catalog.on_record = [] { throw Error(ErrorCode::kUnavailable, "coordinator is down"); };
-  EXPECT_ERROR(ingest_rows(make_rows(10, 2)), ErrorCode::kUnavailable);
-  EXPECT_EQ(open_store().pin_version("job", "default", version).version(), 1);
-  catalog.on_record = nullptr;
-  ingest_rows(make_rows(10, 2));
-  disk.simulate_crash();
-  EXPECT_EQ(open_store().pin_version("job", "default", version).version(), 2);
-}
-
-TEST_F(SegmentStoreTest, PinCostsOneSync) {
-  ingest_rows(make_rows(10, 1));
-  std::vector<FileOperation> operations;
-  disk.set_fault_hook([&](FileOperation operation, const auto&) { operations.push_back(operation); });
-  pin_newest("job");
-  EXPECT_THAT(operations, testing::ElementsAre(FileOperation::kCreate, FileOperation::kSyncDirectory));
-}
-
-TEST_F(SegmentStoreTest, PinnedVersionIsKeptUntilRetentionEnds) {
-  const proto::SiteVersion version_1 = ingest_rows(make_rows(10, 1)).version;
-  const proto::SiteVersion version_2 = ingest_rows(make_rows(10, 2)).version;
-  pin_newest("job");
-  const proto::SiteVersion version_3 = ingest_rows(make_rows(10, 3)).version;
-  const proto::SiteVersion version_4 = ingest_rows(make_rows(10, 4), {.should_replace = true}).version;
-  EXPECT_ERROR(pin_exact("rerun", version_3), ErrorCode::kNotFound, "version=3 of dataset=\"default\" was garbage");
-
-  runtime.unix_time += days(29);
-  collect_garbage();
-  EXPECT_EQ(read_version(version_2), concatenate_rows({make_rows(10, 1), make_rows(10, 2)}));
-  pin_exact("rerun", version_1);
-
-  runtime.unix_time += days(2);
-  EXPECT_EQ(collect_garbage().expired_pin_count, 1);
-  EXPECT_ERROR(open_snapshot(version_2), ErrorCode::kNotFound, "retention_days=30");
-  EXPECT_EQ(read_version(version_1), make_rows(10, 1));
-
-  runtime.unix_time += days(1000);
-  collect_garbage();
-  EXPECT_EQ(read_version(version_4), make_rows(10, 4));
-  EXPECT_THAT(find_files(".rows"), testing::SizeIs(1));
-  ingest_rows(make_rows(10, 5));
-  EXPECT_THAT(find_files("data-"), testing::SizeIs(4));
-}
-
-TEST_F(SegmentStoreTest, OlderOrEmptyDiskIsRefusedUntilAccepted) {
-  const MemoryFileSystem empty_disk = disk;
-  ingest_rows(make_rows(10, 1));
-  const MemoryFileSystem older_disk = disk;
-  for (const MemoryFileSystem* restored_disk : {&older_disk, &empty_disk}) {
-    const proto::SiteVersion lost = ingest_rows(make_rows(10, 2)).version;
-    disk = *restored_disk;
-    EXPECT_ERROR(pin_newest("job"), ErrorCode::kDataLoss, "site-accept");
-    EXPECT_ERROR(open_snapshot(lost), ErrorCode::kDataLoss, "lacks recorded version");
-    EXPECT_ERROR(ingest_rows(make_rows(10, 3)), ErrorCode::kDataLoss, "lacks recorded version");
-
-    const proto::SiteVersion accepted = open_store().accept_state("default", registry);
-    EXPECT_EQ(accepted.row_count(), restored_disk == &older_disk ? 10 : 0);
-    for (std::uint64_t seed = 3; catalog.recorded->version() < lost.version(); ++seed) {
-      ingest_rows(make_rows(10, seed));
-    }
-    EXPECT_EQ(pin_newest("job").version(), lost.version());
-    EXPECT_ERROR(pin_exact("rerun", lost), ErrorCode::kDataLoss, "that version has");
+  disk.set_fault_hook([](FileOperation, const auto& path) { ADD_FAILURE() << path; });
+  catalog->before_request = [](const auto&) { ADD_FAILURE(); };
+  for (const proto::SiteVersion& selection : {version, proto::SiteVersion()}) {
+    EXPECT_EQ(open_store().check_selection("default", selection, get_catalog_factory()).index(),
+              catalog->log.get_committed_position().index());
   }
 }
 
-TEST_F(SegmentStoreTest, EveryDamagedManifestByteIsDetectedAndNothingIsCollected) {
-  ingest_rows(make_rows(10, 1));
-  const proto::SiteVersion version = ingest_rows(make_rows(10, 2)).version;
-  const std::filesystem::path path = find_files("manifest-").back();
+TEST_F(SegmentStoreTest, SelectionWithAnotherDigestIsRefused) {
+  proto::SiteVersion version = ingest_rows(make_rows(10, 1)).version;
+  version.set_digest(compute_digest("other"));
+  EXPECT_ERROR(open_snapshot(version), ErrorCode::kUnavailable, "its partitions have digest=");
+}
+
+TEST_F(SegmentStoreTest, EveryDamagedHeaderByteIsDetectedAndARepeatedIngestRepairsIt) {
+  const proto::SiteVersion version = ingest_rows(make_rows(10, 1)).version;
+  const std::filesystem::path path = find_files(".header").at(0);
   for (std::size_t offset = 0; offset < read_whole_file(disk, path).size(); ++offset) {
     flip_bit(path, offset);
-    EXPECT_ERROR(open_snapshot(version), ErrorCode::kDataLoss, path.string());
-    EXPECT_ERROR(collect_garbage(), ErrorCode::kDataLoss, path.string());
+    EXPECT_ERROR(open_snapshot(version), ErrorCode::kUnavailable, "lacks the partitions with numbers 1,");
+    EXPECT_EQ(collect_garbage().removed_file_count, 0);
     flip_bit(path, offset);
   }
-  EXPECT_THAT(find_files(".rows"), testing::SizeIs(2));
-}
-
-TEST_F(SegmentStoreTest, RowsOfLostNewestManifestAreNotCollected) {
-  for (std::uint64_t seed = 1; seed <= 2; ++seed) {
-    const proto::SiteVersion version = ingest_rows(make_rows(10, seed)).version;
-    const Matrix expected = read_version(version);
-    const std::filesystem::path path = find_files("manifest-").back();
-    const std::string backup = read_whole_file(disk, path);
-    disk.remove_file(path);
-    if (version.version() == 1) {
-      EXPECT_EQ(collect_garbage().removed_file_count, 0);
-    } else {
-      EXPECT_ERROR(collect_garbage(), ErrorCode::kDataLoss, "lacks recorded version=2");
-    }
-    EXPECT_ERROR(ingest_rows(make_rows(10, 9)), ErrorCode::kDataLoss, "lacks recorded version");
-    disk.create_file(path)->write_at(0, backup);
-    EXPECT_EQ(read_version(version), expected);
-  }
-}
-
-TEST_F(SegmentStoreTest, CollectionWithoutTheRecordRemovesNothing) {
-  ingest_rows(make_rows(10, 1));
-  ingest_rows(make_rows(10, 2));
-  disk.remove_file(find_files("manifest-").back());
-  const auto fail_lookup = [](const std::string&, const std::string&) -> std::unique_ptr<VersionRegistry> {
-    throw Error(ErrorCode::kUnavailable, "injected fault");
-  };
-  EXPECT_ERROR(open_store().collect_garbage(fail_lookup), ErrorCode::kUnavailable);
-  EXPECT_THAT(find_files(".rows"), testing::SizeIs(2));
-  open_store().accept_state("default", registry);
-  collect_garbage();
+  flip_bit(path, 0);
+  EXPECT_TRUE(is_repetition(ingest_rows(make_rows(10, 1))));
+  EXPECT_EQ(read_version(version), make_rows(10, 1));
   EXPECT_THAT(find_files(".rows"), testing::SizeIs(1));
+}
+
+TEST_F(SegmentStoreTest, DamagedOrMissingViewIsFetchedAgain) {
+  const proto::SiteVersion version = ingest_rows(make_rows(10, 1)).version;
+  const std::filesystem::path path = find_files("view").at(0);
+  spdlog::set_level(spdlog::level::err);
+  for (std::size_t offset = 0; offset < read_whole_file(disk, path).size(); ++offset) {
+    flip_bit(path, offset);
+    EXPECT_EQ(read_version(version), make_rows(10, 1));
+    flip_bit(path, offset);
+  }
+  disk.remove_file(path);
+  EXPECT_EQ(read_version(version), make_rows(10, 1));
+  EXPECT_EQ(collect_garbage().removed_file_count, 0);
+  EXPECT_THAT(find_files("view"), testing::ElementsAre(path));
 }
 
 TEST_F(SegmentStoreTest, MissingDamagedOrMisplacedIndexIsRebuiltAlsoDuringAJob) {
@@ -203,8 +85,8 @@ TEST_F(SegmentStoreTest, MissingDamagedOrMisplacedIndexIsRebuiltAlsoDuringAJob) 
 TEST_F(SegmentStoreTest, RebuildSurvivesConcurrentCollection) {
   const proto::SiteVersion version = ingest_rows(make_rows(10, 1)).version;
   disk.remove_file(find_files(".index").at(0));
-  disk.set_fault_hook([&](FileOperation operation, const auto&) {
-    if (operation == FileOperation::kRename) {
+  disk.set_fault_hook([&](FileOperation operation, const auto& path) {
+    if (operation == FileOperation::kRename && path.filename() != kTemporaryViewFileName) {
       EXPECT_EQ(collect_garbage().removed_file_count, 1);
     }
   });
@@ -267,7 +149,7 @@ TEST_F(SegmentStoreTest, IdsAreReadBackInOrderAndVerified) {
   ingest_inputs({make_input({.rows = rows, .batch_row_count = 2, .ids = {"a", "", "c\n"}})});
   const IngestInput other_ids = make_input({.rows = rows, .ids = {"d", "e", "f"}});
   const auto snapshot = open_snapshot(ingest_inputs({other_ids}).version);
-  EXPECT_EQ(ingest_inputs({other_ids}).duplicate_version, 2);
+  EXPECT_TRUE(is_repetition(ingest_inputs({other_ids})));
   EXPECT_EQ(read_all_batches(*snapshot).rows, concatenate_rows({rows, rows}));
   EXPECT_THAT(read_all_batches(*snapshot).ids, testing::ElementsAre("a", "", "c\n", "d", "e", "f"));
 

@@ -32,6 +32,12 @@ class StoredPartition {
   // Checks the files' status. Reads a registered file only if its status has changed.
   void check_files() const;
 
+  // Writes the index file from the rows.
+  void build_index() const {
+    const std::scoped_lock lock(mutex_);
+    rebuild_index();
+  }
+
   // The reference is valid while the partition lives.
   [[nodiscard]] const proto::IndexDirectory& load_index_directory() const;
 

@@ -6,13 +6,16 @@
 
 #include <atomic>
 #include <map>
-#include <mutex>
 #include <numeric>
 #include <thread>
 
 #include "base/bytes.h"
 #include "base/error.h"
 #include "base/random.h"
+#include "catalog/catalog_leader.h"
+#include "catalog/commands/catalog_plans.h"
+#include "catalog/state/catalog_queries.h"
+#include "catalog/testing/memory_log.h"
 #include "storage/file_system/memory/memory_file_system.h"
 #include "storage/partitions/segment_store.h"
 
@@ -179,49 +182,44 @@ class MockSource final : public RowSource {
   Matrix rows_;
 };
 
-// The catalog of a site with one holder. A test stands in for other holders by changing `retention`.
-struct MockCatalog {
-  std::optional<proto::SiteVersion> recorded;
-  proto::SiteRecord reserved;
-  proto::SiteRetention retention;
-  std::function<void()> on_reserve;
-  std::function<void()> on_record;
+// The production catalog on a log in memory.
+struct TestCatalog {
+  // Loses the entries after `index` at every replica, and starts a new leader.
+  void roll_back(std::uint64_t index) {
+    log.roll_back(index);
+    leader.emplace(log);
+  }
+
+  MemoryLog log;
+  std::optional<CatalogLeader> leader{std::in_place, log};
+  // They may throw to lose the request or its reply.
+  std::function<void(const proto::CatalogRequest&)> before_request;
+  std::function<void(const proto::CatalogRequest&)> after_request;
 };
 
-class MockRegistry final : public VersionRegistry {
+class TestCatalogClient final : public CatalogClient {
  public:
-  explicit MockRegistry(MockCatalog& catalog) : catalog_(catalog) {}
+  TestCatalogClient(TestCatalog& catalog, RequestContext context) : catalog_(catalog), context_(std::move(context)) {}
 
-  [[nodiscard]] std::string get_holder() const override { return "holder"; }
-  std::optional<proto::SiteVersion> get_recorded_version() override {
-    const std::scoped_lock lock(mutex_);
-    return catalog_.recorded;
-  }
-  void reserve_version(const proto::SiteRecord& record) override {
-    catalog_.reserved = record;
-    if (catalog_.on_reserve) catalog_.on_reserve();
-  }
-  std::vector<std::string> record_version(const proto::SiteRecord& record) override {
-    if (catalog_.on_record) catalog_.on_record();
-    EXPECT_GE(record.version().version(), catalog_.recorded ? catalog_.recorded->version() : 0);
-    accept_version(record);
-    return {catalog_.retention.job_ids().begin(), catalog_.retention.job_ids().end()};
-  }
-  void accept_version(const proto::SiteRecord& record) override {
-    const std::scoped_lock lock(mutex_);
-    catalog_.recorded = record.version();
-    *catalog_.retention.mutable_current() = record.partitions();
-    *catalog_.retention.mutable_purged() = record.purged();
-  }
-  proto::SiteRetention get_retention() override {
-    const std::scoped_lock lock(mutex_);
-    return catalog_.retention;
+  proto::CatalogReply send_request(const proto::CatalogRequest& request) override {
+    if (catalog_.before_request) catalog_.before_request(request);
+    proto::CatalogReply reply = catalog_.leader->handle_request(context_, request);
+    if (catalog_.after_request) catalog_.after_request(request);
+    return reply;
   }
 
  private:
-  MockCatalog& catalog_;
-  std::mutex mutex_;  // A command reads the catalog before it has the writer lock.
+  TestCatalog& catalog_;
+  RequestContext context_;
 };
+
+inline std::vector<std::string> list_names(const google::protobuf::RepeatedPtrField<proto::PartitionSummary>& list) {
+  return {std::from_range, list | std::views::transform(&proto::PartitionSummary::name)};
+}
+
+inline bool is_repetition(const CommitReport& report) {
+  return report.outcome.added_partitions().empty() && !report.outcome.repeated_partitions().empty();
+}
 
 class MockRuntime final : public Runtime {
  public:
@@ -231,12 +229,10 @@ class MockRuntime final : public Runtime {
   std::shared_future<void> start_task(std::function<void()> task) override {
     return get_system_runtime().start_task(std::move(task));
   }
-  std::uint64_t generate_identifier() override { return mix_bits(++identifier_count_); }
+  std::uint64_t generate_identifier() override { return mix_bits(++identifier_count); }
 
   Milliseconds unix_time = std::chrono::days(20'000);
-
- private:
-  std::atomic<std::uint64_t> identifier_count_ = 0;
+  std::atomic<std::uint64_t> identifier_count = 0;
 };
 
 // Returns the contents of every file under `directory`, by path.
@@ -258,13 +254,14 @@ inline bool contains_bytes(FileSystem& disk, const std::filesystem::path& direct
                              [&](const auto& file) { return file.second.contains(bytes); });
 }
 
-// One site with its disk, clock and record in the job store.
+// One holder of a site, with its disk, its clock and a catalog that other holders may share.
 struct SiteFixture {
   MemoryFileSystem disk;
   MockRuntime runtime;
-  MockCatalog catalog;
-  MockRegistry registry{catalog};
+  std::shared_ptr<TestCatalog> catalog = std::make_shared<TestCatalog>();
   std::string site_name = "a";
+  std::string holder_name = "a";
+  std::function<void(const DatasetDirectory&)> import_directory;
   // By path, the registered files that are not flat.
   std::map<std::filesystem::path, MockFile> tables;
 
@@ -279,23 +276,43 @@ struct SiteFixture {
                  [this](const std::filesystem::path& path, const ReaderOptions& /*options*/) {
                    return std::make_unique<MockReader>(tables.at(path));
                  },
+             .import_directory = import_directory,
              .max_segment_row_count = kSegmentRowCount}};
   }
 
+  // Makes this a second holder of the site of `other`.
+  void join_catalog(const SiteFixture& other, const std::string& name) {
+    catalog = other.catalog;
+    holder_name = name;
+    runtime.identifier_count = compute_checksum(name);
+  }
+  [[nodiscard]] std::unique_ptr<CatalogClient> open_catalog(const std::string& dataset = "default") const {
+    return std::make_unique<TestCatalogClient>(*catalog, RequestContext{dataset, site_name, holder_name});
+  }
+  [[nodiscard]] CatalogClientFactory get_catalog_factory() const {
+    return [this](const std::string& dataset, const std::string& /*site*/) { return open_catalog(dataset); };
+  }
+
+  // The report's version is one that a job can read.
+  IngestReport run_request(const IngestRequest& request) {
+    IngestReport report = open_store().ingest_rows(request, *open_catalog(request.options.dataset));
+    *report.version.mutable_partition_runs() = select_partitions().partition_runs();
+    return report;
+  }
   IngestReport ingest_inputs(std::vector<IngestInput> inputs, IngestOptions options = {}) {
-    return open_store().ingest_rows({std::move(options), std::move(inputs)}, registry);
+    return run_request({std::move(options), std::move(inputs)});
   }
   IngestReport ingest_rows(const Matrix& rows, IngestOptions options = {}) {
     return ingest_inputs({make_input({.rows = rows})}, std::move(options));
   }
   IngestReport ingest_partitions(std::vector<PartitionInput> partitions, IngestOptions options = {}) {
-    return open_store().ingest_rows({.options = std::move(options), .partitions = std::move(partitions)}, registry);
+    return run_request({.options = std::move(options), .partitions = std::move(partitions)});
   }
   IngestReport ingest_partition(const std::string& name, const Matrix& rows, IngestOptions options = {}) {
     return ingest_partitions({{name, {make_input({.rows = rows})}}}, std::move(options));
   }
   CommitReport drop_partitions(const std::vector<std::string>& names, bool should_purge = false) {
-    return open_store().drop_partitions("default", names, should_purge, registry);
+    return open_store().drop_partitions({.names = names, .should_purge = should_purge}, *open_catalog());
   }
   // Stands for writing a Parquet file.
   IngestInput write_table(const std::filesystem::path& path, MockFile file) {
@@ -304,28 +321,38 @@ struct SiteFixture {
     return make_input(tables[path] = file, path.string(), path);
   }
   CollectionReport collect_garbage() {
-    return open_store().collect_garbage([&](const std::string& /*site*/, const std::string& /*dataset*/) {
-      return std::make_unique<MockRegistry>(catalog);
-    });
+    return open_store().synchronize_all({{"default", site_name}}, get_catalog_factory());
+  }
+  AcceptanceReport accept_disk(const AcceptanceRequest& request = {}) {
+    return open_store().accept_disk(request, *open_catalog());
   }
   // Returns what the catalog would give a job with this range.
-  [[nodiscard]] proto::SiteVersion select_partitions(const std::string& first, const std::string& last) const {
-    proto::SiteVersion selection;
-    selection.set_first_partition(first);
-    selection.set_last_partition(last);
-    selection.set_digest(
-        compute_partition_list_digest(std::views::filter(catalog.retention.current(), [&](const auto& entry) {
-          return is_partition_selected(entry.name(), first, last);
-        })));
+  [[nodiscard]] proto::SiteVersion select_partitions(const std::string& first = "",
+                                                     const std::string& last = "") const {
+    const auto state = catalog->leader->read_state();
+    const SiteState* site = state->find_site("default", site_name);
+    if (site == nullptr) return {};
+    std::vector<const PartitionState*> partitions = site->list_current_partitions();
+    std::erase_if(partitions,
+                  [&](const auto* entry) { return !is_partition_selected(entry->get_name(), first, last); });
+    proto::SiteVersion selection = describe_selection(*site, partitions);
+    for (const std::string& holder : list_holders(*site, partitions)) selection.add_holders(holder);
     return selection;
   }
-  proto::SiteVersion pin_newest(const std::string& job_id) {
-    return pin_exact(job_id, catalog.recorded.value_or(proto::SiteVersion()));
-  }
+  proto::SiteVersion pin_newest(const std::string& job_id) { return pin_exact(job_id, select_partitions()); }
   proto::SiteVersion pin_exact(const std::string& job_id, const proto::SiteVersion& version) {
-    catalog.retention.add_job_ids(job_id);
-    open_store().pin_version(job_id, "default", version);
+    proto::VersionList versions;
+    if (version.version() > 0) *versions.add_versions() = version;
+    catalog->leader->commit_entry(
+        [&](const auto& state) { return plan_job_pin(state, job_id, "default", versions, 0); });
+    std::ignore = open_store().check_selection("default", version, get_catalog_factory());
     return version;
+  }
+  void release_job(const std::string& job_id) const {
+    catalog->leader->commit_entry([&](const auto& state) { return plan_job_release(state, job_id); });
+  }
+  void delete_job(const std::string& job_id) const {
+    catalog->leader->commit_entry([&](const auto& state) { return plan_job_deletion(state, job_id); });
   }
   // Stores one label with each ID of `version`.
   void write_labels(const std::string& job_id, const proto::SiteVersion& version) {
@@ -336,7 +363,7 @@ struct SiteFixture {
     });
   }
   std::shared_ptr<const Snapshot> open_snapshot(const proto::SiteVersion& version) {
-    return open_store().open_snapshot("default", version);
+    return open_store().open_snapshot("default", version, get_catalog_factory());
   }
   Matrix read_version(const proto::SiteVersion& version) { return read_all_rows(*open_snapshot(version)); }
 
@@ -350,9 +377,19 @@ struct SiteFixture {
     return paths;
   }
 
-  std::map<std::filesystem::path, std::string> read_stored_files() { return read_files(disk, kStoreDirectory); }
+  // Omits the view, which is a cache.
+  std::map<std::filesystem::path, std::string> read_stored_files() {
+    auto files = read_files(disk, kStoreDirectory);
+    std::erase_if(files, [](const auto& file) { return file.first.filename() == kViewFileName; });
+    return files;
+  }
   bool has_stored_bytes(std::string_view bytes) { return contains_bytes(disk, kStoreDirectory, bytes); }
 
+  void fill_disk() {
+    std::uint64_t size_bytes = 0;
+    for (const auto& [path, contents] : read_files(disk, "/")) size_bytes += contents.size();
+    disk.set_capacity(size_bytes);
+  }
   void flip_bit(const std::filesystem::path& path, std::size_t offset) {
     const char byte = static_cast<char>(read_whole_file(disk, path).at(offset) ^ 1);
     disk.create_file(path)->write_at(offset, {&byte, 1});

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "storage/partitions/index_file.h"
+#include "storage/partitions/object_files.h"
 #include "storage/partitions/test_fixture.h"
 
 namespace coreset {
@@ -13,7 +14,8 @@ void rewrite_index_directory(SiteFixture& site, const Edit& edit_directory) {
                              DatasetDirectory::locate_dataset(site.disk, kStoreDirectory, "default"),
                              site.runtime,
                              {.max_segment_row_count = kSegmentRowCount}};
-  const proto::PartitionEntry entry = context.directory.load_manifest().partitions(0);
+  const proto::PartitionEntry entry =
+      read_object_header(context.directory, context.directory.list_files().objects.begin()->first).entry();
   const std::filesystem::path path = context.directory.get_data_path(entry.file_id(), kIndexExtension);
   const std::uint64_t seed = compute_index_seed(context, entry);
   const std::unique_ptr<File> file = site.disk.create_file(path);
