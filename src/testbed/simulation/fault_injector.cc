@@ -102,19 +102,20 @@ void FaultInjector::record_fault(const std::string& name, const std::string& nod
   scheduler_.record_event(fmt::format("FAULT {} at {}", name, node));
 }
 
-void FaultInjector::start_outage(bool is_permanent, std::function<void()> end_outage) {
+void FaultInjector::start_outage(bool is_permanent, std::function<void()> end_outage, std::function<bool()> is_needed) {
   constexpr Milliseconds kMaxDurations[] = {Milliseconds(50), Milliseconds(2000), Milliseconds(25'000),
                                             Milliseconds(150'000)};
   const Milliseconds duration = scheduler_.draw_delay(
       std::min(remaining_outage_time_, kMaxDurations[random_.draw_index(std::size(kMaxDurations))]));
   remaining_outage_time_ -= duration;
   ++outage_count_;
-  scheduler_.start_task([this, is_permanent, duration, end_outage = std::move(end_outage)] {
-    scheduler_.wait_until([this] { return is_restoring_; },
-                          is_permanent ? Scheduler::kNoDeadline : scheduler_.get_time() + duration);
-    end_outage();
-    --outage_count_;
-  });
+  scheduler_.start_task(
+      [this, is_permanent, duration, end_outage = std::move(end_outage), is_needed = std::move(is_needed)] {
+        scheduler_.wait_until([&] { return is_restoring_ || (is_needed && is_needed()); },
+                              is_permanent ? Scheduler::kNoDeadline : scheduler_.get_time() + duration);
+        end_outage();
+        --outage_count_;
+      });
 }
 
 void FaultInjector::restore_nodes() {
@@ -130,25 +131,42 @@ void FaultInjector::resume_faults() {
   restarted_nodes_.clear();
 }
 
-void FaultInjector::crash_process(Process& process, bool is_permanent) {
+void FaultInjector::crash_process(Process& process, bool is_permanent, std::function<bool()> is_needed) {
   const NodeConfig& node = process.get_node();
   process.kill_process();
   if (&process != &cluster_.get_process(node)) return;  // A former leader.
   std::shared_ptr<MemoryFileSystem> disk;
-  if (node.role == NodeRole::kSite) {
-    disk = std::make_shared<MemoryFileSystem>(cluster_.get_site(node.name).get_disk());
+  if (node.role != NodeRole::kCoordinator) {
+    disk = std::make_shared<MemoryFileSystem>(cluster_.get_server(node.name).get_disk());
     disk->simulate_crash(0.5 * static_cast<double>(random_.draw_index(3)), random_.draw_bits());
   }
   if (released_nodes_.contains(node.name)) restarted_nodes_.insert(node.name);
-  start_outage(is_permanent, [this, &node, disk] {
-    cluster_.start_process(node, disk.get());
+  const auto restart_process = [this, &node, &process, disk, self = process.shared_from_this()] {
+    // A rollback may have restarted it.
+    if (&process == &cluster_.get_process(node)) cluster_.start_process(node, disk.get());
     if (is_restoring_ || random_.draw_index(4) != 0) return;
     // A crash during recovery.
     const std::string point =
         fmt::format("{} {}", get_role_name(node.role), node.role == NodeRole::kSite ? "reply" : "call");
     triggers_.push_back({point, point_counts_[point] + 1 + random_.draw_index(4),
                          [this](Process& next) { inject_fault(NodeFault::kCrash, next); }});
-  });
+  };
+  start_outage(is_permanent, restart_process, std::move(is_needed));
+}
+
+void FaultInjector::lose_relay(Process& relay) {
+  const std::vector<std::string> members = list_default_relays(cluster_.get_workload().config);
+  const bool is_member = std::ranges::contains(members, relay.get_node().name);
+  const std::size_t remaining_count = members.size() + 1 - lost_member_count_ - (is_member ? 1 : 0);
+  if (remaining_count < get_quorum_size(QuorumKind::kWrite, members.size() + 1) ||
+      !claim_relay_loss(relay.get_node())) {
+    return;
+  }
+  lost_member_count_ += is_member ? 1 : 0;
+  record_fault("lost relay", relay.get_node().name);
+  const bool blocks_takeover = remaining_count < get_quorum_size(QuorumKind::kRecovery, members.size() + 1);
+  crash_process(relay, true,
+                [this, blocks_takeover] { return blocks_takeover && !cluster_.get_coordinator().is_serving(); });
 }
 
 void FaultInjector::pause_process(Process& process) {
@@ -185,12 +203,12 @@ void FaultInjector::roll_back_disk(SiteProcess& site) {
   const auto current_disk = std::make_shared<MemoryFileSystem>(site.get_disk());
   const MemoryFileSystem empty_disk;
   site.kill_process();
-  rolled_back_sites_.insert(node.name);
+  cluster_.get_temporary_disk_sites().insert(node.name);
   cluster_.start_process(node, random_.draw_index(2) == 0 ? &empty_disk : &cluster_.get_old_disk(node.name));
   start_outage(false, [this, &node, current_disk] {
     cluster_.get_process(node).kill_process();
     cluster_.start_process(node, current_disk.get());
-    rolled_back_sites_.erase(node.name);
+    cluster_.get_temporary_disk_sites().erase(node.name);
     if (released_nodes_.contains(node.name)) restarted_nodes_.insert(node.name);
   });
 }
@@ -202,7 +220,7 @@ bool FaultInjector::claim_relay_loss(const NodeConfig& relay) {
 
 void FaultInjector::inject_fault(NodeFault fault, Process& process) {
   const NodeConfig& node = process.get_node();
-  if (!process.is_alive() || process.is_paused() || rolled_back_sites_.contains(node.name)) return;
+  if (!process.is_alive() || process.is_paused() || cluster_.get_temporary_disk_sites().contains(node.name)) return;
   const std::string role(get_role_name(node.role));
   switch (fault) {
     case NodeFault::kCrash:
@@ -224,9 +242,7 @@ void FaultInjector::inject_fault(NodeFault fault, Process& process) {
       cluster_.get_site(node.name).set_disk_full(true);
       return start_outage(false, [this, &node] { cluster_.get_site(node.name).set_disk_full(false); });
     case NodeFault::kLoseRelay:
-      if (!claim_relay_loss(node)) return;
-      record_fault("lost relay", node.name);
-      return crash_process(process, true);
+      return lose_relay(process);
     case NodeFault::kIsolateRelay:
       if (!claim_relay_loss(node)) return;
       record_fault("isolated relay", node.name);

@@ -16,12 +16,12 @@ namespace coreset {
 using EventCounts = std::map<std::string, std::uint64_t>;
 
 enum class NodeFault : std::uint8_t {
-  kCrash,         // A site also loses power. The restarted process may crash again at once.
+  kCrash,         // A server also loses power. The restarted process may crash again at once.
   kPause,         // A paused coordinator is superseded, and later resumes as a former leader.
   kPartition,     // Of one or all of the node's links, in one or both directions.
   kLoseStorage,   // A site returns with an old or empty disk; the job store becomes unavailable.
   kFillDisk,      // Of a site.
-  kLoseRelay,     // Until the jobs end, if the region has another relay.
+  kLoseRelay,     // If its region has another and the log can commit: until the jobs end, or a takeover needs it.
   kIsolateRelay,  // From its sites, until the jobs end, if the region has another relay.
   kLoseSite,      // Until the jobs end. The only fault for which a job may be refused.
 };
@@ -52,7 +52,7 @@ class FaultInjector {
   [[nodiscard]] bool has_injected_fault() const { return has_injected_fault_; }
   // Empty unless kLoseSite has struck.
   [[nodiscard]] const std::string& get_lost_site() const { return lost_site_; }
-  // Whether the site lost power or changed disks after a release was sent to it, which may restore a pin or labels.
+  // Whether the site lost power or changed disks after a release was sent to it, which may restore labels.
   [[nodiscard]] bool may_have_restored_files(const std::string& site) const { return restarted_nodes_.contains(site); }
 
  private:
@@ -64,10 +64,12 @@ class FaultInjector {
 
   void add_trigger(const EventCounts& point_counts, const std::string& prefix, std::function<void(Process&)> action);
   void record_fault(const std::string& name, const std::string& node);
-  // Runs `end_outage` in a task after a random duration, or with `is_permanent` in restore_nodes.
-  void start_outage(bool is_permanent, std::function<void()> end_outage);
+  // Runs `end_outage` in a task after a random duration, or with `is_permanent` in restore_nodes. It also ends
+  // as soon as `is_needed`, if that is set.
+  void start_outage(bool is_permanent, std::function<void()> end_outage, std::function<bool()> is_needed = {});
   void inject_fault(NodeFault fault, Process& process);
-  void crash_process(Process& process, bool is_permanent);
+  void crash_process(Process& process, bool is_permanent, std::function<bool()> is_needed = {});
+  void lose_relay(Process& relay);
   void pause_process(Process& process);
   void partition_node(const NodeConfig& node, bool is_permanent);
   void roll_back_disk(SiteProcess& site);
@@ -87,7 +89,7 @@ class FaultInjector {
   bool has_injected_fault_ = false;
   std::string lost_site_;
   std::set<std::string> regions_without_standby_;
-  std::set<std::string> rolled_back_sites_;
+  std::size_t lost_member_count_ = 0;
   std::set<std::string> released_nodes_;
   std::set<std::string> restarted_nodes_;  // After a release.
 };

@@ -157,25 +157,21 @@ void InvariantChecker::check_bytes(const proto::JobRecord& job) {
                   "job_id={} has bytes_are_upper_bound=true without a fault", job_id);
 }
 
-bool InvariantChecker::has_pin(const std::string& site, const proto::JobRecord& job) {
-  const DatasetListing listing = DatasetDirectory::locate_dataset(cluster_.get_site(site).get_disk(), kSiteDirectory,
-                                                                  job.specification().parameters().dataset())
-                                     .list_files();
-  return std::ranges::contains(listing.pins, format_digest(compute_digest(job.specification().job_id())),
-                               &Pin::job_digest);
-}
-
 void InvariantChecker::check_site_files(const proto::JobRecord& job) {
   const std::string& job_id = job.specification().job_id();
+  const bool is_retained = job.state() == proto::JOB_STATE_DONE && !job.is_deleted();
+  cluster_.call_leader([&](CoordinatorProcess& leader) {
+    const auto catalog = leader.get_catalog().read_state();
+    const JobPin* pin = catalog->find_job(job_id);
+    check_condition((pin != nullptr && !pin->is_released) == is_retained,
+                    "job_id={} has is_retained={}, but the catalog's pin disagrees", job_id, is_retained);
+    check_condition((pin != nullptr && pin->is_deleted) == job.is_deleted(),
+                    "job_id={} has is_deleted={}, but the catalog disagrees", job_id, job.is_deleted());
+  });
   for (const auto& [site, row_count] : cluster_.get_workload().row_counts) {
-    if (job.state() == proto::JOB_STATE_DONE && !job.is_deleted()) {
-      check_condition(has_pin(site, job) || row_count == 0, "job_id={} is done, but site={} lacks its pin", job_id,
-                      site);
-    } else if (!faults_.may_have_restored_files(site)) {
-      check_condition(!has_pin(site, job), "job_id={} is deleted or not done, but site={} holds its pin", job_id, site);
-      check_condition(!has_labels(cluster_.get_site(site).get_store(), job_id),
-                      "job_id={} is deleted or not done, but site={} holds its labels", job_id, site);
-    }
+    check_condition(is_retained || faults_.may_have_restored_files(site) ||
+                        !has_labels(cluster_.get_site(site).get_store(), job_id),
+                    "job_id={} is deleted or not done, but site={} holds its labels", job_id, site);
   }
 }
 

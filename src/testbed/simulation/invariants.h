@@ -55,7 +55,6 @@ class InvariantChecker {
     std::optional<std::uint64_t> max_later_epoch;
   };
 
-  [[nodiscard]] bool has_pin(const std::string& site, const proto::JobRecord& job);
   void check_session_expiry(ServerProcess& relay);
   [[nodiscard]] std::uint64_t load_epoch();
 

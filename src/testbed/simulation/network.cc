@@ -72,6 +72,10 @@ Milliseconds Network::draw_latency(const CallRecord& call, std::size_t size_byte
   return idle_time - now + kRoundTrip / 2 - Milliseconds(5) + scheduler_.draw_delay(Milliseconds(10));
 }
 
+Network::Hooks Network::select_hooks(const CallRecord& call) const {
+  return call.kind == proto::RelayCall::kLogRequest ? Hooks{.choose_fault = hooks_.choose_log_fault} : hooks_;
+}
+
 void Network::describe_relay_call(std::string_view bytes, CallRecord& call) {
   const auto envelope = parse_message<proto::RelayCall>(bytes);
   call.job_id = envelope.job_id();
@@ -104,8 +108,8 @@ void Network::serve_request(ServerProcess& server, Exchange& exchange) {
     exchange.error_code = error.get_code();
     exchange.reply = error.what();
   }
-  if (hooks_.observe_reply && server.is_alive()) {
-    hooks_.observe_reply(exchange.call, exchange.error_code ? std::string() : exchange.reply);
+  if (const Hooks hooks = select_hooks(exchange.call); hooks.observe_reply && server.is_alive()) {
+    hooks.observe_reply(exchange.call, exchange.error_code ? std::string() : exchange.reply);
   }
   server.pass_fault_point("reply");
   if (!exchange.is_duplicate) count_bytes(exchange.call, exchange.reply.size() + kFramingBytes);
@@ -240,8 +244,9 @@ std::string Network::call_server(Process& caller, const std::string& node, std::
   CallRecord& call = exchange->call;
   const bool is_relay_call = call.server->role == NodeRole::kRelay;
   is_relay_call ? describe_relay_call(request, call) : describe_site_call(request, call);
-  if (hooks_.choose_fault) exchange->fault = hooks_.choose_fault(call);
-  if (hooks_.alter_message) hooks_.alter_message(call, true, exchange->request);
+  Hooks hooks = select_hooks(call);
+  if (hooks.choose_fault) exchange->fault = hooks.choose_fault(call);
+  if (hooks.alter_message) hooks.alter_message(call, true, exchange->request);
   const std::string description = fmt::format("{} -> {} {}", caller.get_node().name, node, call.operation);
   scheduler_.record_event(
       fmt::format("{}: size_bytes={} checksum={:016x}", description, request.size(), compute_checksum(request)));
@@ -257,10 +262,11 @@ std::string Network::call_server(Process& caller, const std::string& node, std::
   }
   scheduler_.record_event(
       fmt::format("{} answered: size_bytes={} checksum={:016x}", description, reply.size(), compute_checksum(reply)));
-  if (hooks_.alter_message) hooks_.alter_message(call, false, reply);
-  if (is_relay_call && hooks_.observe_payload) {
+  hooks = select_hooks(call);
+  if (hooks.alter_message) hooks.alter_message(call, false, reply);
+  if (is_relay_call && hooks.observe_payload) {
     const auto parsed = parse_message<proto::RelayReply>(reply);
-    if (parsed.has_payload()) hooks_.observe_payload(call);
+    if (parsed.has_payload()) hooks.observe_payload(call);
   }
   caller.pass_fault_point("return");
   return reply;

@@ -41,7 +41,7 @@ struct CallRecord {
 // independently of the nodes. Not thread-safe.
 class Network {
  public:
-  // Each is optional.
+  // Each is optional. Only the last sees the calls to the replicas of the catalog log, and it sees no others.
   struct Hooks {
     // Called as each call starts.
     std::function<MessageFault(const CallRecord&)> choose_fault;
@@ -51,6 +51,7 @@ class Network {
     std::function<void(const CallRecord&)> observe_payload;
     // Called with each request and each reply that is not an error.
     std::function<void(const CallRecord&, bool is_request, std::string& bytes)> alter_message;
+    std::function<MessageFault(const CallRecord&)> choose_log_fault;
   };
 
   // The references must outlive the network.
@@ -81,6 +82,7 @@ class Network {
  private:
   struct Exchange;
 
+  [[nodiscard]] Hooks select_hooks(const CallRecord& call) const;
   [[nodiscard]] bool is_blocked(const NodeConfig& source, const NodeConfig& target) const;
   [[nodiscard]] bool is_cross_region(const CallRecord& call) const;
   [[nodiscard]] Milliseconds draw_latency(const CallRecord& call, std::size_t size_bytes, bool is_request = false);

@@ -42,9 +42,11 @@ class NightRun {
         faults_(scheduler_, cluster_, report_.events),
         checker_(cluster_, faults_, report_),
         has_replicas_(draw_fault(0.6)) {
-    cluster_.get_network().set_hooks({.choose_fault = std::bind_front(&FaultInjector::choose_message_fault, &faults_),
-                                      .observe_reply = std::bind_front(&InvariantChecker::observe_reply, &checker_),
-                                      .observe_payload = std::bind_front(&InvariantChecker::check_payload, &checker_)});
+    cluster_.get_network().set_hooks(
+        {.choose_fault = std::bind_front(&FaultInjector::choose_message_fault, &faults_),
+         .observe_reply = std::bind_front(&InvariantChecker::observe_reply, &checker_),
+         .observe_payload = std::bind_front(&InvariantChecker::check_payload, &checker_),
+         .choose_log_fault = std::bind_front(&FaultInjector::choose_message_fault, &faults_)});
   }
 
   void run_nights() {
@@ -88,11 +90,11 @@ class NightRun {
           {get_partition_name(day),
            {{.name = "rows", .generator = workload_.describe_rows(site, day, row_count / kWindowDayCount)}}}};
       for (const std::string& holder : list_holders(site)) {
-        cluster_.update_store(site, holder, [&](SegmentStore& store, VersionRegistry& registry) {
-          store.ingest_rows(request, registry);
+        cluster_.update_store(site, holder, [&](SegmentStore& store, CatalogClient& catalog) {
+          store.ingest_rows(request, catalog);
           if (day < kWindowDayCount) return;
-          store.drop_partitions(workload_.parameters.dataset(), {get_partition_name(day - kWindowDayCount)},
-                                should_purge, registry);
+          store.drop_partitions({.names = {get_partition_name(day - kWindowDayCount)}, .should_purge = should_purge},
+                                catalog);
         });
       }
     }

@@ -12,12 +12,7 @@ constexpr Milliseconds kPollInterval{250};
 
 }  // namespace
 
-SiteProcess::SiteProcess(Scheduler& scheduler, const NodeConfig& node, FaultHook fault_hook,
-                         const MemoryFileSystem& disk, const RegistryOpener& open_registry)
-    : ServerProcess(scheduler, node, std::move(fault_hook)),
-      disk_(disk),
-      store_(disk_, kSiteDirectory, node.name, *this, {.open_row_source = open_workload_rows}),
-      service_(store_, *this, std::bind_front(open_registry, std::ref<Process>(*this))) {
+void DiskProcess::enable_disk_faults() {
   disk_.set_fault_hook([this](FileOperation operation, const std::filesystem::path& path) {
     // Destructors remove files and handle only Error. The disk of a killed process is discarded in any case.
     try {
@@ -30,6 +25,26 @@ SiteProcess::SiteProcess(Scheduler& scheduler, const NodeConfig& node, FaultHook
       throw Error(ErrorCode::kResourceExhausted, "cannot write {}: the disk is full", path.string());
     }
   });
+}
+
+SiteProcess::SiteProcess(Scheduler& scheduler, const NodeConfig& node, FaultHook fault_hook,
+                         const MemoryFileSystem& disk, const CatalogOpener& open_catalog)
+    : DiskProcess(scheduler, node, std::move(fault_hook), disk),
+      open_catalog_(std::bind_front(open_catalog, std::ref<Process>(*this))),
+      store_(get_disk(), kSiteDirectory, node.name, *this, {.open_row_source = open_workload_rows}),
+      service_(store_, *this, open_catalog_) {
+  enable_disk_faults();
+}
+
+void SiteProcess::synchronize_store(const std::function<std::set<HeldDataset>()>& list_datasets) {
+  for (;; sleep_for(kPollInterval, {})) {
+    try {
+      store_.synchronize_all(list_datasets(), open_catalog_);
+      return;
+    } catch (const Error& error) {
+      scheduler_.record_event(error.what());
+    }
+  }
 }
 
 CoordinatorProcess::CoordinatorProcess(Scheduler& scheduler, const ClusterConfig& config, FaultHook fault_hook,
@@ -58,29 +73,50 @@ void CoordinatorProcess::run_transaction(Access access, const std::function<void
   }
 }
 
+void CoordinatorProcess::start_term(const std::stop_token& stop_token) {
+  Database& database = *this;
+  if (!replicas_) {
+    epoch_ = *acquire_lease(database, get_node().name, {}).epoch;
+    replicas_ = std::make_shared<ClusterLog>(config_, database, epoch_, transport_, *this);
+  }
+  if (!log_) {
+    log_ = replicas_->open_log(
+        history_, [&](std::uint64_t min_epoch) { return epoch_ = raise_lease_epoch(database, epoch_, min_epoch); });
+  }
+  if (!catalog_) {
+    catalog_.emplace(*log_);
+    store_.emplace(database, epoch_);
+    lifecycle_.emplace(config_, *store_, *catalog_, transport_, *this, [this] { has_changed_ = true; });
+    operations_.emplace(config_, *catalog_, *store_, *lifecycle_, *this);
+  }
+  operations_->recover_jobs();
+  std::ignore = start_task(
+      [this, stop_token] { HolderNotifier(config_, *catalog_, epoch_, transport_, *this).notify_holders(stop_token); });
+  std::ignore = start_task([this, stop_token] { operations_->maintain_jobs(stop_token); });
+  is_loaded_ = true;
+}
+
 void CoordinatorProcess::run_term() {
-  const std::stop_source notifier_stop_source;
-  while (!lifecycle_ || !lifecycle_->is_stopped()) {
+  const std::stop_source stop_source;
+  while (!is_fenced()) {
     has_changed_ = false;
     try {
-      if (!lifecycle_) {
-        store_.emplace(static_cast<Database&>(*this), *acquire_lease(*this, get_node().name, {}).epoch);
-        lifecycle_.emplace(config_, *store_, transport_, *this, [this] { has_changed_ = true; });
-        std::ignore = start_task([this, stop_token = notifier_stop_source.get_token()] {
-          HolderNotifier(config_, *store_, *lifecycle_, transport_, *this).notify_holders(stop_token);
-        });
-      }
+      if (!is_loaded_) start_term(stop_source.get_token());
       lifecycle_->load_jobs();
-      is_loaded_ = true;
+      lifecycle_->purge_deleted_jobs();
       for (const std::string& job_id : lifecycle_->list_ready_jobs()) {
         std::ignore = start_task([this, job_id] { lifecycle_->advance_job(job_id); });
       }
     } catch (const Error& error) {
       scheduler_.record_event(error.what());
+      is_fenced_ = error.get_code() == ErrorCode::kFenced;
     }
     wait_until([this] { return has_changed_; }, scheduler_.get_time() + kPollInterval);
+    is_fenced_ |= log_ && log_->is_fenced();
   }
-  notifier_stop_source.request_stop();
+  stop_source.request_stop();
+  if (lifecycle_) lifecycle_->stop();
+  if (log_) log_->stop();
 }
 
 }  // namespace coreset

@@ -1,4 +1,4 @@
-// Replaces, drops and purges the partitions of a site with a replica, beside a job and under faults.
+// Replaces, drops and purges the partitions of a site with a replica, beside a job, under faults and one rollback.
 #include <spdlog/spdlog.h>
 
 #include "base/parallel.h"
@@ -33,7 +33,8 @@ Workload make_replicated_workload() {
 class PurgeRun {
  public:
   explicit PurgeRun(std::uint64_t seed) : scheduler_(seed, false) {
-    cluster_.get_network().set_hooks({.choose_fault = std::bind_front(&FaultInjector::choose_message_fault, &faults_)});
+    const auto choose_fault = std::bind_front(&FaultInjector::choose_message_fault, &faults_);
+    cluster_.get_network().set_hooks({.choose_fault = choose_fault, .choose_log_fault = choose_fault});
   }
 
   // Injects faults at `point_counts` unless that is empty. Returns the fault points that the run passed.
@@ -51,8 +52,8 @@ class PurgeRun {
 
  private:
   void ingest_partitions(const std::string& holder, const IngestRequest& request) {
-    cluster_.update_store(site_, holder, [&](SegmentStore& store, VersionRegistry& registry) {
-      affected_job_ids_.append_range(store.ingest_rows(request, registry).affected_job_ids);
+    cluster_.update_store(site_, holder, [&](SegmentStore& store, CatalogClient& catalog) {
+      affected_job_ids_.append_range(store.ingest_rows(request, catalog).outcome.affected_job_ids());
     });
   }
 
@@ -81,7 +82,13 @@ class PurgeRun {
         wait_for_job([&](JobLifecycle& jobs) { return jobs.submit_assign_job(first_job_id, {600}, "assign"); }).state(),
         proto::JOB_STATE_DONE);
     cluster_.set_fault_hook(std::bind_front(&FaultInjector::handle_fault_point, &faults_));
-    if (!point_counts.empty()) faults_.schedule_faults(point_counts);
+    const bool is_replica_ingest = scheduler_.get_random().draw_index(2) == 0;
+    const std::string& holder = is_replica_ingest ? replica_ : site_;
+    cluster_.take_backups();
+    if (!point_counts.empty()) {
+      faults_.schedule_faults(point_counts);
+      faults_.schedule_action(point_counts, [&] { roll_back_storage(is_replica_ingest ? site_ : replica_); });
+    }
 
     bool has_restored_nodes = false;
     scheduler_.start_task([&] {
@@ -92,13 +99,18 @@ class PurgeRun {
     std::optional<proto::JobRecord> concurrent_job;
     scheduler_.start_task([&] {
       scheduler_.sleep_for(scheduler_.draw_delay(Milliseconds(400)));
-      concurrent_job = run_job("concurrent");
+      try {
+        concurrent_job = run_job("concurrent");
+      } catch (const Error& error) {
+        EXPECT_TRUE(is_job_store_restored_ && error.get_code() == ErrorCode::kNotFound) << error.what();
+        concurrent_job.emplace().set_error_message("the job is lost");
+      }
     });
     scheduler_.sleep_for(scheduler_.draw_delay(Milliseconds(400)));
-    const std::string& holder = scheduler_.get_random().draw_index(2) == 0 ? site_ : replica_;
     ingest_partitions(holder, {.options = {.should_purge = true}, .partitions = {make_partition("b", 8)}});
-    cluster_.update_store(site_, holder, [&](SegmentStore& store, VersionRegistry& registry) {
-      affected_job_ids_.append_range(store.drop_partitions("default", {"a"}, true, registry).affected_job_ids);
+    cluster_.update_store(site_, holder, [&](SegmentStore& store, CatalogClient& catalog) {
+      affected_job_ids_.append_range(
+          store.drop_partitions({.names = {"a"}, .should_purge = true}, catalog).outcome.affected_job_ids());
     });
     scheduler_.wait_until([&] { return concurrent_job && has_restored_nodes; });
     scheduler_.sleep_for(kDrainTime);
@@ -109,13 +121,40 @@ class PurgeRun {
     EXPECT_EQ(run_job("last").result().point_count(), 12 * kDayRowCount);
   }
 
+  // Returns the job store, a relay's log or the disk of `idle_holder` to its backup, or erases that log.
+  void roll_back_storage(const std::string& idle_holder) {
+    const std::uint64_t choice = scheduler_.get_random().draw_index(4);
+    const std::vector<std::string> relays = list_default_relays(workload_.config);
+    const std::string& name = choice == 1 ? idle_holder : relays[scheduler_.get_random().draw_index(relays.size())];
+    if (choice > 0 && cluster_.get_temporary_disk_sites().contains(name)) return;
+    const std::string fault = std::array{"job store restore", "disk restore", "log restore", "log erasure"}.at(choice);
+    ++events_["fault: " + fault];
+    scheduler_.record_event(fmt::format("FAULT {}", fault));
+    if (choice == 0) {
+      is_job_store_restored_ = true;
+      return cluster_.restore_job_store();
+    }
+    const MemoryFileSystem empty_disk;
+    Process& process = cluster_.get_server(name);
+    process.kill_process();
+    cluster_.start_process(process.get_node(), choice == 3 ? &empty_disk : &cluster_.get_old_disk(name));
+  }
+
+  bool is_job_done(const std::string& job_id) {
+    proto::JobRecord job;
+    cluster_.call_leader([&](CoordinatorProcess& leader) { job = leader.get_lifecycle().get_job(job_id); });
+    return job.state() == proto::JOB_STATE_DONE;
+  }
+
   void check_concurrent_job(const proto::JobRecord& job) {
     ++events_[fmt::format("job: {}", get_state_name(job.state()))];
     if (job.state() != proto::JOB_STATE_DONE) {
-      EXPECT_THAT(job.error_message(), testing::HasSubstr("purge"));
+      EXPECT_THAT(job.error_message(), testing::ContainsRegex(is_job_store_restored_ ? "purge|lost" : "purge"));
     } else if (job.result().point_count() != 12 * kDayRowCount) {
       EXPECT_THAT(job.result().point_count(), testing::AnyOf(7 * kDayRowCount, 13 * kDayRowCount));
-      EXPECT_THAT(affected_job_ids_, testing::Contains(job.specification().job_id()));
+      // A restore erases the job's result, and with it the samples.
+      const bool is_lost = is_job_store_restored_ && !is_job_done(job.specification().job_id());
+      EXPECT_TRUE(is_lost || std::ranges::contains(affected_job_ids_, job.specification().job_id()));
     }
   }
 
@@ -138,6 +177,7 @@ class PurgeRun {
   SimulatedCluster cluster_{scheduler_, workload_};
   FaultInjector faults_{scheduler_, cluster_, events_};
   std::vector<std::string> affected_job_ids_;
+  bool is_job_store_restored_ = false;
 };
 
 TEST(PurgeSimulationTest, PurgeReachesEveryHolderAndJobUnderFaults) {
@@ -151,7 +191,9 @@ TEST(PurgeSimulationTest, PurgeReachesEveryHolderAndJobUnderFaults) {
     run.run_client(point_counts);
     for (const auto& [name, count] : run.get_events()) events[name] += count;
   }
-  for (const char* name : {"fault: site crash", "fault: coordinator crash", "fault: lost site", "job: done"}) {
+  for (const char* name :
+       {"fault: site crash", "fault: coordinator crash", "fault: lost site", "fault: job store restore",
+        "fault: disk restore", "fault: log restore", "fault: log erasure", "job: done"}) {
     EXPECT_GT(events[name], 0) << name;
   }
 }

@@ -46,10 +46,12 @@ class Run {
         cluster_(scheduler_, workload_),
         faults_(scheduler_, cluster_, report_.events),
         checker_(cluster_, faults_, report_) {
-    cluster_.get_network().set_hooks({.choose_fault = std::bind_front(&Run::observe_call, this),
-                                      .observe_reply = std::bind_front(&InvariantChecker::observe_reply, &checker_),
-                                      .observe_payload = std::bind_front(&InvariantChecker::check_payload, &checker_),
-                                      .alter_message = std::bind_front(alter_moments, workload_.moment_fault)});
+    cluster_.get_network().set_hooks(
+        {.choose_fault = std::bind_front(&Run::observe_call, this),
+         .observe_reply = std::bind_front(&InvariantChecker::observe_reply, &checker_),
+         .observe_payload = std::bind_front(&InvariantChecker::check_payload, &checker_),
+         .alter_message = std::bind_front(alter_moments, workload_.moment_fault),
+         .choose_log_fault = std::bind_front(&FaultInjector::choose_message_fault, &faults_)});
   }
 
   // Runs a cluster job, with or without the third version, and an assign job.

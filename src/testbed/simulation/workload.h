@@ -24,7 +24,8 @@ enum class MomentFault : std::uint8_t {
 
 // A cluster, its rows and a job.
 struct Workload {
-  ClusterConfig config;
+  // The catalog log names the job store's path, although SimulatedCluster keeps the store in memory.
+  ClusterConfig config{.job_store = {.sqlite_path = "/simulation/jobs.sqlite"}};
   proto::JobParameters parameters;
   std::uint32_t dimension = 0;
   std::uint32_t index = 0;
