@@ -6,7 +6,7 @@ groups:
         expr: absent(coreset_is_leader == 1)
         for: 1m
         labels: { severity: critical }
-        annotations: { summary: No coordinator leads. }
+        annotations: { summary: "No coordinator leads; /v1/health has the cause." }
       - alert: CoresetCoordinatorDown
         expr: up{job="coreset"} == 0
         for: 5m
@@ -17,6 +17,21 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations: { summary: "The job store is unreachable or full; /v1/health has the cause." }
+      - alert: CoresetCatalogCannotCommit
+        expr: coreset_catalog_log_can_commit == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "Ingests and new jobs wait for the catalog log; `coreset nodes` has the cause." }
+      - alert: CoresetCatalogCannotRecover
+        expr: coreset_catalog_log_can_recover == 0 and coreset_catalog_log_can_commit == 1
+        for: 5m
+        labels: { severity: critical }
+        annotations: { summary: "Too few catalog replicas answer for a takeover; do not restart the leader." }
+      - alert: CoresetCatalogReplicaBehind
+        expr: coreset_catalog_replica_current == 0
+        for: 15m
+        labels: { severity: warning }
+        annotations: { summary: "The catalog replica at {{ $labels.role }} {{ $labels.node }} fails or lags." }
       - alert: CoresetNodeDown
         # The sites of a region without a relay cannot be probed.
         expr: >-

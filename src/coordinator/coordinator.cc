@@ -50,6 +50,7 @@ HttpResponse Coordinator::handle_request(const HttpRequest& request) {
                              .node_name = state_->node_name,
                              .caller = state_->authenticator.identify_caller(request),
                              .monitor = state_->monitor,
+                             .election = state_->election,
                              .leadership = state_->election.get_leadership()},
                             request);
 }

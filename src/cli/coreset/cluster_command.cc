@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "cli/coreset/api_client.h"
 #include "cli/coreset/commands.h"
 #include "cli/coreset/interrupt.h"
 #include "cli/coreset/wait_for_stop.h"
@@ -131,9 +132,32 @@ LocalClusterOptions resolve_options(const ClusterOptions& given) {
   return options;
 }
 
+std::set<std::string> list_relays(const fs::path& directory) {
+  std::set<std::string> relays;
+  if (!fs::exists(get_local_config_path(directory))) return relays;
+  const ClusterConfig config = load_cluster_config(get_local_config_path(directory));
+  for (const NodeConfig* node : config.list_nodes()) {
+    if (node->role == NodeRole::kRelay) relays.insert(node->name);
+  }
+  return relays;
+}
+
+// A relay that the new layout lacks never runs again, so the catalog log must not wait for it.
+void remove_log_members(const ClusterConfig& config, std::set<std::string> earlier_relays) {
+  for (const NodeConfig* node : config.list_nodes()) earlier_relays.erase(node->name);
+  if (earlier_relays.empty()) return;
+  try {
+    ApiClient(config).send_request("POST", "/v1/catalog/recover", {{"lost_relays", earlier_relays}});
+  } catch (const Error& error) {
+    fmt::print(stderr, "warning: {}\n", error.what());
+  }
+}
+
 void run_up(const ClusterOptions& options) {
   const std::stop_token interrupt = watch_interrupts(kLocalClusterExit);
+  const std::set<std::string> earlier_relays = list_relays(options.directory);
   LocalCluster cluster(resolve_options(options));
+  remove_log_members(cluster.get_config(), earlier_relays);
   const ClusterControlServer control(cluster, [] { ::kill(::getpid(), SIGTERM); });
   print_line(options.prints_json
                  ? describe_local_cluster(cluster).dump()

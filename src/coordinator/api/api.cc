@@ -10,6 +10,7 @@
 #include "coordinator/api/dataset_routes.h"
 #include "coordinator/api/holder_routes.h"
 #include "coordinator/api/labeling_route.h"
+#include "coordinator/api/log_routes.h"
 #include "coordinator/api/metrics.h"
 #include "coordinator/api/profile_route.h"
 #include "coordinator/api/result_download.h"
@@ -41,17 +42,24 @@ std::string describe_store_error(const ApiContext& context) {
   return error.empty() || context.caller.is_reader ? error : "the job store is unusable; send a token to see the cause";
 }
 
+std::string describe_log_error(const ApiContext& context) {
+  const std::string& error = context.leadership.log_error;
+  return error.empty() || context.caller.is_reader ? error
+                                                   : "the catalog log is not recovered; send a token to see the cause";
+}
+
 HttpResponse get_health(const Call& call) {
-  const std::string store_error = describe_store_error(call.context);
   return make_json_response({{"name", call.context.node_name},
                              {"is_leader", call.context.leadership.term != nullptr},
                              {"leader", encode_leader(call.context)},
-                             {"job_store_error", store_error.empty() ? Json() : Json(store_error)}});
+                             {"job_store_error", encode_name(describe_store_error(call.context))},
+                             {"catalog_log_error", encode_name(describe_log_error(call.context))}});
 }
 
 HttpResponse get_readiness(const Call& call) {
-  const std::string store_error = describe_store_error(call.context);
-  if (!store_error.empty()) throw Error(ErrorCode::kUnavailable, "{}", store_error);
+  for (const std::string& error : {describe_store_error(call.context), describe_log_error(call.context)}) {
+    if (!error.empty()) throw Error(ErrorCode::kUnavailable, "{}", error);
+  }
   std::ignore = call.get_term();
   return get_health(call);
 }
@@ -74,7 +82,8 @@ HttpResponse list_nodes(const Call& call) {
                      {"last_success_unix_ms", encode_time(status.last_success_unix_ms)},
                      {"certificate_expiry_unix_ms", encode_time(status.certificate_expiry_unix_ms)}});
   }
-  return make_json_response({{"nodes", nodes}});
+  return make_json_response(
+      {{"nodes", nodes}, {"catalog_log", probe_catalog_log(call.context.config, *call.context.leadership.log)}});
 }
 
 HttpResponse get_openapi_document(const Call& /*call*/) {
@@ -208,6 +217,8 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/ready", get_readiness, Audience::kAnyone},
     {"GET", "/v1/openapi.json", get_openapi_document, Audience::kReaders},
     {"GET", "/v1/nodes", list_nodes, Audience::kReaders},
+    {"PUT", "/v1/catalog/replicas", set_log_replicas},
+    {"POST", "/v1/catalog/recover", recover_log},
     {"POST", "/v1/estimate", get_estimate},
     {"POST", "/v1/jobs", submit_job},
     {"GET", "/v1/jobs", list_jobs, Audience::kReaders, {"limit", "before_sequence", "search"}},

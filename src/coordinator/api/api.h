@@ -15,6 +15,7 @@ struct ApiContext {
   std::string_view node_name;
   Caller caller;
   FleetMonitor& monitor;
+  LeaderElection& election;
   Leadership leadership;
 };
 

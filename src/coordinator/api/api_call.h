@@ -19,9 +19,10 @@ struct Call {
 
   [[nodiscard]] LeaderTerm& get_term() const {
     if (context.leadership.term) return *context.leadership.term;
-    const std::string& store_error = context.leadership.store_error;
+    const Leadership& leadership = context.leadership;
+    const std::string& cause = leadership.store_error.empty() ? leadership.log_error : leadership.store_error;
     throw Error(ErrorCode::kUnavailable, "coordinator={} is not the leader{}{}", context.node_name,
-                store_error.empty() ? "" : ": ", store_error);
+                cause.empty() ? "" : ": ", cause);
   }
   [[nodiscard]] JobLifecycle& get_lifecycle() const { return get_term().get_lifecycle(); }
   // Hold the lock only briefly, and call nothing else of the term under it.

@@ -3,6 +3,7 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "coordinator/api/api_json.h"
+#include "coordinator/api/log_routes.h"
 #include "coordinator/lifecycle/site_location.h"
 
 namespace coreset {
@@ -78,12 +79,43 @@ void add_node_metrics(MetricsWriter& writer, const std::vector<NodeStatus>& node
             [](const NodeStatus& status) { return status.has_other_membership; });
 }
 
+void add_log_metrics(MetricsWriter& writer, const Json& log, const LogTraffic& traffic) {
+  const auto add_metric = [&](std::string_view name, std::string_view type, std::string_view help,
+                              std::uint64_t value) {
+    writer.begin_metric(name, type, help);
+    writer.add_sample(value);
+  };
+  add_metric("catalog_log_can_commit", "gauge", "1 if a write quorum answers.", log.at("can_commit").get<bool>());
+  add_metric("catalog_log_can_recover", "gauge", "1 if a recovery quorum answers.", log.at("can_recover").get<bool>());
+  add_metric("catalog_log_repaired", "gauge", "1 if every member has been current for 10 s.",
+             log.at("is_repaired").get<bool>());
+  add_metric("catalog_log_entries", "gauge", "Committed entries.", log.at("entry_count"));
+  add_metric("catalog_log_size_bytes", "gauge", "Size of the entries in each replica.", log.at("size_bytes"));
+  add_metric("catalog_log_bytes_total", "counter", "Bytes of this leader's calls to the replicas.",
+             traffic.total_bytes);
+  add_metric("catalog_log_cross_region_bytes_total", "counter", "Those between regions.", traffic.cross_region_bytes);
+  const auto add_member_gauge = [&](std::string_view name, std::string_view help, const auto& get_value) {
+    writer.begin_metric(name, "gauge", help);
+    for (const Json& member : log.at("members")) {
+      const Json& relay = member.at("relay");
+      writer.add_sample(get_value(member),
+                        fmt::format(R"({{node="{}",role="{}"}})", relay.is_null() ? "" : escape_label(relay),
+                                    relay.is_null() ? "job_store" : "relay"));
+    }
+  };
+  add_member_gauge("catalog_replica_current", "1 if the member answers and has caught up.",
+                   [](const Json& member) { return member.at("state") == "current" ? 1 : 0; });
+  add_member_gauge("catalog_replica_missing_entries", "Committed entries that it has not acknowledged.",
+                   [](const Json& member) { return member.at("missing_entry_count").get<std::uint64_t>(); });
+}
+
 void add_dataset_metrics(MetricsWriter& writer, const ClusterConfig& config, LeaderTerm& term) {
   std::map<std::string, proto::SiteVersion> versions_by_labels;
   for (const auto state = term.get_catalog().read_state(); const auto& [dataset, catalog] : state->get_datasets()) {
     if (!has_version(catalog)) continue;
     for (const auto& [name, site] : list_unretired_sites(config, catalog)) {
-      proto::SiteVersion& version = versions_by_labels[fmt::format(R"({{dataset="{}",site="{}"}})", escape_label(dataset), escape_label(name))];
+      proto::SiteVersion& version =
+          versions_by_labels[fmt::format(R"({{dataset="{}",site="{}"}})", escape_label(dataset), escape_label(name))];
       version.set_partition_count(static_cast<std::uint32_t>(site->list_current_partitions().size()));
       version.set_row_count(site->row_count);
       version.set_commit_unix_ms(site->commit_unix_ms);
@@ -114,6 +146,8 @@ std::string format_metrics(const ApiContext& context) {
   if (term) {
     add_job_metrics(writer, term->get_lifecycle().get_statistics());
     add_node_metrics(writer, context.monitor.list_nodes());
+    add_log_metrics(writer, probe_catalog_log(context.config, *context.leadership.log),
+                    context.leadership.replicas->get_traffic());
     try {
       if (is_store_up) add_dataset_metrics(writer, context.config, *term);
     } catch (const Error&) {
