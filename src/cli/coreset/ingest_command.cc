@@ -113,10 +113,11 @@ void run_ingest(IngestCommandOptions options) {
   fmt::print("{}\n", document.dump(2));
 }
 
-// kNotFound is only for a partition that the site has never had, which a nightly script may ignore.
-SegmentStore open_dropping_store(const ClusterConfig& config, ApiClient& client, const DropCommandOptions& options) {
+// A drop fails with kNotFound only for a partition that the site has never had, which a nightly script may ignore.
+template <typename Operation>
+auto refuse_unknown_site(const Operation& operation) {
   try {
-    return open_holder_store(config, options.site, options.replica_of, &client);
+    return operation();
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kNotFound) throw;
     throw Error(ErrorCode::kInvalidArgument, "{}", error.what());
@@ -128,9 +129,12 @@ void drop_partitions(const DropCommandOptions& options) {
   validate_name("dataset", request.dataset);
   request.stop_token = watch_interrupts();
   const ClusterConfig config = load_cluster_config(options.client.config_path);
+  refuse_unknown_site([&] { return config.get_node(NodeRole::kSite, options.site); });
   ApiClient client = options.client.create_site_client(options.site, request.stop_token);
-  SegmentStore store = open_dropping_store(config, client, options);
+  SegmentStore store = open_holder_store(config, options.site, options.replica_of, &client);
   SiteCatalog catalog(client, request.dataset, store.get_site(), options.site);
+  // Only the coordinator knows the sites whose own node has left the configuration.
+  if (!options.replica_of.empty()) refuse_unknown_site([&] { return catalog.send_request({}); });
   const bool has_disk = open_site_store(config, options.site).has_daemon_marker();
   CommitReport report = store.drop_partitions(request, catalog, has_disk);
   if (request.should_purge && !has_disk) report.outcome.add_pending_holders(options.site);

@@ -270,11 +270,12 @@ class Ingest {
     const proto::PartitionEntry& staged = task.staged.entry;
     const auto is_lost = [&](const proto::ObjectHeader* header) {
       if (header == nullptr || header->entry().digest() == staged.digest() || staged.row_count() == 0) return false;
-      // An imported partition has only the digest of its float32 roundings.
       const proto::PartitionEntry& stored = header->entry();
-      return (stored.row_set_hash().empty() ? stored.digest() == staged.float32_digest()
-                                            : stored.row_set_hash() == staged.row_set_hash()) &&
-             !can_stand_in(*header);
+      if (!stored.row_set_hash().empty())
+        return stored.row_set_hash() == staged.row_set_hash() && !can_stand_in(*header);
+      // An imported partition has only the digest of its float32 roundings, and only a new one can waive their errors.
+      return stored.digest() == staged.float32_digest() &&
+             (options_.reader.allow_precision_loss || !can_stand_in(*header));
     };
     return command_.is_append() ? std::ranges::any_of(std::views::values(held_), is_lost) : is_lost(task.stored);
   }
