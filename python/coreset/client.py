@@ -278,9 +278,9 @@ class Client:
         response = self._request_json("POST", target, {"dataset": dataset, "purge": purge})
         return cast(list[str], response["affected_job_ids"])
 
-    def confirm_restore(self) -> None:
-        """Confirms that a restored job store's versions are complete, so that jobs may use them."""
-        self._request_json("POST", "/v1/restore/confirm")
+    def return_site(self, site: str, *, dataset: str | None = None) -> None:
+        """Undoes the retirement of `site`, which then has no rows."""
+        self._request_json("POST", f"/v1/sites/{quote(site, safe='')}/retire", {"dataset": dataset, "undo": True})
 
     def _discard_job(self, job_id: str) -> None:
         with suppress(ConflictError, NotFoundError):  # A job that has ended or was deleted cannot be cancelled.

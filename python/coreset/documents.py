@@ -203,6 +203,8 @@ class JobSummary(TypedDict):
     comparison_job_id: str | None
     initial_centers_digest: str | None
     parameters: JobParameters
+    first_partition_read: str | None
+    last_partition_read: str | None
     algorithm_version: int
     submit_unix_ms: int
     start_unix_ms: int | None

@@ -22,18 +22,6 @@ inline std::string compute_digest(std::string_view bytes) {
 // Starts the name of each partition that was ingested without one.
 inline constexpr char kUnnamedPrefix = '+';
 
-inline Error make_concurrent_change_error(std::string_view partition) {
-  return {ErrorCode::kConflict,
-          "a command at another holder changed partition={} during this ingest, so these rows were not added; check "
-          "`coreset partitions`, and repeat the ingest",
-          partition};
-}
-
-// Names are compared as bytes. Both bounds are inclusive, and an empty one is open.
-inline bool is_partition_selected(std::string_view name, std::string_view first, std::string_view last) {
-  return name >= first && (last.empty() || name <= last);
-}
-
 // Covers only each element's name() and digest(). `partitions` is in ascending order of name.
 template <typename Partitions>
 std::string compute_partition_list_digest(Partitions&& partitions) {
@@ -44,13 +32,6 @@ std::string compute_partition_list_digest(Partitions&& partitions) {
     bytes += partition.digest();
   }
   return compute_digest(bytes);
-}
-
-// Whether any holder has used the key. `site` is a proto::CatalogSite or SiteRetention with the partitions `current`.
-bool is_key_used(const auto& site, const auto& current, std::uint64_t key_checksum) {
-  const auto has_key = [&](const auto& entry) { return entry.key_checksum() == key_checksum; };
-  return key_checksum != 0 && (std::ranges::any_of(site.keys(), has_key) || std::ranges::any_of(current, has_key) ||
-                               std::ranges::any_of(site.superseded(), has_key));
 }
 
 // Both take a proto::DatasetSchema.

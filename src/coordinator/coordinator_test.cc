@@ -13,7 +13,6 @@
 #include "coordinator/api/api_json.h"
 #include "coordinator/testing/test_cluster.h"
 #include "formats/npy.h"
-#include "job_store/lease.h"
 #include "job_store/testing/postgresql_server.h"
 #include "rpc/credentials.h"
 
@@ -71,15 +70,12 @@ class CoordinatorTest : public testing::Test {
     coordinators_only.regions.clear();
     issue_credentials(coordinators_only);
     token = load_api_token(config);
-    {
-      const auto database = postgresql_url.empty() ? open_sqlite_database(config.job_store.sqlite_path)
-                                                   : open_postgresql_database(postgresql_url);
-      JobStore store(*database, acquire_lease(*database, "setup", Milliseconds(0)).epoch.value());
-      JobLifecycle lifecycle(config, store, cluster, get_system_runtime());
-      for (const char* site : {"east/0", "west/0", "west/1"}) cluster.ingest_rows(lifecycle, site, 100);
-      cluster.accept_state(lifecycle, "east/1");
-    }
     coordinator = start_coordinator("first");
+    cluster.set_catalog_handler(std::bind_front(&CoordinatorTest::send_catalog_request, this));
+    for (const char* site : {"east/0", "west/0", "west/1"}) cluster.ingest_rows(site, 100);
+    cluster.ingest_rows("east/1", 0);
+    // The tests replace `coordinator`, which the holders' threads must therefore not use.
+    cluster.set_catalog_handler(nullptr);
     document = Json::parse(send_request("GET", "/v1/openapi.json").body);
   }
 
@@ -96,6 +92,16 @@ class CoordinatorTest : public testing::Test {
       EXPECT_EQ(response.content_length, response.body.size());
     }
     return response;
+  }
+
+  proto::CatalogReply send_catalog_request(const std::string& dataset, const std::string& site,
+                                           const std::string& holder, const proto::CatalogRequest& request) {
+    const HttpResponse response = send_request("POST",
+                                               fmt::format("/v1/datasets/{}/sites/{}/holders/{}/catalog", dataset,
+                                                           encode_url_component(site), encode_url_component(holder)),
+                                               request.SerializeAsString());
+    check_argument(response.status == 200, "{}", response.body);
+    return parse_message<proto::CatalogReply>(response.body);
   }
 
   // Sends a request to `path`, a path of the OpenAPI document, and holds both bodies against their schemas.
@@ -188,17 +194,11 @@ TEST_F(CoordinatorTest, EveryRouteIsDocumentedAndMatchesItsSchema) {
   const std::string site_path = "/v1/datasets/{dataset}/sites/{site}";
   const Json version = Json::parse(call_route("GET", site_path + "/version").body).at("version");
   const std::string holder_path = site_path + "/holders/{holder}";
-  proto::SiteRecord record;
-  *record.mutable_version() =
-      parse_message<proto::VersionList>(call_route("GET", holder_path + "/version").body).versions(0);
-  *record.mutable_partitions() =
-      parse_message<proto::SiteRetention>(call_route("GET", holder_path + "/retention").body).current();
-  record.mutable_schema()->set_dimension(TestCluster::kDimension);
-  call_route("PUT", holder_path + "/reservation", record.SerializeAsString());
-  call_route("PUT", holder_path + "/version", record.SerializeAsString());
-  call_route("POST", holder_path + "/accept", record.SerializeAsString());
-  call_route("POST", "/v1/restore/confirm");
-  EXPECT_EQ(Json::parse(call_route("GET", site_path + "/version").body).at("version"), version);
+  const auto reply = parse_message<proto::CatalogReply>(call_route("POST", holder_path + "/catalog", "").body);
+  EXPECT_EQ(encode_site_version(reply.version()), version);
+  EXPECT_EQ(Json::parse(call_route("GET", holder_path + "/versions").body).at("/versions/0/pin_count"_json_pointer), 1);
+  EXPECT_EQ(Json::parse(call_route("GET", "/v1/holders/{holder}/datasets").body).at("datasets"),
+            Json::parse(R"([{"dataset": "default", "site": "west/0"}])"));
   const auto run_derived_job = [&](const std::string& path, const Json& body) {
     job_id = Json::parse(call_route("POST", path, body).body).at("job_id");
     ASSERT_EQ(wait_for_job()["state"], "done");
@@ -215,6 +215,10 @@ TEST_F(CoordinatorTest, EveryRouteIsDocumentedAndMatchesItsSchema) {
   call_route("POST", "/v1/jobs/{job_id}/cancel");
   call_route("DELETE", "/v1/jobs/{job_id}");
   call_route("POST", "/v1/sites/{site}/retire", {{"purge", true}});
+  EXPECT_EQ(Json::parse(call_route("GET", "/v1/datasets/{dataset}/partitions").body).at("pending_purges"),
+            Json::parse(R"([{"site": "west/0", "holder": "west/0"}])"));
+  call_route("POST", "/v1/sites/{site}/retire", {{"undo", true}});
+  EXPECT_EQ(Json::parse(call_route("GET", site_path + "/version").body).at("version").at("row_count"), 0);
 
   std::vector<std::string> documented_routes;
   for (const auto& [path, operations] : document.at("paths").items()) {
@@ -274,7 +278,7 @@ TEST_F(CoordinatorTest, SiteCertificateReachesOnlyThatSitesRecords) {
     EXPECT_EQ(send_as_site("west/0", route, "west/0", "west/0").status != 403, is_allowed) << route;
     if (!is_holder_route) continue;
     expect_error(send_as_site("west/0", route, "west/0", "west/1"), 403, "needs the API token");
-    expect_error(send_as_site("west/0", route, "west/1", "west/0"), 403, "replica_of");
+    if (route.contains("{site}")) expect_error(send_as_site("west/0", route, "west/1", "west/0"), 403, "replica_of");
     expect_error(send_as_site("removed", route, "removed", "removed"), 401, "permission_denied");
     EXPECT_NE(send_as_site("west/1", route, "west/0", "west/1").status, 403) << route;
   }
@@ -282,6 +286,31 @@ TEST_F(CoordinatorTest, SiteCertificateReachesOnlyThatSitesRecords) {
   EXPECT_FALSE(report.contains("cluster_sizes"));
   ASSERT_EQ(report["versions"].size(), 1);
   EXPECT_EQ(report["versions"][0]["site"], "west/0");
+}
+
+TEST_F(CoordinatorTest, RecordedHolderWithoutWritePermissionOnlySynchronizes) {
+  proto::CatalogRequest synchronization;
+  synchronization.mutable_listing()->set_is_locked(true);
+  proto::CatalogRequest drop;
+  drop.mutable_command()->set_command_id(std::string(16, 'c'));
+  drop.mutable_command()->add_drops("+00000001");
+  const auto send_as_replica = [&](const proto::CatalogRequest& request) {
+    return coordinator->handle_request({.method = "POST",
+                                        .target = "/v1/datasets/default/sites/west%2F0/holders/west%2F1/catalog",
+                                        .body = request.SerializeAsString(),
+                                        .client_site = "west/1"});
+  };
+  expect_error(send_as_replica(synchronization), 403, "replica_of");
+  send_catalog_request("default", "west/0", "west/1", synchronization);
+  EXPECT_EQ(send_as_replica(synchronization).status, 200);
+  expect_error(send_as_replica(drop), 403, "replica_of");
+
+  const auto send_with_token = [&](const char* site, const char* holder, const proto::CatalogRequest& request) {
+    return send_request("POST", fmt::format("/v1/datasets/default/sites/{}/holders/{}/catalog", site, holder),
+                        request.SerializeAsString());
+  };
+  expect_error(send_with_token("west%2F0", "east%2F0", synchronization), 400, "region=east, expected west");
+  expect_error(send_with_token("north", "north", drop), 400, "north");
 }
 
 TEST_F(CoordinatorTest, DownloadsMatchTheReportAndSurviveRestart) {

@@ -123,7 +123,7 @@ TEST_P(BlobTest, NewestJobsWithoutAResultKeepCachedBlobsUntilALaterJobIsDone) {
   insert_job("assign", "data", proto::JOB_KIND_ASSIGN);
   finish_job("assign", proto::JOB_STATE_DONE);
   EXPECT_EQ(store->load_blob("6", "coreset/0"), "rows");
-  store->delete_cached_blobs("data");
+  store->delete_cached_blobs("data", [](const std::string&) { return true; });
   EXPECT_THAT(list_cache(), ElementsAre("assign", "5", "1"));
   EXPECT_EQ(store->load_blob("other", "coreset/0"), "rows");
 }
@@ -144,7 +144,7 @@ TEST_P(BlobTest, DeletionRemovesTheBytesFromTheFiles) {
     purge_job(done_job_id);
     EXPECT_FALSE(are_bytes_stored("rows of done"));
     ASSERT_TRUE(are_bytes_stored("rows of refused"));
-    store->delete_cached_blobs("data");
+    store->delete_cached_blobs("data", [](const std::string&) { return true; });
     EXPECT_FALSE(are_bytes_stored("rows of refused"));
     EXPECT_TRUE(store->load_blob(kept_job_id, "coreset/0") == make_value(size_bytes, "rows of " + kept_job_id));
   }

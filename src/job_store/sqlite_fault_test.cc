@@ -20,17 +20,10 @@ struct Operation {
   std::function<bool(JobStore&)> is_applied;
 };
 
-// The writes from an ingest to a released job.
+// The writes from a submission to a released job.
 std::vector<Operation> list_commit_path() {
   static const std::string kResult(40'000, 'r');
   return {
-      {[](JobStore& store) {
-         proto::SiteRecord record;
-         record.mutable_version()->set_site("site");
-         record.mutable_version()->set_version(1);
-         store.get_catalog().record_version("data", record);
-       },
-       [](JobStore& store) { return store.get_catalog().find_site("data", "site") != nullptr; }},
       {[](JobStore& store) {
          proto::JobRecord record;
          record.mutable_specification()->set_job_id("job");

@@ -9,8 +9,6 @@ namespace coreset {
 
 // One site's entry in a pin, draw or release message, or in a BlockedStatus, apart from its name.
 inline constexpr std::uint64_t kSiteEntrySizeBytes = 256;
-// Of SiteVersion.previous_jobs, which must fit such an entry.
-inline constexpr int kMaxPreviousJobCount = 4;
 // The fields of a request or reply around its payload.
 inline constexpr std::uint64_t kEnvelopeSizeBytes = 1024;
 

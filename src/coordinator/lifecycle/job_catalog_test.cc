@@ -1,13 +1,11 @@
 #include "coordinator/lifecycle/version_selection.h"
 #include "coordinator/testing/job_lifecycle_fixture.h"
-#include "job_store/testing/site_records.h"
 
 namespace coreset {
 namespace {
 
 using testing::ElementsAre;
 using testing::HasSubstr;
-using testing::IsEmpty;
 
 TEST_F(JobLifecycleTest, AssignAndDeleteFollowASiteToAnotherRegion) {
   const std::string job_id = run_job().specification().job_id();
@@ -23,7 +21,7 @@ TEST_F(JobLifecycleTest, AssignAndDeleteFollowASiteToAnotherRegion) {
               throws_error(ErrorCode::kInvalidArgument, "site=west/0 is no longer in region=west"));
   for (const std::string& deleted_id : {assign_id, job_id}) lifecycle->delete_job(deleted_id);
   run_jobs();
-  EXPECT_EQ(cluster.count_pins(), 0);
+  EXPECT_EQ(count_pins(), 0);
 }
 
 TEST_F(JobLifecycleTest, UnfinishedJobIsRefusedAtOnceAfterItsSiteHasMoved) {
@@ -50,59 +48,81 @@ TEST_F(JobLifecycleTest, UnfinishedJobResumesThroughARelayOfAnotherName) {
   EXPECT_EQ(lifecycle->get_job(job_id).result().digest(), expected_digest);
 }
 
-TEST_F(JobLifecycleTest, UnfinishedJobRetainsItsVersionWithoutARetentionPeriod) {
-  config.limits.retention_days = 0;
-  const std::string job_id = submit_job();
-  lifecycle->advance_job(job_id);
-  restart_coordinator();
-  cluster.ingest_rows(*lifecycle, "west/0", 7);
-  const proto::SiteRetention retention = lifecycle->get_retention("default", "west/0");
-  ASSERT_EQ(retention.versions_size(), 1);
-  EXPECT_EQ(retention.versions(0).row_count(), kSiteRowCount);
-  run_jobs();
-  EXPECT_EQ(get_state(job_id), "done");
-  EXPECT_THAT(lifecycle->get_retention("default", "west/0").versions(), IsEmpty());
-}
-
-TEST_F(JobLifecycleTest, PurgeListsAJobWithADamagedRecordUntilItIsDeleted) {
-  const std::string job_id = run_job().specification().job_id();
-  database.run_transaction(Access::kWrite, [](Transaction& sql) { sql.execute("UPDATE jobs SET checksum = 0"); });
-  restart_coordinator();
-  EXPECT_THAT(lifecycle->retire_site("default", "west/0", false), IsEmpty());
-  EXPECT_THAT(lifecycle->retire_site("default", "west/0", true), ElementsAre(job_id));
-  EXPECT_THAT(lifecycle->get_retention("default", "west/1").job_ids(), ElementsAre(job_id));
-  lifecycle->delete_job(job_id);
-  EXPECT_THAT(lifecycle->retire_site("default", "west/0", true), IsEmpty());
-}
-
-TEST_F(JobLifecycleTest, CommandFollowsAnInterruptedOneAfterTheClockHasSteppedBack) {
-  proto::SiteRecord interrupted = make_site_record("west/1", 1, {"1:x"}, "west/0");
-  interrupted.set_order((runtime.get_unix_time() + std::chrono::hours(1)).count());
-  lifecycle->get_catalog().reserve_version("data", interrupted);
-  EXPECT_GT(lifecycle->get_retention("data", "west/1").order(), interrupted.order());
-  restart_coordinator();
-  EXPECT_GT(lifecycle->get_retention("data", "west/1").order(), interrupted.order());
-}
-
-TEST_F(JobLifecycleTest, FormerLeaderDoesNotTellAHolderWhatToCollect) {
-  ASSERT_TRUE(acquire_lease(database, "successor", Milliseconds(0)).epoch);
-  EXPECT_THAT([&] { return lifecycle->get_retention("default", "west/0"); }, throws_error(ErrorCode::kFenced));
-}
-
 TEST_F(JobLifecycleTest, SelectionNamesOnlyTheHoldersInTheRegionThatHaveAllOfItsPartitions) {
-  lifecycle->record_version("data", make_site_record("west/1", 1, {"1:x", "2:y"}));
-  lifecycle->record_version("data", make_site_record("west/1", 1, {"2:y", "3:z"}, "west/0"));
-  lifecycle->record_version("data", make_site_record("west/1", 1, {"1:x", "2:y", "3:z"}, "east/0"));
+  for (const char* name : {"1", "2"}) cluster.ingest_rows("west/1", 10, name);
+  for (const char* name : {"2", "3"}) cluster.ingest_rows("west/1", 10, name, "west/0");
+  for (const char* name : {"1", "2", "3"}) cluster.ingest_rows("west/1", 10, name, "east/0");
   const auto select_range = [&](const char* first_partition, const char* last_partition) {
     proto::JobSpecification specification;
     specification.add_regions()->add_sites("west/1");
-    specification.mutable_parameters()->set_first_partition(first_partition);
-    specification.mutable_parameters()->set_last_partition(last_partition);
-    return select_versions(config, lifecycle->get_catalog().get_snapshot("data"), specification);
+    proto::JobParameters& parameters = *specification.mutable_parameters();
+    for (const char* site : {"east/0", "east/1", "west/0"}) parameters.add_excluded_sites(site);
+    parameters.set_first_partition(first_partition);
+    parameters.set_last_partition(last_partition);
+    return select_versions(config, catalog->read_state()->get_dataset("default"), specification);
   };
   EXPECT_THAT(select_range("2", "2").versions.versions(0).holders(), ElementsAre("west/1", "west/0"));
   EXPECT_THAT(select_range("2", "3").versions.versions(0).holders(), ElementsAre("west/0"));
   EXPECT_THAT(select_range("1", "3").late_sites.at(0).reason(), HasSubstr("no holder"));
+}
+
+TEST_F(JobLifecycleTest, RerunWaitsWhileAnOlderDiskLacksItsRows) {
+  const MemoryFileSystem older_disk = cluster.get_disk("west/1");
+  cluster.ingest_rows("west/1", 50, "day");
+  const std::string original_id = run_job().specification().job_id();
+  const auto rerun_job = [&] {
+    const std::string job_id = lifecycle->rerun_job(original_id, "").specification().job_id();
+    run_jobs();
+    return encode_job(lifecycle->get_job(job_id));
+  };
+  cluster.get_disk("west/1") = older_disk;
+  EXPECT_EQ(rerun_job()["error"]["code"], "deadline_exceeded");
+  cluster.synchronize_site("west/1");
+  EXPECT_THAT(rerun_job()["error"]["message"].dump(), HasSubstr("west/1 has no holder"));
+  cluster.ingest_rows("west/1", 50, "day");
+  EXPECT_EQ(rerun_job()["rerun"]["is_identical"], true);
+}
+
+TEST_F(JobLifecycleTest, RunningJobUsesAHolderThatStoredItsRowsAfterThePin) {
+  proto::JobParameters parameters = make_parameters();
+  parameters.set_first_partition("day");
+  for (const char* site : {"east/0", "east/1", "west/0", "west/1"}) cluster.ingest_rows(site, 50, "day");
+  const std::string expected_digest = run_job(parameters).result().digest();
+  const std::string job_id = submit_job(parameters);
+  lifecycle->advance_job(job_id);
+  cluster.ingest_rows("west/1", 50, "day", "west/0");
+  cluster.set_reachable("west/1", false);
+  run_jobs();
+  EXPECT_EQ(get_state(job_id), "done");
+  EXPECT_EQ(lifecycle->get_job(job_id).result().digest(), expected_digest);
+}
+
+TEST_F(JobLifecycleTest, DivergedHolderBlocksAJobUntilItsRowsAreAdopted) {
+  const std::uint64_t index = log.get_committed_position().index();
+  cluster.ingest_rows("west/1", 50, "day");
+  log.roll_back(index);
+  restart_coordinator();
+  EXPECT_THAT(run_job().error_message(), HasSubstr("holder=west/1 has diverged"));
+
+  const std::string job_id = submit_job();
+  std::atomic<bool> is_adopted = false;
+  cluster.set_call_hook([&] {
+    if (!lifecycle->get_job(job_id).progress().blocking_nodes().empty() && !is_adopted.exchange(true)) {
+      cluster.adopt_objects("west/1");
+    }
+  });
+  run_jobs();
+  EXPECT_TRUE(is_adopted);
+  EXPECT_EQ(lifecycle->get_job(job_id).result().point_count(), 4 * kSiteRowCount + 50);
+}
+
+TEST_F(JobLifecycleTest, ProbeFindsADivergedHolderThatDoesNotServeTheJob) {
+  config.regions[1].sites[0].replicated_sites = {"west/1"};
+  const std::uint64_t index = log.get_committed_position().index();
+  cluster.ingest_rows("west/1", 50, "day", "west/0");
+  log.roll_back(index);
+  restart_coordinator();
+  EXPECT_THAT(run_job().error_message(), HasSubstr("holder=west/0 has diverged"));
 }
 
 }  // namespace

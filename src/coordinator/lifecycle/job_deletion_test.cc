@@ -7,8 +7,6 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-constexpr std::size_t kSiteCount = 4;
-
 class JobDeletionTest : public JobLifecycleTest {
  protected:
   std::string finish_job(const proto::JobRecord& submitted) {
@@ -58,7 +56,7 @@ TEST_F(JobDeletionTest, DeletedJobIsUnknownAndItsBlobsAndPinsAreRemoved) {
     run_jobs();
   }
   EXPECT_EQ(count_blobs(job_id), 0);
-  EXPECT_EQ(cluster.count_pins(), kSiteCount);
+  EXPECT_EQ(count_pins(), 1);
   EXPECT_LT(store->get_job(job_id).ByteSizeLong(), 200);
   EXPECT_THAT([&] { download_points(record); }, throws_error(ErrorCode::kNotFound, "was deleted"));
   EXPECT_EQ(download_points(lifecycle->get_job(kept_id)), download_points(lifecycle->get_job(run_cluster_job())));
@@ -130,7 +128,7 @@ TEST_F(JobDeletionTest, QueuedJobKeepsTheCoresetOfItsSourcesSource) {
   lifecycle->delete_job(assign_id);
   run_jobs();
   for (const std::string& job_id : {cluster_id, recluster_id, assign_id}) EXPECT_EQ(count_blobs(job_id), 0);
-  EXPECT_EQ(cluster.count_pins(), 0);
+  EXPECT_EQ(count_pins(), 0);
 }
 
 TEST_F(JobDeletionTest, DeletionDuringTheFirstReleaseStillRemovesBlobsAndPins) {
@@ -139,21 +137,22 @@ TEST_F(JobDeletionTest, DeletionDuringTheFirstReleaseStillRemovesBlobsAndPins) {
   cluster.set_call_hook([&] { lifecycle->delete_job(job_id); });
   run_jobs();
   EXPECT_EQ(count_blobs(job_id), 0);
-  EXPECT_EQ(cluster.count_pins(), 0);
+  EXPECT_EQ(count_pins(), 0);
   EXPECT_FALSE(lifecycle->has_unreleased_jobs());
 }
 
-TEST_F(JobDeletionTest, OldJobsPinIsRemovedWhenItsSiteReturns) {
+TEST_F(JobDeletionTest, OldJobIsReleasedAgainWhenItsSiteReturns) {
   const std::string job_id = run_cluster_job();
   runtime.sleep_for(std::chrono::days(2), {});
   cluster.set_reachable("west/1", false);
   lifecycle->delete_job(job_id);
   run_jobs();
   EXPECT_EQ(count_blobs(job_id), 0);
-  EXPECT_EQ(cluster.count_pins(), 1);
+  EXPECT_EQ(count_pins(), 0);
+  EXPECT_TRUE(lifecycle->has_unreleased_jobs());
   cluster.set_reachable("west/1", true);
   run_jobs();
-  EXPECT_EQ(cluster.count_pins(), 0);
+  EXPECT_FALSE(lifecycle->has_unreleased_jobs());
 }
 
 TEST_F(JobDeletionTest, RepeatedDeletionCompletesAfterAFaultAtEachWrite) {
@@ -169,7 +168,7 @@ TEST_F(JobDeletionTest, RepeatedDeletionCompletesAfterAFaultAtEachWrite) {
       lifecycle->delete_job(job_id);
       run_jobs();
       EXPECT_EQ(count_blobs(job_id), 0);
-      EXPECT_EQ(cluster.count_pins(), 0);
+      EXPECT_EQ(count_pins(), 0);
     }
   }
 }
@@ -180,11 +179,11 @@ TEST_F(JobLifecycleTest, DeletionReachesASiteThatReturnsAfterDays) {
   lifecycle->delete_job(job_id);
   runtime.sleep_for(std::chrono::days(3), {});
   run_jobs();
-  ASSERT_EQ(cluster.count_pins(), 1);
+  ASSERT_TRUE(lifecycle->has_unreleased_jobs());
   cluster.set_reachable("west/0", true);
   runtime.sleep_for(std::chrono::hours(1), {});
   run_jobs();
-  EXPECT_EQ(cluster.count_pins(), 0);
+  EXPECT_EQ(count_pins(), 0);
   EXPECT_FALSE(lifecycle->has_unreleased_jobs());
 }
 

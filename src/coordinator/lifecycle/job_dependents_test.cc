@@ -18,7 +18,7 @@ TEST_F(JobDependentsTest, DeletedJobIsPurgedOnceItsOnlyDependentEndsWithoutAResu
     lifecycle->purge_deleted_jobs();
     run_jobs();
     EXPECT_THAT(store->list_blob_keys(source_id), testing::IsEmpty());
-    EXPECT_EQ(cluster.count_pins(), 0);
+    EXPECT_EQ(count_pins(), 0);
   }
 }
 

@@ -13,7 +13,7 @@ TEST_F(JobLifecycleTest, JobPassesThroughEachStageAndKeepsItsPins) {
   EXPECT_EQ(get_state(job_id), "pinning");
   ASSERT_TRUE(lifecycle->advance_job(job_id));
   EXPECT_EQ(get_state(job_id), "queued");
-  cluster.ingest_rows(*lifecycle, "west/0", 7);
+  cluster.ingest_rows("west/0", 7);
   ASSERT_TRUE(lifecycle->advance_job(job_id));
   const proto::JobRecord done = store->get_job(job_id);
   ASSERT_EQ(get_state_name(done.state()), "done") << done.error_message();
@@ -25,7 +25,7 @@ TEST_F(JobLifecycleTest, JobPassesThroughEachStageAndKeepsItsPins) {
   EXPECT_TRUE(lifecycle->advance_job(job_id));
   EXPECT_TRUE(lifecycle->get_job(job_id).is_released());
   EXPECT_EQ(lifecycle->get_job(job_id).progress().bytes().total(), done.progress().bytes().total());
-  EXPECT_EQ(cluster.count_pins(), 4);
+  EXPECT_EQ(count_pins(), 1);
   EXPECT_THAT([&] { lifecycle->cancel_job(job_id); }, throws_error(ErrorCode::kConflict, "state=done"));
 }
 
@@ -84,14 +84,14 @@ TEST_F(JobLifecycleTest, JobsPinAtOnceAndStartInOrderWithinTheLimits) {
 TEST_F(JobLifecycleTest, CancelStopsARunningJobAndReleasesItsPins) {
   const std::string job_id = submit_job();
   lifecycle->advance_job(job_id);
-  ASSERT_EQ(cluster.count_pins(), 4);
+  ASSERT_EQ(count_pins(), 1);
   cluster.set_call_hook([&] { lifecycle->cancel_job(job_id); });
   lifecycle->advance_job(job_id);
   cluster.set_call_hook({});
   run_jobs();
   EXPECT_EQ(get_state_name(lifecycle->cancel_job(job_id).state()), "cancelled");
   EXPECT_TRUE(lifecycle->get_job(job_id).is_released());
-  EXPECT_EQ(cluster.count_pins(), 0);
+  EXPECT_EQ(count_pins(), 0);
 }
 
 TEST_F(JobLifecycleTest, UnreachableSiteRefusesTheJobAndIsReleasedWhenItReturns) {
@@ -101,12 +101,12 @@ TEST_F(JobLifecycleTest, UnreachableSiteRefusesTheJobAndIsReleasedWhenItReturns)
   run_jobs();
   EXPECT_EQ(get_state(job_id), "refused");
   EXPECT_THAT(lifecycle->get_job(job_id).error_message(), HasSubstr("west/1"));
-  EXPECT_EQ(cluster.count_pins(), 1);
+  EXPECT_EQ(count_pins(), 0);
+  EXPECT_TRUE(lifecycle->has_unreleased_jobs());
 
   restart_coordinator();
   cluster.set_reachable("west/1", true);
   run_jobs();
-  EXPECT_EQ(cluster.count_pins(), 0);
   EXPECT_FALSE(lifecycle->has_unreleased_jobs());
 }
 
@@ -117,11 +117,11 @@ TEST_F(JobLifecycleTest, RepeatedReleasesDoNotStarveThoseOfLaterJobs) {
     job_id = submit_job();
     lifecycle->advance_job(job_id);
   }
-  ASSERT_EQ(cluster.count_pins(), 4 * kJobCount);
+  ASSERT_EQ(count_pins(), kJobCount);
   cluster.set_reachable("west/1", false);
   for (const std::string& job_id : job_ids) lifecycle->cancel_job(job_id);
   run_jobs();
-  EXPECT_EQ(cluster.count_pins(), kJobCount);
+  EXPECT_EQ(count_pins(), 0);
 }
 
 TEST_F(JobLifecycleTest, ExcludedSitesAreNotContactedAndAreRecorded) {
@@ -137,7 +137,7 @@ TEST_F(JobLifecycleTest, ExcludedSitesAreNotContactedAndAreRecorded) {
 TEST_F(JobLifecycleTest, RerunRecomputesOnTheOldVersionsAndComparesDigests) {
   const proto::JobRecord original = run_job();
   const std::string& original_id = original.specification().job_id();
-  cluster.ingest_rows(*lifecycle, "east/1", 50);
+  cluster.ingest_rows("east/1", 50);
   const auto rerun_job = [&] {
     const std::string job_id = lifecycle->rerun_job(original_id, "").specification().job_id();
     run_jobs();
@@ -156,59 +156,6 @@ TEST_F(JobLifecycleTest, RerunRecomputesOnTheOldVersionsAndComparesDigests) {
   store->update_job(original_id,
                     [](proto::JobRecord& record) { record.mutable_specification()->set_algorithm_version(0); });
   EXPECT_THAT(rerun_job, testing::ThrowsMessage<Error>(HasSubstr("it ran under algorithm_version=0")));
-}
-
-TEST_F(JobLifecycleTest, RerunWaitsForAnOlderDiskUntilItIsAcceptedAndIsThenRefusedAtOnce) {
-  const MemoryFileSystem older_disk = cluster.get_disk("west/1");
-  cluster.ingest_rows(*lifecycle, "west/1", 50);
-  const std::string original_id = run_job().specification().job_id();
-  const MemoryFileSystem current_disk = cluster.get_disk("west/1");
-  const auto rerun_job = [&] {
-    const std::string job_id = lifecycle->rerun_job(original_id, "").specification().job_id();
-    run_jobs();
-    return encode_job(lifecycle->get_job(job_id));
-  };
-  cluster.get_disk("west/1") = older_disk;
-  EXPECT_EQ(rerun_job()["error"]["code"], "deadline_exceeded");
-
-  cluster.accept_state(*lifecycle, "west/1");
-  // The recorded version is first below the discarded one, then equal to it, and then above it.
-  for (int ingest_count = 0; ingest_count < 3; ++ingest_count) {
-    Json error = rerun_job()["error"];
-    EXPECT_EQ(error["code"], "not_found");
-    EXPECT_THAT(error["message"].dump(), testing::AllOf(HasSubstr("west/1"), HasSubstr("version=2")));
-    cluster.ingest_rows(*lifecycle, "west/1", 10);
-  }
-
-  cluster.get_disk("west/1") = current_disk;
-  cluster.accept_state(*lifecycle, "west/1");
-  EXPECT_EQ(rerun_job()["rerun"]["is_identical"], true);
-}
-
-TEST_F(JobLifecycleTest, AcceptingAnOlderDiskRefusesOnlyTheJobsThatNeedALostVersion) {
-  const auto queue_job = [&] {
-    const std::string job_id = submit_job();
-    lifecycle->advance_job(job_id);
-    return job_id;
-  };
-  const std::string older_id = queue_job();
-  const MemoryFileSystem older_disk = cluster.get_disk("west/1");
-  cluster.ingest_rows(*lifecycle, "west/1", 50);
-  const std::vector<std::string> refused_ids = {queue_job(), submit_job()};
-  proto::JobParameters parameters = make_parameters();
-  parameters.add_excluded_sites("west/1");
-  const std::string excluding_id = submit_job(parameters);
-
-  cluster.get_disk("west/1") = older_disk;
-  cluster.accept_state(*lifecycle, "west/1");
-  for (const std::string& job_id : refused_ids) {
-    EXPECT_EQ(get_state(job_id), "refused");
-    EXPECT_THAT(lifecycle->get_job(job_id).error_message(), HasSubstr("version=2 of site=west/1"));
-  }
-  const std::string later_id = submit_job();
-  cluster.accept_state(*lifecycle, "west/1");
-  run_jobs();
-  for (const std::string& job_id : {older_id, excluding_id, later_id}) EXPECT_EQ(get_state(job_id), "done");
 }
 
 TEST_F(JobLifecycleTest, FencedLeaderStopsWithoutChangingTheJob) {
@@ -235,7 +182,7 @@ TEST_F(JobLifecycleTest, FullDiskRefusesTheJobAndNeverReportsItDone) {
   run_jobs();
   EXPECT_EQ(get_state(job_id), "refused");
   EXPECT_THAT(lifecycle->get_job(job_id).error_message(), HasSubstr("the disk is full"));
-  EXPECT_EQ(cluster.count_pins(), 0);
+  EXPECT_EQ(count_pins(), 0);
 }
 
 // The parameters are whether the faulty write commits, and whether the coordinator crashes at it or sees one error.

@@ -3,10 +3,13 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <ranges>
 #include <utility>
 
+#include "catalog/testing/memory_log.h"
 #include "coordinator/api/api_json.h"
-#include "coordinator/lifecycle/job_lifecycle.h"
+#include "coordinator/lifecycle/catalog_operations.h"
 #include "coordinator/testing/test_cluster.h"
 #include "job_store/lease.h"
 #include "job_store/testing/error_matchers.h"
@@ -48,16 +51,24 @@ class JobLifecycleTest : public testing::Test {
   JobLifecycleTest() {
     spdlog::set_level(spdlog::level::err);
     restart_coordinator();
-    for (const char* site : {"east/0", "east/1", "west/0", "west/1"})
-      cluster.ingest_rows(*lifecycle, site, kSiteRowCount);
+    cluster.set_catalog_handler([this](const auto&... arguments) { return operations->handle_request(arguments...); });
+    for (const char* site : {"east/0", "east/1", "west/0", "west/1"}) cluster.ingest_rows(site, kSiteRowCount);
   }
 
   void restart_coordinator() {
+    operations.reset();
     lifecycle.reset();
     database.before_write = database.after_write = nullptr;
     store.emplace(database, acquire_lease(database, "coordinator", Milliseconds(0)).epoch.value());
-    lifecycle.emplace(config, *store, cluster, runtime);
-    lifecycle->load_jobs();
+    catalog.emplace(log);
+    lifecycle.emplace(config, *store, *catalog, cluster, runtime);
+    operations.emplace(config, *catalog, *store, *lifecycle, runtime);
+    operations->recover_jobs();
+  }
+
+  // Returns the number of jobs whose pins keep their partitions.
+  std::size_t count_pins() {
+    return std::ranges::count(catalog->read_state()->get_jobs() | std::views::values, false, &JobPin::is_released);
   }
 
   std::string submit_job(const proto::JobParameters& parameters = make_parameters(), const std::string& key = "") {
@@ -86,7 +97,10 @@ class JobLifecycleTest : public testing::Test {
   ClusterConfig config = cluster.get_config();
   HookedDatabase database{directory.get_path() / "jobs.sqlite"};
   std::optional<JobStore> store;
+  MemoryLog log;
+  std::optional<CatalogLeader> catalog;
   std::optional<JobLifecycle> lifecycle;
+  std::optional<CatalogOperations> operations;
 };
 
 }  // namespace coreset

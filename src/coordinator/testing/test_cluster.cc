@@ -1,9 +1,9 @@
 #include "coordinator/testing/test_cluster.h"
 
 #include "base/error.h"
+#include "base/hash.h"
 #include "base/random.h"
 #include "coordinator/lifecycle/job_admission.h"
-#include "coordinator/lifecycle/lifecycle_registry.h"
 
 namespace coreset {
 namespace {
@@ -29,17 +29,35 @@ class RandomRows final : public RowSource {
   std::uint64_t row_count_;
 };
 
-LifecycleRegistry make_registry(JobLifecycle& lifecycle, const std::string& site) {
-  return {[&](const auto& operation) { operation(lifecycle); }, std::string(kDefaultDataset), site, site};
-}
-
 }  // namespace
 
+class TestCluster::Client final : public CatalogClient {
+ public:
+  Client(TestCluster& cluster, std::string site, std::string holder, std::string_view dataset = kDefaultDataset)
+      : cluster_(cluster), site_(std::move(site)), holder_(std::move(holder)), dataset_(dataset) {}
+
+  proto::CatalogReply send_request(const proto::CatalogRequest& request) override {
+    std::unique_lock lock(cluster_.mutex_);
+    const CatalogHandler handler = cluster_.catalog_handler_;
+    lock.unlock();
+    if (!handler) throw Error(ErrorCode::kUnavailable, "holder={} cannot reach the catalog", holder_);
+    return handler(dataset_, site_, holder_, request);
+  }
+
+ private:
+  TestCluster& cluster_;
+  std::string site_;
+  std::string holder_;
+  std::string dataset_;
+};
+
 struct TestCluster::Site {
-  Site(const std::string& name, Runtime& runtime)
+  Site(TestCluster& cluster, const std::string& name, Runtime& runtime)
       : store(file_system, "/site", name, runtime,
               {.open_row_source = [](std::string_view text) { return std::make_unique<RandomRows>(text); }}),
-        service(store, runtime) {}
+        service(store, runtime, [&cluster, name](const std::string& dataset, const std::string& site) {
+          return std::make_unique<Client>(cluster, site, name, dataset);
+        }) {}
 
   MemoryFileSystem file_system;
   SegmentStore store;
@@ -53,33 +71,47 @@ TestCluster::TestCluster(Runtime& runtime) {
     relays_.try_emplace(name + "-relay", *this, runtime);
     for (const std::string& site : {name + "/0", name + "/1"}) {
       region.sites.push_back({.name = site, .role = NodeRole::kSite, .region = name});
-      sites_[site] = std::make_shared<Site>(site, runtime);
+      sites_[site] = std::make_shared<Site>(*this, site, runtime);
     }
   }
 }
 
-void TestCluster::ingest_rows(JobLifecycle& lifecycle, const std::string& site, std::uint64_t row_count) {
-  LifecycleRegistry registry = make_registry(lifecycle, site);
-  sites_.at(site)->store.ingest_rows(
-      {.inputs = {{.name = "rows", .generator = fmt::format("{} {}", ++ingest_count_, row_count)}}}, registry);
+void TestCluster::set_catalog_handler(CatalogHandler handler) {
+  const std::scoped_lock lock(mutex_);
+  catalog_handler_ = std::move(handler);
 }
 
-void TestCluster::accept_state(JobLifecycle& lifecycle, const std::string& site) {
-  LifecycleRegistry registry = make_registry(lifecycle, site);
-  sites_.at(site)->store.accept_state(std::string(kDefaultDataset), registry);
+void TestCluster::ingest_rows(const std::string& site, std::uint64_t row_count, const std::string& partition,
+                              const std::string& holder) {
+  const std::uint64_t seed = partition.empty() ? ++ingest_count_ : compute_checksum(site + partition);
+  const IngestInput input{.name = "rows", .generator = fmt::format("{} {}", seed, row_count)};
+  IngestRequest request;
+  if (partition.empty()) {
+    request.inputs = {input};
+  } else {
+    request.partitions = {{.name = partition, .inputs = {input}}};
+  }
+  const std::string& node = holder.empty() ? site : holder;
+  Client client(*this, site, node);
+  sites_.at(node)->store.locate_site(site).ingest_rows(request, client);
+}
+
+CommitReport TestCluster::drop_partition(const std::string& site, const std::string& partition, bool should_purge) {
+  Client client(*this, site, site);
+  return sites_.at(site)->store.drop_partitions({.names = {partition}, .should_purge = should_purge}, client);
+}
+
+void TestCluster::synchronize_site(const std::string& site) {
+  Client client(*this, site, site);
+  sites_.at(site)->store.try_synchronize_dataset(std::string(kDefaultDataset), client);
+}
+
+void TestCluster::adopt_objects(const std::string& site) {
+  Client client(*this, site, site);
+  sites_.at(site)->store.accept_disk({.default_decision = ObjectDecision::kAdopt}, client);
 }
 
 MemoryFileSystem& TestCluster::get_disk(const std::string& site) { return sites_.at(site)->file_system; }
-
-std::size_t TestCluster::count_pins() {
-  std::size_t pin_count = 0;
-  for (const auto& [name, site] : sites_) {
-    for (const VersionStatus& version : site->store.list_versions(std::string(kDefaultDataset))) {
-      pin_count += version.pin_count;
-    }
-  }
-  return pin_count;
-}
 
 void TestCluster::set_reachable(const std::string& node, bool is_reachable) {
   const std::scoped_lock lock(mutex_);

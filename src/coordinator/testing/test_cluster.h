@@ -9,7 +9,7 @@
 #include <string>
 
 #include "base/runtime.h"
-#include "coordinator/lifecycle/job_lifecycle.h"
+#include "catalog/catalog_client.h"
 #include "relay/relay_service.h"
 #include "rpc/cluster_config.h"
 #include "site/site_service.h"
@@ -40,6 +40,9 @@ class TestCluster final : public Transport {
  public:
   static constexpr std::uint32_t kDimension = 5;
 
+  using CatalogHandler = std::function<proto::CatalogReply(const std::string& dataset, const std::string& site,
+                                                           const std::string& holder, const proto::CatalogRequest&)>;
+
   explicit TestCluster(Runtime& runtime);
 
   [[nodiscard]] const ClusterConfig& get_config() const { return config_; }
@@ -47,13 +50,19 @@ class TestCluster final : public Transport {
   // Starts a relay that is not in the configuration. Not thread-safe.
   void add_relay(const std::string& name, Runtime& runtime) { relays_.try_emplace(name, *this, runtime); }
 
-  // Appends random rows to the default dataset, and records the version.
-  void ingest_rows(JobLifecycle& lifecycle, const std::string& site, std::uint64_t row_count);
-  // Like `coreset site-accept` on the default dataset.
-  void accept_state(JobLifecycle& lifecycle, const std::string& site);
+  // Sets where the holders send their requests. Without a handler, the catalog is unavailable.
+  void set_catalog_handler(CatalogHandler handler);
+
+  // These use the default dataset. `holder` is `site` by default.
+  // Appends random rows, or with `partition` stores rows that depend only on it, `site` and `row_count`.
+  void ingest_rows(const std::string& site, std::uint64_t row_count, const std::string& partition = "",
+                   const std::string& holder = "");
+  CommitReport drop_partition(const std::string& site, const std::string& partition, bool should_purge);
+  void synchronize_site(const std::string& site);
+  // Like `coreset site-accept`, and adopts every object that the catalog lacks.
+  void adopt_objects(const std::string& site);
+
   [[nodiscard]] MemoryFileSystem& get_disk(const std::string& site);
-  // Returns the pins of all sites.
-  [[nodiscard]] std::size_t count_pins();
 
   void set_reachable(const std::string& node, bool is_reachable);
   // `hook` runs before each call.
@@ -64,6 +73,7 @@ class TestCluster final : public Transport {
 
  private:
   struct Site;
+  class Client;
 
   ClusterConfig config_;
   std::map<std::string, std::shared_ptr<Site>> sites_;
@@ -72,6 +82,7 @@ class TestCluster final : public Transport {
   std::mutex mutex_;
   std::set<std::string> unreachable_nodes_;
   std::function<void()> call_hook_;
+  CatalogHandler catalog_handler_;
 };
 
 }  // namespace coreset

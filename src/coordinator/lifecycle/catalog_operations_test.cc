@@ -1,0 +1,180 @@
+#include "coordinator/lifecycle/holder_notifier.h"
+#include "coordinator/testing/job_lifecycle_fixture.h"
+
+#include <thread>
+
+namespace coreset {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::UnorderedElementsAre;
+
+class CatalogOperationsTest : public JobLifecycleTest {
+ protected:
+  void execute_statements(const std::vector<std::string>& statements) {
+    database.run_transaction(Access::kWrite, [&](Transaction& transaction) {
+      for (const std::string& statement : statements) transaction.execute(statement);
+    });
+  }
+
+  void back_up_store() {
+    for (const char* table : kTables)
+      execute_statements({fmt::format("CREATE TABLE old_{0} AS SELECT * FROM {0}", table)});
+  }
+
+  void restore_store() {
+    for (const char* table : kTables) {
+      execute_statements(
+          {fmt::format("DELETE FROM {}", table), fmt::format("INSERT INTO {0} SELECT * FROM old_{0}", table)});
+    }
+    restart_coordinator();
+  }
+
+  std::string queue_job() {
+    std::string job_id = submit_job();
+    lifecycle->advance_job(job_id);
+    return job_id;
+  }
+
+  // Returns a cancelled job that has cached rows.
+  std::string cache_rows() {
+    std::string job_id = queue_job();
+    store->store_blob(job_id, "coreset/0", "rows");
+    lifecycle->cancel_job(job_id);
+    run_jobs();
+    return job_id;
+  }
+
+  bool needs_synchronization(const std::string& site) {
+    return catalog->read_state()->find_site("default", site)->holders.at(site).needs_synchronization();
+  }
+
+  static constexpr std::array kTables = {"jobs", "blobs", "chunks"};
+};
+
+TEST_F(CatalogOperationsTest, PinKeepsADroppedPartitionUntilTheRetentionAfterTheJobsEnd) {
+  config.limits.retention_days = 1;
+  cluster.ingest_rows("west/0", 7, "day");
+  proto::JobParameters parameters = make_parameters();
+  parameters.set_allow_empty_sites(true);
+  const std::string job_id = submit_job(parameters);
+  lifecycle->advance_job(job_id);
+  cluster.drop_partition("west/0", "day", false);
+  runtime.sleep_for(std::chrono::days(2), {});
+  operations->release_expired_jobs();
+  run_jobs();
+  EXPECT_EQ(lifecycle->get_job(job_id).result().point_count(), 4 * kSiteRowCount + 7);
+  operations->release_expired_jobs();
+  EXPECT_EQ(count_pins(), 1);
+
+  runtime.sleep_for(std::chrono::days(1), {});
+  operations->release_expired_jobs();
+  EXPECT_EQ(count_pins(), 0);
+  const std::string rerun_id = lifecycle->rerun_job(job_id, "").specification().job_id();
+  run_jobs();
+  EXPECT_THAT(lifecycle->get_job(rerun_id).error_message(), HasSubstr("partition=day of site=west/0"));
+}
+
+TEST_F(CatalogOperationsTest, PurgeRefusesListsAndErasesOnlyWhatHasReadItsRows) {
+  run_job();
+  const std::string earlier_cached_id = cache_rows();
+  const std::string earlier_queued_id = queue_job();
+  cluster.ingest_rows("west/0", 7, "day");
+  const std::string done_id = queue_job();
+  lifecycle->advance_job(done_id);
+  const std::string recluster_id = lifecycle->submit_recluster_job(done_id, {.k = 2}, "").specification().job_id();
+  const std::string cached_id = queue_job();
+  store->store_blob(cached_id, "coreset/0", "rows");
+
+  EXPECT_THAT(cluster.drop_partition("west/0", "day", true).outcome.affected_job_ids(),
+              UnorderedElementsAre(done_id, recluster_id));
+  EXPECT_THAT(lifecycle->get_job(cached_id).error_message(), HasSubstr("was purged"));
+  EXPECT_THAT(store->list_blob_keys(cached_id), IsEmpty());
+  EXPECT_THAT(store->list_blob_keys(earlier_cached_id), ElementsAre("coreset/0"));
+  EXPECT_EQ(get_state(earlier_queued_id), "queued");
+}
+
+TEST_F(CatalogOperationsTest, PurgeListsAJobWithADamagedRecordUntilItIsDeleted) {
+  const std::string job_id = run_job().specification().job_id();
+  execute_statements({"UPDATE jobs SET checksum = 0"});
+  restart_coordinator();
+  EXPECT_THAT(operations->retire_site("default", "west/0", false), IsEmpty());
+  EXPECT_THAT(operations->retire_site("default", "west/0", true), ElementsAre(job_id));
+  lifecycle->delete_job(job_id);
+  EXPECT_THAT(operations->retire_site("default", "west/0", true), IsEmpty());
+}
+
+TEST_F(CatalogOperationsTest, RestoredStoreRepeatsDeletionsAndListsLostJobs) {
+  const std::string done_id = run_job().specification().job_id();
+  const std::string queued_id = queue_job();
+  back_up_store();
+  const std::string lost_id = run_job().specification().job_id();
+  for (const std::string& job_id : {done_id, queued_id}) lifecycle->delete_job(job_id);
+  restore_store();
+
+  const std::vector<proto::JobRecord> jobs = lifecycle->list_jobs(100, 100);
+  ASSERT_EQ(jobs.size(), 1);
+  EXPECT_EQ(jobs[0].specification().job_id(), lost_id);
+  EXPECT_THAT(jobs[0].error_message(), HasSubstr("lost"));
+  EXPECT_EQ(count_pins(), 0);
+  lifecycle->purge_deleted_jobs();
+  run_jobs();
+  EXPECT_THAT(store->list_blob_keys(done_id), IsEmpty());
+  lifecycle->delete_job(lost_id);
+  EXPECT_THAT(lifecycle->list_jobs(100, 100), IsEmpty());
+}
+
+TEST_F(CatalogOperationsTest, RestoredStoreRepeatsAPurge) {
+  cluster.ingest_rows("west/0", 7, "day");
+  const std::string cached_id = cache_rows();
+  const std::string queued_id = queue_job();
+  back_up_store();
+  cluster.drop_partition("west/0", "day", true);
+  restore_store();
+  EXPECT_THAT(store->list_blob_keys(cached_id), IsEmpty());
+  EXPECT_THAT(lifecycle->get_job(queued_id).error_message(), HasSubstr("was purged"));
+}
+
+TEST_F(CatalogOperationsTest, JobThatWasPinningInABackupRunsAgainOnItsPin) {
+  const std::string job_id = submit_job();
+  back_up_store();
+  // The nodes keep their sessions, since the job is not yet released.
+  while (get_state(job_id) != "done") ASSERT_TRUE(lifecycle->advance_job(job_id));
+  const proto::JobRecord expected = lifecycle->get_job(job_id);
+  cluster.ingest_rows("west/0", 7);
+  restore_store();
+  ASSERT_EQ(get_state(job_id), "pinning");
+  run_jobs();
+  const proto::JobRecord record = lifecycle->get_job(job_id);
+  EXPECT_EQ(record.result().digest(), expected.result().digest()) << record.error_message();
+  EXPECT_EQ(record.versions().versions(2).version(), expected.versions().versions(2).version());
+}
+
+TEST_F(CatalogOperationsTest, JobThatWasCancelledAfterABackupIsRefused) {
+  const std::string job_id = queue_job();
+  back_up_store();
+  lifecycle->cancel_job(job_id);
+  run_jobs();
+  restore_store();
+  EXPECT_EQ(get_state(job_id), "refused");
+}
+
+TEST_F(CatalogOperationsTest, NotifierRepeatsItsCallUntilTheHolderHasConfirmed) {
+  operations->retire_site("default", "west/0", true);
+  ASSERT_TRUE(needs_synchronization("west/0"));
+  cluster.set_reachable("west/0", false);
+  std::atomic<int> call_count = 0;
+  cluster.set_call_hook([&] { cluster.set_reachable("west/0", ++call_count > 4); });
+  HolderNotifier notifier(config, *catalog, store->get_epoch(), cluster, runtime);
+  const std::jthread thread([&](const std::stop_token& stop_token) { notifier.notify_holders(stop_token); });
+  for (int attempt = 0; attempt < 3000 && needs_synchronization("west/0"); ++attempt) {
+    std::this_thread::sleep_for(Milliseconds(10));
+  }
+  EXPECT_FALSE(needs_synchronization("west/0"));
+  EXPECT_GT(call_count, 4);
+}
+
+}  // namespace
+}  // namespace coreset
