@@ -4,6 +4,7 @@
 #include "base/hash.h"
 #include "base/random.h"
 #include "coordinator/lifecycle/job_admission.h"
+#include "relay/log_file.h"
 
 namespace coreset {
 namespace {
@@ -51,6 +52,14 @@ class TestCluster::Client final : public CatalogClient {
   std::string dataset_;
 };
 
+struct TestCluster::Relay {
+  Relay(TestCluster& cluster, Runtime& runtime) : service(cluster, runtime, &log_file) {}
+
+  MemoryFileSystem file_system;
+  LogFile log_file{file_system, "/relay"};
+  RelayService service;
+};
+
 struct TestCluster::Site {
   Site(TestCluster& cluster, const std::string& name, Runtime& runtime)
       : store(file_system, "/site", name, runtime,
@@ -68,12 +77,16 @@ TestCluster::TestCluster(Runtime& runtime) {
   for (const std::string name : {"east", "west"}) {
     RegionConfig& region = config_.regions.emplace_back(name, name == "east");
     region.relays.push_back({.name = name + "-relay", .role = NodeRole::kRelay, .region = name});
-    relays_.try_emplace(name + "-relay", *this, runtime);
+    add_relay(name + "-relay", runtime);
     for (const std::string& site : {name + "/0", name + "/1"}) {
       region.sites.push_back({.name = site, .role = NodeRole::kSite, .region = name});
       sites_[site] = std::make_shared<Site>(*this, site, runtime);
     }
   }
+}
+
+void TestCluster::add_relay(const std::string& name, Runtime& runtime) {
+  relays_[name] = std::make_shared<Relay>(*this, runtime);
 }
 
 void TestCluster::set_catalog_handler(CatalogHandler handler) {
@@ -137,7 +150,7 @@ std::string TestCluster::call(const std::string& node, std::string_view request,
   if (options.stop_token.stop_requested()) throw Error(ErrorCode::kCancelled, "the call to node={} was aborted", node);
   if (!is_reachable) throw Error(ErrorCode::kUnavailable, "node={} is unreachable", node);
   byte_count.sent += request.size();
-  std::string reply = relays_.contains(node) ? relays_.at(node).handle_request(request)
+  std::string reply = relays_.contains(node) ? relays_.at(node)->service.handle_request(request)
                                              : sites_.at(node)->service.handle_request(request);
   byte_count.received += reply.size();
   return reply;

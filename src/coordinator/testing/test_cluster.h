@@ -48,7 +48,7 @@ class TestCluster final : public Transport {
   [[nodiscard]] const ClusterConfig& get_config() const { return config_; }
 
   // Starts a relay that is not in the configuration. Not thread-safe.
-  void add_relay(const std::string& name, Runtime& runtime) { relays_.try_emplace(name, *this, runtime); }
+  void add_relay(const std::string& name, Runtime& runtime);
 
   // Sets where the holders send their requests. Without a handler, the catalog is unavailable.
   void set_catalog_handler(CatalogHandler handler);
@@ -72,12 +72,13 @@ class TestCluster final : public Transport {
                    ByteCount& byte_count) override;
 
  private:
+  struct Relay;
   struct Site;
   class Client;
 
   ClusterConfig config_;
   std::map<std::string, std::shared_ptr<Site>> sites_;
-  std::map<std::string, RelayService> relays_;
+  std::map<std::string, std::shared_ptr<Relay>> relays_;
   std::atomic<std::uint64_t> ingest_count_ = 0;
   std::mutex mutex_;
   std::set<std::string> unreachable_nodes_;

@@ -11,6 +11,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/partition_order.h"
 #include "base/random.h"
 #include "catalog/catalog_leader.h"
 #include "catalog/commands/catalog_plans.h"
@@ -334,7 +335,7 @@ struct SiteFixture {
     if (site == nullptr) return {};
     std::vector<const PartitionState*> partitions = site->list_current_partitions();
     std::erase_if(partitions,
-                  [&](const auto* entry) { return !is_partition_selected(entry->get_name(), first, last); });
+                  [&](const auto* entry) { return !is_partition_in_range(entry->get_name(), first, last); });
     proto::SiteVersion selection = describe_selection(*site, partitions);
     for (const std::string& holder : list_holders(*site, partitions)) selection.add_holders(holder);
     return selection;
