@@ -24,8 +24,8 @@ class ArrowStream(Protocol):
 
 RowSource: TypeAlias = StrPath | Sequence[StrPath] | Iterator[Path] | ArrowStream | ArrayLike
 
-# The single-pass streams from which this package has taken a record batch, by their id().
-_consumed_streams: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
+# The sources from which this package has taken a record batch, by their id().
+_consumed_sources: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
 
 
 def sort_paths(paths: list[StrPath]) -> list[StrPath]:
@@ -53,17 +53,21 @@ def open_batch_reader(capsule: object) -> Any:
     return pa.RecordBatchReader.from_stream(SimpleNamespace(__arrow_c_stream__=lambda requested_schema=None: capsule))
 
 
+def mark_as_consumed(source: object) -> None:
+    with suppress(TypeError):  # The type has no weak references.
+        _consumed_sources[id(source)] = source
+
+
 def track_consumption(source: Any) -> Any:
     """Returns a reader of a single-pass stream. Refuses one that an earlier call, even a failed one, has read."""
     import pyarrow as pa
 
-    if id(source) in _consumed_streams:
+    if id(source) in _consumed_sources:
         raise ValueError("an earlier call has consumed rows of it, and it can be read only once; open it again")
     reader = open_batch_reader(source.__arrow_c_stream__())
 
     def generate_batches() -> Iterator[Any]:
-        with suppress(TypeError):  # The type has no weak references.
-            _consumed_streams[id(source)] = source
+        mark_as_consumed(source)
         yield from reader
 
     return pa.RecordBatchReader.from_batches(reader.schema, generate_batches())
@@ -145,7 +149,9 @@ def write_table(source: Any, path: Path, allow_empty: bool) -> Path:
         for batch in filter(len, reader):
             writer.write_batch(batch)
             row_count += len(batch)
-    if row_count == 0 and not allow_empty and not isinstance(source, Sized):
+            mark_as_consumed(source)
+    # A query has a length, but may draw on a single-pass stream.
+    if row_count == 0 and not allow_empty and (id(source) in _consumed_sources or not isinstance(source, Sized)):
         raise InvalidArgumentError(
             f"the stream of type={type(source).__name__} has row_count=0, as it would if it had already been read; "
             "open it again, or pass allow_empty=True if it has no rows"

@@ -1,5 +1,6 @@
 """A stream that can be read only once never passes for fewer rows than it had."""
 
+import duckdb
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -20,6 +21,14 @@ def test_repeated_ingest_of_a_reader_is_refused(fleet, table, tmp_path):
         with pytest.raises(coreset.InvalidArgumentError, match="can be read only once"):
             fleet.ingest_rows(fleet.A, reader, partition="1", allow_empty=allow_empty)
     assert fleet.ingest_rows(fleet.A, table.to_reader(100), partition="1")["added_row_count"] == len(table)
+
+
+def test_repeated_ingest_of_a_query_on_a_reader_is_refused(fleet, table, tmp_path):
+    query = duckdb.from_arrow(table.to_reader(100))
+    with pytest.raises(coreset.CoresetError):
+        coreset.ingest_rows(query, site=fleet.A, config_path=tmp_path / "missing.toml", partition="1")
+    with pytest.raises(coreset.InvalidArgumentError, match="had already been read"):
+        fleet.ingest_rows(fleet.A, query, partition="1")
 
 
 def test_stream_without_rows_needs_allow_empty(fleet, table):

@@ -161,6 +161,17 @@ TEST_F(ParquetTest, AmbiguousColumnsAreRefusedByName) {
   EXPECT_THAT(get_refusal(), HasSubstr("column \"tag_ids\""));
 }
 
+TEST_F(ParquetTest, IngestedFileIsNotJudgedAgain) {
+  write_columns({{"order_number", arrow::float32(), "[0.5]"}, {"a", arrow::float32(), "[2]"}});
+  EXPECT_THAT(get_refusal(), HasSubstr("suggests a key"));
+  EXPECT_THAT(read_file({.is_ingested = true}).values, ElementsAre(0.5, 2));
+  write_columns({{"a", arrow::float32(), "[1]"},
+                 {"b", arrow::float32(), "[2]"},
+                 {"members", arrow::list(arrow::float32()), "[[3, 4]]"}});
+  EXPECT_THAT(get_refusal(), HasSubstr("could both"));
+  EXPECT_THAT(read_file({.is_ingested = true}).values, ElementsAre(3, 4));
+}
+
 TEST_F(ParquetTest, InvalidRowsAreRefusedByIndexOrSkippedWithTheirIds) {
   const auto list = arrow::list(arrow::float64());
   for (const Column& column :

@@ -33,7 +33,9 @@ bool is_key_name(const std::string& name) {
          matches_pattern(name, "@(*Id|*[a-z]ID)", 0);
 }
 
-bool is_vector_name(const std::string& name) { return matches_pattern(name, "*@(emb|vec|feature)*"); }
+bool is_vector_name(const std::string& name) {
+  return matches_pattern(name, "@(*@(embed|vector|feature)*|?(*_)@(emb|vec)?(_*))");
+}
 
 class ColumnSelector {
  public:
