@@ -42,11 +42,6 @@ def is_table(source: object) -> bool:
     return hasattr(source, "__arrow_c_stream__")
 
 
-def is_single_pass(source: object) -> bool:
-    """Whether `source` is a stream that continues where its last reader stopped, as a RecordBatchReader does."""
-    return is_table(source) and (isinstance(source, Iterator) or hasattr(type(source), "read_next_batch"))
-
-
 def open_batch_reader(capsule: object) -> Any:
     import pyarrow as pa
 
@@ -132,7 +127,9 @@ def export_arrow_stream(source: Any, default_column_name: str = "vector") -> obj
         # These attributes are looked up on the type, since a frame's attributes include its columns.
         if hasattr(type(source), "dtype") or isinstance(source, pa.ChunkedArray):
             source = pa.table({str(getattr(source, "name", None) or default_column_name): pa.chunked_array(source)})
-        return (track_consumption(source) if is_single_pass(source) else source).__arrow_c_stream__()
+        elif isinstance(source, Iterator) or hasattr(type(source), "read_next_batch"):
+            source = track_consumption(source)
+        return source.__arrow_c_stream__()
 
 
 def write_table(source: Any, path: Path, allow_empty: bool) -> Path:

@@ -12,9 +12,8 @@
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
-#include "formats/part_names.h"
 #include "formats/row_reader.h"
-#include "formats/table_formats.h"
+#include "formats/stale_files.h"
 
 namespace coreset {
 namespace {
@@ -103,7 +102,6 @@ DirectoryListing list_entries(const fs::path& directory) {
     }
   }
   check_write_is_committed(directory, listing.files);
-  check_parts_are_of_one_write(listing.files);
   std::ranges::sort(listing.directories, precedes_naturally, &fs::path::native);
   std::ranges::sort(listing.files, precedes_naturally, &fs::path::native);
   return listing;
@@ -190,7 +188,7 @@ std::vector<std::vector<fs::path>> list_files_by_path(std::span<const fs::path> 
     const std::vector files(std::from_range, lists | std::views::join);
     check_files_are_distinct(files);
     check_files_are_outside_tables(files);
-    check_has_every_shard(directory_files);
+    check_parts_are_complete(directory_files);
     return lists;
   });
 }

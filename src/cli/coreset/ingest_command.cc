@@ -120,10 +120,10 @@ void print_summary(const IngestReport& report, const IngestOptions& options) {
 void run_ingest(IngestCommandOptions options) {
   validate_name("dataset", options.ingest.dataset);
   check_parquet_summaries(options.paths);
-  FeatureSummary features(options.ingest.reader);
+  const auto print_features = record_features(options.ingest.reader);
   const IngestReport report = ingest_with_progress(options);
   if (!options.client.is_json) {
-    features.print_features();
+    print_features();
     print_summary(report, options.ingest);
     return;
   }

@@ -141,7 +141,7 @@ void run_predict(PredictOptions options) {
   check_output_is_not_input(options.output_path, options.model_path);
   check_labels_path(options.output_path);
   set_thread_count(options.thread_count);
-  FeatureSummary features(options.reader);
+  const auto print_features = record_features(options.reader);
   FileLabeler labeler(options);
   const RunInput input = scan_run_input(options.input_paths, {});
   print_ignored_files(input);
@@ -165,7 +165,7 @@ void run_predict(PredictOptions options) {
   if (options.is_json) {
     fmt::print("{}\n", format_json(totals, 2));
   } else {
-    features.print_features();
+    print_features();
     fmt::print("wrote {} labels to {}, cost {}\n", totals.at("row_count").dump(), options.output_path.string(),
                totals.at("cost").dump());
   }

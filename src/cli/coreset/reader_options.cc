@@ -3,9 +3,11 @@
 #include <fmt/ranges.h>
 
 #include <ranges>
+#include <set>
 #include <string>
 
 #include "base/error.h"
+#include "base/guarded.h"
 
 namespace coreset {
 
@@ -50,20 +52,15 @@ void add_reader_options(CLI::App& command, ReaderOptions& options) {
       ->group(group);
 }
 
-FeatureSummary::FeatureSummary(ReaderOptions& options) {
-  options.report_features = [this](const std::vector<std::string>& names) {
-    const std::scoped_lock lock(mutex_);
-    name_lists_.insert(names);
+std::function<void()> record_features(ReaderOptions& options) {
+  static constexpr std::size_t kMaxNameCount = 100;
+  const auto lines = std::make_shared<Guarded<std::set<std::string>>>();
+  options.report_features = [lines](const std::vector<std::string>& names) {
+    lines->lock()->insert(
+        fmt::format("feature columns  {}{}\n", fmt::join(names | std::views::take(kMaxNameCount), ", "),
+                    names.size() > kMaxNameCount ? fmt::format(" and {} more", names.size() - kMaxNameCount) : ""));
   };
-}
-
-void FeatureSummary::print_features() const {
-  constexpr std::size_t kMaxNameCount = 100;
-  const std::scoped_lock lock(mutex_);
-  for (const std::vector<std::string>& names : name_lists_) {
-    fmt::print("{:<16} {}{}\n", "feature columns", fmt::join(names | std::views::take(kMaxNameCount), ", "),
-               names.size() > kMaxNameCount ? fmt::format(" and {} more", names.size() - kMaxNameCount) : "");
-  }
+  return [lines] { fmt::print("{}", fmt::join(*lines->lock(), "")); };
 }
 
 }  // namespace coreset

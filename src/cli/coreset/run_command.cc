@@ -110,7 +110,7 @@ Json assign_rows(ApiClient& client, const std::string& job_id, const JobOptions&
 
 void run_local_job(RunOptions options) {
   options.reader.names_reordered_columns = true;
-  FeatureSummary features(options.reader);
+  const auto print_features = record_features(options.reader);
   Json parameters = options.job.encode_parameters();
   check_argument(std::isfinite(options.link.bandwidth_mbit) && options.link.bandwidth_mbit >= 0,
                  "link_mbit={}, expected a finite value of at least 0", options.link.bandwidth_mbit);
@@ -169,7 +169,7 @@ void run_local_job(RunOptions options) {
                                     {"assignment", assignment}},
                                    write_labels);
   print_job(options.is_json ? report : job, options.is_json);
-  if (!options.is_json) features.print_features();
+  if (!options.is_json) print_features();
   if (options.should_assign && !options.is_json) {
     fmt::print("{:<16} {}, exact cost {}\n", "labels", (options.output.directory / kLabelsFile).string(),
                assignment.at("exact_cost").dump());

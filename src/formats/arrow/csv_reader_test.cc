@@ -212,7 +212,7 @@ TEST_F(CsvReaderTest, PointThatMaySeparateThousandsNeedsAnOption) {
                 AllOf(HasSubstr("column \"a\""), HasSubstr("may separate thousands"), HasSubstr("--decimal-point")));
     EXPECT_FLOAT_EQ(read_text(text, {.has_decimal_point = true}).values[2], 6.031F);
   }
-  EXPECT_THAT(get_refusal("a,w\n1,950\n2,6.031\n", {.weight_column = "w"}), HasSubstr("the weight column"));
+  EXPECT_THAT(get_refusal("a,w\n1,950\n2,6.031\n", {.weight_column = "w"}), HasSubstr("column \"w\""));
   for (const char* text : {"a,b\n12.500,1\n6.031,2\n", "a\tb\n12.500\t1\n6.031\t2\n", "a,b\n0,1\n6.031,2\n",
                            "a;b\n950;1\n6.031;2.5\n", "a,b\n950,0.125\n6.031,2\n"}) {
     EXPECT_FLOAT_EQ(read_text(text).values[2], 6.031F) << text;

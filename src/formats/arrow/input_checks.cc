@@ -22,34 +22,28 @@ namespace fs = std::filesystem;
 // Returns null if `path` is no Parquet file.
 std::shared_ptr<parquet::FileMetaData> read_footer(const fs::path& path) {
   try {
-    return parquet::ParquetFileReader::OpenFile(path)->metadata();
+    return fs::is_regular_file(path) ? parquet::ParquetFileReader::OpenFile(path)->metadata() : nullptr;
   } catch (const parquet::ParquetException&) {
     return nullptr;
   }
 }
 
-// Returns nothing if the summary does not name its files by relative paths.
-std::set<fs::path> list_summarized_files(const fs::path& directory) {
-  const auto summary = fs::is_regular_file(directory / "_metadata") ? read_footer(directory / "_metadata") : nullptr;
-  std::set<fs::path> files;
-  for (int index = 0; summary && summary->num_columns() > 0 && index < summary->num_row_groups(); ++index) {
-    const fs::path path = summary->RowGroup(index)->ColumnChunk(0)->file_path();
-    if (path.empty() || path.is_absolute()) return {};
-    files.insert((directory / path).lexically_normal());
-  }
-  return files;
-}
-
 void check_summary(const fs::path& directory) {
-  const std::set<fs::path> listed_files = list_summarized_files(directory);
-  if (listed_files.empty()) return;
+  const auto summary = read_footer(directory / "_metadata");
   const auto check_agreement = [&](bool agrees, std::string_view difference, const fs::path& path) {
     check_argument(agrees,
                    "cannot read directory={}: its _metadata {} path={}, so the files are not those of one complete "
                    "write; write the directory again, or remove _metadata if that is stale",
                    directory.string(), difference, path.string());
   };
-  for (const fs::path& path : listed_files) check_agreement(fs::exists(path), "lists the missing", path);
+  std::set<fs::path> listed_files;
+  for (int index = 0; summary && summary->num_columns() > 0 && index < summary->num_row_groups(); ++index) {
+    const fs::path path = summary->RowGroup(index)->ColumnChunk(0)->file_path();
+    if (path.empty() || path.is_absolute()) return;  // It does not describe this directory.
+    check_agreement(fs::exists(directory / path), "lists the missing", directory / path);
+    listed_files.insert((directory / path).lexically_normal());
+  }
+  if (listed_files.empty()) return;
   for (const fs::path& path : list_input_files({&directory, 1})) {
     // A summary lists row groups, so it omits a file without rows.
     const auto footer = listed_files.contains(path.lexically_normal()) ? nullptr : read_footer(path);
@@ -57,12 +51,14 @@ void check_summary(const fs::path& directory) {
   }
 }
 
-bool precedes_bytewise(const fs::path& left, const fs::path& right) {
-  std::ifstream left_stream(left, std::ios::binary);
-  std::ifstream right_stream(right, std::ios::binary);
-  using Iterator = std::istreambuf_iterator<char>;
-  return std::lexicographical_compare(Iterator(left_stream), Iterator(), Iterator(right_stream), Iterator());
-}
+struct ContentOrder {
+  bool operator()(const fs::path& left, const fs::path& right) const {
+    std::ifstream left_stream(left);
+    std::ifstream right_stream(right);
+    using Iterator = std::istreambuf_iterator<char>;
+    return std::lexicographical_compare(Iterator(left_stream), Iterator(), Iterator(right_stream), Iterator());
+  }
+};
 
 }  // namespace
 
@@ -80,10 +76,7 @@ void check_parquet_summaries(std::span<const fs::path> paths) {
 
 void check_files_are_no_copies(std::span<const fs::path> files, const ReaderOptions& options) {
   if (options.id_column.empty()) return;
-  using ContentSet =
-      std::set<fs::path,
-               decltype([](const fs::path& left, const fs::path& right) { return precedes_bytewise(left, right); })>;
-  std::map<std::pair<fs::path, std::uintmax_t>, ContentSet> groups;  // By KEY=VALUE directories and size.
+  std::map<std::pair<fs::path, std::uintmax_t>, std::set<fs::path, ContentOrder>> groups;  // By columns and size.
   for (const fs::path& path : files) {
     fs::path directory_columns;
     for (const fs::path& name : path.parent_path()) {

@@ -63,12 +63,11 @@ bool has_numeric_names(const std::vector<Row>& rows) {
   // Shorter rows often ascend by chance.
   constexpr std::size_t kMinIntegerCount = 3;
   constexpr std::size_t kMinNumberCount = 10;
+  constexpr std::size_t kMinItemNumber = 100;  // Small counts are often consecutive by chance.
   const Row& first = rows.front();
   if (rows.size() == 1 || first.size() == 1) return false;
   if (has_only_dates(first) && !has_only_dates(rows[1])) return true;
   if (first.size() < kMinIntegerCount || !is_ascending(first)) return false;
-  // Small counts are often consecutive by chance.
-  constexpr std::size_t kMinItemNumber = 100;
   std::size_t first_value = 0;
   std::from_chars(first.front().begin(), first.front().end(), first_value);
   const bool is_numbering =

@@ -5,7 +5,6 @@
 #include <deque>
 #include <ranges>
 
-#include "formats/table/csv_column_checks.h"
 #include "formats/table/csv_layout.h"
 #include "formats/table/table_reader.h"
 
@@ -22,6 +21,8 @@ auto get_fields(const CsvRecord& record) {
   return std::views::iota(std::size_t{0}, record.fields.size()) |
          std::views::transform([&record](std::size_t index) { return record.get_field(index); });
 }
+
+bool is_digits(std::string_view text) { return text.find_first_not_of("0123456789") == std::string_view::npos; }
 
 bool has_only_delimiters(const CsvRecord& record) {
   return record.fields.size() > 1 && std::ranges::all_of(get_fields(record), &std::string_view::empty);
@@ -55,9 +56,7 @@ class CsvReader final : public TableReader {
     }
     select_table_columns(layout_.columns, layout_.has_header);
     check_names_are_no_groups();
-    // The weight follows the features.
-    if (!options.has_decimal_point)
-      point_detector_ = ThousandsPointDetector(get_dimension() + 1, tokenizer_.get_delimiter() == ';');
+    if (!options.has_decimal_point) number_forms_.resize(field_count_);
   }
 
   [[nodiscard]] IdType get_id_type() const override {
@@ -65,6 +64,12 @@ class CsvReader final : public TableReader {
   }
 
  private:
+  struct NumberForms {
+    std::string grouped_field;       // The first such as 6.031.
+    bool has_short_integer = false;  // Other than zero, which many writers format specially.
+    bool has_long_integer = false;   // Of more than three digits.
+  };
+
   // Under skip_invalid_rows, a title would make every row invalid.
   void check_first_line_is_no_title(std::size_t matching_count) const {
     if (2 * matching_count >= unread_records_.size()) return;
@@ -175,14 +180,33 @@ class CsvReader final : public TableReader {
     }
   }
 
+  void record_number_form(std::size_t column_index, std::string_view field) {
+    if (number_forms_.empty()) return;
+    NumberForms& forms = number_forms_[column_index];
+    const std::string_view digits = field.substr(field.starts_with('-') || field.starts_with('+') ? 1 : 0);
+    const std::size_t point = digits.find('.');
+    if (point == std::string_view::npos) {
+      if (is_digits(digits) && digits != "0")
+        (digits.size() <= 3 ? forms.has_short_integer : forms.has_long_integer) = true;
+    } else if (point == 0 || point > 3 || digits[0] == '0' || digits.size() != point + 4 ||
+               !is_digits(digits.substr(point + 1))) {
+      number_forms_.clear();
+    } else if (forms.grouped_field.empty()) {
+      forms.grouped_field = field;
+    }
+  }
+
+  // Locales with thousands points delimit fields by semicolons, and three decimal places would be written for integers
+  // too.
   void check_point_is_decimal() const {
-    const auto evidence = point_detector_.find_evidence();
-    if (!evidence) return;
-    refuse_file(
-        "{} has the value {:?}, whose point may separate thousands, since three digits follow every point in the file; "
-        "export it without number formatting, or pass --decimal-point if it is a fraction",
-        evidence->column_index < get_dimension() ? describe_column(evidence->column_index) : "the weight column",
-        evidence->field);
+    for (const auto& [forms, column] : std::views::zip(number_forms_, layout_.columns)) {
+      if (forms.grouped_field.empty() || forms.has_long_integer) continue;
+      if (!forms.has_short_integer && tokenizer_.get_delimiter() != ';') continue;
+      refuse_file(
+          "column {:?} has the value {:?}, whose point may separate thousands, since three digits follow every point "
+          "in the file; export it without number formatting, or pass --decimal-point if it is a fraction",
+          column.name, forms.grouped_field);
+    }
   }
 
   [[nodiscard]] std::string describe_row(std::size_t batch_row_index) const override {
@@ -218,12 +242,12 @@ class CsvReader final : public TableReader {
       return reject_row(row, "one of the last fields has a value, but is empty in the first lines");
     }
     for (const Feature& feature : get_file_features()) {
-      decode_feature(record.get_field(feature.column_index), row, feature.coordinate, batch);
+      decode_feature(record.get_field(feature.column_index), row, feature, batch);
     }
     if (const std::optional<std::size_t> index = get_selection().weight_index) {
       const std::string_view field = record.get_field(*index);
       const std::optional<double> weight = parse_value(field);
-      if (weight) point_detector_.add_field(get_dimension(), field);
+      if (weight) record_number_form(*index, field);
       weight ? store_weight(batch, row, *weight)
              : reject_field(field, row, fmt::format("weight column {:?}", get_options().weight_column));
     }
@@ -235,11 +259,11 @@ class CsvReader final : public TableReader {
     if (is_row_rejected(row)) check_is_no_reordered_header(record);
   }
 
-  void decode_feature(std::string_view field, std::size_t row, std::size_t coordinate, RowBatch& batch) {
+  void decode_feature(std::string_view field, std::size_t row, const Feature& feature, RowBatch& batch) {
     const std::optional<double> value = parse_value(field);
-    if (!value) return reject_field(field, row, describe_column(coordinate));
-    point_detector_.add_field(coordinate, field);
-    const std::size_t offset = row * get_dimension() + coordinate;
+    if (!value) return reject_field(field, row, describe_column(feature.coordinate));
+    record_number_form(feature.column_index, field);
+    const std::size_t offset = row * get_dimension() + feature.coordinate;
     // Above 2^53 a double would hide an integer's low digits from the rounding error.
     std::int64_t integer = 0;
     if (std::abs(*value) >= 0x1p53 &&
@@ -270,7 +294,7 @@ class CsvReader final : public TableReader {
   std::uint64_t pending_empty_row_count_ = 0;  // Copies of empty_row_ that precede unread_records_.
   std::vector<CsvRecord> rows_;                // Of the current batch.
   CsvRecord last_row_;
-  ThousandsPointDetector point_detector_;
+  std::vector<NumberForms> number_forms_;  // By column. Cleared once a field has shown that the point is decimal.
 };
 
 }  // namespace

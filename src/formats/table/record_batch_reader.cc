@@ -196,15 +196,11 @@ bool RecordBatchReader::decode_batch(RowBatch& batch) {
   }
   if (const auto index = get_selection().id_index) decode_ids(get_column(records, *index, offset), batch);
   if (const auto index = get_selection().weight_index) decode_weights(get_column(records, *index, offset), batch);
-  decode_last_labels(records, offset + row_count - 1);
-  return true;
-}
-
-void RecordBatchReader::decode_last_labels(const Records& records, std::size_t offset) {
   for (auto& [index, label] : last_labels_) {
-    const ArrowColumn column = get_column(records, index, offset);
+    const ArrowColumn column = get_column(records, index, offset + row_count - 1);
     column.is_null(0) ? label.clear() : column.format_id(0, label);
   }
+  return true;
 }
 
 void RecordBatchReader::decode_scalars(const Records& records, std::size_t offset, RowBatch& batch) {

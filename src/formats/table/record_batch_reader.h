@@ -45,7 +45,6 @@ class RecordBatchReader : public TableReader {
   void decode_list(const ArrowColumn& lists, std::size_t row, RowBatch& batch);
   void decode_spark_vector(const ArrowColumn& vectors, std::size_t row, RowBatch& batch);
   void decode_ids(const ArrowColumn& ids, RowBatch& batch);
-  void decode_last_labels(const Records& records, std::size_t offset);
   void decode_weights(const ArrowColumn& weights, RowBatch& batch);
   void reject_null(std::size_t row, std::size_t coordinate);
 

@@ -47,7 +47,13 @@ void TableReader::select_table_columns(std::vector<ColumnDescription> columns, b
   selection_ = select_columns(columns, options, get_path());
   // A generated name is an index in one file, so it says nothing about the order of another file's columns.
   if (has_names) align_features(model_names);
-  if (!has_names && options.feature_columns.empty()) check_model_keeps_file_order(model_names);
+  if (!has_names && options.feature_columns.empty() && model_names != selection_.feature_names &&
+      have_same_names(model_names, selection_.feature_names)) {
+    refuse_file(
+        "it has no header, and the model's features are these columns in another order; pass --feature-columns {} if "
+        "the file is like those of the fit, or --feature-columns '*' if it already has the model's order",
+        fmt::join(model_names, ","));
+  }
   if (options.report_features) options.report_features(selection_.feature_names);
   const std::size_t feature_count = selection_.feature_indexes.size();
   for (std::size_t coordinate = 0; coordinate < feature_count; ++coordinate) {
@@ -66,15 +72,6 @@ void TableReader::select_table_columns(std::vector<ColumnDescription> columns, b
   const bool keeps_names = has_names || feature_count != file_column_count ||
                            (options.names_reordered_columns && !std::ranges::is_sorted(selection_.feature_indexes));
   set_columns(feature_count, keeps_names ? selection_.feature_names : std::vector<std::string>{});
-}
-
-void TableReader::check_model_keeps_file_order(const std::vector<std::string>& model_names) const {
-  const std::vector<std::string>& names = selection_.feature_names;
-  if (model_names == names || !have_same_names(model_names, names)) return;
-  refuse_file(
-      "it has no header, and the model's features are these columns in another order; pass --feature-columns {} if "
-      "the file is like those of the fit, or --feature-columns '*' if it already has the model's order",
-      fmt::join(model_names, ","));
 }
 
 void TableReader::align_features(const std::vector<std::string>& model_names) {

@@ -42,7 +42,6 @@ class TableReader : public ValidatingReader {
  private:
   // Puts the selected features in the order of the model, if it has their names.
   void align_features(const std::vector<std::string>& model_names);
-  void check_model_keeps_file_order(const std::vector<std::string>& model_names) const;
 
   ColumnSelection selection_;
   bool has_vector_column_ = false;

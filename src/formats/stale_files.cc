@@ -1,9 +1,12 @@
-#include "formats/table_formats.h"
+#include "formats/stale_files.h"
 
 #include <fnmatch.h>
 
 #include <algorithm>
 #include <array>
+#include <map>
+#include <ranges>
+#include <regex>
 #include <set>
 #include <string>
 #include <vector>
@@ -59,12 +62,9 @@ void check_single_databricks_write(const fs::path& directory) {
     transaction_ids.insert(name.substr(name.rfind('_')));
   }
   if (transaction_ids.size() > 1) refuse_table(directory, "Databricks transactional commit");
-  for (const std::string& id : transaction_ids) {
-    if (fs::exists(directory / ("_committed" + id))) continue;
-    throw Error(ErrorCode::kUnavailable,
-                "cannot read directory={0}: it has _started{1} but no _committed{1}, so its write is unfinished",
-                directory.string(), id);
-  }
+  if (transaction_ids.empty() || fs::exists(directory / ("_committed" + *transaction_ids.begin()))) return;
+  throw Error(ErrorCode::kUnavailable, "cannot read directory={0}: it has _started{1} but no _committed{1}",
+              directory.string(), *transaction_ids.begin());
 }
 
 }  // namespace
@@ -93,6 +93,39 @@ void check_files_are_outside_tables(std::span<const fs::path> files) {
     for (fs::path ancestor = parent; checked_ancestors.insert(ancestor).second; ancestor = ancestor.parent_path()) {
       check_directory_is_not_table(ancestor);
     }
+  }
+}
+
+void check_parts_are_complete(std::span<const fs::path> files) {
+  // Names such as week_1_of_52 and top_10_of_2030 count no shards. A hash of the contents may follow the count.
+  static const std::regex kShardPattern(
+      R"((.*(?:part|shard|chunk)\D?|(?:.*\D)?(?=\d+.of.0))(\d{1,9})[-_]of[-_](\d{1,9})(?:-[0-9a-f]{16})?(\D.*))");
+  using Series = std::pair<std::string, std::size_t>;  // The rest of the name, and the shard count.
+  std::map<Series, std::multimap<std::size_t, fs::path>> shards;
+  std::map<fs::path, std::pair<std::size_t, std::set<std::size_t>>>
+      writes;  // By directory and name: count and indexes.
+  for (const fs::path& path : files) {
+    check_argument(files.size() == 1 || !matches_pattern(path, "cache-????????+([0-9a-f])*.arrow"),
+                   "cannot read path={}: it is a Hugging Face cache file, which repeats rows of other files; remove "
+                   "it, or pass the data files by name",
+                   path.string());
+    const std::string name = path.filename();
+    std::smatch match;
+    if (!name.contains("of") || !std::regex_match(name, match, kShardPattern)) continue;
+    const Series series(match.str(1) + '*' + match.str(4), std::stoul(match.str(3)));
+    const std::size_t index = shards[series].emplace(std::stoul(match.str(2)), path)->first;
+    auto& [count, indexes] = writes[path.parent_path() / series.first];
+    if (indexes.empty()) count = series.second;
+    check_argument(count == series.second && indexes.insert(index).second,
+                   "cannot read path={}: the files {} beside it are shards of different writes; remove the stale ones",
+                   path.string(), series.first);
+  }
+  for (const auto& [series, paths] : shards) {
+    const std::size_t index_count = std::set(std::from_range, paths | std::views::keys).size();
+    check_argument(index_count >= series.second && paths.size() % index_count == 0,
+                   "cannot read the shards like path={}: their names give shard_count={}, but file_count={}; add the "
+                   "missing shards, or pass the files by name to read only some",
+                   paths.begin()->second.string(), series.second, paths.size());
   }
 }
 

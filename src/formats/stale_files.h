@@ -1,0 +1,18 @@
+// Recognizes by their names the directories that keep superseded files or lack some. Each function throws an Error.
+#pragma once
+
+#include <filesystem>
+#include <span>
+
+namespace coreset {
+
+// Refuses the root of a table, such as Delta Lake, in which only a log tells which files hold the rows.
+void check_directory_is_not_table(const std::filesystem::path& directory);
+
+// Refuses a Parquet file that lies in such a table. The files must exist.
+void check_files_are_outside_tables(std::span<const std::filesystem::path> files);
+
+// Refuses cache files, and shards such as t-00001-of-00002 unless they are all of one write, in any directories.
+void check_parts_are_complete(std::span<const std::filesystem::path> files);
+
+}  // namespace coreset
