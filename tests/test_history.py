@@ -435,6 +435,6 @@ def test_checker_finds_wrong_warm_start(centers, distances, relocated_ids, expec
     drift = {"distances": distances, "relocated_ids": relocated_ids, "previous_cluster_sizes": [2, 1]}
     centers, earlier_centers = np.array(centers, dtype=float)[:, None], np.array([[0.0], [10.0]])
     violations = check_drift(
-        RowTransform.fit(centers, {}), {"drift": drift}, centers, {"cluster_sizes": [2, 1]}, earlier_centers
+        RowTransform.fit(centers, {}), {"drift": drift}, centers, centers, {"cluster_sizes": [2, 1]}, earlier_centers
     )
     assert {violation.rule for violation in violations} == expected_rules

@@ -5,6 +5,7 @@ import os
 import time
 import tomllib
 import uuid
+import warnings
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -220,6 +221,8 @@ class Client:
                     error_class = ERROR_CLASSES_BY_CODE.get(error["code"], CoresetError)
                     raise error_class(error["message"], job)
                 if job["state"] == "done":
+                    if warning := job.get("segment_warning"):
+                        warnings.warn(f"job_id={job_id}: {warning}", stacklevel=2)
                     return job
                 if time.monotonic() >= deadline:
                     raise WaitTimeoutError(

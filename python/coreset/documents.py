@@ -215,6 +215,7 @@ class JobSummary(TypedDict):
     links: list[Link]
     congestion_control: str | None
     serving_holders: list[dict[str, Any]]
+    segment_warning: str | None
     rerun: dict[str, Any] | None
 
 
@@ -260,7 +261,7 @@ class Profile(TypedDict):
     costs: list[float]
     spreads: list[float]
     feature_names: list[str]
-    centers: list[list[float]]
+    centers: list[list[float]] | None
     regions: list[dict[str, Any]]
     moves: Moves | None
 

@@ -1,6 +1,7 @@
 """The scikit-learn estimator."""
 
 import numbers
+import warnings
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, Self, Unpack, cast, get_args
@@ -359,9 +360,11 @@ class CoresetKMeans(ClassNamePrefixFeaturesOutMixin, TransformerMixin, ClusterMi
         options.feature_names = feature_names
         if not allow_precision_loss:
             options.max_rounding_error = parameters["epsilon"] / 2  # As in a job.
-        model, points, point_weights, cluster_sizes, cost = _native.fit_in_memory(
+        model, points, point_weights, cluster_sizes, cost, relocated_ids, warning = _native.fit_in_memory(
             rows, weights, None if initial_model is None else initial_model.centers, options, self._get_thread_count()
         )
+        if warning:
+            warnings.warn(warning, stacklevel=1)
         report = describe_model(model) | {
             "parameters": parameters,
             "point_count": len(points),
@@ -369,6 +372,8 @@ class CoresetKMeans(ClassNamePrefixFeaturesOutMixin, TransformerMixin, ClusterMi
             "center_count": len(cluster_sizes),
             "cluster_sizes": cluster_sizes,
             "estimated_cost": cost,
+            "drift": None if initial_model is None else {"relocated_ids": relocated_ids},
+            "segment_warning": warning,
         }
         return JobOutput(
             centers=model.centers, coreset_points=points, coreset_weights=point_weights, report=cast(Report, report)

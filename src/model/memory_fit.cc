@@ -3,8 +3,8 @@
 #include <limits>
 #include <numeric>
 
-#include "algorithm/analytics/constant_columns.h"
 #include "algorithm/analytics/original_units.h"
+#include "algorithm/segments/segment_matching.h"
 #include "algorithm/solver/row_solver.h"
 #include "base/matrix_operations.h"
 #include "formats/rounding_meter.h"
@@ -93,6 +93,20 @@ bool restore_exact_centers(BasicMatrixView<const T> rows, std::span<const double
   return true;
 }
 
+// Orders the centers of `fit` by the IDs of `initial_centers`. Both, and `rows`, are relative to `origin`.
+void keep_segment_ids(WeightedPoints rows, Float64Matrix initial_centers, std::span<const double> origin,
+                      const FitOptions& options, Fit& fit) {
+  EarlierSegments earlier{.centers = std::move(initial_centers)};
+  if (options.should_standardize) {
+    earlier.centers_if_standardized = Float64Matrix(options.initial_centers);
+    translate_rows(earlier.centers_if_standardized, origin, -1);
+  }
+  SegmentMatching matching = match_segments(std::move(rows), std::move(earlier), fit.model.centers);
+  fit.model.centers = gather_rows<double>(fit.model.centers, matching.order);
+  fit.relocated_ids = std::move(matching.relocated_ids);
+  if (matching.mismatch) fit.segment_warning = describe_mismatch(*matching.mismatch, options.feature_names, true);
+}
+
 // Sets the centers, the cluster weights and the cost of `fit`, which has its transform and weights. `rows` is
 // transformed.
 template <typename T>
@@ -104,18 +118,18 @@ void solve_transformed_rows(BasicMatrixView<const T> rows, const FitOptions& opt
   FeatureTransform center_transform = fit.model.transform;
   center_transform.skips_zero_vectors = false;
   Float64Matrix initial_centers = transform_rows(options.initial_centers, center_transform, center_weights);
-  std::vector<double> column_factors;
-  if (options.initial_centers.row_count > 0)
-    column_factors = infer_column_factors(initial_centers, center_transform.scales);
   translate_rows(initial_centers, origin, -1);
 
   RoundingMeter meter(rows.dimension);
   Float64Matrix& centers = fit.model.centers;
-  centers = solve_rows({round_rows(rows, weights, origin, meter), weights}, {.k = options.k,
-                                                                             .seed = options.seed,
-                                                                             .is_cosine = options.is_cosine,
-                                                                             .initial_centers = initial_centers,
-                                                                             .column_factors = column_factors});
+  WeightedPoints rounded{round_rows(rows, weights, origin, meter), weights};
+  const RowSolverOptions solver_options{options.k, options.seed, options.is_cosine, initial_centers};
+  if (initial_centers.get_row_count() == 0) {
+    centers = solve_rows(std::move(rounded), solver_options);
+  } else {
+    centers = solve_rows(rounded, solver_options);
+    keep_segment_ids(std::move(rounded), std::move(initial_centers), origin, options, fit);
+  }
   translate_rows(centers, origin, 1);
 
   Buffer<std::int64_t> labels(rows.row_count);

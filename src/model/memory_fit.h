@@ -33,6 +33,9 @@ struct Fit {
   std::vector<double> weights;
   std::vector<double> cluster_weights;
   double cost = 0;  // As in Predictor::find_labels.
+  // With initial centers, as in a job's report.
+  std::vector<std::uint32_t> relocated_ids;
+  std::optional<std::string> segment_warning;
 };
 
 // Clusters all `rows` in this process, on the compute threads. T is float or double. `weights` is empty, or has one

@@ -246,7 +246,8 @@ void bind_row_functions(nb::module_& module, nb::class_<Predictor>& predictor_cl
         Fit fit = run_interruptibly(thread_count,
                                     [&] { return fit_in_memory(view_matrix(rows), view_vector(weights), options); });
         return nb::make_tuple(std::move(fit.model), make_array(std::move(fit.points)),
-                              make_array(std::move(fit.weights)), fit.cluster_weights, fit.cost);
+                              make_array(std::move(fit.weights)), fit.cluster_weights, fit.cost, fit.relocated_ids,
+                              fit.segment_warning);
       },
       "rows"_a.noconvert(), "weights"_a.none(), "initial_centers"_a.none(), "options"_a, "thread_count"_a);
 }

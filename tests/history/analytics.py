@@ -106,8 +106,9 @@ def check_assignment(
 
 
 def check_drift(
-    transform: RowTransform, report: Json, centers: Matrix, earlier_report: Json, earlier_centers: Matrix
+    transform: RowTransform, report: Json, rows: Matrix, centers: Matrix, earlier_report: Json, earlier_centers: Matrix
 ) -> Iterator[Violation]:
+    """`rows` are in the units of `centers`."""
     drift = report["drift"]
     if drift["previous_cluster_sizes"] != earlier_report["cluster_sizes"]:
         sizes = drift["previous_cluster_sizes"]
@@ -119,11 +120,17 @@ def check_drift(
     squared_distances = compute_squared_distances(transform.apply(earlier_centers), centers)
     if not is_close(drift["distances"], distances := transform.convert_to_distances(squared_distances.diagonal())):
         yield Violation("drift", f"distances={drift['distances']}, expected {distances}")
-    ids = np.arange(len(earlier_centers))
-    is_relocated = (squared_distances.argmin(axis=1) != ids) | (squared_distances.argmin(axis=0)[ids] != ids)
-    if drift["relocated_ids"] != (relocated_ids := ids[is_relocated].tolist()):
-        yield Violation("drift", f"relocated_ids={drift['relocated_ids']}, expected {relocated_ids}")
-    # Every pair of mutually nearest centers is an unambiguous match, and so must share its ID.
-    nearest_ids = squared_distances.argmin(axis=1)
-    if len(lost_ids := ids[(squared_distances.argmin(axis=0)[nearest_ids] == ids) & (nearest_ids != ids)]):
-        yield Violation("stable_ids", f"the centers that match earlier ids={lost_ids} have ids={nearest_ids[lost_ids]}")
+    earlier_labels = compute_squared_distances(rows, transform.apply(earlier_centers)).argmin(axis=1)
+    overlaps = np.zeros((len(earlier_centers), len(centers)))
+    np.add.at(overlaps, (earlier_labels, compute_squared_distances(rows, centers).argmin(axis=1)), 1)
+    # The job sees a sample, so only overlaps far from a tie are checked.
+    for earlier_id, counts in enumerate(overlaps):
+        label = counts.argmax()
+        is_clear = counts[label] > 0.9 * max(counts.sum(), overlaps[:, label].sum())
+        is_listed = earlier_id in drift["relocated_ids"]
+        if is_clear and label != earlier_id:
+            yield Violation("stable_ids", f"the rows of earlier id={earlier_id} have id={label}")
+        elif not is_listed and counts[earlier_id] < 0.1 * counts[label]:
+            yield Violation("drift", f"relocated_ids={drift['relocated_ids']} lacks id={earlier_id}")
+        elif is_listed and is_clear and drift["distances"][earlier_id] == 0 and not report["segment_warning"]:
+            yield Violation("drift", f"relocated_ids={drift['relocated_ids']} has the unchanged id={earlier_id}")

@@ -197,11 +197,11 @@ def check_job(model: Model, reference: ReferenceCluster, job: Job, measurements:
         ids = np.concatenate([workload.list_row_ids(site_batches) for site_batches in batches.values()])
         yield from check_assignment(transform, report, rows, ids, centers, Labels.concatenate(labels.values()))
         return
+    rows = transform.apply(rows[transform.find_usable_rows(rows)])
     if earlier_job_id:
         earlier_report = model.jobs[earlier_job_id].get_results()[0]["report"]
         earlier_centers = load_matrix(reference.fetch_file(earlier_job_id, "centers.npy"))
-        yield from check_drift(transform, report, centers, earlier_report, earlier_centers)
-    rows = transform.apply(rows[transform.find_usable_rows(rows)])
+        yield from check_drift(transform, report, rows, centers, earlier_report, earlier_centers)
     planted_centers = transform.apply(workload.generate_centers(job.parameters["dataset"]))
     arrays = tuple(load_matrix(files[name]) for name in ARRAY_NAMES)
     measurements.accuracies.append(measure_accuracy(job, report, rows, planted_centers, arrays))

@@ -3,12 +3,9 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
-#include <numeric>
 #include <optional>
 #include <utility>
 
-#include "algorithm/analytics/center_matching.h"
-#include "algorithm/analytics/constant_columns.h"
 #include "algorithm/clusters/center_arithmetic.h"
 #include "algorithm/solver/center_moves.h"
 #include "algorithm/solver/warm_start.h"
@@ -21,41 +18,13 @@ namespace {
 // No scaled row and no standardized row is larger, and squared distances up to it fit float32.
 constexpr double kMaxScaledMagnitude = 0x1p45;
 
-float find_max_magnitude(MatrixView points) {
-  // The bit patterns of finite magnitudes order like their values, and an integer maximum vectorizes.
-  std::uint32_t max_bits = 0;
-  for (const float value : points.get_values())
-    max_bits = std::max(max_bits, std::bit_cast<std::uint32_t>(std::abs(value)));
-  return std::bit_cast<float>(max_bits);
-}
-
-// Returns `centers`, whose clusters have `sizes` and the total `cost`, in the order of `initial_centers`.
-Float64Matrix order_centers(const Float64Matrix& centers, std::span<const double> sizes, double cost,
-                            Float64Matrix initial_centers, bool is_cosine, std::span<const double> column_factors) {
-  initial_centers.resize_rows(std::min(initial_centers.get_row_count(), centers.get_row_count()));
-  if (!is_cosine && initial_centers.get_row_count() > 0) {
-    initial_centers =
-        align_previous_centers(std::move(initial_centers), {}, centers, sizes, cost, {std::from_range, column_factors})
-            .centers;
-  }
-  return gather_rows<double>(centers, match_centers(initial_centers, centers).order);
-}
-
 // The rows are all there is, so they also judge the warm start.
-Float64Matrix start_warm(WeightedView rows, Float64Matrix initial_centers, const SolverOptions& options,
-                         std::span<const double> column_factors) {
+Float64Matrix start_warm(WeightedView rows, Float64Matrix initial_centers, const SolverOptions& options) {
   for (std::size_t center = 0; options.is_cosine && center < initial_centers.get_row_count(); ++center)
     normalize_center(initial_centers.get_row(center));
   Float64Matrix centers;
-  std::vector<double> sizes;
-  double cost = 0;
   const auto solve_cold = [&]() -> Float64MatrixView {
-    if (centers.get_row_count() == 0) {
-      auto clusters = solve_kmeans(rows, options).clusters;
-      cost = std::accumulate(clusters.costs.begin(), clusters.costs.end(), 0.0);
-      centers = std::move(clusters.means);
-      sizes = std::move(clusters.weights);
-    }
+    if (centers.get_row_count() == 0) centers = solve_kmeans(rows, options).clusters.means;
     return centers;
   };
   if (std::optional<WarmSolution> warm =
@@ -68,11 +37,10 @@ Float64Matrix start_warm(WeightedView rows, Float64Matrix initial_centers, const
     // try_warm_start() compared the cost at the clusters' means, and centers that stay in place cost more.
     if (refined.estimated_cost > (1 + kMinRestartGain) * refine_centers(solve_cold(), Mobility::kNone).estimated_cost)
       refined = refine_centers(refined.centers, Mobility::kAll);
-    return order_centers(refined.centers, refined.weights, refined.estimated_cost, std::move(initial_centers),
-                         options.is_cosine, column_factors);
+    return std::move(refined.centers);
   }
   solve_cold();
-  return order_centers(centers, sizes, cost, std::move(initial_centers), options.is_cosine, column_factors);
+  return centers;
 }
 
 }  // namespace
@@ -88,22 +56,27 @@ Float64Matrix solve_rows(WeightedPoints rows, const RowSolverOptions& options) {
       "values",
       initial_centers.row_count, initial_centers.dimension, k, rows.points.get_dimension());
   // Scaling can round distinct rows to equal ones, so they are counted before and after it.
-  if (const Matrix distinct_rows = list_distinct_rows(rows.points, k + 1); distinct_rows.get_row_count() <= k) {
-    return order_centers(convert_matrix<double>(distinct_rows.get_view()),
-                         std::vector<double>(distinct_rows.get_row_count(), 1), 0, Float64Matrix(initial_centers),
-                         options.is_cosine, options.column_factors);
-  }
+  if (const Matrix distinct_rows = list_distinct_rows(rows.points, k + 1); distinct_rows.get_row_count() <= k)
+    return convert_matrix<double>(distinct_rows.get_view());
   const float max_magnitude = find_max_magnitude(rows.points);
   const double scale = compute_value_scale(max_magnitude);
   scale_values(rows.points.get_mutable_view(), scale);
   if (list_distinct_rows(rows.points, k + 1).get_row_count() <= k) throw_underflow_error(max_magnitude, k);
 
   const SolverOptions solver_options{k, options.seed, max_magnitude, options.is_cosine};
-  Float64Matrix centers = initial_centers.row_count == 0 ? solve_kmeans(rows, solver_options).clusters.means
-                                                         : start_warm(rows, scale_centers(initial_centers, scale),
-                                                                      solver_options, options.column_factors);
+  Float64Matrix centers = initial_centers.row_count == 0
+                              ? solve_kmeans(rows, solver_options).clusters.means
+                              : start_warm(rows, scale_centers(initial_centers, scale), solver_options);
   scale_values(centers.get_mutable_view(), 1 / scale);
   return centers;
+}
+
+float find_max_magnitude(MatrixView points) {
+  // The bit patterns of finite magnitudes order like their values, and an integer maximum vectorizes.
+  std::uint32_t max_bits = 0;
+  for (const float value : points.get_values())
+    max_bits = std::max(max_bits, std::bit_cast<std::uint32_t>(std::abs(value)));
+  return std::bit_cast<float>(max_bits);
 }
 
 Float64Matrix scale_centers(Float64MatrixView centers, double value_scale) {

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "algorithm/analytics/center_matching.h"
 #include "algorithm/clusters/center_arithmetic.h"
+#include "algorithm/segments/segment_matching.h"
 #include "algorithm/solver/row_solver.h"
 #include "algorithm/solver/test_job.h"
 #include "algorithm/solver/test_population.h"

@@ -62,7 +62,7 @@ std::vector<TableColumn> make_segment_columns(const Json& profile) {
   const Json& feature_names = profile.at("feature_names");
   std::set<std::string> names;
   for (const TableColumn& column : columns) names.insert(column.name);
-  for (std::size_t feature = 0; feature < centers.at(0).size(); ++feature) {
+  for (std::size_t feature = 0; !centers.is_null() && feature < centers.at(0).size(); ++feature) {
     std::string name =
         feature_names.empty() ? fmt::format("feature_{}", feature) : feature_names.at(feature).get<std::string>();
     while (!names.insert(name).second) name.insert(0, "feature_");

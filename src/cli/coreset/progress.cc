@@ -144,6 +144,8 @@ Json wait_for_job(ApiClient& client, const std::string& job_id) {
 }
 
 void print_job(const Json& job, bool is_json) {
+  if (const Json warning = job.value("segment_warning", Json()); warning.is_string())
+    fmt::print(stderr, "warning: {}\n", warning.get<std::string>());
   if (is_json) {
     fmt::print("{}\n", format_json(job, 2));
     return;

@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "algorithm/analytics/rounding_offsets.h"
+#include "algorithm/segments/segment_matching.h"
 #include "coordinator/lifecycle/derived_jobs.h"
 #include "coordinator/lifecycle/job_admission.h"
 #include "formats/row_reader.h"
@@ -110,6 +111,14 @@ Json encode_drift(const proto::JobResult& result) {
           {"changed_row_share", has_changed_share ? Json(drift.changed_row_share()) : Json()}};
 }
 
+Json encode_segment_warning(const proto::JobRecord& record) {
+  const proto::Drift& drift = record.result().drift();
+  if (!drift.has_mismatch_column()) return nullptr;
+  return describe_mismatch({drift.mismatch_column(), drift.is_already_standardized()},
+                           std::vector(std::from_range, record.schema().feature_names()),
+                           !record.specification().parameters().initial_centers_digest().empty());
+}
+
 // The members that a job and its report share.
 Json encode_common_members(const proto::JobRecord& record) {
   const proto::JobProgress& progress = record.progress();
@@ -134,6 +143,7 @@ Json encode_common_members(const proto::JobRecord& record) {
       {"links", encode_array(progress.links(), encode_link)},
       {"congestion_control", encode_name(progress.congestion_control())},
       {"serving_holders", encode_array(progress.serving_holders(), encode_site_holders)},
+      {"segment_warning", encode_segment_warning(record)},
       {"rerun", nullptr}};
   if (record.has_original()) {
     const proto::OriginalJob& original = record.original();

@@ -40,6 +40,8 @@ Json encode_spreads(const proto::LabelSummary& summary, bool is_cosine) {
 }
 
 Json encode_centers(BlobReader& blobs, const proto::JobResult& result) {
+  // A standardized direction needs its segment's length to become a point in original units, and no job measures that.
+  if (result.transform().should_normalize() && !result.transform().means().empty()) return nullptr;
   Float64Matrix centers = load_centers(blobs, result);
   proto::RowTransform transform = result.transform();
   rebase_centers(transform, centers, {});

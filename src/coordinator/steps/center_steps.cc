@@ -7,11 +7,11 @@
 #include <ranges>
 #include <utility>
 
-#include "algorithm/analytics/center_matching.h"
-#include "algorithm/analytics/constant_columns.h"
 #include "algorithm/analytics/rounding_offsets.h"
 #include "algorithm/clusters/center_arithmetic.h"
 #include "algorithm/sampling/rounding_check.h"
+#include "algorithm/segments/constant_columns.h"
+#include "algorithm/segments/segment_matching.h"
 #include "algorithm/solver/coreset_solver.h"
 #include "algorithm/solver/row_solver.h"
 #include "algorithm/solver/warm_start.h"
@@ -25,6 +25,7 @@ namespace {
 
 // So many rows estimate a changed share of 0.1% to within a fifth.
 constexpr std::size_t kDriftRowCount = 30'000;
+constexpr std::size_t kDriftRowsPerCenter = 16;
 // The values of a stored coreset that are in memory at once.
 constexpr std::size_t kBatchValueCount = std::size_t{128} << 20;
 // Fitting all centers to a small coreset always seems to gain, and can lose 1% on the rows. The real gain was measured
@@ -32,8 +33,8 @@ constexpr std::size_t kBatchValueCount = std::size_t{128} << 20;
 // converging the merged centers, and solving from scratch, which overfits more, gain more than they lose.
 constexpr double kMinConvergenceCostRatio = 1.04;
 constexpr double kMinColdStartCostRatio = 1.08;
-// No changed share is reported if quantization noise alone changes the previous labels of a larger share of the rows.
-constexpr double kMaxRelabeledShare = 0.01;
+// Rows agree in a column if their deviation is below this share of their distance from the earlier centers in it.
+constexpr double kMaxConstantDeviation = 0.01;
 
 // A stored coreset, scaled for the solver.
 class ScaledCoreset final : public CoresetSampler {
@@ -112,100 +113,62 @@ ColumnMoments compute_center_moments(Float64MatrixView centers, const proto::Job
   return moments;
 }
 
-// Returns `centers` with the means of `row_moments` in the changed constant columns in which the rows agree too.
-// Otherwise the mean may be far from every row.
-Float64Matrix align_constant_columns(Float64Matrix centers, const proto::RowTransform& transform,
-                                     const ColumnMoments& row_moments) {
-  if (transform.should_normalize() || row_moments.weight == 0) return centers;
-  std::vector<ColumnShift> shifts(centers.get_dimension());
-  for (std::size_t column = 0; column < shifts.size(); ++column) {
+// Returns `centers` times `value_scale`, with the means of `row_moments` in the changed constant columns in which the
+// rows agree too. Otherwise the mean may be far from every row.
+Float64Matrix align_constant_columns(Float64MatrixView centers, const proto::RowTransform& transform,
+                                     const ColumnMoments& row_moments, double value_scale) {
+  Float64Matrix scaled = scale_centers(centers, value_scale);
+  if (transform.should_normalize() || row_moments.weight == 0) return scaled;
+  const Float64Matrix means = scale_centers({row_moments.means.data(), 1, centers.dimension}, value_scale);
+  for (const std::size_t column : find_changed_constants(scaled, find_min_center_cost(scaled), means)) {
     const double shift = std::abs(centers.get_row(0)[column] - row_moments.means[column]);
-    if (std::sqrt(row_moments.scatters[column] / row_moments.weight) < kMaxConstantRange * shift)
-      shifts[column] = {shift, shift};
+    if (std::sqrt(row_moments.scatters[column] / row_moments.weight) >= kMaxConstantDeviation * shift) continue;
+    for (std::size_t row = 0; row < centers.row_count; ++row) scaled.get_row(row)[column] = means.get_row(0)[column];
   }
-  for (const std::size_t column : find_changed_constants(centers, shifts)) {
-    for (std::size_t row = 0; row < centers.get_row_count(); ++row)
-      centers.get_row(row)[column] = row_moments.means[column];
-  }
-  return centers;
+  return scaled;
 }
 
-// Returns the factors that convert each column from the units of `transform` to those of `previous`, or none if the
-// units are equal. Centers from a file have no scales.
-std::vector<double> compute_column_factors(const proto::RowTransform& previous, const proto::RowTransform& transform) {
-  if (std::ranges::equal(previous.scales(), transform.scales())) return {};
-  return {std::from_range, std::views::zip_transform(std::divides(), transform.scales(), previous.scales())};
+WeightedPoints read_drift_sample(ScaledCoreset& coreset, std::size_t k) {
+  const std::size_t row_count = std::max(kDriftRowCount, kDriftRowsPerCenter * k);
+  return coreset.read_sample(0, choose_sample_fraction(coreset.get_row_count(), row_count));
 }
 
-// A column that has become constant has the arbitrary scale 1, in which the previous centers' noise can exceed all
-// other distances. Returns the factors that restore its previous scale if that was larger.
-std::vector<double> compute_matching_factors(const proto::RowTransform& previous,
-                                             const proto::RowTransform& transform) {
-  std::vector<double> factors = compute_column_factors(previous, transform);
-  for (auto [factor, scale] : std::views::zip(factors, transform.scales()))
-    factor = scale == 1 ? std::min(factor, 1.0) : 1;
-  return factors;
+// Returns the share of the cost under `centers` that belongs to rows with another label under `previous`.
+double measure_changed_cost_share(WeightedPoints rows, Float64MatrixView previous, Float64MatrixView centers) {
+  const Assignment assignment = find_nearest_centers(rows.points, centers);
+  for (std::size_t row = 0; row < rows.weights.size(); ++row) rows.weights[row] *= assignment.costs[row];
+  return measure_changed_share(rows, previous, centers);
 }
 
-WeightedPoints read_drift_sample(ScaledCoreset& coreset) {
-  return coreset.read_sample(0, choose_sample_fraction(coreset.get_row_count(), kDriftRowCount));
+// Returns the mean squared distance of a row from its center, or 0 for centers from a file.
+double compute_mean_cost(const proto::JobResult& result) {
+  const double cost = result.has_exact_cost() ? result.exact_cost() : result.estimated_cost();
+  return result.total_weight() > 0 ? (result.transform().should_normalize() ? 2 : 1) * cost / result.total_weight() : 0;
 }
 
-double get_mean_cost(const proto::JobResult& result) {
-  return (result.has_exact_cost() ? result.exact_cost() : result.estimated_cost()) / result.total_weight();
-}
-
-// `previous` is in the units of `result`, but its own job measured distances in those of `previous_result`. Returns NaN
-// if the coreset cannot give the previous labels: they need the rows' lengths, which unit rows lack, or the scales,
-// which centers from a file lack, or the quantization noise in the previous units exceeds the previous clusters'
-// variance or reaches from center to center.
-double estimate_changed_share(ScaledCoreset& coreset, Float64MatrixView previous, Float64MatrixView centers,
-                              const CenterAlignment& alignment, const proto::JobResult& previous_result,
-                              const proto::JobResult& result) {
-  const proto::RowTransform& previous_transform = previous_result.transform();
-  const proto::RowTransform& transform = result.transform();
-  const bool has_same_scales = std::ranges::equal(previous_transform.scales(), transform.scales());
-  if (previous_transform.should_normalize() &&
-      !(has_same_scales && std::ranges::equal(previous_transform.means(), transform.means()))) {
-    return std::numeric_limits<double>::quiet_NaN();
-  }
-  if (previous_transform.scales_size() != transform.scales_size()) return std::numeric_limits<double>::quiet_NaN();
-  std::vector<double> column_factors = compute_column_factors(previous_transform, transform);
-  if (column_factors.empty() && std::ranges::equal(previous.get_values(), centers.get_values())) return 0;
-  column_factors.resize(centers.dimension, 1);
-  for (const std::size_t column : alignment.constant_columns) column_factors[column] = 0;
-  const double max_factor = std::ranges::max(column_factors);
-  const double noise_cost = result.accuracy().distortion() * get_mean_cost(result) * max_factor * max_factor;
-  // Centers from a file have no cost.
-  if (previous_result.total_weight() > 0 && noise_cost > get_mean_cost(previous_result)) {
-    return std::numeric_limits<double>::quiet_NaN();
-  }
-  const double value_scale = coreset.get_value_scale();
-  const WeightedPoints rows = read_drift_sample(coreset);
-  const Float64Matrix scaled_previous = scale_centers(previous, value_scale);
-  const double scaled_noise_cost = result.accuracy().distortion() * result.estimated_cost() * value_scale * value_scale;
-  if (simulate_relabeled_share(rows, scaled_previous, scaled_noise_cost, column_factors) > kMaxRelabeledShare)
-    return std::numeric_limits<double>::quiet_NaN();
-  const auto measure_share = alignment.has_outliers ? measure_float64_changed_share : measure_changed_share;
-  return measure_share(rows, scaled_previous, scale_centers(centers, value_scale), column_factors);
-}
-
+// Returns `centers` in the order of the IDs of `source`, and sets the cluster sizes and the drift of `result`.
 Float64Matrix keep_segment_ids(Float64MatrixView centers, const SourceJob& source, ScaledCoreset& coreset,
                                proto::JobResult& result) {
-  const Float64Matrix unaligned = convert_centers(source, result.transform());
-  CenterAlignment alignment{.centers = unaligned};
-  if (!result.transform().should_normalize()) {
-    alignment = align_previous_centers(unaligned, source.result.cluster_sizes(), centers, result.cluster_sizes(),
-                                       result.estimated_cost(),
-                                       source.result.transform().scales().empty()
-                                           ? infer_column_factors(unaligned, result.transform().scales())
-                                           : compute_column_factors(source.result.transform(), result.transform()));
+  const proto::RowTransform& previous_transform = source.result.transform();
+  const proto::RowTransform& transform = result.transform();
+  const double value_scale = coreset.get_value_scale();
+  const Float64Matrix previous = convert_centers(source, transform);
+  EarlierSegments earlier{.centers = scale_centers(previous, value_scale),
+                          .mean_cost = compute_mean_cost(source.result) * value_scale * value_scale};
+  // The earlier labels need the scales, which centers from a file lack, or the rows' lengths, which unit rows lack.
+  bool has_earlier_units = previous_transform.scales_size() == transform.scales_size();
+  if (!has_earlier_units) {
+    earlier.centers_if_standardized = scale_centers(source.centers, value_scale);
+  } else if (transform.should_normalize()) {
+    has_earlier_units = std::ranges::equal(previous_transform.scales(), transform.scales()) &&
+                        std::ranges::equal(previous_transform.means(), transform.means());
+  } else {
+    earlier.column_factors.assign_range(
+        std::views::zip_transform(std::divides(), transform.scales(), previous_transform.scales()));
   }
-  const Float64Matrix& all_previous = alignment.centers;
-  const Float64MatrixView previous =
-      all_previous.get_view().slice_rows(0, std::min(all_previous.get_row_count(), centers.row_count));
-  const CenterMatching matching =
-      match_scaled_centers(previous, centers, compute_matching_factors(source.result.transform(), result.transform()));
+  const SegmentMatching matching = match_segments(
+      read_drift_sample(coreset, centers.row_count), std::move(earlier), scale_centers(centers, value_scale),
+      result.accuracy().distortion() * compute_mean_cost(result) * value_scale * value_scale);
   const auto cluster_sizes = result.cluster_sizes();
   result.clear_cluster_sizes();
   for (const std::size_t center : matching.order) result.add_cluster_sizes(cluster_sizes[static_cast<int>(center)]);
@@ -213,15 +176,19 @@ Float64Matrix keep_segment_ids(Float64MatrixView centers, const SourceJob& sourc
 
   proto::Drift& drift = *result.mutable_drift();
   drift.mutable_relocated_ids()->Assign(matching.relocated_ids.begin(), matching.relocated_ids.end());
-  for (std::size_t id = 0; id < previous.row_count; ++id) {
-    const double cost = compute_float64_cost(unaligned.get_row(id), ordered.get_row(id));
-    drift.add_distances(result.transform().should_normalize() ? cost / 2 : std::sqrt(cost));
+  for (std::size_t id = 0; id < std::min(previous.get_row_count(), centers.row_count); ++id) {
+    const double cost = compute_float64_cost(previous.get_row(id), ordered.get_row(id));
+    drift.add_distances(transform.should_normalize() ? cost / 2 : std::sqrt(cost));
     // Centers from a file have no sizes.
     if (!source.result.cluster_sizes().empty())
       drift.add_previous_cluster_sizes(source.result.cluster_sizes(static_cast<int>(id)));
   }
-  drift.set_changed_row_share(estimate_changed_share(coreset, alignment.has_outliers ? unaligned : all_previous,
-                                                     ordered, alignment, source.result, result));
+  constexpr double kUnknownShare = std::numeric_limits<double>::quiet_NaN();
+  drift.set_changed_row_share(has_earlier_units ? matching.changed_row_share.value_or(kUnknownShare) : kUnknownShare);
+  if (matching.mismatch) {
+    drift.set_mismatch_column(matching.mismatch->column);
+    drift.set_is_already_standardized(matching.mismatch->is_already_standardized);
+  }
   return ordered;
 }
 
@@ -263,8 +230,8 @@ InitialCenters prepare_initial_centers(const SourceJob* warm_start, const proto:
     moments.means[column] = 0;
     moments.scatters[column] /= scale * scale;
   }
-  const Float64Matrix centers = align_constant_columns(convert_centers(*warm_start, transform), transform, moments);
-  return {.centers = scale_centers(centers, compute_value_scale(job.max_magnitude()))};
+  return {.centers = align_constant_columns(convert_centers(*warm_start, transform), transform, moments,
+                                            compute_value_scale(job.max_magnitude()))};
 }
 
 void finish_centers(JobOperation& operation, const proto::JobSetup& job, const SourceJob* warm_start,
@@ -315,17 +282,16 @@ proto::JobResult recluster_coreset(JobOperation& operation, const proto::JobSetu
   if (is_merge_kept && unscale_cost(reference_cost) > kMinColdStartCostRatio * source_cost)
     try_candidate(solve_coreset(coreset, options, {}));
   if (warm_start != nullptr) {
-    const Float64Matrix aligned =
-        align_constant_columns(convert_centers(*warm_start, result.transform()), result.transform(),
-                               compute_center_moments(source.centers, source.result));
-    const InitialCenters initial{.centers = scale_centers(aligned, value_scale)};
+    const InitialCenters initial{
+        .centers = align_constant_columns(convert_centers(*warm_start, result.transform()), result.transform(),
+                                          compute_center_moments(source.centers, source.result), value_scale)};
     CoresetSolution warm = solve_coreset(coreset, options, initial);
     if (warm.is_warm) {
       RefinedCenters warm_refined = refine_solution(warm);
       // With Mobility::kAll the centers overfit the coreset, in proportion to the cost of the rows that they relabel.
       const bool has_stable_labels =
-          warm.mobility != Mobility::kAll ||
-          measure_changed_cost_share(read_drift_sample(coreset), initial.centers, warm_refined.centers) < 0.5;
+          warm.mobility != Mobility::kAll || measure_changed_cost_share(read_drift_sample(coreset, options.k),
+                                                                        initial.centers, warm_refined.centers) < 0.5;
       if (has_stable_labels && warm_refined.estimated_cost <= (1 + kMinRestartGain) * reference_cost) {
         start = std::move(warm);
         refined = std::move(warm_refined);

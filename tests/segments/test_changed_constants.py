@@ -87,7 +87,28 @@ def test_no_id_is_relocated_if_a_standardized_column_becomes_constant(fleet):
     assert run_warm_start(fleet, rows, 12, first_rows=first_rows, standardize=True)[0]["relocated_ids"] == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one center has no constant columns")
+@pytest.mark.parametrize("deviation", [0, 1])
+def test_no_initial_center_is_relocated_if_a_wide_standardized_column_becomes_constant_or_noise(fleet, deviation):
+    random = np.random.default_rng(0)
+    means = np.c_[5 * random.normal(size=(12, 20)), random.uniform(0, 1000, 12)]
+    rows = np.repeat(means, 500, axis=0) + 0.3 * random.normal(size=(6000, 21))
+    rows[:, -1] = deviation * random.normal(size=6000)
+    fleet.ingest_rows(fleet.A, rows)
+    report = fleet.run_job(12, allow_empty_sites=True, standardize=True, initial_centers=means)
+    assert report["drift"]["relocated_ids"] == []
+    centers = fleet.client.fetch_centers(report["job_id"]) * report["feature_scale"] + report["feature_mean"]
+    np.testing.assert_allclose(centers[:, :-1], means[:, :-1], atol=0.2)
+
+
+@pytest.mark.parametrize(("k", "dimension"), [(1000, 2), (300, 64)])
+def test_advancing_time_changes_no_label_of_many_unseparated_segments(fleet, k, dimension):
+    features = np.random.default_rng(0).normal(size=(200_000, dimension))
+    first_rows, rows = (np.c_[features, np.full(len(features), time)] for time in (TODAY, TOMORROW))
+    drift, _ = run_warm_start(fleet, rows, k, first_rows=first_rows, first_k=k)
+    assert drift["relocated_ids"] == []
+    assert drift["changed_row_share"] < 0.01
+
+
 def test_late_rows_do_not_take_the_only_id(fleet):
     rows = np.r_[make_rows(6000, 1000), make_rows(3, 0)]
     assert run_warm_start(fleet, rows, 2, first_rows=make_rows(6000, 0), first_k=1)[1] == 6000
@@ -135,16 +156,16 @@ def test_late_rows_of_another_day_take_no_id(fleet, day, late_day):
     assert run_warm_start(fleet, rows, 13, first_rows=make_rows(6000, 86400 * 10))[1] == 6000
 
 
-def test_standardized_late_rows_take_no_id_of_the_initial_centers():
+@pytest.mark.parametrize("late_count", [90, 600])
+def test_standardized_late_rows_take_no_id_of_the_initial_centers(late_count):
     random = np.random.default_rng(0)
     means = 5 * random.normal(size=(12, 32))
-    labels = np.arange(3090) % 12
-    rows = np.c_[means[labels] + 0.3 * random.normal(size=(3090, 32)), np.repeat([86400, 0], [3000, 90])]
+    labels = np.arange(3000 + late_count) % 12
+    rows = np.c_[means[labels] + 0.3 * random.normal(size=(len(labels), 32)), np.repeat([86400, 0], [3000, late_count])]
     model = coreset.CoresetKMeans(24, init=np.c_[means, np.zeros(12)], standardize=True, thread_count=2).fit(rows)
     np.testing.assert_array_equal(model.labels_[:3000], labels[:3000])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="mutually nearest centers override the search's order")
 def test_fit_in_memory_keeps_its_ids_if_all_values_grow():
     random = np.random.default_rng(2)
     rows = np.repeat(5 * random.normal(size=(8, 2)), 100, axis=0) + 0.1 * random.normal(size=(800, 2))
@@ -163,7 +184,9 @@ def test_standardized_new_segment_with_most_rows_takes_no_id(fleet):
 
 @pytest.mark.parametrize(("other_day", "other_count", "k"), [(-1, 3, 13), (-1, 600, 24), (1, 3, 13)])
 @pytest.mark.parametrize("large_segment_row_count", [0, 8000])
-def test_ids_are_kept_if_both_jobs_have_rows_of_another_day(fleet, other_day, other_count, k, large_segment_row_count):
+def test_time_column_is_named_if_both_jobs_have_rows_of_another_day(
+    fleet, other_day, other_count, k, large_segment_row_count
+):
     first_rows = make_rows(6000 + large_segment_row_count, TODAY)
     first_rows[6000:, :4] = MEANS[0] + 0.05 * np.random.default_rng(0).normal(size=(large_segment_row_count, 4))
     first_rows = np.r_[first_rows, make_rows(other_count, TODAY + 86400 * other_day)]
@@ -176,22 +199,23 @@ def test_ids_are_kept_if_both_jobs_have_rows_of_another_day(fleet, other_day, ot
     def find_labels(points, job_id):
         return np.square(points[:, None] - fleet.client.fetch_centers(job_id)).sum(axis=2).argmin(axis=1)
 
-    labels = find_labels(rows, report["job_id"])
-    np.testing.assert_array_equal(labels[:-other_count], find_labels(first_rows, first_id)[:-other_count])
-    expected_share = np.mean(labels != find_labels(rows, first_id))
-    assert report["drift"]["changed_row_share"] == pytest.approx(expected_share, abs=0.01)
+    # No column is constant, so the rows cannot show whether the segments have advanced or been replaced.
+    assert report["drift"]["relocated_ids"] == list(range(k))
+    assert report["drift"]["changed_row_share"] is None
+    assert "column 4" in report["segment_warning"]
+    # With k=24, a segment has one earlier center per day, and the other columns do not tell those apart.
+    if k == 13:
+        labels = find_labels(rows, report["job_id"])
+        np.testing.assert_array_equal(labels[:-other_count], find_labels(first_rows, first_id)[:-other_count])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the late rows set the earlier scale")
-def test_standardized_ids_are_kept_if_both_jobs_have_many_late_rows(fleet):
+def test_time_column_is_named_if_both_standardized_jobs_have_many_late_rows(fleet):
     random = np.random.default_rng(0)
     features = np.tile(5 * random.normal(size=(12, 32)), (550, 1)) + 0.3 * random.normal(size=(6600, 32))
     first_rows, rows = (np.c_[features, np.repeat([time, time - 86400], [6000, 600])] for time in (TODAY, TOMORROW))
-    assert run_warm_start(fleet, rows, 24, first_rows=first_rows, first_k=24, standardize=True)[1] >= 6000
-
-
-def mark_failing_case(value, reason):
-    return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    with pytest.warns(UserWarning, match="column 32"):
+        drift, _ = run_warm_start(fleet, rows, 24, first_rows=first_rows, first_k=24, standardize=True)
+    assert drift["relocated_ids"] == list(range(24))
 
 
 def advance_first_segment(offset=0, late_count=3):
@@ -202,22 +226,24 @@ def advance_first_segment(offset=0, late_count=3):
     return rows
 
 
-@pytest.mark.parametrize("offset", [0, mark_failing_case(0.5, "the moved segment counts as a new one")])
+@pytest.mark.parametrize("offset", [0, 0.5])
 def test_late_rows_take_no_id_if_only_their_segment_has_a_new_constant(fleet, offset):
     assert run_warm_start(fleet, advance_first_segment(offset), 13)[1] >= 5990
 
 
-@pytest.mark.parametrize("late_count", [0, mark_failing_case(3, "initial centers have no sizes")])
+@pytest.mark.parametrize("late_count", [0, 3])
 def test_only_segment_with_a_new_constant_keeps_the_id_of_its_initial_center(late_count):
     first = coreset.CoresetKMeans(12, thread_count=2).fit(make_rows(6000, TODAY))
     second = coreset.CoresetKMeans(13 if late_count else 12, init=first.cluster_centers_, thread_count=2)
     assert np.sum(second.fit(advance_first_segment(late_count=late_count)).labels_ == first.labels_) >= 5990
 
 
-@pytest.mark.parametrize("other_day", [-1, mark_failing_case(1, "a center with the new time counts as a category")])
+@pytest.mark.parametrize("other_day", [-1, 1])
 def test_ids_are_kept_if_an_initial_center_has_another_day(other_day):
     rows = np.r_[make_rows(6000, TODAY), make_rows(3, TODAY + 86400 * other_day)]
     first = coreset.CoresetKMeans(13, thread_count=2).fit(rows)
     rows[:, -1] += 86400
-    second = coreset.CoresetKMeans(13, init=first.cluster_centers_, thread_count=2).fit(rows)
+    with pytest.warns(UserWarning, match="column 4"):
+        second = coreset.CoresetKMeans(13, init=first.cluster_centers_, thread_count=2).fit(rows)
     np.testing.assert_array_equal(second.labels_[:6000], first.labels_[:6000])
+    assert second.report_["drift"]["relocated_ids"] == list(range(13))
