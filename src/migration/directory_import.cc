@@ -91,6 +91,7 @@ void remove_job_markers(FileSystem& file_system, const std::filesystem::path& st
   for (const std::string& name : file_system.list_directory(store_directory)) {
     if (name.starts_with("job1-")) file_system.remove_file(store_directory / name);
   }
+  file_system.sync_directory(store_directory);
 }
 
 }  // namespace

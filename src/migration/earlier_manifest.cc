@@ -136,7 +136,7 @@ EarlierFiles list_earlier_files(const DatasetDirectory& directory) {
     std::string_view suffix = name;
     std::uint64_t number = 0;
     if (consume_number(suffix, "data-", number, 16)) {
-      if (suffix != ".collected" && suffix != ".sketch") {
+      if (suffix != ".collected" && !suffix.ends_with(".sketch")) {
         (suffix == kHeaderExtension ? header_ids : files.headerless_object_ids).insert(number);
         continue;
       }
