@@ -4,6 +4,7 @@ import pytest
 
 import harness  # noqa: F401 (selects the BLAS kernels before NumPy loads)
 
+pytest.register_assert_rewrite("paused_command", "replicated_site", "restorable_deployment")
 pytest_plugins = ["failure_reporting", "cluster_fixtures"]
 
 # Workers of pytest-xdist share the cores.

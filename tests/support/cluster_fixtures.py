@@ -1,11 +1,16 @@
 """The fixtures of the tests that use the Python package or a cluster."""
 
+from contextlib import ExitStack
+
 import numpy as np
 import pytest
-from fleet import Fleet
+from fleet import Fleet, make_rows
+from replicated_site import ReplicatedSite
+from restorable_deployment import RestorableDeployment
 
 import coreset
 from harness.product import BINARY_DIRECTORY
+from history.postgresql import PostgresqlServer
 
 
 @pytest.fixture(autouse=True)
@@ -34,3 +39,18 @@ def cluster(rows):
 def fleet(tmp_path):
     with Fleet(tmp_path) as fleet:
         yield fleet
+
+
+@pytest.fixture
+def site(fleet, tmp_path):
+    return ReplicatedSite(fleet, tmp_path)
+
+
+@pytest.fixture(params=["sqlite", "postgresql"])
+def deployment(request, tmp_path):
+    """One relay, site a with the first 100 of make_rows(300), and site b with the others."""
+    with ExitStack() as stack:
+        server = stack.enter_context(PostgresqlServer()) if request.param == "postgresql" else None
+        deployment = stack.enter_context(RestorableDeployment(tmp_path, server))
+        deployment.start_nodes(make_rows(300))
+        yield deployment

@@ -55,7 +55,7 @@ class Deployment:
 
     def write_config(self, site_names: Iterable[str]) -> None:
         def format_node(name: str) -> str:
-            keys = f', directory = "{self.directory / "data" / name}"' if ROLES[name] == "site" else ""
+            keys = f', directory = "{self.directory / "data" / name}"' if ROLES[name] != "coordinator" else ""
             keys += self.node_keys.get(name, "")
             return f'{{ name = "{name}", address = "{self.get_address(name)}", thread_count = 2{keys} }}'
 

@@ -34,10 +34,13 @@ class Fleet(ExitStack):
         super().__init__()
         self.directory = directory / "cluster"
         self.config_path = self.directory / "cluster.toml"
-        self.start_nodes(self.SITES)
+        # The configured sites after stop_nodes, by default.
+        self.sites = self.SITES
+        self.start_nodes(self.sites)
 
     def start_nodes(self, sites):
-        layout = self.directory.parent / f"layout-{len(sites)}"
+        layout = self.directory.parent / "layout"
+        shutil.rmtree(layout, ignore_errors=True)
         for site in sites:
             (layout / site).mkdir(parents=True, exist_ok=True)
         if sites != self.SITES:
@@ -46,11 +49,11 @@ class Fleet(ExitStack):
         self.client = self.enter_context(cluster).client
 
     @contextmanager
-    def stop_nodes(self, next_sites=SITES):
+    def stop_nodes(self, next_sites=None):
         """Starts them again after the block, with `next_sites` in the configuration."""
         self.close()
         yield
-        self.start_nodes(next_sites)
+        self.start_nodes(next_sites or self.sites)
 
     def get_disk(self, site):
         regions = tomllib.loads(self.config_path.read_text())["regions"]
@@ -71,6 +74,10 @@ class Fleet(ExitStack):
             for suffix in ("-wal", "-shm"):
                 (self.directory / f"jobs.sqlite{suffix}").unlink(missing_ok=True)
             shutil.copy(path, self.directory / "jobs.sqlite")
+
+    def count_blobs(self, job_id):
+        with closing(sqlite3.connect(self.directory / "jobs.sqlite")) as database:
+            return database.execute("SELECT COUNT(*) FROM blobs WHERE job_id = ?", (job_id,)).fetchone()[0]
 
     def set_node_state(self, node, state):
         run_command("cluster", "link", directory=self.directory, node=node, state=state)

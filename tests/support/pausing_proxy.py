@@ -1,4 +1,4 @@
-"""A TCP proxy that can delay a client's requests at an exact step."""
+"""A TCP proxy that can delay or discard a client's requests, or their replies, at an exact step."""
 
 import select
 import socket
@@ -9,8 +9,12 @@ from contextlib import contextmanager, suppress
 
 
 @contextmanager
-def run_pausing_proxy(target_address: str, wait_before_request: Callable[[], object]) -> Iterator[str]:
-    """Yields the proxy's address. Calls `wait_before_request` before it forwards any bytes to `target_address`."""
+def run_pausing_proxy(target_address: str, wait_before_forwarding: Callable[[bool], object]) -> Iterator[str]:
+    """Yields the proxy's address.
+
+    Calls `wait_before_forwarding(is_request)` before it forwards any bytes. If that raises
+    ConnectionError, it closes the connection instead.
+    """
     host, port = target_address.rsplit(":", 1)
 
     class Handler(socketserver.BaseRequestHandler):
@@ -24,12 +28,11 @@ def run_pausing_proxy(target_address: str, wait_before_request: Callable[[], obj
                     source, destination = (self.request, target) if is_request else (target, self.request)
                     if not (chunk := source.recv(65536)):
                         return
-                    if is_request:
-                        wait_before_request()
+                    wait_before_forwarding(is_request)
                     destination.sendall(chunk)
 
     with socketserver.ThreadingTCPServer((host, 0), Handler) as server:
-        threading.Thread(target=server.serve_forever).start()
+        threading.Thread(target=server.serve_forever, args=(0.02,)).start()
         try:
             yield f"{host}:{server.server_address[1]}"
         finally:
