@@ -70,7 +70,8 @@ def test_more_than_2_to_the_32_rows_are_counted_and_sampled(tmp_path, monkeypatc
         for site in sites[1:]:
             link_directory = stores[site] / dataset_directory.relative_to(stores[sites[0]])
             shutil.copytree(dataset_directory, link_directory, copy_function=os.link)
-            run_command("site-accept", config=config, site=site)
+            (link_directory / "view").unlink()  # It names the first site.
+            run_command("site-accept", config=config, site=site, adopt="all")
         job = json.loads(run_command("submit", config=config, k=k, site_timeout_seconds=3600, wait=True, json=True))
         run_command("fetch", job["job_id"], config=config, output_directory=tmp_path / "output")
 

@@ -75,7 +75,7 @@ def test_replica_takes_commands_after_the_sites_own_node_was_removed(site):
     site.ingest_rows([B], 20, partition="2")
     site.drop_partition(B, "1", purge=True)
     site.assert_contents({"2": 20})
-    with pytest.raises(coreset.NotFoundError, match="site=east/z is not in"):
+    with pytest.raises(coreset.InvalidArgumentError, match="site=east/z is not in"):
         site.fleet.ingest_rows(B, make_rows(3), replica_of="east/z")
 
 
@@ -248,7 +248,7 @@ def test_rerun_on_replaced_rows_names_its_cause_and_reports_no_lost_disk(tmp_pat
             return
         # A job waits for retained rows, since their holder may return to the configuration.
         expected_error = coreset.DeadlineExceededError if retention_days else coreset.NotFoundError
-        with pytest.raises(expected_error, match="holder" if retention_days else "collected") as refusal:
+        with pytest.raises(expected_error, match="holder" if retention_days else "no longer stored") as refusal:
             client.wait_for_job(client.rerun_job(job_id)["job_id"])
         assert "site-accept" not in str(refusal.value)
         assert "lost" not in str(refusal.value)

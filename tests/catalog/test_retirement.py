@@ -14,14 +14,14 @@ def return_site(site):
 
 def test_recorded_site_must_be_configured_excluded_or_retired(fleet):
     fleet.ingest_everywhere(100)
-    with fleet.stop_nodes(next_sites=(A, B)):
+    with fleet.stop_nodes(next_sites=(A, C)):
         pass
-    fleet.expect_refusal(f"site={C} has row_count=100 .* not in the coordinator's configuration")
+    fleet.expect_refusal(f"site={B} has row_count=100 .* not in the coordinator's configuration")
     assert "(not in the configuration)" in fleet.run_command("partitions")
-    assert fleet.run_job(excluded_sites=[C])["point_count"] == 200
-    fleet.run_command("site-retire", site=C)
+    assert fleet.run_job(excluded_sites=[B])["point_count"] == 200
+    fleet.run_command("site-retire", site=B)
     assert fleet.run_job()["point_count"] == 200
-    assert [version["site"] for version in fleet.client.list_versions()] == [A, B]
+    assert [version["site"] for version in fleet.client.list_versions()] == [A, C]
 
 
 def test_retired_site_is_left_out_and_its_purge_erases_rows_and_labels(fleet):

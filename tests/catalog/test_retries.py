@@ -44,7 +44,9 @@ def test_late_retry_of_a_drop_spares_a_later_ingest(site, purge):
 
 
 @each_holder
-@pytest.mark.parametrize("options", [{"partition": "1"}, {"replace": True}, {"partition": "1", "key": "first"}], ids=str)
+@pytest.mark.parametrize(
+    "options", [{"partition": "1"}, {"replace": True}, {"partition": "1", "key": "first"}], ids=str
+)
 def test_late_retry_undoes_no_replacement(site, holder, options):
     name = options.get("partition", "+00000001")
     site.ingest_rows([A], 100, **options)

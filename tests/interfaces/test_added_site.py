@@ -2,9 +2,7 @@
 
 import numpy as np
 from fleet import make_rows
-from test_restore import deployment, with_sqlite  # noqa: F401 (a fixture)
-
-# ruff: noqa: F811
+from restorable_deployment import with_sqlite
 
 
 def make_clustered_rows(center_seed, seed):

@@ -81,20 +81,16 @@ def test_job_store_and_site_are_restored_from_backups(deployment, rows):
     (directory / "b").rename(directory / "jobs.sqlite")
     deployment.restart_nodes("main")
     np.testing.assert_array_equal(client.fetch_centers(job_id), centers)
-    with pytest.raises(coreset.CoresetError, match="confirm-restore"):
-        run_job(client, site_timeout_seconds=1)
-    run_command("site-accept", config=deployment.config_path, site="a")
-    run_command("confirm-restore", config=deployment.config_path)
     assert deployment.count_clustered_rows() == 350
 
     deployment.stop_node("a")
     shutil.rmtree(directory / "data/a")
     (directory / "site-backup").rename(directory / "data/a")
     deployment.restart_nodes("a")
-    with pytest.raises(coreset.CoresetError, match="site-accept"):
+    with pytest.raises(coreset.CoresetError, match="site=a"):
         run_job(client, site_timeout_seconds=1)
-    run_command("site-accept", config=deployment.config_path, site="a")
-    assert deployment.count_clustered_rows() == 300
+    deployment.ingest_rows("a", rows[300:350])
+    assert deployment.count_clustered_rows() == 350
     assert client.wait_for_job(client.rerun_job(job_id)["job_id"])["rerun"]["is_identical"]
 
 

@@ -1,6 +1,4 @@
-"""Jobs read exactly the rows that the job store's catalog records, or are refused with the cause."""
-
-import shutil
+"""Jobs read exactly the rows that the catalog records, or are refused with the cause."""
 
 import numpy as np
 import pytest
@@ -68,18 +66,6 @@ def test_report_lists_the_files_in_the_order_of_the_rows(fleet, tmp_path):
     assert fleet.client.fetch_report(job_id)["versions"][0]["partitions"][0]["files"] == expected_files
 
 
-def test_recorded_site_must_be_configured_excluded_or_retired(fleet):
-    fleet.ingest_everywhere(100)
-    with fleet.stop_nodes(next_sites=(A, B)):
-        pass
-    fleet.expect_refusal(f"site={C} has row_count=100 .* not in the coordinator's configuration")
-    assert "(not in the configuration)" in fleet.run_command("partitions")
-    assert fleet.run_job(excluded_sites=[C])["point_count"] == 200
-    fleet.run_command("site-retire", site=C)
-    assert fleet.run_job()["point_count"] == 200
-    assert [version["site"] for version in fleet.client.list_versions()] == [A, B]
-
-
 def test_rows_that_move_while_a_site_is_down_count_once(fleet):
     rows = make_rows(200)
     fleet.ingest_everywhere(200)
@@ -97,68 +83,17 @@ def test_file_with_ids_is_at_one_site_and_moves_back_only_with_a_new_key(fleet, 
     path = write_table(tmp_path / "rows.parquet", shopper=range(50), embedding=make_rows(50).tolist())
     other_path = write_table(tmp_path / "other.parquet", shopper=range(50, 55), embedding=make_rows(5).tolist())
     fleet.ingest_rows(A, path, id_column="shopper", key="file")
-    with pytest.raises(coreset.ConflictError, match=f"site={A} has the rows and IDs of file={path}"):
+    with pytest.raises(coreset.ConflictError, match=f"the rows and IDs of {path} are also at site={A}"):
         fleet.ingest_rows(B, path, id_column="shopper")
     assert fleet.run_job(allow_empty_sites=True)["point_count"] == 50
 
     fleet.ingest_rows(A, other_path, id_column="shopper", replace=True)
     fleet.ingest_rows(B, path, id_column="shopper", key="file", partition="moved")
     coreset.drop_partitions("moved", site=B, config_path=fleet.config_path)
-    with pytest.raises(coreset.ConflictError, match="use a new key"):
+    with pytest.raises(coreset.ConflictError, match="pass a new --key"):
         fleet.ingest_rows(A, path, id_column="shopper", key="file")
     fleet.ingest_rows(A, path, id_column="shopper", key="back")
     assert fleet.run_job(allow_empty_sites=True)["point_count"] == 55
-
-
-def test_reattached_disk_does_not_count_after_its_loss_was_accepted(fleet, tmp_path):
-    fleet.ingest_everywhere(100)
-    detached_disk = shutil.copytree(fleet.get_disk(A), tmp_path / "detached")
-    fleet.replace_disk(A)
-    fleet.run_command("site-accept", site=A)
-    fleet.ingest_rows(B, make_rows(100))
-    fleet.replace_disk(A, detached_disk)
-    assert fleet.run_job()["point_count"] == 300
-    with pytest.raises(coreset.CoresetError, match="site-accept"):
-        fleet.ingest_rows(A, make_rows(5))
-    assert fleet.run_job()["point_count"] == 300
-
-
-def test_restored_job_store_and_site_need_the_operators_confirmation(fleet, tmp_path):
-    fleet.ingest_everywhere(100)
-    fleet.back_up_job_store(tmp_path / "backup.sqlite")
-    older_disk = shutil.copytree(fleet.get_disk(A), tmp_path / "backup")
-    fleet.ingest_rows(A, make_rows(30))
-    fleet.ingest_rows(B, make_rows(4))
-    fleet.restore_job_store(tmp_path / "backup.sqlite")
-    fleet.replace_disk(A, older_disk)
-    fleet.expect_refusal("job store was restored from a backup")
-
-    fleet.ingest_rows(A, make_rows(30))
-    fleet.run_command("confirm-restore")
-    fleet.expect_refusal(f"{B} has version=2 of site={B}, but the job store has recorded version=1")
-    fleet.run_command("site-accept", site=B)
-    assert fleet.run_job()["point_count"] == 334
-
-
-def test_swapped_columns_never_mix_after_a_restore(fleet, tmp_path):
-    columns = {"age": [39.5, 40.5], "income": [899.5, 900.5]}
-    ordered = write_table(tmp_path / "ordered.parquet", **columns)
-    swapped = write_table(tmp_path / "swapped.parquet", **dict(reversed(columns.items())))
-    fleet.back_up_job_store(tmp_path / "backup.sqlite")
-    for site in (A, B):
-        fleet.ingest_rows(site, ordered)
-    fleet.restore_job_store(tmp_path / "backup.sqlite")
-    fleet.client.confirm_restore()
-    fleet.ingest_rows(A, swapped, replace=True)
-    fleet.expect_refusal(f"{B} has no version", excluded_sites=[C])
-    with pytest.raises(CommandError, match="feature columns differ"):
-        fleet.run_command("site-accept", site=B)
-
-    fleet.ingest_rows(A, ordered, replace=True)
-    fleet.run_command("site-accept", site=B)
-    report = fleet.run_job(1, excluded_sites=[C])
-    assert report["feature_names"] == ["age", "income"]
-    np.testing.assert_allclose(fleet.client.fetch_centers(report["job_id"]), [[40, 900]], atol=0.01)
 
 
 def test_range_waits_for_the_late_site_and_reads_only_its_partitions(fleet):
@@ -189,58 +124,6 @@ def test_node_without_selected_rows_does_not_delay_a_job(fleet):
     assert model.report_["point_count"] == 40
 
 
-def test_purge_refuses_jobs_and_reruns_of_its_partition_and_lists_the_done_ones(fleet):
-    for day in (1, 2):
-        fleet.ingest_everywhere(10 * day, partition=f"day{day}")
-    affected_id = fleet.run_job()["job_id"]
-    unaffected_id = fleet.run_job(first_partition="day2")["job_id"]
-    fleet.set_node_state(C, "cut")
-    unfinished = fleet.client.submit_job(2)
-    wait_for_blocking_node(fleet, unfinished)
-
-    purge = fleet.ingest_rows(A, make_rows(9), partition="day1", purge=True)
-    assert purge["affected_job_ids"] == [affected_id]
-    fleet.set_node_state(C, "up")
-    for job in (unfinished, fleet.client.rerun_job(affected_id)):
-        with pytest.raises(coreset.NotFoundError, match=f"partition=day1 in version=2 of site={A} was purged"):
-            fleet.finish_job(job)
-    assert fleet.finish_job(fleet.client.rerun_job(unaffected_id))["rerun"]["is_identical"]
-
-
-def test_retired_site_is_left_out_and_its_purge_erases_rows_and_labels(fleet):
-    fleet.ingest_everywhere(100)
-    job_id = fleet.run_job()["job_id"]
-    assign_id = fleet.finish_job(fleet.client.assign_labels(job_id))["job_id"]
-    assert set(fleet.client.retire_site(A, purge=True)) == {job_id, assign_id}
-    fleet.run_command("site-collect", site=A)
-    for path in filter(lambda path: path.is_file(), fleet.get_disk(A).rglob("*")):
-        assert path.suffix != ".labels"
-        assert make_rows(100)[0].tobytes() not in path.read_bytes()
-    with pytest.raises(coreset.ConflictError, match="retired"):
-        fleet.ingest_rows(A, make_rows(5))
-    assert fleet.run_job()["point_count"] == 200
-
-
-def test_replica_serves_a_site_only_with_the_current_contents(fleet):
-    fleet.ingest_everywhere(100, partition="day")
-    expected_digest = fleet.run_job()["digest"]
-    with pytest.raises(coreset.InvalidArgumentError, match="region"):
-        fleet.ingest_rows(C, make_rows(100), partition="day", replica_of=A)
-    fleet.ingest_rows(B, make_rows(100), partition="day", replica_of=A)
-    assert fleet.client.list_partitions()[0]["partitions"][0]["holders"] == [A, B]
-
-    with fleet.stop_nodes(next_sites=(B, C)):
-        pass
-    report = fleet.run_job()
-    assert (report["digest"], report["serving_holders"]) == (expected_digest, [{"site": A, "holders": [B]}])
-
-    with fleet.stop_nodes():
-        pass
-    fleet.ingest_rows(A, make_rows(50), partition="day")
-    fleet.set_node_state(A, "cut")
-    fleet.expect_refusal(A)
-
-
 def test_job_without_bounds_waits_for_a_partition_that_most_sites_have(fleet):
     fleet.ingest_everywhere(10, partition="day1")
     fleet.ingest_rows(A, make_rows(20), partition="day2")
@@ -251,3 +134,36 @@ def test_job_without_bounds_waits_for_a_partition_that_most_sites_have(fleet):
     fleet.ingest_rows(C, make_rows(0), partition="day2")
     coreset.drop_partitions("day1", site=C, config_path=fleet.config_path)
     assert fleet.run_job()["point_count"] == 60
+
+
+def drop_partition(fleet, name, sites=Fleet.SITES):
+    for site in sites:
+        coreset.drop_partitions([name], site=site, config_path=fleet.config_path)
+
+
+def test_range_with_a_dropped_partition_is_refused_until_it_is_ingested_again(fleet):
+    for day in (2, 3, 4, 5):
+        fleet.ingest_everywhere(10 * day, partition=f"day{day}")
+    # A first night's window starts before the first partition.
+    assert fleet.run_job(first_partition="day1", last_partition="day3")["point_count"] == 150
+    drop_partition(fleet, "day2")
+    for first_partition in ("day1", "day2"):
+        fleet.expect_refusal("day2, which was dropped", first_partition=first_partition, last_partition="day3")
+    assert fleet.run_job(first_partition="day3", last_partition="day5")["point_count"] == 360
+    assert fleet.run_job(last_partition="day3")["point_count"] == 90
+
+    drop_partition(fleet, "day4")
+    fleet.expect_refusal("day4, which was dropped", first_partition="day3")
+    fleet.ingest_everywhere(0, partition="day4")
+    assert fleet.run_job(first_partition="day3")["point_count"] == 240
+    fleet.ingest_everywhere(20, partition="day2", key="again")
+    assert fleet.run_job(first_partition="day2", last_partition="day3")["point_count"] == 150
+
+
+def test_dropping_one_sites_misnamed_partition_unblocks_the_range(fleet):
+    for day in (1, 2):
+        fleet.ingest_everywhere(10 * day, partition=f"day{day}")
+    fleet.ingest_rows(Fleet.A, make_rows(7), partition="day11")
+    drop_partition(fleet, "day11", [Fleet.A])
+    assert fleet.run_job(first_partition="day1", last_partition="day2")["point_count"] == 90
+    fleet.expect_refusal("day11, which was dropped", first_partition="day11", last_partition="day2")

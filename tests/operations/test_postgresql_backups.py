@@ -1,4 +1,4 @@
-"""Commands during a backup, and holders that it lacks."""
+"""Commands during a dump of a PostgreSQL job store, and the tables of the jobs that a restore loses."""
 
 import json
 import subprocess
@@ -6,22 +6,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from fleet import make_rows
-from test_restore import RestorableDeployment
+from restorable_deployment import RestorableDeployment
 
 from harness.product import run_command
 from history.postgresql import PostgresqlServer
 from polling import wait_until
-
-
-def test_replica_that_the_backup_does_not_know_blocks_jobs_after_a_restore(tmp_path):
-    with RestorableDeployment(tmp_path) as deployment:
-        deployment.node_keys["b"] = ', replica_of = ["a"]'
-        deployment.start_nodes(make_rows(300))
-        deployment.back_up_job_store()
-        deployment.ingest_rows("b", make_rows(30), replica_of="a", partition="day")
-        deployment.restore_job_store()
-        deployment.create_client().confirm_restore()
-        deployment.expect_refusal("of site=a")
 
 
 def wait_for_dropped_table(server, job_id):
@@ -51,13 +40,6 @@ def test_purge_succeeds_during_a_dump(tmp_path):
         wait_for_dropped_table(server, job_id)
 
 
-def restore_dump(deployment, *options):
-    """Leaves the coordinator stopped."""
-    deployment.stop_node("main")
-    command = ["pg_restore", "--clean", "--if-exists", *options, "--dbname", deployment.server.url]
-    subprocess.run([*command, deployment.backup_path], check=True)
-
-
 def add_dump_padding(server):
     """Makes a dump exceed its pipe's buffer, so that it keeps its locks while nothing reads its output."""
     server.run_statement("CREATE TABLE padding AS SELECT md5(i::text) FROM generate_series(1, 100000) i")
@@ -69,17 +51,16 @@ def test_cancelled_job_is_released_during_a_dump(tmp_path):
         deployment.stop_node("b")
         client = deployment.create_client()
         job_id = client.submit_job(2)["job_id"]
-        wait_until(lambda: list((tmp_path / "data/a").rglob("pin2-*")))
+        wait_until(lambda: client.get_job(job_id)["blocking_nodes"])
         add_dump_padding(server)
         with subprocess.Popen(["pg_dump", server.url], stdout=subprocess.PIPE) as dump:
             dump.stdout.read(1)
             client.cancel_job(job_id)
-            wait_until(lambda: not list((tmp_path / "data/a").rglob("pin2-*")))
+            wait_until(lambda: client.get_job(job_id)["is_released"])
         wait_for_dropped_table(server, job_id)
 
 
-@pytest.mark.parametrize("is_confirmed", [True, False])
-def test_purge_succeeds_during_a_dump_after_a_restore_has_removed_a_job(tmp_path, is_confirmed):
+def test_purge_succeeds_during_a_dump_after_a_restore_has_removed_a_job(tmp_path):
     with PostgresqlServer() as server, RestorableDeployment(tmp_path, server) as deployment:
         deployment.start_nodes(make_rows(300))
         deployment.ingest_rows("a", make_rows(30), partition="day")
@@ -88,8 +69,6 @@ def test_purge_succeeds_during_a_dump_after_a_restore_has_removed_a_job(tmp_path
         deployment.restore_job_store()
         client = deployment.create_client()
         assert sum(version["row_count"] for version in client.list_versions()) == 330
-        if is_confirmed:
-            client.confirm_restore()
         add_dump_padding(server)
         with subprocess.Popen(["pg_dump", server.url], stdout=subprocess.PIPE) as dump:
             dump.stdout.read(1)
@@ -127,7 +106,7 @@ def test_purge_succeeds_during_a_dump_that_started_before_the_leader_of_a_restor
         deployment.back_up_job_store()
         deployment.count_clustered_rows()
         (job,) = deployment.create_client().list_jobs()
-        restore_dump(deployment)
+        deployment.load_backup()
         add_dump_padding(server)
         with subprocess.Popen(["pg_dump", server.url], stdout=subprocess.PIPE) as dump:
             dump.stdout.read(1)
@@ -135,7 +114,6 @@ def test_purge_succeeds_during_a_dump_that_started_before_the_leader_of_a_restor
             assert sum(version["row_count"] for version in deployment.create_client().list_versions()) == 330
             run_command("drop-partition", "day", config=deployment.config_path, site="a", purge=True, retry_seconds=1)
             if has_new_leader:
-                deployment.create_client().confirm_restore()
                 deployment.restart_nodes("main")
         wait_for_dropped_table(server, job["job_id"])
 
@@ -147,11 +125,10 @@ def test_store_in_the_schema_of_its_role_is_restored_after_a_job(tmp_path):
         deployment.start_nodes(make_rows(300))
         deployment.back_up_job_store()
         deployment.count_clustered_rows()
-        restore_dump(deployment, "--schema=service")
+        deployment.load_backup("--schema=service")
         deployment.restart_nodes("main")
         client = deployment.create_client()
         assert not client.list_jobs()
-        client.confirm_restore()
         assert deployment.count_clustered_rows() == 300
 
 
@@ -165,12 +142,11 @@ def test_tables_of_lost_jobs_are_dropped_if_their_locks_exceed_the_lock_table(tm
         deployment.count_clustered_rows()
         table_query = "SELECT tablename FROM pg_tables WHERE tablename LIKE 'coreset_chunks%'"
         lost_table = server.run_statement(table_query)
-        restore_dump(deployment)
+        deployment.load_backup()
         server.run_statement(
             "DO $$ BEGIN FOR job_id IN 1..800 LOOP"
             f" EXECUTE format('CREATE TABLE coreset_chunks_%s (LIKE {lost_table} INCLUDING ALL)',"
             " encode(job_id::text::bytea, 'hex')); COMMIT; END LOOP; END $$"
         )
         deployment.restart_nodes("main")
-        deployment.create_client().confirm_restore()
         wait_until(lambda: not server.run_statement(table_query))

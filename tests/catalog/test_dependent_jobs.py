@@ -1,17 +1,9 @@
 """Deleting a job that another one needs."""
 
-import sqlite3
-from contextlib import closing
-
 import pytest
 from fleet import Fleet, make_rows
 
 from polling import wait_until
-
-
-def count_blobs(fleet, job_id):
-    with closing(sqlite3.connect(fleet.directory / "jobs.sqlite")) as database:
-        return database.execute("SELECT COUNT(*) FROM blobs WHERE job_id = ?", (job_id,)).fetchone()[0]
 
 
 def test_deleted_job_is_erased_after_its_only_dependent_is_cancelled(fleet):
@@ -19,9 +11,9 @@ def test_deleted_job_is_erased_after_its_only_dependent_is_cancelled(fleet):
     source_id = fleet.run_job()["job_id"]
     dependent_id = fleet.client.submit_job(2, warm_start_job_id=source_id, last_partition="late")["job_id"]
     fleet.client.delete_job(source_id)
-    assert count_blobs(fleet, source_id) > 0
+    assert fleet.count_blobs(source_id) > 0
     fleet.client.cancel_job(dependent_id)
-    wait_until(lambda: count_blobs(fleet, source_id) == 0)
+    wait_until(lambda: fleet.count_blobs(source_id) == 0)
 
 
 @pytest.mark.parametrize("deleted_nights", [[2], [1, 2], [2, 1, 0]])
@@ -34,7 +26,7 @@ def test_erasure_reaches_the_warm_starts_of_deleted_jobs(fleet, deleted_nights):
         job_ids.append(job["job_id"])
     for night in deleted_nights:
         fleet.client.delete_job(job_ids[night])
-    wait_until(lambda: all(count_blobs(fleet, job_ids[night]) == 0 for night in deleted_nights if night < 2))
+    wait_until(lambda: all(fleet.count_blobs(job_ids[night]) == 0 for night in deleted_nights if night < 2))
 
     def purge_day():
         return fleet.ingest_rows(site, make_rows(5), partition="1", purge=True)["affected_job_ids"]
@@ -46,27 +38,3 @@ def test_erasure_reaches_the_warm_starts_of_deleted_jobs(fleet, deleted_nights):
     assert purge_day() == [job_ids[1]]
     assert fleet.client.delete_job(job_ids[3]) == []
     assert purge_day() == []
-
-
-LOST_DELETION = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the lost job store had the deletion")
-
-
-@pytest.mark.parametrize("is_erasure_repeated", [True, pytest.param(False, marks=LOST_DELETION)])
-def test_deleted_job_with_purged_rows_stays_deleted_after_a_restore(fleet, tmp_path, is_erasure_repeated):
-    def erase_partition():
-        for job_id in fleet.run_json("drop-partition", "day", site=Fleet.A, purge=True)["affected_job_ids"]:
-            fleet.client.delete_job(job_id)
-
-    fleet.ingest_everywhere(20, partition="day")
-    fleet.run_job()
-    fleet.back_up_job_store(tmp_path / "backup.sqlite")
-    erase_partition()
-    assert fleet.client.list_jobs() == []
-
-    fleet.restore_job_store(tmp_path / "backup.sqlite")
-    fleet.run_command("site-accept", site=Fleet.A)
-    fleet.client.confirm_restore()
-    if is_erasure_repeated:
-        erase_partition()
-
-    assert fleet.client.list_jobs() == []

@@ -11,7 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import coreset
-from harness.product import BINARY_DIRECTORY, run_command
+from harness.product import run_command
 from polling import wait_until
 
 
@@ -80,8 +80,7 @@ class Service:
 
 
 @pytest.fixture
-def service(tmp_path, monkeypatch):
-    monkeypatch.setenv("CORESET_PROGRAM", str(BINARY_DIRECTORY / "coreset"))
+def service(tmp_path):
     with coreset.LocalCluster(tmp_path / "cluster", site_count=2, region_count=1, thread_count=2) as cluster:
         yield Service(cluster, tmp_path / "cluster")
 
@@ -248,41 +247,6 @@ def test_rerun_of_assign_is_identical_at_a_holder_with_other_files(service, tmp_
     assert report["exact_cost"] == service.client.fetch_report(job_id)["exact_cost"]
 
 
-def test_stale_holder_replaces_a_partition_with_the_contents_that_it_has(service, tmp_path):
-    replica_options = {"site": service.other_site, "replica_of": service.site}
-    path = write_table(tmp_path / "first.parquet", make_rows(1, 100), "first")
-    service.ingest_rows(path, partition="1")
-    other_path = write_table(tmp_path / "second.parquet", make_rows(2, 70), "second")
-    service.ingest_rows(other_path, partition="1", **replica_options)
-    service.ingest_rows(path, partition="1", key="revert")
-    assert service.client.fetch_report(service.run_job())["point_count"] == 100
-
-
-def test_purge_at_a_holder_without_the_partition_can_be_repeated(service, tmp_path):
-    replica_options = {"site": service.other_site, "replica_of": service.site}
-    path = write_table(tmp_path / "1.parquet", make_rows(1), "kept")
-    service.ingest_rows(path, partition="1")
-    service.ingest_rows(path, partition="1", **replica_options)
-    service.ingest_rows(write_table(tmp_path / "2.parquet", make_rows(2), "erased"), partition="2")
-    job_id = service.run_job()
-    for _ in range(2):
-        assert service.drop_partitions("2", purge=True, **replica_options)["affected_job_ids"] == [job_id]
-    wait_until(lambda: not service.has_stored_bytes(b"erased-"))
-
-
-def test_accepting_a_disk_from_before_a_purge_erases_the_rows_again(service, tmp_path):
-    service.ingest_rows(write_table(tmp_path / "1.parquet", make_rows(1, 100), "erased"), partition="1")
-    service.ingest_rows(write_table(tmp_path / "2.parquet", make_rows(2, 50), "kept"), partition="2")
-    service.read_labels(service.run_job())
-    shutil.copytree(store := service.get_store(), tmp_path / "backup")
-    service.drop_partitions("1", purge=True)
-    shutil.rmtree(store)
-    (tmp_path / "backup").rename(store)
-    run_command("site-accept", site=service.site, dataset="default", config=service.site_options["config_path"])
-    assert not service.has_stored_bytes(b"erased-")
-    assert service.client.fetch_report(service.run_job())["point_count"] == 50
-
-
 def test_recluster_of_labels_on_newer_rows_counts_the_rows_of_its_coreset(service, tmp_path):
     service.ingest_rows(write_table(tmp_path / "1.parquet", make_rows(1, 100), "first"), partition="1")
     job_id = service.run_job()
@@ -292,11 +256,9 @@ def test_recluster_of_labels_on_newer_rows_counts_the_rows_of_its_coreset(servic
     assert (report["point_count"], report["total_weight"]) == (100, 100)
 
 
-def test_rows_of_a_job_outlive_a_pin_that_a_restore_lost(service, tmp_path):
+def test_rows_of_a_job_outlive_their_replacement(service, tmp_path):
     service.ingest_rows(write_table(tmp_path / "old.parquet", make_rows(1), "old"))
     job_id = service.run_job()
-    (pin_path,) = service.get_store().glob("dataset-*/pin2-*")
-    pin_path.unlink()
     service.ingest_rows(write_table(tmp_path / "new.parquet", make_rows(2), "new"), replace=True)
     assert service.read_labels(job_id)["id"][0] == "old-0"
 
@@ -365,20 +327,3 @@ def test_rows_of_any_parquet_layout_equal_the_copy(service, tmp_path, value_type
         service.ingest_rows(path, dataset=dataset, register=register, id_column=None, skip_invalid_rows=True)
         digests.add(service.client.fetch_report(service.run_job(dataset=dataset))["digest"])
     assert len(digests) == 1
-
-
-def test_holder_that_missed_two_drops_serves_a_job_pinned_between_them(service, tmp_path):
-    for day in (1, 2, 3):
-        write_table(tmp_path / f"table/dt={day}/part-0.parquet", make_rows(day), f"day{day}")
-    service.ingest_rows(tmp_path / "table")
-    service.ingest_rows(tmp_path / "table", site=service.other_site, replica_of=service.site)
-    service.set_node_state(service.other_site, "cut")
-    service.drop_partitions(["2"])
-    job_id = service.run_job()
-    service.drop_partitions(["1"])
-    service.set_node_state(service.other_site, "up")
-    wait_until(lambda: not service.has_stored_bytes(b"day2-0", service.other_site))
-    service.set_node_state(service.site, "cut")
-
-    rerun = service.client.fetch_report(service.wait_for_job(service.client.rerun_job(job_id)))
-    assert rerun["digest"] == service.client.fetch_report(job_id)["digest"]

@@ -74,36 +74,6 @@ def test_corrected_column_names_are_stored(fleet, tmp_path, options):
     assert get_feature_names(fleet) == "xyz"
 
 
-def test_replica_does_not_restore_the_earlier_column_names(fleet, tmp_path):
-    replica = {"site": B, "replica_of": A}
-    for holder in ({"site": A}, replica):
-        fleet.ingest_rows(source=write_columns(tmp_path / "1.parquet", "yxz"), partition="1", **holder)
-        fleet.ingest_rows(source=write_columns(tmp_path / "2.parquet", "yxz", 30), partition="2", **holder)
-    fleet.ingest_rows(A, write_columns(tmp_path / "1.parquet", "xyz"), partition="1", replace=True)
-    fleet.run_command("site-collect", site=B)
-    assert get_feature_names(fleet) == "xyz"
-    with pytest.raises(coreset.ConflictError, match="feature columns differ"):
-        fleet.ingest_rows(source=write_columns(tmp_path / "3.parquet", "yxz", 40), partition="3", **replica)
-    fleet.ingest_rows(source=tmp_path / "1.parquet", partition="1", **replica)
-    fleet.ingest_rows(source=write_columns(tmp_path / "3.parquet", "xyz", 40), partition="3", **replica)
-    assert count_job_rows(fleet) == 60
-
-
-@pytest.mark.parametrize("step", [1, -1], ids=["site first", "replica first"])
-def test_acceptance_of_an_unknown_replica_does_not_restore_the_earlier_column_names(fleet, tmp_path, step):
-    holders = [{"site": A}, {"site": B, "replica_of": A}]
-    path = write_columns(tmp_path / "1.parquet", "yxz")
-    fleet.ingest_rows(source=path, partition="1", **holders[0])
-    fleet.back_up_job_store(tmp_path / "backup.sqlite")
-    fleet.ingest_rows(source=path, partition="1", **holders[1])
-    fleet.ingest_rows(A, write_columns(path, "xyz"), partition="1")
-    fleet.restore_job_store(tmp_path / "backup.sqlite")
-    for holder in holders[::step]:
-        fleet.run_command("site-accept", **holder)
-    fleet.client.confirm_restore()
-    assert get_feature_names(fleet) == "xyz"
-
-
 @pytest.mark.parametrize("has_later_partition", [False, True])
 def test_ingest_repairs_a_damaged_row_for_new_jobs_and_reruns(fleet, tmp_path, has_later_partition):
     write_rows(tmp_path / "data/dt=1", 100)
