@@ -190,6 +190,7 @@ TEST_F(CoordinatorTest, EveryRouteIsDocumentedAndMatchesItsSchema) {
     call_route("GET", path);
   }
   for (const char* name : {"coreset_points.npy", "coreset_weights.npy", "centers.npy"}) download_file(name);
+  call_route("PUT", "/v1/catalog/replicas", Json::object());
   call_route("POST", "/v1/estimate", {{"k", 5000}, {"row_count", 30'000'000'000}, {"dimension", 256}});
   const std::string site_path = "/v1/datasets/{dataset}/sites/{site}";
   const Json version = Json::parse(call_route("GET", site_path + "/version").body).at("version");
@@ -219,6 +220,7 @@ TEST_F(CoordinatorTest, EveryRouteIsDocumentedAndMatchesItsSchema) {
             Json::parse(R"([{"site": "west/0", "holder": "west/0"}])"));
   call_route("POST", "/v1/sites/{site}/retire", {{"undo", true}});
   EXPECT_EQ(Json::parse(call_route("GET", site_path + "/version").body).at("version").at("row_count"), 0);
+  call_route("POST", "/v1/catalog/recover", Json::object());
 
   std::vector<std::string> documented_routes;
   for (const auto& [path, operations] : document.at("paths").items()) {

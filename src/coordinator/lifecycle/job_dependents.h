@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "job_store/job_store.h"
+#include "coordinator/lifecycle/job_index.h"
 
 namespace coreset {
 
@@ -19,8 +19,8 @@ struct JobDependents {
 
 // Maps each deleted job to its dependents.
 //
-// Reads every record. The caller must keep jobs from being deleted until it has used the result. Inserts may continue:
+// The caller must keep jobs from being deleted until it has used the result. Inserts may continue:
 // a new job needs a deleted one only if its parent, which is done and not deleted, does too.
-[[nodiscard]] std::map<std::string, JobDependents> find_dependents_of_deleted_jobs(JobStore& store);
+[[nodiscard]] std::map<std::string, JobDependents> find_dependents_of_deleted_jobs(const JobIndex& job_index);
 
 }  // namespace coreset

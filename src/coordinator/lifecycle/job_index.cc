@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/hash.h"
+#include "coordinator/lifecycle/derived_jobs.h"
 #include "coordinator/lifecycle/job_admission.h"
 #include "coordinator/lifecycle/pinned_versions.h"
 #include "job_store/job_table.h"
@@ -14,42 +16,69 @@ namespace {
 
 std::uint64_t compute_similarity_checksum(const proto::JobSpecification& specification) {
   const proto::JobParameters& parameters = specification.parameters();
-  std::string key = fmt::format("{} {} {} {}", parameters.k(), parameters.epsilon(), parameters.should_standardize(),
-                                parameters.is_cosine());
+  std::string key = fmt::format("{}\n{} {} {} {}", parameters.dataset(), parameters.k(), parameters.epsilon(),
+                                parameters.should_standardize(), parameters.is_cosine());
   for (const proto::Region& region : specification.regions()) key += "\n" + region.name();
   return compute_checksum(key);
 }
 
+JobSummary summarize_job(const proto::JobRecord& record) {
+  const proto::JobParameters& parameters = record.specification().parameters();
+  JobSummary job{.job_id = record.specification().job_id(),
+                 .dataset = parameters.dataset(),
+                 .sequence = record.sequence(),
+                 .finish_unix_time = Milliseconds(record.finish_unix_ms()),
+                 .expiry_unix_time = compute_expiry_time(record),
+                 .is_deleted = record.is_deleted(),
+                 .is_purged = record.has_purge_unix_ms(),
+                 .has_versions = record.has_versions(),
+                 .is_damaged = is_damaged_job(record),
+                 .coreset_job_id = record.result().coreset_job_id(),
+                 .row_count = count_rows(record.versions())};
+  if (record.state() > proto::JOB_STATE_DONE) return job;
+  // A purged job keeps its versions while the centers of an indirect dependent may equal its rows.
+  if (!job.is_purged || job.has_versions) job.sample_pin_job_id = get_pin_job_id(record);
+  if (record.state() == proto::JOB_STATE_DONE && !job.is_purged && !record.region_shares().empty()) {
+    job.similarity_checksum = compute_similarity_checksum(record.specification());
+  }
+  if (parameters.source_job_id().empty()) return job;
+  job.center_job_ids = {get_start_job_id(record), parameters.comparison_job_id()};
+  job.center_job_ids.erase("");
+  if (parameters.kind() != proto::JOB_KIND_CLUSTER) job.coreset_source_job_id = parameters.source_job_id();
+  return job;
+}
+
 }  // namespace
 
+Milliseconds compute_expiry_time(const proto::JobRecord& record) {
+  if (record.delete_after_seconds() == 0 || !is_final_state(record.state()) || record.is_deleted())
+    return Milliseconds::max();
+  return Milliseconds(record.finish_unix_ms()) + std::chrono::seconds(record.delete_after_seconds());
+}
+
 void JobIndex::update_job(const proto::JobRecord& record) {
-  std::map<std::string, Entry>& jobs = jobs_[record.specification().parameters().dataset()];
-  const std::string& job_id = record.specification().job_id();
-  jobs.erase(job_id);
-  const bool is_damaged = is_damaged_job(record);
-  const bool is_purged = record.has_purge_unix_ms();
-  // A purged job keeps its versions while the centers of an indirect dependent may equal its rows.
-  if ((record.state() > proto::JOB_STATE_DONE && !is_damaged) || (is_purged && !record.has_versions())) return;
-  Entry& entry = jobs[job_id] = {.finish_unix_time = Milliseconds(record.finish_unix_ms()),
-                                 .is_damaged = is_damaged,
-                                 .row_count = count_rows(record.versions())};
-  if (record.specification().parameters().kind() == proto::JOB_KIND_RECLUSTER) {
-    entry.coreset_job_id = get_pin_job_id(record);
-  }
-  if (record.state() == proto::JOB_STATE_DONE && !is_purged && !record.region_shares().empty()) {
-    entry.similarity_checksum = compute_similarity_checksum(record.specification());
-  }
+  jobs_[record.specification().job_id()] = summarize_job(record);
+}
+
+void JobIndex::add_job(const proto::JobRecord& record) {
+  if (!jobs_.contains(record.specification().job_id())) update_job(record);
+}
+
+std::vector<const JobSummary*> JobIndex::list_jobs() const {
+  std::vector<const JobSummary*> jobs;
+  jobs.reserve(jobs_.size());
+  for (const JobSummary& job : jobs_ | std::views::values) jobs.push_back(&job);
+  std::ranges::sort(jobs, std::greater(), &JobSummary::sequence);
+  return jobs;
 }
 
 std::string JobIndex::find_similar_job(const proto::JobRecord& record) const {
-  const auto jobs = jobs_.find(record.specification().parameters().dataset());
-  if (jobs == jobs_.end()) return {};
   const std::uint64_t checksum = compute_similarity_checksum(record.specification());
   const std::uint64_t row_count = count_rows(record.versions());
   std::pair<Milliseconds, std::string> newest;
-  for (const auto& [job_id, entry] : jobs->second) {
-    if (entry.similarity_checksum == checksum && entry.row_count <= 2 * row_count && row_count <= 2 * entry.row_count) {
-      newest = std::max(newest, {entry.finish_unix_time, job_id});
+  for (const auto& [job_id, job] : jobs_) {
+    if (job.similarity_checksum == checksum && job.row_count <= 2 * row_count && row_count <= 2 * job.row_count) {
+      newest = std::max(newest, {job.finish_unix_time, job_id});
     }
   }
   return newest.second;
@@ -58,11 +87,9 @@ std::string JobIndex::find_similar_job(const proto::JobRecord& record) const {
 std::vector<std::string> JobIndex::list_jobs_with_samples(const std::string& dataset,
                                                           const std::set<std::string>& reader_job_ids) const {
   std::vector<std::string> job_ids;
-  if (!jobs_.contains(dataset)) return job_ids;
-  for (const auto& [job_id, entry] : jobs_.at(dataset)) {
-    if (entry.is_damaged || reader_job_ids.contains(job_id) || reader_job_ids.contains(entry.coreset_job_id)) {
-      job_ids.push_back(job_id);
-    }
+  for (const auto& [job_id, job] : jobs_) {
+    const bool is_unknown = job.is_damaged && !job.is_purged && job.dataset == dataset;
+    if (is_unknown || reader_job_ids.contains(job.sample_pin_job_id)) job_ids.push_back(job_id);
   }
   return job_ids;
 }

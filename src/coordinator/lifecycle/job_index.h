@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <map>
 #include <set>
 #include <string>
@@ -10,12 +11,41 @@
 
 namespace coreset {
 
-// A few fields of every job that may hold samples of rows. Purges and estimates search them, and reading every record
-// for each of 800 sites would take minutes. Performs no I/O. Not thread-safe.
+// The fields of a job that searches over all jobs need. Its size does not depend on the number of sites.
+struct JobSummary {
+  std::string job_id;
+  std::string dataset;
+  std::uint64_t sequence = 0;
+  Milliseconds finish_unix_time{};
+  Milliseconds expiry_unix_time{};
+  bool is_deleted = false;
+  bool is_purged = false;
+  bool has_versions = false;
+  // The kind of a damaged record is unknown, and its result may be intact.
+  bool is_damaged = false;
+  // The job whose pin has the rows of which this one may hold samples. Empty if it holds none.
+  std::string sample_pin_job_id;
+  // The jobs whose centers it needs, the source whose coreset it needs, and the job that stores its result's coreset.
+  std::set<std::string> center_job_ids;
+  std::string coreset_source_job_id;
+  std::string coreset_job_id;
+  std::uint64_t row_count = 0;
+  // Equal for similar jobs. 0 unless the job is done and has region shares.
+  std::uint64_t similarity_checksum = 0;
+};
+
+// Returns the Unix time at which the leader deletes the job, or Milliseconds::max().
+[[nodiscard]] Milliseconds compute_expiry_time(const proto::JobRecord& record);
+
+// A summary of every stored job, so that a leader reads each record only once. Performs no I/O. Not thread-safe.
 class JobIndex {
  public:
-  // Adds, replaces or removes the job's entry.
   void update_job(const proto::JobRecord& record);
+  // Does nothing if the index has the job, since `record` may be older.
+  void add_job(const proto::JobRecord& record);
+
+  // Newest first.
+  [[nodiscard]] std::vector<const JobSummary*> list_jobs() const;
 
   // Returns the jobs of `dataset` that may hold samples of rows that one of `reader_job_ids` has pinned, in ascending
   // order of ID.
@@ -27,19 +57,7 @@ class JobIndex {
   [[nodiscard]] std::string find_similar_job(const proto::JobRecord& record) const;
 
  private:
-  struct Entry {
-    Milliseconds finish_unix_time{};
-    // The kind of a damaged record is unknown, and its result may be intact.
-    bool is_damaged = false;
-    // Of a recluster job, which pins no rows itself.
-    std::string coreset_job_id;
-    std::uint64_t row_count = 0;
-    // Equal for similar jobs. 0 unless the job is done and has region shares.
-    std::uint64_t similarity_checksum = 0;
-  };
-
-  // By dataset and job ID.
-  std::map<std::string, std::map<std::string, Entry>> jobs_;
+  std::map<std::string, JobSummary> jobs_;
 };
 
 }  // namespace coreset

@@ -7,26 +7,19 @@
 #include <boost/scope/scope_fail.hpp>
 #include <limits>
 
+#include "catalog/commands/catalog_plans.h"
+#include "catalog/state/catalog_queries.h"
 #include "coordinator/api/api_json.h"
 #include "coordinator/lifecycle/active_job.h"
 #include "coordinator/lifecycle/job_admission.h"
 #include "coordinator/lifecycle/job_dependents.h"
 #include "rpc/node_name.h"
-#include "catalog/commands/catalog_plans.h"
-#include "catalog/state/catalog_queries.h"
 
 namespace coreset {
 namespace {
 
 // Bounds the threads that wait for unreachable nodes on behalf of jobs that have ended.
 constexpr std::size_t kMaxConcurrentReleases = 8;
-
-// Returns the Unix time at which the leader deletes the job, or Milliseconds::max().
-Milliseconds compute_expiry_time(const proto::JobRecord& record) {
-  if (record.delete_after_seconds() == 0 || !is_final_state(record.state()) || record.is_deleted())
-    return Milliseconds::max();
-  return Milliseconds(record.finish_unix_ms()) + std::chrono::seconds(record.delete_after_seconds());
-}
 
 void lower_time(Guarded<Milliseconds>& guarded_time, Milliseconds limit) {
   const auto time = guarded_time.lock();
@@ -69,8 +62,8 @@ void check_pin_live(const CatalogState& state, const proto::JobRecord& record) {
 
 }  // namespace
 
-JobLifecycle::JobLifecycle(const ClusterConfig& config, JobStore& store, CatalogLeader& catalog, Transport& transport, Runtime& runtime,
-                           std::function<void()> on_change)
+JobLifecycle::JobLifecycle(const ClusterConfig& config, JobStore& store, CatalogLeader& catalog, Transport& transport,
+                           Runtime& runtime, std::function<void()> on_change)
     : config_(config),
       store_(store),
       catalog_(catalog),
@@ -89,6 +82,11 @@ void JobLifecycle::load_jobs() {
 void JobLifecycle::load_jobs_locked() {
   if (!needs_reload_) return;
   for (const proto::JobRecord& record : store_.list_unreleased_jobs()) cache_record(record);
+  for (const std::string& job_id : uncertain_job_ids_) {
+    const proto::JobRecord record = store_.get_job(job_id);
+    job_index_.lock()->update_job(record);
+  }
+  uncertain_job_ids_.clear();
   needs_reload_ = false;
 }
 
@@ -107,7 +105,7 @@ proto::JobRecord JobLifecycle::write_record(const std::function<proto::JobRecord
 void JobLifecycle::cache_record(const proto::JobRecord& record) {
   const std::string& job_id = record.specification().job_id();
   const MemoryEstimate memory = compute_job_size(record).memory;
-  if (job_index_) job_index_->update_job(record);
+  job_index_.lock()->update_job(record);
   std::shared_ptr<ActiveJob> job;
   {
     const std::scoped_lock lock(mutex_);
@@ -140,7 +138,12 @@ void JobLifecycle::cache_record(const proto::JobRecord& record) {
 
 proto::JobRecord JobLifecycle::update_job(const std::string& job_id, const RecordUpdate& modify) {
   const std::scoped_lock lock(write_mutex_);
-  return write_record([&] { return store_.update_job(job_id, modify); });
+  try {
+    return write_record([&] { return store_.update_job(job_id, modify); });
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kNotFound) uncertain_job_ids_.insert(job_id);
+    throw;
+  }
 }
 
 void JobLifecycle::set_final_state(proto::JobRecord& record, proto::JobState state,
@@ -188,14 +191,15 @@ void JobLifecycle::delete_expired_jobs() {
   if (now < *next_expiry_time_.lock()) return;
   *next_expiry_time_.lock() = Milliseconds::max();
   try {
-    store_.visit_jobs(std::numeric_limits<std::int64_t>::max(), [&](const proto::JobRecord& record) {
-      if (const Milliseconds expiry_time = compute_expiry_time(record); now < expiry_time) {
-        lower_time(next_expiry_time_, expiry_time);
+    std::vector<std::string> job_ids;
+    for (const auto index = lock_job_index(); const JobSummary* job : index->list_jobs()) {
+      if (now < job->expiry_unix_time) {
+        lower_time(next_expiry_time_, job->expiry_unix_time);
       } else {
-        delete_job(record.specification().job_id());
+        job_ids.push_back(job->job_id);
       }
-      return true;
-    });
+    }
+    for (const std::string& job_id : job_ids) delete_job(job_id);
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kDataLoss) lower_time(next_expiry_time_, now);
     spdlog::warn("cannot delete expired jobs: {}", error.what());
@@ -235,28 +239,25 @@ void JobLifecycle::refuse_jobs_with_dead_partitions(const std::string& dataset) 
   }
 }
 
-const JobIndex& JobLifecycle::load_job_index() {
-  load_jobs_locked();
-  if (!job_index_) {
-    JobIndex index;
+Locked<JobIndex> JobLifecycle::lock_job_index() {
+  load_jobs();
+  if (const auto is_loaded = is_job_index_loaded_.lock(); !*is_loaded) {
     store_.visit_jobs(std::numeric_limits<std::int64_t>::max(), [&](const proto::JobRecord& record) {
-      index.update_job(record);
+      job_index_.lock()->add_job(record);
       return true;
     });
-    job_index_ = std::move(index);
+    *is_loaded = true;
   }
-  return *job_index_;
+  return job_index_.lock();
 }
 
 std::vector<std::string> JobLifecycle::list_jobs_with_samples(const std::string& dataset,
                                                               const std::set<std::string>& reader_job_ids) {
-  const std::scoped_lock lock(write_mutex_);
-  return load_job_index().list_jobs_with_samples(dataset, reader_job_ids);
+  return lock_job_index()->list_jobs_with_samples(dataset, reader_job_ids);
 }
 
 std::optional<proto::JobRecord> JobLifecycle::find_similar_job(const proto::JobRecord& record) {
-  const std::scoped_lock lock(write_mutex_);
-  const std::string job_id = load_job_index().find_similar_job(record);
+  const std::string job_id = lock_job_index()->find_similar_job(record);
   return job_id.empty() ? std::nullopt : std::optional(get_record(job_id));
 }
 
@@ -274,7 +275,8 @@ void JobLifecycle::purge_deleted_jobs() {
 
 std::map<std::string, std::vector<std::string>> JobLifecycle::purge_deleted_jobs_locked() {
   std::map<std::string, std::vector<std::string>> dependent_job_ids;
-  for (const auto& [deleted_job_id, dependents] : find_dependents_of_deleted_jobs(store_)) {
+  const auto deleted_jobs = find_dependents_of_deleted_jobs(*lock_job_index());
+  for (const auto& [deleted_job_id, dependents] : deleted_jobs) {
     dependent_job_ids[deleted_job_id] = dependents.job_ids;
     if (!dependents.needs_purge) continue;
     update_job(deleted_job_id, [&](proto::JobRecord& stored) {

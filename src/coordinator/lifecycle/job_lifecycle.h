@@ -15,13 +15,13 @@
 #include "base/guarded.h"
 #include "base/matrix.h"
 #include "base/runtime.h"
+#include "catalog/catalog_leader.h"
 #include "coordinator/lifecycle/derived_jobs.h"
+#include "coordinator/lifecycle/job_index.h"
 #include "job_store/job_store.h"
 #include "proto/job_record.pb.h"
 #include "rpc/cluster_config.h"
 #include "rpc/transport.h"
-#include "coordinator/lifecycle/job_index.h"
-#include "catalog/catalog_leader.h"
 
 namespace coreset {
 
@@ -76,15 +76,15 @@ class JobLifecycle {
                                         const std::vector<std::string>& initial_feature_names = {});
   // Idempotent. Throws kConflict if the job has ended in another state.
   proto::JobRecord cancel_job(const std::string& job_id);
-  // Commits the deletion to the catalog, makes the job unknown to every other method, and purges each deleted job on which no remaining job depends: its next
-  // release removes its blobs and labels. Returns the jobs that still depend on this one, newest first.
-  // Idempotent. Throws kConflict unless the job's state is final.
+  // Commits the deletion to the catalog, makes the job unknown to every other method, and purges each deleted job on
+  // which no remaining job depends: its next release removes its blobs and labels. Returns the jobs that still depend
+  // on this one, newest first. Idempotent. Throws kConflict unless the job's state is final.
   std::vector<std::string> delete_job(const std::string& job_id);
-  // Purges as delete_job does. Call it periodically: it reads the store only at first, after a failed deletion, and
+  // Purges as delete_job does. Call it periodically: it searches the jobs only at first, after a failed deletion, and
   // after a job that depended on another has ended without a result. Logs the store's errors.
   void purge_deleted_jobs();
-  // Deletes the jobs whose delete_after_seconds have passed. Call it periodically: it reads the store only at first and
-  // when a job is due. Logs the store's errors.
+  // Deletes the jobs whose delete_after_seconds have passed. Call it periodically: it searches the jobs only at first
+  // and when a job is due. Logs the store's errors.
   void delete_expired_jobs();
 
   // Repeats a deletion that the catalog has, and cancels the job if a restore has returned it unfinished.
@@ -126,11 +126,13 @@ class JobLifecycle {
   // Requires deletion_mutex_. Returns the result of find_dependents_of_deleted_jobs.
   std::map<std::string, std::vector<std::string>> purge_deleted_jobs_locked();
 
+  // Reads every record on its first call, which delays no write. Do not call it under write_mutex_.
+  Locked<JobIndex> lock_job_index();
+
   // These require write_mutex_.
   void load_jobs_locked();
   proto::JobRecord write_record(const std::function<proto::JobRecord()>& write);
   void cache_record(const proto::JobRecord& record);
-  const JobIndex& load_job_index();
 
   // `check_new_job` runs under write_mutex_, so no deletion can come between it and the insert. `blobs` are stored
   // with the record.
@@ -186,12 +188,16 @@ class JobLifecycle {
   // No job expires before this Unix time.
   Guarded<Milliseconds> next_expiry_time_;
 
-  // Held during a deletion, which reads every record. Taken before write_mutex_.
+  // Held during a deletion. Taken before write_mutex_.
   std::mutex deletion_mutex_;
   // Held across a write to the store and the matching change of jobs_. Taken before mutex_.
   std::mutex write_mutex_;
-  // Guarded by write_mutex_, and loaded on first use.
-  std::optional<JobIndex> job_index_;
+  // The jobs whose update has failed, and may have taken effect. Guarded by write_mutex_.
+  std::set<std::string> uncertain_job_ids_;
+  // Locked during the load.
+  Guarded<bool> is_job_index_loaded_{false};
+  // Locked after write_mutex_, and never during I/O.
+  Guarded<JobIndex> job_index_;
   // Never held during I/O.
   mutable std::mutex mutex_;
   std::map<std::string, std::shared_ptr<ActiveJob>> jobs_;

@@ -94,8 +94,6 @@ std::string describe_lateness(const SiteState* site, const proto::JobParameters&
     return fmt::format("has no version of dataset={}; ingest there, or use --allow-empty-sites", parameters.dataset());
   }
   if (site->is_retired) return {};
-  // Only the holders know the rows of a site whose imported entry was damaged.
-  if (needs_import(*site) && site->schema.dimension() == 0) return kImportReason;
   if (view_current_names(*site).empty() && parameters.allow_empty_sites()) return {};
   if (!has_bounds(parameters) && std::ranges::none_of(view_current_names(*site), is_named)) return {};
   std::vector<std::string_view> missing = required_partitions;
@@ -160,10 +158,6 @@ std::vector<proto::BlockingNode> list_sites_with_dropped_partitions(const Sites&
 }
 
 }  // namespace
-
-bool needs_import(const SiteState& site) {
-  return std::ranges::any_of(site.holders | std::views::values, &HolderRecord::needs_import);
-}
 
 proto::BlockingNode make_blocking_node(const std::string& name, const std::string& reason) {
   proto::BlockingNode node;

@@ -10,11 +10,6 @@
 
 namespace coreset {
 
-inline constexpr const char* kImportReason = "has rows of an earlier release; start a holder of them with this one";
-
-// Whether a holder's disk may still be in an earlier release's format.
-[[nodiscard]] bool needs_import(const SiteState& site);
-
 [[nodiscard]] proto::BlockingNode make_blocking_node(const std::string& name, const std::string& reason);
 
 // What the cluster job behind an assign job's centers has read.

@@ -9,8 +9,8 @@
 #include "base/error.h"
 #include "base/partition_order.h"
 #include "catalog/commands/command_difference.h"
-#include "coordinator/lifecycle/pinned_versions.h"
 #include "catalog/state/partition_contents.h"
+#include "coordinator/lifecycle/pinned_versions.h"
 
 namespace coreset {
 namespace {
@@ -89,8 +89,6 @@ VersionSelection select_versions(const ClusterConfig& config, const DatasetCatal
             *site, select_partitions(*site, parameters.first_partition(), parameters.last_partition()));
       }
       version.set_site(name);
-      // Such a site is late, and no job can be sized from rows without a dimension.
-      if (version.dimension() == 0) version.clear_row_count();
     }
   }
   check_schemas_match(catalog, versions);
@@ -113,9 +111,10 @@ VersionSelection select_holders(const ClusterConfig& config, const DatasetCatalo
       if (locations.is_reachable(site.name, holder)) version.add_holders(holder);
     }
     if (!version.holders().empty()) continue;
+    const bool needs_import = std::ranges::any_of(site.holders | std::views::values, &HolderRecord::needs_import);
     selection.late_sites.push_back(make_blocking_node(
-        site.name, needs_import(site) ? kImportReason
-                                      : "has no holder in its region with all of the selected partitions"));
+        site.name, needs_import ? "has rows of an earlier release; start a holder of them with this one"
+                                : "has no holder in its region with all of the selected partitions"));
   }
   return selection;
 }

@@ -82,10 +82,10 @@ function renderAccuracy({ accuracy, parameters }) {
 }
 
 function renderVersions({ versions }) {
-  const formatPartitions = (partitions) =>
-    partitions.length > 2
-      ? `${partitions[0].name} to ${partitions.at(-1).name} (${partitions.length})`
-      : partitions.map((partition) => partition.name).join(", ");
+  const formatPartitions = (partitions) => {
+    const names = partitions.map((partition) => partition.name).sort(new Intl.Collator("en", { numeric: true }).compare);
+    return names.length > 2 ? `${names[0]} to ${names.at(-1)} (${names.length})` : names.join(", ");
+  };
   const rows = versions.map((version) => [
     version.site, String(version.version), formatPartitions(version.partitions), formatCount(version.row_count),
   ]);

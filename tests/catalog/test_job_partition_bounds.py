@@ -1,0 +1,46 @@
+"""A job's bounds select the partitions of a Hive directory by value."""
+
+import datetime
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+from fleet import make_rows
+
+ROWS_PER_PARTITION = 10
+
+
+def ingest_partitioned_table(fleet, directory, values):
+    keys = pa.array([value for value in values for _ in range(ROWS_PER_PARTITION)])
+    table = pa.table({"key": keys, "embedding": list(make_rows(len(keys)))})
+    pq.write_to_dataset(table, directory, partition_cols=["key"])
+    fleet.ingest_rows(fleet.A, directory)
+
+
+def run_range(fleet, first, last):
+    return fleet.run_job(first_partition=first, last_partition=last, allow_empty_sites=True)
+
+
+def test_integer_bounds_select_by_value_and_rows_keep_their_order(fleet, tmp_path):
+    ingest_partitioned_table(fleet, tmp_path / "weeks", np.arange(1, 13))
+    for first, last in [(1, 12), (1, 4), (9, 12), (2, 9)]:
+        report = run_range(fleet, str(first), str(last))
+        expected_names = [str(week) for week in range(first, last + 1)]
+        assert report["point_count"] == ROWS_PER_PARTITION * len(expected_names)
+        assert [partition["name"] for partition in report["versions"][0]["partitions"]] == sorted(expected_names)
+        assert (report["first_partition_read"], report["last_partition_read"]) == (str(first), str(last))
+    assert "2 to 9" in fleet.run_command("status", report["job_id"])
+    listed_names = [partition["name"] for partition in fleet.client.list_partitions()[0]["partitions"]]
+    assert listed_names == [str(week) for week in range(1, 13)]
+
+
+def test_bound_matches_a_name_with_escaped_characters(fleet, tmp_path):
+    times = [str(datetime.datetime(2030, 1, 4, hour)) for hour in range(8, 12)]
+    ingest_partitioned_table(fleet, tmp_path / "hours", times)
+    assert run_range(fleet, times[1], times[2])["point_count"] == 2 * ROWS_PER_PARTITION
+
+
+def test_null_partition_is_read_only_without_bounds(fleet, tmp_path):
+    ingest_partitioned_table(fleet, tmp_path / "days", ["2030-01-04", "2030-01-05", None])
+    assert run_range(fleet, "2030-01-05", None)["point_count"] == ROWS_PER_PARTITION
+    assert run_range(fleet, None, None)["point_count"] == 3 * ROWS_PER_PARTITION
