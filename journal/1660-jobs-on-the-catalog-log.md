@@ -22,5 +22,8 @@ jobs one ingest received 17,131 bytes instead of 6,194, and with 6,000 jobs 256 
 A leader keeps a summary of each job that does not grow with the number of sites. It reads every record once, without delaying
 writes; deletions, expiries, purges and estimates search the summaries. An ingest uses neither them nor the job table.
 
-The wrong guess: a job would need a rule for sites that wait for their import. It needs none, since no holder has an
+A job that resumed from its pin first reported the earliest version with all of its partitions, which is wrong after a drop.
+The state now keeps the log index of each version.
+
+A wrong guess: a job would need a rule for sites that wait for their import. It needs none, since no holder has an
 object of an imported partition before its import, and a selection without a holder already waits.

@@ -140,6 +140,7 @@ void apply_site_change(std::uint64_t index, const proto::SiteChange& change, Dat
   if (change.version() > site.version) {
     site.version = change.version();
     site.commit_unix_ms = change.commit_unix_ms();
+    site.version_commits.push_back({site.version, index, site.commit_unix_ms});
   }
   if (site.store_id == 0) site.store_id = change.store_id();
   if (change.has_unlisted_version()) site.unlisted_version = change.unlisted_version();

@@ -71,6 +71,13 @@ struct HolderRecord {
   [[nodiscard]] bool has_pending_purge() const { return confirmed_index < purge_index; }
 };
 
+// The entry that gave a site a version.
+struct VersionCommit {
+  std::uint64_t version = 0;
+  std::uint64_t index = 0;
+  std::int64_t unix_ms = 0;
+};
+
 // The catalog of one site of a dataset. Only CatalogState changes it.
 struct SiteState {
   std::string dataset;
@@ -78,6 +85,8 @@ struct SiteState {
   // Counts the commits that changed or purged partitions, and the first one. 0 before that.
   std::uint64_t version = 0;
   std::int64_t commit_unix_ms = 0;
+  // In ascending order. Of the imported versions, it has only the last.
+  std::vector<VersionCommit> version_commits;
   std::uint64_t store_id = 0;
   std::uint64_t last_imported_version = 0;
   proto::SiteVersion unlisted_version;

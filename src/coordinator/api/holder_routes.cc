@@ -66,7 +66,8 @@ Json encode_version(const SiteState& site, PartitionPointers partitions, std::ui
   }
   proto::SiteVersion version = describe_selection(site, members);
   version.set_version(number);
-  if (number != site.version) version.clear_commit_unix_ms();
+  const auto commit = std::ranges::find(site.version_commits, number, &VersionCommit::version);
+  version.set_commit_unix_ms(commit == site.version_commits.end() ? 0 : commit->unix_ms);
   const auto pin = site.pins.find(PartitionRuns(std::from_range, version.partition_runs()));
   const bool is_collected =
       std::ranges::any_of(members, [&](const PartitionState* partition) { return site.is_dead(*partition); });

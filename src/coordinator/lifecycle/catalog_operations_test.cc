@@ -138,6 +138,8 @@ TEST_F(CatalogOperationsTest, RestoredStoreRepeatsAPurge) {
 }
 
 TEST_F(CatalogOperationsTest, JobThatWasPinningInABackupRunsAgainOnItsPin) {
+  cluster.ingest_rows("west/0", 5, "day");
+  cluster.drop_partition("west/0", "day", false);
   const std::string job_id = submit_job();
   back_up_store();
   // The nodes keep their sessions, since the job is not yet released.
@@ -149,7 +151,7 @@ TEST_F(CatalogOperationsTest, JobThatWasPinningInABackupRunsAgainOnItsPin) {
   run_jobs();
   const proto::JobRecord record = lifecycle->get_job(job_id);
   EXPECT_EQ(record.result().digest(), expected.result().digest()) << record.error_message();
-  EXPECT_EQ(record.versions().versions(2).version(), expected.versions().versions(2).version());
+  EXPECT_EQ(encode_report(record).at("versions"), encode_report(expected).at("versions"));
 }
 
 TEST_F(CatalogOperationsTest, JobThatWasCancelledAfterABackupIsRefused) {

@@ -109,7 +109,8 @@ TEST_F(JobDeletionTest, JobSubmittedDuringTheSearchForDependentsKeepsItsSource) 
       rerun = lifecycle->rerun_job(warm_id, "");
     };
   };
-  EXPECT_THAT(lifecycle->delete_job(source_id), ElementsAre(warm_id));
+  const std::vector<std::string> dependent_ids = lifecycle->delete_job(source_id);
+  EXPECT_THAT(dependent_ids, ElementsAre(rerun.specification().job_id(), warm_id));
   EXPECT_THAT(lifecycle->delete_job(warm_id), IsEmpty());
   const std::string rerun_id = finish_job(rerun);
   EXPECT_THAT(lifecycle->delete_job(source_id), ElementsAre(rerun_id));

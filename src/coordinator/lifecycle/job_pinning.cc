@@ -68,7 +68,7 @@ JobSelection select_job_rows(const ClusterConfig& config, const CatalogState& st
     selection = select_holders(config, catalog, apply_pin(state, record.source_pin_job_id(), record.versions()));
   } else if (const JobPin* pin = state.find_job(specification.job_id()); pin != nullptr && !pin->selections.empty()) {
     // An earlier leader has pinned the job. If the job store was restored, the nodes have already served those rows.
-    selection = select_holders(config, catalog, describe_pin(*pin, specification));
+    selection = select_holders(config, catalog, describe_pin(catalog, *pin, specification));
   } else {
     selection = select_versions(config, catalog, specification,
                                 cluster_job ? describe_clustered_rows(state, record, *cluster_job) : ClusteredRows());

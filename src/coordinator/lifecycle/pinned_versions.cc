@@ -1,7 +1,7 @@
 #include "coordinator/lifecycle/pinned_versions.h"
 
-#include <set>
 #include <algorithm>
+#include <set>
 
 #include "base/error.h"
 #include "base/partition_order.h"
@@ -31,21 +31,23 @@ proto::VersionList apply_pin(const CatalogState& state, const std::string& pin_j
   return versions;
 }
 
-proto::VersionList describe_pin(const JobPin& pin, const proto::JobSpecification& specification) {
+proto::VersionList describe_pin(const DatasetCatalog& catalog, const JobPin& pin,
+                                const proto::JobSpecification& specification) {
+  const std::uint64_t pin_index = std::ranges::max(pin.selections, {}, &JobPin::Selection::index).index;
   proto::VersionList versions;
   for (const proto::Region& region : specification.regions()) {
     for (const std::string& name : region.sites()) {
       proto::SiteVersion& version = *versions.add_versions();
       version.set_site(name);
+      const SiteState* site = find_site(catalog, name);
+      if (site == nullptr) continue;
+      const auto later = std::ranges::upper_bound(site->version_commits, pin_index, {}, &VersionCommit::index);
+      if (later == site->version_commits.begin()) continue;
       const JobPin::Selection* selection = pin.find_selection(name);
-      if (selection == nullptr) continue;
-      const std::vector<const PartitionState*> partitions = selection->site->list_partitions(*selection->runs);
-      version = describe_selection(*selection->site, partitions);
-      // The site may have later versions. The first one with all of the partitions stands in for the pinned one.
-      version.clear_version();
-      for (const PartitionState* partition : partitions) {
-        version.set_version(std::max(version.version(), partition->description.added_version()));
-      }
+      version =
+          describe_selection(*site, site->list_partitions(selection == nullptr ? PartitionRuns() : *selection->runs));
+      version.set_version(std::prev(later)->version);
+      version.set_commit_unix_ms(std::prev(later)->unix_ms);
     }
   }
   return versions;
@@ -61,8 +63,9 @@ std::vector<const PartitionState*> list_live_partitions(const DatasetCatalog& ca
                                                         const proto::SiteVersion& version) {
   std::vector<const PartitionState*> partitions = list_selected_partitions(catalog, version);
   if (partitions.empty()) {
-    throw Error(ErrorCode::kNotFound, "the catalog lacks the job's partitions in version={} of site={}; submit a new job",
-                version.version(), version.site());
+    throw Error(ErrorCode::kNotFound,
+                "the catalog lacks the job's partitions in version={} of site={}; submit a new job", version.version(),
+                version.site());
   }
   check_partitions_live(catalog.sites.at(version.site()), partitions);
   return partitions;

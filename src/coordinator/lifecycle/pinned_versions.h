@@ -17,8 +17,9 @@ namespace coreset {
 [[nodiscard]] proto::VersionList apply_pin(const CatalogState& state, const std::string& pin_job_id,
                                            proto::VersionList versions);
 
-// Returns a version for each site of `specification` from `pin` alone, for a job whose record has lost them.
-[[nodiscard]] proto::VersionList describe_pin(const JobPin& pin, const proto::JobSpecification& specification);
+// Returns a version for each site of `specification` as of `pin`, which has a selection.
+[[nodiscard]] proto::VersionList describe_pin(const DatasetCatalog& catalog, const JobPin& pin,
+                                              const proto::JobSpecification& specification);
 
 // Returns the partitions of version.partition_runs, in the order of the rows.
 [[nodiscard]] std::vector<const PartitionState*> list_selected_partitions(const DatasetCatalog& catalog,
