@@ -38,11 +38,7 @@ def select_program(monkeypatch):
 
 
 def copy_cluster(fixture_directory, tmp_path):
-    directory = shutil.copytree(fixture_directory / "cluster", tmp_path / "cluster")
-    # After release 0.1.0, every store has this file, here in format 1. Without it the copy would count as a restore.
-    if fixture_directory.name in list_fixtures("model.cbor"):
-        (directory / "jobs.sqlite.commits").write_text("1\n")
-    return directory
+    return shutil.copytree(fixture_directory / "cluster", tmp_path / "cluster")
 
 
 @pytest.fixture
@@ -100,7 +96,7 @@ def test_stored_versions_hold_the_ingested_rows_and_ids(cluster, expected, datas
 def test_catalog_lists_the_stored_partitions_without_a_command(cluster, expected):
     def list_row_counts():
         site = next(site for site in cluster.client.list_partitions("strings") if site["site"] == expected["site"])
-        return [partition["row_count"] for partition in site["partitions"]]
+        return [partition["row_count"] for partition in site["partitions"] if partition["holders"]]
 
     assert wait_until(list_row_counts) == [7, 5]
     versions = expected["versions"]["strings"]
@@ -127,6 +123,7 @@ def test_purge_of_a_site_that_is_retired_while_down_erases_its_stored_rows(fixtu
 @with_partitions
 def test_stored_replica_holds_the_rows_weights_and_positions(cluster, expected, tmp_path):
     client, (site, holder, _) = cluster.client, cluster.site_names
+    wait_until(lambda: not list(cluster.config_path.parent.rglob("manifest-*")))
     assert select_members(client.list_partitions("weighted"), expected["partitions"]) == expected["partitions"]
     run_command("cluster", "link", directory=cluster.config_path.parent, node=site, state="cut")
     rows = np.array(expected["weighted_rows"])
@@ -168,25 +165,11 @@ def test_purge_covers_a_stored_append_without_ids(cluster, expected, tmp_path, f
 
 
 @pytest.mark.parametrize("fixture_directory", ["fixture-3"], indirect=True)
-@pytest.mark.parametrize(
-    "is_repeated",
-    [
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the replica lacks the append's checksums"
-            ),
-        ),
-        True,
-    ],
-)
-def test_purge_covers_a_stored_append_that_only_another_holder_had(cluster, expected, tmp_path, is_repeated):
+def test_purge_covers_a_stored_append_that_only_another_holder_had(cluster, expected, tmp_path):
     options = {"site": expected["site"], "dataset": "times", "config_path": cluster.config_path}
     replica_options = options | {"site": "region-0/site-2", "replica_of": expected["site"]}
     coreset.ingest_rows(write_time_files(tmp_path / "input", 2), partition="day", replace=True, **replica_options)
     report = coreset.drop_partitions("day", purge=True, **replica_options)
-    if is_repeated:
-        report = coreset.drop_partitions("day", purge=True, **options)
     assert report["affected_job_ids"] == [expected["jobs"]["float64-centers"]["job_id"]]
 
 

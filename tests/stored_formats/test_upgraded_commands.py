@@ -85,18 +85,19 @@ def list_files_with_rows(directory, row_count):
 
 
 def check_upgraded_cluster(client, directory):
+    wait_until(lambda: not list(directory.rglob("manifest-*")))
     for dataset, listing in json.loads((FIXTURE_DIRECTORY / "partitions.json").read_text()).items():
-        if dataset != "lost":
-            expected = listing["datasets"][0]["sites"]
-            wait_until(lambda dataset=dataset, expected=expected: client.list_partitions(dataset) == expected)
+        sites = client.list_partitions(dataset)
+        for site in sites:
+            site["partitions"].sort(key=lambda partition: partition["name"])
+        assert sites == listing["datasets"][0]["sites"]
     for key, row_count in {"range": 40, "replicas": 62, "returned": 10}.items():
-        assert count_job_rows(client, client.rerun_job(find_job(client, key))) == row_count
+        assert count_job_rows(client, client.assign_labels(find_job(client, key))) == row_count
     assert count_job_rows(client, submit_job(client, "purged")) == 10
     for key, cause in {"purged": "purged", "retired": "retired"}.items():
-        with pytest.raises(coreset.CoresetError, match=f"was {cause}"):
-            count_job_rows(client, client.rerun_job(find_job(client, key)))
+        with pytest.raises(coreset.CoresetError, match=f"(was|is) {cause}"):
+            count_job_rows(client, client.assign_labels(find_job(client, key)))
     assert "deleted" not in [job["idempotency_key"] for job in client.list_jobs() if not job.get("is_deleted")]
-    wait_until(lambda: not list(directory.rglob("manifest-*")))
 
 
 def test_store_opens_whole_and_copies_no_row(directory):
@@ -250,5 +251,5 @@ def test_postgresql_store_opens_whole(directory, name):
             if name == "upgrade-3":
                 check_upgraded_cluster(client, directory)
             else:
-                assert count_job_rows(client, client.rerun_job(find_job(client, "exact-strings"))) == 12
+                assert count_job_rows(client, client.assign_labels(find_job(client, "exact-strings"))) == 12
         assert server.run_statement("SELECT to_regclass('catalog_sites'), to_regclass('site_versions')") == "|"

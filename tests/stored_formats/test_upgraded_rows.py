@@ -66,7 +66,7 @@ def test_labels_have_no_file_row_until_the_rows_are_ingested_again(cluster, tmp_
 
     ingest_rows(cluster, "skipped", np.ones((2, 2)), partition="day")
     assert list_file_rows() == [None, None, None, None, 0, 1]
-    ingest_rows(cluster, "skipped", make_skipped_rows(), replace=True, skip_invalid_rows=True)
+    ingest_rows(cluster, "skipped", make_skipped_rows(), replace=True, key="positions", skip_invalid_rows=True)
     assert list_file_rows() == [0, 2, 3, 4]
 
 

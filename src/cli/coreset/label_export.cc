@@ -165,7 +165,8 @@ void run_export(const ExportOptions& options) {
                  "the job that it prints",
                  options.job_id, report.at("kind").get<std::string>());
   const ClusterConfig config = load_cluster_config(options.client.config_path);
-  SegmentStore store = open_holder_store(config, options.site, options.replica_of);
+  SegmentStore store = open_holder_store(config, options.site, options.replica_of, &client);
+  store.import_dataset(report.at("parameters").at("dataset"), interrupt);
   check_output_is_not_registered(options.output_path, config);
   const std::string& site = store.get_site();
 

@@ -224,6 +224,17 @@ std::optional<CollectionReport> SegmentStore::try_synchronize_dataset(const std:
   return synchronize_directory(context, std::move(lock), catalog);
 }
 
+void SegmentStore::complete_import(const DatasetDirectory& directory, const std::stop_token& stop_token) {
+  if (directory.list_files().unknown_names.empty()) return;
+  const std::unique_ptr<FileLock> lock = wait_for_writer_lock(directory, runtime_, stop_token);
+  import_unknown_files(directory, options_);
+  check_files_known(directory, directory.list_files());
+}
+
+void SegmentStore::import_dataset(const std::string& dataset, const std::stop_token& stop_token) {
+  complete_import(locate_dataset(dataset).directory, stop_token);
+}
+
 CollectionReport SegmentStore::synchronize_all(std::set<HeldDataset> datasets, const CatalogClientFactory& open_catalog,
                                                const std::stop_token& stop_token) {
   CollectionReport report;
@@ -242,11 +253,7 @@ CollectionReport SegmentStore::synchronize_all(std::set<HeldDataset> datasets, c
   };
   for (const DatasetDirectory& directory : list_directories()) {
     run_step([&] {
-      if (!directory.list_files().unknown_names.empty()) {
-        const std::unique_ptr<FileLock> lock = wait_for_writer_lock(directory, runtime_, stop_token);
-        import_unknown_files(directory, options_);
-        check_files_known(directory, directory.list_files());
-      }
+      complete_import(directory, stop_token);
       // Without a view, only the catalog knows the names.
       const std::optional<proto::SiteView> view = read_view(directory);
       const bool is_replica = directory.get_path().parent_path() != directory_;

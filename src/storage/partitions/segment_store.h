@@ -84,6 +84,9 @@ class SegmentStore {
   // See run_acceptance.
   AcceptanceReport accept_disk(const AcceptanceRequest& request, CatalogClient& catalog);
 
+  // Has no effect unless the dataset's directory is still in an earlier release's format.
+  void import_dataset(const std::string& dataset, const std::stop_token& stop_token = {});
+
   // See LockedDataset::synchronize. Returns nothing if another writer holds the lock.
   std::optional<CollectionReport> try_synchronize_dataset(const std::string& dataset, CatalogClient& catalog);
   // Synchronizes `datasets` and every other one on the disk, including replicas, and removes expired labels. Waits for
@@ -96,6 +99,7 @@ class SegmentStore {
 
  private:
   [[nodiscard]] StoreContext locate_dataset(const std::string& dataset) const;
+  void complete_import(const DatasetDirectory& directory, const std::stop_token& stop_token);
 
   FileSystem& file_system_;
   std::filesystem::path directory_;
