@@ -148,3 +148,11 @@ def test_operator_decides_on_the_rows_that_every_log_has_lost(fleet, tmp_path):
         ("3", "discarded"),
     ]
     assert sum(version["row_count"] for version in fleet.run_job()["versions"]) == 320
+
+
+def test_new_column_names_of_equal_rows_are_no_repetition(fleet, tmp_path):
+    duplicate_versions = []
+    for names in ("yxz", "xyz", "xyz"):
+        path = write_table(tmp_path / "day.parquet", **dict(zip(names, make_rows(20).T, strict=True)))
+        duplicate_versions.append(fleet.ingest_rows(fleet.A, path, partition="day")["duplicate_version"])
+    assert duplicate_versions == [None, None, 2]

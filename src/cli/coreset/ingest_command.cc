@@ -71,7 +71,7 @@ IngestReport ingest_with_progress(const IngestCommandOptions& options) {
 }
 
 bool is_repetition(const IngestReport& report) {
-  return !has_changes(report.outcome) && !report.outcome.repeated_partitions().empty();
+  return !has_changes(report.outcome) && !report.renames_columns && !report.outcome.repeated_partitions().empty();
 }
 
 void print_summary(const IngestReport& report, const IngestOptions& options) {

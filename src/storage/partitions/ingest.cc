@@ -93,6 +93,7 @@ class Ingest {
   }
 
   IngestReport run_steps() {
+    const std::uint64_t column_name_checksum = compute_column_name_checksum(dataset_.get_reply().schema());
     stage_partitions();
     describe_inputs();
     check_directories();
@@ -104,6 +105,7 @@ class Ingest {
       report_.outcome = send_command();
     }
     report_.version = dataset_.get_reply().version();
+    report_.renames_columns = compute_column_name_checksum(dataset_.get_reply().schema()) != column_name_checksum;
     check_objects();
     dataset_.store_watermark();
     return std::move(report_);

@@ -95,6 +95,8 @@ struct CommitReport {
 
 struct IngestReport : CommitReport {
   bool is_append = false;
+  // Whether the site's columns have other names than before.
+  bool renames_columns = false;
   // In row order, with their valid rows.
   std::vector<IngestedFile> files;
   std::uint64_t input_row_count = 0;
