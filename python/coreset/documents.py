@@ -157,13 +157,16 @@ class ReportVersion(Version):
 
 class CommitReport(Version):
     dataset: str
+    added_partitions: list[str]
     dropped_partitions: list[str]
+    added_row_count: int
+    removed_row_count: int
     affected_job_ids: list[str]
+    pending_holders: list[str]
 
 
 class IngestReport(CommitReport):
-    added_partitions: list[str]
-    added_row_count: int
+    stored_row_count: int
     registered_row_count: int
     skipped_row_count: int
     duplicate_version: int | None

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/partition_digest.h"
+#include "cli/coreset/client_options.h"
 
 namespace coreset {
 namespace {
@@ -38,6 +39,14 @@ void print_partitions(std::string_view action, std::vector<std::string> names) {
 }
 
 }  // namespace
+
+void add_if_version_option(CLI::App& command, std::optional<std::uint64_t>& if_version) {
+  command
+      .add_option_function<std::uint64_t>(
+          "--if-version", [&if_version](std::uint64_t version) { if_version = version; },
+          "Refuse the command if a later version of the site has changed one of its partitions")
+      ->transform(make_decimal_validator());
+}
 
 bool has_changes(const proto::CommandOutcome& outcome) {
   return !outcome.added_partitions().empty() || !outcome.removed_partitions().empty();

@@ -1,13 +1,17 @@
-// What the commands that change a site's partitions print.
+// The output and an option that the commands that change a site's partitions share.
 #pragma once
 
+#include <CLI/CLI.hpp>
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "coordinator/api/api_json.h"
 #include "storage/partitions/ingest_request.h"
 
 namespace coreset {
+
+void add_if_version_option(CLI::App& command, std::optional<std::uint64_t>& if_version);
 
 [[nodiscard]] bool has_changes(const proto::CommandOutcome& outcome);
 

@@ -149,11 +149,7 @@ void drop_partitions(const DropCommandOptions& options) {
 void add_retry_options(CLI::App& command, std::string& key, std::optional<std::uint64_t>& if_version) {
   command.add_option("--key", key, "Identifies this command for retries; by default its content does")
       ->check([](const std::string& value) { return value.empty() ? "expected a non-empty key" : ""; });
-  command
-      .add_option_function<std::uint64_t>(
-          "--if-version", [&if_version](std::uint64_t version) { if_version = version; },
-          "Refuse the command if a later version of the site has changed one of its partitions")
-      ->transform(make_decimal_validator());
+  add_if_version_option(command, if_version);
 }
 
 void add_store_options(CLI::App& command, std::string& site, std::string& replica_of, std::string& dataset) {

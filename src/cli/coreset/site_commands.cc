@@ -23,6 +23,7 @@ struct SiteCommandOptions {
   // Hexadecimal object IDs, or kAllObjects.
   std::vector<std::string> adopted_objects;
   std::vector<std::string> discarded_objects;
+  std::optional<std::uint64_t> if_version;
 
   [[nodiscard]] SegmentStore open_store(ApiClient& api_client) const {
     const ClusterConfig config = load_cluster_config(client.config_path);
@@ -126,7 +127,8 @@ void print_acceptance(const AcceptanceReport& report, const std::string& dataset
 
 void accept_disk(const SiteCommandOptions& options) {
   validate_name("dataset", options.dataset);
-  AcceptanceRequest request{.dataset = options.dataset, .stop_token = watch_interrupts()};
+  AcceptanceRequest request{
+      .dataset = options.dataset, .if_version = options.if_version, .stop_token = watch_interrupts()};
   parse_decisions(options.adopted_objects, ObjectDecision::kAdopt, request);
   parse_decisions(options.discarded_objects, ObjectDecision::kDiscard, request);
   ApiClient client = options.client.create_site_client(options.site, request.stop_token);
@@ -171,6 +173,7 @@ const CommandRegistration kAcceptRegistration("site-accept", [](CLI::App& comman
       accept_disk);
   command.add_option("--dataset", options->dataset, "Name of the dataset")->capture_default_str();
   add_replica_option(command, *options);
+  add_if_version_option(command, options->if_version);
   command.add_option("--adopt", options->adopted_objects, "Commit these unknown objects, or `all` others");
   command.add_option("--discard", options->discarded_objects, "Delete these unknown objects, or `all` others");
 });

@@ -67,13 +67,13 @@ void validate_decisions(const AcceptanceRequest& request, const std::vector<Unli
 
 // `withheld_ids` are the unknown objects that must survive this command.
 proto::CommandOutcome adopt_object(LockedDataset& dataset, proto::ObjectHeader header, const proto::CatalogReply& base,
-                                   std::set<std::uint64_t>& withheld_ids) {
+                                   std::optional<std::uint64_t> if_version, std::set<std::uint64_t>& withheld_ids) {
   const StoreContext& context = dataset.get_context();
   const bool has_name = !is_append(header.entry().name());
   // Without a key, an append that was ingested again meanwhile is a copy.
   proto::Command command =
       make_command(context.runtime, base.position().index(),
-                   has_name ? fmt::format("site-accept-{:016x}", header.entry().file_id()) : "", {});
+                   has_name ? fmt::format("site-accept-{:016x}", header.entry().file_id()) : "", if_version);
   command.set_is_append(!has_name);
   command.set_allows_empty_replacement(true);
   if (header.entry().row_count() > 0) *command.mutable_schema() = header.schema();
@@ -85,7 +85,7 @@ proto::CommandOutcome adopt_object(LockedDataset& dataset, proto::ObjectHeader h
     dataset.accept_divergence(withheld_ids);
     *put.mutable_partition() = describe_partition(header.entry());
     put.set_object_id(header.entry().file_id());
-    proto::CommandOutcome outcome = dataset.commit_command(command);
+    proto::CommandOutcome outcome = dataset.commit_command(command).outcome;
     if (outcome.required_name().empty()) return outcome;
     name = outcome.required_name();
     renew_command_id(context.runtime, command);
@@ -117,7 +117,7 @@ AcceptanceReport run_acceptance(const AcceptanceRequest& request, LockedDataset&
   // Only a holder of all partitions can append.
   std::ranges::stable_partition(adopted, [](const auto* header) { return !is_append(header->entry().name()); });
   for (const proto::ObjectHeader* header : adopted) {
-    report.outcome.MergeFrom(adopt_object(dataset, *header, reply, withheld_ids));
+    report.outcome.MergeFrom(adopt_object(dataset, *header, reply, request.if_version, withheld_ids));
     reply = dataset.get_reply();
   }
   dataset.accept_divergence({});

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <set>
 #include <stop_token>
 #include <string>
@@ -20,6 +21,8 @@ struct AcceptanceRequest {
   std::set<std::uint64_t> discarded_object_ids;
   // For the other such objects.
   ObjectDecision default_decision = ObjectDecision::kNone;
+  // Of each adoption; see IngestOptions.
+  std::optional<std::uint64_t> if_version;
   std::stop_token stop_token;
 };
 

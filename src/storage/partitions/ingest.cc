@@ -98,13 +98,12 @@ class Ingest {
     describe_inputs();
     check_directories();
     store_objects();
-    report_.outcome = send_command();
+    send_command();
     while (!report_.outcome.required_name().empty()) {
       rename_append(report_.outcome.required_name());
       renew_command_id(context_.runtime, command_);
-      report_.outcome = send_command();
+      send_command();
     }
-    report_.version = dataset_.get_reply().version();
     report_.renames_columns = compute_column_name_checksum(dataset_.get_reply().schema()) != column_name_checksum;
     check_objects();
     dataset_.store_watermark();
@@ -282,7 +281,7 @@ class Ingest {
     return command_.is_append() ? std::ranges::any_of(std::views::values(held_), is_lost) : is_lost(task.stored);
   }
 
-  proto::CommandOutcome send_command() {
+  void send_command() {
     command_.clear_puts();
     for (const PartitionTask& task : tasks_) {
       proto::PartitionPut& put = *command_.add_puts();
@@ -295,7 +294,7 @@ class Ingest {
           context_, *task.input, task.staged.entry, task.stored != nullptr ? &task.stored->entry() : nullptr));
     }
     unsent_object_ids_.clear();
-    return dataset_.commit_command(command_);
+    static_cast<CommitReport&>(report_) = dataset_.commit_command(command_);
   }
 
   void rename_append(const std::string& name) {

@@ -87,7 +87,7 @@ struct DropRequest {
 };
 
 struct CommitReport {
-  // The site's version in the catalog.
+  // The site's version after the command. If a reply was lost, all but its number may include later commits.
   proto::SiteVersion version;
   // What the command added to the site and removed from it.
   proto::CommandOutcome outcome;

@@ -76,6 +76,13 @@ proto::CatalogReply send_command_request(CatalogClient& catalog, const proto::Ca
   }
 }
 
+CommitReport make_commit_report(const proto::CatalogReply& reply) {
+  CommitReport report{reply.version(), reply.outcome()};
+  // The reply to a repeated request may show later commits, which this number must not cover as an --if-version.
+  report.version.set_version(reply.outcome().version());
+  return report;
+}
+
 LockedDataset::LockedDataset(const StoreContext& context, std::unique_ptr<FileLock> lock, CatalogClient& catalog)
     : context_(context), lock_(std::move(lock)), catalog_(catalog) {
   import_unknown_files(context.directory, context.options);
@@ -181,7 +188,7 @@ void LockedDataset::apply_reply(proto::CatalogReply reply) {
 
 void LockedDataset::synchronize() { apply_reply(catalog_.send_request(list_disk())); }
 
-proto::CommandOutcome LockedDataset::commit_command(const proto::Command& command) {
+CommitReport LockedDataset::commit_command(const proto::Command& command) {
   proto::CatalogRequest request = list_disk();
   *request.mutable_command() = command;
   proto::CatalogReply reply;
@@ -195,9 +202,9 @@ proto::CommandOutcome LockedDataset::commit_command(const proto::Command& comman
     }
     throw;
   }
-  proto::CommandOutcome outcome = reply.outcome();
-  if (outcome.required_name().empty()) apply_reply(std::move(reply));
-  return outcome;
+  CommitReport report = make_commit_report(reply);
+  if (report.outcome.required_name().empty()) apply_reply(std::move(reply));
+  return report;
 }
 
 proto::CatalogReply LockedDataset::classify_objects() {

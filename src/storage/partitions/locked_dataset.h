@@ -10,6 +10,7 @@
 #include "catalog/catalog_client.h"
 #include "proto/object_store.pb.h"
 #include "storage/labels/label_directory.h"
+#include "storage/partitions/ingest_request.h"
 #include "storage/partitions/store_context.h"
 
 namespace coreset {
@@ -38,6 +39,9 @@ void renew_command_id(Runtime& runtime, proto::Command& command);
 // Sends a request that has a command. Adds to an error that leaves the outcome unknown that a repetition is safe.
 proto::CatalogReply send_command_request(CatalogClient& catalog, const proto::CatalogRequest& request);
 
+// `reply` answers a command.
+CommitReport make_commit_report(const proto::CatalogReply& reply);
+
 // One site's dataset on this disk, under its writer lock (docs/data-versions.md). Not thread-safe.
 //
 // Invariant: a file that the catalog may know is deleted only after a reply has called it dead.
@@ -62,7 +66,7 @@ class LockedDataset {
 
   // Sends `command` with the listing, and completes the synchronization unless the outcome has a required_name. The
   // command's objects must be durable. After a refusal it deletes them, and after an unknown outcome nothing.
-  proto::CommandOutcome commit_command(const proto::Command& command);
+  CommitReport commit_command(const proto::Command& command);
 
   // Asks the catalog about the disk's objects, as if the disk had no view, and changes nothing.
   [[nodiscard]] proto::CatalogReply classify_objects();

@@ -35,6 +35,27 @@ TEST_F(LockedDatasetTest, CommitWhoseReplyIsLostIsServedAndRepeatedOnce) {
   EXPECT_THAT(find_files(".rows"), SizeIs(1));
 }
 
+TEST_F(LockedDatasetTest, RepeatedRequestReportsTheVersionThatItCommitted) {
+  catalog->before_request = [&, is_first = true](const proto::CatalogRequest& request) mutable {
+    if (!request.has_command() || !std::exchange(is_first, false)) return;
+    open_catalog()->send_request(request);
+    drop_partitions({"1"});
+  };
+  EXPECT_EQ(ingest_partitions({make_day(1)}).version.version(), 1);
+  EXPECT_EQ(select_partitions().version(), 2);
+}
+
+TEST_F(LockedDatasetTest, AdoptionUnderAPurgedNameNeedsAVersion) {
+  ingest_day(1);
+  drop_partitions({"1"}, true);
+  const std::uint64_t log_index = get_log_index();
+  ingest_partitions({{"1", make_day(2).inputs}}, {.if_version = 2});
+  catalog->roll_back(log_index);
+  EXPECT_ERROR(accept_disk({.default_decision = ObjectDecision::kAdopt}), ErrorCode::kConflict, "--if-version 2");
+  accept_disk({.default_decision = ObjectDecision::kAdopt, .if_version = 2});
+  EXPECT_THAT(read_ids(), ElementsAre("shopper-2"));
+}
+
 TEST_F(LockedDatasetTest, DelayedCommandEitherCommitsWithItsRowsOrIsRefused) {
   for (const bool is_collected_first : {true, false}) {
     proto::CatalogRequest delayed;

@@ -191,7 +191,7 @@ CommitReport SegmentStore::drop_partitions(const DropRequest& request, CatalogCl
   command.mutable_drops()->Assign(request.names.begin(), request.names.end());
   command.set_is_purge(request.should_purge);
   const proto::CatalogReply reply = send_command_request(catalog, message);
-  if (!has_disk) return {reply.version(), reply.outcome()};
+  if (!has_disk) return make_commit_report(reply);
   try {
     if (request.should_purge) {
       follow_drop(context, wait_for_writer_lock(context.directory, runtime_, request.stop_token), catalog);
@@ -206,7 +206,7 @@ CommitReport SegmentStore::drop_partitions(const DropRequest& request, CatalogCl
     }
     spdlog::warn("the dropped rows remain on this disk until its next synchronization: {}", error.what());
   }
-  return {reply.version(), reply.outcome()};
+  return make_commit_report(reply);
 }
 
 AcceptanceReport SegmentStore::accept_disk(const AcceptanceRequest& request, CatalogClient& catalog) {
