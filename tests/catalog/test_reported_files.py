@@ -6,10 +6,8 @@ import pytest
 
 import coreset
 
-lacks_holder_files = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a version has one file list")
 
-
-@pytest.mark.parametrize("has_replica", [False, pytest.param(True, marks=lacks_holder_files)])
+@pytest.mark.parametrize("has_replica", [False, True])
 def test_report_names_the_compacted_file_of_equal_rows(tmp_path, has_replica):
     rows = np.random.default_rng(0).normal(size=(1000, 2)).astype(np.float32)
     paths = [tmp_path / f"{name}.npy" for name in ("first", "second", "compacted")]

@@ -163,7 +163,7 @@ def test_range_with_a_dropped_partition_is_refused_until_it_is_ingested_again(fl
 def test_dropping_one_sites_misnamed_partition_unblocks_the_range(fleet):
     for day in (1, 2):
         fleet.ingest_everywhere(10 * day, partition=f"day{day}")
-    fleet.ingest_rows(Fleet.A, make_rows(7), partition="day11")
-    drop_partition(fleet, "day11", [Fleet.A])
+    fleet.ingest_rows(Fleet.A, make_rows(7), partition="day1x")
+    drop_partition(fleet, "day1x", [Fleet.A])
     assert fleet.run_job(first_partition="day1", last_partition="day2")["point_count"] == 90
-    fleet.expect_refusal("day11, which was dropped", first_partition="day11", last_partition="day2")
+    fleet.expect_refusal("day1x, which was dropped", first_partition="day1x", last_partition="day2")

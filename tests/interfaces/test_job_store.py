@@ -78,7 +78,7 @@ def test_asynchronous_replica_is_refused_unless_allowed(tmp_path: Path, server: 
         deployment.job_store = deployment.job_store.replace("user=coreset", "user=unprivileged")
         wait_until(lambda: server.run_statement("SELECT pid FROM pg_stat_replication"))
         deployment.write_config("a")
-        deployment.restart_nodes("main")
+        deployment.restart_nodes("relay", "main")
         with pytest.raises(coreset.UnavailableError, match="synchronous_standby_names"):
             deployment.create_client(retry_seconds=0).submit_job(4)
         status, body = deployment.send_request("/v1/ready")
@@ -88,7 +88,7 @@ def test_asynchronous_replica_is_refused_unless_allowed(tmp_path: Path, server: 
         deployment.job_store += ", allow_asynchronous_replicas = true"
         deployment.write_config("a")
         deployment.restart_nodes("main")
-        assert deployment.send_request("/v1/ready")[0] == 200
+        wait_until(lambda: deployment.send_request("/v1/ready")[0] == 200)
 
 
 def test_promoted_replica_replaces_a_paused_primary_for_good(

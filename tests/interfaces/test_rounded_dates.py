@@ -1,12 +1,10 @@
 """Retries, appends and purges at a site that has had equal float32 rows with two dates."""
 
 import pytest
-from test_holder_ingests import A, site  # noqa: F401 (a fixture)
+from replicated_site import A
 from test_rounding_offsets import DATE, lacks_error_digest, make_frame
 
 import coreset
-
-# ruff: noqa: F811
 
 
 def write_two_files(frame, directory):

@@ -128,7 +128,8 @@ def test_store_in_the_schema_of_its_role_is_restored_after_a_job(tmp_path):
         deployment.load_backup("--schema=service")
         deployment.restart_nodes("main")
         client = deployment.create_client()
-        assert not client.list_jobs()
+        (lost_job,) = client.list_jobs()
+        assert lost_job["error"]["code"] == "data_loss"
         assert deployment.count_clustered_rows() == 300
 
 
