@@ -44,7 +44,9 @@ def test_lost_ingest_is_not_deleted_by_an_earlier_purge_of_its_name(deployment):
     deployment.restore_disks("relay", "main")
     deployment.restart_nodes("a")
     deployment.expect_blocked_job("site-accept")
-    deployment.run_site_command("site-accept", "a", adopt="all")
+    with pytest.raises(CommandError, match=f"--if-version {version}"):
+        deployment.run_site_command("site-accept", "a", adopt="all")
+    deployment.run_site_command("site-accept", "a", adopt="all", if_version=version)
     assert deployment.count_clustered_rows() == 330
 
 
