@@ -13,7 +13,7 @@ jobs one ingest received 17,131 bytes instead of 6,194, and with 6,000 jobs 256 
 | Which rows does a job read that is `pinning` in a backup, but has a pin in the log? | Select again; reuse the pin | Reuse it. The sites may still have sessions on those rows, a holder that misses the second pin step could not learn of a change, and a client that saw the first result gets the same one |
 | How does a relay accept that job's second log? | Release the job first; a new job ID on the wire; a new session | A new session when a later epoch sends a pin to a session that has a log. A release bars the job for the whole epoch, and labels are stored by job ID |
 | What happens to the pin while a holder has diverged? | Release it; empty it; keep it | Empty it. The first plan was a release, but a release is final. A kept pin would let the next leader omit the rows that the operator adopts. Only the diverged holders are probed again, at most every 5 s |
-| How is a job listed that has a pin but no record? | Merge pins into each listing; store a failed record | A record, so paging, search and `delete` need no second path |
+| How is a job listed that has a pin but no record? | Merge pins into each listing; store a failed record | A record, so paging, search and `delete` need no second path. Its pin stays: releasing it at once destroyed rows when an older backup was restored by mistake |
 | When are jobs refused after a purge? | In the request only; also in the background | Both, through one function that compares a count of revoked partitions. An entry can commit after its request has timed out |
 | Which cached rows does a purge erase? | All of the dataset's; those of jobs that read a purged partition | The second. Each leader repeats the erasure, so the first would empty the cache at every start |
 | Which rows has a `recluster` job? | Its own pin; that of its coreset's job | The second. It reads no site, so it must work after the rows have expired, and without a quorum |

@@ -72,10 +72,7 @@ void CatalogOperations::recover_jobs() {
   }
   for (const std::string& job_id : deleted_job_ids) lifecycle_.mark_job_deleted(job_id);
   std::ranges::sort(lost_jobs, {}, &proto::JobRecord::submit_unix_ms);
-  std::vector<std::string> lost_job_ids;
-  lost_job_ids.reserve(lost_jobs.size());
-  for (const proto::JobRecord& record : lost_jobs) lost_job_ids.push_back(record.specification().job_id());
-  release_jobs(lost_job_ids);
+  // Their pins last for the retention period, since a newer backup may still be restored.
   for (const proto::JobRecord& record : lost_jobs) {
     spdlog::warn("job_id={}: {}", record.specification().job_id(), record.error_message());
     store_.insert_job(record);
@@ -150,15 +147,6 @@ void CatalogOperations::enforce_all_revocations() {
   for (const std::string& dataset : datasets) enforce_revocations(dataset);
 }
 
-void CatalogOperations::release_jobs(const std::vector<std::string>& job_ids) {
-  if (job_ids.empty()) return;
-  catalog_.commit_entry([&](const CatalogState& state) {
-    proto::CatalogEntry entry;
-    for (const std::string& job_id : job_ids) entry.MergeFrom(plan_job_release(state, job_id));
-    return entry;
-  });
-}
-
 void CatalogOperations::release_expired_jobs() {
   const Milliseconds expiry_unix_time = runtime_.get_unix_time() - config_.limits.get_retention();
   // A job ends after its pin, so no later pin needs its record read.
@@ -174,7 +162,12 @@ void CatalogOperations::release_expired_jobs() {
     }
     return finish_unix_times_.at(job_id) > expiry_unix_time;
   });
-  release_jobs(job_ids);
+  if (job_ids.empty()) return;
+  catalog_.commit_entry([&](const CatalogState& state) {
+    proto::CatalogEntry entry;
+    for (const std::string& job_id : job_ids) entry.MergeFrom(plan_job_release(state, job_id));
+    return entry;
+  });
   for (const std::string& job_id : job_ids) finish_unix_times_.erase(job_id);
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <map>
-#include <mutex>
+#include <set>
 #include <stop_token>
 #include <string>
 #include <vector>
@@ -49,7 +49,6 @@ class CatalogOperations {
   std::vector<std::string> enforce_revocations(const std::string& dataset);
   void enforce_all_revocations();
   std::vector<std::string> list_affected_jobs(const std::string& dataset, const std::string& site);
-  void release_jobs(const std::vector<std::string>& job_ids);
 
   const ClusterConfig& config_;
   const std::set<std::string, std::less<>> node_names_;

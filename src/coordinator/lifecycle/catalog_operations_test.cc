@@ -118,11 +118,12 @@ TEST_F(CatalogOperationsTest, RestoredStoreRepeatsDeletionsAndListsLostJobs) {
   ASSERT_EQ(jobs.size(), 1);
   EXPECT_EQ(jobs[0].specification().job_id(), lost_id);
   EXPECT_THAT(jobs[0].error_message(), HasSubstr("lost"));
-  EXPECT_EQ(count_pins(), 0);
+  EXPECT_EQ(count_pins(), 1);
   lifecycle->purge_deleted_jobs();
   run_jobs();
   EXPECT_THAT(store->list_blob_keys(done_id), IsEmpty());
   lifecycle->delete_job(lost_id);
+  EXPECT_EQ(count_pins(), 0);
   EXPECT_THAT(lifecycle->list_jobs(100, 100), IsEmpty());
 }
 
