@@ -5,3 +5,4 @@ add_coreset_library(testbed LIBRARIES coreset_site coreset_relay coreset_coordin
 add_dependencies(testbed_test coresetd)
 target_compile_definitions(testbed_test PRIVATE CORESET_DAEMON_PATH="$<TARGET_FILE:coresetd>")
 add_subdirectory(simulation)
+add_subdirectory(log_simulation)

@@ -163,11 +163,10 @@ class Recovery {
               "cannot create the catalog log until every relay has answered that it has none{}. {}", causes,
               kRecoveryHint};
     }
-    const std::size_t member_count = entry.new_members_size();
     return {ErrorCode::kUnavailable,
             "cannot recover the catalog log without {} of its {} members{}. {}",
-            entry.old_members().empty() ? member_count : get_quorum_size(QuorumKind::kRecovery, member_count),
-            member_count,
+            get_quorum_size(QuorumKind::kRecovery, entry, entry.new_members()),
+            entry.new_members_size(),
             causes,
             kRecoveryHint};
   }
@@ -189,7 +188,7 @@ class Recovery {
     }
     const proto::EpochEntry& entry = survey.get_epoch_entry();
     for (const MemberSet* members : {&entry.old_members(), &entry.new_members()}) {
-      const std::size_t lost_count = survey.roster.count_lost_members(*members);
+      const std::size_t lost_count = survey.roster.count_lost_members(entry, *members);
       if (!options_.forced || lost_count == 0 || lost_count < get_quorum_size(QuorumKind::kWrite, members->size()))
         continue;
       const std::chrono::sys_seconds time(

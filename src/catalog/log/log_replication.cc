@@ -143,7 +143,7 @@ void ReplicatedLog::count_votes(State& state) {
   // An earlier leader's entry that a quorum has can still be overwritten, until that quorum has this epoch's too.
   if (index >= state.get_epoch_index()) state.settled_epoch_index = state.get_epoch_index();
   // A quorum that omits a lost new member only leads to the change that removes it.
-  if (state.roster.count_lost_members(entry.new_members()) > 0) return;
+  if (state.roster.count_lost_members(entry, entry.new_members()) > 0) return;
   state.confirmed_round = std::max(state.confirmed_round, find_quorum_value(&Peer::answered_round));
   if (index < state.get_epoch_index() || index <= state.committed_index) return;
   state.committed_index = index;

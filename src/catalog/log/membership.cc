@@ -2,14 +2,13 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "catalog/log/log_peers.h"
 
 namespace coreset {
 namespace {
 
-// Up to this size, a recovery quorum is the whole set.
-constexpr int kMaxUnanimousMemberCount = 3;
 // With the job store, the smallest set that commits and recovers without two members.
 constexpr std::size_t kMaxDefaultRelayCount = 5;
 
@@ -18,6 +17,10 @@ constexpr std::size_t kMaxDefaultRelayCount = 5;
 std::size_t get_quorum_size(QuorumKind kind, std::size_t member_count) {
   const std::size_t majority = member_count / 2 + 1;
   return std::min(member_count, kind == QuorumKind::kWrite ? majority : member_count + 2 - majority);
+}
+
+std::size_t get_quorum_size(QuorumKind kind, const proto::EpochEntry& entry, const MemberSet& members) {
+  return entry.old_members().empty() ? members.size() : get_quorum_size(kind, members.size());
 }
 
 bool are_members_equal(const MemberSet& left, const MemberSet& right) {
@@ -54,28 +57,26 @@ void ReplicaRoster::end_forced_recovery() {
 
 bool ReplicaRoster::is_replaced(const proto::LogMember& member) const {
   const auto replica = replicas_.find(member.node());
-  return replica != replicas_.end() && replica->second.replica_id() != member.replica_id();
+  return !is_declared_lost(member.node()) && replica != replicas_.end() &&
+         replica->second.replica_id() != member.replica_id();
 }
 
-bool ReplicaRoster::is_lost(const proto::LogMember& member, const MemberSet& members) const {
-  if (is_declared_lost(member.node())) return true;
-  if (!is_replaced(member)) return false;
-  return is_forced_ || (members.size() <= kMaxUnanimousMemberCount &&
-                        std::ranges::count_if(members, [&](const auto& other) { return is_replaced(other); }) == 1);
-}
-
-std::size_t ReplicaRoster::count_lost_members(const MemberSet& members) const {
-  return std::ranges::count_if(members, [&](const proto::LogMember& member) { return is_lost(member, members); });
+std::size_t ReplicaRoster::count_lost_members(const proto::EpochEntry& entry, const MemberSet& members) const {
+  const std::size_t declared_count =
+      std::ranges::count_if(members, [&](const proto::LogMember& member) { return is_declared_lost(member.node()); });
+  const std::size_t replaced_count =
+      std::ranges::count_if(members, [&](const proto::LogMember& member) { return is_replaced(member); });
+  const bool is_unanimous = std::cmp_equal(get_quorum_size(QuorumKind::kRecovery, entry, members), members.size());
+  return declared_count + (is_forced_ || (is_unanimous && replaced_count == 1) ? replaced_count : 0);
 }
 
 bool ReplicaRoster::has_quorum(const proto::EpochEntry& entry, QuorumKind kind, const NodePredicate& has_voted) const {
   const auto has_set_quorum = [&](const MemberSet& members) {
-    const std::size_t member_count = members.size();
-    const std::size_t quorum_size = entry.old_members().empty() ? member_count : get_quorum_size(kind, member_count);
     const std::size_t vote_count = std::ranges::count_if(members, [&](const proto::LogMember& member) {
       return !is_declared_lost(member.node()) && !is_replaced(member) && has_voted(member.node());
     });
-    return vote_count >= std::min(quorum_size, member_count - count_lost_members(members));
+    return vote_count >=
+           std::min(get_quorum_size(kind, entry, members), members.size() - count_lost_members(entry, members));
   };
   return has_set_quorum(entry.old_members()) && has_set_quorum(entry.new_members());
 }

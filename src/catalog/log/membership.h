@@ -18,6 +18,8 @@ enum class QuorumKind : std::uint8_t { kWrite, kRecovery };
 
 // A write quorum is a majority. A recovery quorum shares two members with each, so that one may be rolled back.
 [[nodiscard]] std::size_t get_quorum_size(QuorumKind kind, std::size_t member_count);
+// For one of the sets of `entry`. The quorum of a creation is all members.
+[[nodiscard]] std::size_t get_quorum_size(QuorumKind kind, const proto::EpochEntry& entry, const MemberSet& members);
 
 [[nodiscard]] bool are_members_equal(const MemberSet& left, const MemberSet& right);
 [[nodiscard]] inline bool is_change_in_progress(const proto::EpochEntry& entry) {
@@ -30,7 +32,7 @@ enum class QuorumKind : std::uint8_t { kWrite, kRecovery };
 //
 // A member is replaced if its node has answered with another ID. It is lost, and no quorum waits for it, if the
 // operator has declared its node lost, or if it is replaced and either the recovery is forced or it is the only
-// replaced member of a set of at most three, whose recovery quorum would otherwise need it.
+// replaced member of a set whose recovery needs every member.
 class ReplicaRoster {
  public:
   using NodePredicate = std::function<bool(const std::string& node)>;
@@ -42,10 +44,11 @@ class ReplicaRoster {
 
   [[nodiscard]] bool is_declared_lost(const std::string& node) const { return lost_nodes_.contains(node); }
   [[nodiscard]] bool is_replaced(const proto::LogMember& member) const;
-  [[nodiscard]] std::size_t count_lost_members(const MemberSet& members) const;
+  // `members` is one of the sets of `entry`.
+  [[nodiscard]] std::size_t count_lost_members(const proto::EpochEntry& entry, const MemberSet& members) const;
 
   // Whether the members whose nodes satisfy `has_voted` are a quorum of both sets of `entry`. A quorum is never larger
-  // than the members that are not lost, and that of a creation is all of them.
+  // than the members that are not lost.
   [[nodiscard]] bool has_quorum(const proto::EpochEntry& entry, QuorumKind kind, const NodePredicate& has_voted) const;
 
   // Returns `members` without the nodes that are declared lost, and with the current ID of each other node.
@@ -54,8 +57,6 @@ class ReplicaRoster {
   [[nodiscard]] MemberSet make_members(const std::vector<std::string>& relays) const;
 
  private:
-  [[nodiscard]] bool is_lost(const proto::LogMember& member, const MemberSet& members) const;
-
   std::map<std::string, proto::LogMember> replicas_;
   bool is_forced_ = false;
   std::set<std::string> lost_nodes_;

@@ -77,11 +77,11 @@ void ReplicatedLog::throw_quorum_error(const State& state) const {
     if (error->get_code() == ErrorCode::kResourceExhausted) code = ErrorCode::kResourceExhausted;
     causes += fmt::format("; {}: {}", describe_log_node(node), error->what());
   }
-  const std::size_t member_count = state.get_epoch_entry().new_members_size();
+  const proto::EpochEntry& entry = state.get_epoch_entry();
   if (state.has_working_quorum(QuorumKind::kWrite))
     throw Error(code, "cannot change the catalog log's members{}", causes);
   throw Error(code, "cannot commit to the catalog log without {} of its {} members{}",
-              get_quorum_size(QuorumKind::kWrite, member_count), member_count, causes);
+              get_quorum_size(QuorumKind::kWrite, entry, entry.new_members()), entry.new_members_size(), causes);
 }
 
 void ReplicatedLog::wait_until(Locked<State>& state, const std::function<bool()>& is_done,

@@ -1,0 +1,83 @@
+#include "job_store/log_tables.h"
+
+#include "catalog/log/log_replica.h"
+#include "catalog/testing/test_entries.h"
+#include "job_store/testing/error_matchers.h"
+#include "job_store/testing/job_store_fixture.h"
+
+namespace coreset {
+namespace {
+
+class LogTablesTest : public JobStoreFixture {
+ protected:
+  LogTablesTest() {
+    state = make_replica_state(open_tables().load_state().location);
+    // More than one query's rows.
+    for (std::size_t index = 0; index < 5000; ++index)
+      state.chain.append_entry(make_payload_entry(std::to_string(index)));
+    open_tables().store_state(state, 0);
+  }
+
+  LogTables open_tables() {
+    return {*database, store->get_epoch(), GetParam() == "sqlite" ? directory.get_path() / "jobs.sqlite" : ""};
+  }
+
+  ReplicaState state;
+};
+
+TEST_P(LogTablesTest, ReplacedSuffixSurvivesARestart) {
+  state.chain.truncate_entries(4500);
+  state.chain.append_entry(make_payload_entry(std::string("\0\xff", 2)));
+  state.promised_epoch = 2;
+  open_tables().store_state(state, 4500);
+  restart_leader();
+  EXPECT_EQ(describe_state(open_tables().load_state()), describe_state(state));
+}
+
+TEST_P(LogTablesTest, EarlierEpochNeitherWritesNorVotes) {
+  LogTables tables = open_tables();
+  const std::uint64_t epoch = raise_lease_epoch(*database, store->get_epoch(), store->get_epoch() + 10);
+  EXPECT_THAT([&] { tables.store_state(make_replica_state(), 0); }, throws_error(ErrorCode::kFenced));
+  EXPECT_THAT([&] { tables.check_ownership(); }, throws_error(ErrorCode::kFenced));
+  EXPECT_THAT([&] { std::ignore = raise_lease_epoch(*database, store->get_epoch(), epoch + 1); },
+              throws_error(ErrorCode::kFenced));
+  tables.set_epoch(epoch);
+  tables.check_ownership();
+  EXPECT_EQ(describe_state(tables.load_state()), describe_state(state));
+}
+
+TEST_P(LogTablesTest, DamagedReplicaKeepsItsValidEntriesUnderANewId) {
+  for (const char* statement :
+       {"UPDATE log_entries SET value = 'x' WHERE entry_index = 100", "DELETE FROM log_entries WHERE entry_index = 100",
+        "DELETE FROM log_entries WHERE entry_index > 5000", "UPDATE log_state SET checksum = 0",
+        "DELETE FROM log_state"}) {
+    open_tables().store_state(state, 0);
+    run_statement(statement);
+    LogTables tables = open_tables();
+    proto::LogRequest request;
+    request.set_kind(proto::LogRequest::KIND_SEAL);
+    request.set_epoch(2);
+    const proto::LogReply reply = LogReplica(tables, get_system_runtime()).handle_request(request);
+    EXPECT_NE(reply.replica_id(), state.replica_id) << statement;
+    EXPECT_GE(reply.last().index(), 99);
+    EXPECT_TRUE(state.chain.has_position(reply.last()));
+    EXPECT_EQ(tables.load_state().replica_id, reply.replica_id());
+  }
+}
+
+TEST_P(LogTablesTest, StateFromAnotherLocationHasNoId) {
+  state.location = "elsewhere";
+  open_tables().store_state(state, state.chain.get_entry_count());
+  state.replica_id = 0;
+  EXPECT_EQ(describe_state(open_tables().load_state()), describe_state(state));
+}
+
+TEST_P(LogTablesTest, WriteAfterLostEntriesIsRefused) {
+  run_statement("DELETE FROM log_entries WHERE entry_index > 10");
+  EXPECT_THAT([&] { open_tables().store_state(state, 20); }, throws_error(ErrorCode::kDataLoss));
+}
+
+INSTANTIATE_TEST_SUITE_P(BackEnds, LogTablesTest, testing::Values("sqlite", "postgresql"));
+
+}  // namespace
+}  // namespace coreset

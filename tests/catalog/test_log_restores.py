@@ -1,0 +1,140 @@
+"""A restored, empty, damaged or lost job store loses no commit."""
+
+import shutil
+import subprocess
+
+import numpy as np
+import pytest
+from log_cluster import LogCluster
+
+import coreset
+from harness.product import CommandError, run_command
+
+ON_BOTH_STORES = pytest.mark.parametrize("store_kind", ["sqlite", "postgresql"])
+
+
+def count_job_rows(cluster, **options):
+    return sum(version["row_count"] for version in cluster.run_job(**options)["versions"])
+
+
+def test_copy_of_all_store_files_omits_no_later_ingest(tmp_path):
+    with LogCluster(tmp_path, 2) as cluster:
+        cluster.start_nodes()
+        cluster.ingest_rows("site-0", "monday")
+        cluster.kill_nodes("main")
+        backup = tmp_path / "backup"
+        backup.mkdir()
+        subprocess.run(["cp", "-a", *tmp_path.glob("main.sqlite*"), backup], check=True)
+        cluster.start_nodes("main")
+        cluster.ingest_rows("site-1", "monday")
+        cluster.kill_nodes("main")
+        cluster.stores["main"].erase()
+        subprocess.run(["cp", "-a", *backup.iterdir(), tmp_path], check=True)
+        cluster.start_nodes("main")
+        assert count_job_rows(cluster) == 600
+
+
+@ON_BOTH_STORES
+@pytest.mark.parametrize("region_count", [1, 4])
+@pytest.mark.parametrize("fault", ["restored", "empty", "empty_then_restored", "damaged"])
+def test_job_store_fault_loses_no_command(tmp_path, store_kind, region_count, fault):
+    with LogCluster(tmp_path, region_count, store_kind) as cluster:
+        store, site = cluster.stores["main"], cluster.sites[-1]
+        cluster.start_nodes()
+        cluster.ingest_rows(site, "monday")
+        job_id = cluster.run_job()["job_id"]
+        store.back_up(tmp_path / "backup")
+        cluster.ingest_rows(site, "tuesday", 200)
+        cluster.run_command("drop-partition", "monday", site=site)
+        cluster.run_command("delete", job_id)
+        cluster.kill_nodes("main")
+
+        if fault.startswith("empty"):
+            store.erase()
+        if fault == "empty_then_restored":
+            cluster.start_nodes("main")
+            cluster.wait_for_members()
+            cluster.kill_nodes("main")
+        if fault.endswith("restored"):
+            store.restore(tmp_path / "backup")
+        if fault == "damaged":
+            store.run_statement("UPDATE log_entries SET value = 'damage' WHERE entry_index = 4")
+        cluster.start_nodes("main")
+
+        assert cluster.list_partitions() == {(site, "tuesday")}
+        assert count_job_rows(cluster) == 200
+        with pytest.raises(coreset.NotFoundError):
+            cluster.create_client().fetch_report(job_id)
+        # The job store is a whole replica again.
+        cluster.wait_for_members()
+        cluster.kill_nodes("main")
+        cluster.replace_disk(cluster.relays[-1])
+        cluster.start_nodes("main")
+        assert cluster.list_partitions() == {(site, "tuesday")}
+
+
+@ON_BOTH_STORES
+def test_loss_of_the_leaders_region_loses_no_command(tmp_path, store_kind):
+    with LogCluster(tmp_path, 4, store_kind) as cluster:
+        cluster.start_nodes()
+        # The last commits are on no more than a write quorum.
+        cluster.ingest_rows("site-0", "monday")
+        cluster.kill_nodes("relay-3")
+        for site in cluster.sites[1:]:
+            cluster.ingest_rows(site, "monday")
+        cluster.kill_nodes("main", "relay-0", "site-0")
+        cluster.start_nodes("relay-3", "spare")
+
+        assert cluster.list_partitions() == {(site, "monday") for site in cluster.sites}
+        cluster.ingest_rows("site-1", "tuesday")
+        assert count_job_rows(cluster, excluded_sites=["site-0"]) == 1200
+
+        cluster.start_nodes("relay-0", "main")
+        assert "has replaced its job store" in cluster.wait_for_log_error("main")
+        assert cluster.send_request("main", "/v1/ready")[0] == 503
+        assert cluster.send_request("spare", "/v1/ready")[0] == 200
+
+        cluster.kill_nodes("spare")
+        cluster.run_command("catalog-recover")
+        assert ("site-1", "tuesday") in cluster.list_partitions()
+
+
+@ON_BOTH_STORES
+def test_running_leader_stands_by_for_another_job_store(tmp_path, store_kind):
+    with LogCluster(tmp_path, 2, store_kind) as cluster:
+        cluster.start_nodes()
+        cluster.ingest_rows("site-0", "monday")
+        old_config_path = shutil.copy(cluster.config_path, tmp_path / "old.toml")
+        cluster.start_nodes("spare")
+        cluster.ingest_rows("site-0", "tuesday")
+
+        with pytest.raises(CommandError):
+            run_command("drop-partition", "monday", site="site-0", config=old_config_path, retry_seconds=1)
+        assert "has replaced its job store" in cluster.wait_for_log_error("main")
+        assert cluster.list_partitions() == {("site-0", "monday"), ("site-0", "tuesday")}
+
+
+def test_epoch_exceeds_a_promise_from_a_faster_clock(tmp_path):
+    with LogCluster(tmp_path, 1) as cluster:
+        cluster.start_nodes()
+        cluster.ingest_rows("site-0", "monday")
+        cluster.kill_nodes("main")
+        cluster.stores["main"].run_statement("UPDATE lease SET epoch = epoch + 86400000")
+        cluster.start_nodes("main")
+        assert count_job_rows(cluster) == 300
+        cluster.kill_nodes("main")
+        cluster.start_nodes("spare")
+        assert count_job_rows(cluster) == 300
+
+
+@pytest.mark.parametrize("region_count", [1, 2, 4])
+def test_copied_cluster_directory_starts(tmp_path, region_count):
+    rows = np.random.default_rng(0).normal(size=(100, 3)).astype(np.float32)
+    with coreset.LocalCluster(tmp_path / "original", region_count=region_count, thread_count=2) as cluster:
+        site = cluster.site_names[0]
+        coreset.ingest_rows(rows, site=site, config_path=cluster.config_path)
+    shutil.copytree(tmp_path / "original", tmp_path / "copy")
+    for name in ("copy", "original"):
+        with coreset.LocalCluster(tmp_path / name, thread_count=2) as cluster:
+            job = cluster.client.submit_job(2, allow_empty_sites=True)
+            assert cluster.client.wait_for_job(job["job_id"])["result"]["point_count"] == len(rows)
