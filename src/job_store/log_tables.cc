@@ -80,16 +80,19 @@ ReplicaState LogTables::load_state() {
   const std::vector<SqlRow> rows =
       FencedDatabase(database_, epoch_).run_durable_query("SELECT key, checksum, value FROM log_state");
   read_entries(state.chain);
+  proto::LogReply stored;
   try {
-    const auto stored = parse_optional_message<proto::LogReply>(rows).value_or(proto::LogReply());
-    state.promised_epoch = stored.promised_epoch();
-    if (stored.last().index() != state.chain.get_entry_count() || !state.chain.has_position(stored.last())) {
-      throw Error(ErrorCode::kDataLoss, "valid_entry_count={}, expected {}", state.chain.get_entry_count(),
-                  stored.last().index());
-    }
-    if (stored.location() == state.location) state.replica_id = stored.replica_id();
-  } catch (const Error& error) {
-    state.damage = fmt::format("the job store's catalog log is damaged: {}", error.what());
+    stored = parse_optional_message<proto::LogReply>(rows).value_or(stored);
+  } catch (const Error&) {
+    state.damage = "the job store's table log_state is damaged";
+    return state;
+  }
+  state.promised_epoch = stored.promised_epoch();
+  if (stored.last().index() != state.chain.get_entry_count() || !state.chain.has_position(stored.last())) {
+    state.damage = fmt::format("the job store's table log_entries is damaged: valid_entry_count={}, expected {}",
+                               state.chain.get_entry_count(), stored.last().index());
+  } else if (stored.location() == state.location) {
+    state.replica_id = stored.replica_id();
   }
   return state;
 }

@@ -172,9 +172,13 @@ class LogCluster(ExitStack):
         credentials = self.directory / "credentials"
         headers = {"Authorization": f"Bearer {(credentials / 'api_token').read_text().strip()}"} if has_token else {}
         context = ssl.create_default_context(cafile=credentials / "ca.crt")
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context))
+        opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
+        )
         try:
-            with opener.open(urllib.request.Request(f"https://{self.get_address(coordinator)}{path}", headers=headers)) as response:
+            with opener.open(
+                urllib.request.Request(f"https://{self.get_address(coordinator)}{path}", headers=headers)
+            ) as response:
                 return response.status, response.read().decode()
         except urllib.error.HTTPError as error:
             return error.code, error.read().decode()
