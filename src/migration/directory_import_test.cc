@@ -3,6 +3,8 @@
 
 #include "catalog/commands/catalog_plans.h"
 #include "job_store/testing/error_matchers.h"
+#include "migration/catalog_conversion.h"
+#include "migration/earlier_manifest.h"
 #include "migration/upgrade_fixture.h"
 
 namespace coreset {
@@ -56,6 +58,44 @@ TEST(DirectoryImportTest, JobsOfVersion1HaveNoHolderUntilItsImportListsTheirPart
   EXPECT_EQ(upgrade.describe_pin("exact-strings"), "+00000001:7 +00000002:5 @" + kSite);
   EXPECT_EQ(read_files(disk, "/store", ".rows"), row_files);
   for (const char* name : {"manifest-", "pin", ".sketch"}) EXPECT_THAT(read_files(disk, "/store", name), IsEmpty());
+}
+
+// Release 0.1.0 wrote store-format-1 from files of 10 rows:
+//   ingest --key first; ingest --replace; ingest; submit; assign; ingest --replace; ingest
+TEST(DirectoryImportTest, ReplacedVersionOfFormat1KeepsItsRowsForAJobAndItsKey) {
+  MemoryFileSystem disk = load_store(std::filesystem::path(FIXTURE_DIRECTORY) / "store-format-1");
+  const DatasetDirectory directory = DatasetDirectory::locate_dataset(disk, "/store", "default");
+  const proto::earlier::Manifest manifest = read_earlier_manifest(directory, list_earlier_files(directory));
+  const auto make_version = [&](int number) {
+    proto::SiteVersion version;
+    version.set_site(kSite);
+    version.set_store_id(manifest.store_id());
+    version.set_version(number);
+    version.set_digest(manifest.versions(number - 1).digest());
+    version.set_row_count(20);
+    return version;
+  };
+  EarlierSite site;
+  site.entry.set_last_unlisted_version(5);
+  site.entry.add_holders()->set_name(kSite);
+  *site.entry.mutable_version() = *site.entry.mutable_holders(0)->mutable_version() = make_version(5);
+  proto::JobRecord job;
+  job.mutable_specification()->set_job_id("job");
+  job.mutable_specification()->mutable_parameters()->set_dataset("default");
+  *job.mutable_versions()->add_versions() = make_version(3);
+  CatalogConversion conversion({{{"default", kSite}, site}});
+  conversion.add_job(job);
+  UpgradeFixture upgrade("fixture-1");
+  upgrade.leader->commit_entry([&](const CatalogState& /*state*/) { return std::move(conversion).build_entry(); });
+
+  EXPECT_EQ(upgrade.start_holder(disk, kSite), "");
+  EXPECT_THAT(read_files(disk, "/store", ".rows"), SizeIs(4));
+  EXPECT_THAT(upgrade.leader->read_state()->find_site("default", kSite)->key_checksums,
+              testing::ElementsAre(compute_checksum(std::string_view("first"))));
+  upgrade.leader->commit_entry([](const CatalogState& state) { return plan_job_release(state, "job"); });
+  EXPECT_EQ(upgrade.start_holder(disk, kSite), "");
+  EXPECT_THAT(read_files(disk, "/store", ".rows"), SizeIs(2));
+  EXPECT_EQ(upgrade.describe_site("default"), "+00000001:10 +00000002:10 @" + kSite);
 }
 
 TEST(DirectoryImportTest, OlderDiskOfVersion1LosesNoRowsAndShrinksNoVersion) {

@@ -28,7 +28,7 @@ void import_job_store(const FencedDatabase& database, CatalogLeader& catalog,
   database.run_read_transaction(
       [&](Transaction& transaction) { tables = list_earlier_tables(database.get_dialect(), transaction); });
   if (tables.empty()) return;
-  if (!catalog.read_state()->has_import()) {
+  if (catalog.read_state()->get_import_index() == 0) {
     proto::CatalogEntry entry;
     database.run_read_transaction(
         [&](Transaction& transaction) { entry = read_import_entry(transaction, tables, sqlite_path); },

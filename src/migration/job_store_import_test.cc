@@ -3,6 +3,7 @@
 
 #include "catalog/commands/catalog_plans.h"
 #include "job_store/testing/error_matchers.h"
+#include "migration/catalog_conversion.h"
 #include "migration/upgrade_fixture.h"
 
 namespace coreset {
@@ -15,6 +16,35 @@ TEST(JobStoreImportTest, PinsKeepTheByteOrderAndTheContentsOfTheirVersions) {
   EXPECT_EQ(upgrade.describe_site("replicas"), "10:20 11:30 9:12 @");
   EXPECT_EQ(upgrade.describe_pin("range"), "11:30 9:10 @");
   EXPECT_EQ(upgrade.describe_pin("purged"), "1:10 2:20:purged @");
+}
+
+TEST(JobStoreImportTest, ContentsThatReturnedAreOnePinnedPartitionWithTheFilesOfEachVersion) {
+  proto::earlier::Partition partition;
+  partition.set_name("day");
+  partition.set_digest("digest");
+  partition.add_files()->set_name("first");
+  EarlierSite site{.history = {{partition, 1, 2}}};
+  partition.mutable_files(0)->set_name("second");
+  partition.add_later_file_lists()->set_version(4);
+  partition.mutable_later_file_lists(0)->add_files()->set_name("third");
+  site.history.push_back({partition, 3, 0});
+  *site.entry.add_partitions() = partition;
+  site.entry.mutable_version()->set_version(4);
+  SiteConversion conversion(site);
+  proto::SiteVersion version;
+  version.set_version(1);
+  version.set_partition_count(1);
+  version.set_digest(compute_partition_list_digest(site.entry.partitions()));
+  EXPECT_EQ(conversion.resolve_selection(version), encode_partition_runs({2}));
+
+  proto::CatalogEntry entry;
+  conversion.add_site_changes("default", kSite, entry);
+  CatalogState state;
+  state.apply_entry(1, entry);
+  const PartitionState& pinned = state.find_site("default", kSite)->get_partition(2);
+  EXPECT_EQ(get_imported_files(pinned, 1).at(0).name(), "first");
+  EXPECT_EQ(get_imported_files(pinned, 3).at(0).name(), "second");
+  EXPECT_EQ(get_imported_files(pinned, 4).at(0).name(), "third");
 }
 
 TEST(JobStoreImportTest, TablesSurviveALogThatCannotCommit) {

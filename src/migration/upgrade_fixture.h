@@ -36,6 +36,20 @@ class LeaderClient final : public CatalogClient {
   RequestContext context_;
 };
 
+// Returns a disk with a durable copy of `source` in /store.
+inline MemoryFileSystem load_store(const std::filesystem::path& source) {
+  MemoryFileSystem disk;
+  for (const auto& file : std::filesystem::recursive_directory_iterator(source)) {
+    if (file.is_directory()) continue;
+    const std::filesystem::path path = "/store" / file.path().lexically_relative(source);
+    create_durable_directory(disk, path.parent_path());
+    disk.create_file(path)->write_at(0, read_whole_file(get_system_file_system(), file.path()));
+    disk.open_file(path)->sync_contents();
+    disk.sync_directory(path.parent_path());
+  }
+  return disk;
+}
+
 // A copy of a cluster of tests/stored_formats, and a new log.
 struct UpgradeFixture {
   explicit UpgradeFixture(const std::string& name)
@@ -67,19 +81,10 @@ struct UpgradeFixture {
   // Returns the holder's disk as the earlier release left it, in /store.
   [[nodiscard]] MemoryFileSystem load_disk(std::string holder) const {
     std::ranges::replace(holder, '/', '_');
-    MemoryFileSystem disk;
     for (const auto& node : std::filesystem::directory_iterator(source / "nodes")) {
-      if (!node.path().filename().string().starts_with(holder)) continue;
-      for (const auto& file : std::filesystem::recursive_directory_iterator(node)) {
-        if (file.is_directory()) continue;
-        const std::filesystem::path path = "/" / file.path().lexically_relative(node);
-        create_durable_directory(disk, path.parent_path());
-        disk.create_file(path)->write_at(0, read_whole_file(get_system_file_system(), file.path()));
-        disk.open_file(path)->sync_contents();
-        disk.sync_directory(path.parent_path());
-      }
+      if (node.path().filename().string().starts_with(holder)) return load_store(node.path() / "store");
     }
-    return disk;
+    return {};
   }
 
   // Does what a site's daemon does when it starts. Returns the message of the first failure, or an empty string.

@@ -120,6 +120,18 @@ def test_purge_of_a_site_that_is_retired_while_down_erases_its_stored_rows(fixtu
         wait_until(is_erased)
 
 
+@pytest.mark.parametrize("fixture_directory", ["fixture-1"], indirect=True)
+@pytest.mark.parametrize("first_partition", [None, "+00000002"])
+def test_job_waits_for_the_lost_disk_of_an_unlisted_version(fixture_directory, tmp_path, first_partition):
+    directory = copy_cluster(fixture_directory, tmp_path)
+    shutil.rmtree(next(directory.glob("nodes/region-0_site-0*/store")))
+    with coreset.LocalCluster(directory, **CLUSTER_OPTIONS) as cluster:
+        options = {"first_partition": first_partition, "allow_empty_sites": True, "site_timeout_seconds": 2}
+        job = cluster.client.submit_job(2, dataset="strings", **options)
+        with pytest.raises(coreset.CoresetError, match="has not listed its partitions"):
+            cluster.client.wait_for_job(job["job_id"])
+
+
 @with_partitions
 def test_stored_replica_holds_the_rows_weights_and_positions(cluster, expected, tmp_path):
     client, (site, holder, _) = cluster.client, cluster.site_names

@@ -1,6 +1,6 @@
 """Commands across the upgrade. Commit f3085ca wrote `upgrade-3`, in which N stands for make_table(N):
 
-replicas     at both holders 9=10, 10=20, 11=30; the job "range" from 11 to 9; 9=12; jobs "replicas", "assign", "deleted"
+replicas     at both holders 9=10, 10=20, 11=30; job "range" from 11 to 9; 9=12; jobs "replicas", "assign", "deleted"
 replaced     an append of 10; 1=20 with --replace; 2=30
 keyed        at both holders an append of 10; at the replica an append of 20 with --key old, and its drop
 retired      10 at the site and 20 at the remote site; the job "retired"; the remote site's retirement

@@ -54,11 +54,10 @@ const PartitionFiles& get_partition_files(const PartitionState& partition, std::
   return served == nullptr || served->files.empty() ? partition.description.files() : served->files;
 }
 
-const PartitionFiles* find_imported_files(const SiteState& site, const PartitionState& partition,
-                                          std::uint64_t version) {
+const PartitionFiles& get_imported_files(const PartitionState& partition, std::uint64_t version) {
   const auto& lists = partition.description.imported_file_lists();
   const auto next = std::ranges::upper_bound(lists, version, {}, &proto::FileList::version);
-  return next == lists.begin() || version > site.last_imported_version ? nullptr : &std::prev(next)->files();
+  return next == lists.begin() ? partition.description.files() : std::prev(next)->files();
 }
 
 void check_partitions_live(const SiteState& site, PartitionPointers partitions) {

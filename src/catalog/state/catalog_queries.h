@@ -24,9 +24,8 @@ using PartitionPointers = std::span<const PartitionState* const>;
 [[nodiscard]] const PartitionFiles& get_partition_files(const PartitionState& partition, std::string_view holder,
                                                         std::uint64_t pin_index);
 
-// Returns the input files in the site's `version` if that is imported and another such version has others, or null.
-[[nodiscard]] const PartitionFiles* find_imported_files(const SiteState& site, const PartitionState& partition,
-                                                        std::uint64_t version);
+// Returns the input files that an earlier release's catalog listed for the site's `version`.
+[[nodiscard]] const PartitionFiles& get_imported_files(const PartitionState& partition, std::uint64_t version);
 
 // Throws kNotFound, with the cause, if one of `partitions` is purged, revoked or expired.
 void check_partitions_live(const SiteState& site, PartitionPointers partitions);

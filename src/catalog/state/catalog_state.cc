@@ -19,7 +19,7 @@ const JobPin::Selection* JobPin::find_selection(std::string_view site) const {
 
 void CatalogState::apply_entry(std::uint64_t index, const proto::CatalogEntry& entry) {
   index_ = index;
-  has_import_ |= entry.is_import();
+  if (entry.is_import()) import_index_ = index;
   for (const proto::SiteChange& change : entry.site_changes()) {
     SiteState& site = open_site(change.dataset(), change.site());
     apply_site_change(index, change, datasets_.at(change.dataset()), site);

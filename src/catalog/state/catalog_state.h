@@ -57,7 +57,8 @@ class CatalogState {
 
   // Of the last applied entry.
   [[nodiscard]] std::uint64_t get_index() const { return index_; }
-  [[nodiscard]] bool has_import() const { return has_import_; }
+  // Of the entry with is_import, or 0.
+  [[nodiscard]] std::uint64_t get_import_index() const { return import_index_; }
 
   [[nodiscard]] const std::map<std::string, DatasetCatalog, std::less<>>& get_datasets() const { return datasets_; }
   // Returns an empty one for an unknown dataset.
@@ -75,7 +76,7 @@ class CatalogState {
   void release_selection(const JobPin& job, const JobPin::Selection& selection);
 
   std::uint64_t index_ = 0;
-  bool has_import_ = false;
+  std::uint64_t import_index_ = 0;
   std::map<std::string, DatasetCatalog, std::less<>> datasets_;
   std::map<std::string, JobPin, std::less<>> jobs_;
   std::set<PartitionRuns> interned_runs_;

@@ -139,9 +139,9 @@ Json encode_full_report(const CatalogState& state, const proto::JobRecord& recor
     const std::string& holder = get_serving_holder(record, site);
     for (const PartitionState* partition : selection->site->list_partitions(*selection->runs)) {
       Json& files = entries.emplace_back(encode_partition(*partition))["files"] = Json::array();
-      const PartitionFiles* imported = find_imported_files(*selection->site, *partition, version.at("version"));
-      for (const proto::PartitionFile& file :
-           imported != nullptr ? *imported : get_partition_files(*partition, holder, selection->index)) {
+      for (const proto::PartitionFile& file : selection->index == state.get_import_index()
+                                                  ? get_imported_files(*partition, version.at("version"))
+                                                  : get_partition_files(*partition, holder, selection->index)) {
         files.push_back({{"name", file.name()}, {"row_count", file.row_count()}});
       }
     }

@@ -94,6 +94,11 @@ std::string describe_lateness(const SiteState* site, const proto::JobParameters&
     return fmt::format("has no version of dataset={}; ingest there, or use --allow-empty-sites", parameters.dataset());
   }
   if (site->is_retired) return {};
+  // The one partition of an unlisted version stands for several, so no bound can be applied to it.
+  if (const PartitionState* first = site->partitions.empty() ? nullptr : &site->partitions.front();
+      first != nullptr && first->is_current() && first->description.digest() == site->unlisted_version.digest()) {
+    return "has not listed its partitions since the upgrade; start it on its disk, or ingest its rows with --replace";
+  }
   if (view_current_names(*site).empty() && parameters.allow_empty_sites()) return {};
   if (!has_bounds(parameters) && std::ranges::none_of(view_current_names(*site), is_named)) return {};
   std::vector<std::string_view> missing = required_partitions;
