@@ -66,7 +66,7 @@ def get_feature_names(fleet):
 def test_corrected_column_names_are_stored(fleet, tmp_path, options):
     path = tmp_path / "day.parquet"
     fleet.run_json("ingest", write_columns(path, "yxz"), site=A, key="first", **options)
-    with pytest.raises(CommandError, match="status 8:\n.*pass a new --key"):
+    with pytest.raises(CommandError, match=r"status 8:\n.*pass a new --key"):
         fleet.run_json("ingest", write_columns(path, "xyz"), site=A, key="first", **options)
     assert fleet.run_json("ingest", path, site=A, **options)["duplicate_version"] is None
     assert fleet.run_json("ingest", path, site=A, **options)["duplicate_version"] == 2

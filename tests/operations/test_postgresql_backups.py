@@ -52,11 +52,13 @@ def test_cancelled_job_is_released_during_a_dump(tmp_path):
         client = deployment.create_client()
         job_id = client.submit_job(2)["job_id"]
         wait_until(lambda: client.get_job(job_id)["blocking_nodes"])
+        deployment.ingest_rows("a", make_rows(30), replace=True)
+        assert deployment.count_row_files("a") == 2
         add_dump_padding(server)
         with subprocess.Popen(["pg_dump", server.url], stdout=subprocess.PIPE) as dump:
             dump.stdout.read(1)
             client.cancel_job(job_id)
-            wait_until(lambda: client.get_job(job_id)["is_released"])
+            wait_until(lambda: deployment.count_row_files("a") == 1)
         wait_for_dropped_table(server, job_id)
 
 
