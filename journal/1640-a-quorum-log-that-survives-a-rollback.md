@@ -35,3 +35,9 @@ weakened protocols, and each loses a commit within 500 seeds.
   members. The rule for sets of up to three members became a rule for every set whose recovery needs all.
 - My first schedules cut a relay off from all coordinators at once. Ranking logs by length alone then survived 8,591 seeds. With
   cuts per coordinator, longer uncommitted suffixes and two job stores, it fails at seed 26.
+- A review found what the schedules do not reach: a backup whose member set is the job store alone, or becomes that by
+  `--lost`, is a quorum by itself, and the recovery ended before a later member had answered. Such a recovery now waits for every relay.
+- The job store's vote in a read first checked the lease with a row lock. PostgreSQL logs those, so each vote waited for the
+  synchronous replica, and stayed behind while that was down.
+
+The twelve scenarios showed no violation in 5,000 seeds each. CI runs 100.

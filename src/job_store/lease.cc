@@ -20,6 +20,13 @@ bool is_free(const SqlRow& lease, ProcessLock process_lock) {
   return process_lock == ProcessLock::kAcquired || lease.get_integer(2) <= lease.get_integer(3);
 }
 
+void check_epoch(const SqlRow& lease, std::uint64_t epoch) {
+  if (static_cast<std::uint64_t>(lease.get_integer(1)) != epoch) {
+    throw Error(ErrorCode::kFenced, "cannot write to job store: epoch={}, but coordinator={} holds epoch={}", epoch,
+                lease.get_string(0), lease.get_integer(1));
+  }
+}
+
 }  // namespace
 
 LeaseAttempt acquire_lease(Database& database, const std::string& holder, std::chrono::milliseconds duration) {
@@ -115,11 +122,12 @@ void accept_handover(Database& database) {
 }
 
 void check_lease(Database& database, Transaction& transaction, std::uint64_t epoch) {
-  const SqlRow lease = read_lease(database, transaction, database.get_dialect().shared_row_lock);
-  if (static_cast<std::uint64_t>(lease.get_integer(1)) != epoch) {
-    throw Error(ErrorCode::kFenced, "cannot write to job store: epoch={}, but coordinator={} holds epoch={}", epoch,
-                lease.get_string(0), lease.get_integer(1));
-  }
+  check_epoch(read_lease(database, transaction, database.get_dialect().shared_row_lock), epoch);
+}
+
+void check_lease_epoch(Database& database, std::uint64_t epoch) {
+  database.run_transaction(
+      Access::kRead, [&](Transaction& transaction) { check_epoch(read_lease(database, transaction, ""), epoch); });
 }
 
 }  // namespace coreset

@@ -45,5 +45,7 @@ void accept_handover(Database& database);
 
 // Throws kFenced unless `epoch` is current, and otherwise keeps it current until `transaction` ends.
 void check_lease(Database& database, Transaction& transaction, std::uint64_t epoch);
+// Likewise, but takes no row lock, whose commit would wait for PostgreSQL's synchronous replicas.
+void check_lease_epoch(Database& database, std::uint64_t epoch);
 
 }  // namespace coreset

@@ -122,9 +122,6 @@ void LogTables::store_state(const ReplicaState& state, std::uint64_t kept_count)
   FencedDatabase(database_, epoch_).run_write_transaction(write_state, Access::kReservedWrite);
 }
 
-void LogTables::check_ownership() {
-  database_.run_transaction(Access::kRead,
-                            [&](Transaction& transaction) { check_lease(database_, transaction, epoch_); });
-}
+void LogTables::check_ownership() { check_lease_epoch(database_, epoch_); }
 
 }  // namespace coreset

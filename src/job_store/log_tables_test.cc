@@ -46,6 +46,20 @@ TEST_P(LogTablesTest, EarlierEpochNeitherWritesNorVotes) {
   EXPECT_EQ(describe_state(tables.load_state()), describe_state(state));
 }
 
+// PostgreSQL logs a row lock, so its commit would hang while a synchronous replica is down.
+TEST_P(LogTablesTest, OwnershipCheckLocksNoRow) {
+  if (GetParam() == "sqlite") GTEST_SKIP();
+  const auto get_lock_holder = [&] {
+    return FencedDatabase(*database, store->get_epoch())
+        .run_query("SELECT CAST(xmax AS TEXT) FROM lease")
+        .at(0)
+        .get_string(0);
+  };
+  const std::string lock_holder = get_lock_holder();
+  open_tables().check_ownership();
+  EXPECT_EQ(get_lock_holder(), lock_holder);
+}
+
 TEST_P(LogTablesTest, DamagedReplicaKeepsItsValidEntriesUnderANewId) {
   for (const char* statement :
        {"UPDATE log_entries SET value = 'x' WHERE entry_index = 100", "DELETE FROM log_entries WHERE entry_index = 100",

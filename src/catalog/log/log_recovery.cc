@@ -95,7 +95,11 @@ class Recovery {
     relays.erase(kJobStoreNode);
     if (options_.forced)
       std::erase_if(relays, [&](const auto& relay) { return options_.forced->lost_nodes.contains(relay); });
-    const auto is_sufficient = [&](const RoundReplies& round) { return survey_replies(round, relays).has_quorum; };
+    // If a quorum can be a single replica, only the others can show that it was rolled back.
+    const auto is_sufficient = [&](const RoundReplies& round) {
+      const Survey survey = survey_replies(round, relays);
+      return survey.has_quorum && !options_.forced && list_member_nodes(survey.get_epoch_entry()).size() > 1;
+    };
     Survey survey = survey_replies(
         run_replica_round(peers_, runtime_, relays, request, options_.stop_token, is_sufficient), relays);
     if (!survey.has_quorum) throw describe_failure(survey);

@@ -47,7 +47,7 @@ struct SealedLog {
 };
 
 // Probes the replicas, seals a recovery quorum and reads the best of its logs, or starts a log if no replica has one.
-// Waits for no replica beyond a quorum. Errors name the cause and the remedy:
+// Unless forced, waits for no replica beyond a quorum. Errors name the cause and the remedy:
 //   kUnavailable  too few members answer.
 //   kConflict     this job store was replaced; replicas have the logs of different clusters; or a forced recovery can
 //                 lose commits, and does not accept that.

@@ -124,6 +124,24 @@ TEST(ReplicatedLogTest, TwoErasedMembersOfThreeNeedConsent) {
   });
 }
 
+TEST(ReplicatedLogTest, BackupThatIsAQuorumByItselfYieldsToALaterMember) {
+  for (const bool is_backup_alone : {false, true}) {
+    run_leader(
+        1,
+        [&](LogWorld& world, LogWorld::Leader& leader) {
+          const ForcedRecovery forced{.lost_nodes = {"r0"}};
+          if (is_backup_alone) world.open_log(leader, forced);
+          const ReplicaState backup = world.get_node("s0").disk;
+          leader.log->change_members({"r1"});
+          world.commit_entry(*leader.log);
+          leader = {.store = "s0", .unreachable_relays = {"r0"}};
+          world.replace_disk("s0", backup);
+          world.open_log(leader, is_backup_alone ? std::nullopt : std::optional(forced));
+        },
+        1);
+  }
+}
+
 TEST(ReplicatedLogTest, DamageToEveryReplicaStartsNoNewLog) {
   run_leader(1, [](LogWorld& world, LogWorld::Leader& leader) {
     leader = {.store = "s0"};
