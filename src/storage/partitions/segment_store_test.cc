@@ -1,5 +1,6 @@
 #include <spdlog/spdlog.h>
 
+#include "storage/partitions/object_files.h"
 #include "storage/partitions/row_table.h"
 #include "storage/partitions/test_fixture.h"
 
@@ -52,6 +53,15 @@ TEST_F(SegmentStoreTest, DamagedOrMissingViewIsFetchedAgain) {
   EXPECT_EQ(read_version(version), make_rows(10, 1));
   EXPECT_EQ(collect_garbage().removed_file_count, 0);
   EXPECT_THAT(find_files("view"), testing::ElementsAre(path));
+}
+
+TEST_F(SegmentStoreTest, ViewWithAnotherDimensionIsFetchedAgain) {
+  const proto::SiteVersion version = ingest_rows(make_rows(10, 1)).version;
+  const DatasetDirectory directory = open_store().list_directories().at(0);
+  proto::SiteView view = read_view(directory).value_or(proto::SiteView());
+  view.clear_schema();
+  write_view(directory, view);
+  EXPECT_EQ(read_version(version), make_rows(10, 1));
 }
 
 TEST_F(SegmentStoreTest, MissingDamagedOrMisplacedIndexIsRebuiltAlsoDuringAJob) {

@@ -62,6 +62,11 @@ std::string try_resolve(const StoreContext& context, const proto::SiteView& view
                        missing_numbers.size() > kMaxReportedNumberCount ? ",..." : "", row_count,
                        selection.row_count());
   }
+  for (const proto::PartitionEntry& entry : resolved.partitions) {
+    if (entry.row_count() == 0 || entry.layout().dimension() == resolved.schema.dimension()) continue;
+    return fmt::format("partition={} has dimension={}, expected {}", entry.name(), entry.layout().dimension(),
+                       resolved.schema.dimension());
+  }
   const std::string digest = compute_list_digest(resolved.list_partitions());
   if (digest == selection.digest() || (resolved.partitions.empty() && selection.row_count() == 0)) return {};
   return fmt::format("its partitions have digest={}, expected {}", format_digest(digest),
