@@ -1,0 +1,58 @@
+"""A log of two members, one of whose disks is full."""
+
+import shutil
+import subprocess
+
+import pytest
+from log_cluster import LogCluster, SqliteStore
+
+from harness.product import CommandError
+
+
+@pytest.fixture
+def volume(tmp_path):
+    path = tmp_path / "volume"
+    path.mkdir()
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=48m", "none", path], capture_output=True).returncode:
+        pytest.skip("mounting a small tmpfs needs CAP_SYS_ADMIN")
+    yield path
+    subprocess.run(["umount", "--lazy", path], check=True)
+
+
+def fill_volume(volume):
+    with pytest.raises(OSError, match="No space left"):
+        (volume / "filler").write_bytes(bytes(shutil.disk_usage(volume).total))
+
+
+def test_full_job_store_lets_jobs_be_cancelled_and_deleted(tmp_path, volume):
+    with LogCluster(tmp_path, 1) as cluster:
+        cluster.stores["main"] = SqliteStore(volume / "jobs.sqlite")
+        cluster.start_nodes()
+        cluster.ingest_rows("site-0", "monday")
+        done_job_id = cluster.run_job()["job_id"]
+        cluster.kill_nodes("site-0")
+        client = cluster.create_client()
+        waiting_job_id = client.submit_job(2)["job_id"]
+        fill_volume(volume)
+        assert client.cancel_job(waiting_job_id)["state"] == "cancelled"
+        client.delete_job(done_job_id)
+        cluster.kill_nodes("main")
+        cluster.start_nodes("main")
+        assert [job["job_id"] for job in client.list_jobs()] == [waiting_job_id]
+
+
+def test_full_relay_disk_is_named_and_keeps_its_replica(tmp_path, volume):
+    with LogCluster(tmp_path, 1) as cluster:
+        cluster.get_disk("relay-0").parent.mkdir()
+        cluster.get_disk("relay-0").symlink_to(volume)
+        cluster.start_nodes()
+        fill_volume(volume)
+        # The file's last page takes a few more entries.
+        with pytest.raises(CommandError, match=r"status 4:\n.*relay=relay-0: .*No space left"):
+            for day in range(100):
+                cluster.ingest_rows("site-0", f"day-{day}")
+        (volume / "filler").unlink()
+        cluster.ingest_rows("site-0", f"day-{day}")
+        cluster.kill_nodes("main", "relay-0")
+        cluster.start_nodes("relay-0", "spare")
+        assert len(cluster.list_partitions()) == day + 1
