@@ -39,5 +39,6 @@ weakened protocols, and each loses a commit within 500 seeds.
   `--lost`, is a quorum by itself, and the recovery ended before a later member had answered. Such a recovery now waits for every relay.
 - The job store's vote in a read first checked the lease with a row lock. PostgreSQL logs those, so each vote waited for the
   synchronous replica, and stayed behind while that was down.
+- The file was first named `catalog.log`. Our own test reporter printed it as text, and a cleanup of `*.log` would have deleted it.
 
 The twelve scenarios showed no violation in 5,000 seeds each. CI runs 100.

@@ -23,8 +23,7 @@ START_TIME = pytest.StashKey[float]()
 
 
 def is_log(path):
-    # A relay's catalog.log is binary.
-    return "log" in path.name.split(".") and path.name != "catalog.log" and path.is_file()
+    return "log" in path.name.split(".") and path.is_file()
 
 
 def format_thread_stacks():

@@ -16,7 +16,7 @@ namespace coreset {
 // one above it is a write that was never acknowledged.
 class LogFile final : public LogStorage {
  public:
-  static constexpr std::string_view kFileName = "catalog.log";
+  static constexpr std::string_view kFileName = "catalog.replica";
 
   // Creates and locks `directory`; throws kConflict if another process has it. `file_system` must outlive the object.
   LogFile(FileSystem& file_system, std::filesystem::path directory);

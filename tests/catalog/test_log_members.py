@@ -72,7 +72,7 @@ def test_replaced_relay_disk_catches_up_and_votes_again(tmp_path, store_kind, re
         shutil.copytree(cluster.get_disk(relay), backup)
         cluster.ingest_rows(*TUESDAY)
         if fault == "damaged":
-            os.truncate(backup / "catalog.log", 100)
+            os.truncate(backup / "catalog.replica", 100)
         cluster.replace_disk(relay, None if fault == "empty" else backup)
         cluster.ingest_rows("site-0", "wednesday")
         cluster.wait_for_members()
@@ -173,8 +173,8 @@ def test_replica_of_another_cluster_is_reported_and_unchanged(tmp_path):
         cluster.kill_nodes("main")
         cluster.start_nodes("spare")
         wait_until(lambda: "different clusters" in cluster.wait_for_log_error("spare"))
-        original_bytes = (other.get_disk("relay-0") / "catalog.log").read_bytes()
-        assert (cluster.get_disk("relay-1") / "catalog.log").read_bytes() == original_bytes
+        original_bytes = (other.get_disk("relay-0") / "catalog.replica").read_bytes()
+        assert (cluster.get_disk("relay-1") / "catalog.replica").read_bytes() == original_bytes
 
 
 def test_first_start_waits_for_every_relay(tmp_path):
@@ -194,7 +194,7 @@ def test_relay_without_a_directory_uses_the_default(tmp_path, monkeypatch, has_s
         cluster.relay_config_path.write_text(text.replace(f', directory = "{cluster.get_disk("relay-0")}"', ""))
         cluster.start_nodes()
         cluster.ingest_rows(*MONDAY)
-    assert (tmp_path / ("state" if has_state_directory else "") / "relays/relay-0/catalog.log").exists()
+    assert (tmp_path / ("state" if has_state_directory else "") / "relays/relay-0/catalog.replica").exists()
 
 
 def test_relay_with_an_unusable_directory_names_the_key(tmp_path):

@@ -365,7 +365,7 @@ def test_damaged_log_returns_no_rows_of_an_emptied_site(site, damaged_replica, p
     if damaged_replica == "job store":
         site.damage_job_store()
     else:
-        with site.fleet.stop_nodes(), min(site.fleet.directory.rglob("catalog.log")).open("r+b") as log:
+        with site.fleet.stop_nodes(), min(site.fleet.directory.rglob("catalog.replica")).open("r+b") as log:
             log.seek(log.seek(0, os.SEEK_END) // 4)
             log.write(b"damaged")
     site.fleet.replace_disk(B, stale_disk)

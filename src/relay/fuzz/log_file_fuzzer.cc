@@ -1,5 +1,5 @@
-// Mutates a relay's catalog.log, or one of its records under a correct checksum, and lets a replica load and rewrite
-// it.
+// Mutates a relay's catalog.replica, or one of its records under a correct checksum, and lets a replica load and
+// rewrite it.
 #include <spdlog/spdlog.h>
 
 #include "base/bytes.h"
