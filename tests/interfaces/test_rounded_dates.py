@@ -2,7 +2,7 @@
 
 import pytest
 from replicated_site import A
-from test_rounding_offsets import DATE, lacks_error_digest, make_frame
+from test_rounding_offsets import DATE, make_frame
 
 import coreset
 
@@ -50,13 +50,13 @@ def test_append_of_the_current_date_in_other_files_counts_once(site, tmp_path):
     assert site.ingest_rows([A], write_two_files(make_frame(DATE + 1), tmp_path))["row_count"] == 3000
 
 
-@lacks_error_digest
-def test_append_of_a_replaced_date_adds_its_rows(site):
+def test_append_of_a_replaced_date_adds_its_rows_only_with_a_new_key(site):
     replace_both_dates(site)
-    assert site.ingest_rows([A], make_frame(DATE))["row_count"] == 6000
+    with site.expect_conflict("new --key"):
+        site.ingest_rows([A], make_frame(DATE))
+    assert site.ingest_rows([A], make_frame(DATE), key="again")["row_count"] == 6000
 
 
-@lacks_error_digest
 def test_purge_spares_a_replaced_append_of_another_date(site):
     site.ingest_rows([A], make_frame(DATE))
     site.run_job()
