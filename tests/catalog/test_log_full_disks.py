@@ -47,12 +47,18 @@ def test_full_relay_disk_is_named_and_keeps_its_replica(tmp_path, volume):
         cluster.get_disk("relay-0").symlink_to(volume)
         cluster.start_nodes()
         fill_volume(volume)
+        days = []
+
         # The file's last page takes a few more entries.
+        def ingest_until_refused():
+            while len(days) < 100:
+                days.append(f"day-{len(days)}")
+                cluster.ingest_rows("site-0", days[-1])
+
         with pytest.raises(CommandError, match=r"status 4:\n.*relay=relay-0: .*No space left"):
-            for day in range(100):
-                cluster.ingest_rows("site-0", f"day-{day}")
+            ingest_until_refused()
         (volume / "filler").unlink()
-        cluster.ingest_rows("site-0", f"day-{day}")
+        cluster.ingest_rows("site-0", days[-1])
         cluster.kill_nodes("main", "relay-0")
         cluster.start_nodes("relay-0", "spare")
-        assert len(cluster.list_partitions()) == day + 1
+        assert cluster.list_partitions() == {("site-0", day) for day in days}
