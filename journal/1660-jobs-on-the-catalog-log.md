@@ -17,7 +17,7 @@ jobs one ingest received 17,131 bytes instead of 6,194, and with 6,000 jobs 256 
 | When are jobs refused after a purge? | In the request only; also in the background | Both, through one function that compares a count of revoked partitions. An entry can commit after its request has timed out |
 | Which cached rows does a purge erase? | All of the dataset's; those of jobs that read a purged partition | The second. Each leader repeats the erasure, so the first would empty the cache at every start |
 | Which rows has a `recluster` job? | Its own pin; that of its coreset's job | The second. It reads no site, so it must work after the rows have expired, and without a quorum |
-| Do a job's log entries count in its report? | Yes; no | No. Commits are batched with other jobs' and ingests' entries, so only an estimate could be attributed |
+| Do a job's log entries count in its report? | No; the log's traffic during the pin step; each call's bytes divided among its entries | The last, for the pin. Leaving it out made a report 2 kB and 75 bytes per site smaller than the links' own counts, and the second option would charge a job for concurrent ingests |
 
 A leader keeps a summary of each job that does not grow with the number of sites. It reads every record once, without delaying
 writes; deletions, expiries, purges and estimates search the summaries. An ingest uses neither them nor the job table.

@@ -200,6 +200,7 @@ TEST_F(CoordinatorTest, EveryRouteIsDocumentedAndMatchesItsSchema) {
   EXPECT_EQ(Json::parse(call_route("GET", holder_path + "/versions").body).at("/versions/0/pin_count"_json_pointer), 1);
   EXPECT_EQ(Json::parse(call_route("GET", "/v1/holders/{holder}/datasets").body).at("datasets"),
             Json::parse(R"([{"dataset": "default", "site": "west/0"}])"));
+  call_route("POST", holder_path + "/import", "");
   const auto run_derived_job = [&](const std::string& path, const Json& body) {
     job_id = Json::parse(call_route("POST", path, body).body).at("job_id");
     ASSERT_EQ(wait_for_job()["state"], "done");

@@ -28,7 +28,7 @@ ClusterLog::ClusterLog(const ClusterConfig& config, Database& database, std::uin
   for (const RegionConfig& region : config.regions) {
     for (const NodeConfig& relay : region.relays) {
       options_.relays.push_back(relay.name);
-      if (region.is_local) local_relays_.insert(relay.name);
+      relay_regions_[relay.name] = &region;
     }
   }
 }
@@ -52,6 +52,36 @@ std::shared_ptr<ReplicatedLog> ClusterLog::open_log(LeaderHistory& history,
   return log;
 }
 
+void ClusterLog::count_entry_bytes(const RegionConfig& region, const proto::LogRequest& request,
+                                   const ByteCount& byte_count) {
+  // Several nights of a large fleet, so an entry is still known when its job ends.
+  constexpr std::size_t kMaxEntryCount = 1 << 14;
+  std::uint64_t size_bytes = 0;
+  for (const std::string& entry : request.entries()) size_bytes += entry.size();
+  if (size_bytes == 0) return;
+  const auto entry_bytes = entry_bytes_.lock();
+  for (std::uint64_t index = request.previous().index(); const std::string& entry : request.entries()) {
+    ByteCount& bytes = (*entry_bytes)[++index][&region];
+    bytes.sent += byte_count.sent * entry.size() / size_bytes;
+    bytes.received += byte_count.received * entry.size() / size_bytes;
+  }
+  while (entry_bytes->size() > kMaxEntryCount) entry_bytes->erase(entry_bytes->begin());
+}
+
+std::vector<proto::LinkBytes> ClusterLog::list_entry_links(std::uint64_t index) const {
+  std::vector<proto::LinkBytes> links;
+  const auto entry_bytes = entry_bytes_.lock();
+  if (!entry_bytes->contains(index)) return links;
+  for (const auto& [region, bytes] : entry_bytes->at(index)) {
+    proto::LinkBytes& link = links.emplace_back();
+    link.set_region(region->name);
+    link.set_is_cross_region(!region->is_local);
+    link.set_downstream_bytes(bytes.sent);
+    link.set_upstream_bytes(bytes.received);
+  }
+  return links;
+}
+
 proto::LogReply ClusterLog::call_replica(const std::string& node, const proto::LogRequest& request,
                                          std::stop_token stop_token) {
   if (node == kJobStoreNode) return replica_.handle_request(request);
@@ -61,7 +91,11 @@ proto::LogReply ClusterLog::call_replica(const std::string& node, const proto::L
   const boost::scope::scope_exit count_bytes([&] {
     const auto traffic = traffic_.lock();
     traffic->total_bytes += byte_count.sent + byte_count.received;
-    if (!local_relays_.contains(node)) traffic->cross_region_bytes += byte_count.sent + byte_count.received;
+    const auto region = relay_regions_.find(node);
+    if (region == relay_regions_.end() || !region->second->is_local) {
+      traffic->cross_region_bytes += byte_count.sent + byte_count.received;
+    }
+    if (region != relay_regions_.end()) count_entry_bytes(*region->second, request, byte_count);
   });
   return parse_message<proto::LogReply>(
       transport_.call(node, call.SerializeAsString(),

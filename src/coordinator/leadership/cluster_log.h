@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -37,18 +38,25 @@ class ClusterLog final : public LogPeers, public std::enable_shared_from_this<Cl
       const std::optional<ForcedRecovery>& forced = {}, const std::stop_token& stop_token = {});
 
   [[nodiscard]] LogTraffic get_traffic() const { return *traffic_.lock(); }
+  // Returns the bytes that have carried a recent entry, by region. A call's bytes are divided among its entries by
+  // size.
+  [[nodiscard]] std::vector<proto::LinkBytes> list_entry_links(std::uint64_t index) const;
 
   proto::LogReply call_replica(const std::string& node, const proto::LogRequest& request,
                                std::stop_token stop_token) override;
 
  private:
+  void count_entry_bytes(const RegionConfig& region, const proto::LogRequest& request, const ByteCount& byte_count);
+
   Transport& transport_;
   Runtime& runtime_;
   RecoveryOptions options_;
-  std::set<std::string> local_relays_;
+  std::map<std::string, const RegionConfig*> relay_regions_;
   LogTables tables_;
   LogReplica replica_;
   Guarded<LogTraffic> traffic_;
+  // By index.
+  Guarded<std::map<std::uint64_t, std::map<const RegionConfig*, ByteCount>>> entry_bytes_;
 };
 
 // Returns the relays that hold a new log of this cluster.

@@ -127,8 +127,10 @@ void LeaderElection::update_term() {
   if (!state.log) state.log = try_open_log();
   if (!state.log) return;
   if (!state.term) {
-    state.term =
-        std::make_shared<LeaderTerm>(config_, database_, state.log->get_epoch(), state.log, monitor_, runtime_);
+    const std::shared_ptr<ClusterLog> replicas = state_.lock()->replicas;
+    if (!replicas) return;
+    state.term = std::make_shared<LeaderTerm>(config_, database_, state.log->get_epoch(), state.log, monitor_, runtime_,
+                                              std::bind_front(&ClusterLog::list_entry_links, replicas));
     spdlog::info("coordinator={} leads in epoch={}", node_name_, state.log->get_epoch());
     state_.lock()->term = state.term;
     if (state.log->is_fenced()) return state.term->stop();

@@ -20,12 +20,14 @@ constexpr Milliseconds kIdleInterval = std::chrono::hours(1);
 }  // namespace
 
 LeaderTerm::LeaderTerm(const ClusterConfig& config, Database& database, std::uint64_t epoch,
-                       std::shared_ptr<CatalogLog> log, Transport& transport, Runtime& runtime)
+                       std::shared_ptr<CatalogLog> log, Transport& transport, Runtime& runtime,
+                       EntryLinkSource list_entry_links)
     : log_(std::move(log)),
       runtime_(runtime),
       store_(database, epoch),
       catalog_(*log_),
-      lifecycle_(config, store_, catalog_, transport, runtime, [this] { notify_change(); }),
+      lifecycle_(
+          config, store_, catalog_, transport, runtime, [this] { notify_change(); }, std::move(list_entry_links)),
       catalog_operations_(config, catalog_, store_, lifecycle_, runtime) {
   import_job_store({database, epoch}, catalog_, config.job_store.sqlite_path);
   catalog_operations_.recover_jobs();

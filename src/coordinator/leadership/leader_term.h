@@ -6,17 +6,18 @@
 #include <mutex>
 #include <thread>
 
-#include "coordinator/lifecycle/job_lifecycle.h"
 #include "coordinator/lifecycle/catalog_operations.h"
+#include "coordinator/lifecycle/job_lifecycle.h"
 
 namespace coreset {
 
 // One epoch of leadership: drives a JobLifecycle with a thread per stage in progress. Thread-safe.
 class LeaderTerm {
  public:
-  // Replays `log`, brings the job store in line with it, and resumes the unreleased jobs. The references must outlive the object.
-  LeaderTerm(const ClusterConfig& config, Database& database, std::uint64_t epoch, std::shared_ptr<CatalogLog> log, Transport& transport,
-             Runtime& runtime);
+  // Replays `log`, brings the job store in line with it, and resumes the unreleased jobs. The references must outlive
+  // the object.
+  LeaderTerm(const ClusterConfig& config, Database& database, std::uint64_t epoch, std::shared_ptr<CatalogLog> log,
+             Transport& transport, Runtime& runtime, EntryLinkSource list_entry_links);
   // Calls stop() and waits for the stages in progress.
   ~LeaderTerm();
 

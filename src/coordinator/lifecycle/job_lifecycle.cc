@@ -63,13 +63,14 @@ void check_pin_live(const CatalogState& state, const proto::JobRecord& record) {
 }  // namespace
 
 JobLifecycle::JobLifecycle(const ClusterConfig& config, JobStore& store, CatalogLeader& catalog, Transport& transport,
-                           Runtime& runtime, std::function<void()> on_change)
+                           Runtime& runtime, std::function<void()> on_change, EntryLinkSource list_entry_links)
     : config_(config),
       store_(store),
       catalog_(catalog),
       transport_(transport),
       runtime_(runtime),
-      on_change_(std::move(on_change)) {}
+      on_change_(std::move(on_change)),
+      list_entry_links_(std::move(list_entry_links)) {}
 
 JobLifecycle::~JobLifecycle() = default;
 

@@ -29,6 +29,9 @@ namespace coreset {
 // and can read their own byte counters, before any traffic that its report does not include.
 inline constexpr Milliseconds kDoneReleaseDelay{2000};
 
+// Returns the bytes that have carried the log's entry at `index` to the relays, without a step.
+using EntryLinkSource = std::function<std::vector<proto::LinkBytes>(std::uint64_t index)>;
+
 struct LifecycleStatistics {
   // Jobs in memory, by state.
   std::map<proto::JobState, std::uint64_t> active_job_counts;
@@ -51,7 +54,8 @@ class JobLifecycle {
   // or readiness may have changed other than by the passage of time.
   JobLifecycle(
       const ClusterConfig& config, JobStore& store, CatalogLeader& catalog, Transport& transport, Runtime& runtime,
-      std::function<void()> on_change = [] {});
+      std::function<void()> on_change = [] {},
+      EntryLinkSource list_entry_links = [](std::uint64_t) { return std::vector<proto::LinkBytes>(); });
   ~JobLifecycle();
 
   // Loads the unreleased jobs. Call it first, and then periodically: it reads the store again only if a failed write
@@ -166,6 +170,8 @@ class JobLifecycle {
   void wait_for_nodes(ActiveJob& job, const proto::JobRecord& record, std::vector<proto::BlockingNode> nodes,
                       Milliseconds duration);
   void wait_for_catalog(ActiveJob& job, const proto::JobRecord& record, const std::function<void()>& operation);
+  // Adds the bytes of the entry that pinned the job to its pin step.
+  void add_pin_bytes(const std::string& job_id, proto::JobProgress& progress);
   void compute_job(ActiveJob& job, const proto::JobRecord& record);
   // Admits the job again, with the true row count of each region that has rows. Waits while other jobs' reservoirs fill
   // the relays. Throws kResourceExhausted if the job alone exceeds the limit.
@@ -182,6 +188,7 @@ class JobLifecycle {
   Transport& transport_;
   Runtime& runtime_;
   std::function<void()> on_change_;
+  EntryLinkSource list_entry_links_;
   std::atomic<bool> is_stopped_ = false;
   std::atomic<bool> needs_reload_ = true;
   std::atomic<bool> needs_purge_ = true;

@@ -217,6 +217,31 @@ bool JobLifecycle::check_watermarks(ActiveJob& job, const proto::JobRecord& reco
   }
 }
 
+void JobLifecycle::add_pin_bytes(const std::string& job_id, proto::JobProgress& progress) {
+  auto state = catalog_.read_state();
+  const JobPin* pin = state->find_job(job_id);
+  if (pin == nullptr || pin->selections.empty()) return;
+  const std::uint64_t index = pin->selections.front().index;
+  state.unlock();
+  for (proto::LinkBytes& added : list_entry_links_(index)) {
+    added.set_step("pin");
+    const std::uint64_t size_bytes = added.downstream_bytes() + added.upstream_bytes();
+    proto::ByteTotals& totals = *progress.mutable_bytes();
+    totals.set_total(totals.total() + size_bytes);
+    if (added.is_cross_region()) totals.set_cross_region(totals.cross_region() + size_bytes);
+    const auto link = std::ranges::find_if(*progress.mutable_links(), [&](const proto::LinkBytes& other) {
+      return other.step() == added.step() && other.region() == added.region() && !other.is_site_link() &&
+             other.is_cross_region() == added.is_cross_region();
+    });
+    if (link == progress.mutable_links()->end()) {
+      *progress.add_links() = std::move(added);
+    } else {
+      link->set_downstream_bytes(link->downstream_bytes() + added.downstream_bytes());
+      link->set_upstream_bytes(link->upstream_bytes() + added.upstream_bytes());
+    }
+  }
+}
+
 void JobLifecycle::pin_job(ActiveJob& job, const proto::JobRecord& record) {
   const proto::JobParameters& parameters = record.specification().parameters();
   while (parameters.kind() != proto::JOB_KIND_RECLUSTER) {

@@ -3,12 +3,12 @@
 
 #include <algorithm>
 
+#include "catalog/commands/catalog_plans.h"
 #include "coordinator/lifecycle/active_job.h"
 #include "coordinator/lifecycle/job_admission.h"
 #include "coordinator/lifecycle/job_lifecycle.h"
 #include "coordinator/lifecycle/job_sources.h"
 #include "coordinator/lifecycle/site_location.h"
-#include "catalog/commands/catalog_plans.h"
 
 namespace coreset {
 namespace {
@@ -169,6 +169,7 @@ void JobLifecycle::compute_job(ActiveJob& job, const proto::JobRecord& record) {
   if (!record.specification().parameters().initial_centers_digest().empty()) result.add_blob_keys(kInitialCentersKey);
   check_rerun_digest(record, result);
   proto::JobProgress progress = job.get_progress();
+  add_pin_bytes(job.job_id, progress);
   progress.clear_blocking_nodes();
   progress.set_completed_fraction(1);
   update_active_job(job, [&](proto::JobRecord& stored) {
@@ -240,8 +241,9 @@ void JobLifecycle::release_job(ActiveJob& job, const proto::JobRecord& record) {
     has_checkpoints = true;
   }
   const bool is_purged = record.has_purge_unix_ms();
-  const std::vector<proto::Region> nodes = locate_job_nodes(
-      config_, catalog_.read_state()->get_dataset(record.specification().parameters().dataset()), record.specification());
+  const std::vector<proto::Region> nodes =
+      locate_job_nodes(config_, catalog_.read_state()->get_dataset(record.specification().parameters().dataset()),
+                       record.specification());
   const bool should_remove_files = record.state() != proto::JOB_STATE_DONE || is_purged;
   const bool is_confirmed = record.specification().parameters().kind() == proto::JOB_KIND_RECLUSTER ||
                             job.get_runner()->release_nodes(nodes, should_remove_files);
