@@ -100,7 +100,9 @@ void import_directory(const DatasetDirectory& directory, const std::string& hold
   FileSystem& file_system = directory.get_file_system();
   const std::filesystem::path marker_path = directory.get_path() / kMarkerName;
   const EarlierFiles files = list_earlier_files(directory);
-  if (!files.names.empty() && !std::ranges::contains(file_system.list_directory(directory.get_path()), kMarkerName)) {
+  // An interrupted first ingest has left no manifest, and the synchronization deletes its files.
+  const bool has_version = files.newest_version > 0 || files.acknowledged_version > 0;
+  if (has_version && !std::ranges::contains(file_system.list_directory(directory.get_path()), kMarkerName)) {
     const Manifest manifest = read_earlier_manifest(directory, files);
     proto::SiteView view;
     view.set_site(find_site(directory, manifest, holder));

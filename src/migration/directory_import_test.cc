@@ -141,6 +141,8 @@ TEST(DirectoryImportTest, FilesOfAnInterruptedFirstIngestAreDeleted) {
   const std::filesystem::path directory = locate_dataset(disk, "first");
   create_durable_directory(disk, directory);
   disk.create_file(directory / "data-0000000000000001.rows");
+  disk.create_file(directory / "data-0000000000000001-0.sketch");
+  EXPECT_EQ(upgrade.start_holder(disk, kSite), "");
   LeaderClient client(*upgrade.leader, {"first", kSite, kSite});
   SegmentStore(disk, "/store", kSite, get_system_runtime()).try_synchronize_dataset("first", client);
   EXPECT_THAT(read_files(disk, directory, ".rows"), IsEmpty());

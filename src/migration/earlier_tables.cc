@@ -49,17 +49,6 @@ std::int64_t read_commit_count(const std::filesystem::path& sqlite_path) {
   return commit_count;
 }
 
-void check_restore_confirmed(Transaction& transaction, const TableNames& tables,
-                             const std::filesystem::path& sqlite_path) {
-  const auto select_integer = [&](const std::string& query) { return transaction.execute(query).at(0).get_integer(0); };
-  if ((tables.contains("restore_state") && select_integer("SELECT is_restored FROM restore_state") != 0) ||
-      (tables.contains("catalog_sites") && !sqlite_path.empty() &&
-       read_commit_count(sqlite_path) > select_integer("SELECT COALESCE(SUM(commit_count), 0) FROM catalog_sites"))) {
-    refuse_import("it was restored from a backup, and may lack acknowledged commands",
-                  "complete that release's restore procedure with `coreset confirm-restore`");
-  }
-}
-
 void read_version_1_sites(Transaction& transaction, EarlierSites& sites) {
   for (const SqlRow& row :
        transaction.execute("SELECT site, checksum, value, dataset, COALESCE(feature_name_checksum, 0)"
@@ -149,15 +138,24 @@ std::filesystem::path get_commit_count_path(const std::filesystem::path& sqlite_
   return std::filesystem::path(sqlite_path) += ".commits";
 }
 
-EarlierSites read_earlier_sites(Transaction& transaction, const TableNames& tables,
-                                const std::filesystem::path& sqlite_path) {
-  check_restore_confirmed(transaction, tables, sqlite_path);
+void check_restore_confirmed(Transaction& transaction, const TableNames& tables,
+                             const std::filesystem::path& sqlite_path) {
+  const auto select_integer = [&](const std::string& query) { return transaction.execute(query).at(0).get_integer(0); };
+  if ((tables.contains("restore_state") && select_integer("SELECT is_restored FROM restore_state") != 0) ||
+      (tables.contains("catalog_sites") && !sqlite_path.empty() &&
+       read_commit_count(sqlite_path) > select_integer("SELECT COALESCE(SUM(commit_count), 0) FROM catalog_sites"))) {
+    refuse_import("it was restored from a backup, and may lack acknowledged commands",
+                  "complete that release's restore procedure with `coreset confirm-restore`");
+  }
+}
+
+EarlierSites read_earlier_sites(Transaction& transaction, const TableNames& tables) {
   EarlierSites sites;
   if (tables.contains("site_versions")) {
     read_version_1_sites(transaction, sites);
     return sites;
   }
-  read_sites(transaction, tables, sites);
+  if (tables.contains("catalog_sites")) read_sites(transaction, tables, sites);
   if (tables.contains("catalog_reservations")) read_reservations(transaction, sites);
   return sites;
 }

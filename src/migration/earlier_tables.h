@@ -39,9 +39,11 @@ using EarlierSites = std::map<std::pair<std::string, std::string>, EarlierSite>;
 // The file in which an earlier release counted the commits of a SQLite job store.
 [[nodiscard]] std::filesystem::path get_commit_count_path(const std::filesystem::path& sqlite_path);
 
-// Throws kDataLoss if the tables are known to lack commits: after an unconfirmed restore, or if a site's entry is
-// damaged and has no intact copy. `sqlite_path` is empty for PostgreSQL.
-[[nodiscard]] EarlierSites read_earlier_sites(Transaction& transaction, const TableNames& tables,
-                                              const std::filesystem::path& sqlite_path);
+// Throws kDataLoss after a restore that the earlier release has not confirmed. `sqlite_path` is empty for PostgreSQL.
+void check_restore_confirmed(Transaction& transaction, const TableNames& tables,
+                             const std::filesystem::path& sqlite_path);
+
+// Throws kDataLoss if a site's entry is damaged and has no intact copy.
+[[nodiscard]] EarlierSites read_earlier_sites(Transaction& transaction, const TableNames& tables);
 
 }  // namespace coreset

@@ -11,13 +11,55 @@ namespace {
 
 proto::CatalogEntry read_import_entry(Transaction& transaction, const TableNames& tables,
                                       const std::filesystem::path& sqlite_path) {
-  CatalogConversion conversion(read_earlier_sites(transaction, tables, sqlite_path));
+  check_restore_confirmed(transaction, tables, sqlite_path);
+  CatalogConversion conversion(read_earlier_sites(transaction, tables));
   const std::string select_page = fmt::format("{} WHERE sequence > $1 ORDER BY sequence LIMIT $2", kSelectJobs);
   for (std::vector<SqlRow> rows = transaction.execute(select_page, {0, kPageJobCount}); !rows.empty();
        rows = transaction.execute(select_page, {rows.back().get_integer(3), kPageJobCount})) {
     for (const SqlRow& row : rows) conversion.add_job(parse_job(row));
   }
   return std::move(conversion).build_entry();
+}
+
+Error make_other_log_error(std::string_view difference) {
+  return {ErrorCode::kConflict,
+          "cannot upgrade the job store: it has the catalog of an earlier release, but {}. Either use the job store of "
+          "that log, or stop all nodes, restore this job store's backup and empty the relays' directories, which "
+          "discards the log's commands",
+          difference};
+}
+
+void commit_import(const FencedDatabase& database, const TableNames& tables, CatalogLeader& catalog,
+                   const std::filesystem::path& sqlite_path) {
+  proto::CatalogEntry entry;
+  database.run_read_transaction(
+      [&](Transaction& transaction) { entry = read_import_entry(transaction, tables, sqlite_path); },
+      Access::kBulkRead);
+  spdlog::info("importing the earlier catalog into the log: size_bytes={}", entry.ByteSizeLong());
+  catalog.commit_entry([&](const CatalogState& state) {
+    if (state.get_index() == 0) return std::move(entry);
+    throw make_other_log_error(
+        fmt::format("the log was started without it and has commands up to log_index={}", state.get_index()));
+  });
+}
+
+// The earlier release may have run again since the import, on a backup.
+void check_tables_imported(const FencedDatabase& database, const TableNames& tables, CatalogLeader& catalog) {
+  EarlierSites sites;
+  try {
+    database.run_read_transaction([&](Transaction& transaction) { sites = read_earlier_sites(transaction, tables); },
+                                  Access::kBulkRead);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kDataLoss) throw;
+    spdlog::warn("discarding a damaged earlier catalog, since the log has an import");
+  }
+  for (const auto state = catalog.read_state(); const auto& [key, site] : sites) {
+    const SiteState* imported = state->find_site(key.first, key.second);
+    const std::uint64_t imported_version = imported == nullptr ? 0 : imported->last_imported_version;
+    if (site.entry.version().version() <= imported_version) continue;
+    throw make_other_log_error(fmt::format("the log has imported version={} of site={} of dataset={}, not version={}",
+                                           imported_version, key.second, key.first, site.entry.version().version()));
+  }
 }
 
 }  // namespace
@@ -28,20 +70,10 @@ void import_job_store(const FencedDatabase& database, CatalogLeader& catalog,
   database.run_read_transaction(
       [&](Transaction& transaction) { tables = list_earlier_tables(database.get_dialect(), transaction); });
   if (tables.empty()) return;
-  if (catalog.read_state()->get_import_index() == 0) {
-    proto::CatalogEntry entry;
-    database.run_read_transaction(
-        [&](Transaction& transaction) { entry = read_import_entry(transaction, tables, sqlite_path); },
-        Access::kBulkRead);
-    spdlog::info("importing the earlier catalog into the log: size_bytes={}", entry.ByteSizeLong());
-    catalog.commit_entry([&](const CatalogState& state) {
-      if (state.get_index() == 0) return std::move(entry);
-      throw Error(ErrorCode::kConflict,
-                  "cannot upgrade the job store: it has the catalog of an earlier release, but the log was started "
-                  "without it and has commands up to log_index={}. Either use the job store of that log, or stop all "
-                  "nodes and empty the relays' directories, which discards those commands",
-                  state.get_index());
-    });
+  if (const bool has_import = catalog.read_state()->get_import_index() > 0; has_import) {
+    check_tables_imported(database, tables, catalog);
+  } else {
+    commit_import(database, tables, catalog, sqlite_path);
   }
   if (!sqlite_path.empty()) std::filesystem::remove(get_commit_count_path(sqlite_path));
   database.run_write_transaction([&](Transaction& transaction) {

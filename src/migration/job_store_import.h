@@ -11,8 +11,8 @@ namespace coreset {
 // it before the leader commits anything else. `sqlite_path` is empty for PostgreSQL.
 //
 // The tables are dropped only once the log has an import, so a call that was interrupted can be repeated, and a backup
-// from before the upgrade loses nothing. Throws kConflict if the log has other entries but no import, and kDataLoss as
-// read_earlier_sites does; both keep the tables.
+// from before the upgrade loses nothing. Throws kConflict if the log has other entries but no import, or an import of
+// older tables, and kDataLoss as the functions of earlier_tables.h do. Both keep the tables.
 void import_job_store(const FencedDatabase& database, CatalogLeader& catalog, const std::filesystem::path& sqlite_path);
 
 }  // namespace coreset

@@ -80,6 +80,15 @@ TEST(JobStoreImportTest, LogThatWasStartedWithoutTheTablesIsRefused) {
   EXPECT_TRUE(upgrade.has_tables());
 }
 
+TEST(JobStoreImportTest, TablesThatAreNewerThanTheImportAreRefused) {
+  UpgradeFixture upgrade("upgrade-3");
+  upgrade.run_statement("DELETE FROM catalog_sites WHERE dataset = 'keyed'");
+  upgrade.import_tables();
+  upgrade.restore_job_store();
+  EXPECT_THAT([&] { upgrade.import_tables(); }, throws_error(ErrorCode::kConflict, "dataset=keyed, not version=3"));
+  EXPECT_TRUE(upgrade.has_tables());
+}
+
 TEST(JobStoreImportTest, UnconfirmedRestoreIsRefused) {
   UpgradeFixture upgrade("upgrade-3");
   upgrade.run_statement("UPDATE restore_state SET is_restored = 1");
