@@ -141,6 +141,9 @@ void run_local_job(RunOptions options) {
   check_argument(options.job.k <= totals.row_count, "k={} exceeds row_count={} of input={}", options.job.k,
                  totals.row_count, options.input_paths.front().string());
 
+  // An ingest returns once a quorum has its entry. This request waits for the other replicas, whose bytes are not the
+  // job's.
+  client.send_request("GET", "/v1/nodes");
   const LocalByteTotals bytes_before = cluster.get_byte_totals();
   parameters["idempotency_key"] = generate_idempotency_key();
   const std::string job_id = client.send_request("POST", "/v1/jobs", parameters).at("job_id");
