@@ -87,7 +87,8 @@ def test_job_store_and_site_are_restored_from_backups(deployment, rows):
     shutil.rmtree(directory / "data/a")
     (directory / "site-backup").rename(directory / "data/a")
     deployment.restart_nodes("a")
-    with pytest.raises(coreset.CoresetError, match="a has no holder"):
+    # The job may start before or after the daemon has reported its disk's contents.
+    with pytest.raises(coreset.DeadlineExceededError, match=r"a has no holder|lacks the partitions"):
         run_job(client, site_timeout_seconds=1)
     deployment.ingest_rows("a", rows[300:350])
     assert deployment.count_clustered_rows() == 350
