@@ -40,6 +40,13 @@ class Cluster:
         flags = [f"--replica-of={site}"] if holder else []
         run_command("ingest", path, *flags, site=holder or site, config=self.config_path)
 
+    def scrape_log_bytes(self) -> dict[str, int]:
+        """Returns the catalog log's counters. A scrape first probes every replica, and the counters include that."""
+        text = self.client._transport.send_request("GET", "/metrics", lambda response: response.read().decode())
+        samples = dict(line.rsplit(" ", 1) for line in text.splitlines())
+        names = {"total": "bytes_total", "cross_region": "cross_region_bytes_total"}
+        return {key: int(samples[f"coreset_catalog_log_{name}"]) for key, name in names.items()}
+
     def get_status(self) -> Any:
         command = build_command("cluster", "status", "--json", directory=self.directory)
         return json.loads(subprocess.check_output(command))
@@ -200,10 +207,16 @@ def test_site_that_hangs_in_a_read_is_named_and_the_job_is_refused(tmp_path):
 def test_log_accounts_for_every_byte_that_carries_a_drop_to_a_replica(tmp_path):
     with start_remote_cluster(tmp_path) as cluster:
         cluster.ingest_rows(SITE, REPLICA_HOLDER)
+        scrapes = [cluster.scrape_log_bytes()]
         before = cluster.get_status()
         log_path = next(Path(node["log"]) for node in before["nodes"] if node["role"] == "coordinator")
         run_command("drop-partition", "+00000001", site=SITE, config=cluster.config_path)
         (call,) = wait_until(lambda: [call for call in read_notifications(log_path) if not call["is_upper_bound"]])
+        time.sleep(2)  # The replicas outside the quorum receive the confirmation later.
         carried = {key: count - before["bytes"][key] for key, count in cluster.get_status()["bytes"].items()}
+        scrapes += [cluster.scrape_log_bytes(), cluster.scrape_log_bytes()]
 
-    assert call["bytes"] == carried
+    for key, carried_bytes in carried.items():
+        probe_bytes = scrapes[2][key] - scrapes[1][key]
+        entry_bytes = scrapes[1][key] - scrapes[0][key] - probe_bytes
+        assert call["bytes"][key] + entry_bytes == carried_bytes
