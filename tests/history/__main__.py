@@ -7,6 +7,7 @@ from dataclasses import fields
 from pathlib import Path
 
 from history.api import ApiClient
+from history.catalog.run import CatalogOptions, record_catalog_run
 from history.ingest_client import IngestClient
 from history.local_run import RunOptions, record_local_run
 from history.night_client import get_job_client_type
@@ -16,18 +17,24 @@ from history.site_audit import audit_site, erase_affected_jobs
 from history.workload import read_workload
 
 
+def add_options(parser: argparse.ArgumentParser, options_type: type[RunOptions | CatalogOptions]) -> None:
+    choices = {"job_store": ("sqlite", "postgresql"), "workload": ("appends", "nights")}
+    for option in fields(options_type):
+        flag = "--" + option.name.replace("_", "-")
+        if option.default is False:
+            parser.add_argument(flag, action="store_true")
+        else:
+            value_type, values = type(option.default), choices.get(option.name)
+            parser.add_argument(flag, type=value_type, default=option.default, choices=values, help="%(default)s")
+
+
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser("tests/check-history", description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
     run = commands.add_parser("run", help="record a history on this host in a new directory, then check it")
-    for option in fields(RunOptions):
-        run.add_argument(
-            "--" + option.name.replace("_", "-"),
-            type=type(option.default),
-            default=option.default,
-            choices={"job_store": ("sqlite", "postgresql"), "workload": ("appends", "nights")}.get(option.name),
-            help="default: %(default)s",
-        )
+    add_options(run, RunOptions)
+    catalog = commands.add_parser("catalog", help="likewise, with concurrent commands and damage to the catalog's log")
+    add_options(catalog, CatalogOptions)
     ingest = commands.add_parser("ingest", help="load one site of a running cluster, then keep changing its data")
     ingest.add_argument("--site", required=True)
     jobs = commands.add_parser("jobs", help="run jobs on a running cluster, one at a time")
@@ -39,7 +46,7 @@ def parse_arguments() -> argparse.Namespace:
     check = commands.add_parser("check", help="check the histories in and below a directory")
     for command in (ingest, jobs, audit, erase):
         command.add_argument("--config", type=Path, required=True, help="the cluster's TOML file")
-    for command in (run, ingest, jobs, audit, erase, check):
+    for command in (run, catalog, ingest, jobs, audit, erase, check):
         command.add_argument("directory", type=Path, help="holds workload.json and the histories")
     return parser.parse_args()
 
@@ -77,6 +84,9 @@ def main() -> int:
     if arguments.command == "run":
         options = RunOptions(**{option.name: getattr(arguments, option.name) for option in fields(RunOptions)})
         record_local_run(options, arguments.directory.resolve())
+    elif arguments.command == "catalog":
+        values = {option.name: getattr(arguments, option.name) for option in fields(CatalogOptions)}
+        record_catalog_run(CatalogOptions(**values), arguments.directory.resolve())
     elif arguments.command != "check":
         run_client(arguments)
         return 0

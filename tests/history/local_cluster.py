@@ -16,6 +16,18 @@ from history.operations import Json
 from history.programs import build_command, run_command
 
 
+def wait_until_stopped(process_id: int) -> None:
+    """Waits until SIGSTOP has reached every thread of the process, or the process has ended."""
+
+    def has_stopped() -> bool:
+        with suppress(FileNotFoundError, ProcessLookupError):
+            paths = Path(f"/proc/{process_id}/task").glob("*/stat")
+            return all(path.read_text().rsplit(") ", 1)[1][0] in "TZ" for path in paths)
+        return False
+
+    wait_until(has_stopped, f"all threads of process_id={process_id} to stop")
+
+
 class LocalCluster:
     """A context manager. `options` are those of `coreset cluster up`, and `limits` the keys of `[limits]`."""
 
@@ -84,6 +96,10 @@ class LocalCluster:
         with suppress(ProcessLookupError):  # The check of unexpected exits reports a node that crashed by itself.
             os.kill(process_id, signal_number)
         return process_id
+
+    def stop_node(self, name: str) -> None:
+        """After this, the node changes no file until it receives SIGCONT or is restarted."""
+        wait_until_stopped(self.send_signal(name, signal.SIGSTOP))
 
     def restart_node(self, name: str) -> None:
         process_id = self.send_signal(name, signal.SIGKILL)

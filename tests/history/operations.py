@@ -31,6 +31,12 @@ class Violation:
     message: str
 
 
+@dataclass(frozen=True)
+class Verdict:
+    violations: list[Violation]
+    summary: Json
+
+
 class HistoryWriter:
     """Appends to one history file. Thread-safe; each process needs its own file."""
 

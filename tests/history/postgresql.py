@@ -9,6 +9,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Self
 
+from history.api import wait_until
+
 
 class PostgresqlServer:
     """A context manager. The server listens only on a Unix socket in its own directory.
@@ -34,7 +36,7 @@ class PostgresqlServer:
                 "--no-sync",
             )
         else:
-            self._run_program("initdb", "--username=coreset", "--auth=trust", "--no-sync")
+            self._create_database()
         self.start()
         return self
 
@@ -49,6 +51,31 @@ class PostgresqlServer:
     def crash(self) -> None:
         """Stops the server without a checkpoint, so that the next start replays its log."""
         self._run_program("pg_ctl", "stop", "--mode=immediate")
+
+    def write_backup(self, path: Path, is_dump: bool) -> None:
+        """Writes a dump to the file `path`, or else the server's files to the directory `path`."""
+        if is_dump:
+            command = ["pg_dump", "--format=custom", f"--file={path}", self.url]
+        else:
+            command = ["pg_basebackup", f"--dbname={self.url}", f"--pgdata={path}", "--checkpoint=fast", "--no-sync"]
+        # A dump fails if a job's table is dropped meanwhile.
+        wait_until(lambda: subprocess.run(command, capture_output=True, check=False).returncode == 0, command[0])
+
+    def restore_backup(self, path: Path | None) -> None:
+        """Restores the output of `write_backup`, or an empty database. No client may run."""
+        self.crash()
+        data_directory = self.directory / "data"
+        if path is None:
+            shutil.rmtree(data_directory)
+            self._create_database()
+        elif path.is_dir():
+            shutil.rmtree(data_directory)
+            shutil.copytree(path, data_directory)
+            for file_path in (data_directory, *data_directory.rglob("*")) if self.user else ():
+                shutil.chown(file_path, self.user)
+        self.start()
+        if path and path.is_file():
+            subprocess.run(["pg_restore", "--clean", "--if-exists", f"--dbname={self.url}", path], check=True)
 
     def promote_replica(self) -> None:
         self._run_program("pg_ctl", "promote")
@@ -67,6 +94,9 @@ class PostgresqlServer:
     def set_parameter(self, name: str, value: str) -> None:
         self.run_statement(f"ALTER SYSTEM SET {name} = '{value}'")
         self._run_program("pg_ctl", "reload")
+
+    def _create_database(self) -> None:
+        self._run_program("initdb", "--username=coreset", "--auth=trust", "--no-sync")
 
     def _run_program(self, *command: str) -> None:
         subprocess.run(

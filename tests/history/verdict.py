@@ -2,20 +2,16 @@
 
 import tempfile
 from collections import Counter
-from dataclasses import dataclass
 from pathlib import Path
 
+from history.catalog.record import Record
+from history.catalog.run import HISTORY_NAME
+from history.catalog.verdict import check_record
 from history.model import Model
-from history.operations import Json, Operation, Violation, read_operations
+from history.operations import Json, Operation, Verdict, read_operations
 from history.reference import Measurements, check_against_reference
 from history.rules import check_history
 from history.workload import read_workload
-
-
-@dataclass(frozen=True)
-class Verdict:
-    violations: list[Violation]
-    summary: Json
 
 
 def read_model(history_directory: Path) -> Model:
@@ -25,6 +21,8 @@ def read_model(history_directory: Path) -> Model:
 
 
 def check_directory(history_directory: Path) -> Verdict:
+    if (path := history_directory / HISTORY_NAME).exists():
+        return check_record(Record(read_operations([path])))
     model = read_model(history_directory)
     measurements = Measurements()
     with tempfile.TemporaryDirectory(prefix="coreset-reference-") as directory:
