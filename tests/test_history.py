@@ -89,12 +89,9 @@ def scenario(tmp_path):
         yield scenario
 
 
-@pytest.mark.parametrize(
-    ("action", "should_accept"),
-    [("damage_indexes", False), ("damage_rows", False), ("old_disk", False), ("old_disk", True), ("empty_disk", True)],
-)
-def test_job_after_disk_fault_matches_fault_free_run(scenario, action, should_accept):
-    DiskFaultDriver(scenario.cluster, scenario.ingest_clients[0], probability=0).inject_fault(action, should_accept)
+@pytest.mark.parametrize("action", ["damage_indexes", "damage_rows", "old_disk", "empty_disk"])
+def test_job_after_disk_fault_matches_fault_free_run(scenario, action):
+    DiskFaultDriver(scenario.cluster, scenario.ingest_clients[0], probability=0).inject_fault(action)
     client = scenario.make_job_client()
     client.finish_job(client.submit_job(PARAMETERS))
     assert scenario.find_violated_rules() == set()
@@ -155,18 +152,6 @@ def test_checker_finds_one_byte_above_the_encodings_limit_in_any_step(step: str,
     links.append({"step": step, "is_site_link": is_site_link, "upstream_bytes": int(step != "reuse")})
     violations = check_encodings(report | {"reuse": {"size_bytes": int(step == "reuse")}})
     assert [violation.rule for violation in violations] == ["encodings"]
-
-
-def test_rerun_of_a_version_that_site_accept_gave_up_is_refused(scenario):
-    client = scenario.make_job_client()
-    job_id = client.submit_job(PARAMETERS | {"site_timeout_seconds": 3})
-    client.finish_job(job_id)
-    DiskFaultDriver(scenario.cluster, scenario.ingest_clients[0], probability=0).inject_fault("empty_disk", True)
-    rerun_job_id = client.submit_job({}, original_job_id=job_id)
-    client.finish_job(rerun_job_id)
-    assert scenario.find_violated_rules() == set()
-    status = read_model(scenario.directory).jobs[rerun_job_id].observations[-1].result["body"]
-    assert (status["state"], status["error"]["code"]) == ("refused", "not_found")
 
 
 def test_site_timeout_continues_across_restarts_of_the_coordinator(scenario):

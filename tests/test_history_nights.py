@@ -12,7 +12,6 @@ from history.operations import HistoryWriter, Operation
 from history.partition_client import PartitionClient
 from history.partitions import make_partition
 from history.reference import Measurements, check_against_reference
-from history.restore import JobStoreBackup, record_restore
 from history.rules import check_history
 from history.site_audit import audit_site, erase_affected_jobs
 from history.verdict import check_directory, read_model
@@ -47,7 +46,6 @@ def history_directory(tmp_path_factory):
             node.load_datasets()
         nodes[HOLDER].copy_partitions()
         first_job_id = run_night()
-        (backup := JobStoreBackup(cluster, database=None)).create_file()
         client.finish_job(client.submit_derived_job("assign", first_job_id, TIMEOUT))
         for site, node in nodes.items():
             node.change_partition(make_partition(WORKLOAD, site, day=4))
@@ -62,7 +60,6 @@ def history_directory(tmp_path_factory):
         for site in SITES:
             audit_site(WORKLOAD, cluster.config_path, site, history)
         erase_affected_jobs(cluster.config_path, directory, history)
-        record_restore(WORKLOAD, cluster, backup, history)
     return directory
 
 
@@ -80,11 +77,6 @@ def test_checker_decodes_purged_rows_in_a_job_that_remains(history_directory, tm
     model.get_operations("erase")[0].result["job_ids"].remove(get_job(model, LABELS).job_id)
     violations = check_against_reference(model, tmp_path / "cluster", Measurements())
     assert [violation.rule for violation in violations] == ["purge_complete"]
-
-
-def replace_restore_outcome(model, key, source_key):
-    outcomes = model.get_operations("restore")[0].result
-    outcomes[key] = outcomes[source_key]
 
 
 def get_job(model, index):
@@ -149,8 +141,6 @@ def refuse_last_job(model, code, message, damaged_holders=()):
         (lambda model: model.get_operations("copy")[0].result.update(exit_status=8), "ingest_refused"),
         (lambda model: get_report(model, SECOND_NIGHT)["versions"][0]["partitions"].pop(), "complete_range"),
         (lambda model: get_report(model, SECOND_NIGHT)["versions"][0].update(row_count=1), "known_version"),
-        (lambda model: replace_restore_outcome(model, "unconfirmed", "original"), "restore_detected"),
-        (lambda model: replace_restore_outcome(model, "confirmed", "unconfirmed"), "restore_recovers"),
         (replace_partition_before_last_job, "pinned_version"),
         (lambda model: get_report(model, REPLICA_NIGHT).update(start_job_id="other"), "start_job"),
         (lambda model: remove_operations(model, lambda change: change.arguments.get("is_purge")), "justified_failure"),

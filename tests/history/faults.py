@@ -5,7 +5,7 @@ import shutil
 import signal
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import numpy as np
@@ -139,25 +139,20 @@ class DiskFaultDriver:
     def inject_random_fault(self) -> None:
         if self._random.random() < self._probability:
             actions = ["damage_indexes", "damage_rows", "old_disk", "empty_disk"]
-            action = str(self._random.choice(actions, p=[0.4, 0.15, 0.25, 0.2]))
-            self.inject_fault(action, should_accept=self._random.random() < 0.15)
+            self.inject_fault(str(self._random.choice(actions, p=[0.4, 0.15, 0.25, 0.2])))
 
-    def inject_fault(self, action: str, should_accept: bool = False) -> None:
-        """With `should_accept`, an old or empty disk stays and is accepted; otherwise the original is restored."""
+    def inject_fault(self, action: str) -> None:
         if action == "damage_indexes":
             self._damage_indexes()
         elif action == "damage_rows":
             self._damage_rows()
         else:
-            with self._client.prepare_acceptance() if should_accept else nullcontext(False) as is_accepted:
-                self._replace_disk(action, is_accepted)
+            self._replace_disk(action)
 
     @contextmanager
-    def _record_fault(self, action: str, **arguments: object) -> Iterator[Json]:
+    def _record_fault(self, action: str) -> Iterator[Json]:
         site = self._client.site
-        with self._client.history.record_operation(
-            "fault", action=action, role="site", target=site, **arguments
-        ) as result:
+        with self._client.history.record_operation("fault", action=action, role="site", target=site) as result:
             yield result
 
     def _damage_indexes(self) -> None:
@@ -193,40 +188,27 @@ class DiskFaultDriver:
             time.sleep(self._random.uniform(0, MAX_FAULT_SECONDS / 2))
             flip_values(paths)
 
-    def _replace_disk(self, action: str, should_accept: bool) -> None:
-        datasets = self._client.workload.datasets
+    def _replace_disk(self, action: str) -> None:
+        """The original disk returns at the end."""
         spare_directory = self._store.with_name("spare")
         spare_directory.mkdir()
         if action == "old_disk":
             # The site is paused, so that the copy is a consistent snapshot.
             with self._cluster.target_locks[self._client.site], self._record_fault("pause"):
-                self._stop_site()
+                self._cluster.stop_node(self._client.site)
                 shutil.copytree(self._store, spare_directory, dirs_exist_ok=True)
                 self._cluster.send_signal(self._client.site, signal.SIGCONT)
-        self._client.advance_versions()  # The spare disk now lacks the recorded version of every dataset.
-        with self._record_fault(action, is_accepted=should_accept):
+            self._client.add_rows()
+        with self._record_fault(action):
             self._swap_store(spare_directory)
-            self._client.probe_stale_disk(str(self._random.choice(datasets)))
             time.sleep(self._random.uniform(0, MAX_FAULT_SECONDS))
-            if should_accept:
-                for dataset in datasets:
-                    self._client.accept_disk(dataset)
-            else:
-                self._swap_store(spare_directory)
+            self._swap_store(spare_directory)
         shutil.rmtree(spare_directory)
-
-    def _stop_site(self) -> None:
-        process_id = self._cluster.send_signal(self._client.site, signal.SIGSTOP)
-        task_directory = Path(f"/proc/{process_id}/task")
-        wait_until(
-            lambda: all(") T " in (task_directory / task / "stat").read_text() for task in os.listdir(task_directory)),
-            f"all threads of site={self._client.site} to stop",
-        )
 
     def _swap_store(self, spare_directory: Path) -> None:
         """No process of the site sees both disks."""
         with self._cluster.target_locks[self._client.site]:
-            self._stop_site()
+            self._cluster.stop_node(self._client.site)
             temporary_directory = self._store.rename(self._store.with_name("swap"))
             spare_directory.rename(self._store)
             temporary_directory.rename(spare_directory)

@@ -3,7 +3,6 @@
 import tempfile
 import time
 from collections.abc import Callable
-from contextlib import AbstractContextManager, nullcontext
 from dataclasses import asdict, replace
 from pathlib import Path
 
@@ -82,6 +81,7 @@ class IngestClient:
         self._next_index = 1 + max((attempt.arguments["batch"]["index"] for attempt in attempts), default=-1)
         self._acknowledged: list[tuple[Batch, bool]] = []
         self._replacement_indexes: dict[str, int] = {}  # By dataset, the last batch that replaced all rows.
+        self._last_indexes: dict[str, int] = {}  # By dataset, the last batch.
         if attempts:
             self._ingest_batch(Batch(**attempts[-1].arguments["batch"]), attempts[-1].arguments["is_replace"])
 
@@ -95,7 +95,8 @@ class IngestClient:
             time.sleep(self.random.uniform(0, 2 * self.workload.ingest_interval_seconds))
             if self._acknowledged and self.random.random() < 0.2:
                 batch, is_replace = self._acknowledged[self.random.integers(len(self._acknowledged))]
-                if batch.index < self._replacement_indexes.get(batch.dataset, 0):
+                superseding_indexes = self._last_indexes if is_replace else self._replacement_indexes
+                if batch.index < superseding_indexes.get(batch.dataset, 0):
                     self._attempt_ingest("conflicting_ingest", batch, is_replace)
                 else:
                     self._ingest_batch(batch, is_replace)
@@ -107,32 +108,15 @@ class IngestClient:
     def ingest_new_batch(self, dataset: str, is_replace: bool) -> None:
         batch = self._make_batch(dataset, is_replace)
         self._ingest_batch(batch, is_replace)
+        self._last_indexes[dataset] = batch.index
         if is_replace:
             self._replacement_indexes[dataset] = batch.index
         if get_ingest_key(batch):
             self._acknowledged.append((batch, is_replace))
 
-    def prepare_acceptance(self) -> AbstractContextManager[bool]:
-        return nullcontext(True)
-
-    def advance_versions(self) -> None:
+    def add_rows(self) -> None:
         for dataset in self.workload.datasets:
             self.ingest_new_batch(dataset, is_replace=False)
-
-    def probe_stale_disk(self, dataset: str) -> None:
-        """Attempts an ingest that the site must refuse, because its disk lacks the recorded version."""
-        self._attempt_ingest("stale_ingest", self._make_batch(dataset, is_replace=False), is_replace=False)
-
-    def accept_disk(self, dataset: str) -> None:
-        arguments = ("site-accept", "--config", self.config_path, "--site", self.site, "--dataset", dataset, "--json")
-        with self.history.record_operation("accept", site=self.site, dataset=dataset) as result:
-
-            def try_accept() -> bool:
-                result.update(try_command(*arguments))
-                return bool(result["exit_status"] == 0)
-
-            wait_until(try_accept, f"site-accept at site={self.site}")
-        self._acknowledged.clear()  # The keys of lost versions count as new again.
 
     def _make_batch(self, dataset: str, is_replace: bool) -> Batch:
         mean_row_count = DATASETS[dataset].row_count / len(self.workload.sites) * (1 if is_replace else 0.1)

@@ -17,7 +17,6 @@ from history.notifications import read_notifications
 from history.operations import HistoryWriter
 from history.partition_client import PartitionClient
 from history.postgresql import PostgresqlServer
-from history.restore import JobStoreBackup, record_restore
 from history.site_audit import audit_site, erase_affected_jobs
 from history.workload import DAILY_DATASET, DATASETS, Workload, write_workload
 
@@ -76,7 +75,6 @@ def record_local_run(options: RunOptions, output_directory: Path) -> None:
         with ThreadPoolExecutor(4) as executor:
             list(executor.map(lambda site: audit_site(workload, cluster.config_path, site, history), sites))
         erase_affected_jobs(cluster.config_path, output_directory, history)
-        record_restore(workload, cluster, JobStoreBackup(cluster, database), history)
 
 
 def run_jobs_without_holder(workload: Workload, cluster: LocalCluster, history: HistoryWriter) -> None:
@@ -106,9 +104,7 @@ def run_clients(
 
     def run_job_client(index: int) -> None:
         client = get_job_client_type(workload)(workload, ApiClient(cluster.config_path), f"client-{index}", history)
-        for job_index in range(index, options.job_count, options.client_count):
-            if job_index == options.job_count // 2:
-                JobStoreBackup(cluster, database).create_file()
+        for _ in range(index, options.job_count, options.client_count):
             if options.client_count == 1:
                 client.run_metered_job(cluster.get_status)
             else:

@@ -19,8 +19,7 @@ EMPTY_DIGEST = "99aa06d3014798d86001c324468d497f"  # Of a version without partit
 class SiteVersion:
     """The version became the site's newest at some time between `start` and `end`."""
 
-    number: int  # The catalog's, which jobs report. It never repeats.
-    disk_number: int  # The one that the site's commands print. It falls when an older disk is accepted.
+    number: int
     digest: str
     batches: tuple[Batch, ...]
     start: float
@@ -32,11 +31,6 @@ class SiteVersion:
 
     def matches_record(self, record: Json) -> bool:
         return (self.number, self.digest, self.row_count) == (record["version"], record["digest"], record["row_count"])
-
-    def matches_disk_record(self, record: Json) -> bool:
-        return replace(self, number=self.disk_number, digest=self.digest if self.disk_number else "").matches_record(
-            record
-        )
 
 
 @dataclass(frozen=True)
@@ -87,7 +81,7 @@ class Model:
         self.jobs: dict[str, Job] = {}
         # Keyed by (dataset, site), in order of time.
         self.versions: defaultdict[tuple[str, str], list[SiteVersion]] = defaultdict(
-            lambda: [SiteVersion(0, 0, EMPTY_DIGEST, (), -math.inf, -math.inf)]
+            lambda: [SiteVersion(0, EMPTY_DIGEST, (), -math.inf, -math.inf)]
         )
         self.purges: list[Purge] = []
         self._add_versions()
@@ -133,7 +127,7 @@ class Model:
         """Returns the job's rows at a site if `record`, of its version list, describes one of `versions`."""
         if job.parameters["dataset"] != DAILY_DATASET:
             return next((version.batches for version in versions if version.matches_record(record)), None)
-        # Each holder counts its own versions, so clients cannot predict the catalog's numbers.
+        # A repeated purge is a version too, so clients cannot predict the numbers.
         batches = tuple(parse_partition(self.workload, record["site"], entry) for entry in record["partitions"])
         is_known = any(select_partitions(version.batches, job.parameters) == batches for version in versions)
         return batches if is_known and record["row_count"] == sum(batch.row_count for batch in batches) else None
@@ -159,10 +153,7 @@ class Model:
     def _add_versions(self) -> None:
         first_attempt_starts: dict[Batch, float] = {}
         acknowledged: set[Batch] = set()
-        for operation in self.get_operations("ingest", "accept"):
-            if operation.kind == "accept":
-                self._add_accepted_version(operation)
-                continue
+        for operation in self.get_operations("ingest"):
             batch = Batch(**operation.arguments["batch"])
             start = first_attempt_starts.setdefault(batch, operation.start)
             if (exit_status := operation.result.get("exit_status")) != 0:
@@ -174,10 +165,9 @@ class Model:
             if batch not in acknowledged:
                 acknowledged.add(batch)
                 batches = (batch,) if operation.arguments["is_replace"] else (*versions[-1].batches, batch)
-                numbers = (versions[-1].number + 1, versions[-1].disk_number + 1)
-                versions.append(SiteVersion(*numbers, record["digest"], batches, start, operation.end))
-            if not versions[-1].matches_disk_record(record):
-                expected = f"version={versions[-1].disk_number}, row_count={versions[-1].row_count}"
+                versions.append(SiteVersion(versions[-1].number + 1, record["digest"], batches, start, operation.end))
+            if not versions[-1].matches_record(record):
+                expected = f"version={versions[-1].number}, row_count={versions[-1].row_count}"
                 self._add_violation("ingest_once", f"{batch} returned {record}, expected {expected}")
 
     def _add_partition_versions(self) -> None:
@@ -197,15 +187,6 @@ class Model:
                 removed = batch if is_drop else make_partition(self.workload, batch.site, batch.day, batch.revision - 1)
                 job_ids = change.result["output"]["affected_job_ids"]
                 self.purges.append(Purge(list_revisions(self.workload, removed), job_ids, start, change.end))
-
-    def _add_accepted_version(self, operation: Operation) -> None:
-        record = operation.result["output"]["accepted"]
-        versions = self.versions[operation.arguments["dataset"], operation.arguments["site"]]
-        version = next((version for version in versions if version.matches_disk_record(record)), None)
-        if version is None:
-            self._add_violation("known_version", f"site-accept returned {record}, which no ingest created")
-        else:
-            versions.append(replace(version, number=versions[-1].number + 1, start=operation.start, end=operation.end))
 
     def _make_job(self, job_id: str, submit: Operation, request: Json) -> Job:
         if original_job_id := submit.arguments["original_job_id"]:

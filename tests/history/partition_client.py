@@ -2,10 +2,9 @@
 
 import threading
 import time
-import uuid
-from collections.abc import Callable, Iterator, Mapping
-from contextlib import ExitStack, contextmanager
+from collections.abc import Callable, Mapping
 from dataclasses import asdict
+from functools import partial
 from pathlib import Path
 
 from history.api import ApiClient, wait_until
@@ -15,6 +14,7 @@ from history.partitions import (
     RETAINED_DAY_COUNT,
     WINDOW_DAY_COUNT,
     fetch_catalog,
+    fetch_site_entries,
     find_last_complete_day,
     find_markers,
     make_partition,
@@ -76,47 +76,21 @@ class PartitionClient:
 
     def change_partition(self, batch: Batch, is_drop: bool = False, is_purge: bool = False) -> None:
         """Ingests or drops `batch`, and retries until that is acknowledged."""
+        # Rows under a purged name need `--if-version`.
+        version = fetch_site_entries(self._api).get(batch.site, {}).get("version", 0)
+        attempt_change = partial(self._attempt_command, "change", batch, is_drop, is_purge, if_version=version)
         if self._random.random() < 0.3:
-            self._attempt_command("change", batch, is_drop, is_purge, self._random.uniform(0.01, 0.2))
-        wait_until(lambda: self._attempt_command("change", batch, is_drop, is_purge), f"the change of {batch}")
+            attempt_change(kill_after_seconds=self._random.uniform(0.01, 0.2))
+        wait_until(attempt_change, f"the change of {batch}")
 
     def copy_partitions(self) -> None:
         for site in self._held_sites:
             with self._site_locks[site]:
                 self._copy_site(site)
 
-    @contextmanager
-    def prepare_acceptance(self) -> Iterator[bool]:
-        """Yields whether other holders have all of this node's partitions, and keeps that true."""
-        with ExitStack() as stack:
-            for site in self._held_sites:
-                stack.enter_context(self._site_locks[site])
-            catalog = fetch_catalog(self.workload, self._api)
-            yield all(set(holders) - {self.site} for site in self._held_sites for holders in catalog[site].values())
-
-    def advance_versions(self) -> None:
-        """A new key commits a version without changing a partition."""
-        for site in self._held_sites:
-            with self._site_locks[site]:
-                self._repeat_with_key(self._get_newest_partition(site), uuid.uuid4().hex)
-
-    def probe_stale_disk(self, dataset: str) -> None:
-        site = str(self._random.choice(self._held_sites))
-        self._attempt_command("stale_ingest", self._get_newest_partition(site))
-
-    def accept_disk(self, dataset: str) -> None:
-        for site in self._held_sites:
-            self._accept_site(site)
-
-    def _repeat_with_key(self, batch: Batch, key: str) -> None:
-        wait_until(lambda: self._attempt_command("copy", batch, key=key), f"the ingest of {batch} with key={key}")
-
-    def _accept_site(self, site: str) -> None:
-        with self.history.record_operation("accept_holder", site=site, holder=self.site):
-            wait_until(lambda: self._run_command(site, "site-accept")["exit_status"] == 0, f"site-accept of {site}")
-
-    def _get_newest_partition(self, site: str) -> Batch:
-        return list(fetch_catalog(self.workload, self._api)[site])[-1]
+    def add_rows(self) -> None:
+        with self._site_locks[self.site]:
+            self._make_random_changes(self.site)
 
     def _make_random_changes(self, site: str) -> None:
         catalog = fetch_catalog(self.workload, self._api)
@@ -126,8 +100,7 @@ class PartitionClient:
         if all(batch.day <= last_day for batch in catalog[site]):
             self.change_partition(make_partition(self.workload, site, last_day + 1))
         elif batches and (batch := batches[0]).day <= last_day - RETAINED_DAY_COUNT:
-            if should_purge(self.workload, batch) or self.site in catalog[site][batch]:
-                self.change_partition(batch, is_drop=True, is_purge=should_purge(self.workload, batch))
+            self.change_partition(batch, is_drop=True, is_purge=should_purge(self.workload, batch))
         elif batches and self._random.random() < UPSERT_PROBABILITY:
             batch = batches[self._random.integers(len(batches))]
             if batch.revision + 1 < REVISION_COUNT:
@@ -153,15 +126,15 @@ class PartitionClient:
         is_drop: bool = False,
         is_purge: bool = False,
         kill_after_seconds: float | None = None,
-        key: str | None = None,
+        if_version: int | None = None,
     ) -> bool:
         arguments: list[object] = ["drop-partition", batch.partition]
         if not is_drop:
             input_directory = self.history.path.with_suffix(".input") / batch.site
             input_directory.mkdir(parents=True, exist_ok=True)
             arguments = ["ingest", *write_batch(self.workload, batch, input_directory), "--partition", batch.partition]
-            is_registered = should_register(self.workload, self.site, batch)
-            arguments += [*(["--register"] if is_registered else []), *(["--key", key] if key else [])]
+            arguments += ["--register"] if should_register(self.workload, self.site, batch) else []
+        arguments += [] if if_version is None else ["--if-version", if_version]
         arguments += ["--purge"] if is_purge else []
         with self.history.record_operation(
             kind, batch=asdict(batch), holder=self.site, is_drop=is_drop, is_purge=is_purge

@@ -1,6 +1,5 @@
 """The rules for ranges of partitions, the catalog and replicas."""
 
-import math
 import re
 from collections.abc import Iterator
 
@@ -36,13 +35,10 @@ def may_lack_holders(model: Model, job: Job, final: Operation, site: str) -> boo
     for holder in model.workload.list_holders(site):
         faults = list_site_faults(model, holder, (*DISK_SWAP_ACTIONS, "damage_rows", "destroy"))
         faults = [fault for fault in faults if fault.start < final.end]
-        loss_time = max((fault.end for fault in faults if fault.arguments.get("is_accepted")), default=-math.inf)
-        if loss_time > start or any(
-            fault.end > job.submit.start or fault.arguments["action"] == "destroy" for fault in faults
-        ):
+        if any(fault.end > job.submit.start or fault.arguments["action"] == "destroy" for fault in faults):
             continue
         intact_holders.append(holder)
-        if has_ingested(model, holder, batches, loss_time, start):
+        if has_ingested(model, holder, batches, start):
             return False
     return intact_holders != model.workload.list_holders(site)
 

@@ -47,9 +47,14 @@ def should_register(workload: Workload, holder: str, batch: Batch) -> bool:
     return workload.make_random("register", holder, batch).random() < 0.4
 
 
+def fetch_site_entries(api: ApiClient) -> dict[str, Json]:
+    entries = api.call("GET", f"/v1/datasets/{DAILY_DATASET}/partitions").parse_json().get("sites", [])
+    return {entry["site"]: entry for entry in entries}
+
+
 def fetch_catalog(workload: Workload, api: ApiClient) -> Catalog:
     catalog: Catalog = {site: {} for site in workload.sites}
-    for entry in api.call("GET", f"/v1/datasets/{DAILY_DATASET}/partitions").parse_json().get("sites", []):
+    for entry in fetch_site_entries(api).values():
         for record in entry["partitions"]:
             catalog[entry["site"]][parse_partition(workload, entry["site"], record)] = record["holders"]
     return catalog
@@ -64,10 +69,9 @@ def list_stored_files(store_directory: Path) -> Iterable[Path]:
 
 
 def list_registered_files(store_directory: Path) -> Iterable[Path]:
-    """Yields the Parquet files whose paths occur in the newest manifest of the node's own site or of a replica."""
-    for directory in store_directory.rglob("dataset-*"):
-        for manifest in sorted(directory.glob("manifest-*"))[-1:]:
-            yield from (Path(path.decode()) for path in re.findall(rb"/[\w./-]+\.parquet", manifest.read_bytes()))
+    """Yields the Parquet files whose paths occur in an object's header."""
+    for header in store_directory.rglob("object-*.header"):
+        yield from (Path(path.decode()) for path in re.findall(rb"/[\w./-]+\.parquet", header.read_bytes()))
 
 
 def find_markers(store_directory: Path, list_files: Callable[[Path], Iterable[Path]] = list_stored_files) -> list[int]:

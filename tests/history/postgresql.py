@@ -71,8 +71,8 @@ class PostgresqlServer:
         elif path.is_dir():
             shutil.rmtree(data_directory)
             shutil.copytree(path, data_directory)
-            for file_path in (data_directory, *data_directory.rglob("*")) if self.user else ():
-                shutil.chown(file_path, self.user)
+            if self.user:
+                subprocess.run(["chown", "--recursive", self.user, data_directory], check=True)
         self.start()
         if path and path.is_file():
             subprocess.run(["pg_restore", "--clean", "--if-exists", f"--dbname={self.url}", path], check=True)

@@ -14,7 +14,6 @@ from history.operations import Json, Operation, Violation
 from history.partition_rules import check_catalog, check_serving_holders, is_lateness_justified, may_lack_holders
 from history.partitions import WINDOW_DAY_COUNT
 from history.purge_rules import check_purges, is_purge_refusal_justified
-from history.restore import check_restores
 from history.site_rules import check_inventories, check_label_exports
 from history.workload import DAILY_DATASET
 
@@ -29,7 +28,6 @@ DETERMINISTIC_REPORT_KEYS = (
     "solver",
     "estimated_cost",
 )
-DATA_LOSS_EXIT_STATUS = 9
 CONFLICT_EXIT_STATUS = 8
 MAX_CONCURRENT_JOB_COUNT = 4
 RECOVERY_SECONDS = 10  # A fault's effects, such as a retry backoff, may outlast it by this long.
@@ -51,7 +49,6 @@ def check_history(model: Model) -> Iterator[Violation]:
     yield from check_metered_bytes(model)
     yield from check_catalog(model)
     yield from check_purges(model)
-    yield from check_restores(model)
     for job in model.jobs.values():
         for check in (
             check_states,
@@ -76,14 +73,11 @@ def check_refusals(model: Model) -> Iterator[Violation]:
     for operation in model.get_operations("conflicting_ingest"):
         if operation.result.get("exit_status") not in (CONFLICT_EXIT_STATUS, *ENVIRONMENT_EXIT_STATUSES):
             yield Violation("ingest_once", f"{operation.arguments} reuses a key, but got {operation.result}")
-    for operation in model.get_operations("stale_ingest"):
-        if operation.result.get("exit_status") not in (DATA_LOSS_EXIT_STATUS, *ENVIRONMENT_EXIT_STATUSES):
-            yield Violation("stale_disk", f"{operation.arguments} ran on an old or empty disk: {operation.result}")
     for operation in model.get_operations("node_exits"):
         kill_actions = ("kill", "old_disk", "empty_disk")
         for name, exit_count in operation.result.items():
             kill_count = sum(
-                2 if fault.arguments.get("is_accepted") is False else 1  # Restoring a disk restarts the site again.
+                1 if fault.arguments["action"] == "kill" else 2  # Returning a disk restarts the site again.
                 for fault in model.get_operations("fault")
                 if fault.arguments["target"] == name and fault.arguments["action"] in kill_actions
             )
@@ -203,14 +197,11 @@ def is_failure_justified(model: Model, job: Job, final: Operation) -> bool:
                 if batch.has_zero_vector
             )
         )
-    all_faults = [fault for fault in model.get_operations("fault") if fault.start < final.end]
-    faults = [fault for fault in all_faults if fault.end + RECOVERY_SECONDS > job.submit.start]
-    first_submit = model.find_root_job(job).submit
-    if code in ("data_loss", "not_found", "deadline_exceeded") and any(
-        fault.arguments.get("is_accepted") and fault.end > first_submit.start and fault.arguments["target"] in message
-        for fault in all_faults
-    ):
-        return True  # The operator gave up the job's version or its pin.
+    faults = [
+        fault
+        for fault in model.get_operations("fault")
+        if fault.start < final.end and fault.end + RECOVERY_SECONDS > job.submit.start
+    ]
     if code == "data_loss":
         return any(
             fault.arguments["action"] == "damage_rows" and fault.arguments["target"] in message for fault in faults

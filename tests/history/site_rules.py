@@ -16,10 +16,10 @@ def list_site_faults(model: Model, site: str, actions: tuple[str, ...]) -> list[
 
 
 def is_disk_replaced(model: Model, job: Job, site: str) -> bool:
-    """Whether the site's disk was swapped during the job, or was replaced for good afterward."""
+    """Whether the site's disk was swapped during the job, or its machine was lost."""
     final = job.get_final_observation()
     return bool(list_site_faults(model, site, ("destroy",))) or any(
-        fault.end > job.submit.start and (fault.arguments["is_accepted"] or final is None or fault.start < final.end)
+        fault.end > job.submit.start and (final is None or fault.start < final.end)
         for fault in list_site_faults(model, site, DISK_SWAP_ACTIONS)
     )
 
@@ -38,25 +38,20 @@ def list_ingests(model: Model, holder: str, batch: Batch) -> list[Operation]:
 
 
 def has_job_rows(model: Model, job: Job, site: str, holder: str) -> bool:
-    """Whether `holder` had the job's partitions of `site` when they were selected, and has lost no disk since."""
+    """Whether `holder` had the job's partitions of `site` when they were selected, and still exists."""
     start = model.find_root_job(job).submit.start - model.workload.clock_tolerance_seconds
-    faults = list_site_faults(model, holder, DISK_SWAP_ACTIONS)
-    loss_time = max((fault.end for fault in faults if fault.arguments["is_accepted"]), default=0)
     batches = [batch for batch in model.list_job_batches(job) if batch.site == site]
     return (
         bool(batches)
         and not list_site_faults(model, holder, ("destroy",))
-        and has_ingested(model, holder, batches, loss_time, start)
+        and has_ingested(model, holder, batches, start)
     )
 
 
-def has_ingested(model: Model, holder: str, batches: Iterable[Batch], start: float, end: float) -> bool:
-    """Whether an ingest of each batch was acknowledged between the Unix times `start` and `end`."""
+def has_ingested(model: Model, holder: str, batches: Iterable[Batch], end: float) -> bool:
+    """Whether an ingest of each batch was acknowledged before the Unix time `end`."""
     return all(
-        any(
-            ingest.result.get("exit_status") == 0 and start < ingest.end < end
-            for ingest in list_ingests(model, holder, batch)
-        )
+        any(ingest.result.get("exit_status") == 0 and ingest.end < end for ingest in list_ingests(model, holder, batch))
         for batch in batches
     )
 
@@ -104,17 +99,17 @@ def check_inventories(model: Model) -> Iterator[Violation]:
             for result in job.get_results()[:1]
             if any(record["site"] == site and record["row_count"] for record in result["report"]["versions"])
         ]
-        # A release is not synced, and reaches only the disk that the site has at that time.
-        may_miss_release = bool(list_site_faults(model, site, (*DISK_SWAP_ACTIONS, "power_loss")))
         for key, kinds in (("pin_count", ("cluster", "assign")), ("label_file_count", ("assign",))):
             owners = [job for job in jobs if job.kind in kinds]
-            kept = [job for job in owners if not job.deletion and not is_disk_replaced(model, job, site)]
+            kept = [job for job in owners if not job.deletion]
             if key == "label_file_count":
-                kept = [job for job in kept if not has_purged_rows(model, job, site)]
+                kept = [
+                    job for job in kept if not (is_disk_replaced(model, job, site) or has_purged_rows(model, job, site))
+                ]
             # Either holder may have served a job; `labels_durable` and reruns cover such sites.
-            min_count = 0 if site in model.workload.replicas else len(kept)
+            min_count = 0 if key == "label_file_count" and site in model.workload.replicas else len(kept)
             count = inventory.result[key]
             if count < min_count:
                 yield Violation("done_retained", f"site={site}: {key}={count}, expected at least {min_count}")
-            if count > len(owners) and not may_miss_release:
+            if count > len(owners):
                 yield Violation("released", f"site={site}: {key}={count}, expected at most {len(owners)}")

@@ -8,7 +8,16 @@ import numpy as np
 
 from history.api import ApiClient, wait_until
 from history.catalog.hosts import CommandFault, Host
-from history.catalog.intents import HOLDERS, NAMES, REFUSAL_STATUSES, SITES, UNNAMED, Intent, list_contents, parse_partitions
+from history.catalog.intents import (
+    HOLDERS,
+    NAMES,
+    REFUSAL_STATUSES,
+    SITES,
+    UNNAMED,
+    Intent,
+    list_contents,
+    parse_partitions,
+)
 from history.operations import HistoryWriter, Json
 
 INTENTS_PER_DATASET = 40  # Later ones would mostly meet removed contents and purged names.
@@ -62,7 +71,10 @@ class CommandClient:
 
     def return_site(self, dataset: str, site: str) -> None:
         intent = Intent("return", dataset, site)
-        wait_until(lambda: self._hosts[site].run_intent(intent)["exit_status"] in (0, *REFUSAL_STATUSES), f"the return of {site}")
+        wait_until(
+            lambda: self._hosts[site].run_intent(intent)["exit_status"] in (0, *REFUSAL_STATUSES),
+            f"the return of {site}",
+        )
 
     def fetch_listing(self, dataset: str) -> Json:
         with self._history.record_operation("listing", dataset=dataset) as result:

@@ -14,13 +14,17 @@ KILLED_STATUS, FULL_DISK_STATUS, UNAVAILABLE_STATUS = -9, 4, 5
 def check_version_order(timeline: Timeline) -> Iterator[Violation]:
     """A committed version is never lost or reordered, so no later reply shows an earlier one."""
     for observation in timeline.observations:
-        if observation.version not in [state.version for state in timeline.list_states(observation.start, observation.end)]:
+        if observation.version not in [
+            state.version for state in timeline.list_states(observation.start, observation.end)
+        ]:
             interval = f"from {observation.start:.3f} to {observation.end:.3f}"
             message = f"{observation.source} has version={observation.version}, which was not the newest {interval}"
             yield Violation("version_order", message)
     for listing in timeline.record.get_operations("listing", dataset=timeline.dataset):
         states = timeline.list_states(listing.start, listing.end)
-        if timeline.site not in listing.result["sites"] and all(item.version and not item.is_retired for item in states):
+        if timeline.site not in listing.result["sites"] and all(
+            item.version and not item.is_retired for item in states
+        ):
             yield Violation("version_order", f"the listing at {listing.start:.3f} lacks the site")
 
 
@@ -65,12 +69,14 @@ def find_broken_precondition(attempt: Attempt, state: State, partitions: dict[st
         return Violation("retired_refuses", "adds rows to a retired site")
     if intent.key is None and intent.is_append and intent.contents[0] in state.partitions.values():
         return Violation("retry_once", "appends current rows without a key")
-    if intent.key is None and any(content == other for _, content in added for _, other in state.stored):
-        if intent.is_append or added & state.stored:
-            return Violation("removed_stays", "returns removed rows without a key")
-    if intent.if_version is not None and not intent.is_append:
-        if any(state.change_versions.get(name, 0) > intent.if_version for name in state.list_changed_names(partitions)):
-            return Violation("if_version", "changes a partition that changed after --if-version")
+    was_stored = any(content == other for _, content in added for _, other in state.stored)
+    if intent.key is None and was_stored and (intent.is_append or added & state.stored):
+        return Violation("removed_stays", "returns removed rows without a key")
+    change_version = max(
+        (state.change_versions.get(name, 0) for name in state.list_changed_names(partitions)), default=0
+    )
+    if intent.if_version is not None and not intent.is_append and change_version > intent.if_version:
+        return Violation("if_version", "changes a partition that changed after --if-version")
     if any(state.purge_versions.get(key, 0) > (intent.if_version or 0) for item in added for key in item):
         return Violation("purged_stays", "adds purged rows, or rows under a purged name, without a later --if-version")
     return None
@@ -99,7 +105,10 @@ def check_changes(timeline: Timeline) -> Iterator[Violation]:
 def get_staged_time(timeline: Timeline, attempt: Attempt) -> float:
     """Returns a time by which the attempt had taken its base, unless the rows on its disk may have been another's."""
     is_ambiguous = timeline.record.has_restore(attempt.holder, attempt.start, attempt.end) or any(
-        other is not attempt and other.holder == attempt.holder and other.start < attempt.end and other.end > attempt.start
+        other is not attempt
+        and other.holder == attempt.holder
+        and other.start < attempt.end
+        and other.end > attempt.start
         for other in timeline.attempts
         if set(other.intent.contents) & set(attempt.intent.contents)
     )
@@ -115,7 +124,10 @@ def is_refusal_justified(timeline: Timeline, attempt: Attempt, state: State) -> 
         return True
     if attempt.exit_status != 8:
         return not set(intent.dropped_names) <= {name for name, _ in state.stored}
-    if any(intent.key and other.intent.key == intent.key and other.intent.fingerprint != intent.fingerprint for other in others):
+    if any(
+        intent.key and other.intent.key == intent.key and other.intent.fingerprint != intent.fingerprint
+        for other in others
+    ):
         return True
     is_repetition = any(intent.is_repetition_of(other.intent) for other in others)
     is_present = intent.is_append and intent.contents[0] in state.partitions.values()
@@ -129,7 +141,11 @@ def is_refusal_justified(timeline: Timeline, attempt: Attempt, state: State) -> 
         return True
     if intent.is_append and not has_all_partitions(timeline, attempt.holder, state, attempt.start, attempt.end):
         return True
-    if intent.is_replace and get_name(intent.contents[0]) == UNNAMED and intent.contents[0] in state.partitions.values():
+    if (
+        intent.is_replace
+        and get_name(intent.contents[0]) == UNNAMED
+        and intent.contents[0] in state.partitions.values()
+    ):
         return True  # Another partition holds the file.
     base_time = attempt.start
     if intent.if_version is not None:

@@ -51,18 +51,14 @@ def is_pinned(job: Job, start: float, end: float) -> bool:
 
 def check_retention(timeline: Timeline) -> Iterator[Violation]:
     """Collection deletes no current partition, and no pinned one unless it is purged."""
-    pins = [
-        (job, timeline.states[entry["version"]])
-        for job in timeline.record.jobs.values()
-        if job.dataset == timeline.dataset and (entry := job.get_version_record(timeline.site))
-    ]
+    pins = [(job, state) for job in timeline.record.jobs.values() if (state := timeline.find_pinned_state(job))]
     for search, holder, contents in list_searches(timeline):
         needed = timeline.list_states(search.start, search.end)[-1:] + [
             state
             for job, state in pins
             if is_pinned(job, search.start, search.end)
             # A job whose result a restore has removed is lost or runs again.
-            and not timeline.record.has_restore("job_store", job.submit.start, search.end)
+            and not timeline.record.may_have_lost(job, search.end)
         ]
         for state in needed:
             for name, content in state.partitions.items():
@@ -106,11 +102,13 @@ def check_erasure(timeline: Timeline) -> Iterator[Violation]:
                 # A restored disk erases the rows when its daemon reaches a coordinator, which the audit waits for.
                 if "phase" in search.arguments or not timeline.record.has_restore(holder, purge_time, search.end):
                     message = f"holder={holder} has content={content} at {search.start:.3f}"
-                    yield Violation("purge_erases", f"{message}, after it confirmed the purge of version={state.version}")
+                    yield Violation(
+                        "purge_erases", f"{message}, after it confirmed the purge of version={state.version}"
+                    )
 
 
 def check_final_disks(timeline: Timeline) -> Iterator[Violation]:
-    """After all jobs are deleted, a disk has exactly the current partitions of which the catalog lists it as a holder."""
+    """After all jobs are deleted, a disk has exactly the current partitions for which it is listed as a holder."""
     for listing in timeline.record.get_operations("listing", dataset=timeline.dataset)[-1:]:
         records = listing.result["sites"].get(timeline.site, {}).get("partitions", [])
         for search, holder, contents in list_searches(timeline):
@@ -119,7 +117,9 @@ def check_final_disks(timeline: Timeline) -> Iterator[Violation]:
                     yield Violation("no_garbage", f"holder={holder} keeps contents={garbage}")
                 listed = set(parse_partitions([item for item in records if holder in item["holders"]]).values())
                 if listed != contents - garbage:
-                    yield Violation("holders_listed", f"holder={holder} has contents={contents}, and is listed for {listed}")
+                    yield Violation(
+                        "holders_listed", f"holder={holder} has contents={contents}, and is listed for {listed}"
+                    )
 
 
 def check_final_files(record: Record) -> Iterator[Violation]:
@@ -129,4 +129,6 @@ def check_final_files(record: Record) -> Iterator[Violation]:
         holder, files = search.arguments["holder"], search.result["files"]
         expected_count = sum(holder in partition["holders"] for entry in sites for partition in entry["partitions"])
         if len(stems := {name.split(".")[0] for name in files}) != expected_count:
-            yield Violation("no_garbage", f"holder={holder} has the files {sorted(stems)}, expected {expected_count} objects")
+            yield Violation(
+                "no_garbage", f"holder={holder} has the files {sorted(stems)}, expected {expected_count} objects"
+            )

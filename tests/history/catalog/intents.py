@@ -84,7 +84,9 @@ class Intent:
         return not self.is_replace and [*map(get_name, self.contents)] == [UNNAMED]
 
     def covers_name(self, name: str) -> bool:
-        return self.is_replace or self.action == "retire" or name in (*self.dropped_names, *map(get_name, self.contents))
+        return (
+            self.is_replace or self.action == "retire" or name in (*self.dropped_names, *map(get_name, self.contents))
+        )
 
     def is_repetition_of(self, other: Self) -> bool:
         if self.action not in ("ingest", "drop"):

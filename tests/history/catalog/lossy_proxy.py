@@ -43,7 +43,9 @@ class LossyProxy:
     def _accept_connections(self, listener: socket.socket, address: str) -> None:
         with suppress(OSError):
             while True:
-                threading.Thread(target=self._forward_requests, args=(listener.accept()[0], address), daemon=True).start()
+                threading.Thread(
+                    target=self._forward_requests, args=(listener.accept()[0], address), daemon=True
+                ).start()
 
     def _forward_requests(self, client: socket.socket, address: str) -> None:
         host, port = address.rsplit(":", 1)

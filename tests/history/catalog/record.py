@@ -6,10 +6,12 @@ from dataclasses import dataclass
 from functools import cached_property
 from http import HTTPStatus
 
+from history.api import FINAL_STATES
 from history.catalog.intents import REFUSAL_STATUSES, Intent
 from history.operations import Json, Operation
 
 RECOVERY_SECONDS = 10  # A fault's effects, such as a retry backoff or a commit in flight, may outlast it by this long.
+JOB_STORE = "job_store"  # The target of its faults.
 RESTORE_ACTIONS = ("roll_back", "erase")
 
 
@@ -25,7 +27,9 @@ class Attempt:
 
     def __str__(self) -> str:
         outcome = f"version={self.version}" if self.is_acknowledged else self.result.get("stderr", "").strip()
-        return f"[{self.intent} at holder={self.holder}, {self.start:.3f} to {self.end:.3f}: {self.exit_status} {outcome}]"
+        return (
+            f"[{self.intent} at holder={self.holder}, {self.start:.3f} to {self.end:.3f}: {self.exit_status} {outcome}]"
+        )
 
     @property
     def exit_status(self) -> int | None:
@@ -103,10 +107,18 @@ class Record:
     def has_restore(self, target: str, start: float, end: float) -> bool:
         return bool(self.list_faults(start, end, [target], RESTORE_ACTIONS))
 
+    def may_have_lost(self, job: Job, end: float) -> bool:
+        """Whether by `end` the job store was erased, or restored from a backup that may precede the job's end."""
+        final_time = min((status.end for status in job.statuses if status.result["state"] in FINAL_STATES), default=end)
+        restores = self.list_faults(job.submit.start, end, [JOB_STORE], RESTORE_ACTIONS)
+        return any(restore.arguments["backup_time"] < final_time for restore in restores)
+
     @cached_property
     def attempts(self) -> list[Attempt]:
         return [
-            Attempt(Intent.from_json(item.arguments["intent"]), item.arguments["holder"], item.start, item.end, item.result)
+            Attempt(
+                Intent.from_json(item.arguments["intent"]), item.arguments["holder"], item.start, item.end, item.result
+            )
             for item in self.get_operations("command")
         ]
 

@@ -119,7 +119,9 @@ class CatalogRun:
                 commands.fetch_listing(dataset)
             for site in SITES:
                 with self.history.record_operation("versions", site=site) as result:
-                    result |= run_command("site-versions", "--config", self.cluster.config_path, "--site", site, "--json")
+                    result |= run_command(
+                        "site-versions", "--config", self.cluster.config_path, "--site", site, "--json"
+                    )
             jobs.list_jobs()
 
     def _has_no_pending_purge(self, commands: CommandClient, dataset: str) -> bool:

@@ -14,12 +14,12 @@ import numpy as np
 
 from history.api import ApiClient, wait_until
 from history.catalog.hosts import Host
+from history.catalog.record import JOB_STORE
 from history.faults import MAX_FAULT_SECONDS
 from history.local_cluster import LocalCluster, wait_until_stopped
 from history.operations import HistoryWriter
 from history.postgresql import PostgresqlServer
 
-JOB_STORE = "job_store"
 ROUND_TIMEOUT_SECONDS = 10
 DISK_SIZE_BYTES = 256 << 20
 
@@ -73,7 +73,7 @@ class StorageFaultDriver:
                     options = ["-t", "tmpfs", "-o", f"size={DISK_SIZE_BYTES}", "none"]
                     staging_directory = shutil.copytree(self._directories[name], self._backup_directory / "staging")
                     subprocess.run(["mount", *options, self._directories[name]], check=True)
-                    stack.callback(subprocess.run, ["umount", "--lazy", self._directories[name]], check=True)
+                    stack.callback(subprocess.check_call, ["umount", "--lazy", self._directories[name]])
                     replace_files(self._directories[name], staging_directory)
                     shutil.rmtree(staging_directory)
                     self._cluster.restart_node(name)
@@ -110,7 +110,7 @@ class StorageFaultDriver:
     def take_backup(self, name: str, random: np.random.Generator | None = None) -> None:
         """With PostgreSQL, `random` chooses between a dump and a copy of the server's files."""
         self._backup_directory.mkdir(exist_ok=True)
-        path = self._backup_directory / str(time.time_ns())
+        path = self._backup_directory / str(time.time())  # `_restore_job_store` records that time.
         if name != JOB_STORE:
             with self._stop_processes(name, "back_up") as processes:
                 shutil.copytree(self._directories[name], path)
@@ -121,9 +121,9 @@ class StorageFaultDriver:
             with self._cluster.target_locks["coordinators"]:
                 self._database.write_backup(path, is_dump=bool(random and random.random() < 0.5))
         else:
-            with closing(sqlite3.connect(self._cluster.directory / "jobs.sqlite")) as store:
-                with closing(sqlite3.connect(path)) as backup:
-                    store.backup(backup)
+            store_path = self._cluster.directory / "jobs.sqlite"
+            with closing(sqlite3.connect(store_path)) as store, closing(sqlite3.connect(path)) as backup:
+                store.backup(backup)
         self._backups[name].append(path)
 
     def restore_backup(self, name: str, random: np.random.Generator, should_erase: bool = False) -> None:
@@ -158,9 +158,12 @@ class StorageFaultDriver:
             yield processes
 
     def _restore_job_store(self, action: str, backup_path: Path | None) -> None:
+        backup_time = float(backup_path.name) if backup_path else 0
         with (
             self._cluster.target_locks["coordinators"],
-            self._history.record_operation("fault", action=action, role=JOB_STORE, target=JOB_STORE),
+            self._history.record_operation(
+                "fault", action=action, role=JOB_STORE, target=JOB_STORE, backup_time=backup_time
+            ),
         ):
             for name in self._coordinators:
                 self._cluster.stop_node(name)

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field, replace
 from functools import cached_property
 
 from history.catalog.intents import FIRST_UNNAMED, UNNAMED, Intent, get_name, get_row_count, parse_partitions
-from history.catalog.record import Attempt, Record
+from history.catalog.record import Attempt, Job, Record
 from history.operations import Violation
 
 MAX_TIMELINE_COUNT = 64
@@ -52,7 +52,8 @@ class State:
         partitions = self.plan_partitions(intent, append_name)
         covered = {item for item in self.stored | partitions.items() if intent.is_purge and intent.covers_name(item[0])}
         purged = frozenset(covered - partitions.items())
-        purged_keys = [*(name for name, _ in covered if not name.startswith(UNNAMED)), *(item for _, item in purged)]
+        purged_keys: list[str | int] = [name for name, _ in covered if not name.startswith(UNNAMED)]
+        purged_keys += [content for _, content in purged]
         return State(
             version,
             partitions,
@@ -117,6 +118,14 @@ class Timeline:
             if self.earliest_times[state.version] <= end and start <= self.latest_times[state.version + 1]
         ]
 
+    def find_pinned_state(self, job: Job) -> State | None:
+        """Returns a state with the job's partitions that was the newest while they were selected."""
+        if job.dataset != self.dataset or (entry := job.get_version_record(self.site)) is None:
+            return None
+        states = self.list_states(job.root_submit.start, job.results[0].end)
+        states = [state for state in states if state.partitions == parse_partitions(entry["partitions"])]
+        return min(states, key=lambda state: state.version != entry["version"], default=None)
+
     def list_changes(self) -> Iterator[tuple[State, State]]:
         return zip(self.states, self.states[1:], strict=False)
 
@@ -127,20 +136,11 @@ def list_observations(record: Record, dataset: str, site: str, attempts: list[At
         for attempt in attempts
         if attempt.version is not None
     ]
-    entries = [
-        ("a listing", listing.start, listing.end, listing.result["sites"].get(site))
-        for listing in record.get_operations("listing", dataset=dataset)
-    ]
-    entries += [
-        # A rerun or an `assign` job has its source's version.
-        (f"job_id={job.job_id}", job.root_submit.start, job.results[0].end, job.get_version_record(site))
-        for job in record.jobs.values()
-        if job.dataset == dataset and job.results
-    ]
     observations += [
-        Observation(source, entry["version"], start, end, entry["row_count"], parse_partitions(entry["partitions"]))
-        for source, start, end, entry in entries
-        if entry
+        Observation("a listing", entry["version"], listing.start, listing.end, entry["row_count"], partitions)
+        for listing in record.get_operations("listing", dataset=dataset)
+        if (entry := listing.result["sites"].get(site))
+        for partitions in [parse_partitions(entry["partitions"])]
     ]
     observations += [
         Observation("site-versions", entry["version"], -math.inf, listing.end, entry["row_count"])
@@ -158,7 +158,9 @@ def list_successors(timeline: Timeline, deadline: float) -> Iterator[State]:
     candidates = [
         attempt
         for attempt in timeline.attempts[::-1]
-        if not attempt.is_refused and attempt not in used and (attempt.version is None or attempt.version > state.version)
+        if not attempt.is_refused
+        and attempt not in used
+        and (attempt.version is None or attempt.version > state.version)
         if attempt.start < deadline and attempt.commit_deadline > timeline.earliest_times[-1]
     ]
     # A reply has the site's version at some time from the commit on.

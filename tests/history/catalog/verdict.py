@@ -7,8 +7,7 @@ from history.catalog.command_rules import check_acknowledgments, check_changes, 
 from history.catalog.disk_rules import check_erasure, check_final_disks, check_final_files, check_retention
 from history.catalog.intents import SITES
 from history.catalog.job_rules import check_jobs, check_pinned_rows
-from history.catalog.record import RESTORE_ACTIONS, Record
-from history.catalog.storage_faults import JOB_STORE
+from history.catalog.record import JOB_STORE, RESTORE_ACTIONS, Record
 from history.catalog.timeline import Timeline, build_timelines
 from history.operations import Json, Verdict, Violation
 
