@@ -311,6 +311,7 @@ def miscount_metered_bytes(model, key, excess_bytes, is_read_late=False):
     meter = model.get_operations("meter")[-1]
     report = model.jobs[meter.result["job_id"]].get_results()[0]["report"]
     meter.end = report["finish_unix_ms"] / 1000 + (10 if is_read_late else 0)
+    meter.result["log_bytes"] = dict.fromkeys(report["bytes"], 0)
     meter.result["bytes"] = report["bytes"] | {key: report["bytes"][key] - excess_bytes}
 
 

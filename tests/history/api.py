@@ -98,6 +98,19 @@ class ApiClient:
             query = f"&before_sequence={page[-1]['sequence']}"
         return jobs
 
+    def fetch_log_bytes(self) -> dict[str, int]:
+        """Returns the leader's traffic to the log's replicas, which includes the probes of this request."""
+
+        def try_scrape() -> Response | None:
+            leader = self.find_leader()
+            response = self.send_request(leader, "GET", "/metrics", None, timeout_seconds=30) if leader else None
+            return response if response and b"coreset_catalog_log_bytes_total" in response.body else None
+
+        lines = wait_until(try_scrape, "the leader's metrics").body.decode().splitlines()
+        samples = dict(line.rsplit(" ", 1) for line in lines)
+        names = {"total": "bytes_total", "cross_region": "cross_region_bytes_total"}
+        return {key: int(samples[f"coreset_catalog_log_{name}"]) for key, name in names.items()}
+
     def find_leader(self, excluded_coordinator: str | None = None) -> str | None:
         for coordinator in self.addresses.keys() - {excluded_coordinator}:
             response = self.send_request(coordinator, "GET", "/v1/ready", None, timeout_seconds=1)

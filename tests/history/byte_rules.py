@@ -1,5 +1,6 @@
 """The rules for a job's reported bytes."""
 
+import math
 from collections import Counter
 from collections.abc import Iterator
 
@@ -44,7 +45,7 @@ def check_encodings(report: Json) -> Iterator[Violation]:
 
 
 def check_metered_bytes(model: Model) -> Iterator[Violation]:
-    """The reported bytes equal the emulator's count without the logged notifications, or exceed it and say so."""
+    """The reported bytes equal the emulator's count without notifications and log entries, or exceed it and say so."""
     calls = [call for log in model.get_operations("notifications") for call in log.result["calls"]]
     for call in calls:  # The coordinator states these sizes itself, so they must not be able to hide a job's bytes.
         limit_bytes = MAX_NOTIFICATION_BYTES + int(HEARTBEAT_BYTES_PER_SECOND * (call["end"] - call["start"]))
@@ -53,14 +54,9 @@ def check_metered_bytes(model: Model) -> Iterator[Violation]:
     for meter in model.get_operations("meter"):
         for result in model.jobs[meter.result["job_id"]].get_results()[:1]:
             report = result["report"]
-            # Reports omit the release, which the emulator has counted if it was read late or after a restart.
+            # Reports omit the release, which the emulator has counted if it was read late.
             finish = report["finish_unix_ms"] / 1000
-            is_late = meter.end > finish + RELEASE_DELAY_SECONDS or any(
-                (fault.arguments["role"], fault.arguments["action"]) == ("coordinator", "kill")
-                and fault.start < meter.end
-                and fault.end > finish
-                for fault in model.get_operations("fault")
-            )
+            is_late = meter.end > finish + RELEASE_DELAY_SECONDS
             # A call that overlaps a reading of the emulator, or that failed, may have been counted in part.
             possible = [call for call in calls if call["start"] < meter.end and call["end"] > meter.start]
             certain = [
@@ -68,8 +64,14 @@ def check_metered_bytes(model: Model) -> Iterator[Violation]:
                 for call in possible
                 if report["submit_unix_ms"] / 1000 < call["start"] < call["end"] < finish and not call["is_upper_bound"]
             ]
+            # A new leader restarts the log's counters, so that they no longer bound its traffic.
+            has_new_leader = any(
+                fault.arguments["role"] == "coordinator" and fault.start < meter.end and fault.end > meter.start
+                for fault in model.get_operations("fault")
+            )
             for key in BYTE_COUNTERS:
                 allowance = RELEASE_BYTES_PER_CONNECTION * meter.result["connection_counts"][key] if is_late else 0
+                allowance += math.inf if has_new_leader else meter.result["log_bytes"][key]
                 min_bytes, max_bytes = (sum(call["bytes"][key] for call in group) for group in (certain, possible))
                 other_bytes = meter.result["bytes"][key] - report["bytes"][key]
                 if other_bytes > max_bytes + allowance or (

@@ -12,7 +12,7 @@ from typing import ClassVar
 import numpy as np
 
 from history.api import ARRAY_NAMES, FINAL_STATES, ApiClient, wait_until
-from history.operations import HistoryWriter, Json
+from history.operations import HistoryWriter, Json, omit_files
 from history.workload import DATASETS, Workload
 
 SHORT_SITE_TIMEOUT_SECONDS = 1
@@ -75,6 +75,7 @@ class JobClient:
     def run_metered_job(self, get_cluster_status: Callable[[], Json]) -> None:
         """Records the emulator's byte counts around one job. No other job may run."""
         with self._history.record_operation("meter") as result:
+            log_bytes = self._api.fetch_log_bytes()
             before = get_cluster_status()
             job_id = self._submit_random_job(should_repeat=False)
             assert job_id
@@ -84,6 +85,7 @@ class JobClient:
                 "bytes": {key: count - before["bytes"][key] for key, count in get_cluster_status()["bytes"].items()},
                 "connection_counts": count_connections(before),
             }
+            result["log_bytes"] = {key: count - log_bytes[key] for key, count in self._api.fetch_log_bytes().items()}
         self.finish_job(job_id)
         self._wait_for_job(job_id, lambda job: job["is_released"])
 
@@ -197,6 +199,7 @@ class JobClient:
                     return
                 if name == "report.json":
                     result["report"] = response.parse_json()
+                    result["report"]["versions"] = omit_files(result["report"]["versions"])
                 else:
                     files[name] = response.body
             weights = np.load(io.BytesIO(files["coreset_weights.npy"]))

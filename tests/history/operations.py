@@ -37,6 +37,14 @@ class Verdict:
     summary: Json
 
 
+def omit_files(versions: list[Json]) -> list[Json]:
+    """A version list names the files of the copy that its job read, which a rerun need not share."""
+    return [
+        record | {"partitions": [partition | {"files": None} for partition in record["partitions"]]}
+        for record in versions
+    ]
+
+
 class HistoryWriter:
     """Appends to one history file. Thread-safe; each process needs its own file."""
 

@@ -70,7 +70,7 @@ def list_stored_files(store_directory: Path) -> Iterable[Path]:
 
 def list_registered_files(store_directory: Path) -> Iterable[Path]:
     """Yields the Parquet files whose paths occur in an object's header."""
-    for header in store_directory.rglob("object-*.header"):
+    for header in store_directory.rglob("*.header"):
         yield from (Path(path.decode()) for path in re.findall(rb"/[\w./-]+\.parquet", header.read_bytes()))
 
 

@@ -9,7 +9,7 @@ from http import HTTPStatus
 import numpy as np
 
 from history.api import FINAL_STATES, ApiClient, wait_until
-from history.operations import HistoryWriter, Json
+from history.operations import HistoryWriter, Json, omit_files
 
 SITE_TIMEOUT_SECONDS = 3
 
@@ -95,7 +95,8 @@ class CatalogJobClient:
             if result["status"] != HTTPStatus.OK:
                 return
             report = responses[0].parse_json()
-            result |= {key: report[key] for key in ("digest", "versions", "finish_unix_ms", "cluster_sizes")}
+            result |= {key: report[key] for key in ("digest", "finish_unix_ms", "cluster_sizes")}
+            result["versions"] = omit_files(report["versions"])
             points, weights = (np.load(io.BytesIO(response.body)) for response in responses[1:])
             row_counts: Counter[int] = Counter()
             for marker, weight in zip(points.astype(np.float32).view(np.int64)[:, 0], weights, strict=True):
