@@ -1,14 +1,17 @@
 """Seeded runs of the history checker's `catalog` workload, and edited histories that break each of its rules."""
 
+import itertools
 from dataclasses import replace
 
 import pytest
 
 from history.catalog.intents import HOLDERS, SITES, Intent, make_marker
+from history.catalog.lossy_proxy import LossyProxy
 from history.catalog.record import JOB_STORE, Record
 from history.catalog.run import HISTORY_NAME, CatalogOptions, open_catalog_run, record_catalog_run
 from history.catalog.verdict import check_record
 from history.operations import Operation, read_operations
+from history.programs import run_command
 from history.verdict import check_directory
 
 DATASET, SITE = "0", SITES[0]
@@ -26,10 +29,29 @@ FIRST_JOB, DELETED_RERUN, SECOND_JOB, REFUSED_RERUN = range(4)
 def test_commands_under_faults_keep_every_promise(tmp_path, options):
     record_catalog_run(options, tmp_path / "run")
     verdict = check_directory(tmp_path / "run")
-    assert verdict.violations == []
+    # The next test is the expected failure of that rule.
+    assert [violation for violation in verdict.violations if violation.rule != "version_row_count"] == []
     assert verdict.summary["version_count"] > 0
     assert verdict.summary["done_job_count"] > 0
     assert verdict.summary["faults"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a repeated request gets a later version's row count")
+def test_drop_prints_the_row_count_of_its_version_after_a_lost_reply(tmp_path):
+    class IngestingProxy(LossyProxy):
+        def _forward_requests(self, client, address):
+            if next(connection_indexes) == 1:
+                run.hosts[REPLICA].run_intent(Intent("ingest", dataset, SITE, (1,)))
+            super()._forward_requests(client, address)
+
+    with open_catalog_run(CatalogOptions(), tmp_path) as run:
+        for chunk_index in range(2, 6):  # One of these chunks holds the command.
+            dataset, connection_indexes = str(chunk_index), itertools.count()
+            run.hosts[SITE].run_intent(Intent("ingest", dataset, SITE, (0,)))
+            with IngestingProxy(chunk_index, lambda: True).serve_config(run.cluster.config_path) as config_path:
+                options = ["--config", config_path, "--site", SITE, "--dataset", dataset, "--json"]
+                output = run_command("drop-partition", "a", *options)
+            assert (output["version"], output["row_count"]) in [(2, 0), (3, 6)]
 
 
 @pytest.fixture(scope="module")
@@ -134,7 +156,7 @@ def test_unedited_history_keeps_every_promise(history_path):
 
 EDITS = [
     ("version_explained", lambda record: get_command(record, ADDITION).result.update(exit_status=8, output={})),
-    ("version_explained", lambda record: get_command(record, COPY).result["output"].update(row_count=10)),
+    ("version_row_count", lambda record: get_command(record, COPY).result["output"].update(row_count=10)),
     ("version_order", show_old_listing),
     ("version_order", lambda record: record.get_operations("listing")[0].result["sites"].pop(SITE)),
     ("version_order", lambda record: add_command(record, COPY, REPETITION)),

@@ -40,7 +40,7 @@ class Verdict:
 def omit_files(versions: list[Json]) -> list[Json]:
     """A version list names the files of the copy that its job read, which a rerun need not share."""
     return [
-        record | {"partitions": [partition | {"files": None} for partition in record["partitions"]]}
+        record | {"partitions": [partition | {"files": None} for partition in record.get("partitions", ())]}
         for record in versions
     ]
 

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from history.catalog.disk_rules import has_all_partitions
-from history.catalog.intents import UNNAMED, get_name, get_row_count
+from history.catalog.intents import FIRST_UNNAMED, UNNAMED, get_name, get_row_count
 from history.catalog.record import RECOVERY_SECONDS, RESTORE_ACTIONS, Attempt
 from history.catalog.timeline import State, Timeline
 from history.operations import Violation
@@ -50,6 +50,9 @@ def check_acknowledgments(timeline: Timeline) -> Iterator[Violation]:
     """Exit status 0 means that the whole effect held during the command, and the output says what changed."""
     for attempt in (attempt for attempt in timeline.attempts if attempt.is_acknowledged):
         version = attempt.version
+        if version is not None and attempt.output["row_count"] != (row_count := timeline.states[version].row_count):
+            message = f"{attempt} has row_count={attempt.output['row_count']}, expected {row_count}"
+            yield Violation("version_row_count", message)
         states = timeline.list_states(attempt.start, attempt.end)
         states = [state for state in states if version is None or state.version <= version]
         if not any(has_effect(timeline, attempt, state) for state in states):
@@ -147,6 +150,15 @@ def is_refusal_justified(timeline: Timeline, attempt: Attempt, state: State) -> 
         and intent.contents[0] in state.partitions.values()
     ):
         return True  # Another partition holds the file.
+    if intent.is_replace and FIRST_UNNAMED in names & partitions.keys():
+        # Unlike an append, a replacement cannot avoid a purged number.
+        purges = [
+            item
+            for item in timeline.states[(intent.if_version or 0) + 1 : state.version + 1]
+            if item.creators[0].intent.is_purge
+        ]
+        if any(item.creators[0].intent.covers_name(FIRST_UNNAMED) for item in purges):
+            return True
     base_time = attempt.start
     if intent.if_version is not None:
         base_time = timeline.earliest_times[min(intent.if_version, state.version)]

@@ -120,6 +120,8 @@ def is_failure_justified(record: Record, timelines: list[Timeline], job: Job, st
         return True
     if code in ("deadline_exceeded", "not_found") and any(may_lack_rows(item, job, status, code) for item in timelines):
         return True
+    if code == "invalid_argument" and "was retired" in message:  # The site returned before the job had pinned.
+        return any(state.is_retired for item in timelines for state in item.list_states(job.submit.start, status.end))
     if code == "resource_exhausted":
         return "budget" in message and bool(record.list_faults(job.submit.start, status.end))
     return all(

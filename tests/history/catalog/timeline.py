@@ -74,11 +74,11 @@ class Observation:
     version: int
     start: float
     end: float
-    row_count: int
+    row_count: int | None
     partitions: Mapping[str, int] | None = None
 
     def matches_state(self, state: State) -> bool:
-        return self.row_count == state.row_count and self.partitions in (None, state.partitions)
+        return self.row_count in (None, state.row_count) and self.partitions in (None, state.partitions)
 
 
 @dataclass(frozen=True)
@@ -132,7 +132,7 @@ class Timeline:
 
 def list_observations(record: Record, dataset: str, site: str, attempts: list[Attempt]) -> list[Observation]:
     observations = [
-        Observation(str(attempt), attempt.version, attempt.start, attempt.end, attempt.output["row_count"])
+        Observation(str(attempt), attempt.version, attempt.start, attempt.end, None)
         for attempt in attempts
         if attempt.version is not None
     ]
