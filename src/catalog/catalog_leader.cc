@@ -135,6 +135,12 @@ proto::CatalogReply CatalogLeader::handle_request(const RequestContext& context,
     const proto::DiskListing& listing = request.listing();
     if (!log_.has_position(listing.watermark())) throw make_watermark_error(context.holder, listing.watermark());
     check_objects_decided(get_request_site(state, context), context, listing);
+    if (request.is_waiting()) {
+      proto::CatalogEntry entry;
+      entry.add_site_changes()->set_dataset(context.dataset);
+      entry.mutable_site_changes(0)->set_site(context.site);
+      decision.append_entry(entry);
+    }
     if (request.has_command()) {
       decision.append_entry(plan_command(state, context, request));
       *reply.mutable_outcome() = describe_outcome(state, context, request.command());

@@ -263,6 +263,26 @@ TEST_F(CatalogLeaderTest, CommandDoesNotUndoOneAfterItsBase) {
   expect_refusal({.puts = {{"b", {"z"}}}, .if_version = 3}, "at most the site's version=2");
 }
 
+TEST_F(CatalogLeaderTest, WaitingCommandReplacesTheRowsOfOneThatStartedEarlier) {
+  const std::uint64_t first_base_index = synchronize_holder().position().index();
+  proto::CatalogRequest request;
+  request.set_is_waiting(true);
+  const std::uint64_t second_base_index = leader_.handle_request({"d", "s", "s"}, request).position().index();
+  run_command({.puts = {{"a", {"x"}}}, .base_index = first_base_index});
+  run_command({.puts = {{"a", {"yz"}}}, .base_index = second_base_index});
+  expect_refusal({.puts = {{"a", {"w"}}}, .base_index = first_base_index}, "while this one ran");
+  EXPECT_THAT(list_partitions(), ElementsAre("a:2:1"));
+}
+
+TEST_F(CatalogLeaderTest, RowsThatAPurgeKeptReturnWithANewKey) {
+  run_command({.puts = {{"a", {"x"}}, {"b", {"y"}}}});
+  run_command({.puts = {{"b", {"y"}}}, .is_replacement = true, .is_purge = true});
+  run_command({.drops = {"b"}});
+  expect_refusal({.puts = {{"b", {"z"}}}, .key = "k"}, "--if-version");
+  run_command({.puts = {{"b", {"y"}}}, .key = "k"});
+  EXPECT_THAT(list_partitions(), ElementsAre("b:1:1"));
+}
+
 TEST_F(CatalogLeaderTest, PurgedNamesRowsAndFilesReturnOnlyWithALaterVersion) {
   run_command({.puts = {{"a", {"xy", "z"}}}});
   run_command({.drops = {"a"}, .is_purge = true});

@@ -260,7 +260,7 @@ class History {
       disk.command_ids.insert(request.command().command_id());
       disk.acknowledged_objects.insert_range(object_ids);
     }
-    observe_acknowledgment(intent_index, start_index);
+    observe_acknowledgment(intent_index, start_index, reply->position().index());
   }
 
   // Selects the current partitions, or those of an earlier job.
@@ -391,6 +391,7 @@ class History {
           intent.creation_index >= purge.start_index) {
         continue;
       }
+      if (std::ranges::any_of(earlier_states.subspan(purge.end_index), had_rows)) continue;
       // Without --if-version, the first commit of a name that the log never had equals a new ingest.
       const bool was_known = std::ranges::any_of(earlier_states.first(purge.start_index + 1),
                                                  [&](const Contents& state) { return state.contains(added.name()); });
@@ -398,7 +399,7 @@ class History {
     }
   }
 
-  void observe_acknowledgment(std::size_t intent_index, std::uint64_t start_index) {
+  void observe_acknowledgment(std::size_t intent_index, std::uint64_t start_index, std::uint64_t end_index) {
     ++counts_["acknowledged commands"];
     if (is_beyond_limit_) return;
     const Intent& intent = intents_[intent_index];
@@ -410,7 +411,7 @@ class History {
     check_invariant(std::ranges::any_of(std::span(states_).subspan(start_index), has_effect),
                     "I3 a command succeeded without its effect");
     if (!std::ranges::contains(acknowledgments_, intent_index, &Acknowledgment::intent_index)) {
-      acknowledgments_.push_back({intent_index, start_index, get_index()});
+      acknowledgments_.push_back({intent_index, start_index, end_index});
     }
     effective_intents_.insert(intent_index);
   }

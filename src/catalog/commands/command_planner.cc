@@ -165,6 +165,7 @@ void add_effects(const CommandInput& input, const CommandDifference& difference,
   }
   proto::CommandRecord& record = *change.mutable_command();
   record.set_key_checksum(input.key_checksum);
+  record.set_base_index(input.command.base_index());
   record.set_fingerprint(compute_fingerprint(input, difference));
   record.set_version(std::max(site.version, change.version()));
   add_partitions(input, difference, change);

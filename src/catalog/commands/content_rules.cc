@@ -22,7 +22,8 @@ void check_replacements(const CommandInput& input, const CommandDifference& diff
     const PartitionState* replaced = input.site.find_current_partition(put.name);
     if (put.effect != PutEffect::kAddition || replaced == nullptr || replaced->description.row_count() == 0) continue;
     check_keeps_rows("partition=" + put.name, replaced->description.row_count(), put.put->partition().row_count());
-    if (!put.put->replacement_refusal().empty())
+    // Rows that the name has had are no other export that reuses it.
+    if (!put.put->replacement_refusal().empty() && !has_unpurged_rows(input.site, put))
       throw Error(ErrorCode::kConflict, "{}", put.put->replacement_refusal());
   }
   if (input.command.is_replacement()) check_keeps_rows("site=" + input.context.site, input.site.row_count, row_count);

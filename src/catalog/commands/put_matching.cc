@@ -125,6 +125,14 @@ MatchedPut match_append(const CommandInput& input, const proto::PartitionPut& pu
 
 }  // namespace
 
+bool has_unpurged_rows(const SiteState& site, const MatchedPut& put) {
+  const auto name = site.names.find(put.name);
+  return name != site.names.end() && std::ranges::any_of(name->second.partitions, [&](PartitionNumber number) {
+           const PartitionState& former = site.get_partition(number);
+           return !former.is_purged() && has_same_rows(former.description, put.put->partition());
+         });
+}
+
 std::string get_next_append_name(const SiteState& site) {
   std::uint64_t last_number = 0;
   for (auto entry = site.names.lower_bound(std::string(1, kUnnamedPrefix));

@@ -53,6 +53,9 @@ struct CommandInput {
 // if the site has only some of an append's files.
 [[nodiscard]] std::vector<MatchedPut> match_puts(const CommandInput& input);
 
+// Whether the put's name has had its rows in a partition that no purge has covered.
+[[nodiscard]] bool has_unpurged_rows(const SiteState& site, const MatchedPut& put);
+
 // No name is used twice, except the first, which every unnamed replacement takes.
 [[nodiscard]] std::string get_next_append_name(const SiteState& site);
 

@@ -73,13 +73,16 @@ void apply_partitions(const proto::SiteChange& change, DatasetCatalog& dataset, 
 }
 
 void apply_names(std::uint64_t index, const proto::SiteChange& change, SiteState& site) {
-  for (const std::string& name : change.touched_names()) site.names[name].touch_index = index;
+  const std::uint64_t start_index = change.has_command() ? std::min(change.command().base_index() + 1, index) : index;
+  for (const std::string& name : change.touched_names()) {
+    site.names[name].touch_index = std::max(site.names[name].touch_index, start_index);
+  }
   for (const std::string& name : change.purged_names()) {
     site.names[name].purge_version = site.version;
     record_name_change(name, site.version, site);
   }
   if (!change.touches_all_names()) return;
-  site.touch_all_index = index;
+  site.touch_all_index = std::max(site.touch_all_index, start_index);
   site.touch_all_version = std::max(site.touch_all_version, change.version());
 }
 

@@ -50,7 +50,7 @@ struct NameState {
   PartitionNumber current = 0;
   // Every partition that has had the name, in ascending order.
   std::vector<PartitionNumber> partitions;
-  // Of the last command that named it, whether or not that changed anything.
+  // The first index after the base of every command that has named it, whether or not that changed anything.
   std::uint64_t touch_index = 0;
   // The last versions that changed it and that purged it.
   std::uint64_t change_version = 0;
@@ -104,7 +104,7 @@ struct SiteState {
   // Maps the partitions of each unreleased pin to the indexes of the entries that pinned them.
   std::map<PartitionRuns, std::multiset<std::uint64_t>> pins;
 
-  // Of the last --replace or retirement, and of the last one that changed the version.
+  // Like NameState's touch_index and change_version, for each --replace and retirement.
   std::uint64_t touch_all_index = 0;
   std::uint64_t touch_all_version = 0;
   std::unordered_map<std::string, proto::CommandRecord> commands;  // By command_id.

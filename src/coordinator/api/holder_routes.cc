@@ -86,7 +86,7 @@ HttpResponse handle_catalog_request(const Call& call) {
   const bool is_recorded = is_recorded_holder(call);
   if (!is_recorded) check_write_permission(call);
   const auto request = parse_message<proto::CatalogRequest>(call.request.body);
-  if (request.has_command() || request.listing().is_accepted()) check_write_permission(call);
+  if (request.has_command() || request.is_waiting() || request.listing().is_accepted()) check_write_permission(call);
   // A drop needs no disk.
   if (!is_recorded && request.has_listing()) check_holder_region(call);
   validate_command(request.command());

@@ -171,7 +171,11 @@ IngestReport SegmentStore::ingest_rows(const IngestRequest& request, CatalogClie
   const StoreContext context = locate_dataset(request.options.dataset);
   // This ingest must not undo a command that starts and ends while it waits.
   std::optional<std::uint64_t> base_index;
-  const auto read_base_index = [&] { base_index = catalog.send_request({}).position().index(); };
+  const auto read_base_index = [&] {
+    proto::CatalogRequest message;
+    message.set_is_waiting(true);
+    base_index = catalog.send_request(message).position().index();
+  };
   LockedDataset dataset(
       context, wait_for_writer_lock(context.directory, runtime_, request.options.stop_token, read_base_index), catalog);
   dataset.synchronize();
