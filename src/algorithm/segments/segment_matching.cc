@@ -274,6 +274,10 @@ double simulate_uncertain_share(const WeightedPoints& rows, const Labels& ids, F
 
 SegmentMatching match_segments(WeightedPoints rows, EarlierSegments earlier, Float64MatrixView unscaled_centers,
                                double noise_cost) {
+  if (std::ranges::equal(earlier.centers.get_view().get_values(), unscaled_centers.get_values()) &&
+      std::ranges::all_of(earlier.column_factors, [](double factor) { return factor == 1; })) {
+    return {.order = {std::from_range, std::views::iota(0UZ, unscaled_centers.row_count)}, .changed_row_share = 0};
+  }
   const double scale = compute_value_scale(find_max_magnitude(rows.points));
   scale_values(rows.points.get_mutable_view(), scale);
   earlier.centers = scale_centers(earlier.centers, scale);
@@ -313,13 +317,11 @@ SegmentMatching match_segments(WeightedPoints rows, EarlierSegments earlier, Flo
   }
 
   Factors& exact_factors = earlier.column_factors;
-  const bool has_same_units = std::ranges::all_of(exact_factors, [](double factor) { return factor == 1; });
-  if (has_same_units && earlier.centers == centers) matching.changed_row_share = 0;
   for (auto [exact_factor, factor] : std::views::zip(exact_factors, factors))
     exact_factor = factor > 0 ? exact_factor : 0;
   const double max_factor = std::ranges::max(exact_factors);
   const bool is_too_coarse = earlier.mean_cost > 0 && noise_cost * max_factor * max_factor > earlier.mean_cost;
-  if (matching.changed_row_share || has_new_constants || is_too_coarse) return matching;
+  if (has_new_constants || is_too_coarse) return matching;
   exact_factors = normalize_factors(exact_factors);
   std::vector<std::uint32_t> center_ids(matching.order.size());
   for (const auto [id, center] : std::views::enumerate(matching.order)) center_ids[center] = id;
