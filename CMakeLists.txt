@@ -40,13 +40,13 @@ include(cmake/add_coreset_library.cmake)
 
 # Each directory depends only on those before it.
 include(cmake/generate_protobuf.cmake)
-foreach(directory base kernels codec sample_index algorithm formats model storage job_store rpc site relay coordinator testbed cli)
+foreach(directory base kernels codec sample_index features algorithm formats model storage job_store rpc site relay coordinator testbed cli)
   add_subdirectory(src/${directory})
 endforeach()
 add_subdirectory(bench/native)
 
 # Shared modules link these libraries.
-foreach(library base kernels algorithm formats model)
+foreach(library base kernels features algorithm formats model)
   set_target_properties(coreset_${library} PROPERTIES POSITION_INDEPENDENT_CODE ON)
   target_compile_options(coreset_${library} PRIVATE -fno-semantic-interposition)
 endforeach()

@@ -11,7 +11,7 @@ from harness.data_kinds import generate_dataset
 from harness.datasets import Shape, split_unevenly
 from harness.evaluation import MAX_COST_RATIO, check_output, evaluate_output
 from harness.oracle import compute_cost
-from harness.product import DEFAULT_EPSILON, CommandError, run_command
+from harness.product import DEFAULT_EPSILON, run_command
 from test_analytics import check_labels, export_labels, fetch_job, normalize, submit_job, write_sites
 from test_job_commands import cluster  # noqa: F401 (a fixture)
 
@@ -67,22 +67,22 @@ def test_floor_holds(run_dataset, kind, shape):
     assert output.report["estimated_cost"] == pytest.approx(evaluation.cost, rel=0.02)
 
 
-UNRESOLVED_UNIT_ROWS = pytest.mark.xfail(
-    strict=True, raises=CommandError, reason="The job is refused: its unit rows are about one float32 value apart"
-)
-
-
-@pytest.mark.parametrize("offset", [1e5, pytest.param(1e7, marks=UNRESOLVED_UNIT_ROWS)])
+@pytest.mark.parametrize("offset", [1e4, 1e5, 1e7])
 def test_cosine_centers_match_the_float64_baseline(run_dataset, offset):
     shape, random = Shape(100_000, 40, 24), np.random.default_rng(0)
     rows = make_low_rank_rows(shape, [offset])
-    unit_rows = normalize(rows).astype(np.float32)
+    unit_rows = normalize(rows.astype(np.float64))
+    mean = unit_rows.mean(axis=0)
 
     centers = run_dataset(split_unevenly(rows, shape.k), metric="cosine").centers
 
+    def compute_float64_cost(centers):
+        return cdist(unit_rows, centers, "sqeuclidean").min(axis=1).sum()
+
     np.testing.assert_allclose(np.linalg.norm(centers, axis=1), 1, rtol=1e-12)
-    baseline_cost = compute_cost(unit_rows, normalize(fit_centers(unit_rows, None, shape.k, random)))
-    assert compute_cost(unit_rows, centers) <= MAX_COST_RATIO * baseline_cost
+    baseline_centers = fit_centers(np.float32((unit_rows - mean) * offset), None, shape.k, random)
+    baseline_cost = compute_float64_cost(normalize(mean + baseline_centers.astype(np.float64) / offset))
+    assert compute_float64_cost(centers) <= MAX_COST_RATIO * baseline_cost
 
 
 def test_cosine_beside_a_dominant_column_meets_the_floor_in_float64(run_dataset):

@@ -75,10 +75,10 @@ def test_standardization_that_merges_the_rows_of_a_cluster_is_refused(tmp_path, 
         run_table(tmp_path, name_columns(rows), k=4, standardize=True)
 
 
-@pytest.mark.parametrize("k", [50, 100])
+@pytest.mark.parametrize("k", [50, 80])
 def test_float64_column_that_rounding_distorts_is_refused_by_name(tmp_path, k):
     with pytest.raises(CommandError, match='column="visit_time"'):
-        run_table(tmp_path, {"visit_time": 1.8e9 + 18.0 * np.arange(600)}, k=k, feature_columns="visit_time")
+        run_table(tmp_path, {"visit_time": np.r_[0, 1.8e9 + 18.0 * np.arange(600)]}, k=k, feature_columns="visit_time")
 
 
 def test_float64_column_is_accepted_if_its_clusters_are_wide(tmp_path):

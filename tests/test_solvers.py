@@ -48,7 +48,7 @@ def test_solve_matches_the_best_baseline_run_with_fewer_centers_than_clusters(tm
     ("points", "expected_message"),
     [
         (np.array([[0.0], [np.nan], [2.0]]), "row 1: column 0 is NaN"),
-        (1e12 + np.random.default_rng(0).random((1000, 1)), "float32 cannot resolve"),
+        (np.r_[[[0]], 1e12 + np.random.default_rng(0).random((1000, 1))], "float32 cannot resolve"),
         (np.zeros((1, 1)), "k=2 exceeds row_count=1"),
     ],
 )

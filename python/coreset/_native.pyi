@@ -25,10 +25,7 @@ class RowReader:
         NDArray[Any], NDArray[Any] | None, NDArray[np.float64] | None, NDArray[np.uint64], NDArray[np.float32] | None
     ]: ...
 
-class ColumnRounding:
-    def __init__(self, error_sum: float, squared_error_sum: float, has_merged_values: bool, /) -> None: ...
-
-class FeatureTransform:
+class ColumnTransform:
     means: list[float]
     scales: list[float]
     is_cosine: bool
@@ -36,7 +33,7 @@ class FeatureTransform:
 
 class Model:
     centers: NDArray[np.float64]
-    transform: FeatureTransform
+    transform: ColumnTransform
     feature_names: list[str]
     vector_column: str
     job_id: str
@@ -62,9 +59,7 @@ class Predictor:
     ) -> NDArray[np.float64]: ...
 
 def open_arrow_stream(capsule: object, options: ReaderOptions, /) -> RowReader: ...
-def find_unresolved_column(
-    rounding: list[ColumnRounding], total_weight: float, deviations: list[float], cost: float, max_error: float, /
-) -> int | None: ...
+def is_cost_resolved(rounding_cost: float, cost: float, max_relative_error: float, /) -> bool: ...
 def precedes_naturally(left: str, right: str, /) -> bool: ...
 def check_initial_feature_names(initial_names: list[str], row_names: list[str], /) -> None: ...
 def read_model(path: str | PathLike[str], /) -> Model: ...

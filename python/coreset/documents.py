@@ -185,6 +185,7 @@ class JobResult(TypedDict):
     reservoir_row_count: int
     zero_vector_count: int
     estimated_cost: float
+    rounding_cost: float | None
     exact_cost: float | None
     digest: str
     seeding: dict[str, int]

@@ -19,14 +19,14 @@ def check_integer_rounding(chunk: Chunk, report: Report) -> None:
         cost *= 2 * len(scales)
     weights = np.ones(len(chunk.rows)) if chunk.weights is None else chunk.weights
     is_used = weights > 0
-    weights = weights[is_used]
-    rounding = []
-    for index in range(chunk.rows.shape[1]):
-        values, errors = chunk.rows[is_used, index], chunk.errors[is_used, index].astype(np.float64)
-        has_merged_values = errors.any() and len(np.unique(values + 1j * errors)) > len(np.unique(values))
-        rounding.append(_native.ColumnRounding(weights @ errors, weights @ errors**2, bool(has_merged_values)))
-    column_index = _native.find_unresolved_column(rounding, weights.sum(), scales, cost, parameters["epsilon"] / 2)
-    if column_index is not None:
+    weights, rows, errors = weights[is_used], chunk.rows[is_used], chunk.errors[is_used].astype(np.float64)
+    if cost == 0:
+        # Prediction rounds the same values in the same way, so only values that merge matter.
+        column_errors = np.array([len(np.unique(pair)) - len(np.unique(pair.real)) for pair in (rows + 1j * errors).T])
+    else:
+        column_errors = weights @ np.square((errors - np.average(errors, axis=0, weights=weights)) / (scales or 1))
+    if not _native.is_cost_resolved(float(column_errors.sum()), cost, parameters["epsilon"] / 2):
+        column_index = int(column_errors.argmax())
         column = f'"{report["feature_names"][column_index]}"' if report["feature_names"] else column_index
         raise InvalidArgumentError(
             f"cannot cluster with k={parameters['k']}: float64 cannot resolve the spread of column {column} within "

@@ -27,7 +27,7 @@ void read_float64_values(const InputFile& file, const NpyHeader& header, std::sp
 
 }  // namespace
 
-Matrix read_npy_matrix(const std::filesystem::path& path, std::vector<ColumnRounding>* rounding) {
+Matrix read_npy_matrix(const std::filesystem::path& path) {
   const std::unique_ptr<RowReader> reader = open_npy_reader(path, {.suggests_options = false});
   Matrix matrix(read_npy_header(InputFile(path), path).row_count, reader->get_dimension());
   std::span<float> remainder = matrix.get_mutable_view().get_values();
@@ -39,7 +39,6 @@ Matrix read_npy_matrix(const std::filesystem::path& path, std::vector<ColumnRoun
     remainder = remainder.subspan(values.size());
   }
   check_argument(remainder.empty(), "cannot read {}: the file changed during the read", path.string());
-  if (rounding != nullptr) *rounding = reader->get_column_rounding();
   return matrix;
 }
 

@@ -9,13 +9,11 @@
 #include <vector>
 
 #include "base/matrix.h"
-#include "formats/column_rounding.h"
 
 namespace coreset {
 
 // Accepts any real dtype and layout; a one-dimensional array is one column. Validates like RowReader.
-// `rounding`, if not null, receives RowReader::get_column_rounding().
-Matrix read_npy_matrix(const std::filesystem::path& path, std::vector<ColumnRounding>* rounding = nullptr);
+Matrix read_npy_matrix(const std::filesystem::path& path);
 
 // Reads an array in C order at float64 precision. The values are not validated.
 Float64Matrix read_npy_float64_matrix(const std::filesystem::path& path);

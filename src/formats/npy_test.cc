@@ -127,12 +127,11 @@ TEST_F(NpyTest, UnsupportedArraysAreRefusedWithTheCause) {
   EXPECT_THAT(get_refusal("1.0,2.0,3.0\n"), HasSubstr("signature"));
 }
 
-TEST_F(NpyTest, IntegersThatFloat64AlsoFlattensAreReportedAsMergedUnlessAllowed) {
+TEST_F(NpyTest, RoundingErrorsOfIntegersThatFloat64AlsoRoundsAreExact) {
   const std::vector<std::int64_t> values = {(1LL << 60) + 1, (1LL << 60) + 2, (1LL << 60) + 9};
   const std::string bytes = make_npy_header("<i8", {3}).append(view_bytes(values));
-  EXPECT_THAT(read_file(bytes).rounding, ElementsAre(testing::FieldsAre(12, 86, true)));
-  EXPECT_THAT(read_file(bytes, {.allow_precision_loss = true}).rounding, testing::IsEmpty());
-  EXPECT_THAT(read_file(bytes, {.allow_precision_loss = true}).values, ElementsAre(0x1p60F, 0x1p60F, 0x1p60F));
+  EXPECT_THAT(read_file(bytes).rounding_errors, ElementsAre(1, 2, 9));
+  EXPECT_THAT(read_file(bytes).values, ElementsAre(0x1p60F, 0x1p60F, 0x1p60F));
 }
 
 }  // namespace

@@ -22,7 +22,7 @@ struct FileContents {
   std::vector<double> weights;
   std::vector<std::uint64_t> file_row_indexes;
   std::uint64_t skipped_row_count = 0;
-  std::vector<ColumnRounding> rounding;
+  std::vector<double> rounding_errors;
 };
 
 inline FileContents read_contents(RowReader& reader) {
@@ -32,9 +32,9 @@ inline FileContents read_contents(RowReader& reader) {
     contents.ids.append_range(batch.ids);
     contents.weights.append_range(batch.weights);
     contents.file_row_indexes.append_range(batch.file_row_indexes);
+    contents.rounding_errors.append_range(reader.get_batch_rounding_errors());
   }
   contents.skipped_row_count = reader.get_skipped_row_count();
-  contents.rounding = reader.get_column_rounding();
   return contents;
 }
 

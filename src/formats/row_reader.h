@@ -11,7 +11,6 @@
 
 #include "base/error.h"
 #include "base/matrix.h"
-#include "formats/column_rounding.h"
 
 namespace coreset {
 
@@ -37,7 +36,7 @@ struct ReaderOptions {
   std::optional<bool> has_header;
   // Skips and counts null, ragged and non-finite rows instead of refusing the file.
   bool skip_invalid_rows = false;
-  // Reports no rounding errors, so that no job is refused for them.
+  // Ingest records no rounding errors, so that no job is refused for them.
   bool allow_precision_loss = false;
   // Whether error messages suggest --skip-invalid-rows.
   bool suggests_options = true;
@@ -98,10 +97,6 @@ class RowReader {
   // For each value of the last batch, the source value minus that value. Empty if float32 holds every source type.
   [[nodiscard]] virtual std::span<const double> get_batch_rounding_errors() const { return {}; }
 
-  // One entry per coordinate, over the rows read so far. Empty if every source type is exact in float32, and under
-  // ReaderOptions::allow_precision_loss.
-  [[nodiscard]] virtual std::vector<ColumnRounding> get_column_rounding() const { return {}; }
-
   // The row count of each row group, including invalid rows. Unset if the format does not support select_rows. Reaching
   // a Parquet row decodes the earlier rows of its group. A .npy file is one group, and any row is reached at once.
   [[nodiscard]] virtual std::optional<std::vector<std::uint64_t>> get_row_group_sizes() const { return std::nullopt; }
@@ -115,7 +110,9 @@ class RowReader {
 
   // Writes the file's row `row_indexes[i]` to row i of `output` without validation, or returns false if the format has
   // no faster way than select_rows. The indexes ascend within one row group, and no row up to the last may be invalid.
-  virtual bool try_read_valid_rows(std::span<const std::uint64_t> /*row_indexes*/, MutableMatrixView /*output*/) {
+  // `origin` is empty, or is subtracted from each row before it is rounded.
+  virtual bool try_read_valid_rows(std::span<const std::uint64_t> /*row_indexes*/, MutableMatrixView /*output*/,
+                                   std::span<const double> /*origin*/) {
     return false;
   }
 

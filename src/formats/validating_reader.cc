@@ -31,7 +31,6 @@ bool ValidatingReader::read_batch(RowBatch& batch) {
       refuse_file("{}; correct the row{}", skipped_row_description_,
                   options_.suggests_options ? ", or pass --skip-invalid-rows" : "");
     }
-    measure_rows(batch);
     if (first_rejection_) remove_rejected_rows(batch);
     next_row_index_ += row_count;
     if (batch.rows.get_row_count() > 0) return true;
@@ -39,7 +38,6 @@ bool ValidatingReader::read_batch(RowBatch& batch) {
   if (read_file_version() != initial_file_version_) {
     refuse_file("the file changed while it was read; retry once it is complete");
   }
-  if (!end_row_index_) finish_inspection();
   return false;
 }
 
@@ -53,23 +51,6 @@ void ValidatingReader::select_rows(std::uint64_t first_row_index, std::uint64_t 
   }
   next_row_index_ = first_row_index;
   end_row_index_ = first_row_index + row_count;
-}
-
-std::vector<ColumnRounding> ValidatingReader::get_column_rounding() const {
-  return rounding_meter_ ? rounding_meter_->get_column_rounding() : std::vector<ColumnRounding>{};
-}
-
-void ValidatingReader::measure_rows(const RowBatch& batch) {
-  const bool measures_rounding = !rounding_errors_.empty() && !options_.allow_precision_loss;
-  if (measures_rounding && !rounding_meter_) rounding_meter_.emplace(dimension_);
-  const Float64MatrixView errors{rounding_errors_.data(), is_rejected_.size(),
-                                 rounding_errors_.empty() ? 0 : dimension_};
-  for (std::size_t row = 0; row < is_rejected_.size(); ++row) {
-    if (is_rejected_[row]) continue;
-    if (!end_row_index_) inspect_row(batch.rows.get_row(row), errors.get_row(row));
-    if (!measures_rounding) continue;
-    rounding_meter_->add_row(batch.rows.get_row(row), errors.get_row(row), has_weights() ? batch.weights[row] : 1);
-  }
 }
 
 ValidatingReader::FileVersion ValidatingReader::read_file_version() const {

@@ -12,13 +12,12 @@
 #include <vector>
 
 #include "base/error.h"
-#include "formats/rounding_meter.h"
 #include "formats/row_reader.h"
 
 namespace coreset {
 
 // The base of every file reader. A subclass decodes values; this class rounds them to float32, refuses or skips
-// invalid rows, and measures rounding errors, so that all formats treat the same values alike.
+// invalid rows, and reports rounding errors, so that all formats treat the same values alike.
 class ValidatingReader : public RowReader {
  public:
   static constexpr std::size_t kMaxColumnCount = std::size_t{1} << 20;
@@ -28,7 +27,6 @@ class ValidatingReader : public RowReader {
   [[nodiscard]] std::uint64_t get_skipped_row_count() const final { return skipped_row_count_; }
   [[nodiscard]] std::string describe_skipped_row() const final { return skipped_row_description_; }
   [[nodiscard]] bool has_weights() const final { return !options_.weight_column.empty(); }
-  [[nodiscard]] std::vector<ColumnRounding> get_column_rounding() const final;
   [[nodiscard]] std::span<const double> get_batch_rounding_errors() const final { return rounding_errors_; }
   bool read_batch(RowBatch& batch) final;
   void select_rows(std::uint64_t first_row_index, std::uint64_t row_count) final;
@@ -39,11 +37,6 @@ class ValidatingReader : public RowReader {
 
   // Calls begin_batch with at most get_batch_row_count() rows, then stores or rejects each. Returns false at the end.
   virtual bool decode_batch(RowBatch& batch) = 0;
-
-  // Receives each valid row of a sequential read, with its rounding errors unless the source types are exact.
-  virtual void inspect_row(std::span<const float> /*row*/, std::span<const double> /*errors*/) {}
-  // Called at the end of a sequential read.
-  virtual void finish_inspection() {}
 
   // Names a row of the current batch in error messages.
   [[nodiscard]] virtual std::string describe_row(std::size_t batch_row_index) const;
@@ -111,7 +104,6 @@ class ValidatingReader : public RowReader {
 
   [[nodiscard]] FileVersion read_file_version() const;
   void reject_non_finite_rows(MatrixView rows);
-  void measure_rows(const RowBatch& batch);
   void remove_rejected_rows(RowBatch& batch);
 
   std::filesystem::path path_;
@@ -123,7 +115,6 @@ class ValidatingReader : public RowReader {
   std::optional<std::uint64_t> end_row_index_;  // Set by select_rows.
   std::uint64_t skipped_row_count_ = 0;
   std::string skipped_row_description_;
-  std::optional<RoundingMeter> rounding_meter_;
 
   // The state of the current batch.
   Buffer<double> rounding_errors_;  // Indexed like the values; empty if float32 holds every source type exactly.

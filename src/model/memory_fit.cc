@@ -1,23 +1,21 @@
 #include "model/memory_fit.h"
 
-#include <limits>
 #include <numeric>
 
-#include "algorithm/analytics/original_units.h"
 #include "algorithm/segments/segment_matching.h"
 #include "algorithm/solver/row_solver.h"
 #include "base/matrix_operations.h"
-#include "formats/rounding_meter.h"
+#include "features/origin.h"
+#include "features/original_units.h"
+#include "features/rounding_error.h"
+#include "features/row_values.h"
 #include "model/predictor.h"
-#include "model/row_values.h"
 
 namespace coreset {
 namespace {
 
-// A constant column gets the scale 1. As in scikit-learn's StandardScaler, that is one whose deviation is within the
-// error bound of a float64 mean.
 template <typename T>
-void fit_standardization(BasicMatrixView<const T> rows, std::span<const double> weights, FeatureTransform& transform) {
+void fit_standardization(BasicMatrixView<const T> rows, std::span<const double> weights, ColumnTransform& transform) {
   std::vector<double> means(rows.dimension);
   std::vector<double> scatters(rows.dimension);
   double total_weight = 0;
@@ -31,17 +29,14 @@ void fit_standardization(BasicMatrixView<const T> rows, std::span<const double> 
     }
     total_weight += weight;
   }
-  const double relative_error = static_cast<double>(rows.row_count) * std::numeric_limits<double>::epsilon();
-  for (std::size_t column = 0; column < rows.dimension; ++column) {
-    const double deviation = std::sqrt(scatters[column] / total_weight);
-    transform.scales.push_back(deviation > relative_error * std::abs(means[column]) ? deviation : 1);
-  }
+  for (std::size_t column = 0; column < rows.dimension; ++column)
+    transform.scales.push_back(choose_scale(means[column], std::sqrt(scatters[column] / total_weight)));
   transform.means = std::move(means);
 }
 
 // Transforms the rows, and omits skipped zero vectors with their weights.
 template <typename T>
-Float64Matrix transform_rows(BasicMatrixView<const T> rows, const FeatureTransform& transform,
+Float64Matrix transform_rows(BasicMatrixView<const T> rows, const ColumnTransform& transform,
                              std::vector<double>& weights) {
   Float64Matrix result(rows.row_count, rows.dimension);
   std::size_t kept_count = 0;
@@ -54,22 +49,38 @@ Float64Matrix transform_rows(BasicMatrixView<const T> rows, const FeatureTransfo
   return result;
 }
 
-// Returns rows - origin.
+// Returns the first of the unit `rows` if all are close to it, and otherwise nothing.
 template <typename T>
-Matrix round_rows(BasicMatrixView<const T> rows, std::span<const double> weights, std::span<const double> origin,
-                  RoundingMeter& meter) {
+std::vector<double> choose_unit_row_origin(BasicMatrixView<const T> rows) {
+  for (std::size_t row = 1; row < rows.row_count; ++row) {
+    const auto get_difference = [&](std::size_t column) { return rows.get_row(row)[column] - rows.get_row(0)[column]; };
+    if (sum_squares(rows.dimension, get_difference) > kMaxUnitRowSpread * kMaxUnitRowSpread) return {};
+  }
+  return {std::from_range, rows.get_row(0)};
+}
+
+// Returns rows - origin, and adds each column's weighted squared rounding errors to `errors`.
+template <typename T>
+Matrix round_rows(BasicMatrixView<const T> rows, std::span<const double> weights, std::vector<double> origin,
+                  std::span<double> errors) {
+  origin.resize(rows.dimension);
   Matrix rounded(rows.row_count, rows.dimension);
-  std::vector<double> errors(rows.dimension);
   for (std::size_t row = 0; row < rows.row_count; ++row) {
     const std::span<float> output = rounded.get_row(row);
     for (std::size_t column = 0; column < rows.dimension; ++column) {
       const double value = rows.get_row(row)[column] - origin[column];
       output[column] = static_cast<float>(value);
-      errors[column] = value - output[column];
+      if constexpr (std::is_same_v<T, double>)
+        errors[column] += weights[row] * (value - output[column]) * (value - output[column]);
     }
-    if constexpr (std::is_same_v<T, double>) meter.add_row(output, errors, weights[row]);
   }
   return rounded;
+}
+
+// Whether values near `value` that differ by `difference` count as equal, as 0.1 + 0.2 and 0.3 do. Distinct integers
+// never do.
+bool is_float64_noise(double difference, double value) {
+  return std::abs(difference) < 1 && std::abs(difference) <= 0x1p-50 * std::abs(value);
 }
 
 // Moves each center that has rows to their mean, and returns true, if the rows of every cluster are equal.
@@ -113,24 +124,24 @@ template <typename T>
 void solve_transformed_rows(BasicMatrixView<const T> rows, const FitOptions& options, Fit& fit) {
   const std::vector<double>& weights = fit.weights;
   check_argument(options.k <= rows.row_count, "k={} exceeds row_count={}", options.k, rows.row_count);
-  const std::vector<double> origin = options.is_cosine ? std::vector<double>(rows.dimension) : choose_origin(rows);
+  ColumnTransform transform = fit.model.transform;
+  transform.skips_zero_vectors = false;
+  transform.origin = options.is_cosine ? choose_unit_row_origin(rows) : choose_origin(rows);
   std::vector<double> center_weights(options.initial_centers.row_count);
-  FeatureTransform center_transform = fit.model.transform;
-  center_transform.skips_zero_vectors = false;
-  Float64Matrix initial_centers = transform_rows(options.initial_centers, center_transform, center_weights);
-  translate_rows(initial_centers, origin, -1);
+  Float64Matrix initial_centers = transform_rows(options.initial_centers, transform, center_weights);
+  translate_rows(initial_centers, transform.origin, -1);
 
-  RoundingMeter meter(rows.dimension);
+  std::vector<double> errors(rows.dimension);
   Float64Matrix& centers = fit.model.centers;
-  WeightedPoints rounded{round_rows(rows, weights, origin, meter), weights};
-  const RowSolverOptions solver_options{options.k, options.seed, options.is_cosine, initial_centers};
+  WeightedPoints rounded{round_rows(rows, weights, transform.origin, errors), weights};
+  const RowSolverOptions solver_options{options.k, options.seed, transform.has_unit_centers(), initial_centers};
   if (initial_centers.get_row_count() == 0) {
     centers = solve_rows(std::move(rounded), solver_options);
   } else {
     centers = solve_rows(rounded, solver_options);
-    keep_segment_ids(std::move(rounded), std::move(initial_centers), origin, options, fit);
+    keep_segment_ids(std::move(rounded), std::move(initial_centers), transform.origin, options, fit);
   }
-  translate_rows(centers, origin, 1);
+  transform.restore_centers(centers);
 
   Buffer<std::int64_t> labels(rows.row_count);
   Buffer<double> costs(rows.row_count);
@@ -139,27 +150,21 @@ void solve_transformed_rows(BasicMatrixView<const T> rows, const FitOptions& opt
     return std::inner_product(costs.begin(), costs.end(), weights.begin(), 0.0);
   };
   double cost = label_rows();
-  std::vector<ColumnRounding> rounding = meter.get_column_rounding();
-  if (options.is_cosine) {
-    // As in a job: the mean error turns a vector by at most 2^-24.
-    const double total_weight = std::accumulate(weights.begin(), weights.end(), 0.0);
-    for (ColumnRounding& column : rounding) column.remove_mean_error(total_weight);
-  }
   const bool is_exact_fit = restore_exact_centers(rows, weights, labels, centers);
   if (is_exact_fit) cost = label_rows();
   fit.cluster_weights.resize(centers.get_row_count());
   for (std::size_t row = 0; row < rows.row_count; ++row) fit.cluster_weights[labels[row]] += weights[row];
   fit.cost = options.is_cosine ? cost / 2 : cost;
-  const auto column = options.max_rounding_error.and_then(
-      [&](double max_error) { return find_unresolved_column(rounding, {}, is_exact_fit ? 0 : cost, max_error); });
-  if (column) {
-    throw Error(
-        ErrorCode::kInvalidArgument,
-        "cannot cluster with k={}: float32 cannot resolve the spread of column {} within the clusters; lower k, "
-        "or pass allow_precision_loss",
-        options.k,
-        options.feature_names.empty() ? fmt::to_string(*column) : fmt::format("{:?}", options.feature_names[*column]));
-  }
+  const double rounding_cost = std::accumulate(errors.begin(), errors.end(), 0.0);
+  if (is_exact_fit || !options.max_rounding_error || is_cost_resolved(rounding_cost, cost, *options.max_rounding_error))
+    return;
+  const auto column = std::ranges::max_element(errors) - errors.begin();
+  throw Error(
+      ErrorCode::kInvalidArgument,
+      "cannot cluster with k={}: float32 cannot resolve the spread of column {} within the clusters; replace "
+      "its fill values, lower k, or pass allow_precision_loss to fit",
+      options.k,
+      options.feature_names.empty() ? fmt::to_string(column) : fmt::format("{:?}", options.feature_names[column]));
 }
 
 }  // namespace

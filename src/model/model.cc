@@ -8,9 +8,9 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "base/matrix_operations.h"
+#include "features/row_values.h"
 #include "formats/input_file.h"
 #include "formats/output_file.h"
-#include "model/row_values.h"
 
 namespace coreset {
 namespace {
@@ -53,24 +53,9 @@ Model decode_model(std::string_view bytes) {
 
 }  // namespace
 
-bool FeatureTransform::transform_row(std::span<double> row, std::uint64_t row_index) const {
-  for (std::size_t column = 0; column < means.size(); ++column)
-    row[column] = (row[column] - means[column]) / scales[column];
-  if (!is_cosine) return true;
-  const double squared_norm = sum_squares(row.size(), [&](std::size_t column) { return row[column]; });
-  check_argument(
-      squared_norm > 0 || skips_zero_vectors,
-      "row_index={} is a zero vector, which has no cosine distance; remove it, or fit with skip_zero_vectors",
-      row_index);
-  if (squared_norm == 0) return false;
-  const double factor = 1 / std::sqrt(squared_norm);
-  for (double& value : row) value *= factor;
-  return true;
-}
-
 void check_model(const Model& model) {
   const std::size_t dimension = model.centers.get_dimension();
-  const FeatureTransform& transform = model.transform;
+  const ColumnTransform& transform = model.transform;
   check_argument(model.centers.get_row_count() > 0 && dimension > 0,
                  "the centers have shape=({}, {}), expected at least (1, 1)", model.centers.get_row_count(), dimension);
   check_argument((transform.means.empty() || transform.means.size() == dimension) &&

@@ -6,30 +6,14 @@
 #include <vector>
 
 #include "base/matrix.h"
+#include "features/column_transform.h"
 
 namespace coreset {
-
-// The mapping from raw rows to the units of the centers.
-struct FeatureTransform {
-  // Both empty unless rows are standardized.
-  std::vector<double> means;
-  std::vector<double> scales;
-  bool is_cosine = false;
-  bool skips_zero_vectors = false;
-
-  [[nodiscard]] bool is_identity() const { return means.empty() && !is_cosine; }
-
-  // Transforms a finite row in place. Returns false for a zero vector that is skipped, and throws kInvalidArgument,
-  // naming `row_index`, for one that is not.
-  bool transform_row(std::span<double> row, std::uint64_t row_index) const;
-
-  bool operator==(const FeatureTransform&) const = default;
-};
 
 // All that labeling new rows needs. It holds no rows.
 struct Model {
   Float64Matrix centers;
-  FeatureTransform transform;
+  ColumnTransform transform;
   // One name per coordinate, or the name of the vector column, or neither.
   std::vector<std::string> feature_names;
   std::string vector_column;

@@ -7,8 +7,9 @@
 #include "base/matrix_operations.h"
 #include "base/parallel.h"
 #include "base/value_scale.h"
+#include "features/origin.h"
+#include "features/row_values.h"
 #include "kernels/nearest/nearest_so_far.h"
-#include "model/row_values.h"
 
 namespace coreset {
 namespace {

@@ -15,6 +15,7 @@
 
 #include "base/feature_names.h"
 #include "base/task_context.h"
+#include "features/rounding_error.h"
 #include "formats/input_listing.h"
 #include "formats/source_rows.h"
 #include "formats/table/record_batch_reader.h"
@@ -165,28 +166,21 @@ void bind_reader(nb::module_& module) {
   module.def("open_arrow_stream", [](const nb::capsule& capsule, ReaderOptions options) {
     auto& stream = *static_cast<ArrowArrayStream*>(capsule.data("arrow_array_stream"));
     check_argument(stream.release != nullptr, "cannot read X: its Arrow stream has already been consumed");
-    options.allow_precision_loss = true;  // read_source_rows does not round.
     return run_computation(0, [&] {
       if (options.feature_columns.empty()) check_column_order(stream, options.default_feature_columns);
       return open_arrow_stream_reader(stream, "the table", options);
     });
   });
-  nb::class_<ColumnRounding>(module, "ColumnRounding").def(nb::init<double, double, bool>());
-  module.def("find_unresolved_column", [](std::vector<ColumnRounding> rounding, double total_weight,
-                                          const std::vector<double>& deviations, double cost, double max_error) {
-    // These are errors of rounding to float64. Prediction has the same mean error, so that changes no distance.
-    for (ColumnRounding& column : rounding) column.remove_mean_error(total_weight);
-    return find_unresolved_column(rounding, deviations, cost, max_error);
-  });
+  module.def("is_cost_resolved", &is_cost_resolved);
   module.def("precedes_naturally", &precedes_naturally);
 }
 
 void bind_model(nb::module_& module) {
-  nb::class_<FeatureTransform>(module, "FeatureTransform")
-      .def_rw("means", &FeatureTransform::means)
-      .def_rw("scales", &FeatureTransform::scales)
-      .def_rw("is_cosine", &FeatureTransform::is_cosine)
-      .def_rw("skips_zero_vectors", &FeatureTransform::skips_zero_vectors);
+  nb::class_<ColumnTransform>(module, "ColumnTransform")
+      .def_rw("means", &ColumnTransform::means)
+      .def_rw("scales", &ColumnTransform::scales)
+      .def_rw("is_cosine", &ColumnTransform::is_cosine)
+      .def_rw("skips_zero_vectors", &ColumnTransform::skips_zero_vectors);
   nb::class_<Model>(module, "Model")
       .def(nb::init())
       .def_prop_rw(

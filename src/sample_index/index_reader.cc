@@ -109,7 +109,7 @@ class SegmentMerger {
     const Buffer<std::uint64_t> candidates = list_candidates(row_table.substr(0, code_count), first_row);
     const Buffer<std::uint32_t> occurrences = decode_occurrences(row_table.substr(code_count), header.row_count);
     const std::vector<double> weights = source_.read_weights(segment_index_);
-    const RowScorer scorer(summary_.inliers, header.dimension);
+    const RowScorer scorer(decode_summary(source_.list_segments()[segment_index_].summary).inliers, header.dimension);
     std::vector<RecordHeader> headers;
     for (const std::span<const std::uint64_t> batch :
          std::span(candidates) | std::views::chunk(buffer.get_row_count())) {
@@ -177,10 +177,16 @@ class SegmentMerger {
 
 IndexReader::IndexReader(const SegmentSource& source, std::size_t dimension) : source_(source), dimension_(dimension) {
   for (const SnapshotSegment& segment : source.list_segments()) {
-    const SummaryHeader& header = summaries_.emplace_back(decode_summary(segment.summary)).header;
+    auto& [header, inliers, outliers, block_priorities] = summaries_.emplace_back(decode_summary(segment.summary));
     check_argument(header.dimension == dimension && header.row_count == segment.row_count,
                    "cannot read the index of partition={:?}: dimension={} and row_count={}, expected {} and {}",
                    segment.partition, header.dimension, header.row_count, dimension, segment.row_count);
+    if (origins_.emplace_back(segment.origin).empty()) continue;
+    for (std::vector<double>* means : {&inliers.means, &outliers.means})
+      std::ranges::transform(*means, segment.origin, means->begin(), std::plus());
+    // A column with an origin has no source value of 0.
+    header.zero_vector_count = 0;
+    header.nonzero_weight = inliers.weight + outliers.weight;
   }
 }
 

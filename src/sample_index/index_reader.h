@@ -38,7 +38,9 @@ class IndexReader {
 
   [[nodiscard]] const SegmentSource& get_source() const { return source_; }
   [[nodiscard]] std::size_t get_dimension() const { return dimension_; }
+  // They describe source values, whereas visitors receive rows relative to get_origin().
   [[nodiscard]] const std::vector<SegmentSummary>& get_summaries() const { return summaries_; }
+  [[nodiscard]] std::span<const double> get_origin(std::size_t segment_index) const { return origins_[segment_index]; }
 
   // Visits the inliers of each segment first_segment + i whose priority is at least lower * scales[i] and below
   // upper * scales[i], and the outliers if `lower` is 0, in row order. `scales` are positive. Returns the number of
@@ -53,6 +55,7 @@ class IndexReader {
   const SegmentSource& source_;
   std::size_t dimension_;
   std::vector<SegmentSummary> summaries_;
+  std::vector<std::span<const double>> origins_;
 };
 
 }  // namespace coreset

@@ -18,6 +18,8 @@ struct SnapshotSegment {
   std::size_t row_count = 0;
   std::string summary;                 // SegmentIndex::summary.
   std::uint64_t index_size_bytes = 0;  // Of SegmentIndex::body.
+  // Empty, or what must be added to the segment's rows, records and means to give source values.
+  std::span<const double> origin;
 };
 
 // A range of SegmentIndex::body.

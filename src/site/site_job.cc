@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "algorithm/sampling/rounding_check.h"
+#include "algorithm/sampling/measurement.h"
 #include "base/message.h"
 
 namespace coreset {
@@ -30,7 +30,7 @@ std::string SiteJob::handle_sampling(const proto::SiteRequest& request) {
   std::string reply = get_sampler(request).handle_request(request.sampling());
   if (!request.sampling().has_measure()) return reply;
   auto measurement = parse_message<proto::RowMeasurement>(reply);
-  set_column_rounding(measurement, snapshot_.get_column_rounding(), snapshot_.get_feature_names());
+  add_rounding_errors(measurement, snapshot_.sum_rounding_errors(), snapshot_.get_feature_names());
   return measurement.SerializeAsString();
 }
 

@@ -1,5 +1,5 @@
 add_coreset_library(storage SOURCES file_system/*.cc partitions/*.cc labels/*.cc
-                    LIBRARIES coreset_formats coreset_kernels coreset_proto coreset_sample_index
+                    LIBRARIES coreset_features coreset_formats coreset_kernels coreset_proto coreset_sample_index
                     TEST_LIBRARIES coreset_memory_file_system)
 set_source_files_properties(partitions/migration_test.cc PROPERTIES
   COMPILE_DEFINITIONS FIXTURE_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/stored_formats")

@@ -164,9 +164,9 @@ def test_unix_times_get_exact_labels_or_a_refusal_that_names_the_column(k, tmp_p
     optimal_cost = 600 * 18**2 * ((600 / k) ** 2 - 1) / 12
     assert model.inertia_ == pytest.approx(optimal_cost, rel=0.05)
     pq.write_table(pa.table({"time": times}), tmp_path / "times.parquet")
-    for source in (tmp_path / "times.parquet", pa.table({"time": np.append(times, 0)})):
-        with pytest.raises(ValueError, match=r'float32.*"time"|"time".*float32'):
-            model.fit(source)
+    assert model.fit(tmp_path / "times.parquet").inertia_ == pytest.approx(optimal_cost, rel=0.05)
+    with pytest.raises(ValueError, match=r'float32.*"time"|"time".*float32'):
+        model.fit(pa.table({"time": np.append(times, 0)}))
 
 
 @parametrize_with_checks(

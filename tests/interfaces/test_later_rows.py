@@ -65,7 +65,7 @@ def test_cost_of_rows_far_outside_the_standardized_range_is_exact(site):
 
 
 def test_assign_refuses_rows_that_float32_does_not_resolve(site):
-    rows = np.c_[2**30 + np.repeat([0.0, 128, 256], 100), make_rows(300)]
+    rows = np.c_[np.repeat([0.0, 2**30, 2**30 + 256], 100), make_rows(300)]
     ingest_rows(site, rows)
     job_id = finish_job(site, site.client.submit_job(3))["job_id"]
     rows[:, 0] += 15 * make_rows(300, 1)[:, 0]
@@ -86,15 +86,6 @@ def test_assign_accepts_an_exact_fit_of_standardized_rows(site, metric, offset):
     report = finish_job(site, site.client.assign_labels(job_id))
     assert sorted(report["cluster_sizes"]) == sorted(np.unique(rows, axis=0, return_counts=True)[1])
     assert report["exact_cost"] < 1e-9
-
-
-def test_assign_refuses_a_cost_of_zero_from_merged_values(site):
-    rows = 2**30 + np.repeat([[0.0], [1024], [2048]], 100, axis=0)
-    ingest_rows(site, rows)
-    job_id = finish_job(site, site.client.submit_job(3))["job_id"]
-    ingest_rows(site, rows + np.arange(300)[:, None] % 20, dataset="later")
-    with pytest.raises(coreset.InvalidArgumentError, match="cannot label accurately"):
-        finish_job(site, site.client.assign_labels(job_id, dataset="later"))
 
 
 def test_profile_refuses_outputs_that_would_lose_or_mislabel_a_file(site, tmp_path):

@@ -126,12 +126,13 @@ def test_repeated_append_applies_allow_precision_loss(fleet, tmp_path):
     random = np.random.default_rng(0)
     rows = random.normal(size=(400, 2))
     rows[:, 0] = 1.7e9 + 86400 * random.integers(40, size=400) + 20 * rows[:, 0]
+    rows[0, 0] = 0
     np.save(tmp_path / "times.npy", rows)
     fleet.run_command("ingest", tmp_path / "times.npy", site=A)
     with pytest.raises(coreset.CoresetError, match="float32 rounds"):
-        fleet.run_job(40, allow_empty_sites=True)
+        fleet.run_job(41, allow_empty_sites=True)
     fleet.run_command("ingest", tmp_path / "times.npy", site=A, allow_precision_loss=True)
-    assert fleet.run_job(40, allow_empty_sites=True)["point_count"] == 400
+    assert fleet.run_job(41, allow_empty_sites=True)["point_count"] == 400
 
 
 @pytest.mark.parametrize("has_later_partition", [False, True])

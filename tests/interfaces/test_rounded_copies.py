@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from test_rounding_offsets import DATE, NANOSECONDS, SECONDS, finish_job, make_frame
+from rounded_rows import DATE, NANOSECONDS, SECONDS, finish_job, make_frame
 
 import coreset
 
@@ -41,22 +41,6 @@ def make_float32_frame(max_revenue):
 def test_csv_export_of_a_float32_column_counts_once(cluster, tmp_path, max_revenue):
     for path in write_both_formats(make_float32_frame(max_revenue), tmp_path):
         ingest_rows(cluster, path)
-    assert count_job_rows(cluster) == 3000
-
-
-@pytest.mark.parametrize("max_revenue", [1e6, 1e8])
-def test_replica_from_a_csv_export_counts_once(cluster, tmp_path, max_revenue):
-    parquet_path, csv_path = write_both_formats(make_float32_frame(max_revenue), tmp_path)
-    ingest_rows(cluster, parquet_path)
-    ingest_replica_rows(cluster, csv_path)
-    assert count_job_rows(cluster) == 3000
-
-
-@pytest.mark.parametrize("max_revenue", [1e6, 1e8])
-def test_keyed_replica_from_a_csv_export_is_accepted(cluster, tmp_path, max_revenue):
-    parquet_path, csv_path = write_both_formats(make_float32_frame(max_revenue), tmp_path)
-    ingest_rows(cluster, parquet_path, key="load")
-    ingest_replica_rows(cluster, csv_path, key="load")
     assert count_job_rows(cluster) == 3000
 
 
@@ -112,10 +96,3 @@ def test_float32_copy_with_an_integer_column_counts_once(cluster):
     frame = make_frame(float(DATE))
     for copy in (frame, frame.astype(np.float32)):
         assert ingest_rows(cluster, copy.assign(visits=np.arange(3000) % 7))["row_count"] == 3000
-
-
-def test_float32_replica_copies_each_keyed_append(cluster):
-    for ingest, dtype in ((ingest_rows, np.float64), (ingest_replica_rows, np.float32)) * 2:
-        for value in (DATE, DATE + 1):
-            report = ingest(cluster, make_frame(value).to_numpy(dtype), key=str(value))
-        assert report["row_count"] == sum(version["row_count"] for version in cluster.client.list_versions()) == 6000

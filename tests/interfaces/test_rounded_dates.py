@@ -1,8 +1,8 @@
 """Retries, appends and purges at a site that has had equal float32 rows with two dates."""
 
 import pytest
+from rounded_rows import DATE, make_frame
 from test_holder_ingests import A, site  # noqa: F401 (a fixture)
-from test_rounding_offsets import DATE, lacks_error_digest, make_frame
 
 import coreset
 
@@ -52,13 +52,13 @@ def test_append_of_the_current_date_in_other_files_counts_once(site, tmp_path):
     assert site.ingest_rows([A], write_two_files(make_frame(DATE + 1), tmp_path))["row_count"] == 3000
 
 
-@lacks_error_digest
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="appends are matched by the checksums of float32 values")
 def test_append_of_a_replaced_date_adds_its_rows(site):
     replace_both_dates(site)
     assert site.ingest_rows([A], make_frame(DATE))["row_count"] == 6000
 
 
-@lacks_error_digest
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="appends are matched by the checksums of float32 values")
 def test_purge_spares_a_replaced_append_of_another_date(site):
     site.ingest_rows([A], make_frame(DATE))
     site.run_job()

@@ -191,10 +191,10 @@ def test_purge_covers_a_stored_append_that_only_another_holder_had(cluster, expe
 
 
 @pytest.mark.parametrize("fixture_directory", ["fixture-3"], indirect=True)
-def test_centers_without_measured_offsets_have_the_cost_of_the_rounded_rows(cluster, expected):
+def test_centers_without_an_origin_have_the_cost_of_the_source_rows(cluster, expected):
     client, job_id = cluster.client, expected["jobs"]["float64-centers"]["job_id"]
     rows = np.full((10, 1), 1700000033)
     coreset.ingest_rows(rows, site=expected["site"], dataset="later", config_path=cluster.config_path)
     job = client.assign_labels(job_id, dataset="later", allow_empty_sites=True)
     report = client.fetch_report(client.wait_for_job(job["job_id"])["job_id"])
-    assert report["exact_cost"] == pytest.approx(10 * np.square(client.fetch_centers(job_id) - 1.7e9).min())
+    assert report["exact_cost"] == pytest.approx(10 * np.square(client.fetch_centers(job_id) - 1700000033).min())

@@ -13,7 +13,6 @@ from harness.product import BINARY_DIRECTORY
 ROWS = np.tile([1000000.01, 1000000.1, 0], 100)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an earlier release's exact fit has no rounding cost")
 def test_recluster_of_an_earlier_exact_fit_is_accurate_or_refused(tmp_path, monkeypatch):
     monkeypatch.setenv("CORESET_PROGRAM", str(BINARY_DIRECTORY / "coreset"))
     directory = tmp_path / "cluster"

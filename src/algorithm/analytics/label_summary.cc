@@ -83,12 +83,6 @@ proto::LabelSummary merge_label_summaries(std::span<const proto::LabelSummary> p
     total.set_rounding_cost(total.rounding_cost() + part.rounding_cost());
     total.set_zero_vector_count(total.zero_vector_count() + part.zero_vector_count());
     total.set_digest(compute_checksum(std::array{total.digest(), part.digest()}));
-    if (!total.has_row_offsets()) *total.mutable_row_offsets() = part.row_offsets();
-    if (part.row_offsets().varies_by_site() ||
-        !std::ranges::equal(part.row_offsets().values(), total.row_offsets().values())) {
-      total.mutable_row_offsets()->clear_values();
-      total.mutable_row_offsets()->set_varies_by_site(true);
-    }
     if (!part.has_moves()) continue;
     if (!moves) moves.emplace(part.moves().previous_sizes_size());
     moves->add_moves(part.moves());

@@ -83,7 +83,7 @@ IndexSample::IndexSample(const IndexReader& reader, proto::IndexPlan plan, std::
                          ScratchAllocator allocate_scratch)
     : reader_(reader),
       plan_(std::move(plan)),
-      transformer_(plan_.transform(), reader.get_dimension()),
+      transform_(decode_transform(plan_.transform(), reader.get_dimension())),
       projection_(reader.get_dimension(), plan_.projection_seed()),
       key_random_{seed, kSampleReservoir},
       allocate_scratch_(std::move(allocate_scratch)) {
@@ -117,24 +117,30 @@ void IndexSample::add_batch(std::span<const IndexedRow> batch, MutableMatrixView
   for (std::size_t index = 0; index < batch.size(); ++index) {
     const auto& [header, location] = batch[index];
     const bool is_outlier = std::isinf(header.score);
-    const double share = is_outlier ? compute_outlier_share(plan_, values.get_row(index), header.weight)
+    const double share = is_outlier ? compute_outlier_share(plan_, values.get_row(index),
+                                                            reader_.get_origin(location.segment_index), header.weight)
                                     : header.score * share_factors_[location.segment_index];
     rows[index] = {header.identity, header.weight, location,
                    std::max(static_cast<float>(share), std::numeric_limits<float>::min()), is_outlier};
   }
-  const std::vector<std::size_t> zero_rows = transformer_.transform_rows(values);
-  if (!zero_rows.empty() && !plan_.transform().should_skip_zero_vectors()) {
-    const IndexedRow& row = batch[zero_rows.front()];
-    throw_zero_vector_error(row.location.segment_index, row.header.row_index);
-  }
-  writer.zero_vector_count += zero_rows.size();
   Buffer<Sketch> sketches(batch.size());
+  Buffer<char> is_valid(batch.size());
   run_parallel_blocks(batch.size(), kProjectionBlockRowCount, [&](std::size_t begin, std::size_t end) {
+    for (std::size_t index = begin; index < end; ++index) {
+      const std::span<const double> origin = reader_.get_origin(batch[index].location.segment_index);
+      is_valid[index] = transform_.round_row(values.get_row(index), origin) ? 1 : 0;
+    }
     projection_.project_rows(values.slice_rows(begin, end - begin), std::span(sketches).first(end).subspan(begin),
                              writer.is_float32());
   });
   for (std::size_t index = 0; index < batch.size(); ++index) {
-    if (!std::ranges::binary_search(zero_rows, index)) writer.add_row(rows[index], sketches[index]);
+    if (is_valid[index] != 0) {
+      writer.add_row(rows[index], sketches[index]);
+    } else if (transform_.skips_zero_vectors) {
+      ++writer.zero_vector_count;
+    } else {
+      throw_zero_vector_error(batch[index].location.segment_index, batch[index].header.row_index);
+    }
   }
 }
 

@@ -7,8 +7,8 @@
 #include <span>
 #include <vector>
 
-#include "algorithm/sampling/row_transform.h"
 #include "base/random.h"
+#include "features/column_transform.h"
 #include "kernels/sketch/cell_assignment.h"
 #include "kernels/sketch/projection.h"
 #include "proto/sampling.pb.h"
@@ -46,8 +46,7 @@ class IndexSample {
   void increase_depth(double depth);
 
   [[nodiscard]] std::span<Chunk> get_chunks() { return chunks_; }
-  [[nodiscard]] const proto::RowTransform& get_transform() const { return plan_.transform(); }
-  [[nodiscard]] const RowTransformer& get_transformer() const { return transformer_; }
+  [[nodiscard]] const ColumnTransform& get_transform() const { return transform_; }
   [[nodiscard]] std::uint64_t get_zero_vector_count() const { return zero_vector_count_; }
   [[nodiscard]] std::uint64_t get_read_size_bytes() const { return read_size_bytes_; }
 
@@ -74,7 +73,7 @@ class IndexSample {
 
   const IndexReader& reader_;
   proto::IndexPlan plan_;
-  RowTransformer transformer_;
+  ColumnTransform transform_;
   Projection projection_;
   RandomStream key_random_;
   ScratchAllocator allocate_scratch_;

@@ -2,13 +2,22 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
+#include <ranges>
 #include <utility>
 
+#include "algorithm/clusters/center_arithmetic.h"
 #include "base/error.h"
 #include "base/hash.h"
+#include "features/origin.h"
 
 namespace coreset {
 namespace {
+
+constexpr std::size_t kMaxNameSizeBytes = 48;
+// In standard deviations. A job's origin moves in steps of at least this, because a move changes every coded row, and
+// so makes the row cache useless for that job.
+constexpr double kOriginStep = 16;
 
 proto::FeatureMoments encode_moments(const ColumnMoments& moments) {
   proto::FeatureMoments message;
@@ -52,13 +61,58 @@ double compute_cost(const proto::IndexPlan& plan, const ColumnMoments& moments) 
   });
 }
 
+proto::RoundedColumn& get_or_add_column(proto::RowMeasurement& measurement, int index) {
+  return index < measurement.columns_size() ? *measurement.mutable_columns(index) : *measurement.add_columns();
+}
+
+bool has_partition_origin(const proto::RowMeasurement& total, int column) {
+  return column < total.columns_size() && total.columns(column).shifted_square_sum() > 0;
+}
+
+// A column that no partition stores relative to an origin already has float32 values.
+std::vector<double> choose_column_origin(const proto::RowMeasurement& total, const ColumnMoments& moments) {
+  std::vector<double> origin(moments.means.size());
+  for (std::size_t column = 0; column < origin.size(); ++column) {
+    if (!has_partition_origin(total, static_cast<int>(column))) continue;
+    origin[column] =
+        round_origin(moments.means[column], kOriginStep * std::sqrt(moments.scatters[column] / moments.weight));
+  }
+  return origin;
+}
+
+// Returns about the mean unit row if both the inliers and the outliers lie close to the mean.
+std::vector<double> choose_unit_row_origin(const proto::RowMeasurement& total, const ColumnMoments& moments) {
+  const double norm = compute_norm(moments.means);
+  const auto compute_spread = [&](const ColumnMoments& part) {
+    if (part.weight == 0) return 0.0;
+    const double variance = std::accumulate(part.scatters.begin(), part.scatters.end(), 0.0) / part.weight;
+    return std::sqrt(variance + compute_float64_cost(part.means, moments.means));
+  };
+  const double max_spread =
+      std::max(compute_spread(decode_moments(total.inliers())), compute_spread(decode_moments(total.outliers())));
+  if (max_spread == 0 || max_spread > kMaxUnitRowSpread * norm) return {};
+  const double deviation = compute_spread(moments) / std::sqrt(moments.means.size());
+  std::vector<double> origin = moments.means;
+  for (double& value : origin) value = round_origin(value / norm, kOriginStep * deviation / norm);
+  return origin;
+}
+
 }  // namespace
 
-proto::RowMeasurement measure_segments(std::span<const SegmentSummary> summaries) {
+proto::RowMeasurement measure_segments(const IndexReader& reader) {
   proto::RowMeasurement total;
   ColumnMoments inliers;
   ColumnMoments outliers;
-  for (const SegmentSummary& summary : summaries) {
+  for (std::size_t segment_index = 0; const SegmentSummary& summary : reader.get_summaries()) {
+    const std::span<const double> origin = reader.get_origin(segment_index++);
+    for (std::size_t index = 0; index < origin.size(); ++index) {
+      proto::RoundedColumn& column = get_or_add_column(total, static_cast<int>(index));
+      for (const ColumnMoments* part : {&summary.inliers, &summary.outliers}) {
+        if (origin[index] == 0 || part->weight == 0) continue;
+        column.set_shifted_square_sum(column.shifted_square_sum() + part->scatters[index] +
+                                      part->weight * part->means[index] * part->means[index]);
+      }
+    }
     merge_moments(inliers, summary.inliers);
     merge_moments(outliers, summary.outliers);
     total.set_row_count(total.row_count() + summary.header.row_count);
@@ -70,6 +124,16 @@ proto::RowMeasurement measure_segments(std::span<const SegmentSummary> summaries
   return total;
 }
 
+void add_rounding_errors(proto::RowMeasurement& measurement, std::span<const double> squared_error_sums,
+                         std::span<const std::string> names) {
+  for (std::size_t index = 0; index < squared_error_sums.size(); ++index)
+    get_or_add_column(measurement, static_cast<int>(index)).set_squared_error_sum(squared_error_sums[index]);
+  for (auto [column, name] : std::views::zip(*measurement.mutable_columns(), names)) {
+    if (column.squared_error_sum() + column.shifted_square_sum() > 0)
+      column.set_name(name.substr(0, kMaxNameSizeBytes));
+  }
+}
+
 void merge_measurement(proto::RowMeasurement& total, const proto::RowMeasurement& part, std::size_t dimension) {
   merge_message(*total.mutable_inliers(), part.inliers(), dimension);
   merge_message(*total.mutable_outliers(), part.outliers(), dimension);
@@ -79,11 +143,10 @@ void merge_measurement(proto::RowMeasurement& total, const proto::RowMeasurement
   check_argument(part.columns().empty() || std::cmp_equal(part.columns_size(), dimension),
                  "cannot merge rounding errors: column_count={}, expected 0 or {}", part.columns_size(), dimension);
   for (int index = 0; index < part.columns_size(); ++index) {
-    proto::RoundedColumn& column = index < total.columns_size() ? *total.mutable_columns(index) : *total.add_columns();
+    proto::RoundedColumn& column = get_or_add_column(total, index);
     const proto::RoundedColumn& added = part.columns(index);
-    column.set_error_sum(column.error_sum() + added.error_sum());
     column.set_squared_error_sum(column.squared_error_sum() + added.squared_error_sum());
-    column.set_has_merged_values(column.has_merged_values() || added.has_merged_values());
+    column.set_shifted_square_sum(column.shifted_square_sum() + added.shifted_square_sum());
     if (column.name().empty()) column.set_name(added.name());
   }
 }
@@ -105,9 +168,13 @@ proto::IndexPlan make_index_plan(const proto::RowMeasurement& total, const proto
   transform.set_should_skip_zero_vectors(parameters.should_skip_zero_vectors());
   if (parameters.should_standardize()) {
     transform.mutable_means()->Assign(all_rows.means.begin(), all_rows.means.end());
-    for (const double scatter : all_rows.scatters) {
-      transform.add_scales(scatter > 0 ? std::sqrt(scatter / all_rows.weight) : 1);
-    }
+    for (const auto [mean, scatter] : std::views::zip(all_rows.means, all_rows.scatters))
+      transform.add_scales(choose_scale(mean, std::sqrt(scatter / all_rows.weight)));
+  } else {
+    std::vector<double> origin =
+        parameters.is_cosine() ? choose_unit_row_origin(total, all_rows) : choose_column_origin(total, all_rows);
+    clear_if_zero(origin);
+    transform.mutable_origin()->Assign(origin.begin(), origin.end());
   }
   if (parameters.is_cosine()) {
     plan.set_inlier_weight(compute_total_weight(total, transform));
@@ -127,9 +194,12 @@ double compute_total_weight(const proto::RowMeasurement& total, const proto::Row
   return skips_stored_zeros ? total.nonzero_weight() : total.inliers().weight() + total.outliers().weight();
 }
 
-bool can_create_zero_vectors(const proto::RowTransform& transform) {
+bool can_create_zero_vectors(const proto::RowMeasurement& total, const proto::RowTransform& transform) {
   return transform.should_normalize() && !transform.means().empty() &&
-         std::ranges::all_of(transform.means(), [](double mean) { return static_cast<float>(mean) == mean; });
+         std::ranges::all_of(std::views::iota(0, transform.means_size()), [&](int column) {
+           return static_cast<float>(transform.means(column)) == transform.means(column) ||
+                  has_partition_origin(total, column);
+         });
 }
 
 double compute_share_factor(const proto::IndexPlan& plan, const SegmentSummary& summary) {
@@ -140,9 +210,10 @@ double compute_share_factor(const proto::IndexPlan& plan, const SegmentSummary& 
   return (weight_share + cost_share) / 2 / summary.header.row_count;
 }
 
-double compute_outlier_share(const proto::IndexPlan& plan, std::span<const float> row, double weight) {
+double compute_outlier_share(const proto::IndexPlan& plan, std::span<const float> row,
+                             std::span<const double> row_origin, double weight) {
   const double cost = sum_column_costs(plan, weight, [&](int column) {
-    const double offset = row[column] - plan.means(column);
+    const double offset = row[column] + (row_origin.empty() ? 0.0 : row_origin[column]) - plan.means(column);
     return weight * offset * offset;
   });
   return cost < plan.outlier_cost() ? cost / plan.outlier_cost() : 1;

@@ -2,13 +2,18 @@
 
 #include <span>
 
+#include "features/column_transform.h"
 #include "proto/sampling.pb.h"
-#include "sample_index/index_format.h"
+#include "sample_index/index_reader.h"
 
 // The measure step, which reads no row.
 namespace coreset {
 
-[[nodiscard]] proto::RowMeasurement measure_segments(std::span<const SegmentSummary> summaries);
+[[nodiscard]] proto::RowMeasurement measure_segments(const IndexReader& reader);
+
+// Adds the errors of rounding at ingest. Either span is empty, or has one entry per column.
+void add_rounding_errors(proto::RowMeasurement& measurement, std::span<const double> squared_error_sums,
+                         std::span<const std::string> names);
 
 // Adds the rows that `part` describes. Throws kInvalidArgument if it is malformed.
 void merge_measurement(proto::RowMeasurement& total, const proto::RowMeasurement& part, std::size_t dimension);
@@ -17,7 +22,7 @@ void merge_measurement(proto::RowMeasurement& total, const proto::RowMeasurement
 [[nodiscard]] ColumnMoments merge_all_moments(const proto::RowMeasurement& total);
 
 // Derives the transform that `parameters` asks for. Standardization gives mean 0 and population variance 1, and a
-// constant column scale 1.
+// constant column scale 1. Other transforms may get an origin.
 [[nodiscard]] proto::IndexPlan make_index_plan(const proto::RowMeasurement& total,
                                                const proto::JobParameters& parameters);
 
@@ -26,12 +31,13 @@ void merge_measurement(proto::RowMeasurement& total, const proto::RowMeasurement
 
 // Returns whether a row could equal the means that `transform` subtracts before it normalizes. Only a read of all rows
 // can count such rows.
-[[nodiscard]] bool can_create_zero_vectors(const proto::RowTransform& transform);
+[[nodiscard]] bool can_create_zero_vectors(const proto::RowMeasurement& total, const proto::RowTransform& transform);
 
 // Returns what multiplies the scores of a segment's inliers to give their shares. All inliers' shares sum to 1.
 [[nodiscard]] double compute_share_factor(const proto::IndexPlan& plan, const SegmentSummary& summary);
 
-// Returns the share of the outliers' cost that a stored `row` has.
-[[nodiscard]] double compute_outlier_share(const proto::IndexPlan& plan, std::span<const float> row, double weight);
+// Returns the share of the outliers' cost that a `row` has, which is stored relative to `row_origin`.
+[[nodiscard]] double compute_outlier_share(const proto::IndexPlan& plan, std::span<const float> row,
+                                           std::span<const double> row_origin, double weight);
 
 }  // namespace coreset

@@ -10,11 +10,11 @@
 #include "algorithm/sampling/cell_factors.h"
 #include "algorithm/sampling/measurement.h"
 #include "algorithm/sampling/region_totals.h"
-#include "algorithm/sampling/row_transform.h"
 #include "algorithm/sampling/sensitivity.h"
 #include "algorithm/seeding/seeding.h"
 #include "base/message.h"
 #include "base/value_scale.h"
+#include "features/column_transform.h"
 #include "kernels/sketch/projection.h"
 
 namespace coreset {
@@ -58,8 +58,8 @@ Sketch compute_first_seed(const proto::JobSetup& job, const proto::IndexPlan& pl
   Sketch sketch{};
   if (plan.means().empty()) return sketch;
   Matrix mean(1, job.dimension());
-  std::ranges::copy(plan.means(), mean.get_row(0).begin());
-  RowTransformer(plan.transform(), job.dimension()).transform_rows(mean.get_mutable_view());
+  std::ranges::fill(mean.get_row(0), 0);
+  decode_transform(plan.transform(), job.dimension()).round_row(mean.get_row(0), plan.means());
   Projection(job.dimension(), plan.projection_seed()).project_rows(mean, {&sketch, 1});
   return sketch;
 }
@@ -79,7 +79,8 @@ class SamplingDriver {
     proto::SamplingEntry entry;
     *entry.mutable_index_plan() = index_plan_;
     regions_.append_entry(entry);
-    raise_depth(can_create_zero_vectors(index_plan_.transform()) ? kAllRows : kFirstDepth * reservoir_size_);
+    raise_depth(can_create_zero_vectors(measurement_, index_plan_.transform()) ? kAllRows
+                                                                               : kFirstDepth * reservoir_size_);
     draw_seeds();
     CellCountSums counts = count_cells();
     double seeded_cost = counts.compute_cost();

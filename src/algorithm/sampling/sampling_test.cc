@@ -135,10 +135,13 @@ std::deque<MemorySegmentSource> make_sites(const TestData& data, double size_sha
 // Checks the weights, and the cost on all the planted centers, on half of them and on one. Transforms the data.
 TestRun expect_accurate_sample(TestData& data) {
   TestRun run(make_sites(data), data.parameters, data.projection_seed);
-  const RowTransformer transformer(run.measured.index_plan.transform(), kDimension);
-  transformer.transform_rows(data.centers.get_mutable_view());
+  const ColumnTransform transform = decode_transform(run.measured.index_plan.transform(), kDimension);
+  for (std::size_t row = 0; row < data.centers.get_row_count(); ++row)
+    transform.round_row(data.centers.get_row(row), {});
   data.weights.resize(data.rows.get_row_count(), 1);
-  for (const std::size_t row : transformer.transform_rows(data.rows.get_mutable_view())) data.weights[row] = 0;
+  for (std::size_t row = 0; row < data.weights.size(); ++row) {
+    if (!transform.round_row(data.rows.get_row(row), {})) data.weights[row] = 0;
+  }
   EXPECT_NEAR(run.sum_weights() / std::accumulate(data.weights.begin(), data.weights.end(), 0.0), 1, 1e-10);
   for (const std::size_t center_count : {kClusterCount, kClusterCount / 2, std::size_t{1}}) {
     const MatrixView centers = data.centers.get_view().slice_rows(0, center_count);
@@ -466,13 +469,14 @@ TEST(SamplingTest, TransformIsRefusedOnlyIfItsRoundingMatters) {
         for (float& value : data.rows.get_row(row)) value += distance;
       }
       const TestRun run(make_sites(data), data.parameters);
-      RowTransformer(run.measured.index_plan.transform(), kDimension).transform_rows(data.centers.get_mutable_view());
+      const ColumnTransform transform = decode_transform(run.measured.index_plan.transform(), kDimension);
+      for (std::size_t row = 0; row < data.centers.get_row_count(); ++row)
+        transform.round_row(data.centers.get_row(row), {});
       const auto check_cost = [&] {
-        check_rounding_errors(run.job, run.measured, run.outcome, convert_matrix<double>(data.centers.get_view()),
-                              run.estimate_cost(data.centers));
+        check_rounding_errors(run.job, run.measured, run.outcome, run.estimate_cost(data.centers));
       };
-      // From 1e8 on, the far rows are all equal.
-      if (distance == 1e4F || (is_cosine && distance >= 1e8F)) {
+      // Unit rows have an origin. Standardized ones lie in two groups.
+      if (distance == 1e4F || is_cosine) {
         EXPECT_NO_THROW(check_cost()) << distance;
       } else {
         EXPECT_THAT(check_cost, ThrowsMessage<Error>(HasSubstr("float32 rounds column_index="))) << distance;

@@ -215,15 +215,25 @@ void SiteSampler::visit_stored_rows(const Sample& sample, std::span<const std::u
   });
 }
 
-// Only normalization makes different rows equal. Those that standardization rounds to equal values must stay distinct,
-// or the job would report a cost of 0.
+// Only normalization makes different rows equal. Float32 values that standardization merges must stay distinct, or the
+// job would report a cost of 0.
 void SiteSampler::hash_values(Sample& sample) {
-  const IndexSample& rows = get_rows();
+  const ColumnTransform& transform = get_rows().get_transform();
+  const auto hash_row = [](std::span<float> values) {
+    clear_negative_zeros(values);
+    return compute_checksum(values);
+  };
   const std::vector indexes(std::from_range, std::views::iota(0U, static_cast<std::uint32_t>(sample.headers.size())));
   visit_stored_rows(sample, indexes, [&](std::size_t index, std::span<float> values) {
-    if (rows.get_transform().should_normalize()) rows.get_transformer().transform_rows(view_as_matrix(values));
-    clear_negative_zeros(values);
-    sample.headers[index].value_hash = static_cast<std::uint32_t>(compute_checksum(values));
+    const std::span<const double> origin = reader_.get_origin(sample.locations[index].segment_index);
+    std::uint64_t hash = 0;
+    if (!transform.is_cosine && !transform.is_identity()) {
+      Buffer<float> source_values(values.begin(), values.end());
+      ColumnTransform().round_row(source_values, origin);
+      hash = hash_row(source_values);
+    }
+    transform.round_row(values, origin);
+    sample.headers[index].value_hash = static_cast<std::uint32_t>(hash + hash_row(values));
   });
 }
 
@@ -267,9 +277,10 @@ const SampleHeader& SiteSampler::get_header(std::uint32_t sample_index) {
 void SiteSampler::visit_sampled_rows(std::span<const std::uint32_t> sample_indexes,
                                      const IndexReader::RowVisitor& visit_row) {
   if (!sample_indexes.empty()) std::ignore = get_header(std::ranges::max(sample_indexes));
-  const RowTransformer& transformer = get_rows().get_transformer();
-  visit_stored_rows(get_sample(), sample_indexes, [&](std::size_t index, std::span<float> values) {
-    transformer.transform_rows(view_as_matrix(values));
+  const ColumnTransform& transform = get_rows().get_transform();
+  const Sample& sample = get_sample();
+  visit_stored_rows(sample, sample_indexes, [&](std::size_t index, std::span<float> values) {
+    transform.round_row(values, reader_.get_origin(sample.locations[sample_indexes[index]].segment_index));
     scale_values(view_as_matrix(values), value_scale_);
     clear_negative_zeros(values);
     visit_row(index, values);
@@ -311,7 +322,7 @@ std::string SiteSampler::encode_rows(std::span<const std::uint32_t> sample_index
 }
 
 std::string SiteSampler::handle_request(const proto::SamplingRequest& request) {
-  if (request.has_measure()) return measure_segments(reader_.get_summaries()).SerializeAsString();
+  if (request.has_measure()) return measure_segments(reader_).SerializeAsString();
   if (request.has_draw()) return draw_seeds(request.draw()).SerializeAsString();
   if (request.has_count()) return count_cells().SerializeAsString();
   if (request.has_check_depth()) return check_depth().SerializeAsString();

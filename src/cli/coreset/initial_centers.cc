@@ -2,7 +2,7 @@
 
 #include <fstream>
 
-#include "algorithm/analytics/original_units.h"
+#include "features/original_units.h"
 #include "formats/npy.h"
 #include "model/model.h"
 

@@ -37,7 +37,6 @@ class FileLabeler {
   explicit FileLabeler(const PredictOptions& options)
       : output_path_(options.output_path), predictor_(read_model(options.model_path)), reader_options_(options.reader) {
     reader_options_.default_feature_columns = predictor_.get_model().list_feature_columns();
-    reader_options_.allow_precision_loss = true;  // read_source_rows does not round.
   }
 
   void label_file(const std::string& site, const std::filesystem::path& path, const std::stop_token& stop_token) {

@@ -72,6 +72,8 @@ void print_result(const Json& job) {
                                      center_count < job.at("parameters").at("k").get<std::uint64_t>()
                                          ? " (the data has fewer than k distinct rows)"
                                          : ""));
+  if (!result.at("rounding_cost").is_null() && result.at("rounding_cost") != 0)
+    print_field("rounding cost", result.at("rounding_cost").dump() + " (bounds the cost of the source values)");
   if (!result.at("exact_cost").is_null()) print_field("exact cost", result.at("exact_cost").dump());
   if (result.at("zero_vector_count") != 0)
     print_field("zero vectors", result.at("zero_vector_count").dump() + " skipped");

@@ -2,20 +2,18 @@
 #include <cmath>
 #include <filesystem>
 #include <memory>
-#include <numeric>
 #include <utility>
 #include <vector>
 
-#include "algorithm/analytics/original_units.h"
-#include "algorithm/analytics/rounding_offsets.h"
-#include "algorithm/sampling/rounding_check.h"
 #include "algorithm/solver/row_solver.h"
 #include "base/error.h"
 #include "base/parallel.h"
 #include "cli/coreset/client_options.h"
 #include "cli/coreset/commands.h"
 #include "formats/npy.h"
-#include "model/predictor.h"
+#include "formats/npy_reader.h"
+#include "formats/source_rows.h"
+#include "model/memory_fit.h"
 
 namespace coreset {
 namespace {
@@ -40,59 +38,41 @@ void check_output_path(const SolveArguments& arguments) {
   }
 }
 
-// Reads the points and weights, without the rows of weight 0.
-WeightedPoints read_problem(const SolveArguments& arguments, std::vector<ColumnRounding>& rounding) {
-  WeightedPoints problem{.points = read_npy_matrix(arguments.points_path, &rounding)};
-  const std::size_t row_count = problem.points.get_row_count();
-  if (arguments.weights_path.empty()) {
-    problem.weights.assign(row_count, 1);
-    return problem;
-  }
-  const std::vector<double> weights = read_npy_vector(arguments.weights_path);
+// Returns the positive weights, and removes the other rows from `points`.
+template <typename T>
+std::vector<double> read_weights(const SolveArguments& arguments, BasicMatrix<T>& points) {
+  const std::size_t row_count = points.get_row_count();
+  if (arguments.weights_path.empty()) return std::vector<double>(row_count, 1);
+  std::vector<double> weights = read_npy_vector(arguments.weights_path);
   check_argument(weights.size() == row_count, "cannot use weights={}: weight_count={}, expected row_count={} of {}",
                  arguments.weights_path.string(), weights.size(), row_count, arguments.points_path.string());
+  std::size_t kept_count = 0;
   for (std::size_t row = 0; row < row_count; ++row) {
     check_argument(weights[row] >= 0 && std::isfinite(weights[row]),
                    "cannot use weights={}: weight={} at row_index={}, expected a finite number of at least 0",
                    arguments.weights_path.string(), weights[row], row);
     if (weights[row] == 0) continue;
-    if (problem.weights.size() < row) {
-      std::ranges::copy(problem.points.get_row(row), problem.points.get_row(problem.weights.size()).begin());
-    }
-    problem.weights.push_back(weights[row]);
+    if (kept_count < row) std::ranges::copy(points.get_row(row), points.get_row(kept_count).begin());
+    weights[kept_count++] = weights[row];
   }
-  problem.points.resize_rows(problem.weights.size());
-  return problem;
+  points.resize_rows(kept_count);
+  weights.resize(kept_count);
+  return weights;
 }
 
-ColumnMoments measure_points(const Matrix& points) {
-  ColumnMoments moments;
-  ColumnMoments point{.weight = 1, .scatters = std::vector<double>(points.get_dimension())};
-  for (std::size_t row = 0; row < points.get_row_count(); ++row) {
-    point.means.assign_range(points.get_row(row));
-    merge_moments(moments, point);
+template <typename T>
+Float64Matrix solve_points(const SolveArguments& arguments, std::size_t k, BasicMatrix<T> points) {
+  std::vector<double> weights = read_weights(arguments, points);
+  check_argument(k <= weights.size(),
+                 "cannot solve k-means on {}: k={} exceeds row_count={} (rows of positive weight); lower --k",
+                 arguments.points_path.string(), k, weights.size());
+  if constexpr (std::is_same_v<T, float>) {
+    return solve_rows({std::move(points), std::move(weights)}, {.k = k, .seed = arguments.seed});
+  } else {
+    constexpr double kMaxRelativeError = 0.025;  // As in a job with the default epsilon.
+    const FitOptions options{.k = k, .seed = arguments.seed, .max_rounding_error = kMaxRelativeError};
+    return fit_in_memory(points.get_view(), weights, options).model.centers;
   }
-  return moments;
-}
-
-// Adds the rounding offsets to `centers`. Throws kInvalidArgument if the remaining errors are too large.
-void correct_rounding(const std::filesystem::path& points_path, std::span<ColumnRounding> rounding,
-                      Float64Matrix& centers) {
-  constexpr double kMaxRelativeError = 0.025;  // As in a job with the default epsilon.
-  if (rounding.empty()) return;
-  const Matrix points = read_npy_matrix(points_path);
-  Buffer<std::int64_t> labels(points.get_row_count());
-  Buffer<double> costs(labels.size());
-  Predictor({.centers = centers}).find_labels<float>({points}, labels, costs);
-  const double cost = std::reduce(costs.begin(), costs.end());
-  const ColumnMoments moments = measure_points(points);
-  translate_rows(centers, extract_rounding_offsets(rounding, moments), 1);
-  if (cost == 0) infer_merged_values(rounding, moments, points.get_row_count(), {}, centers);
-  const std::optional<std::size_t> column = find_unresolved_column(rounding, {}, cost, kMaxRelativeError);
-  check_argument(!column,
-                 "cannot solve k-means on {}: float32 cannot resolve the spread of column {} within the clusters; "
-                 "subtract an offset from it, or lower --k",
-                 points_path.string(), column.value_or(0));
 }
 
 void run_solve(const SolveArguments& arguments) {
@@ -100,14 +80,10 @@ void run_solve(const SolveArguments& arguments) {
   check_output_path(arguments);
   set_thread_count(arguments.thread_count);
   const auto k = static_cast<std::size_t>(arguments.k);
-  std::vector<ColumnRounding> rounding;
-  WeightedPoints problem = read_problem(arguments, rounding);
-  check_argument(k <= problem.weights.size(),
-                 "cannot solve k-means on {}: k={} exceeds row_count={} (rows of positive weight); lower --k",
-                 arguments.points_path.string(), k, problem.weights.size());
-
-  Float64Matrix centers = solve_rows(std::move(problem), {.k = k, .seed = arguments.seed});
-  correct_rounding(arguments.points_path, rounding, centers);
+  const std::unique_ptr<RowReader> reader = open_npy_reader(arguments.points_path, {.suggests_options = false});
+  const auto solve = [&](auto points) { return solve_points(arguments, k, std::move(points)); };
+  const Float64Matrix centers = reader->get_flat_layout() ? solve(read_npy_matrix(arguments.points_path))
+                                                          : std::visit(solve, read_source_rows(*reader, SIZE_MAX).rows);
   write_npy(arguments.output_path, centers.get_view());
   if (centers.get_row_count() < k) {
     fmt::print(stderr, "warning: distinct_row_count={} is below k={}; the centers are those rows, and the cost is 0\n",

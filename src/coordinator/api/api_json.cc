@@ -6,10 +6,10 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <cmath>
 
-#include "algorithm/analytics/rounding_offsets.h"
 #include "algorithm/segments/segment_matching.h"
 #include "coordinator/lifecycle/derived_jobs.h"
 #include "coordinator/lifecycle/job_admission.h"
+#include "features/column_transform.h"
 #include "formats/row_reader.h"
 #include "job_store/job_store.h"
 
@@ -181,6 +181,7 @@ Json encode_result(const proto::JobResult& result) {
       {"coreset_row_count", result.coreset_row_count()},
       {"reservoir_row_count", result.reservoir_row_count()},
       {"estimated_cost", result.estimated_cost()},
+      {"rounding_cost", result.has_exact_fit() ? Json(result.exact_fit().rounding_cost()) : Json()},
       {"exact_cost", result.has_exact_cost() ? Json(result.exact_cost()) : Json()},
       {"zero_vector_count", result.zero_vector_count()},
       {"digest", result.digest()},
@@ -395,11 +396,9 @@ Json encode_report(const proto::JobRecord& record) {
   const auto id_type = static_cast<IdType>(record.schema().id_type());
   report["id_type"] = id_type == IdType::kNone ? Json() : Json(id_type == IdType::kInteger ? "integer" : "string");
   report["cluster_sizes"] = encode_array(record.result().cluster_sizes(), std::identity());
-  proto::RowTransform transform = record.result().transform();
-  Float64Matrix no_centers(0, record.result().dimension());
-  rebase_centers(transform, no_centers, {});
-  report["feature_mean"] = transform.means().empty() ? Json() : encode_array(transform.means(), std::identity());
-  report["feature_scale"] = transform.means().empty() ? Json() : encode_array(transform.scales(), std::identity());
+  const ColumnTransform transform = decode_transform(record.result().transform(), record.result().dimension());
+  report["feature_mean"] = transform.means.empty() ? Json() : Json(transform.means);
+  report["feature_scale"] = transform.means.empty() ? Json() : Json(transform.scales);
   report["drift"] = record.result().has_drift() ? encode_drift(record.result()) : Json();
   // Only `coreset run` ingests as part of a job.
   report["ingest_seconds"] = nullptr;

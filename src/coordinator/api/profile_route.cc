@@ -2,13 +2,13 @@
 
 #include <cmath>
 
-#include "algorithm/analytics/original_units.h"
-#include "algorithm/analytics/rounding_offsets.h"
 #include "base/message.h"
 #include "coordinator/api/job_blobs.h"
 #include "coordinator/results/stored_centers.h"
 #include "coordinator/results/stored_parts.h"
 #include "coordinator/steps/assign_step.h"
+#include "features/column_transform.h"
+#include "features/original_units.h"
 
 namespace coreset {
 namespace {
@@ -43,9 +43,9 @@ Json encode_centers(BlobReader& blobs, const proto::JobResult& result) {
   // A standardized direction needs its segment's length to become a point in original units, and no job measures that.
   if (result.transform().should_normalize() && !result.transform().means().empty()) return nullptr;
   Float64Matrix centers = load_centers(blobs, result);
-  proto::RowTransform transform = result.transform();
-  rebase_centers(transform, centers, {});
-  restore_original_units(transform.means(), transform.scales(), centers);
+  const ColumnTransform transform = decode_transform(result.transform(), result.dimension());
+  transform.restore_centers(centers);
+  restore_original_units(transform.means, transform.scales, centers);
   Json rows = Json::array();
   for (std::size_t row = 0; row < centers.get_row_count(); ++row) rows.push_back(centers.get_row(row));
   return rows;

@@ -4,8 +4,6 @@
 #include <future>
 #include <map>
 
-#include "algorithm/analytics/original_units.h"
-#include "algorithm/analytics/rounding_offsets.h"
 #include "base/bytes.h"
 #include "base/guarded.h"
 #include "base/matrix_operations.h"
@@ -13,6 +11,8 @@
 #include "coordinator/results/result_reader.h"
 #include "coordinator/results/stored_centers.h"
 #include "coordinator/results/stored_parts.h"
+#include "features/column_transform.h"
+#include "features/original_units.h"
 #include "formats/npy.h"
 
 namespace coreset {
@@ -39,8 +39,7 @@ std::shared_ptr<const StoredCoreset> open_coreset(const std::shared_ptr<JobStore
   return coreset;
 }
 
-// Writes float32 values if `offsets` is empty, and otherwise float64 values.
-void write_points(const ResultReader& reader, std::span<const double> offsets, const BodySink& sink) {
+void write_points(const ResultReader& reader, std::span<const double> origin, bool is_float64, const BodySink& sink) {
   // If the sink throws, each future's destructor waits for its task.
   std::deque<std::future<PartVisitor>> parts;
   for (std::size_t next_index = 0; next_index < reader.get_part_count() || !parts.empty(); parts.pop_front()) {
@@ -48,11 +47,12 @@ void write_points(const ResultReader& reader, std::span<const double> offsets, c
       parts.push_back(std::async(std::launch::async, &ResultReader::decode_part, &reader, next_index));
     }
     parts.front().get()([&](MatrixView rows) {
-      if (offsets.empty()) return sink(view_bytes(rows.get_values()));
-      check_stored_fields(offsets.size() == rows.dimension, "rounding offsets");
+      if (origin.empty()) return sink(view_bytes(rows.get_values()));
+      check_stored_fields(origin.size() == rows.dimension, "origin");
       Float64Matrix points = convert_matrix<double>(rows);
-      translate_rows(points, offsets, 1);
-      sink(view_bytes(points.get_view().get_values()));
+      translate_rows(points, origin, 1);
+      is_float64 ? sink(view_bytes(points.get_view().get_values()))
+                 : sink(view_bytes(convert_matrix<float>(points.get_view()).get_view().get_values()));
     });
   }
 }
@@ -63,12 +63,12 @@ HttpResponse make_download_response(std::shared_ptr<JobStore> store, const proto
                                     ResultArray array) {
   const std::string& job_id = record.specification().job_id();
   const proto::JobResult& result = record.result();
+  const ColumnTransform transform = decode_transform(result.transform(), result.dimension());
   HttpResponse response{.headers = {{"content-type", "application/octet-stream"}}};
   if (array == ResultArray::kCenters) {
     JobBlobs blobs(std::move(store), job_id);
     Float64Matrix centers = load_centers(blobs, result);
-    proto::RowTransform transform = result.transform();
-    rebase_centers(transform, centers, {});
+    transform.restore_centers(centers);
     response.body = make_npy_header("<f8", {centers.get_row_count(), centers.get_dimension()});
     response.body += view_bytes(centers.get_view().get_values());
     return response;
@@ -76,21 +76,22 @@ HttpResponse make_download_response(std::shared_ptr<JobStore> store, const proto
   const auto coreset = open_coreset(store, result.coreset_job_id().empty() ? job_id : result.coreset_job_id());
   const std::uint64_t row_count = coreset->reader->get_row_count();
   const bool is_weights = array == ResultArray::kWeights;
-  std::vector<double> offsets;
-  if (result.has_float64_coreset()) offsets.assign_range(result.transform().rounding_offsets());
+  const bool is_float64 = result.has_float64_coreset() && !transform.origin.empty();
+  // A float32 coreset omits the origin of earlier algorithm versions, which is below its precision.
+  const std::vector origin = is_float64 ? transform.origin : std::vector(std::from_range, result.transform().origin());
   const auto [point_dtype, value_size_bytes] =
-      offsets.empty() ? std::pair("<f4", sizeof(float)) : std::pair("<f8", sizeof(double));
+      is_float64 ? std::pair("<f8", sizeof(double)) : std::pair("<f4", sizeof(float));
   const std::string header =
       is_weights ? make_npy_header("<f8", {row_count}) : make_npy_header(point_dtype, {row_count, result.dimension()});
   response.content_length =
       header.size() + row_count * (is_weights ? sizeof(double) : result.dimension() * value_size_bytes);
-  response.write_body = [coreset, is_weights, header, offsets](const BodySink& sink) {
+  response.write_body = [coreset, is_weights, header, origin, is_float64](const BodySink& sink) {
     sink(header);
     if (is_weights) {
       for (std::size_t index = 0; index < coreset->reader->get_part_count(); ++index)
         sink(view_bytes(coreset->reader->decode_weights(index)));
     } else {
-      write_points(*coreset->reader, offsets, sink);
+      write_points(*coreset->reader, origin, is_float64, sink);
     }
   };
   return response;

@@ -25,8 +25,6 @@ proto::JobRecord copy_inputs(const proto::JobRecord& source) {
   record.mutable_specification()->set_algorithm_version(kAlgorithmVersion);
   *record.mutable_versions() = source.versions();
   record.set_has_fixed_versions(true);
-  if (source.result().has_row_offsets())
-    *record.mutable_specification()->mutable_row_offsets() = source.result().row_offsets();
   *record.mutable_schema() = source.schema();
   return record;
 }
@@ -151,8 +149,6 @@ proto::JobRecord make_assign_record(const ClusterConfig& config, Catalog& catalo
     *specification.mutable_regions() = make_specification(config, snapshot, parameters).regions();
     record.clear_versions();
   }
-  // The rounding check of `source` covered neither other rows nor a part of its own.
-  if (record.versions().versions_size() != source.versions().versions_size()) specification.clear_row_offsets();
   return record;
 }
 
@@ -168,8 +164,6 @@ proto::JobRecord make_recluster_record(const proto::JobRecord& source, const Rec
   parameters.set_k(options.k);
   parameters.set_seed(options.seed);
   parameters.set_warm_start_job_id(options.warm_start_job_id);
-  // The rounding check of an exact fit does not compare the errors with any cost, so it covers no other centers.
-  if (source.result().estimated_cost() == 0) record.mutable_specification()->clear_row_offsets();
   return record;
 }
 

@@ -214,7 +214,6 @@ std::map<std::string, std::vector<std::string>> JobLifecycle::purge_deleted_jobs
       stored.set_purge_unix_ms(runtime_.get_unix_time().count());
       stored.set_is_released(false);
       stored.clear_result();
-      stored.mutable_specification()->clear_row_offsets();
       stored.clear_progress();
     });
   }

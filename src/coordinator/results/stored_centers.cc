@@ -14,7 +14,7 @@ namespace {
 
 constexpr const char* kCentersKey = "centers";
 constexpr std::uint32_t kFloat32FormatVersion = 1;
-// Format 3 has the bytes of format 2, but a reader must apply the rounding offsets of the job's record.
+// Format 3 has the bytes of format 2, but a reader must apply the origin of the job's record.
 constexpr std::uint32_t kCentersFormatVersion = 3;
 
 }  // namespace

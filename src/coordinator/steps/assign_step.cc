@@ -8,7 +8,7 @@
 #include "base/matrix_operations.h"
 #include "base/message.h"
 #include "coordinator/steps/center_steps.h"
-#include "formats/column_rounding.h"
+#include "features/rounding_error.h"
 
 namespace coreset {
 namespace {
@@ -23,7 +23,6 @@ void deliver_centers(JobOperation& operation, const RegionClients& regions,
   operation.progress.start_step("centers");
   proto::AssignCenters centers;
   centers.set_centers(encode_centers(sources.source->result, sources.source->centers));
-  if (operation.specification.has_row_offsets()) *centers.mutable_row_offsets() = operation.specification.row_offsets();
   if (sources.comparison != nullptr) {
     centers.set_previous_centers(encode_centers(sources.comparison->result, sources.comparison->centers));
     centers.set_has_float64_previous_centers(sources.comparison->result.has_float64_centers());
@@ -78,6 +77,24 @@ std::vector<proto::LabelSummary> label_regions(JobOperation& operation, const Re
   return summaries;
 }
 
+void check_label_rounding(const proto::LabelSummary& total, const SourceJob& source, double epsilon) {
+  // The centers of an exact fit are rounded rows, so the rows that they fit have a cost of about their rounding errors.
+  const bool is_exact_fit =
+      source.result.estimated_cost() == 0 ||
+      (source.result.has_exact_fit() && source.result.exact_fit().center_count() <= source.result.center_count());
+  if (total.cost() == 0 ||
+      (is_exact_fit &&
+       is_rounding_noise(total.cost(), sum_weighted_squares(source.centers, total.cluster_weights())))) {
+    return;
+  }
+  // Twice a clustering job's limit, so that rows which their own job accepted by its estimated cost are not refused.
+  check_argument(
+      is_cost_resolved(total.rounding_cost(), total.cost(), 2 * kRoundingShare * epsilon),
+      "cannot label accurately: rounding the rows to float32 has rounding_cost={:.3g}, which is too much for "
+      "cost={:.3g} and epsilon={}; replace the columns' fill values, or ingest with --allow-precision-loss",
+      total.rounding_cost(), total.cost(), epsilon);
+}
+
 }  // namespace
 
 proto::LabelingInput make_labeling_input(const proto::JobRecord& record, const Float64Matrix& centers,
@@ -89,7 +106,6 @@ proto::LabelingInput make_labeling_input(const proto::JobRecord& record, const F
   *input.mutable_version() = version;
   *input.mutable_transform() = record.result().transform();
   input.mutable_centers()->set_centers(encode_centers(record.result(), centers));
-  *input.mutable_centers()->mutable_row_offsets() = record.result().row_offsets();
   return input;
 }
 
@@ -105,13 +121,7 @@ proto::JobResult assign_rows(JobOperation& operation, const RegionClients& regio
     throw Error(ErrorCode::kInternal, "the sites scanned row_count={}, expected {}",
                 point_count + total.zero_vector_count(), setups.front().job().row_count());
   }
-  // Twice a clustering job's limit, so that rows which their own job accepted by its estimated cost are not refused.
-  check_argument(
-      operation.specification.has_row_offsets() ||
-          bound_cost_change(total.rounding_cost(), total.cost()) <= setups.front().job().epsilon() * total.cost(),
-      "cannot label accurately: rounding the rows to float32 has rounding_cost={:.3g}, which is too much for "
-      "cost={:.3g} and epsilon={}; subtract a large offset from the columns, or ingest with --allow-precision-loss",
-      total.rounding_cost(), total.cost(), setups.front().job().epsilon());
+  check_label_rounding(total, *sources.source, setups.front().job().epsilon());
   for (std::size_t region = 0; region < regions.size(); ++region) {
     proto::RegionSizes& sizes = *profile.add_regions();
     sizes.set_region(regions[region]->get_region().name());

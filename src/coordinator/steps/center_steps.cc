@@ -7,7 +7,6 @@
 #include <ranges>
 #include <utility>
 
-#include "algorithm/analytics/rounding_offsets.h"
 #include "algorithm/clusters/center_arithmetic.h"
 #include "algorithm/sampling/rounding_check.h"
 #include "algorithm/segments/constant_columns.h"
@@ -19,6 +18,9 @@
 #include "base/value_scale.h"
 #include "coordinator/results/result_reader.h"
 #include "coordinator/results/stored_centers.h"
+#include "features/column_transform.h"
+#include "features/original_units.h"
+#include "features/rounding_error.h"
 
 namespace coreset {
 namespace {
@@ -81,28 +83,26 @@ class ScaledCoreset final : public CoresetSampler {
   double value_scale_;
 };
 
-// Returns the centers of `source` in the units of a job with `transform`.
-Float64Matrix convert_centers(const SourceJob& source, const proto::RowTransform& transform) {
+// Returns the centers of `source` in the units of a job with `message`, and relative to its origin.
+Float64Matrix convert_centers(const SourceJob& source, const proto::RowTransform& message) {
   Float64Matrix centers = source.centers;
-  proto::RowTransform previous = source.result.transform();
+  const ColumnTransform previous = decode_transform(source.result.transform(), centers.get_dimension());
+  ColumnTransform transform = decode_transform(message, centers.get_dimension());
+  transform.skips_zero_vectors = previous.skips_zero_vectors;
+  if (previous == transform) return centers;
+  previous.restore_centers(centers);
   // Normalization has discarded the length that the conversion needs, so directions are compared as they are.
-  if (previous.should_normalize()) return centers;
-  // Centers from a file have no sizes and no transform, and are in the original units.
-  if (source.result.cluster_sizes().empty()) previous.set_has_measured_offsets(true);
-  rebase_centers(previous, centers, transform.rounding_offsets());
-  previous.mutable_means()->resize(transform.means_size(), 0);
-  previous.mutable_scales()->resize(transform.scales_size(), 1);
-  const bool has_same_units = std::ranges::equal(previous.means(), transform.means()) &&
-                              std::ranges::equal(previous.scales(), transform.scales());
-  for (std::size_t row = 0; row < centers.get_row_count(); ++row) {
+  for (std::size_t row = 0; !previous.is_cosine && row < centers.get_row_count(); ++row) {
     const std::span<double> center = centers.get_row(row);
-    for (int column = 0; !has_same_units && column < transform.means_size(); ++column) {
-      center[column] = (center[column] * previous.scales(column) + (previous.means(column) - transform.means(column))) /
-                       transform.scales(column);
+    for (std::size_t column = 0; column < transform.means.size(); ++column) {
+      const auto [mean, scale] =
+          previous.means.empty() ? std::pair(0.0, 1.0) : std::pair(previous.means[column], previous.scales[column]);
+      center[column] = (center[column] * scale + (mean - transform.means[column])) / transform.scales[column];
     }
-    if (transform.should_normalize()) normalize_center(center);
+    if (transform.is_cosine) normalize_center(center);
   }
-  return has_same_units ? std::move(centers) : scale_centers(centers, 1);
+  translate_rows(centers, transform.origin, -1);
+  return transform.means.empty() ? std::move(centers) : scale_centers(centers, 1);
 }
 
 // Returns the moments of rows that lie on `centers`, which have the cluster sizes of `result`.
@@ -216,7 +216,6 @@ proto::JobResult inherit_result(const SourceJob& source) {
   result.clear_drift();
   result.clear_solver();
   result.clear_exact_cost();
-  result.clear_row_offsets();
   result.set_coreset_job_id(source.coreset_job_id);
   return result;
 }
@@ -230,6 +229,7 @@ InitialCenters prepare_initial_centers(const SourceJob* warm_start, const proto:
     moments.means[column] = 0;
     moments.scatters[column] /= scale * scale;
   }
+  std::ranges::transform(moments.means, transform.origin(), moments.means.begin(), std::minus());
   return {.centers = align_constant_columns(convert_centers(*warm_start, transform), transform, moments,
                                             compute_value_scale(job.max_magnitude()))};
 }
@@ -250,16 +250,21 @@ proto::JobResult recluster_coreset(JobOperation& operation, const proto::JobSetu
                                    const SourceJob* warm_start) {
   operation.progress.start_step("solve");
   proto::JobResult result = inherit_result(source);
-  if (operation.specification.has_row_offsets()) *result.mutable_row_offsets() = operation.specification.row_offsets();
+  // An exact fit of an earlier algorithm version has no measured rounding cost, but its centers are its rows.
+  if (result.estimated_cost() == 0 && !result.has_exact_fit()) {
+    result.mutable_exact_fit()->set_center_count(result.center_count());
+    result.mutable_exact_fit()->set_rounding_cost(kFloat32Distortion *
+                                                  sum_weighted_squares(source.centers, result.cluster_sizes()));
+  }
   ScaledCoreset coreset(source.coreset_blobs, job);
-  const SolverOptions options = make_solver_options(operation, job);
+  const SolverOptions options = make_solver_options(job);
   const double value_scale = coreset.get_value_scale();
   const auto refine_solution = [&](const CoresetSolution& solution) {
     return refine_locally([&](const RowVisitor& visit) { coreset.visit_rows(visit); }, solution.solution.clusters.means,
                           solution.mobility, options.is_cosine);
   };
   const auto unscale_cost = [&](double cost) {
-    return cost * (options.is_cosine ? 0.5 : 1) / value_scale / value_scale;
+    return cost * (result.transform().should_normalize() ? 0.5 : 1) / value_scale / value_scale;
   };
   // The merged centers have no labels to protect, so any gain replaces them.
   const InitialCenters merged{.centers = merge_source_centers(source, options, value_scale), .min_restart_gain = 0};
@@ -317,7 +322,6 @@ proto::JobResult store_assignment(JobOperation& operation, const SourceJob& sour
                                   const proto::LabelSummary& summary) {
   proto::JobResult result = inherit_result(source);
   result.set_exact_cost(summary.cost());
-  *result.mutable_row_offsets() = summary.row_offsets();
   result.clear_cluster_sizes();
   for (const std::uint64_t size : summary.cluster_sizes()) result.add_cluster_sizes(static_cast<double>(size));
   result.set_digest(fmt::format("{:016x}", summary.digest()));

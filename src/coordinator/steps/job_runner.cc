@@ -12,7 +12,6 @@
 #include "base/message.h"
 #include "coordinator/lifecycle/job_admission.h"
 #include "coordinator/relay_client/site_reports.h"
-#include "coordinator/results/stored_centers.h"
 #include "coordinator/steps/assign_step.h"
 #include "coordinator/steps/center_steps.h"
 #include "coordinator/steps/reservoir_steps.h"
@@ -74,36 +73,29 @@ proto::PinRequest make_pin_request(const proto::Region& region, const proto::Ver
 
 proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, std::vector<proto::RegionSetup>& setups,
                               const JobSources& sources) {
-  const proto::JobSetup& job = setups.front().job();
+  proto::JobSetup job = setups.front().job();
   ReservoirSteps steps(operation, regions, setups);
   const MeasureOutcome measured = measure_rows(steps, job, operation.specification.parameters());
-  const bool has_recorded_offsets = operation.specification.has_row_offsets();
-  const std::vector<double> offsets = has_recorded_offsets
-                                          ? std::vector(std::from_range, operation.specification.row_offsets().values())
-                                          : compute_rounding_offsets(measured);
-  proto::RowTransform transform = measured.index_plan.transform();
-  transform.mutable_rounding_offsets()->Assign(offsets.begin(), offsets.end());
-  transform.set_has_measured_offsets(true);
+  const proto::RowTransform& transform = measured.index_plan.transform();
+  const ColumnTransform column_transform = decode_transform(transform, job.dimension());
+  job.set_has_unit_centers(column_transform.has_unit_centers());
   InitialCenters initial_centers =
       prepare_initial_centers(sources.warm_start, job, transform, merge_all_moments(measured.measurement));
   // Centers that no job has refined, as those of a recluster job, may be far from converged.
-  initial_centers.is_final = sources.is_warm_start_final &&
-                             sources.warm_start->result.solver().refinement_round_count() > 0 &&
-                             std::ranges::equal(sources.warm_start->result.transform().rounding_offsets(), offsets);
+  initial_centers.is_final =
+      sources.is_warm_start_final && sources.warm_start->result.solver().refinement_round_count() > 0 &&
+      decode_transform(sources.warm_start->result.transform(), job.dimension()).origin == column_transform.origin;
   steps.set_initial_centers(initial_centers.centers);
 
   const ReservoirOutcome outcome = sample_reservoirs(steps, job, measured);
   proto::JobResult result =
       summarize_reservoirs(operation, regions, job, outcome, initial_centers, steps.get_shared_centers());
-  if (!has_recorded_offsets) {
-    check_rounding_errors(job, measured, outcome, load_centers(operation.dependencies.context, result),
-                          result.estimated_cost());
-  }
-  *result.mutable_row_offsets()->mutable_values() = transform.rounding_offsets();
+  const RoundingOutcome rounding = check_rounding_errors(job, measured, outcome, result.estimated_cost());
   result.set_has_float64_coreset(
       needs_float64_coreset(transform, outcome.total_weight, result.estimated_cost(), job.epsilon()));
-  if (!offsets.empty())
-    result.set_digest(fmt::format("{:016x}", compute_checksum(offsets, compute_checksum(result.digest()))));
+  if (!column_transform.origin.empty())
+    result.set_digest(
+        fmt::format("{:016x}", compute_checksum(column_transform.origin, compute_checksum(result.digest()))));
   *result.mutable_seeding() = outcome.seeding;
   result.set_reservoir_row_count(outcome.reservoir_row_count);
   *result.mutable_transform() = transform;
@@ -112,9 +104,9 @@ proto::JobResult cluster_rows(JobOperation& operation, RegionClients& regions, s
   result.set_zero_vector_count(job.row_count() - outcome.row_count);
   // Between unit vectors, the squared distance is twice the cosine distance.
   const double cost_factor = transform.should_normalize() ? 0.5 : 1;
-  if (result.estimated_cost() == 0) {
+  if (rounding.is_exact_fit) {
     result.mutable_exact_fit()->set_center_count(result.center_count());
-    result.mutable_exact_fit()->set_rounding_cost(cost_factor * estimate_rounding_cost(job, measured, outcome));
+    result.mutable_exact_fit()->set_rounding_cost(cost_factor * rounding.rounding_cost);
   }
   result.set_estimated_cost(cost_factor * result.estimated_cost());
   finish_centers(operation, job, sources.warm_start, result);
@@ -192,7 +184,10 @@ proto::JobResult JobRunner::compute_result(const proto::VersionList& versions, c
   state_->ledger.set_budget(derive_budget(specification, versions), versions);
   JobOperation operation(specification, state_->dependencies, state_->ledger, state_->progress);
   const proto::JobKind kind = specification.parameters().kind();
-  if (kind == proto::JOB_KIND_RECLUSTER) return recluster_coreset(operation, job, *sources.source, sources.warm_start);
+  if (kind == proto::JOB_KIND_RECLUSTER) {
+    job.set_has_unit_centers(decode_transform(sources.source->result.transform(), job.dimension()).has_unit_centers());
+    return recluster_coreset(operation, job, *sources.source, sources.warm_start);
+  }
 
   // Sites and regions without rows take no further part.
   RegionClients regions;

@@ -28,8 +28,8 @@ RefineOutcome run_refine_step(JobOperation& operation, const RegionClients& regi
     return replies;
   };
   operation.progress.start_step("refine");
-  const RefinementOptions options{job.dimension(), regions.size(), job.epsilon(),
-                                  operation.specification.parameters().is_cosine(), shared_centers};
+  const RefinementOptions options{job.dimension(), regions.size(), job.epsilon(), job.has_unit_centers(),
+                                  shared_centers};
   RefineOutcome chosen = choose_centers(candidates, options, overfit_bound, run_round);
   operation.progress.finish_step("refine");
   return chosen;

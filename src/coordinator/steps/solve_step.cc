@@ -11,8 +11,8 @@ constexpr const char* kSolutionKey = "solution";
 
 }  // namespace
 
-SolverOptions make_solver_options(const JobOperation& operation, const proto::JobSetup& job) {
-  return {job.k(), job.seed(), job.max_magnitude(), operation.specification.parameters().is_cosine()};
+SolverOptions make_solver_options(const proto::JobSetup& job) {
+  return {job.k(), job.seed(), job.max_magnitude(), job.has_unit_centers()};
 }
 
 proto::CenterCandidates run_solve_step(JobOperation& operation, const proto::JobSetup& job, CoresetSampler& sampler,
@@ -24,7 +24,7 @@ proto::CenterCandidates run_solve_step(JobOperation& operation, const proto::Job
   }
   operation.progress.start_step("solve");
   proto::CenterCandidates candidates;
-  for (CoresetSolution& found : solve_candidates(sampler, make_solver_options(operation, job), initial)) {
+  for (CoresetSolution& found : solve_candidates(sampler, make_solver_options(job), initial)) {
     // Refinement would see the same rows, and only add quantization errors to their means.
     if (is_complete && !found.is_warm && choose_final_fraction(sampler.get_row_count(), job.k()) == 1)
       found.mobility = Mobility::kNone;

@@ -7,7 +7,7 @@
 
 namespace coreset {
 
-[[nodiscard]] SolverOptions make_solver_options(const JobOperation& operation, const proto::JobSetup& job);
+[[nodiscard]] SolverOptions make_solver_options(const proto::JobSetup& job);
 
 // Solves k-means on the first rows of the coreset, and returns the input of run_refine_step(). A job that resumes takes
 // it from a checkpoint, and reads no rows. `is_complete` says that the coreset consists of all reservoir rows.

@@ -253,14 +253,9 @@ TEST_F(CsvReaderTest, WildcardNeverDropsAColumnOfDirectoryNames) {
   EXPECT_THAT(read_values({.feature_columns = {"*"}, .ignored_columns = {"size"}}), ElementsAre(1, 2));
 }
 
-TEST_F(CsvReaderTest, RoundingErrorsAreWeightedSumsPerColumn) {
-  EXPECT_THAT(read_text("time\n1152921504606846977\n1152921504606846978\n").rounding,
-              ElementsAre(testing::FieldsAre(3, 5, true)));
-  const auto reader =
-      open_row_reader(write_file("rows.csv", "a,b,w\n0.5,16777217,2\n1.5,1000000003,3\n"), {.weight_column = "w"});
-  read_contents(*reader);
-  EXPECT_THAT(reader->get_column_rounding(),
-              ElementsAre(testing::FieldsAre(0, 0, false), testing::FieldsAre(2 + 9, 2 + 27, false)));
+TEST_F(CsvReaderTest, RoundingErrorsAreExact) {
+  EXPECT_THAT(read_text("time\n1152921504606846977\n1152921504606846978\n").rounding_errors, ElementsAre(1, 2));
+  EXPECT_THAT(read_text("a,b\n0.5,16777217\n1.5,1000000003\n").rounding_errors, ElementsAre(0, 1, 0, 3));
 }
 
 TEST_F(CsvReaderTest, LineAboveTheSizeLimitIsRefusedWithTheLimit) {

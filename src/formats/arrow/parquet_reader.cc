@@ -69,13 +69,14 @@ class ParquetReader final : public RecordBatchReader {
     return sizes;
   }
 
-  bool try_read_valid_rows(std::span<const std::uint64_t> row_indexes, MutableMatrixView output) override {
+  bool try_read_valid_rows(std::span<const std::uint64_t> row_indexes, MutableMatrixView output,
+                           std::span<const double> origin) override {
     if (value_columns_.empty()) return false;
     const auto group_start = std::ranges::upper_bound(group_offsets_, row_indexes.front()) - 1;
     const auto group_index = static_cast<int>(group_start - group_offsets_.begin());
     try {
-      has_vector_column() ? gather_vectors(group_index, row_indexes, output)
-                          : gather_scalars(group_index, row_indexes, output);
+      has_vector_column() ? gather_vectors(group_index, row_indexes, output, origin)
+                          : gather_scalars(group_index, row_indexes, output, origin);
     } catch (const parquet::ParquetException& error) {
       for (ValueColumn& column : value_columns_) column.cursor.reset();
       refuse_file("the file is truncated or damaged: {}", error.what());
@@ -109,22 +110,25 @@ class ParquetReader final : public RecordBatchReader {
     value_columns_ = std::move(columns);
   }
 
-  void read_values(ValueColumn& column, int group_index, std::uint64_t value_index, std::span<float> output) {
+  void read_values(ValueColumn& column, int group_index, std::uint64_t value_index, std::span<float> output,
+                   std::span<const double> origin) {
     if (!column.cursor || !column.cursor->can_reach(group_index, value_index)) {
       column.cursor = std::make_unique<ParquetValueCursor>(*file_->parquet_reader(), group_index, column.leaf_index);
     }
-    column.cursor->read_values(value_index, output);
+    column.cursor->read_values(value_index, output, origin);
   }
 
-  void gather_vectors(int group_index, std::span<const std::uint64_t> row_indexes, MutableMatrixView output) {
+  void gather_vectors(int group_index, std::span<const std::uint64_t> row_indexes, MutableMatrixView output,
+                      std::span<const double> origin) {
     for (std::size_t row = 0; row < row_indexes.size(); ++row) {
       const std::uint64_t value_index = (row_indexes[row] - group_offsets_[group_index]) * get_dimension();
-      read_values(value_columns_.front(), group_index, value_index, output.get_row(row));
+      read_values(value_columns_.front(), group_index, value_index, output.get_row(row), origin);
     }
   }
 
   // One call to a cursor decodes the values of all rows that fit its buffer, since a call costs as much as many values.
-  void gather_scalars(int group_index, std::span<const std::uint64_t> row_indexes, MutableMatrixView output) {
+  void gather_scalars(int group_index, std::span<const std::uint64_t> row_indexes, MutableMatrixView output,
+                      std::span<const double> origin) {
     run_parallel_blocks(get_dimension(), kColumnsPerTask, [&](std::size_t first_column, std::size_t end_column) {
       std::array<float, ParquetValueCursor::kBufferValueCount> buffer;
       for (std::size_t begin = 0, end = 0; begin < row_indexes.size(); begin = end) {
@@ -132,7 +136,8 @@ class ParquetReader final : public RecordBatchReader {
         while (end < row_indexes.size() && row_indexes[end] - first_row < buffer.size()) ++end;
         const auto values = std::span(buffer).first(row_indexes[end - 1] - first_row + 1);
         for (std::size_t column = first_column; column < end_column; ++column) {
-          read_values(value_columns_[column], group_index, first_row - group_offsets_[group_index], values);
+          read_values(value_columns_[column], group_index, first_row - group_offsets_[group_index], values,
+                      origin.empty() || origin[column] == 0 ? std::span<const double>() : origin.subspan(column, 1));
           for (std::size_t row = begin; row < end; ++row)
             output.get_row(row)[column] = values[row_indexes[row] - first_row];
         }

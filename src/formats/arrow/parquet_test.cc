@@ -87,7 +87,7 @@ TEST_F(ParquetTest, ValidRowsAreReadAcrossSkippedPagesInAnyOrderOfCalls) {
       for (const std::vector<std::uint64_t>& row_indexes : std::vector<std::vector<std::uint64_t>>{
                {0, 1, 5, 300, 301, 330}, {331, 700, 999}, {1999}, {1000, 1500}, {1500}, {2}}) {
         Matrix rows(row_indexes.size(), 3);
-        ASSERT_TRUE(reader->try_read_valid_rows(row_indexes, rows.get_mutable_view()));
+        ASSERT_TRUE(reader->try_read_valid_rows(row_indexes, rows.get_mutable_view(), {}));
         for (std::size_t row = 0; row < row_indexes.size(); ++row) {
           const auto value = static_cast<float>(row_indexes[row]);
           EXPECT_THAT(rows.get_row(row), ElementsAre(value, value + 0.5F, -value));
@@ -116,14 +116,14 @@ TEST_F(ParquetTest, ValidRowsOfScalarColumnsAreGatheredInTheOrderOfTheFeatures) 
   for (const std::vector<std::uint64_t>& row_indexes :
        std::vector<std::vector<std::uint64_t>>{{0, 1, 2047, 2048, 2049}, {2050, 4999}, {9999}, {5000, 7500}, {2}}) {
     Matrix rows(row_indexes.size(), 3);
-    ASSERT_TRUE(reader->try_read_valid_rows(row_indexes, rows.get_mutable_view()));
+    ASSERT_TRUE(reader->try_read_valid_rows(row_indexes, rows.get_mutable_view(), {}));
     for (std::size_t row = 0; row < row_indexes.size(); ++row) {
       const auto value = static_cast<float>(row_indexes[row]);
       EXPECT_THAT(rows.get_row(row), ElementsAre(value, -value, value));
     }
   }
   EXPECT_FALSE(open_row_reader(get_file_path(), {.feature_columns = {"a", "unsigned"}})
-                   ->try_read_valid_rows(std::array{1UL}, Matrix(1, 2).get_mutable_view()));
+                   ->try_read_valid_rows(std::array{1UL}, Matrix(1, 2).get_mutable_view(), {}));
 }
 
 TEST_F(ParquetTest, OnlyListColumnIsSelectedWhateverItsType) {

@@ -45,26 +45,31 @@ bool ParquetValueCursor::supports_column(const parquet::ColumnDescriptor& column
   return (logical_type.is_none() || logical_type.is_int()) && column.sort_order() == parquet::SortOrder::SIGNED;
 }
 
-void ParquetValueCursor::read_next_values(std::span<float> output) {
+void ParquetValueCursor::read_next_values(std::span<float> output, std::span<const double> origin) {
   while (!output.empty()) {
     std::int64_t count = 0;
     visit_column(*column_, [&]<typename Reader>(Reader& column) {
       if constexpr (std::is_same_v<typename Reader::T, float>) {
-        column.ReadBatch(std::ssize(output), nullptr, nullptr, output.data(), &count);
-      } else {
-        std::array<typename Reader::T, kBufferValueCount> buffer;
-        column.ReadBatch(std::min(std::ssize(output), std::ssize(buffer)), nullptr, nullptr, buffer.data(), &count);
-        std::transform(buffer.begin(), buffer.begin() + count, output.begin(),
-                       [](auto value) { return static_cast<float>(value); });
+        if (origin.empty()) return void(column.ReadBatch(std::ssize(output), nullptr, nullptr, output.data(), &count));
+      }
+      std::array<typename Reader::T, kBufferValueCount> buffer;
+      column.ReadBatch(std::min(std::ssize(output), std::ssize(buffer)), nullptr, nullptr, buffer.data(), &count);
+      std::transform(buffer.begin(), buffer.begin() + count, output.begin(),
+                     [](auto value) { return static_cast<float>(value); });
+      for (std::int64_t index = 0; !origin.empty() && index < count; ++index) {
+        const double value = origin[origin.size() == 1 ? 0 : index];
+        if (value != 0) output[index] = static_cast<float>(static_cast<double>(buffer[index]) - value);
       }
     });
     if (count == 0) throw parquet::ParquetException("row group ", group_index_, " ends at value_index=", position_);
     position_ += static_cast<std::uint64_t>(count);
     output = output.subspan(count);
+    if (origin.size() > 1) origin = origin.subspan(count);
   }
 }
 
-void ParquetValueCursor::read_values(std::uint64_t first_value_index, std::span<float> output) {
+void ParquetValueCursor::read_values(std::uint64_t first_value_index, std::span<float> output,
+                                     std::span<const double> origin) {
   target_ = first_value_index;
   if (target_ >= page_end_) {
     if (position_ < page_end_) {
@@ -75,8 +80,9 @@ void ParquetValueCursor::read_values(std::uint64_t first_value_index, std::span<
     position_ = column_->HasNext() ? page_begin_ : page_end_;
   }
   std::array<float, kBufferValueCount> buffer;
-  while (position_ < target_) read_next_values(std::span(buffer).first(std::min(buffer.size(), target_ - position_)));
-  read_next_values(output);
+  while (position_ < target_)
+    read_next_values(std::span(buffer).first(std::min(buffer.size(), target_ - position_)), {});
+  read_next_values(output, origin);
 }
 
 }  // namespace coreset

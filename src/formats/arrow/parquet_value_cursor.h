@@ -27,10 +27,11 @@ class ParquetValueCursor {
   [[nodiscard]] bool can_reach(int group_index, std::uint64_t value_index) const {
     return group_index == group_index_ && value_index >= position_;
   }
-  void read_values(std::uint64_t first_value_index, std::span<float> output);
+  // Subtracts `origin` before it rounds. That is empty, or has one value for all of `output`, or one for each.
+  void read_values(std::uint64_t first_value_index, std::span<float> output, std::span<const double> origin);
 
  private:
-  void read_next_values(std::span<float> output);
+  void read_next_values(std::span<float> output, std::span<const double> origin);
 
   int group_index_;
   // Value indexes: the next to be read, the first that is needed, and the bounds of the last page seen.

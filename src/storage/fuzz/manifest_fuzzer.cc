@@ -54,7 +54,7 @@ void read_snapshot(const Snapshot& snapshot) {
   for (std::size_t index = 0; const SnapshotSegment& segment : snapshot.list_segments()) {
     std::ignore = snapshot.read_index(std::array{IndexRange{index++, 0, segment.index_size_bytes}});
   }
-  std::ignore = snapshot.get_column_rounding();
+  std::ignore = snapshot.sum_rounding_errors();
   const std::unique_ptr<RowReader> reader = snapshot.open_reader();
   std::uint64_t row_count = 0;
   for (RowBatch batch; reader->read_batch(batch);) row_count += batch.rows.get_row_count();

@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/parallel.h"
 #include "base/task_context.h"
+#include "features/origin.h"
 
 namespace coreset {
 namespace {
@@ -26,8 +27,6 @@ ReaderOptions decode_reader_options(const proto::StoredReaderOptions& stored) {
   options.id_column = stored.id_column();
   options.weight_column = stored.weight_column();
   options.skip_invalid_rows = stored.skip_invalid_rows();
-  // Ingest has recorded the rounding error.
-  options.allow_precision_loss = true;
   options.suggests_options = false;
   options.is_ingested = true;
   return options;
@@ -69,7 +68,7 @@ proto::StoredReaderOptions encode_reader_options(const ReaderOptions& options, b
 
 DecodedFileReader::DecodedFileReader(const StoreContext& context, const proto::PartitionLayout& layout,
                                      const proto::SourceFile& file)
-    : file_system_(context.get_file_system()), file_(file) {
+    : file_system_(context.get_file_system()), file_(file), origin_(layout.origin()) {
   check_argument(context.options.open_row_reader != nullptr, "cannot read {}: the store has no RowReaderFactory",
                  file.path());
   try {
@@ -111,13 +110,14 @@ void DecodedFileReader::read_rows(std::span<const std::uint64_t> file_rows, bool
                                   MutableMatrixView output) {
   position_ = file_rows.back() + 1;
   try {
-    if (!has_skipped_rows && reader_->try_read_valid_rows(file_rows, output)) return;
+    if (!has_skipped_rows && reader_->try_read_valid_rows(file_rows, output, origin_)) return;
   } catch (const Error& error) {
     report_failure(error);
   }
   select_rows(file_rows.front(), position_ - file_rows.front());
   std::size_t row_count = 0;
   for (RowBatch batch; read_batch(batch);) {
+    subtract_origin(batch.rows.get_mutable_view(), get_batch_rounding_errors(), origin_);
     for (std::size_t row = 0; row < batch.rows.get_row_count() && row_count < file_rows.size(); ++row) {
       if (batch.file_row_indexes[row] != file_rows[row_count]) continue;
       std::ranges::copy(batch.rows.get_row(row), output.get_row(row_count++).begin());

@@ -32,9 +32,12 @@ class DecodedFileReader {
   // The references must outlive the reader.
   DecodedFileReader(const StoreContext& context, const proto::PartitionLayout& layout, const proto::SourceFile& file);
 
-  // Both are like RowReader's.
+  // These are like RowReader's.
   void select_rows(std::uint64_t first_file_row, std::uint64_t row_count);
   bool read_batch(RowBatch& batch);
+  [[nodiscard]] std::span<const double> get_batch_rounding_errors() const {
+    return reader_->get_batch_rounding_errors();
+  }
   // Like DecodedFilePool's, for the rows of one row group.
   void read_rows(std::span<const std::uint64_t> file_rows, bool has_skipped_rows, MutableMatrixView output);
 
@@ -47,6 +50,7 @@ class DecodedFileReader {
 
   FileSystem& file_system_;
   const proto::SourceFile& file_;
+  std::span<const double> origin_;
   std::unique_ptr<RowReader> reader_;
   std::uint64_t position_ = 0;
 };
@@ -63,7 +67,8 @@ class DecodedFilePool {
   // threads each.
   [[nodiscard]] std::size_t get_max_reader_count() const;
 
-  // Writes the file's row `file_rows[i]` to row i of `output`, with the row groups in parallel. The indexes ascend.
+  // Writes the file's row `file_rows[i]`, minus the layout's origin, to row i of `output`, with the row groups in
+  // parallel. The indexes ascend.
   void read_rows(const proto::PartitionLayout& layout, const proto::Extent& extent,
                  std::span<const std::uint64_t> file_rows, MutableMatrixView output);
 

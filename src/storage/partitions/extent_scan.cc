@@ -3,13 +3,13 @@
 #include <algorithm>
 
 #include "base/task_context.h"
-#include "storage/partitions/row_checksum.h"
+#include "features/origin.h"
 
 namespace coreset {
 
 ExtentScan::ExtentScan(const StoreContext& context, const proto::PartitionLayout& layout, const RowTable& table,
                        std::size_t extent_index)
-    : extent_(table.get_extent(extent_index)), dimension_(layout.dimension()) {
+    : extent_(table.get_extent(extent_index)), dimension_(layout.dimension()), origin_(layout.origin()) {
   if (!is_decoded(extent_)) {
     flat_reader_.emplace(table.open_extent(extent_index));
     return;
@@ -39,6 +39,20 @@ bool ExtentScan::read_batch(RowBatch& batch) {
     report_changed_file(extent_.registered(),
                         fmt::format("checksum={:016x}, expected {:016x}", checksum, extent_.content_checksum()));
   }
+  if (origin_.empty()) return true;
+  // The content checksum misses the digits that the origin keeps.
+  const auto errors = decoded_reader_ ? decoded_reader_->get_batch_rounding_errors() : std::span<const double>();
+  const std::size_t error_count = errors.empty() ? 0 : dimension_;
+  for (std::size_t row = 0; row < batch.rows.get_row_count(); ++row) {
+    row_set_hash_.add_row(
+        compute_source_hash(compute_checksum(batch.rows.get_row(row)), errors.subspan(row * error_count, error_count)),
+        batch, row);
+  }
+  if (row_count_ == extent_.row_count() && row_set_hash_.lanes[0] != extent_.row_set_checksum()) {
+    report_changed_file(extent_.registered(), fmt::format("row_set_checksum={:016x}, expected {:016x}",
+                                                          row_set_hash_.lanes[0], extent_.row_set_checksum()));
+  }
+  subtract_origin(batch.rows.get_mutable_view(), errors, origin_);
   return true;
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/parallel.h"
+#include "features/origin.h"
 #include "storage/partitions/value_file.h"
 
 namespace coreset {
@@ -96,8 +97,9 @@ void RowTable::read_extent_rows(std::size_t extent_index, std::vector<std::uint6
     const ExtentReader reader = open_extent(extent_index);
     run_parallel_blocks(row_indexes.size(), std::max<std::size_t>(1, kReadSizeBytes / sizeof(float) / get_dimension()),
                         [&](std::size_t begin, std::size_t end) {
-                          reader.read_rows(std::span(row_indexes).subspan(begin, end - begin),
-                                           output.slice_rows(begin, end - begin));
+                          const MutableMatrixView rows = output.slice_rows(begin, end - begin);
+                          reader.read_rows(std::span(row_indexes).subspan(begin, end - begin), rows);
+                          if (!extent.has_copy_offset_bytes()) subtract_origin(rows, {}, entry_.layout().origin());
                         });
     return;
   }

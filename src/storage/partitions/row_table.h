@@ -58,7 +58,7 @@ class RowTable {
   // Returns the rows from `first_row` to the end of its extent, at most `max_row_count` of them.
   [[nodiscard]] ExtentRange locate_rows(std::uint64_t first_row, std::size_t max_row_count) const;
 
-  // Writes row `row_indexes[i]` to row i of `output`, in parallel. The indexes ascend.
+  // Writes row `row_indexes[i]`, minus the layout's origin, to row i of `output`, in parallel. The indexes ascend.
   void read_rows(std::span<const std::uint64_t> row_indexes, MutableMatrixView output) const;
 
   // Returns the index of each row in its input file, which also counts skipped rows.

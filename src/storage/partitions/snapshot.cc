@@ -6,8 +6,8 @@
 #include <numeric>
 
 #include "base/error.h"
-#include "base/float_rounding.h"
 #include "base/parallel.h"
+#include "features/rounding_error.h"
 #include "sample_index/index_format.h"
 #include "storage/partitions/extent_scan.h"
 #include "storage/partitions/id_file.h"
@@ -32,13 +32,10 @@ IdType find_id_type(Partitions partitions) {
 }
 
 // Adds the errors that the rows have if their source had more digits than float32.
-void add_estimated_rounding(const ColumnMoments& moments, std::span<ColumnRounding> columns) {
+void add_estimated_rounding(const ColumnMoments& moments, std::span<double> columns) {
   for (std::size_t index = 0; index < moments.scatters.size(); ++index) {
     const double square_sum = moments.scatters[index] + moments.weight * moments.means[index] * moments.means[index];
-    // At this spacing even distinct integers merge.
-    const bool has_merged_values = moments.scatters[index] > 0 &&
-                                   get_float_spacing(static_cast<float>(std::sqrt(square_sum / moments.weight))) > 1;
-    columns[index] += {.squared_error_sum = kFloat32Distortion * square_sum, .has_merged_values = has_merged_values};
+    columns[index] += kFloat32Distortion * square_sum;
   }
 }
 
@@ -156,13 +153,12 @@ std::vector<std::string> Snapshot::get_feature_names() const {
   return {schema_.feature_names().begin(), schema_.feature_names().end()};
 }
 
-std::vector<ColumnRounding> Snapshot::get_column_rounding() const {
-  std::vector<ColumnRounding> columns;
+std::vector<double> Snapshot::sum_rounding_errors() const {
+  std::vector<double> columns;
   for (const auto& partition : partitions_) {
-    for (std::size_t index = 0; const auto& column : partition->get_entry().layout().column_rounding()) {
-      columns.resize(version_.dimension());
-      columns[index++] += {column.error_sum(), column.squared_error_sum(), column.has_merged_values()};
-    }
+    const std::span<const double> sums = partition->get_squared_error_sums();
+    if (!sums.empty()) columns.resize(version_.dimension());
+    std::ranges::transform(columns, sums, columns.begin(), std::plus());
   }
   for (const SnapshotSegment& segment : list_segments()) {
     const proto::PartitionEntry& entry = partitions_[find_partition(segment.first_row)]->get_entry();
@@ -239,7 +235,8 @@ const std::vector<SnapshotSegment>& Snapshot::list_segments() const {
            .first_row = first_rows_[index] + first_row,
            .row_count = std::min(context_.get_segment_size(version_.dimension()), entry.row_count() - first_row),
            .summary = std::string(segment.summary()),
-           .index_size_bytes = segment.body_size_bytes()});
+           .index_size_bytes = segment.body_size_bytes(),
+           .origin = partitions_[index]->get_origin()});
       first_row += segments.back().row_count;
     }
   }

@@ -33,8 +33,9 @@ class Snapshot final : public SegmentSource {
   [[nodiscard]] const proto::SiteVersion& get_version() const { return version_; }
   // Empty if the columns have no names.
   [[nodiscard]] std::vector<std::string> get_feature_names() const;
-  // One entry per column, or none if float32 holds every source value exactly. Estimated for rows that format 1 copied.
-  [[nodiscard]] std::vector<ColumnRounding> get_column_rounding() const;
+  // Returns each column's weighted sum of squared rounding errors, or nothing if all are 0. Estimated for rows that
+  // format 1 copied.
+  [[nodiscard]] std::vector<double> sum_rounding_errors() const;
   // Returns the input files that have rows, in row order.
   [[nodiscard]] std::vector<IngestedFile> list_files() const;
   [[nodiscard]] proto::LabelHeader make_label_header() const;
@@ -52,8 +53,9 @@ class Snapshot final : public SegmentSource {
   [[nodiscard]] std::size_t get_max_reader_count() const override { return decoded_files_.get_max_reader_count(); }
   [[nodiscard]] bool is_generated() const override;
 
-  // Returns a reader of all rows in order, with their IDs, weights and indexes in their files. No batch spans two
-  // files. The batches are verified once read_batch has returned false. The snapshot must outlive the reader.
+  // Returns a reader of all rows in order, relative to their segments' origins, with their IDs, weights and indexes in
+  // their files. No batch spans two files. The batches are verified once read_batch has returned false. The snapshot
+  // must outlive the reader.
   [[nodiscard]] std::unique_ptr<RowReader> open_reader() const;
 
  private:

@@ -11,17 +11,19 @@
 #include "base/error.h"
 #include "base/parallel.h"
 #include "base/partition_digest.h"
-#include "formats/rounding_meter.h"
 #include "storage/partitions/extent_scan.h"
 #include "storage/partitions/id_file.h"
 #include "storage/partitions/index_file.h"
 #include "storage/partitions/manifest_file.h"
+#include "storage/partitions/rounding_recorder.h"
 #include "storage/partitions/row_checksum.h"
 #include "storage/partitions/row_table.h"
 #include "storage/partitions/value_file.h"
 
 namespace coreset {
 namespace {
+
+constexpr std::string_view kErrorExtension = ".errors";
 
 // Returns the largest absolute value. Throws kInvalidArgument if a value is not finite.
 float validate_rows(MatrixView rows, std::string_view name, std::uint64_t first_row) {
@@ -80,27 +82,22 @@ class PartitionWriter {
 
   void finish_partition() {
     if (buffered_row_count_ > 0) flush_segment();
-    if (index_writer_) {
-      for (proto::RowRun& run : index_writer_->finish_file()) *layout_.add_runs() = std::move(run);
-    }
+    if (index_writer_) finish_index();
     if (weight_writer_) weight_writer_->finish_file();
     if (position_writer_) position_writer_->finish_file();
     if (!layout_.has_weights()) entry_.set_total_weight(static_cast<double>(entry_.row_count()));
-    for (const auto [index, column] : std::views::enumerate(column_rounding_)) {
-      proto::StoredRounding& stored = *layout_.add_column_rounding();
-      stored.set_error_sum(column.error_sum);
-      stored.set_squared_error_sum(column.squared_error_sum);
-      // Files may print one constant with different numbers of digits, which must not cost it its rounding offset.
-      const bool has_unequal_errors = column.compute_scatter(entry_.total_weight()) > 0;
-      stored.set_has_merged_values(column.has_merged_values || (has_unequal_errors && merged_value_finder_ &&
-                                                                merged_value_finder_->has_merged_values(index)));
-    }
     *layout_.mutable_reader_options() = encode_reader_options(options_.reader, options_.should_register);
     entry_.set_float32_digest(compute_partition_digest(layout_));
     std::string source_bytes = entry_.float32_digest();
     append_value(source_bytes, rounded_term_sum_);
     entry_.set_digest(rounded_term_sum_ == 0 ? entry_.float32_digest() : compute_digest(source_bytes));
     entry_.set_row_set_hash(view_bytes(row_set_hash_.lanes));
+    if (!rounding_) return;
+    if (!rounding_->choose_origin().empty()) apply_origin(*rounding_);
+    for (const double squared_error_sum : rounding_->finish_rows()) {
+      if (!options_.reader.allow_precision_loss)
+        layout_.add_column_rounding()->set_squared_error_sum(squared_error_sum);
+    }
   }
 
  private:
@@ -114,6 +111,11 @@ class PartitionWriter {
 
   [[nodiscard]] std::filesystem::path get_path(std::string_view extension) const {
     return context_.directory.get_data_path(entry_.file_id(), extension);
+  }
+
+  void check_unchanged(std::string_view name, const std::filesystem::path& path, const proto::SourceFile& file) const {
+    check_argument(context_.get_file_system().open_file(path)->get_status() == get_recorded_status(file),
+                   "cannot ingest {}: the file changed while it was read; retry once it is complete", name);
   }
 
   void add_generator(const IngestInput& input, proto::Extent& extent) {
@@ -152,8 +154,7 @@ class PartitionWriter {
       const ExtentReader rows(file_system.open_file(file.path()), file.offset_bytes(), file.row_stride_bytes());
       append_rows(extent, flat_layout->row_count, std::bind_front(&ExtentReader::read_range, &rows));
     }
-    check_argument(is_stream || file_system.open_file(input.path)->get_status() == get_recorded_status(file),
-                   "cannot ingest {}: the file changed while it was read; retry once it is complete", input.name);
+    if (!is_stream) check_unchanged(input.name, input.path, file);
     if (extent.row_count() == 0) extent.clear_storage();
     if (extent.has_registered()) extent.clear_source();
     add_reader_totals(input.name, *reader);
@@ -178,11 +179,16 @@ class PartitionWriter {
       result_.skipped_row_description = fmt::format("{}: {}", name, reader.describe_skipped_row());
     }
     result_.skipped_row_count += reader.get_skipped_row_count();
-    const std::vector<ColumnRounding> columns = reader.get_column_rounding();
-    if (std::ranges::all_of(columns, [](const ColumnRounding& column) { return column.squared_error_sum == 0; }))
-      return;
-    column_rounding_.resize(columns.size());
-    for (std::size_t index = 0; index < columns.size(); ++index) column_rounding_[index] += columns[index];
+  }
+
+  void start_index() {
+    index_file_ = context_.get_file_system().create_file(get_path(kIndexExtension));
+    index_writer_ = std::make_unique<IndexFileWriter>(context_, entry_, !is_generated_, *index_file_);
+  }
+
+  void finish_index() {
+    layout_.clear_runs();
+    for (proto::RowRun& run : index_writer_->finish_file()) *layout_.add_runs() = std::move(run);
   }
 
   // Call before the extent's first row. An extent without storage becomes a copied one.
@@ -196,8 +202,7 @@ class PartitionWriter {
         segment_rows_ = Matrix(context_.get_segment_size(schema.dimension()), schema.dimension());
       }
       row_checksums_.resize(segment_rows_.get_row_count());
-      index_file_ = context_.get_file_system().create_file(get_path(kIndexExtension));
-      index_writer_ = std::make_unique<IndexFileWriter>(context_, entry_, !is_generated_, *index_file_);
+      start_index();
     }
     if (extent.storage_case() != proto::Extent::STORAGE_NOT_SET) return;
     if (!row_file_) {
@@ -215,23 +220,78 @@ class PartitionWriter {
       attribute_term_sum += sum_attribute_terms(batch, extent.row_count());
       layout_.set_attribute_checksum(layout_.attribute_checksum() + sum_attribute_terms(batch, entry_.row_count()));
       store_attributes(batch, extent);
-      find_merged_values(batch.rows, reader.get_batch_rounding_errors(), extent.row_count() == 0);
+      const std::span<const double> errors = reader.get_batch_rounding_errors();
+      if (!errors.empty()) {
+        if (!rounding_) rounding_.emplace(context_.get_file_system(), get_path(kErrorExtension), layout_.dimension());
+        rounding_->add_batch(entry_.row_count(), batch.rows, errors, batch.weights);
+      }
       const auto copy_rows = [&](std::uint64_t first_row, MutableMatrixView output) {
         std::ranges::copy(batch.rows.get_view().slice_rows(first_row, output.row_count).get_values(), output.data);
       };
-      append_rows(extent, batch.rows.get_row_count(), copy_rows, batch, reader.get_batch_rounding_errors());
+      append_rows(extent, batch.rows.get_row_count(), copy_rows, batch, errors);
     }
     extent.set_content_checksum(compute_content_checksum(row_term_sum_, attribute_term_sum));
     if (attribute_term_sum != 0) extent.set_feature_checksum(compute_content_checksum(row_term_sum_, 0));
   }
 
-  // A reader compares values only within its file. An exact value may be a float32 copy of another file's.
-  void find_merged_values(MatrixView rows, std::span<const double> errors, bool is_first_batch) {
-    if (errors.empty() || options_.reader.allow_precision_loss) return;
-    if (!merged_value_finder_) merged_value_finder_.emplace(rows.dimension, /*compares_exact_values=*/false);
-    if (is_first_batch) merged_value_finder_->start_file();
-    for (std::size_t row = 0; row < rows.row_count; ++row)
-      merged_value_finder_->add_row(rows.get_row(row), errors.subspan(row * rows.dimension, rows.dimension));
+  // Reads the staged rows into the segment buffer. Calls visit_chunk(range, first_row, rows) for consecutive parts of
+  // each segment that lie in one extent, and then finish_segment(first_row, rows).
+  void scan_segments(const auto& visit_chunk, const auto& finish_segment) {
+    DecodedFilePool decoded_files(context_, result_.schema, std::array<const proto::PartitionEntry*, 1>{&entry_});
+    const RowTable table(context_, entry_, decoded_files);
+    for (std::uint64_t first_row = 0; first_row < entry_.row_count(); first_row += segment_rows_.get_row_count()) {
+      check_not_cancelled();
+      std::vector<std::uint64_t> row_indexes(std::min(segment_rows_.get_row_count(), entry_.row_count() - first_row));
+      std::ranges::iota(row_indexes, first_row);
+      const MutableMatrixView rows = segment_rows_.get_mutable_view().slice_rows(0, row_indexes.size());
+      table.read_rows(row_indexes, rows);
+      for (std::size_t row = 0; row < rows.row_count;) {
+        const ExtentRange range =
+            table.locate_rows(first_row + row, std::min(rows.row_count - row, get_chunk_row_count(rows.dimension)));
+        validate_rows(rows.slice_rows(row, range.row_count), table.get_extent(range.extent_index).name(),
+                      range.first_row);
+        visit_chunk(range, first_row + row, rows.slice_rows(row, range.row_count));
+        row += range.row_count;
+      }
+      finish_segment(first_row, rows);
+    }
+    for (const proto::Extent& extent : layout_.extents()) {
+      if (extent.has_registered()) check_unchanged(extent.name(), extent.registered().path(), extent.registered());
+    }
+  }
+
+  [[nodiscard]] std::vector<double> read_weights(std::uint64_t first_row, std::size_t row_count) const {
+    if (!layout_.has_weights()) return {};
+    return ValueFileReader(context_.directory, entry_.file_id(), kWeightExtension, entry_.row_count())
+        .read_values<double>(first_row, row_count);
+  }
+
+  // Writes the row file and the index again, relative to the origin.
+  void apply_origin(RoundingRecorder& rounding) {
+    if (rounding.get_row_count() < entry_.row_count()) {
+      scan_segments([&](const ExtentRange&, std::uint64_t first_row,
+                        MatrixView rows) { rounding.extend_ranges(first_row, rows); },
+                    [](std::uint64_t, MatrixView) {});
+    }
+    const std::vector<double> origin = rounding.choose_origin();
+    if (origin.empty()) return;
+    context_.get_file_system().remove_file(get_path(kIndexExtension));
+    start_index();
+    const auto rewrite_chunk = [&](const ExtentRange& range, std::uint64_t first_row, MutableMatrixView rows) {
+      rounding.apply_origin(first_row, rows, read_weights(first_row, rows.row_count), origin);
+      for (std::size_t row = 0; row < rows.row_count; ++row)
+        row_checksums_[first_row % row_checksums_.size() + row] = compute_checksum(rows.get_row(row));
+      const proto::Extent& extent = layout_.extents(static_cast<int>(range.extent_index));
+      if (!extent.has_copy_offset_bytes()) return;
+      row_file_->write_at(extent.copy_offset_bytes() + range.first_row * rows.dimension * sizeof(float),
+                          view_bytes(rows.get_values()));
+    };
+    scan_segments(rewrite_chunk, [&](std::uint64_t first_row, MatrixView rows) {
+      index_writer_->add_segment(rows, std::span(row_checksums_).first(rows.row_count),
+                                 read_weights(first_row, rows.row_count));
+    });
+    finish_index();
+    layout_.mutable_origin()->Assign(origin.begin(), origin.end());
   }
 
   void store_attributes(const RowBatch& batch, proto::Extent& extent) {
@@ -334,8 +394,7 @@ class PartitionWriter {
   std::uint64_t row_term_sum_ = 0;      // Of the extent in progress.
   std::uint64_t rounded_term_sum_ = 0;  // Of the source hashes of the rows that float32 does not hold exactly.
   RowSetHash row_set_hash_;
-  std::vector<ColumnRounding> column_rounding_;
-  std::optional<MergedValueFinder> merged_value_finder_;
+  std::optional<RoundingRecorder> rounding_;
   std::unique_ptr<File> index_file_;
   std::unique_ptr<IndexFileWriter> index_writer_;
   std::unique_ptr<File> row_file_;

@@ -24,9 +24,10 @@ struct StagedPartition {
 // concurrently.
 using RowCounter = std::function<void(std::uint64_t row_count, std::uint64_t input_row_count)>;
 
-// Validates, checksums, indexes and, where needed, copies all rows in one pass, with one segment in memory. Throws like
-// SegmentStore::ingest_rows, and then leaves the files of `file_id` for the caller to remove. Reuse
-// `segment_buffer` for consecutive partitions: faulting in new memory costs as much as reading the rows.
+// Validates, checksums, indexes and, where needed, copies all rows in one pass, with one segment in memory. A partition
+// that gets an origin takes a second pass. Throws like SegmentStore::ingest_rows, and then leaves the files of
+// `file_id` for the caller to remove. Reuse `segment_buffer` for consecutive partitions: faulting in new memory costs
+// as much as reading the rows.
 StagedPartition stage_partition(const StoreContext& context, const IngestOptions& options,
                                 const PartitionInput& partition, std::uint64_t file_id,
                                 const proto::DatasetSchema& expected_schema, const RowCounter& count_rows,

@@ -1,5 +1,6 @@
 #include "storage/partitions/staged_partition.h"
 
+#include "storage/partitions/stored_partition.h"
 #include "storage/partitions/test_fixture.h"
 
 namespace coreset {
@@ -79,6 +80,60 @@ TEST_F(StagedPartitionTest, RowSetHashTiesIdsAndWeightsToTheirRows) {
             entry.row_set_hash());
   EXPECT_EQ(stage_file({.rows = make_rows(2, 1)}).layout().extents(0).row_set_checksum(),
             entry.layout().extents(0).feature_set_checksum());
+}
+
+// Columns: dates that are exact in the first 100 rows; a constant that becomes wide; a constant that is exact.
+double get_source_value(std::size_t row, std::size_t column) {
+  const std::array<double, 3> values{20300112.0 + (row < 100 ? 0 : static_cast<double>(row % 3)), row < 190 ? 0.1 : 0,
+                                     5};
+  return values.at(column);
+}
+
+MockFile make_date_file(std::size_t batch_row_count) {
+  MockFile file{.rows = Matrix(200, 3), .batch_row_count = batch_row_count};
+  for (std::size_t index = 0; float& rounded : file.rows.get_mutable_view().get_values()) {
+    const double value = get_source_value(index / 3, index % 3);
+    rounded = static_cast<float>(value);
+    file.errors.push_back(value - rounded);
+    ++index;
+  }
+  return file;
+}
+
+TEST_F(StagedPartitionTest, OriginDependsOnAllRowsAndNotOnTheBatches) {
+  const proto::PartitionEntry entry = stage_file(make_date_file(7));
+  EXPECT_THAT(entry.layout().origin(), testing::ElementsAre(20300112, 0, 0));
+  EXPECT_EQ(entry.layout().column_rounding(0).squared_error_sum(), 0);
+  EXPECT_GT(entry.layout().column_rounding(1).squared_error_sum(), 0);
+  EXPECT_EQ(stage_file(make_date_file(200)).layout().SerializeAsString(), entry.layout().SerializeAsString());
+  EXPECT_THAT(disk_.list_directory(context_.directory.get_path()),
+              testing::Each(testing::Not(testing::EndsWith(".errors"))));
+}
+
+TEST_F(StagedPartitionTest, RowsAndARebuiltIndexAreRelativeToTheOrigin) {
+  const proto::PartitionEntry entry = stage_file(make_date_file(7));
+  const std::filesystem::path index_path = context_.directory.get_data_path(entry.file_id(), kIndexExtension);
+  const std::string index_bytes = read_whole_file(disk_, index_path);
+  disk_.remove_file(index_path);
+  DecodedFilePool decoded_files(context_, {}, {});
+  const StoredPartition partition(context_, entry, decoded_files);
+  Matrix rows(3, 3);
+  partition.read_rows(std::array<std::uint64_t, 3>{0, 100, 197}, rows.get_mutable_view());
+  EXPECT_THAT(rows.get_view().get_values(), testing::ElementsAre(0, 0.1F, 5, 1, 0.1F, 5, 2, 0, 5));
+  EXPECT_EQ(read_whole_file(disk_, index_path), index_bytes);
+}
+
+TEST_F(StagedPartitionTest, ErrorThatAllRowsOfAnEarlierFormatShareIsTheirOrigin) {
+  proto::PartitionEntry entry = stage_file({.rows = make_rows(10, 1, 2)});
+  for (const double squared_error_sum : {90, 100}) {
+    proto::StoredRounding& column = *entry.mutable_layout()->add_column_rounding();
+    column.set_error_sum(30);
+    column.set_squared_error_sum(squared_error_sum);
+  }
+  DecodedFilePool decoded_files(context_, {}, {});
+  const StoredPartition partition(context_, entry, decoded_files);
+  EXPECT_THAT(partition.get_origin(), testing::ElementsAre(3, 0));
+  EXPECT_THAT(partition.get_squared_error_sums(), testing::ElementsAre(0, 100));
 }
 
 }  // namespace

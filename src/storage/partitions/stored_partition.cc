@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "base/parallel.h"
+#include "features/origin.h"
 #include "storage/partitions/extent_scan.h"
 #include "storage/partitions/index_file.h"
 #include "storage/partitions/manifest_file.h"
@@ -36,7 +37,25 @@ StoredPartition::StoredPartition(const StoreContext& context, proto::PartitionEn
       table_(context, entry_, decoded_files),
       segment_row_count_(context.get_segment_size(table_.get_dimension())),
       index_seed_(compute_index_seed(context, entry_)),
-      is_generated_(std::ranges::all_of(entry_.layout().extents(), &proto::Extent::has_generator)) {}
+      is_generated_(std::ranges::all_of(entry_.layout().extents(), &proto::Extent::has_generator)),
+      origin_(std::from_range, entry_.layout().origin()) {
+  const std::size_t dimension = table_.get_dimension();
+  if (!origin_.empty() && origin_.size() != dimension) {
+    throw Error(ErrorCode::kDataLoss, "partition={} has origin_count={}, expected 0 or dimension={}", entry_.name(),
+                origin_.size(), dimension);
+  }
+  origin_.resize(dimension);
+  for (const proto::StoredRounding& column : entry_.layout().column_rounding()) {
+    // Format 5 and earlier have no origin, but an error that all rows share serves as one. The tolerance is that of
+    // sums over thousands of files.
+    const double mean_error = column.error_sum() / entry_.total_weight();
+    const bool is_shared = mean_error != 0 && !column.has_merged_values() &&
+                           mean_error * column.error_sum() >= (1 - 0x1p-40) * column.squared_error_sum();
+    if (is_shared) origin_.at(squared_error_sums_.size()) = mean_error;
+    squared_error_sums_.push_back(is_shared ? 0 : column.squared_error_sum());
+  }
+  clear_if_zero(origin_);
+}
 
 void StoredPartition::report_changed_rows(std::uint64_t first_row, std::size_t row_count) const {
   std::vector<std::string> locations;

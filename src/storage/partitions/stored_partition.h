@@ -29,6 +29,11 @@ class StoredPartition {
   [[nodiscard]] const RowTable& get_table() const { return table_; }
   [[nodiscard]] bool is_generated() const { return is_generated_; }
 
+  // Empty, or what must be added to the rows that it returns to give their source values.
+  [[nodiscard]] std::span<const double> get_origin() const { return origin_; }
+  // Empty, or each column's weighted sum of the squared errors that then remain.
+  [[nodiscard]] std::span<const double> get_squared_error_sums() const { return squared_error_sums_; }
+
   // Checks the files' status. Reads a registered file only if its status has changed.
   void check_files() const;
 
@@ -72,6 +77,8 @@ class StoredPartition {
   std::size_t segment_row_count_;
   std::uint64_t index_seed_;
   bool is_generated_;
+  std::vector<double> origin_;
+  std::vector<double> squared_error_sums_;
   mutable std::mutex mutex_;
   mutable IndexState index_;  // Guarded by mutex_.
 };

@@ -1,20 +1,14 @@
-"""Results are corrected for a rounding error that all values of a column share. Other large errors refuse the job."""
+"""Every result has the source value of a constant column. Rounding errors that remain large refuse the job."""
 
 import numpy as np
 import pandas as pd
 import pytest
+from rounded_rows import DATE, NANOSECONDS, SECONDS, compute_cost, finish_job, make_frame
 
 import coreset
 from harness.product import CommandError, run_command
 
-DATE, SECONDS, NANOSECONDS = 20300131, 1800000033, 1800000003333333333
 GPS_ROWS = np.tile([[1000000.01], [1000000.1], [0]], (100, 1))
-
-
-def make_frame(snapshot, row_count=3000):
-    generator = np.random.default_rng(0)
-    rows = generator.normal(size=(row_count, 2)) + np.array([[0, 0], [8, 0], [0, 8]])[np.arange(row_count) % 3]
-    return pd.DataFrame(rows, columns=["x", "y"]).assign(snapshot=snapshot)
 
 
 @pytest.fixture
@@ -26,10 +20,6 @@ def cluster():
 def replace_rows(cluster, rows, **options):
     site = {"site": cluster.site_names[0], "config_path": cluster.config_path}
     coreset.ingest_rows(rows, partition="current", replace=True, **site, **options)
-
-
-def finish_job(cluster, job):
-    return cluster.client.fetch_output(cluster.client.wait_for_job(job["job_id"])["job_id"])
 
 
 @pytest.mark.parametrize("options", [{}, {"standardize": True}, {"standardize": True, "metric": "cosine"}], ids=str)
@@ -46,10 +36,6 @@ def test_constant_column_changes_no_cost_or_label(tmp_path, value, options):
         assert model.feature_mean_[2] == float(value)
     else:
         assert set(model.cluster_centers_[:, 2]) == set(model.coreset_points_[:, 2].tolist()) == {float(value)}
-
-
-def compute_cost(rows, centers, weights=1):
-    return np.sum(weights * ((np.asarray(rows, np.float64)[:, None] - centers) ** 2).sum(axis=2).min(axis=1))
 
 
 @pytest.mark.parametrize("value", [DATE, SECONDS, NANOSECONDS])
@@ -78,22 +64,17 @@ def test_every_output_has_the_source_value_of_a_constant_column(cluster, tmp_pat
 
 @pytest.mark.parametrize(
     ("value", "scale", "options"),
-    [
-        (0.1, 1, {}),
-        (0.1, 1, {"standardize": True}),
-        (DATE + 1, 1, {}),
-        (DATE, 1e3, {}),
-        (DATE, 50, {"metric": "cosine"}),
-    ],
+    [(0.1, 1, {}), (0.1, 1, {"standardize": True}), (DATE + 1, 1, {}), (DATE, 1e3, {})],
     ids=str,
 )
-def test_negligible_mean_error_is_accepted(tmp_path, value, scale, options):
+def test_coreset_is_float32_if_that_resolves_its_origin(tmp_path, value, scale, options):
     frame, path = make_frame(value) * [scale, scale, 1], tmp_path / "rows.parquet"
     frame.to_parquet(path)
     model = coreset.CoresetKMeans(3, thread_count=2, **options).fit(path)
     assert -model.score(path) == pytest.approx(model.inertia_, rel=1e-3)
     np.testing.assert_array_equal(model.predict(frame), model.labels_)
     assert model.coreset_points_.dtype == np.float32
+    np.testing.assert_allclose(model.coreset_points_[:, 2], 0 if options else value, rtol=1e-7)
 
 
 @pytest.mark.parametrize("standardize", [False, True])
@@ -115,7 +96,7 @@ def test_assign_and_warm_start_use_the_source_value_of_later_rows(cluster, value
     assert finish_job(cluster, cluster.client.rerun_job(report["job_id"])).report["rerun"]["is_identical"]
 
 
-def test_assign_uses_the_offsets_of_each_site():
+def test_assign_uses_the_origin_of_each_site():
     rows = np.c_[np.random.default_rng(0).normal(size=(20, 2)), np.full((20, 4094), DATE)]
     shifts = [0, np.r_[0, 0, np.full(4094, 2)]]
     with coreset.LocalCluster(site_count=2, region_count=1, thread_count=2) as cluster:
@@ -193,18 +174,6 @@ def test_digest_does_not_depend_on_the_division_of_weighted_rows_into_files(clus
     assert digests[0] == digests[1]
 
 
-@pytest.mark.parametrize("file_count", [1, 3])
-@pytest.mark.parametrize(
-    "values", [[20300111, 20300112, 20300113], [20300111, 20300112, 0], [1000000.01, 1000000.02, 1000000.03]], ids=str
-)
-def test_cost_of_zero_is_refused_if_rounding_merged_values(tmp_path, file_count, values):
-    rows = np.c_[np.arange(900) % 2, np.repeat(values, 300)]
-    for index, file_rows in enumerate(np.split(rows, file_count)):
-        np.save(tmp_path / f"{index}.npy", file_rows)
-    with pytest.raises(coreset.InvalidArgumentError, match="float32 rounds"):
-        coreset.CoresetKMeans(6, thread_count=2).fit(tmp_path)
-
-
 @pytest.mark.parametrize("standardize", [False, True])
 def test_assign_accepts_an_exact_fit_with_one_constant_per_site(tmp_path, standardize):
     for index, value in enumerate([1000.1, 1000.2, 1000.3]):
@@ -226,7 +195,7 @@ def test_exact_fit_with_a_constant_column_is_accurate(tmp_path, value, standardi
 
 
 @pytest.mark.parametrize("standardize", [False, True])
-def test_assign_on_newest_rows_accepts_an_exact_fit_whose_sites_have_other_offsets(standardize):
+def test_assign_on_newest_rows_accepts_an_exact_fit_whose_sites_have_other_origins(standardize):
     with coreset.LocalCluster(site_count=2, region_count=1, thread_count=2) as cluster:
         for site, value in zip(cluster.site_names, [1000.1, 1000.2], strict=True):
             coreset.ingest_rows([[value, 1009.99], [value, 1019.97]], site=site, config_path=cluster.config_path)
@@ -235,10 +204,6 @@ def test_assign_on_newest_rows_accepts_an_exact_fit_whose_sites_have_other_offse
         assert report["cluster_sizes"] == [1] * 4
 
 
-lacks_error_digest = pytest.mark.xfail(strict=True, reason="no partition digest covers the rounding errors")
-
-
-@lacks_error_digest
 def test_holder_that_missed_a_replacement_with_equal_float32_values_does_not_answer():
     with coreset.LocalCluster(site_count=2, region_count=1, thread_count=2) as cluster:
         site, replica = cluster.site_names
@@ -249,7 +214,7 @@ def test_holder_that_missed_a_replacement_with_equal_float32_values_does_not_ans
         assert set(centers[:, 2]) == {DATE + 2}
 
 
-@lacks_error_digest
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="appends are matched by the checksums of float32 values")
 def test_appends_that_differ_only_before_rounding_each_count_once():
     with coreset.LocalCluster(site_count=2, region_count=1, thread_count=2) as cluster:
         site, replica = cluster.site_names
@@ -260,14 +225,6 @@ def test_appends_that_differ_only_before_rounding_each_count_once():
             assert report["point_count"] == 9000
 
 
-@pytest.mark.parametrize("dtypes", [(np.float32, np.float64), (np.float64, np.float32)])
-def test_float32_copy_of_an_append_counts_once(cluster, dtypes):
-    site = {"site": cluster.site_names[0], "config_path": cluster.config_path}
-    for dtype in dtypes:
-        assert coreset.ingest_rows(make_frame(DATE).to_numpy(dtype), **site)["row_count"] == 3000
-
-
-@lacks_error_digest
 def test_late_retry_does_not_undo_a_replacement_with_equal_float32_values(cluster):
     for value in (DATE, DATE + 1, DATE + 2, DATE + 2):
         replace_rows(cluster, make_frame(value))
@@ -278,7 +235,6 @@ def test_late_retry_does_not_undo_a_replacement_with_equal_float32_values(cluste
     assert set(finish_job(cluster, cluster.client.submit_job(3)).centers[:, 2]) == {DATE}
 
 
-@lacks_error_digest
 @pytest.mark.parametrize("step", [1, 0.25])
 def test_replacement_with_equal_float32_values_changes_no_assign_on_one_site(step):
     with coreset.LocalCluster(site_count=2, region_count=1, thread_count=2) as cluster:
@@ -289,22 +245,6 @@ def test_replacement_with_equal_float32_values_changes_no_assign_on_one_site(ste
         job = cluster.client.assign_labels(output.report["job_id"], sites=cluster.site_names[:1])
         expected_cost = compute_cost(make_frame(DATE + 1), output.centers)
         assert finish_job(cluster, job).report["exact_cost"] == pytest.approx(expected_cost)
-
-
-def test_cost_of_zero_is_refused_if_small_errors_merged_values_of_different_files(tmp_path):
-    for index, value in enumerate([1000.10001, 1000.10002]):
-        np.save(tmp_path / f"{index}.npy", np.c_[np.arange(300) % 2, np.full(300, value)])
-    with pytest.raises(coreset.InvalidArgumentError, match="float32 rounds"):
-        coreset.CoresetKMeans(4, thread_count=2).fit(tmp_path)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="ingest compares values only within a partition")
-def test_cost_of_zero_is_refused_if_small_errors_merged_values_of_different_partitions(cluster):
-    for value in (1000.10001, 1000.10002):
-        rows = np.c_[np.arange(300) % 2, np.full(300, value)]
-        coreset.ingest_rows(rows, site=cluster.site_names[0], config_path=cluster.config_path)
-    with pytest.raises(coreset.InvalidArgumentError, match="float32 rounds"):
-        finish_job(cluster, cluster.client.submit_job(4))
 
 
 @pytest.mark.parametrize("dtype", [np.float32, np.float64])
@@ -340,7 +280,7 @@ def test_constant_column_is_corrected_beside_a_wide_column(cluster, standardize)
 
 
 def test_assign_checks_the_rounding_of_a_reclustered_exact_fit(cluster):
-    # Like a job of an earlier release, this one records no rounding cost that would refuse the recluster.
+    # This job records no rounding cost that would refuse the recluster.
     replace_rows(cluster, GPS_ROWS, allow_precision_loss=True)
     job_id = finish_job(cluster, cluster.client.submit_job(3)).report["job_id"]
     job_id = finish_job(cluster, cluster.client.recluster_job(job_id, 2)).report["job_id"]

@@ -7,7 +7,6 @@
 #include <cmath>
 #include <cstdint>
 #include <span>
-#include <vector>
 
 #include "base/error.h"
 #include "base/matrix.h"
@@ -49,28 +48,6 @@ double sum_squares(std::size_t count, const Function& get_term) {
   double sum = ((sums[0] + sums[4]) + (sums[2] + sums[6])) + ((sums[1] + sums[5]) + (sums[3] + sums[7]));
   for (; index < count; ++index) sum += get_term(index) * get_term(index);
   return sum;
-}
-
-// Returns the point that is subtracted from rows before they are rounded to float32. A column that is narrow beside its
-// distance from 0, such as Unix times, gets its value nearest to 0. Any other column gets 0.
-template <typename T>
-std::vector<double> choose_origin(BasicMatrixView<const T> rows) {
-  constexpr double kMinDistanceOverRange = 4;
-  std::vector<double> minimums(std::from_range, rows.get_row(0));
-  std::vector<double> maximums = minimums;
-  for (std::size_t row = 1; row < rows.row_count; ++row) {
-    for (std::size_t column = 0; column < rows.dimension; ++column) {
-      const double value = rows.get_row(row)[column];
-      minimums[column] = value < minimums[column] ? value : minimums[column];
-      maximums[column] = value > maximums[column] ? value : maximums[column];
-    }
-  }
-  std::vector<double> origin(rows.dimension);
-  for (std::size_t column = 0; column < rows.dimension; ++column) {
-    const double nearest = std::clamp(0.0, minimums[column], maximums[column]);
-    if (std::abs(nearest) > kMinDistanceOverRange * (maximums[column] - minimums[column])) origin[column] = nearest;
-  }
-  return origin;
 }
 
 }  // namespace coreset

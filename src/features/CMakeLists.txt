@@ -1,0 +1,1 @@
+add_coreset_library(features LIBRARIES coreset_base coreset_proto)
