@@ -34,3 +34,11 @@ the Euclidean solver runs, and centers are normalized on output. Passing the ori
 0 and reports E as `rounding_cost`; the searches refused some of those jobs. A float32 copy of a float64 file has other contents than
 the file, because its bytes cannot be told from other close values.
 
+**Cost.** CPU seconds on a loaded machine, the least of three or four runs. Differences of about 10% are noise.
+
+| Operation | Before | After |
+|---|---|---|
+| Ingest 10⁶ × 128 float32; 8·10⁶ × 4 float32 | 0.63; 0.94 | 0.62; 0.83 |
+| Ingest 10⁶ × 32 float64 | 0.40 | 0.44 |
+| The same with a date column, which takes the second pass: npy; registered Parquet | 0.47; 0.97 | 0.59; 1.22 |
+| `run` on 10⁶ × 128 float32 at k = 20: plain; standardized; cosine | 5.2; 5.7; 5.3 | 5.2; 5.0; 5.1 |
