@@ -1,5 +1,5 @@
 add_coreset_library(storage SOURCES file_system/*.cc partitions/*.cc labels/*.cc
-                    LIBRARIES coreset_catalog coreset_formats coreset_kernels coreset_proto coreset_sample_index
+                    LIBRARIES coreset_catalog coreset_features coreset_formats coreset_kernels coreset_proto coreset_sample_index
                     TEST_LIBRARIES coreset_memory_file_system)
 add_subdirectory(file_system/memory)
 if(CORESET_FUZZ)

@@ -29,8 +29,6 @@ proto::JobRecord copy_inputs(const proto::JobRecord& source) {
   record.set_source_pin_job_id(get_pin_job_id(source));
   record.set_first_partition(source.first_partition());
   record.set_last_partition(source.last_partition());
-  if (source.result().has_row_offsets())
-    *record.mutable_specification()->mutable_row_offsets() = source.result().row_offsets();
   *record.mutable_schema() = source.schema();
   return record;
 }
@@ -158,8 +156,6 @@ proto::JobRecord make_assign_record(const ClusterConfig& config, const CatalogSt
     record.clear_first_partition();
     record.clear_last_partition();
   }
-  // The rounding check of `source` covered neither other rows nor a part of its own.
-  if (record.versions().versions_size() != source.versions().versions_size()) specification.clear_row_offsets();
   return record;
 }
 
@@ -175,8 +171,6 @@ proto::JobRecord make_recluster_record(const proto::JobRecord& source, const Rec
   parameters.set_k(options.k);
   parameters.set_seed(options.seed);
   parameters.set_warm_start_job_id(options.warm_start_job_id);
-  // The rounding check of an exact fit does not compare the errors with any cost, so it covers no other centers.
-  if (source.result().estimated_cost() == 0) record.mutable_specification()->clear_row_offsets();
   return record;
 }
 

@@ -2,7 +2,7 @@
 
 import pytest
 from replicated_site import A
-from test_rounding_offsets import DATE, make_frame
+from rounded_rows import DATE, make_frame
 
 import coreset
 
