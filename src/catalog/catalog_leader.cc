@@ -102,10 +102,10 @@ Locked<const CatalogState> CatalogLeader::read_state() {
   return std::as_const(committed_).lock();
 }
 
-void CatalogLeader::run_decision(const std::function<void(Decision&)>& decide) {
+void CatalogLeader::run_decision(const std::function<void(Decision&)>& decide, bool allows_old_state) {
   std::exception_ptr refusal;
   std::uint64_t index = 0;
-  bool has_appended = false;
+  bool is_confirmed = false;
   {
     Decision decision(*this);
     try {
@@ -116,9 +116,9 @@ void CatalogLeader::run_decision(const std::function<void(Decision&)>& decide) {
       refusal = std::current_exception();
     }
     index = decision.get_position().index();
-    has_appended = decision.has_appended();
+    is_confirmed = decision.has_appended() || (allows_old_state && !refusal);
   }
-  if (!has_appended) log_.confirm_leadership();
+  if (!is_confirmed) log_.confirm_leadership();
   log_.wait_for_commit(index);
   std::ignore = read_state();
   if (refusal) std::rethrow_exception(refusal);
@@ -130,7 +130,7 @@ void CatalogLeader::commit_entry(const Planner& plan) {
 
 proto::CatalogReply CatalogLeader::handle_request(const RequestContext& context, const proto::CatalogRequest& request) {
   proto::CatalogReply reply;
-  run_decision([&](Decision& decision) {
+  const auto decide = [&](Decision& decision) {
     const CatalogState& state = decision.get_state();
     const proto::DiskListing& listing = request.listing();
     if (!log_.has_position(listing.watermark())) throw make_watermark_error(context.holder, listing.watermark());
@@ -151,7 +151,9 @@ proto::CatalogReply CatalogLeader::handle_request(const RequestContext& context,
     }
     describe_site(get_request_site(state, context), context, reply);
     *reply.mutable_position() = decision.get_position();
-  });
+  };
+  // A replaced leader's state is a committed prefix. Death is final, and an earlier base only refuses more.
+  run_decision(decide, !request.has_command() && (!request.has_listing() || request.listing().is_locked()));
   return reply;
 }
 

@@ -58,8 +58,9 @@ class CatalogLeader {
   };
   class Decision;
 
-  // Calls `decide` under the lock of planned_, and returns or rethrows once its outcome holds.
-  void run_decision(const std::function<void(Decision&)>& decide);
+  // Calls `decide` under the lock of planned_, and returns or rethrows once its outcome holds. With `allows_old_state`,
+  // a success without an entry takes no round.
+  void run_decision(const std::function<void(Decision&)>& decide, bool allows_old_state = false);
 
   CatalogLog& log_;
   Guarded<PlannedState> planned_;

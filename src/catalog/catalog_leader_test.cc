@@ -324,7 +324,7 @@ TEST_F(CatalogLeaderTest, PinKeepsRemovedRowsUntilItsReleaseAndNotAfter) {
   EXPECT_EQ(count_objects(), 0);
 }
 
-TEST_F(CatalogLeaderTest, EarlierObjectStaysForTheJobsThatPrecedeItsCopy) {
+TEST_F(CatalogLeaderTest, EarlierObjectStaysWhileAJobMayReadIt) {
   run_command({.puts = {{"a", {"xy"}}}});
   pin_current_partitions("job1");
   run_command({.puts = {{"a", {"x", "y"}}}});
@@ -336,6 +336,15 @@ TEST_F(CatalogLeaderTest, EarlierObjectStaysForTheJobsThatPrecedeItsCopy) {
     EXPECT_EQ(get_partition_files(selection.site->get_partition(1), "s", selection.index).size(), file_count);
   }
   leader_.commit_entry([](const CatalogState& state) { return plan_job_deletion(state, "job1"); });
+  EXPECT_EQ(count_objects(), 2);
+  leader_.commit_entry([](const CatalogState& state) { return plan_job_deletion(state, "job2"); });
+  EXPECT_EQ(count_objects(), 1);
+}
+
+TEST_F(CatalogLeaderTest, CopyDeletesNoObjectBeforeTheViewNamesTheLaterOne) {
+  run_command({.puts = {{"a", {"xy"}}}});
+  run_command({.puts = {{"a", {"x", "y"}}}});
+  EXPECT_EQ(disks_.begin()->second.objects.size(), 2);
   EXPECT_EQ(count_objects(), 1);
 }
 

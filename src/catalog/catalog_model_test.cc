@@ -378,6 +378,7 @@ class History {
   }
 
   void observe_addition(const Intent& intent, const proto::CatalogPartition& added) {
+    if (is_beyond_limit_) return;
     const std::string& rows = rows_by_digest_.at(added.digest());
     const auto earlier_states = std::span(states_).first(states_.size() - 1);
     const auto had_rows = [&](const Contents& state) {

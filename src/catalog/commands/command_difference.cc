@@ -32,7 +32,8 @@ PartitionList list_covered_partitions(const CommandInput& input, const PutsByNam
   return covered;
 }
 
-// A user cannot name an append that was replaced or dropped, so a purge covers those that had one of its files.
+// A user cannot name an append that was replaced or dropped, so a purge covers those that had its rows or one of its
+// files.
 void add_former_appends(const SiteState& site, PartitionList& purged) {
   std::unordered_set<std::uint64_t> stored_checksums;
   std::unordered_set<std::uint64_t> checksums;
@@ -42,8 +43,7 @@ void add_former_appends(const SiteState& site, PartitionList& purged) {
       std::ranges::copy(list_origin_checksums(*file), std::inserter(checksums, checksums.end()));
     }
   }
-  if (std::ranges::none_of(purged, [](const auto* partition) { return partition->description.row_count() > 0; }))
-    return;
+  if (purged.empty()) return;
   const auto is_purged_file = [&](const proto::PartitionFile* file) {
     const std::vector<std::uint64_t> stored = list_stored_origin_checksums(*file);
     return stored.empty() || std::ranges::any_of(stored, [&](auto value) { return checksums.contains(value); }) ||
@@ -58,7 +58,11 @@ void add_former_appends(const SiteState& site, PartitionList& purged) {
     }
     // An imported append may lack its files or their checksums, and then counts as a match.
     const std::vector<const proto::PartitionFile*> files = list_partition_files(partition);
-    if (files.empty() || std::ranges::any_of(files, is_purged_file)) purged.push_back(&partition);
+    const auto has_its_rows = [&](const PartitionState* other) {
+      return has_same_rows(partition.description, other->description);
+    };
+    if (files.empty() || std::ranges::any_of(named, has_its_rows) || std::ranges::any_of(files, is_purged_file))
+      purged.push_back(&partition);
   }
 }
 
@@ -164,7 +168,7 @@ CommandDifference compute_difference(const CommandInput& input) {
       if (put != nullptr && !put->adds_partition()) continue;
       difference.removed_partitions.push_back(partition);
     }
-    if (input.command.is_purge() && !partition->is_purged() &&
+    if (input.command.is_purge() && !partition->is_purged() && partition->description.row_count() > 0 &&
         (put == nullptr || !has_same_rows(partition->description, put->put->partition()))) {
       difference.purged_partitions.push_back(partition);
     }

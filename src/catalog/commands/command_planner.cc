@@ -133,6 +133,7 @@ void remove_partitions(const CommandDifference& difference, proto::SiteChange& c
     change.mutable_command()->add_removed_partitions(removed->get_number());
   }
   for (const PartitionState* purged : difference.purged_partitions) change.add_purged_partitions(purged->get_number());
+  *change.mutable_command()->mutable_purged_partitions() = change.purged_partitions();
 }
 
 // Even a command without effect touches its names: one that started earlier must not undo what this one has confirmed.
@@ -228,6 +229,7 @@ proto::CommandOutcome describe_outcome(const CatalogState& state, const RequestC
   };
   describe_partitions(record.added_partitions(), *outcome.mutable_added_partitions());
   describe_partitions(record.removed_partitions(), *outcome.mutable_removed_partitions());
+  describe_partitions(record.purged_partitions(), *outcome.mutable_purged_partitions());
   describe_partitions(record.repeated_partitions(), *outcome.mutable_repeated_partitions());
   for (const auto& [name, holder] : site.holders) {
     if (command.is_purge() && holder.has_pending_purge() && name != context.holder) outcome.add_pending_holders(name);

@@ -29,7 +29,7 @@ bool has_dead_labels(const JobPin& job, const CatalogState& state, const Request
   if (selection == nullptr) return false;
   const SiteState& site = *state.find_site(job.dataset, context.site);
   return std::ranges::any_of(site.list_partitions(*selection->runs), [](const PartitionState* partition) {
-    return partition->is_purged() || partition->is_revoked;
+    return partition->description.row_count() > 0 && (partition->is_purged() || partition->is_revoked);
   });
 }
 
@@ -42,12 +42,14 @@ void classify_files(const CatalogState& state, const RequestContext& context, co
     const PartitionState* partition = site.find_bound_partition(object_id);
     const std::uint64_t superseding_index =
         partition == nullptr ? 0 : find_superseding_index(*partition, object_id, complete_objects);
-    // A job that was pinned before the later object may be reading this one.
+    const bool is_unused = superseding_index != 0 && !site.is_pinned(partition->get_number());
+    // Any job may read a superseded object, unless it is pinned after the disk's view has named the later one.
     if (partition == nullptr || site.is_dead(*partition) ||
-        (superseding_index != 0 && !site.is_pinned(partition->get_number(), superseding_index))) {
+        (is_unused && listing.watermark().index() >= superseding_index)) {
       reply.add_dead_objects(object_id);
       continue;
     }
+    if (is_unused && listing.is_locked()) reply.set_needs_repetition(true);
     proto::LiveObject& live = *reply.add_live_objects();
     live.set_object_id(object_id);
     live.set_partition_number(partition->get_number());
@@ -142,7 +144,7 @@ void describe_synchronization(const CatalogState& state, const RequestContext& c
   classify_files(state, context, listing, complete_objects, reply);
   if (!listing.is_locked()) return;
   const SiteState& site = get_request_site(state, context);
-  reply.set_needs_repetition(site.holders.at(context.holder).needs_synchronization() ||
+  reply.set_needs_repetition(reply.needs_repetition() || site.holders.at(context.holder).needs_synchronization() ||
                              !list_absent_copies(site, context.holder, complete_objects).empty());
 }
 

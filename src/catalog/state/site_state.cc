@@ -40,10 +40,8 @@ const PartitionState* SiteState::find_bound_partition(ObjectId object_id) const 
   return binding == objects.end() || binding->second == 0 ? nullptr : &get_partition(binding->second);
 }
 
-bool SiteState::is_pinned(PartitionNumber number, std::uint64_t end_index) const {
-  return std::ranges::any_of(pins, [&](const auto& pin) {
-    return *pin.second.begin() < end_index && contains_partition_number(pin.first, number);
-  });
+bool SiteState::is_pinned(PartitionNumber number) const {
+  return std::ranges::any_of(pins, [&](const auto& pin) { return contains_partition_number(pin.first, number); });
 }
 
 bool SiteState::is_dead(const PartitionState& partition) const {

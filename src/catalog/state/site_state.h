@@ -123,8 +123,8 @@ struct SiteState {
   // Returns null unless the object is bound to a partition.
   [[nodiscard]] const PartitionState* find_bound_partition(ObjectId object_id) const;
 
-  // Whether a pin that was committed before `end_index` and is not released covers the partition.
-  [[nodiscard]] bool is_pinned(PartitionNumber number, std::uint64_t end_index = UINT64_MAX) const;
+  // Whether an unreleased pin covers the partition.
+  [[nodiscard]] bool is_pinned(PartitionNumber number) const;
   // Whether its objects may be deleted. This is final, since no job can pin a dead partition.
   [[nodiscard]] bool is_dead(const PartitionState& partition) const;
 };

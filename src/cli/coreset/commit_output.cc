@@ -72,6 +72,9 @@ void print_commit(const CommitReport& report, const std::string& dataset, bool i
   print_partitions("new or changed", list_names(outcome.added_partitions()));
   print_partitions("dropped", list_dropped_names(outcome));
   if (is_purge) fmt::print("purged the earlier rows; input files are never deleted\n");
+  for (const proto::PartitionSummary& purged : outcome.purged_partitions()) {
+    fmt::print("purged {} rows of partition {}\n", purged.row_count(), purged.name());
+  }
   if (!outcome.pending_holders().empty()) {
     fmt::print("these holders have yet to erase them, and do so once they are reached: {}\n",
                fmt::join(outcome.pending_holders(), " "));
