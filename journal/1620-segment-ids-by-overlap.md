@@ -42,3 +42,8 @@ reading costs under 0.9 times the given one, and at most 1.5 times the result.
 shows as uncertain, and the share is `null`.
 
 **Profiles.** A standardized direction has no length ([1488](1488-standardized-directions-in-a-profile.md)). Sums per segment would add k·d values to each site's reply, so such a profile has no centers.
+
+## A column that a new scale flattens
+
+One outlier raised a standardized column's scale 3,162 times. The column was omitted as a constant, and the job reported a changed share of
+0.00001 where 0.102 of the labels had changed. The check for too coarse a sample now includes the omitted columns, so that share is null.

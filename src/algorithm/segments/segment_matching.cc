@@ -317,9 +317,10 @@ SegmentMatching match_segments(WeightedPoints rows, EarlierSegments earlier, Flo
   }
 
   Factors& exact_factors = earlier.column_factors;
+  // An omitted column counts too: a new scale can flatten one that decided the earlier labels.
+  const double max_factor = std::ranges::max(exact_factors);
   for (auto [exact_factor, factor] : std::views::zip(exact_factors, factors))
     exact_factor = factor > 0 ? exact_factor : 0;
-  const double max_factor = std::ranges::max(exact_factors);
   const bool is_too_coarse = earlier.mean_cost > 0 && noise_cost * max_factor * max_factor > earlier.mean_cost;
   if (has_new_constants || is_too_coarse) return matching;
   exact_factors = normalize_factors(exact_factors);
