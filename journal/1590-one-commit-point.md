@@ -29,8 +29,10 @@ The catalog is the replay of that log (`src/catalog/state`), and a command is pl
 | An object's ID | 128 bits | The 64 random bits that already name its files | IDs are compared only within one site's dataset, and the migration renames nothing |
 | A key with another fingerprint | Refused | Refused only if it would change something | An imported partition and its fresh copy have different checksums, and a command whose effect holds can do no harm |
 | Listings while a commit waits | | Two states, planned and committed | Commands are planned against queued entries, so they commit in one batch, and a cut region can still list and fetch |
-| A second object of one partition at one holder | Deleted by an effect | Dead only while the same listing has the later one, and no earlier pin covers it | With an effect, a disk that was restored to the earlier object lost its only copy |
+| A second object of one partition at one holder | Deleted by an effect | Dead only once the disk's view names the later one, and no pin covers it | With an effect, a disk that was restored to the earlier object would lose its only copy. A first rule spared it only for earlier pins, and a recorded job then failed on a missing row file; the likely cause is that it was pinned between the commit and the deletion |
 | A holder's confirmation | A request of its own | Inferred from a listing without dead files, up to that listing's watermark | A delayed listing then claims nothing about later entries |
+| Which of two concurrent commands wins | Refuse the one that commits second | Refuse it only if it started no later | Ingests that queue for one writer lock were refused. A waiting one now commits an empty entry, which orders the two starts |
+| A round for an ingest's first request | Always | Only for a refusal | It made an ingest two round trips longer than before: 0.51 s against 0.12 s at 200 ms |
 | Fingerprints of imported replacements and drops | Uploaded by the holders | Derived from the imported versions | The oldest format never stored them |
 
 ## Checks
@@ -45,3 +47,9 @@ again. A disk backup from between the two requests then held a bound object with
 object when it demands another name, so the header of an object never changes.
 
 A violation at seed 426 was the oracle's: after a rollback of the log it forgot that a later object had superseded the deleted one.
+
+The ported process tests found what that model lacks: a purge missed a former append of the same rows in other files, a purge of an
+empty partition deleted the other partitions' labels, and rows that a purge had kept could not return without `--if-version`.
+
+The cluster simulation runs the production log, with power losses at relays. Its purge scenario restores the job store, a relay's log or
+a holder's disk, or erases that log, at a random fault point of each of 300 seeds.

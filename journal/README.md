@@ -122,6 +122,26 @@ those of the entry's commit; the [manual](../README.md#documentation) describes 
 | [0263](0263-progress-estimate.md) | The progress estimate | |
 | [0282](0282-in-process-fit.md) | Fitting and predicting in the Python process | |
 
+## The catalog log, origins, segment IDs and input rules
+
+These replace the entries on restores, acceptances, orders, rounding offsets, ID matching and input detectors, also the open ones under Bugs.
+
+| Entry | Subject |
+|---|---|
+| [1590](1590-one-commit-point.md) | One commit point for the catalog |
+| [1600](1600-origins-before-rounding.md) | Rows are rounded to float32 only after an origin is subtracted |
+| [1610](1610-input-rules-on-structure-and-names.md) | Input is judged by structure and names |
+| [1611](1611-spent-streams-and-stale-directories.md) | Consumed streams and stale directories |
+| [1620](1620-segment-ids-by-overlap.md) | Segment IDs follow the overlap of labels |
+| [1630](1630-postgresql-roles-publications-and-dumps.md) | PostgreSQL roles, publications, encodings and dumps |
+| [1631](1631-commands-that-are-killed-or-blocked.md) | Commands that are killed, blocked or started too early |
+| [1640](1640-a-quorum-log-that-survives-a-rollback.md) | A quorum log that survives one rollback |
+| [1650](1650-immutable-objects-on-a-holder.md) | A holder keeps immutable objects, and decides nothing |
+| [1660](1660-jobs-on-the-catalog-log.md) | Jobs on the catalog's log |
+| [1661](1661-partition-bounds-by-value.md) | Partition bounds compare by value |
+| [1670](1670-importing-earlier-catalogs.md) | Earlier catalogs are imported once, and their rows stay in place |
+| [1685](1685-a-black-box-oracle-for-the-catalog.md) | A black-box oracle for the catalog |
+
 ## Tests and benchmarks
 
 | Entry | Subject | Replaced by |
