@@ -104,11 +104,9 @@ def test_concurrent_runs_leave_the_files_of_one_job(tmp_path):
     assert len(np.load(output_directory / "centers.npy")) == report["center_count"]
 
 
-def test_solve_refuses_a_column_that_float32_does_not_resolve(tmp_path):
+def test_solve_resolves_unix_times(tmp_path):
     options = {"points": tmp_path / "points.npy", "k": 50, "output": tmp_path / "centers.npy"}
-    np.save(options["points"], 1.8e9 + 18 * np.arange(600))
-    with pytest.raises(CommandError, match="spread of column 0"):
-        run_command("solve", **options)
-    np.save(options["points"], 0.1 * np.arange(600))
+    times = 1.8e9 + 18 * np.arange(50)
+    np.save(options["points"], times.repeat(12) + np.tile([-1, 1], 300))
     run_command("solve", **options)
-    assert np.load(options["output"]).shape == (50, 1)
+    np.testing.assert_allclose(np.sort(np.load(options["output"]).ravel()), times, rtol=0, atol=1e-3)

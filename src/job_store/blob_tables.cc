@@ -155,7 +155,8 @@ std::vector<std::string> BlobTables::list_orphaned_job_ids(const SqlDialect& dia
   for (const SqlRow& row : transaction.execute(
            "SELECT decode(split_part(tablename, '_', 3), 'hex') FROM pg_tables WHERE schemaname = current_schema()"
            " AND tablename ~ '^coreset_chunks_([0-9a-f]{2})+$'"
-           " EXCEPT SELECT convert_to(job_id, 'UTF8') FROM jobs WHERE is_final = 0 OR job_id IN (SELECT job_id FROM blobs)")) {
+           " EXCEPT SELECT convert_to(job_id, 'UTF8') FROM jobs WHERE is_final = 0 OR job_id IN (SELECT job_id FROM "
+           "blobs)")) {
     job_ids.push_back(row.get_string(0));
   }
   return job_ids;

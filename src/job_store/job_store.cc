@@ -53,11 +53,12 @@ proto::JobRecord JobStore::insert_job(proto::JobRecord record, const std::map<st
                                  {record.idempotency_key()});
     const proto::JobSpecification& specification = record.specification();
     const std::string value = record.SerializeAsString();
-    transaction.execute_deferred("INSERT INTO jobs VALUES ($1, $2, NULLIF($3, ''), $9, $10, $4, $5, $6, $7, $8, $11)",
-                                 {specification.job_id(), sequence, record.idempotency_key(),
-                                  compute_sql_checksum(value), SqlBytes{value}, specification.parameters().dataset(),
-                                  std::int64_t{record.state()}, std::int64_t{specification.parameters().kind()},
- std::int64_t{is_final_state(record.state())}, std::int64_t{record.is_released()}, record.finish_unix_ms()});
+    transaction.execute_deferred(
+        "INSERT INTO jobs VALUES ($1, $2, NULLIF($3, ''), $9, $10, $4, $5, $6, $7, $8, $11)",
+        {specification.job_id(), sequence, record.idempotency_key(), compute_sql_checksum(value), SqlBytes{value},
+         specification.parameters().dataset(), std::int64_t{record.state()},
+         std::int64_t{specification.parameters().kind()}, std::int64_t{is_final_state(record.state())},
+         std::int64_t{record.is_released()}, record.finish_unix_ms()});
     if (is_final_state(record.state())) return;
     BlobTables tables(database_.get_dialect(), transaction, specification.job_id());
     tables.create_chunk_table();

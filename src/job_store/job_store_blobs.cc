@@ -126,7 +126,8 @@ void JobStore::delete_checkpoints(const std::string& job_id) {
   }
 }
 
-std::vector<std::string> JobStore::delete_cached_blobs(const std::string& dataset, const std::function<bool(const std::string&)>& is_selected) {
+std::vector<std::string> JobStore::delete_cached_blobs(const std::string& dataset,
+                                                       const std::function<bool(const std::string&)>& is_selected) {
   std::vector<std::string> job_ids;
   for (const proto::JobRecord& cached : list_cached_jobs(dataset))
     job_ids.emplace_back(cached.specification().job_id());

@@ -16,7 +16,8 @@ Error make_revocation_error(const proto::RelayCall& call) {
 
 }  // namespace
 
-RelayJob::RelayJob(const std::string& job_id, std::uint64_t epoch, Transport& transport, Runtime& runtime, SharedStates& shared_states)
+RelayJob::RelayJob(const std::string& job_id, std::uint64_t epoch, Transport& transport, Runtime& runtime,
+                   SharedStates& shared_states)
     : runtime_(runtime),
       shared_states_(shared_states),
       session_id_(runtime.generate_identifier()),

@@ -19,13 +19,14 @@ namespace coreset {
 class RelayJob {
  public:
   // The references must outlive the session.
-  RelayJob(const std::string& job_id, std::uint64_t epoch, Transport& transport, Runtime& runtime, SharedStates& shared_states);
+  RelayJob(const std::string& job_id, std::uint64_t epoch, Transport& transport, Runtime& runtime,
+           SharedStates& shared_states);
 
   // Serves prepare, read and write.
   [[nodiscard]] proto::RelayReply handle_call(const proto::RelayCall& call);
 
-  // Whether `call` is a later leader's pin of a job that has passed that step here, as after a restore of the job store.
-  // That leader's log may differ, so it needs a new session.
+  // Whether `call` is a later leader's pin of a job that has passed that step here, as after a restore of the job
+  // store. That leader's log may differ, so it needs a new session.
   [[nodiscard]] bool is_restarted_by(const proto::RelayCall& call) const;
 
   // Fails the session's site calls and parallel loops with kCancelled.

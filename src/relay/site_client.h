@@ -53,8 +53,8 @@ class SiteClient {
   [[nodiscard]] std::string call_site(SiteAccess& access, const std::string& step, const std::string& site,
                                       proto::SiteRequest request, std::uint64_t max_payload_bytes);
 
-  // Like call_site, but asks only the probe's holder, which does not count as serving the site. Returns the empty string if the holder fails or takes kHedgeDelay more than twice as long as the first
-  // reply of any site.
+  // Like call_site, but asks only the probe's holder, which does not count as serving the site. Returns the empty
+  // string if the holder fails or takes kHedgeDelay more than twice as long as the first reply of any site.
   [[nodiscard]] std::string probe_holder(const SiteAccess& access, const proto::HolderProbe& probe,
                                          proto::SiteRequest request, std::uint64_t max_payload_bytes);
 

@@ -172,9 +172,9 @@ def test_disk_that_is_restored_after_a_purge_erases_the_rows_and_labels_when_its
     older_disk = site.copy_disk(A)
     site.drop_partition(A, "2", purge=True)
     site.fleet.replace_disk(A, older_disk)
-    site.assert_contents({"1": 100})
     site.wait_for_erasure(20)
     wait_until(lambda: not list_label_files(site, A))
+    site.assert_contents({"1": 100})
 
 
 @pytest.mark.parametrize("is_purge_first", [False, True])

@@ -228,7 +228,7 @@ def test_late_retry_does_not_undo_a_replacement_with_equal_float32_values(cluste
     for value in (DATE, DATE + 1, DATE + 2, DATE + 2):
         replace_rows(cluster, make_frame(value))
     for value in (DATE, DATE + 1):
-        with pytest.raises(coreset.ConflictError, match="have since been replaced"):
+        with pytest.raises(coreset.ConflictError, match="superseded"):
             replace_rows(cluster, make_frame(value))
     replace_rows(cluster, make_frame(DATE), key="undo")
     assert set(finish_job(cluster, cluster.client.submit_job(3)).centers[:, 2]) == {DATE}

@@ -122,4 +122,5 @@ def test_alerts_fire_on_the_metrics_of_real_faults(deployment: Deployment, rows:
     # A region without a relay raises one alert, not one per site.
     deployment.stop_node("relay")
     wait_until(lambda: not client.list_nodes()[1]["is_up"] and client.get_job(job_id)["blocking_nodes"])
-    check_alerts(path, healthy, scrape_metrics(deployment), [*expected_alerts, "DatasetNotClustered"], age_days=2)
+    expected_alerts += ["DatasetNotClustered", "CatalogCannotCommit", "CatalogReplicaBehind"]
+    check_alerts(path, healthy, scrape_metrics(deployment), expected_alerts, age_days=2)

@@ -4,10 +4,10 @@
 #include <memory>
 #include <set>
 
+#include "base/partition_order.h"
 #include "cli/coreset/client_options.h"
 #include "cli/coreset/commands.h"
 #include "rpc/http.h"
-#include "base/partition_order.h"
 
 namespace coreset {
 namespace {
@@ -93,7 +93,9 @@ void list_partitions(const CatalogCommandOptions& options) {
 void retire_site(const CatalogCommandOptions& options) {
   const Json response = options.client.create_client().send_request(
       "POST", fmt::format("/v1/sites/{}/retire", encode_url_component(options.site)),
-      {{"dataset", options.dataset.empty() ? Json() : Json(options.dataset)}, {"purge", options.should_purge}, {"undo", options.should_undo}});
+      {{"dataset", options.dataset.empty() ? Json() : Json(options.dataset)},
+       {"purge", options.should_purge},
+       {"undo", options.should_undo}});
   if (options.client.is_json) {
     fmt::print("{}\n", format_json(response, 2));
     return;
@@ -120,7 +122,8 @@ const CommandRegistration kRetire("site-retire", [](CLI::App& command) {
   command.add_option("--site", options->site, "Name of the site")->required()->check(make_name_validator("site"));
   command.add_option("--dataset", options->dataset, "Only from this dataset")->check(make_name_validator("dataset"));
   command.add_flag("--purge", options->should_purge, "Also erase its rows, and list the jobs that may hold samples");
-  command.add_flag("--undo", options->should_undo, "Let a retired site ingest again; it starts without rows")->excludes("--purge");
+  command.add_flag("--undo", options->should_undo, "Let a retired site ingest again; it starts without rows")
+      ->excludes("--purge");
 });
 
 }  // namespace

@@ -28,8 +28,9 @@ HttpResponse get_labeling_input(const Call& call) {
     list_live_partitions(state->get_dataset(parameters.dataset()), pinned.versions(0));
   }
   JobBlobs blobs({call.context.leadership.term, &call.get_store()}, call.get_job_id());
-  return make_response("application/x-protobuf",
-                       make_labeling_input(record, load_centers(blobs, record.result()), pinned.versions(0)).SerializeAsString());
+  return make_response(
+      "application/x-protobuf",
+      make_labeling_input(record, load_centers(blobs, record.result()), pinned.versions(0)).SerializeAsString());
 }
 
 }  // namespace coreset

@@ -6,10 +6,10 @@
 
 #include "coordinator/api/api_json.h"
 #include "coordinator/lifecycle/job_admission.h"
+#include "coordinator/lifecycle/pinned_versions.h"
 #include "coordinator/lifecycle/site_location.h"
 #include "coordinator/steps/job_runner.h"
 #include "rpc/node_name.h"
-#include "coordinator/lifecycle/pinned_versions.h"
 
 namespace coreset {
 namespace {
@@ -39,6 +39,7 @@ void update_regions(const ClusterConfig& config, const DatasetCatalog& catalog, 
                     proto::JobRecord& record) {
   proto::JobSpecification& specification = *record.mutable_specification();
   const SiteRegions current = locate_sites(config, catalog);
+  const SiteRegions nodes = locate_nodes(config);
   const auto versions = index_versions(record.versions());
   SiteRegions sites;
   for (const proto::Region& region : specification.regions()) {
@@ -47,6 +48,8 @@ void update_regions(const ClusterConfig& config, const DatasetCatalog& catalog, 
       // A deleted source has lost its versions.
       if (!versions.contains(site)) continue;
       if (current.contains(site)) sites.emplace(site, current.at(site));
+      // A site without partitions stays in the version list after its retirement.
+      if (versions.at(site)->partition_count() == 0 && nodes.contains(site)) sites.emplace(site, nodes.at(site));
       if (versions.at(site)->row_count() == 0) continue;
       check_argument(current.contains(site),
                      "cannot read the rows of job_id={}: site={} is retired or no longer in the cluster",
@@ -102,7 +105,8 @@ proto::JobRecord derive_record(const proto::JobRecord& source, proto::JobKind ki
 
 }  // namespace
 
-proto::JobRecord make_rerun_record(const ClusterConfig& config, const CatalogState& state, const proto::JobRecord& source) {
+proto::JobRecord make_rerun_record(const ClusterConfig& config, const CatalogState& state,
+                                   const proto::JobRecord& source) {
   check_done(source, "rerun");
   if (source.specification().algorithm_version() != kAlgorithmVersion) {
     throw Error(ErrorCode::kConflict,
@@ -121,8 +125,8 @@ proto::JobRecord make_rerun_record(const ClusterConfig& config, const CatalogSta
   return record;
 }
 
-proto::JobRecord make_assign_record(const ClusterConfig& config, const CatalogState& state, const proto::JobRecord& source,
-                                    const AssignOptions& options) {
+proto::JobRecord make_assign_record(const ClusterConfig& config, const CatalogState& state,
+                                    const proto::JobRecord& source, const AssignOptions& options) {
   check_done(source, "assign");
   check_argument(options.site_timeout_seconds > 0, "site_timeout_seconds=0, expected at least 1");
   proto::JobRecord record = derive_record(source, proto::JOB_KIND_ASSIGN);

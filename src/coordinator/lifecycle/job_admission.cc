@@ -5,10 +5,10 @@
 
 #include "algorithm/plan/scan_budget.h"
 #include "base/error.h"
+#include "base/partition_order.h"
 #include "coordinator/lifecycle/site_location.h"
 #include "coordinator/steps/job_runner.h"
 #include "rpc/node_name.h"
-#include "base/partition_order.h"
 
 namespace coreset {
 namespace {

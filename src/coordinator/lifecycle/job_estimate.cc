@@ -94,8 +94,8 @@ Json estimate_regions(const proto::JobSpecification& specification, const JobSiz
 
 }  // namespace
 
-Json estimate_job(const ClusterConfig& config, CatalogLeader& catalog, JobLifecycle& lifecycle, const proto::JobParameters& parameters,
-                  const EstimateOptions& options) {
+Json estimate_job(const ClusterConfig& config, CatalogLeader& catalog, JobLifecycle& lifecycle,
+                  const proto::JobParameters& parameters, const EstimateOptions& options) {
   check_argument(options.link_mbit > 0, "link_mbit={}, expected a positive value", options.link_mbit);
   check_argument(options.link_rtt_ms >= 0, "link_rtt_ms={}, expected at least 0", options.link_rtt_ms);
   validate_name("dataset", parameters.dataset());
@@ -112,8 +112,7 @@ Json estimate_job(const ClusterConfig& config, CatalogLeader& catalog, JobLifecy
     *job.mutable_region_shares() = earlier->region_shares();
     history.coreset_fraction = static_cast<double>(earlier->result().coreset_row_count()) /
                                static_cast<double>(earlier->result().reservoir_row_count());
-    history.reused_fraction =
-        compute_shared_fraction(*catalog.read_state(), job.versions(), *earlier);
+    history.reused_fraction = compute_shared_fraction(*catalog.read_state(), job.versions(), *earlier);
     // Standardization changes every row whenever any row changes.
     if (earlier->specification().parameters().seed() != parameters.seed() ||
         (parameters.should_standardize() && history.reused_fraction < 1)) {

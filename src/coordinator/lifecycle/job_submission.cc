@@ -84,7 +84,8 @@ proto::JobRecord JobLifecycle::submit_job(const proto::JobParameters& parameters
   validate_name("dataset", parameters.dataset());
   proto::JobRecord record;
   record.set_request_checksum(checksum);
-  *record.mutable_specification() = make_specification(config_, catalog_.read_state()->get_dataset(parameters.dataset()), parameters);
+  *record.mutable_specification() =
+      make_specification(config_, catalog_.read_state()->get_dataset(parameters.dataset()), parameters);
   const auto blobs = make_initial_blobs(attach_initial_centers(initial_centers, record), initial_feature_names);
   return insert_job(std::move(record), idempotency_key, blobs, [&](proto::JobRecord& job) {
     // The job as it would be if it pinned now.

@@ -158,7 +158,8 @@ JobRunner::JobRunner(proto::JobSpecification specification, JobDependencies depe
 
 JobRunner::~JobRunner() = default;
 
-proto::VersionList JobRunner::pin_versions(const proto::VersionList& versions, std::span<const proto::HolderProbe> probes) {
+proto::VersionList JobRunner::pin_versions(const proto::VersionList& versions,
+                                           std::span<const proto::HolderProbe> probes) {
   state_->restore_steps();
   state_->ledger.set_budget(derive_budget(state_->specification, versions), versions);
   return state_->run_pin_step(versions, probes);

@@ -1,5 +1,6 @@
 #include "storage/partitions/staged_partition.h"
 
+#include "storage/partitions/object_files.h"
 #include "storage/partitions/stored_partition.h"
 #include "storage/partitions/test_fixture.h"
 
@@ -115,6 +116,9 @@ TEST_F(StagedPartitionTest, RowsAndARebuiltIndexAreRelativeToTheOrigin) {
   const std::filesystem::path index_path = context_.directory.get_data_path(entry.file_id(), kIndexExtension);
   const std::string index_bytes = read_whole_file(disk_, index_path);
   disk_.remove_file(index_path);
+  proto::ObjectHeader header;
+  *header.mutable_entry() = entry;
+  write_object_header(context_.directory, header);
   DecodedFilePool decoded_files(context_, {}, {});
   const StoredPartition partition(context_, entry, decoded_files);
   Matrix rows(3, 3);
