@@ -48,8 +48,9 @@ object when it demands another name, so the header of an object never changes.
 
 A violation at seed 426 was the oracle's: after a rollback of the log it forgot that a later object had superseded the deleted one.
 
-The ported process tests found what that model lacks: a purge missed a former append of the same rows in other files, a purge of an
-empty partition deleted the other partitions' labels, and rows that a purge had kept could not return without `--if-version`.
+The ported process tests found what that model lacks: a purge missed a former append of the same rows in other files, and a purge of an
+empty partition deleted the other partitions' labels. Letting rows that a purge had kept return without `--if-version` was tried and undone:
+three recorded histories then broke the documented rule for purged names.
 
 The cluster simulation runs the production log, with power losses at relays. Its purge scenario restores the job store, a relay's log or
 a holder's disk, or erases that log, at a random fault point of each of 300 seeds.

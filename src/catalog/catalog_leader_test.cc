@@ -274,15 +274,6 @@ TEST_F(CatalogLeaderTest, WaitingCommandReplacesTheRowsOfOneThatStartedEarlier) 
   EXPECT_THAT(list_partitions(), ElementsAre("a:2:1"));
 }
 
-TEST_F(CatalogLeaderTest, RowsThatAPurgeKeptReturnWithANewKey) {
-  run_command({.puts = {{"a", {"x"}}, {"b", {"y"}}}});
-  run_command({.puts = {{"b", {"y"}}}, .is_replacement = true, .is_purge = true});
-  run_command({.drops = {"b"}});
-  expect_refusal({.puts = {{"b", {"z"}}}, .key = "k"}, "--if-version");
-  run_command({.puts = {{"b", {"y"}}}, .key = "k"});
-  EXPECT_THAT(list_partitions(), ElementsAre("b:1:1"));
-}
-
 TEST_F(CatalogLeaderTest, PurgedNamesRowsAndFilesReturnOnlyWithALaterVersion) {
   run_command({.puts = {{"a", {"xy", "z"}}}});
   run_command({.drops = {"a"}, .is_purge = true});

@@ -392,7 +392,6 @@ class History {
           intent.creation_index >= purge.start_index) {
         continue;
       }
-      if (std::ranges::any_of(earlier_states.subspan(purge.end_index), had_rows)) continue;
       // Without --if-version, the first commit of a name that the log never had equals a new ingest.
       const bool was_known = std::ranges::any_of(earlier_states.first(purge.start_index + 1),
                                                  [&](const Contents& state) { return state.contains(added.name()); });

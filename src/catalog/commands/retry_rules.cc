@@ -95,7 +95,7 @@ std::set<std::string_view> list_changed_names(const CommandDifference& differenc
 }
 
 // Returns the first put that adds purged rows or files, or rows under a purged name, unless --if-version follows that
-// purge or it spared those rows.
+// purge.
 const MatchedPut* find_purged_put(const CommandInput& input, const CommandDifference& difference) {
   const std::uint64_t known_version = input.command.if_version();
   std::vector<const PartitionState*> purged;
@@ -115,7 +115,7 @@ const MatchedPut* find_purged_put(const CommandInput& input, const CommandDiffer
   for (const MatchedPut& put : difference.puts) {
     const proto::CatalogPartition& added = put.put->partition();
     const auto has_rows = [&](const PartitionState* other) { return may_have_same_rows(other->description, added); };
-    if (put.effect == PutEffect::kAddition && !has_unpurged_rows(input.site, put) &&
+    if (put.effect == PutEffect::kAddition &&
         (get_name_state(input.site, put.name).purge_version > known_version || std::ranges::any_of(purged, has_rows) ||
          std::ranges::any_of(added.files(), is_purged_file))) {
       return &put;
