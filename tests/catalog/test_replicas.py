@@ -241,7 +241,7 @@ def test_rerun_on_replaced_rows_names_its_cause_and_reports_no_lost_disk(tmp_pat
         deployment.ingest_with_token("b", 200, partition="day", replica_of="a")
         if not retention_days:
             # The leader releases an expired pin in the background, and the holder then deletes the replaced object.
-            wait_until(lambda: len(list(deployment.get_host_directory("a").rglob("*.header"))) == 1)
+            wait_until(lambda: len(list(deployment.get_disk("a").rglob("*.header"))) == 1)
         if has_moved:
             deployment.stop_node("a")
             configure_sites("b")
