@@ -85,6 +85,7 @@ CenterRefinement::CenterRefinement(const proto::CenterSolution& solution, const 
   update_.set_starts_from_shared_centers(solution.is_warm() && mobility != Mobility::kAll &&
                                          options.shared_centers.row_count > 0);
   update_.set_mean_distortion(max_mean_distortion_);
+  update_.set_needs_exact_labels(mobility != Mobility::kAll);
   update_.set_needs_noise(mobility == Mobility::kSignificant);
   partition_centers_ = update_.starts_from_shared_centers()
                            ? resize_centers(convert_matrix<double>(options.shared_centers), k)
@@ -165,6 +166,7 @@ void CenterRefinement::prepare_update(const Float64Moments& moments, const Cente
   const double max_distortion = kRelativeDistortion * moves.gain / (moves.cost + moves.gain);
   update_.clear_differences();
   update_.clear_is_first();
+  update_.set_needs_exact_labels(centers_.compute_free_share() <= kMaxSelectiveShare);
   update_.set_mean_distortion(std::min(max_mean_distortion_, max_distortion));
   add_differences(targets,
                   compute_tolerances(moments.weights, moments.costs, std::min(kCenterDistortion / 4, max_distortion)),

@@ -5,6 +5,7 @@
 
 #include "algorithm/clusters/center_arithmetic.h"
 #include "algorithm/clusters/cluster_moments.h"
+#include "algorithm/clusters/validation.h"
 #include "base/parallel.h"
 #include "codec/difference_codec.h"
 #include "kernels/distance.h"
@@ -18,7 +19,7 @@ constexpr std::uint64_t kBytesPerValue = 8;
 constexpr std::uint64_t kMinByteLimit = 2 << 20;
 // A cluster's gap, weight, cost and variance, and the other fields of a round's two messages.
 constexpr std::uint64_t kClusterSizeBytes = 3 + 8 + 4 + 4;
-constexpr std::uint64_t kRoundOverheadBytes = 128;
+constexpr std::uint64_t kRoundOverheadBytes = 128 + sizeof(ValidatedCost) + 4;
 // The squared error of rounding a center, over its squared change.
 constexpr double kMaxRelativeRoundingError = 0x1p-10;
 constexpr std::size_t kBlockRowCount = 256;
