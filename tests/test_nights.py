@@ -11,7 +11,8 @@ from harness.datasets import Shape
 from harness.deployment_plan import Node, assign_sites, assign_stores
 from harness.evaluation import check_output, evaluate_output
 from harness.night_kinds import NIGHT_CHANGES, write_days
-from harness.nights import NightRunner, read_partitions, select_window
+from harness.night_runner import NightRunner
+from harness.nights import read_partitions, select_window
 
 BENCH_DIRECTORY = Path(__file__).parents[1] / "bench"
 DAY_SHAPE = Shape(12_000, 24, 16)

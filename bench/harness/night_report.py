@@ -17,10 +17,13 @@ def check_night(
     violations = check_output(output, reference.row_count, report["parameters"]["k"])
     violations += check_accuracy(output, reference, report["parameters"]["epsilon"])
     print(f"coreset: {len(output.points):,} rows, weight sum {output.weights.sum():,.3f}, digest {report['digest']}")
+    for role, seconds in sorted(report.get("role_cpu_seconds", {}).items()):
+        print(f"CPU time of role={role}: {seconds:.1f} s")
     sample = reference.measure_costs(output.centers)
     cells = {
         "Ingest, s": "" if report["ingest_seconds"] is None else f"{report['ingest_seconds']:.2f}",
         "Job, s": f"{report['job_seconds']:.2f}",
+        "CPU s": f"{report['cpu_seconds']:.0f}" if "cpu_seconds" in report else "",
         "Between regions, MB": f"{report['bytes']['cross_region'] / 1e6:.2f}",
         "All links, MB": f"{report['bytes']['total'] / 1e6:.0f}",
         "Reused rows": f"{report['reuse']['row_count'] / report['coreset_row_count']:.1%}",

@@ -4,22 +4,21 @@ import argparse
 import json
 import sys
 from collections.abc import Iterator
-from dataclasses import dataclass
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from typing import Any
 
 import numpy as np
 import pyarrow.parquet
 
 from harness.arrays import FloatArray
 from harness.baseline import fit_centers
-from harness.commands import run_command, start_cluster
+from harness.commands import start_cluster
 from harness.night_report import check_night, format_table
+from harness.night_runner import NightRunner
 from harness.nightly import print_steps
-from harness.product import DEFAULT_EPSILON, JobOutput, read_output
+from harness.product import DEFAULT_EPSILON
 from harness.roofline import Hardware, compute_roofline
-from harness.windows import WINDOW_DAY_COUNT, SitePartitions, Window, generate_window, ingest_window, list_partitions
+from harness.windows import WINDOW_DAY_COUNT, SitePartitions, Window, generate_window, list_partitions
 from harness.workload import ReferenceSample, Workload, export_reference
 
 NIGHT_KINDS = ("ordinary", "quarter", "rewritten", "upsert", "unchanged")
@@ -56,35 +55,6 @@ def read_partitions(partitions: SitePartitions) -> FloatArray:
 
     paths = (path for directories in partitions.values() for item in directories for path in sorted(item.rglob("*")))
     return np.concatenate([read_file(path) for path in paths if path.suffix in (".npy", ".parquet")], dtype=np.float32)
-
-
-@dataclass(frozen=True)
-class NightRunner:
-    """Runs nights on the running local cluster in `cluster_directory`."""
-
-    cluster_directory: Path
-    job_options: dict[str, Any]
-
-    def _list_nodes(self) -> list[dict[str, Any]]:
-        status = json.loads(run_command("cluster", "status", directory=self.cluster_directory, json=True))
-        return list(status["nodes"])
-
-    def run_night(self, partitions: SitePartitions, previous: JobOutput | None) -> JobOutput:
-        """Ingests and runs one job, warm unless `previous` is None. Adds to the report what `coreset run` adds."""
-        config_path = self.cluster_directory / "cluster.toml"
-        ingest_seconds = ingest_window(config_path, partitions)
-        for node in self._list_nodes():
-            Path(f"/proc/{node['process_id']}/clear_refs").write_text("5")  # Resets the peak resident size.
-        options = self.job_options | {"warm_start": previous.report["job_id"] if previous else None}
-        job = json.loads(run_command("submit", config=config_path, wait=True, json=True, **options))
-        peak_bytes: dict[str, int] = {}
-        for node in self._list_nodes():
-            peak_bytes[node["role"]] = max(peak_bytes.get(node["role"], 0), node["peak_memory_bytes"])
-        with TemporaryDirectory(dir=self.cluster_directory.parent) as directory:
-            run_command("fetch", job["job_id"], config=config_path, output_directory=directory)
-            output = read_output(Path(directory))
-        output.report.update(ingest_seconds=ingest_seconds, peak_memory_bytes=peak_bytes)
-        return output
 
 
 def parse_arguments() -> argparse.Namespace:
