@@ -1,11 +1,11 @@
 """Seeded runs of the history checker's `catalog` workload, and edited histories that break each of its rules."""
 
-import itertools
 from dataclasses import replace
 
 import pytest
 
-from history.catalog.intents import HOLDERS, SITES, Intent, make_marker
+from history.api import ApiClient
+from history.catalog.intents import HOLDERS, SITES, Intent, build_arguments, make_marker
 from history.catalog.lossy_proxy import LossyProxy
 from history.catalog.record import JOB_STORE, Record
 from history.catalog.run import HISTORY_NAME, CatalogOptions, open_catalog_run, record_catalog_run
@@ -29,29 +29,39 @@ FIRST_JOB, DELETED_RERUN, SECOND_JOB, REFUSED_RERUN = range(4)
 def test_commands_under_faults_keep_every_promise(tmp_path, options):
     record_catalog_run(options, tmp_path / "run")
     verdict = check_directory(tmp_path / "run")
-    # The next test is the expected failure of that rule.
-    assert [violation for violation in verdict.violations if violation.rule != "version_row_count"] == []
+    assert verdict.violations == []
     assert verdict.summary["version_count"] > 0
     assert verdict.summary["done_job_count"] > 0
     assert verdict.summary["faults"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a repeated request gets a later version's row count")
-def test_drop_prints_the_row_count_of_its_version_after_a_lost_reply(tmp_path):
-    class IngestingProxy(LossyProxy):
-        def _forward_requests(self, client, address):
-            if next(connection_indexes) == 1:
-                run.hosts[REPLICA].run_intent(Intent("ingest", dataset, SITE, (1,)))
-            super()._forward_requests(client, address)
+@pytest.mark.parametrize(
+    ("intent", "expected_row_count"),
+    [(Intent("drop", DATASET, SITE, dropped_names=("a",)), 0), (Intent("ingest", DATASET, SITE, (4,)), 9)],
+    ids=["drop", "ingest"],
+)
+def test_command_prints_its_own_version_after_a_lost_reply(tmp_path, intent, expected_row_count):
+    def get_site_version():
+        return ApiClient(run.cluster.config_path).call("GET", f"/v1/datasets/{DATASET}").parse_json()["versions"][0]
 
+    class IngestingProxy(LossyProxy):
+        def intercept_reply(self):
+            """Loses the first reply after the commit, and commits a third version before the repetition."""
+            if (version := get_site_version())["version"] != 2:
+                return False
+            committed_versions.append(version)
+            run.hosts[REPLICA].run_intent(Intent("ingest", DATASET, SITE, (1,)))
+            return True
+
+    committed_versions = []
     with open_catalog_run(CatalogOptions(), tmp_path) as run:
-        for chunk_index in range(2, 6):  # One of these chunks holds the command.
-            dataset, connection_indexes = str(chunk_index), itertools.count()
-            run.hosts[SITE].run_intent(Intent("ingest", dataset, SITE, (0,)))
-            with IngestingProxy(chunk_index, lambda: True).serve_config(run.cluster.config_path) as config_path:
-                options = ["--config", config_path, "--site", SITE, "--dataset", dataset, "--json"]
-                output = run_command("drop-partition", "a", *options)
-            assert (output["version"], output["row_count"]) in [(2, 0), (3, 6)]
+        run.hosts[SITE].run_intent(Intent("ingest", DATASET, SITE, (0,)))
+        with IngestingProxy(-1, bool).serve_config(run.cluster.config_path) as config_path:
+            output = run_command(*build_arguments(intent, SITE, tmp_path), "--config", config_path)
+        assert get_site_version()["version"] == 3
+    [expected] = committed_versions
+    assert (output["version"], output["row_count"]) == (2, expected_row_count)
+    assert {key: output[key] for key in expected} == expected
 
 
 @pytest.fixture(scope="module")

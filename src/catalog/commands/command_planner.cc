@@ -6,6 +6,7 @@
 #include "catalog/commands/content_rules.h"
 #include "catalog/commands/retry_rules.h"
 #include "catalog/commands/synchronization.h"
+#include "catalog/state/catalog_queries.h"
 #include "catalog/state/partition_contents.h"
 
 namespace coreset {
@@ -219,6 +220,8 @@ proto::CommandOutcome describe_outcome(const CatalogState& state, const RequestC
   proto::CommandOutcome outcome;
   outcome.set_required_name(record.required_name());
   outcome.set_version(record.version());
+  *outcome.mutable_site_version() = describe_version(site, record.version());
+  outcome.mutable_site_version()->clear_partition_runs();
   const auto describe_partitions = [&](std::span<const PartitionNumber> numbers, auto& summaries) {
     for (const PartitionNumber number : numbers) {
       proto::PartitionSummary& summary = *summaries.Add();

@@ -29,6 +29,16 @@ proto::SiteVersion describe_selection(const SiteState& site, PartitionPointers p
   return version;
 }
 
+proto::SiteVersion describe_version(const SiteState& site, std::uint64_t number) {
+  proto::SiteVersion version = describe_selection(site, site.list_version_partitions(number));
+  if (number == site.version) return version;
+  const auto commit = std::ranges::lower_bound(site.version_commits, number, {}, &VersionCommit::version);
+  version.set_version(number);
+  version.set_commit_unix_ms(commit->version == number ? commit->unix_ms : 0);
+  version.set_dimension(commit->dimension);
+  return version;
+}
+
 std::vector<std::string> list_holders(const SiteState& site, PartitionPointers partitions) {
   std::vector<std::string> holders;
   for (const std::string& holder : site.holders | std::views::keys) {

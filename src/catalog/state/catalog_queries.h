@@ -16,6 +16,9 @@ using PartitionPointers = std::span<const PartitionState* const>;
 // partition_runs. It has no holders and no bounds.
 [[nodiscard]] proto::SiteVersion describe_selection(const SiteState& site, PartitionPointers partitions);
 
+// The same for all partitions of the site's version `number`. Its commit time is 0 if an import has not recorded it.
+[[nodiscard]] proto::SiteVersion describe_version(const SiteState& site, std::uint64_t number);
+
 // Returns the holders whose disks had all `partitions` at their last synchronization: first the node with the site's
 // name, then the others in ascending order.
 [[nodiscard]] std::vector<std::string> list_holders(const SiteState& site, PartitionPointers partitions);

@@ -140,17 +140,17 @@ void mark_garbage(std::uint64_t index, PartitionNumber number, SiteState& site) 
 }
 
 void apply_site_change(std::uint64_t index, const proto::SiteChange& change, DatasetCatalog& dataset, SiteState& site) {
-  if (change.version() > site.version) {
-    site.version = change.version();
-    site.commit_unix_ms = change.commit_unix_ms();
-    site.version_commits.push_back({site.version, index, site.commit_unix_ms});
-  }
   if (site.store_id == 0) site.store_id = change.store_id();
   if (change.has_unlisted_version()) site.unlisted_version = change.unlisted_version();
   if (change.has_is_retired()) site.is_retired = change.is_retired();
   if (change.has_schema()) {
     site.schema = change.schema();
     if (has_column_names(site.schema)) site.column_name_checksums.insert(compute_column_name_checksum(site.schema));
+  }
+  if (change.version() > site.version) {
+    site.version = change.version();
+    site.commit_unix_ms = change.commit_unix_ms();
+    site.version_commits.push_back({site.version, index, site.commit_unix_ms, site.schema.dimension()});
   }
   apply_partitions(change, dataset, site);
   apply_names(index, change, site);

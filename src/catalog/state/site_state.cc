@@ -26,6 +26,17 @@ std::vector<const PartitionState*> SiteState::list_current_partitions() const {
   return current;
 }
 
+std::vector<const PartitionState*> SiteState::list_version_partitions(std::uint64_t version_number) const {
+  if (version_number == version) return list_current_partitions();
+  std::vector<const PartitionState*> members;
+  for (const PartitionState& partition : partitions) {
+    if (partition.description.added_version() > version_number) continue;
+    if (partition.is_current() || partition.removed_version > version_number) members.push_back(&partition);
+  }
+  std::ranges::sort(members, {}, &PartitionState::get_name);
+  return members;
+}
+
 std::vector<const PartitionState*> SiteState::list_partitions(std::span<const std::uint32_t> runs) const {
   std::vector<const PartitionState*> selected;
   for (const PartitionNumber number : decode_partition_runs(runs, partitions.size())) {

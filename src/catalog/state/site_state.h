@@ -76,6 +76,7 @@ struct VersionCommit {
   std::uint64_t version = 0;
   std::uint64_t index = 0;
   std::int64_t unix_ms = 0;
+  std::uint32_t dimension = 0;
 };
 
 // The catalog of one site of a dataset. Only CatalogState changes it.
@@ -116,8 +117,9 @@ struct SiteState {
   [[nodiscard]] const PartitionState& get_partition(PartitionNumber number) const;
   // Returns null if the site has no current partition of that name.
   [[nodiscard]] const PartitionState* find_current_partition(std::string_view partition_name) const;
-  // Both are in ascending byte order of name, which is the order of a job's rows.
+  // All three are in ascending byte order of name, which is the order of a job's rows.
   [[nodiscard]] std::vector<const PartitionState*> list_current_partitions() const;
+  [[nodiscard]] std::vector<const PartitionState*> list_version_partitions(std::uint64_t version_number) const;
   [[nodiscard]] std::vector<const PartitionState*> list_partitions(std::span<const std::uint32_t> runs) const;
 
   // Returns null unless the object is bound to a partition.

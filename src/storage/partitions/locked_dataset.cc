@@ -77,10 +77,7 @@ proto::CatalogReply send_command_request(CatalogClient& catalog, const proto::Ca
 }
 
 CommitReport make_commit_report(const proto::CatalogReply& reply) {
-  CommitReport report{reply.version(), reply.outcome()};
-  // The reply to a repeated request may show later commits, which this number must not cover as an --if-version.
-  report.version.set_version(reply.outcome().version());
-  return report;
+  return {reply.outcome().site_version(), reply.outcome()};
 }
 
 LockedDataset::LockedDataset(const StoreContext& context, std::unique_ptr<FileLock> lock, CatalogClient& catalog)

@@ -40,6 +40,10 @@ class LossyProxy:
             stack.callback(path.unlink)
             yield path
 
+    def intercept_reply(self) -> bool:
+        """Runs before each chunk of a reply. If an override returns True, the connection is closed instead."""
+        return False
+
     def _accept_connections(self, listener: socket.socket, address: str) -> None:
         with suppress(OSError):
             while True:
@@ -53,7 +57,7 @@ class LossyProxy:
 
         def forward_replies(server: socket.socket) -> None:
             with suppress(OSError):
-                while (chunk := server.recv(1 << 16)) and not should_lose_reply.is_set():
+                while (chunk := server.recv(1 << 16)) and not should_lose_reply.is_set() and not self.intercept_reply():
                     client.sendall(chunk)
             with suppress(OSError):
                 client.shutdown(socket.SHUT_RDWR)
