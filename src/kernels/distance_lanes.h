@@ -5,6 +5,8 @@
 #include <cstddef>
 #include <span>
 
+#include "base/prefetch.h"
+
 // Reductions over one row. They use AVX2 on every CPU, which fixes the summation order and needs no dispatch.
 namespace coreset {
 
@@ -39,14 +41,6 @@ inline float sum_terms(std::size_t dimension, const Accumulate& accumulate) {
   }
   for (; index < dimension; index += kLaneCount) first = accumulate(index, dimension - index, first);
   return sum_lanes((first + second) + (third + fourth));
-}
-
-template <typename T>
-inline void prefetch_values(std::span<const T> values) {
-  constexpr std::size_t kCacheLineSizeBytes = 64;
-  for (std::size_t index = 0; index < values.size(); index += kCacheLineSizeBytes / sizeof(T)) {
-    __builtin_prefetch(&values[index]);
-  }
 }
 
 }  // namespace coreset

@@ -25,7 +25,10 @@ AnchoredReservoir::AnchoredReservoir(Reservoir& sample, const proto::CellFactors
       anchors(initial_centers.get_row_count() == 0
                   ? compute_cold_anchors(sample, tracker)
                   : compute_warm_anchors(sample, tracker, initial_centers, plan.error_budget)),
-      selector(sample, std::exchange(sample.weights, rescale_weights(sample, cell_factors)), anchors) {}
+      selector(sample,
+               {std::from_range,
+                std::exchange(sample.weights, Buffer<double>(std::from_range, rescale_weights(sample, cell_factors)))},
+               anchors) {}
 
 AnchoredReservoir& get_anchored_reservoir(StepContext& context) {
   const auto& cell_factors = context.get_entry(proto::RelayLogEntry::kCellFactors).cell_factors();

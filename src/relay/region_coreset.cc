@@ -63,8 +63,7 @@ proto::SiteRequest RegionCoreset::make_request(std::span<const std::size_t> sele
 void RegionCoreset::quantize_known_rows(std::span<const std::size_t> selected_indexes, Page& page) const {
   Matrix rows(selected_indexes.size(), quantizer_.get_dimension());
   for (std::size_t row = 0; const std::size_t index : selected_indexes) {
-    std::ranges::copy(anchored_.reservoir.points.get_row(selection_.rows[index].reservoir_index),
-                      rows.get_row(row++).begin());
+    anchored_.reservoir.points.copy_row(selection_.rows[index].reservoir_index, rows.get_row(row++));
   }
   page.rows.append_rows(quantizer_.quantize_rows(rows, list_precisions(selected_indexes)));
   page.selected_indexes.append_range(selected_indexes);
@@ -79,9 +78,10 @@ std::vector<std::size_t> RegionCoreset::fetch_low_bits(SiteAccess& access, std::
   const std::string reply = sites_.call_site(access, "coreset", site, std::move(request),
                                              get_low_bits_size(quantizer_.get_dimension(), bit_counts));
   std::vector<const float*> estimates(selected_indexes.size());
-  std::ranges::transform(selected_indexes, estimates.begin(), [&](std::size_t index) {
-    return anchored_.reservoir.points.get_row(selection_.rows[index].reservoir_index).data();
-  });
+  const RowView points = anchored_.reservoir.points;
+  Matrix buffer = points.make_buffer(estimates.size());
+  for (std::size_t row = 0; row < estimates.size(); ++row)
+    estimates[row] = points.read_row(selection_.rows[selected_indexes[row]].reservoir_index, buffer, row).data();
   const std::vector<bool> is_restored =
       decode_low_bits(quantizer_, reply, estimates, list_precisions(selected_indexes), bit_counts, page.rows);
   std::vector<std::size_t> failed_indexes;

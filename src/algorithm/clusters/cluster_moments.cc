@@ -22,18 +22,19 @@ struct PartialSums {
   std::vector<double> differences;
 };
 
-PartialSums sum_rows(MatrixView points, std::span<const double> weights, std::span<const float> costs,
+PartialSums sum_rows(RowView points, std::span<const double> weights, std::span<const float> costs,
                      std::span<const std::size_t> rows, std::span<const double> origin) {
   PartialSums sums{.differences = std::vector<double>(points.dimension)};
+  Matrix buffer = points.make_buffer();
   for (std::size_t index = 0; index < rows.size(); ++index) {
     if (index + kPrefetchRowCount < rows.size()) {
       const std::size_t later_row = rows[index + kPrefetchRowCount];
-      prefetch_values(points.get_row(later_row));
+      points.prefetch_row(later_row);
       __builtin_prefetch(&weights[later_row]);
       __builtin_prefetch(&costs[later_row]);
     }
     const double weight = weights[rows[index]];
-    const std::span<const float> row = points.get_row(rows[index]);
+    const std::span<const float> row = points.read_row(rows[index], buffer);
     sums.weight += weight;
     sums.cost += weight * costs[rows[index]];
     for (std::size_t column = 0; column < row.size(); ++column) {
@@ -44,7 +45,7 @@ PartialSums sum_rows(MatrixView points, std::span<const double> weights, std::sp
 }
 
 template <typename T>
-BasicClusterMoments<T> compute_moments(MatrixView points, std::span<const double> weights, const Assignment& assignment,
+BasicClusterMoments<T> compute_moments(RowView points, std::span<const double> weights, const Assignment& assignment,
                                        BasicMatrixView<const T> centers) {
   check_argument(weights.size() == points.row_count && assignment.labels.size() == points.row_count,
                  "cannot compute cluster moments: weight_count={} and label_count={}, expected row_count={}",
@@ -65,11 +66,12 @@ BasicClusterMoments<T> compute_moments(MatrixView points, std::span<const double
 
 }  // namespace
 
-RowMoments compute_row_moments(MatrixView points, std::span<const double> weights, std::span<const float> costs,
+RowMoments compute_row_moments(RowView points, std::span<const double> weights, std::span<const float> costs,
                                std::span<const std::size_t> rows) {
   if (rows.empty()) return {};
   // Differences from the first row are zero in a cluster of identical rows, so that its mean is exact.
-  const std::span<const float> first_row = points.get_row(rows.front());
+  Matrix buffer = points.make_buffer();
+  const std::span<const float> first_row = points.read_row(rows.front(), buffer);
   std::vector<double> mean(first_row.begin(), first_row.end());
   std::vector<PartialSums> blocks((rows.size() + kBlockRowCount - 1) / kBlockRowCount);
   run_parallel_blocks(rows.size(), kBlockRowCount, [&](std::size_t begin, std::size_t end) {
@@ -86,12 +88,12 @@ RowMoments compute_row_moments(MatrixView points, std::span<const double> weight
   return {total.weight, std::move(mean), total.cost};
 }
 
-ClusterMoments compute_cluster_moments(MatrixView points, std::span<const double> weights, const Assignment& assignment,
+ClusterMoments compute_cluster_moments(RowView points, std::span<const double> weights, const Assignment& assignment,
                                        MatrixView centers) {
   return compute_moments(points, weights, assignment, centers);
 }
 
-Float64Moments compute_cluster_moments(MatrixView points, std::span<const double> weights, const Assignment& assignment,
+Float64Moments compute_cluster_moments(RowView points, std::span<const double> weights, const Assignment& assignment,
                                        Float64MatrixView centers) {
   return compute_moments(points, weights, assignment, centers);
 }

@@ -22,9 +22,9 @@ struct BasicClusterMoments {
 using ClusterMoments = BasicClusterMoments<float>;
 using Float64Moments = BasicClusterMoments<double>;
 
-ClusterMoments compute_cluster_moments(MatrixView points, std::span<const double> weights, const Assignment& assignment,
+ClusterMoments compute_cluster_moments(RowView points, std::span<const double> weights, const Assignment& assignment,
                                        MatrixView centers);
-Float64Moments compute_cluster_moments(MatrixView points, std::span<const double> weights, const Assignment& assignment,
+Float64Moments compute_cluster_moments(RowView points, std::span<const double> weights, const Assignment& assignment,
                                        Float64MatrixView centers);
 
 struct RowMoments {
@@ -33,7 +33,7 @@ struct RowMoments {
   double cost = 0;
 };
 
-RowMoments compute_row_moments(MatrixView points, std::span<const double> weights, std::span<const float> costs,
+RowMoments compute_row_moments(RowView points, std::span<const double> weights, std::span<const float> costs,
                                std::span<const std::size_t> rows);
 
 // Returns each cluster's sum of weight^2 * cost. Over the cluster's weight, that is its sampling noise: the expected

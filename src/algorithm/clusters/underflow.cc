@@ -23,17 +23,19 @@ double compute_bounded_cost(std::span<const float> row, std::span<const double> 
 
 }  // namespace
 
-std::vector<double> resolve_underflows(MatrixView rows, Float64MatrixView centers, Assignment& assignment) {
+std::vector<double> resolve_underflows(RowView rows, Float64MatrixView centers, Assignment& assignment) {
   std::vector<double> costs(assignment.costs.begin(), assignment.costs.end());
   const auto has_underflow = [&](double cost) { return cost < compute_min_resolved_cost(rows.dimension); };
   if (std::ranges::none_of(costs, has_underflow)) return costs;
   run_parallel_blocks(costs.size(), kBlockRowCount, [&](std::size_t begin, std::size_t end) {
+    Matrix buffer = rows.make_buffer();
     for (std::size_t row = begin; row < end; ++row) {
-      if (!has_underflow(costs[row]) || std::ranges::equal(rows.get_row(row), centers.get_row(assignment.labels[row])))
-        continue;
+      if (!has_underflow(costs[row])) continue;
+      const std::span<const float> values = rows.read_row(row, buffer);
+      if (std::ranges::equal(values, centers.get_row(assignment.labels[row]))) continue;
       costs[row] = std::numeric_limits<double>::infinity();
       for (std::uint32_t center = 0; center < centers.row_count; ++center) {
-        const double cost = compute_bounded_cost(rows.get_row(row), centers.get_row(center), costs[row]);
+        const double cost = compute_bounded_cost(values, centers.get_row(center), costs[row]);
         if (cost < costs[row]) assignment.labels[row] = center;
         costs[row] = std::min(costs[row], cost);
       }

@@ -72,7 +72,7 @@ void improve_cell_means(const Reservoir& reservoir, Anchors& cells) {
     weights.push_back(reservoir.weights[row] / probability);
     hints.push_back(cells.assignment.labels[row]);
   }
-  const Matrix points = gather_rows(reservoir.points, rows);
+  const Matrix points = reservoir.points.gather_rows(rows);
   Clustering clustering({points, weights});
   clustering.start_from_hints(convert_matrix<double>(cells.points.get_view()), hints);
   bool should_relocate = true;
@@ -159,7 +159,7 @@ double estimate_explained_share(const Reservoir& reservoir, const Anchors& ancho
   const std::size_t query_count =
       rows.size() - std::min(kNeighborsPerCenter * budget.get_sizing_center_count(), rows.size() * 7 / 8);
   if (query_count == rows.size()) return 1;
-  Matrix directions = gather_rows(reservoir.points, rows);
+  Matrix directions = reservoir.points.gather_rows(rows);
   run_parallel_blocks(rows.size(), kBlockRowCount, [&](std::size_t begin, std::size_t end) {
     for (std::size_t index = begin; index < end; ++index) {
       const std::span<float> direction = directions.get_row(index);

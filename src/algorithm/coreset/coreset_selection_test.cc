@@ -34,16 +34,17 @@ class CoresetSelectionTest : public testing::Test {
     reservoir.cells.push_back(cell);
     reservoir.relative_keys.push_back(static_cast<float>(random.draw_uniform()));
     reservoir.dither_seeds.push_back(static_cast<std::uint16_t>(random.draw_bits()));
-    reservoir.points.resize_rows(reservoir.weights.size());
-    return reservoir.points.get_row(reservoir.weights.size() - 1);
+    points.resize_rows(reservoir.weights.size());
+    return points.get_row(reservoir.weights.size() - 1);
   }
 
   void compute_anchors(MatrixView initial_centers = {}) {
+    reservoir.points = points;
     NearestCenterTracker tracker(reservoir.points);
     anchors = initial_centers.row_count == 0
                   ? compute_cold_anchors(reservoir, tracker)
                   : compute_warm_anchors(reservoir, tracker, initial_centers, plan.error_budget);
-    summary = selector.emplace(reservoir, reservoir.weights, anchors).summarize_rates();
+    summary = selector.emplace(reservoir, std::vector(std::from_range, reservoir.weights), anchors).summarize_rates();
     summary.set_explained_share(estimate_explained_share(reservoir, anchors, plan.error_budget, 0));
   }
 
@@ -70,7 +71,8 @@ class CoresetSelectionTest : public testing::Test {
 
   JobPlan plan{JobShape{.row_count = 1 << 30, .dimension = kDimension, .k = kClusterCount}};
   RandomStream random{1};
-  Reservoir reservoir{.points = Matrix(0, kDimension)};
+  Matrix points{0, kDimension};
+  Reservoir reservoir;
   Anchors anchors;
   std::optional<CoresetSelector> selector;
   proto::AnchorSummary summary;
@@ -198,7 +200,7 @@ TEST_F(CoresetSelectionTest, ExplainedShareBoundsThatOfAFieldThatCrossesTheClust
   compute_anchors();
   const double isotropic_share = summary.explained_share();
   for (std::size_t row = 0; row < reservoir.weights.size(); ++row)
-    reservoir.points.get_row(row)[kClusterCount + random.draw_index(kClusterCount)] += 8;
+    points.get_row(row)[kClusterCount + random.draw_index(kClusterCount)] += 8;
 
   compute_anchors();
 

@@ -82,7 +82,7 @@ proto::CellFactors compute_cell_factors(std::span<const double> cell_weights, do
 }
 
 std::vector<double> rescale_weights(const Reservoir& reservoir, const proto::CellFactors& factors) {
-  std::vector<double> weights = reservoir.weights;
+  std::vector<double> weights(std::from_range, reservoir.weights);
   for (std::size_t row = 0; row < weights.size(); ++row) {
     const bool is_certain = reservoir.relative_variances[row] == 0;
     if (is_certain && factors.certain_factors().empty()) continue;

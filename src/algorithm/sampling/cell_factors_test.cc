@@ -12,7 +12,8 @@ using testing::ElementsAre;
 // Cell 0 has a certain row and another, and cell 1 an uncertain row. No row of cell 2 was sampled.
 std::vector<double> rescale_three_rows(std::vector<double> weights, const std::vector<double>& cell_weights,
                                        double total_weight, bool has_weights = false) {
-  const Reservoir reservoir{.weights = std::move(weights), .relative_variances = {0, 0.5, 0.5}, .cells = {0, 0, 1}};
+  const Reservoir reservoir{
+      .weights = {std::from_range, weights}, .relative_variances = {0, 0.5, 0.5}, .cells = {0, 0, 1}};
   return rescale_weights(
       reservoir,
       compute_cell_factors(cell_weights, total_weight, std::vector{summarize_cell_weights(reservoir, 3)}, has_weights));

@@ -3,7 +3,8 @@
 #include <cstdint>
 #include <vector>
 
-#include "base/matrix.h"
+#include "algorithm/reservoir/reservoir_rows.h"
+#include "base/buffer.h"
 
 namespace coreset {
 
@@ -13,7 +14,7 @@ struct RowOrigin {
   std::uint32_t sample_index;
 };
 
-// One region's sensitivity sample of distinct rows, ordered by cell. It may be empty. Every container has one entry
+// One region's sensitivity sample of distinct rows, ordered by slice. It may be empty. Every Buffer has one entry
 // per row. A row of rate r is sampled if its key is below r. Equal rows are merged, and one of them, chosen
 // independently of the keys, is their representative.
 struct Reservoir {
@@ -23,21 +24,36 @@ struct Reservoir {
     return weights[row] / (relative_variances[row] > 0 ? 1 : sample_counts[row]);
   }
 
-  Matrix points;
+  ReservoirRows points;
   // The sum of the merged rows' own weights over min(1, r), before the cells' rescaling.
-  std::vector<double> weights;
+  Buffer<double> weights;
   // The sum of the merged rows' max(1, r).
-  std::vector<float> sample_counts;
+  Buffer<float> sample_counts;
   // The sampling variance of the weight over its square: 1 - r for a single row, and 0 if all rates are at least 1.
-  std::vector<float> relative_variances;
+  Buffer<float> relative_variances;
   // The expected squared quantization error, which every cost must exclude.
-  std::vector<float> noise_costs;
-  std::vector<std::uint32_t> cells;
+  Buffer<float> noise_costs;
+  Buffer<std::uint32_t> cells;
   // The rest describe the representative. Its key over min(1, r), which is uniform on [0, 1).
-  std::vector<float> relative_keys;
+  Buffer<float> relative_keys;
   // Uniform, and independent of the key. A function of the row's identity and the job's seed.
-  std::vector<std::uint16_t> dither_seeds;
-  std::vector<RowOrigin> origins;
+  Buffer<std::uint16_t> dither_seeds;
+  Buffer<RowOrigin> origins;
+  Buffer<std::uint32_t> anchor_labels;
+  Buffer<float> anchor_costs;  // Without quantization noise.
+
+  // From open_reservoir(): the first row of each slice, followed by the row count, and each EncodedSlice::checksum.
+  std::vector<std::size_t> slice_offsets;
+  std::vector<std::uint64_t> slice_checksums;
 };
+
+// Calls visit() with a pointer to each Buffer member of Reservoir, in the order in which a slice stores them.
+template <typename Visit>
+void for_each_column(const Visit& visit) {
+  [&](auto... columns) { (visit(columns), ...); }(
+      &Reservoir::weights, &Reservoir::sample_counts, &Reservoir::relative_variances, &Reservoir::noise_costs,
+      &Reservoir::cells, &Reservoir::relative_keys, &Reservoir::dither_seeds, &Reservoir::origins,
+      &Reservoir::anchor_labels, &Reservoir::anchor_costs);
+}
 
 }  // namespace coreset

@@ -59,6 +59,7 @@ float merge_copies(std::span<const SampleEntry> copies, std::span<const SiteHead
   reservoir.weights[row] = weight;
   reservoir.sample_counts[row] = static_cast<float>(sample_count);
   reservoir.relative_variances[row] = static_cast<float>(variance / weight / weight);
+  reservoir.noise_costs[row] = 0;
   reservoir.cells[row] = header.cell;
   reservoir.relative_keys[row] = (static_cast<float>(header.relative_key) + 0.5F) * 0x1p-16F;
   reservoir.dither_seeds[row] = header.dither_seed;

@@ -56,8 +56,8 @@ void ReservoirCollector::fetch_headers(SiteChannel& sites, PrefaultedMemory& mem
   assembly_ = assemble_reservoir(headers_, cell_count_, RandomStream{seed_, kChooseRepresentatives, region_index_});
   headers_.clear();
   Reservoir& reservoir = assembly_.reservoir;
-  reservoir.points = Matrix(reservoir.cells.size(), plan_.dimension);
-  memory.move_pages_to(std::as_writable_bytes(reservoir.points.get_mutable_view().get_values()));
+  points_ = Matrix(reservoir.cells.size(), plan_.dimension);
+  memory.move_pages_to(std::as_writable_bytes(points_.get_mutable_view().get_values()));
 }
 
 template <typename StorePage>
@@ -87,7 +87,7 @@ void ReservoirCollector::fetch_exact_rows(SiteChannel& sites) {
   fetch_streams(sites, /*is_exact=*/true, [&](std::span<const std::uint32_t> rows, std::string_view bytes) {
     ByteReader reader(bytes, "sampled rows");
     for (const std::uint32_t row : rows) {
-      reader.read_values(assembly_.reservoir.points.get_row(row));
+      reader.read_values(points_.get_row(row));
       assembly_.reservoir.noise_costs[row] = 0;
     }
   });
@@ -100,7 +100,7 @@ void ReservoirCollector::fetch_coded_rows(SiteChannel& sites) {
   run_parallel(cell_count_, [&](std::size_t cell) {
     const std::size_t row = assembly_.reference_rows[cell];
     if (row < reservoir.cells.size() && reservoir.cells[row] == cell) {
-      prepared_references[cell] = codec.prepare_reference(reservoir.points.get_row(row));
+      prepared_references[cell] = codec.prepare_reference(points_.get_row(row));
     }
   });
   // A page's rows are scattered over the reservoir, so each load is issued well before its use.
@@ -113,17 +113,17 @@ void ReservoirCollector::fetch_coded_rows(SiteChannel& sites) {
       keys[index] = assembly_.modulo_keys[rows[index]];
     }
     const auto get_reference = [&](std::size_t index) {
-      return reservoir.points.get_row(assembly_.reference_rows[cells[index]]);
+      return points_.get_row(assembly_.reference_rows[cells[index]]);
     };
     const std::size_t row_size_bytes = bytes.size() / rows.size();
     for (std::size_t index = 0; index < rows.size(); ++index) {
       const std::size_t next_index = std::min(index + 1, rows.size() - 1);
       prefetch_values<double>(prepared_references[cells[next_index]]);
       prefetch_values<float>(get_reference(next_index));
-      prefetch_values<float>(reservoir.points.get_row(rows[next_index]));
+      prefetch_values<float>(points_.get_row(rows[next_index]));
       const std::optional<float> noise_cost =
           codec.decode_row(bytes.substr(index * row_size_bytes, row_size_bytes), keys[index], get_reference(index),
-                           prepared_references[cells[index]], reservoir.points.get_row(rows[index]));
+                           prepared_references[cells[index]], points_.get_row(rows[index]));
       noise_costs[index] = noise_cost.value_or(kUndecodedNoiseCost);
     }
     for (std::size_t index = 0; index < rows.size(); ++index) reservoir.noise_costs[rows[index]] = noise_costs[index];
@@ -146,7 +146,7 @@ double ReservoirCollector::estimate_sketch_rounding_cost() const {
   for (std::size_t row = 0; row < reservoir.cells.size(); ++row) {
     if (reservoir.noise_costs[row] > 0 || reservoir.sample_counts[row] > 1) continue;
     double squared_norm = 0;
-    for (const double value : reservoir.points.get_row(row)) squared_norm += value * value;
+    for (const double value : points_.get_row(row)) squared_norm += value * value;
     cost += reservoir.weights[row] * reservoir.relative_variances[row] * squared_norm;
   }
   return cost * 0x1p-106 * static_cast<double>(plan_.dimension);
@@ -177,6 +177,7 @@ Reservoir ReservoirCollector::collect_reservoir(SiteChannel& sites, PrefaultedMe
   fetch_exact_rows(sites);
   summary_ = summarize_cell_weights(assembly_.reservoir, cell_count_);
   summary_->set_sketch_rounding_cost(estimate_sketch_rounding_cost());
+  assembly_.reservoir.points = std::move(points_);
   return std::exchange(assembly_, {}).reservoir;
 }
 

@@ -51,6 +51,7 @@ class ReservoirCollector {
   SiteSlots header_slots_;
   Phase phase_ = Phase::kHeaders;
   ReservoirAssembly assembly_;
+  Matrix points_;
   std::vector<RowStream> streams_;  // The reservoir rows that the phase has yet to receive.
   std::optional<proto::ReservoirSummary> summary_;
 };

@@ -6,6 +6,7 @@
 #include <ranges>
 #include <set>
 
+#include "algorithm/reservoir/test_slices.h"
 #include "algorithm/sampling/memory_regions.h"
 #include "algorithm/sampling/rounding_check.h"
 #include "base/matrix_operations.h"
@@ -100,7 +101,7 @@ struct TestRun {
     double cost = 0;
     for (const Reservoir& reservoir : reservoirs) {
       const std::vector<double> weights = rescale_weights(reservoir, outcome.cell_factors);
-      cost += compute_cost(reservoir.points, weights, centers) -
+      cost += compute_cost(read_all_rows(reservoir.points), weights, centers) -
               std::inner_product(weights.begin(), weights.end(), reservoir.noise_costs.begin(), 0.0);
     }
     return cost;
@@ -333,7 +334,7 @@ TEST(SamplingTest, ResultDependsOnTheSeedButNotOnIndexSizeOrThreadCount) {
   for (const double size_share : {0.2, 2.0}) {
     set_thread_count(size_share < 1 ? 1 : 0);
     const TestRun run(make_sites(data, size_share), data.parameters);
-    EXPECT_TRUE(run.reservoirs[0].points == expected.reservoirs[0].points);
+    EXPECT_TRUE(read_all_rows(run.reservoirs[0].points) == read_all_rows(expected.reservoirs[0].points));
     EXPECT_EQ(run.reservoirs[0].relative_keys, expected.reservoirs[0].relative_keys);
     EXPECT_EQ(run.outcome.cell_factors.SerializeAsString(), expected.outcome.cell_factors.SerializeAsString());
   }

@@ -39,7 +39,7 @@ struct TestRegion {
   TestRegion(WeightedView rows, MatrixView shared_centers, std::size_t k)
       : reservoir{.points = Matrix(rows.points),
                   .weights = {std::from_range, rows.weights},
-                  .noise_costs = std::vector<float>(rows.weights.size())},
+                  .noise_costs = Buffer<float>(rows.weights.size(), 0)},
         tracker(reservoir.points),
         refinement(reservoir, tracker, shared_centers, k) {
     if (shared_centers.row_count > 0) tracker.assign(shared_centers);

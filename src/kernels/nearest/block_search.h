@@ -63,6 +63,7 @@ class BlockSearch {
         sink_(sink),
         center_count_(tables.centers.get_count()),
         dimension_(request.rows.dimension),
+        decoded_(request.rows.make_buffer(kMaxTileSize)),
         translated_(kTileRowCount, pad_to_multiple(dimension_, kChunkSize), 0),
         codes_(kTileRowCount, dimension_, CodeRole::kRow, tables.int8 ? tables.int8->probable_margin : 0),
         estimates_(kTileRowCount,
@@ -78,9 +79,10 @@ class BlockSearch {
     RowList remaining_rows;
     for (std::size_t index = 0; index < rows.size(); ++index) {
       const std::uint32_t row = rows[index];
-      prefetch_values(request_.rows.get_row(rows[std::min(index + 2, rows.size() - 1)]));
+      request_.rows.prefetch_row(rows[std::min(index + 2, rows.size() - 1)]);
+      load_rows({&row, 1});
       NearestSoFar nearest;
-      evaluate_center(row, request_.hints[row], nearest);
+      evaluate_center(0, request_.hints[row], nearest);
       const std::span<const std::uint32_t> neighbors =
           lists.list_neighbors(nearest.get_label(), radius_factor * get_radius(nearest));
       if (neighbors.empty()) {
@@ -90,7 +92,7 @@ class BlockSearch {
       quantize_rows({&row, 1});
       const Estimates estimates = estimate_listed(0, neighbors);
       const LaneMinima minima = find_lane_minima(estimates.values);
-      finish_row(row, estimates, list_close_centers(row, estimates, minima, nearest), nearest);
+      finish_row(row, 0, estimates, list_close_centers(0, estimates, minima, nearest), nearest);
     }
     return remaining_rows;
   }
@@ -120,7 +122,7 @@ class BlockSearch {
     // The lowest bounds give a radius, and the centers whose bound is within it get estimates in all dimensions.
     const auto resolve_row = [&](std::uint32_t row, std::size_t slot) {
       NearestSoFar nearest;
-      evaluate_center(row, leading_centers_[slot], nearest);
+      evaluate_center(slot, leading_centers_[slot], nearest);
       const float radius = get_radius(nearest) + reduced.get_terms(slot).margin;
       const std::size_t first = request_.needs_alternatives ? list_lane_minima(slot).size() : 0;
       const std::size_t count =
@@ -162,7 +164,7 @@ class BlockSearch {
                                                      table.panels, range, get_radius(nearest) + estimates.row_margin,
                                                      alternative_bounds_[slot], close_indexes_.data());
       if (count > 2 * LaneMinima::kCount + center_count_ / kMinSelectivity) return false;
-      finish_row(row, estimates, std::span(close_indexes_).first(count), nearest);
+      finish_row(row, slot, estimates, std::span(close_indexes_).first(count), nearest);
       return true;
     };
     return filter_tiles(rows, estimate_tile, resolve_row);
@@ -177,23 +179,22 @@ class BlockSearch {
                             2 * (tables_.max_float32_margin + NearestSoFar::kUnderflowMargin) + request_.tie_margin);
     std::array<std::uint32_t, kTransposedRowCount> labels{};
     NearCenters result = NearestSoFar().get_result();
-    const auto resolve_row = [&, values = request_.rows](std::uint32_t row, std::size_t slot) {
+    const auto resolve_row = [&](std::uint32_t row, std::size_t slot) {
       if (labels[slot] == center_count_) return false;
       result.label = labels[slot];
-      result.cost = centers.compute_cost(values.get_row(row), result.label);
+      result.cost = compute_cost(slot, result.label);
       sink_(row, result);
       return true;
     };
     return filter_tiles(
-        rows, [&](Tile tile) { scan.find_centers(request_.rows, tile, labels); }, resolve_row, kTransposedRowCount);
+        rows, [&](Tile tile) { scan.find_centers(std::span(values_).first(tile.size()), labels); }, resolve_row,
+        kTransposedRowCount);
   }
 
   void search_in_float32(RowSpan rows) {
     const Float32Panels& panels = tables_.get_float32_panels();
     const auto estimate_tile = [&](Tile tile) {
-      std::array<const float*, kTileRowCount> values{};
-      for (std::size_t slot = 0; slot < tile.size(); ++slot) values[slot] = request_.rows.get_row(tile[slot]).data();
-      estimate_float32_costs(std::span(values).first(tile.size()), panels, estimates_.get_mutable_view());
+      estimate_float32_costs(std::span(values_).first(tile.size()), panels, estimates_.get_mutable_view());
       for (std::size_t slot = 0; slot < tile.size(); ++slot)
         minima_[slot] =
             find_lane_minima(estimates_.get_row(slot).first(pad_to_multiple(center_count_, LaneMinima::kCount)));
@@ -206,12 +207,23 @@ class BlockSearch {
       const Estimates estimates{estimates_.get_row(slot).first(center_count_), tables_.float32_margins.data(), 0};
       const std::size_t count = list_close_estimates(estimates.values, estimates.margins, get_radius(nearest),
                                                      alternative_bounds_[slot], close_indexes_.data());
-      finish_row(row, estimates, std::span(close_indexes_).first(count), nearest);
+      finish_row(row, slot, estimates, std::span(close_indexes_).first(count), nearest);
       return true;
     });
   }
 
  private:
+  static constexpr std::size_t kMaxTileSize = std::max(kTileRowCount, kTransposedRowCount);
+
+  void load_rows(Tile tile) {
+    for (std::size_t slot = 0; slot < tile.size(); ++slot)
+      values_[slot] = request_.rows.read_row(tile[slot], decoded_, slot).data();
+  }
+
+  [[nodiscard]] float compute_cost(std::size_t slot, std::uint32_t center) const {
+    return tables_.centers.compute_cost({values_[slot], dimension_}, center);
+  }
+
   [[nodiscard]] float get_radius(const NearestSoFar& nearest) const {
     return nearest.get_radius(dimension_) + request_.tie_margin;
   }
@@ -221,12 +233,13 @@ class BlockSearch {
   RowList filter_tiles(RowSpan rows, const EstimateTile& estimate_tile, const ResolveRow& resolve_row,
                        std::size_t tile_size = kTileRowCount) {
     RowList remaining_rows;
-    const MatrixView values = request_.rows;
+    const RowView values = request_.rows;
     for (std::size_t first = 0; first < rows.size(); first += tile_size) {
       const Tile tile = rows.subspan(first, std::min(tile_size, rows.size() - first));
+      load_rows(tile);
       estimate_tile(tile);
       for (std::size_t slot = 0; slot < tile.size(); ++slot) {
-        if (first + slot + tile_size < rows.size()) prefetch_values(values.get_row(rows[first + slot + tile_size]));
+        if (first + slot + tile_size < rows.size()) values.prefetch_row(rows[first + slot + tile_size]);
         if (!resolve_row(tile[slot], slot)) remaining_rows.push_back(tile[slot]);
       }
     }
@@ -236,7 +249,7 @@ class BlockSearch {
   void quantize_rows(Tile tile) {
     const std::vector<float>& origin = tables_.int8.value().origin;
     for (std::size_t slot = 0; slot < tile.size(); ++slot) {
-      const std::span<const float> row = request_.rows.get_row(tile[slot]);
+      const std::span<const float> row(values_[slot], dimension_);
       std::transform(row.begin(), row.end(), origin.begin(), translated_.get_row(slot).begin(), std::minus());
     }
     for (std::size_t slot = 0; slot < tile.size(); ++slot) codes_.quantize_row(slot, translated_.get_row(slot));
@@ -281,7 +294,7 @@ class BlockSearch {
   [[nodiscard]] bool is_norm_too_low(Tile tile, float center_norm) const {
     for (std::size_t slot = 0; slot < tile.size(); ++slot) {
       const std::uint32_t center = find_lowest_center(slot);
-      const float cost = tables_.centers.compute_cost(request_.rows.get_row(tile[slot]), center);
+      const float cost = compute_cost(slot, center);
       const float radius = get_radius(NearestSoFar(center, std::max(cost, bound_alternatives(minima_[slot]))));
       if (compute_row_norm(slot) <= (radius + bound_norm(center_norm)) * NearestSoFar::get_rounding_factor(dimension_))
         return false;
@@ -299,30 +312,29 @@ class BlockSearch {
   // Separate loops let the processor overlap the latencies of different rows.
   void evaluate_leading_centers(Tile tile) {
     for (std::size_t slot = 0; slot < tile.size(); ++slot)
-      leading_costs_[slot] = tables_.centers.compute_cost(request_.rows.get_row(tile[slot]), leading_centers_[slot]);
+      leading_costs_[slot] = compute_cost(slot, leading_centers_[slot]);
     for (std::size_t slot = 0; slot < tile.size(); ++slot)
       alternative_bounds_[slot] = bound_alternatives(minima_[slot]);
   }
 
-  void evaluate_center(std::uint32_t row, std::uint32_t center, NearestSoFar& nearest) const {
-    if (!nearest.has_center(center))
-      nearest.add_center(center, tables_.centers.compute_cost(request_.rows.get_row(row), center));
+  void evaluate_center(std::size_t slot, std::uint32_t center, NearestSoFar& nearest) const {
+    if (!nearest.has_center(center)) nearest.add_center(center, compute_cost(slot, center));
   }
 
   // Evaluates the lowest estimate's center. Returns the estimates that may belong to a nearer one, or to an
   // alternative.
-  std::span<const std::uint32_t> list_close_centers(std::uint32_t row, const Estimates& estimates,
+  std::span<const std::uint32_t> list_close_centers(std::size_t slot, const Estimates& estimates,
                                                     const LaneMinima& minima, NearestSoFar& nearest) {
     const auto last_index = static_cast<std::uint32_t>(estimates.values.size() - 1);
-    evaluate_center(row, estimates.get_center(std::min(minima.find_lowest_index(), last_index)), nearest);
+    evaluate_center(slot, estimates.get_center(std::min(minima.find_lowest_index(), last_index)), nearest);
     const std::size_t count =
         list_close_estimates(estimates.values, estimates.margins, get_radius(nearest) + estimates.row_margin,
                              bound_alternatives(minima), close_indexes_.data());
     return std::span(close_indexes_).first(count);
   }
 
-  void finish_row(std::uint32_t row, const Estimates& estimates, std::span<const std::uint32_t> close_indexes,
-                  NearestSoFar& nearest) const {
+  void finish_row(std::uint32_t row, std::size_t slot, const Estimates& estimates,
+                  std::span<const std::uint32_t> close_indexes, NearestSoFar& nearest) const {
     float radius = get_radius(nearest) + estimates.row_margin;
     for (const std::uint32_t index : close_indexes) {
       const std::uint32_t center = estimates.get_center(index);
@@ -331,7 +343,7 @@ class BlockSearch {
       if (estimates.values[index] > max_distance * max_distance) {
         nearest.add_alternative(center, estimates.values[index]);
       } else {
-        nearest.add_center(center, tables_.centers.compute_cost(request_.rows.get_row(row), center));
+        nearest.add_center(center, compute_cost(slot, center));
         radius = get_radius(nearest) + estimates.row_margin;
       }
     }
@@ -352,7 +364,7 @@ class BlockSearch {
     std::fill_n(&listed_estimates_[count], LaneMinima::kCount, std::numeric_limits<float>::infinity());
     const LaneMinima minima =
         find_lane_minima(std::span(listed_estimates_).first(pad_to_multiple(count, LaneMinima::kCount)));
-    finish_row(row, estimates, list_close_centers(row, estimates, minima, nearest), nearest);
+    finish_row(row, slot, estimates, list_close_centers(slot, estimates, minima, nearest), nearest);
   }
 
   const CenterTables& tables_;
@@ -361,6 +373,8 @@ class BlockSearch {
   std::size_t center_count_;
   std::size_t dimension_;
   // These have one slot for each row of a tile.
+  Matrix decoded_;
+  std::array<const float*, kMaxTileSize> values_{};
   Matrix translated_;
   Int8Rows codes_;
   Matrix estimates_;

@@ -39,16 +39,17 @@ RowList filter_blocks(RowSpan rows, const std::function<RowList(RowSpan)>& filte
 
 // A tile scans every center that one of its rows needs. Returns the rows that need over 3/4 of them, in their order, or
 // none if nearly all rows do.
-RowList list_far_rows(const CenterTables& tables, MatrixView values, RowSpan rows) {
+RowList list_far_rows(const CenterTables& tables, RowView values, RowSpan rows) {
   if (!tables.int8 || tables.centers.get_count() <= 2 * kSegmentSize) return {};
   const CenterTables::Int8Table& table = *tables.int8;
   const float max_norm = table.norms[3 * table.norms.size() / 4];
   if (bound_center_norm(table, table.norms[table.norms.size() / 16]) >= max_norm) return {};
   return filter_blocks(rows, [&](RowSpan block) {
     RowList far_rows;
+    Matrix buffer = values.make_buffer();
     for (std::size_t index = 0; index < block.size(); ++index) {
-      prefetch_values(values.get_row(block[std::min(index + 4, block.size() - 1)]));
-      const float norm = std::sqrt(compute_squared_distance(values.get_row(block[index]), table.origin));
+      values.prefetch_row(block[std::min(index + 4, block.size() - 1)]);
+      const float norm = std::sqrt(compute_squared_distance(values.read_row(block[index], buffer), table.origin));
       if (bound_center_norm(table, norm) >= max_norm) far_rows.push_back(block[index]);
     }
     return far_rows;
@@ -111,8 +112,10 @@ float choose_radius_factor(const CenterTables& tables, const SearchRequest& requ
     sample[index] = request.row_indexes[index * request.row_indexes.size() / sample.size()];
   // A row whose list is too short at every factor loses nothing.
   const NeighborLists& lists = tables.get_neighbor_lists();
+  Matrix buffer = request.rows.make_buffer();
   std::erase_if(sample, [&](std::uint32_t row) {
-    const float distance = std::sqrt(tables.centers.compute_cost(request.rows.get_row(row), request.hints[row]));
+    const float distance =
+        std::sqrt(tables.centers.compute_cost(request.rows.read_row(row, buffer), request.hints[row]));
     return lists.list_neighbors(request.hints[row], kProbableRadiusFactors.front() * distance).empty();
   });
   if (sample.empty()) return kStrictRadiusFactor;
@@ -165,7 +168,7 @@ CenterIndex::CenterIndex(CenterSet centers, SearchAccuracy accuracy, IndexOption
 
 const CenterSet& CenterIndex::get_centers() const { return tables_->centers; }
 
-Assignment CenterIndex::find_nearest(MatrixView rows, std::span<const std::uint32_t> hints) const {
+Assignment CenterIndex::find_nearest(RowView rows, std::span<const std::uint32_t> hints) const {
   Assignment assignment{Buffer<std::uint32_t>(rows.row_count), Buffer<float>(rows.row_count)};
   search_rows({.rows = rows, .hints = hints, .needs_alternatives = false},
               [&](std::size_t row, const NearCenters& near_centers) {

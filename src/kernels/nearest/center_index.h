@@ -9,7 +9,7 @@
 #include <span>
 
 #include "base/buffer.h"
-#include "base/matrix.h"
+#include "base/row_view.h"
 #include "kernels/nearest/center_set.h"
 
 // Nearest-center search in d dimensions. All values are finite and their squared distances fit float32. Every function
@@ -40,7 +40,7 @@ struct NearCenters {
 };
 
 struct SearchRequest {
-  MatrixView rows;
+  RowView rows;
   // The rows to search, or empty for all.
   std::span<const std::uint32_t> row_indexes;
   // Empty, or for each of `rows` a center that is probably near it. Hints save time, and do not affect the accuracy.
@@ -78,7 +78,7 @@ class CenterIndex {
   [[nodiscard]] const CenterSet& get_centers() const;
 
   // These throw kInvalidArgument if the rows have another dimension than the centers.
-  [[nodiscard]] Assignment find_nearest(MatrixView rows, std::span<const std::uint32_t> hints = {}) const;
+  [[nodiscard]] Assignment find_nearest(RowView rows, std::span<const std::uint32_t> hints = {}) const;
   void search_rows(const SearchRequest& request, const NearCentersSink& sink) const;
 
  private:

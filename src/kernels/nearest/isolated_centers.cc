@@ -115,21 +115,20 @@ HWY_INLINE void transpose_block(const std::array<const float*, kLanes>& rows, st
 }
 // NOLINTEND(modernize-avoid-c-arrays)
 
-void transpose_rows(MatrixView rows, std::span<const std::uint32_t> row_indexes, float* columns) {
+void transpose_rows(std::span<const float* const> rows, std::size_t dimension, float* columns) {
   for (std::size_t first_row = 0; first_row < kTransposedRowCount; first_row += kLanes) {
     std::array<const float*, kLanes> block{};
-    for (std::size_t row = 0; row < kLanes; ++row)
-      block[row] = rows.get_row(row_indexes[std::min(first_row + row, row_indexes.size() - 1)]).data();
+    for (std::size_t row = 0; row < kLanes; ++row) block[row] = rows[std::min(first_row + row, rows.size() - 1)];
     std::size_t column = 0;
-    for (; column + kLaneCount <= rows.dimension; column += kLaneCount)
+    for (; column + kLaneCount <= dimension; column += kLaneCount)
       transpose_block(block, column, kLaneCount, columns + first_row);
-    if (column < rows.dimension) transpose_block(block, column, rows.dimension % kLaneCount, columns + first_row);
+    if (column < dimension) transpose_block(block, column, dimension % kLaneCount, columns + first_row);
   }
 }
 
-void scan_tile(MatrixView rows, std::span<const std::uint32_t> row_indexes, float* columns, MatrixView centers,
-               float factor, float margin, std::uint32_t* labels) {
-  transpose_rows(rows, row_indexes, columns);
+void scan_tile(std::span<const float* const> rows, float* columns, MatrixView centers, float factor, float margin,
+               std::uint32_t* labels) {
+  transpose_rows(rows, centers.dimension, columns);
   LowestCosts lowest;
 #pragma GCC unroll 8
   for (std::size_t vector = 0; vector < kVectorCount; ++vector) {
@@ -169,9 +168,9 @@ IsolatedCenterScan::IsolatedCenterScan(MatrixView centers, float factor, float m
       margin_(margin),
       columns_((centers.dimension + kLaneCount) * kTransposedRowCount) {}
 
-void IsolatedCenterScan::find_centers(MatrixView rows, std::span<const std::uint32_t> row_indexes,
+void IsolatedCenterScan::find_centers(std::span<const float* const> rows,
                                       std::span<std::uint32_t, kTransposedRowCount> labels) {
-  HWY_DYNAMIC_DISPATCH(scan_tile)(rows, row_indexes, columns_.data(), centers_, factor_, margin_, labels.data());
+  HWY_DYNAMIC_DISPATCH(scan_tile)(rows, columns_.data(), centers_, factor_, margin_, labels.data());
 }
 
 }  // namespace coreset

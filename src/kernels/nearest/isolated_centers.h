@@ -17,9 +17,8 @@ class IsolatedCenterScan {
   // A row's nearest center is isolated if all others are farther than (its distance + `margin`) * `factor`.
   IsolatedCenterScan(MatrixView centers, float factor, float margin);
 
-  // Writes the isolated center, or the center count, for each of 1 to kTransposedRowCount `row_indexes`.
-  void find_centers(MatrixView rows, std::span<const std::uint32_t> row_indexes,
-                    std::span<std::uint32_t, kTransposedRowCount> labels);
+  // Writes the isolated center, or the center count, for each of 1 to kTransposedRowCount `rows`.
+  void find_centers(std::span<const float* const> rows, std::span<std::uint32_t, kTransposedRowCount> labels);
 
  private:
   MatrixView centers_;

@@ -24,7 +24,7 @@ constexpr std::size_t kPrefetchRowCount = 3;
 
 }  // namespace
 
-Assignment find_nearest_centers(MatrixView points, CenterSet centers) {
+Assignment find_nearest_centers(RowView points, CenterSet centers) {
   if (points.row_count == 0) return {};
   return CenterIndex(std::move(centers), SearchAccuracy::kExact, {.row_count = points.row_count}).find_nearest(points);
 }
@@ -135,17 +135,18 @@ void NearestCenterTracker::compare_alternatives(std::span<const std::uint32_t> r
     return center != kNoCenter && movements[center] != Movement::kNone;
   };
   run_parallel_blocks(rows.size(), kBlockRowCount, [&](std::size_t begin, std::size_t end) {
+    Matrix buffer = points_.make_buffer();
     std::vector<std::uint32_t> affected_rows;
     std::ranges::copy_if(rows.subspan(begin, end - begin), std::back_inserter(affected_rows), [&](std::uint32_t row) {
       return has_moved(assignment_.labels[row]) || std::ranges::any_of(alternatives_[row], has_moved);
     });
     for (std::size_t index = 0; index < affected_rows.size(); ++index) {
       const std::uint32_t later_row = affected_rows[std::min(index + kPrefetchRowCount, affected_rows.size() - 1)];
-      prefetch_values(points_.get_row(later_row));
+      points_.prefetch_row(later_row);
       __builtin_prefetch(&alternatives_[later_row]);
       __builtin_prefetch(&assignment_.labels[later_row]);
       const std::uint32_t row = affected_rows[index];
-      const std::span<const float> values = points_.get_row(row);
+      const std::span<const float> values = points_.read_row(row, buffer);
       NearestSoFar nearest;
       nearest.add_center(assignment_.labels[row], centers.compute_cost(values, assignment_.labels[row]));
       for (const std::uint32_t center : alternatives_[row]) {
@@ -170,8 +171,7 @@ void NearestCenterTracker::compare_centers(std::span<const std::uint32_t> rows,
                        if (nearest.cost < assignment_.costs[row]) {
                          std::swap(center, assignment_.labels[row]);
                          assignment_.costs[row] = nearest.cost;
-                       } else if (alternatives[0] != kNoCenter &&
-                                  nearest.cost >= centers.compute_cost(points_.get_row(row), alternatives[0])) {
+                       } else if (alternatives[0] != kNoCenter && nearest.cost >= compute_cost(row, alternatives[0])) {
                          alternatives.back() = center;
                          return;
                        }

@@ -14,14 +14,14 @@
 namespace coreset {
 
 // Returns the exact nearest centers. `centers` may be empty if `points` is.
-Assignment find_nearest_centers(MatrixView points, CenterSet centers);
+Assignment find_nearest_centers(RowView points, CenterSet centers);
 
 // Assigns the same rows repeatedly, with 36 bytes per row of its own. Each result is a pure function of the calls since
 // the last assign(), and a returned reference is valid until the next call. Not thread-safe.
 class NearestCenterTracker {
  public:
   // `points` outlives the tracker.
-  explicit NearestCenterTracker(MatrixView points) : points_(points) {}
+  explicit NearestCenterTracker(RowView points) : points_(points) {}
 
   // Searches with SearchAccuracy::kApproximate. `hints` is as in SearchRequest.
   const Assignment& assign(CenterSet centers, std::span<const std::uint32_t> hints = {});
@@ -38,7 +38,8 @@ class NearestCenterTracker {
   // Returns kNoCenter if there is only one center.
   [[nodiscard]] std::uint32_t get_second_center(std::size_t row) const { return alternatives_[row][0]; }
   [[nodiscard]] float compute_cost(std::size_t row, std::uint32_t center) const {
-    return index_.value().get_centers().compute_cost(points_.get_row(row), center);
+    Matrix buffer = points_.make_buffer();
+    return index_.value().get_centers().compute_cost(points_.read_row(row, buffer), center);
   }
   [[nodiscard]] float compute_second_cost(std::size_t row) const { return compute_cost(row, get_second_center(row)); }
 
@@ -52,7 +53,7 @@ class NearestCenterTracker {
   void compare_alternatives(std::span<const std::uint32_t> rows, std::span<const Movement> movements);
   void compare_centers(std::span<const std::uint32_t> rows, std::span<const std::uint32_t> center_indexes);
 
-  MatrixView points_;
+  RowView points_;
   std::optional<CenterIndex> index_;
   Assignment assignment_;
   Buffer<Alternatives> alternatives_;

@@ -1,0 +1,136 @@
+#include "algorithm/reservoir/slice_reader.h"
+
+#include <algorithm>
+#include <atomic>
+#include <cstring>
+#include <utility>
+
+#include "algorithm/reservoir/residual_codes.h"
+#include "base/bytes.h"
+
+namespace coreset {
+namespace {
+
+class SliceRowDecoder final : public RowDecoder {
+ public:
+  struct Row {
+    const char* bytes;
+    float scale;
+    std::uint32_t anchor;
+  };
+
+  explicit SliceRowDecoder(MatrixView anchors) : anchors_(anchors) {}
+
+  void decode_row(std::size_t index, std::span<float> output) const override {
+    const Row& row = rows[index];
+    if (row.scale == kFloat32Scale) {
+      std::memcpy(output.data(), row.bytes, output.size_bytes());
+    } else {
+      decode_residual(reinterpret_cast<const std::int8_t*>(row.bytes), row.scale, anchors_.get_row(row.anchor).data(),
+                      output);
+    }
+  }
+
+  void prefetch_row(std::size_t index) const override {
+    prefetch_values<char>({rows[index].bytes, get_row_size(rows[index].scale)});
+  }
+
+  [[nodiscard]] std::size_t get_row_size(float scale) const {
+    return anchors_.dimension * (scale == kFloat32Scale ? sizeof(float) : 1);
+  }
+
+  Buffer<Row> rows;
+  std::vector<std::shared_ptr<const void>> owners;
+
+ private:
+  MatrixView anchors_;
+};
+
+// Writes the block's columns to `reservoir` from `first_row` on, and returns its scales.
+std::vector<float> read_columns(const EncodedSlice::Block& block, std::size_t first_row, Reservoir& reservoir) {
+  ByteReader reader(block.bytes, "a slice");
+  const auto read_array = [&](auto values) {
+    reader.read_values(values);
+    reader.read_bytes(align_slice_size(values.size_bytes()) - values.size_bytes());
+  };
+  for_each_column(
+      [&](auto column) { read_array(std::span(reservoir.*column).subspan(first_row, block.entry.row_count)); });
+  return reader.read_vector<float>(block.entry.row_count);
+}
+
+bool is_block_valid(const EncodedSlice::Block& block, std::size_t anchor_count) {
+  if (compute_checksum(block.bytes) != block.entry.checksum) return false;
+  Reservoir columns;
+  for_each_column([&](auto column) { (columns.*column).resize(block.entry.row_count); });
+  return std::ranges::count(read_columns(block, 0, columns), kFloat32Scale) == block.entry.float32_row_count &&
+         std::ranges::max(columns.anchor_labels) < anchor_count;
+}
+
+}  // namespace
+
+std::optional<EncodedSlice> open_slice(std::string_view key, MatrixView anchors, std::string_view bytes,
+                                       std::shared_ptr<const void> owner) {
+  if (bytes.size() < sizeof(SliceFooter)) return std::nullopt;
+  const std::size_t footer_offset = bytes.size() - sizeof(SliceFooter);
+  const auto footer = ByteReader(bytes.substr(footer_offset), "a slice").read_value<SliceFooter>();
+  if (footer.version != kSliceFormatVersion || footer.dimension != anchors.dimension ||
+      footer.anchor_count != anchors.row_count || footer.totals_size_bytes > footer_offset ||
+      footer.block_count > (footer_offset - footer.totals_size_bytes) / sizeof(SliceBlockEntry))
+    return std::nullopt;
+  const std::size_t entries_offset =
+      footer_offset - footer.totals_size_bytes - footer.block_count * sizeof(SliceBlockEntry);
+  const std::string_view trailer =
+      bytes.substr(entries_offset, bytes.size() - sizeof(footer.checksum) - entries_offset);
+  if (compute_checksum(trailer, compute_checksum(key)) != footer.checksum) return std::nullopt;
+
+  EncodedSlice slice{.owner = std::move(owner), .checksum = footer.checksum};
+  ByteReader reader(trailer, "a slice");
+  std::size_t offset = 0;
+  for (const SliceBlockEntry& entry : reader.read_vector<SliceBlockEntry>(footer.block_count)) {
+    const std::size_t size_bytes = SliceBlockLayout(entry, anchors.dimension).end;
+    if (entry.row_count == 0 || entry.row_count > kMaxSliceBlockRowCount || size_bytes > entries_offset - offset)
+      return std::nullopt;
+    slice.blocks.push_back({entry, bytes.substr(offset, size_bytes), slice.row_count});
+    slice.row_count += entry.row_count;
+    offset += size_bytes;
+  }
+  slice.totals = reader.read_bytes(footer.totals_size_bytes);
+  std::atomic<bool> is_valid = offset == entries_offset;
+  run_parallel(slice.blocks.size(), [&](std::size_t block) {
+    if (!is_block_valid(slice.blocks[block], anchors.row_count)) is_valid = false;
+  });
+  if (!is_valid) return std::nullopt;
+  return slice;
+}
+
+Reservoir open_reservoir(std::span<const EncodedSlice> slices, MatrixView anchors) {
+  Reservoir reservoir{.slice_offsets = {0}};
+  const auto decoder = std::make_shared<SliceRowDecoder>(anchors);
+  std::vector<EncodedSlice::Block> blocks;
+  for (const EncodedSlice& slice : slices) {
+    for (const EncodedSlice::Block& block : slice.blocks)
+      blocks.push_back({block.entry, block.bytes, reservoir.slice_offsets.back() + block.first_row});
+    reservoir.slice_offsets.push_back(reservoir.slice_offsets.back() + slice.row_count);
+    reservoir.slice_checksums.push_back(slice.checksum);
+    decoder->owners.push_back(slice.owner);
+  }
+  const std::size_t row_count = reservoir.slice_offsets.back();
+  for_each_column([&](auto column) { (reservoir.*column).resize(row_count); });
+  decoder->rows.resize(row_count);
+  // Threads that share a huge page would all wait for its first fault.
+  constexpr std::size_t kTaskBlockCount = 64;
+  run_parallel_blocks(blocks.size(), kTaskBlockCount, [&](std::size_t begin, std::size_t end) {
+    for (const EncodedSlice::Block& block : std::span(blocks).subspan(begin, end - begin)) {
+      const char* bytes = block.bytes.data() + SliceBlockLayout(block.entry, anchors.dimension).rows;
+      for (std::size_t row = block.first_row; const float scale : read_columns(block, block.first_row, reservoir)) {
+        decoder->rows[row] = {bytes, scale, reservoir.anchor_labels[row]};
+        bytes += decoder->get_row_size(scale);
+        ++row;
+      }
+    }
+  });
+  reservoir.points = ReservoirRows(decoder, row_count, anchors.dimension);
+  return reservoir;
+}
+
+}  // namespace coreset
