@@ -32,9 +32,10 @@ RegionCoreset::RegionCoreset(const RegionSites& sites, const AnchoredReservoir& 
                              const proto::CoresetPlan& plan)
     : sites_(sites),
       anchored_(anchored),
+      plan_(anchored.selector.freeze_plan(plan)),
       layout_(plan.layout()),
       quantizer_(sites.get_plan().dimension, sites.get_setup().job().seed()),
-      selection_(anchored.selector.select_rows(plan, quantizer_)),
+      selection_(anchored.selector.select_rows(plan_, quantizer_)),
       page_row_count_(std::min(sites.get_plan().part_row_count, kPageValueCount / sites.get_plan().dimension + 1)),
       streams_(plan_row_streams(list_origins(selection_, anchored.reservoir), page_row_count_)),
       part_indexes_(group_selection(
@@ -156,7 +157,7 @@ PartRows RegionCoreset::gather_rows(std::span<const std::size_t> selected_indexe
     const auto [stream_index, row_index] = positions_[index];
     references.push_back({&stream_pages_[stream_index][row_index / page_row_count_], row_index % page_row_count_});
     part.attributes.labels.push_back(anchored_.anchors.assignment.labels[row.reservoir_index]);
-    part.attributes.weights.push_back(row.weight);
+    part.attributes.weights.push_back(row.is_priority ? anchored_.reservoir.weights[row.reservoir_index] : row.weight);
   }
   part.rows.append_scattered_rows(references);
   return part;
@@ -165,7 +166,7 @@ PartRows RegionCoreset::gather_rows(std::span<const std::size_t> selected_indexe
 // An anchor's error costs each of its rows bits, and its precision costs bits once. The sum is least if the squared
 // error is the decoded rows' mean cost over their number.
 std::vector<float> RegionCoreset::choose_anchor_tolerances() const {
-  std::vector<double> row_counts(selection_.anchor_factors.size());
+  std::vector<double> row_counts(anchored_.anchors.points.get_row_count());
   std::vector<double> costs(row_counts.size());
   for (const SelectedRow& row : selection_.rows) {
     if (row.precision.is_exact()) continue;
@@ -188,11 +189,13 @@ proto::RegionHeader RegionCoreset::make_header() const {
   *header.mutable_layout() = layout_;
   *header.mutable_anchors() =
       encode_anchors(anchored_.anchors.points, choose_anchor_tolerances(), anchored_.initial_centers);
-  header.mutable_anchor_factors()->Assign(selection_.anchor_factors.begin(), selection_.anchor_factors.end());
-  header.mutable_anchor_weights()->Assign(selection_.anchor_weights.begin(), selection_.anchor_weights.end());
-  header.set_anchor_cost(selection_.error.anchor_cost);
-  header.set_variance(selection_.error.variance);
-  header.set_noise_cost(selection_.error.noise_cost);
+  *header.mutable_plan() = plan_;
+  *header.mutable_anchor_factors() = selection_.totals.anchor_weights().factors();
+  *header.mutable_anchor_weights() = selection_.totals.anchor_weights().totals();
+  const proto::CoresetOutcome& outcome = selection_.totals.outcome();
+  header.set_anchor_cost(outcome.anchor_cost());
+  header.set_variance(outcome.variance());
+  header.set_noise_cost(outcome.noise_cost());
 
   std::vector<std::size_t> indexes(std::min(kMaxTrainingRowCount, selection_.rows.size()));
   for (std::size_t index = 0; index < indexes.size(); ++index)

@@ -54,6 +54,7 @@ class RegionCoreset {
 
   const RegionSites& sites_;
   const AnchoredReservoir& anchored_;
+  proto::CoresetPlan plan_;
   proto::PartLayout layout_;
   RowQuantizer quantizer_;
   CoresetSelection selection_;

@@ -15,6 +15,8 @@ constexpr std::uint32_t kMaxPartCount = 1 << 16;
 // The solver starts on the first parts while the others arrive. Smaller parts would only add round trips.
 constexpr double kPreferredPartCount = 4;
 constexpr double kMinPartValueCount = 1 << 20;
+// Of an inherited plan's coreset, over its size in the job that made the plan.
+constexpr double kMaxRowCountRatio = 1.25;
 
 struct Outcome {
   [[nodiscard]] double get_sample_cost() const { return variance > 0 ? weighted_sample_cost / variance : 0; }
@@ -111,6 +113,7 @@ std::vector<proto::CoresetPlan> plan_coreset(const JobPlan& plan, std::span<cons
   for (const proto::AnchorSummary& summary : summaries) {
     plans.push_back(divide_into_parts(plan, interpolate_outcome(summary, rate)));
     plans.back().set_rate(rate);
+    plans.back().set_explained_share(explained_share);
     plans.back().set_row_noise_cost(row_noise_cost);
   }
   return plans;
@@ -118,6 +121,39 @@ std::vector<proto::CoresetPlan> plan_coreset(const JobPlan& plan, std::span<cons
 
 double compute_sample_cost(std::span<const proto::AnchorSummary> summaries, const proto::CoresetPlan& plan) {
   return plan.is_complete() ? 0 : sum_outcomes(summaries, plan.rate()).get_sample_cost() + plan.row_noise_cost();
+}
+
+DeliveredError merge_outcomes(std::span<const proto::CoresetOutcome> outcomes, const proto::CoresetPlan& plan) {
+  DeliveredError error;
+  Outcome expected;
+  for (const proto::CoresetOutcome& outcome : outcomes) {
+    error.anchor_cost += outcome.anchor_cost();
+    error.variance += outcome.variance();
+    error.noise_cost += outcome.noise_cost();
+    expected.variance += outcome.expected_variance();
+    expected.weighted_sample_cost += outcome.weighted_sample_cost();
+  }
+  error.sample_cost = plan.is_complete() ? 0 : expected.get_sample_cost() + plan.row_noise_cost();
+  return error;
+}
+
+std::optional<std::string> find_coreset_renewal_reason(const JobPlan& plan,
+                                                       std::span<const proto::RegionHeader> headers,
+                                                       std::span<const proto::CoresetOutcome> outcomes) {
+  std::uint64_t planned_row_count = 0;
+  std::uint64_t row_count = 0;
+  for (const proto::RegionHeader& header : headers) planned_row_count += header.plan().expected_row_count();
+  for (const proto::CoresetOutcome& outcome : outcomes) row_count += outcome.row_count();
+  if (static_cast<double>(row_count) > kMaxRowCountRatio * static_cast<double>(planned_row_count)) {
+    return fmt::format("coreset_row_count={} exceeds {} times the plan's {}", row_count, kMaxRowCountRatio,
+                       planned_row_count);
+  }
+  const proto::CoresetPlan& coreset_plan = headers.front().plan();
+  const DeliveredError delivered = merge_outcomes(outcomes, coreset_plan);
+  const double error =
+      plan.error_budget.estimate_error(coreset_plan.explained_share(), delivered, delivered.anchor_cost).get_total();
+  if (error <= plan.epsilon) return std::nullopt;
+  return fmt::format("estimated_error={:.4f} exceeds epsilon={}", error, plan.epsilon);
 }
 
 std::vector<proto::CoresetPlan> plan_complete_coreset(const JobPlan& plan, std::span<const std::uint64_t> row_counts) {

@@ -6,6 +6,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "algorithm/coreset/row_attributes.h"
 #include "base/parallel.h"
 #include "base/random.h"
 
@@ -34,7 +35,42 @@ double round_weight(double weight, double uniform) {
   return std::ldexp(mantissa - upper[-1] > uniform * (upper[0] - upper[-1]) ? upper[0] : upper[-1], exponent - 1);
 }
 
+// Returns sum_chunk(begin, end) for a few consecutive ranges of rows, which do not depend on the thread count.
+// Parallel.
+template <typename SumChunk>
+auto map_chunks(std::size_t row_count, const SumChunk& sum_chunk) {
+  constexpr std::size_t kMaxChunkCount = 32;
+  const std::size_t chunk_row_count = std::max(kBlockRowCount, row_count / kMaxChunkCount + 1);
+  std::vector<std::invoke_result_t<SumChunk, std::size_t, std::size_t>> chunks((row_count + chunk_row_count - 1) /
+                                                                               chunk_row_count);
+  run_parallel_blocks(row_count, chunk_row_count, [&](std::size_t begin, std::size_t end) {
+    chunks[begin / chunk_row_count] = sum_chunk(begin, end);
+  });
+  return chunks;
+}
+
+// A reservoir row's terms of RateOutcome. `term` is its weight times its sensitivity.
+struct RowVariance {
+  RowVariance(double term, double relative_variance, double probability, double inverse_rate) {
+    const double sample_cost = term * (relative_variance + (1 / probability - 1));
+    variance = term * sample_cost;
+    weighted_sample_cost = variance * std::min(sample_cost, inverse_rate);
+  }
+
+  double variance;
+  double weighted_sample_cost;
+};
+
 }  // namespace
+
+struct CoresetSelector::FrozenStatistics {
+  FrozenStatistics(const proto::CoresetPlan& plan, std::size_t anchor_count)
+      : mean_costs(decompress_magnitudes(plan.anchor_mean_costs(), anchor_count)),
+        base_weights(decompress_magnitudes(plan.anchor_base_weights(), anchor_count)) {}
+
+  std::vector<double> mean_costs;
+  std::vector<double> base_weights;
+};
 
 // The number of samples that a reservoir row gets, as a function of the rate.
 struct CoresetSelector::SampleCount {
@@ -51,28 +87,54 @@ CoresetSelector::CoresetSelector(const Reservoir& reservoir, std::vector<double>
       assignment_(anchors.assignment),
       anchor_weights_(anchors.points.get_row_count()),
       mean_costs_(anchor_weights_.size()) {
-  std::vector<double> counted_weights(mean_costs_.size());
-  for (std::size_t row = 0; row < reservoir.weights.size(); ++row) {
-    cost_ += reservoir.weights[row] * assignment_.costs[row];
-    anchor_weights_[assignment_.labels[row]] += base_weights_[row];
-    const double weight = reservoir.get_sampled_weight(row);
-    counted_weights[assignment_.labels[row]] += weight;
-    mean_costs_[assignment_.labels[row]] += weight * assignment_.costs[row];
-  }
+  struct AnchorSums {
+    double base_weight = 0;
+    double cost = 0;
+    double counted_weight = 0;
+    double counted_cost = 0;
+  };
+  const auto chunks = map_chunks(base_weights_.size(), [&](std::size_t begin, std::size_t end) {
+    std::vector<AnchorSums> anchor_sums(mean_costs_.size());
+    for (std::size_t row = begin; row < end; ++row) {
+      AnchorSums& sums = anchor_sums[assignment_.labels[row]];
+      const double weight = reservoir.get_sampled_weight(row);
+      sums.base_weight += base_weights_[row];
+      sums.cost += reservoir.weights[row] * assignment_.costs[row];
+      sums.counted_weight += weight;
+      sums.counted_cost += weight * assignment_.costs[row];
+    }
+    return anchor_sums;
+  });
   for (std::size_t anchor = 0; anchor < mean_costs_.size(); ++anchor) {
-    if (counted_weights[anchor] > 0) mean_costs_[anchor] /= counted_weights[anchor];
+    double counted_weight = 0;
+    for (const std::vector<AnchorSums>& chunk : chunks) {
+      anchor_weights_[anchor] += chunk[anchor].base_weight;
+      cost_ += chunk[anchor].cost;
+      counted_weight += chunk[anchor].counted_weight;
+      mean_costs_[anchor] += chunk[anchor].counted_cost;
+    }
+    if (counted_weight > 0) mean_costs_[anchor] /= counted_weight;
   }
+}
+
+proto::CoresetPlan CoresetSelector::freeze_plan(proto::CoresetPlan plan) const {
+  plan.set_anchor_mean_costs(compress_magnitudes(mean_costs_));
+  plan.set_anchor_base_weights(compress_magnitudes(anchor_weights_));
+  return plan;
 }
 
 double CoresetSelector::get_sensitivity(std::size_t row) const {
   return (assignment_.costs[row] + mean_costs_[assignment_.labels[row]]) / 2;
 }
 
-// Uses the weight before rescaling, whose sampling noise would otherwise change the selection between nights.
-CoresetSelector::SampleCount CoresetSelector::get_sample_count(std::size_t row) const {
-  return {base_weights_[row] * get_sensitivity(row),
+// Uses the weight before rescaling, which is the same in every job with this plan.
+CoresetSelector::SampleCount CoresetSelector::get_sample_count(std::size_t row,
+                                                               const FrozenStatistics& statistics) const {
+  const std::uint32_t anchor = assignment_.labels[row];
+  const double weight = base_weights_[row];
+  return {weight * (assignment_.costs[row] + statistics.mean_costs[anchor]) / 2,
           std::max(kMinReservoirFraction * reservoir_.sample_counts[row],
-                   kMinAnchorSampleCount * base_weights_[row] / anchor_weights_[assignment_.labels[row]])};
+                   kMinAnchorSampleCount * weight / std::max(weight, statistics.base_weights[anchor]))};
 }
 
 proto::AnchorSummary CoresetSelector::summarize_rates() const {
@@ -89,23 +151,23 @@ proto::AnchorSummary CoresetSelector::summarize_rates() const {
     Values row_counts;
     Values priority_row_counts;
   };
-  std::vector<Sums> blocks(base_weights_.size() / kBlockRowCount + 1);
-  run_parallel_blocks(base_weights_.size(), kBlockRowCount, [&](std::size_t begin, std::size_t end) {
+  const FrozenStatistics statistics(freeze_plan({}), mean_costs_.size());
+  const std::vector<Sums> blocks = map_chunks(base_weights_.size(), [&](std::size_t begin, std::size_t end) {
     Sums sums{};
     for (std::size_t row = begin; row < end; ++row) {
-      const SampleCount count = get_sample_count(row);
+      const SampleCount count = get_sample_count(row, statistics);
       const double term = reservoir_.weights[row] * get_sensitivity(row);
       const double relative_variance = reservoir_.relative_variances[row];
       for (int index = 0; index < kRateCount; ++index) {
         const double probability = count.get_probability(rates[index]);
-        const double sample_cost = term * (relative_variance + (1 / probability - 1));
-        sums.variances[index] += term * sample_cost;
-        sums.weighted_sample_costs[index] += term * sample_cost * std::min(sample_cost, inverse_rates[index]);
+        const RowVariance expected(term, relative_variance, probability, inverse_rates[index]);
+        sums.variances[index] += expected.variance;
+        sums.weighted_sample_costs[index] += expected.weighted_sample_cost;
         sums.row_counts[index] += probability;
         sums.priority_row_counts[index] += count.is_priority(rates[index]) ? 1 : 0;
       }
     }
-    blocks[begin / kBlockRowCount] = sums;
+    return sums;
   });
   proto::AnchorSummary summary;
   summary.set_cost(cost_);
@@ -125,58 +187,93 @@ proto::AnchorSummary CoresetSelector::summarize_rates() const {
 }
 
 CoresetSelection CoresetSelector::select_rows(const proto::CoresetPlan& plan, const RowQuantizer& quantizer) const {
-  const std::size_t row_count = reservoir_.weights.size();
-  Buffer<SelectedRow> candidates(row_count);
-  run_parallel_blocks(row_count, kBlockRowCount, [&](std::size_t begin, std::size_t end) {
-    for (std::size_t row = begin; row < end; ++row) {
-      const SampleCount count = plan.is_complete() ? SampleCount{0, kPrioritySampleCount} : get_sample_count(row);
-      const double probability = count.get_probability(plan.rate());
-      const double weight = base_weights_[row] / probability;
-      const std::uint16_t dither_seed = reservoir_.dither_seeds[row];
-      const double noise_cost = plan.row_noise_cost() / weight;
-      SelectedRow& candidate = candidates[row] = {.reservoir_index = static_cast<std::uint32_t>(row),
-                                                  .precision = quantizer.choose_precision(dither_seed, noise_cost),
-                                                  .is_priority = count.is_priority(plan.rate()),
-                                                  .weight = weight};
-      if (candidate.is_priority) candidate.weight = reservoir_.weights[row];
-      if (probability < 1) {
-        candidate.weight = std::max(base_weights_[row], round_weight(weight, RandomStream{dither_seed}.draw_uniform()));
-      }
-    }
-  });
-  const auto get_probability = [&](const SelectedRow& row) {
-    return row.is_priority ? 1 : base_weights_[row.reservoir_index] / row.weight;
+  const FrozenStatistics statistics(plan, mean_costs_.size());
+  // Of one anchor's ordinary rows, before its factor, or of all priority rows.
+  struct RowSums {
+    double reservoir_weight = 0;
+    double selected_weight = 0;
+    double variance = 0;
+    double noise_cost = 0;
   };
+  struct Chunk {
+    std::vector<SelectedRow> rows;
+    std::vector<RowSums> sums;  // The last is that of the priority rows.
+    double expected_variance = 0;
+    double weighted_sample_cost = 0;
+  };
+  const std::size_t anchor_count = mean_costs_.size();
+  const double inverse_rate = 1 / plan.rate();
+  const std::vector<Chunk> chunks = map_chunks(base_weights_.size(), [&](std::size_t begin, std::size_t end) {
+    Chunk chunk{.sums = std::vector<RowSums>(anchor_count + 1)};
+    for (std::size_t row = begin; row < end; ++row) {
+      const SampleCount count =
+          plan.is_complete() ? SampleCount{0, kPrioritySampleCount} : get_sample_count(row, statistics);
+      const double probability = count.get_probability(plan.rate());
+      const bool is_priority = count.is_priority(plan.rate());
+      const double relative_variance = reservoir_.relative_variances[row];
+      const RowVariance expected(reservoir_.weights[row] * get_sensitivity(row), relative_variance, probability,
+                                 inverse_rate);
+      chunk.expected_variance += expected.variance;
+      chunk.weighted_sample_cost += expected.weighted_sample_cost;
+      RowSums& sums = chunk.sums[is_priority ? anchor_count : assignment_.labels[row]];
+      sums.reservoir_weight += reservoir_.weights[row];
+      // Rounding raises a probability by less than two steps.
+      if (reservoir_.relative_keys[row] > kSteps[2] * probability) continue;
 
-  CoresetSelection selection{.error = {.anchor_cost = cost_}};
-  // Of each anchor's ordinary rows.
-  std::vector<double> reservoir_weights(mean_costs_.size());
-  std::vector<double> selected_weights(mean_costs_.size());
-  for (std::size_t row = 0; row < row_count; ++row) {
-    const SelectedRow& candidate = candidates[row];
-    const bool is_selected = reservoir_.relative_keys[row] <= get_probability(candidate);
-    if (is_selected) selection.rows.push_back(candidate);
-    if (candidate.is_priority) continue;
-    reservoir_weights[assignment_.labels[row]] += reservoir_.weights[row];
-    if (is_selected) selected_weights[assignment_.labels[row]] += candidate.weight;
-  }
-  for (const auto [weight, selected_weight] : std::views::zip(reservoir_weights, selected_weights)) {
-    selection.anchor_factors.push_back(
-        selected_weight > 0 ? static_cast<float>(std::min(weight / selected_weight, kMaxAnchorFactor)) : 1);
-    selection.anchor_weights.push_back(static_cast<float>(selected_weight * selection.anchor_factors.back()));
-  }
+      const double base_weight = base_weights_[row];
+      const std::uint16_t dither_seed = reservoir_.dither_seeds[row];
+      const double weight =
+          probability < 1
+              ? std::max(base_weight, round_weight(base_weight / probability, RandomStream{dither_seed}.draw_uniform()))
+              : base_weight;
+      const double rounded_probability = base_weight / weight;
+      if (reservoir_.relative_keys[row] > rounded_probability) continue;
+      const RowPrecision precision =
+          quantizer.choose_precision(dither_seed, plan.row_noise_cost() / (base_weight / probability));
+      chunk.rows.push_back({static_cast<std::uint32_t>(row), precision, is_priority, weight});
 
-  for (const SelectedRow& row : selection.rows) {
-    const std::size_t index = row.reservoir_index;
-    const double weight = row.weight * (row.is_priority ? 1 : selection.anchor_factors[assignment_.labels[index]]);
-    const double term = weight * get_sensitivity(index);
-    const double noise_cost = weight * quantizer.get_noise_cost(row.precision);
-    const double probability = get_probability(row);
-    selection.error.variance +=
-        term * (term * (probability * reservoir_.relative_variances[index] + (1 - probability)) + noise_cost);
-    selection.error.noise_cost += noise_cost;
+      const double counted_weight = is_priority ? reservoir_.weights[row] : weight;
+      const double term = counted_weight * get_sensitivity(row);
+      const double noise_cost = counted_weight * quantizer.get_noise_cost(precision);
+      sums.selected_weight += counted_weight;
+      sums.variance +=
+          term * (term * (rounded_probability * relative_variance + (1 - rounded_probability)) + noise_cost);
+      sums.noise_cost += noise_cost;
+    }
+    return chunk;
+  });
+
+  CoresetSelection selection;
+  proto::CoresetOutcome& outcome = *selection.totals.mutable_outcome();
+  selection.rows.reserve(std::ranges::fold_left(
+      chunks, 0UZ, [](std::size_t row_count, const Chunk& chunk) { return row_count + chunk.rows.size(); }));
+  for (const Chunk& chunk : chunks) {
+    selection.rows.append_range(chunk.rows);
+    outcome.set_expected_variance(outcome.expected_variance() + chunk.expected_variance);
+    outcome.set_weighted_sample_cost(outcome.weighted_sample_cost() + chunk.weighted_sample_cost);
+  }
+  outcome.set_row_count(selection.rows.size());
+  outcome.set_anchor_cost(cost_);
+  for (std::size_t anchor = 0; anchor <= anchor_count; ++anchor) {
+    const auto sum_chunks = [&](double RowSums::* value) {
+      return std::ranges::fold_left(chunks, 0.0,
+                                    [&](double sum, const Chunk& chunk) { return sum + chunk.sums[anchor].*value; });
+    };
+    const double weight = sum_chunks(&RowSums::selected_weight);
+    const double factor =
+        weight > 0 ? static_cast<float>(std::min(sum_chunks(&RowSums::reservoir_weight) / weight, kMaxAnchorFactor))
+                   : 1;
+    outcome.set_variance(outcome.variance() + factor * factor * sum_chunks(&RowSums::variance));
+    outcome.set_noise_cost(outcome.noise_cost() + factor * sum_chunks(&RowSums::noise_cost));
+    if (anchor == anchor_count) break;
+    selection.totals.mutable_anchor_weights()->add_factors(static_cast<float>(factor));
+    selection.totals.mutable_anchor_weights()->add_totals(static_cast<float>(factor * weight));
   }
   return selection;
+}
+
+proto::CoresetOutcome CoresetSelector::forecast_outcome(const proto::RegionHeader& header) const {
+  return select_rows(header.plan(), RowQuantizer(header.dimension(), header.quantizer_seed())).totals.outcome();
 }
 
 }  // namespace coreset

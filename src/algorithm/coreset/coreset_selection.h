@@ -19,16 +19,13 @@ struct SelectedRow {
   RowPrecision precision;
   // A priority row stands for several samples, so that every subsample of the coreset must have it.
   bool is_priority = false;
-  // An ordinary row's weight excludes its anchor's factor.
+  // Excludes the factors of its cell and its anchor.
   double weight = 0;
 };
 
 struct CoresetSelection {
-  std::vector<SelectedRow> rows;
-  // Both concern each anchor's ordinary rows.
-  std::vector<float> anchor_factors;
-  std::vector<float> anchor_weights;
-  DeliveredError error;
+  std::vector<SelectedRow> rows;  // In the reservoir's order.
+  proto::CoresetTotals totals;
 };
 
 // Samples a region's coreset from its reservoir, by sensitivity to the anchors. A row is selected while its key is
@@ -44,15 +41,24 @@ class CoresetSelector {
   // Leaves explained_share unset.
   [[nodiscard]] proto::AnchorSummary summarize_rates() const;
 
-  // The weights of each anchor's rows sum to its weight in the reservoir.
+  // Returns `plan` with the statistics of this reservoir's anchors.
+  [[nodiscard]] proto::CoresetPlan freeze_plan(proto::CoresetPlan plan) const;
+
+  // `plan` is from freeze_plan, of any reservoir with these anchors. Each selected row is a function of the plan and
+  // its own reservoir row. With the totals' factors, the weights of each anchor's ordinary rows sum to those of the
+  // reservoir.
   [[nodiscard]] CoresetSelection select_rows(const proto::CoresetPlan& plan, const RowQuantizer& quantizer) const;
+
+  // Returns the outcome of select_rows for the plan of `header`.
+  [[nodiscard]] proto::CoresetOutcome forecast_outcome(const proto::RegionHeader& header) const;
 
  private:
   struct SampleCount;
+  struct FrozenStatistics;
 
-  // Per unit of weight: half the row's cost, and half the mean cost of its anchor.
+  // Per unit of weight: half the row's cost, and half the mean cost of its anchor in this reservoir.
   [[nodiscard]] double get_sensitivity(std::size_t row) const;
-  [[nodiscard]] SampleCount get_sample_count(std::size_t row) const;
+  [[nodiscard]] SampleCount get_sample_count(std::size_t row, const FrozenStatistics& statistics) const;
 
   const Reservoir& reservoir_;
   std::vector<double> base_weights_;

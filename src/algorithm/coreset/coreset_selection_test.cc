@@ -49,21 +49,21 @@ class CoresetSelectionTest : public testing::Test {
   }
 
   CoresetSelection select_rows(double cost_factor = 1) {
-    const proto::CoresetPlan coreset_plan = plan_coreset(plan, {&summary, 1}, cost_factor * summary.cost()).front();
-    CoresetSelection selection = selector->select_rows(coreset_plan, RowQuantizer(kDimension, 0));
-    selection.error.sample_cost = compute_sample_cost({&summary, 1}, coreset_plan);
-    return selection;
+    coreset_plan = selector->freeze_plan(plan_coreset(plan, {&summary, 1}, cost_factor * summary.cost()).front());
+    return selector->select_rows(coreset_plan, RowQuantizer(kDimension, 0));
   }
 
   double estimate_error(const CoresetSelection& selection) {
-    return plan.error_budget.estimate_error(summary.explained_share(), selection.error, summary.cost()).get_total();
+    const DeliveredError error = merge_outcomes({&selection.totals.outcome(), 1}, coreset_plan);
+    return plan.error_budget.estimate_error(summary.explained_share(), error, summary.cost()).get_total();
   }
 
   // Returns each reservoir row's weight in the coreset.
   std::vector<double> list_weights(const CoresetSelection& selection) {
     std::vector<double> weights(reservoir.weights.size());
     for (const SelectedRow& row : selection.rows) {
-      const float factor = selection.anchor_factors[anchors.assignment.labels[row.reservoir_index]];
+      const float factor =
+          selection.totals.anchor_weights().factors(static_cast<int>(anchors.assignment.labels[row.reservoir_index]));
       weights[row.reservoir_index] += row.weight * (row.is_priority ? 1 : factor);
     }
     return weights;
@@ -76,6 +76,7 @@ class CoresetSelectionTest : public testing::Test {
   Anchors anchors;
   std::optional<CoresetSelector> selector;
   proto::AnchorSummary summary;
+  proto::CoresetPlan coreset_plan;
 };
 
 TEST_F(CoresetSelectionTest, SelectionDeliversThePlannedRowsNoiseAndWeight) {
@@ -84,7 +85,8 @@ TEST_F(CoresetSelectionTest, SelectionDeliversThePlannedRowsNoiseAndWeight) {
 
   const double share = summary.explained_share();
   EXPECT_NEAR(selection.rows.size() / plan.error_budget.get_effective_row_count(share), 1, 0.04);
-  EXPECT_NEAR(selection.error.noise_cost / summary.cost() / plan.error_budget.get_distortion(share), 1, 0.04);
+  EXPECT_NEAR(selection.totals.outcome().noise_cost() / summary.cost() / plan.error_budget.get_distortion(share), 1,
+              0.04);
   EXPECT_NEAR(estimate_error(selection), plan.error_budget.get_planned_error(), 0.001);
   const std::vector<double> weights = list_weights(selection);
   EXPECT_NEAR(std::reduce(weights.begin(), weights.end()) / weights.size() / kRowWeight, 1, 1e-6);

@@ -3,6 +3,8 @@
 #include <zstd.h>
 
 #include <algorithm>
+#include <bit>
+#include <limits>
 
 #include "base/error.h"
 #include "base/message.h"
@@ -12,6 +14,10 @@ namespace {
 
 constexpr int kCompressionLevel = 1;
 constexpr std::size_t kMaxSequenceLength = 1 << 26;
+// A magnitude's code is its float64 bits without these.
+constexpr int kDiscardedBitCount = 47;
+constexpr std::uint32_t kMaxMagnitudeCode =
+    std::bit_cast<std::uint64_t>(std::numeric_limits<double>::max()) >> kDiscardedBitCount;
 
 }  // namespace
 
@@ -43,6 +49,23 @@ std::vector<std::uint32_t> decompress_sequence(std::string_view bytes, std::size
     values.push_back(value += difference);
     check_argument(value < limit, "cannot use a sequence: value={}, expected below {}", value, limit);
   }
+  return values;
+}
+
+std::string compress_magnitudes(std::span<const double> values) {
+  std::vector<std::uint32_t> codes(values.size());
+  std::ranges::transform(values, codes.begin(), [](double value) {
+    const std::uint64_t half_steps = std::bit_cast<std::uint64_t>(std::abs(value)) >> (kDiscardedBitCount - 1);
+    return std::min(static_cast<std::uint32_t>((half_steps + 1) / 2), kMaxMagnitudeCode);
+  });
+  return compress_sequence(codes);
+}
+
+std::vector<double> decompress_magnitudes(std::string_view bytes, std::size_t count) {
+  const std::vector<std::uint32_t> codes = decompress_sequence(bytes, count, kMaxMagnitudeCode + 1);
+  std::vector<double> values(count);
+  std::ranges::transform(codes, values.begin(),
+                         [](std::uint64_t code) { return std::bit_cast<double>(code << kDiscardedBitCount); });
   return values;
 }
 

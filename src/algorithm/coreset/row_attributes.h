@@ -17,6 +17,10 @@ std::string compress_sequence(std::span<const std::uint32_t> values);
 // Expects `count` values below `limit`.
 std::vector<std::uint32_t> decompress_sequence(std::string_view bytes, std::size_t count, std::size_t limit);
 
+// Rounds each of the non-negative `values` to 6 significant bits, so that it takes about a byte.
+std::string compress_magnitudes(std::span<const double> values);
+std::vector<double> decompress_magnitudes(std::string_view bytes, std::size_t count);
+
 struct RowAttributes {
   std::vector<std::uint32_t> labels;  // Each row's anchor.
   std::vector<double> weights;

@@ -20,8 +20,8 @@ constexpr std::size_t kRowOverheadBytes = 160;
 constexpr std::size_t kCenterCopyCount = 12;
 
 double choose_half_fraction(std::uint64_t coreset_row_count, std::size_t k) {
-  return std::ceil(choose_final_fraction(coreset_row_count, k) * CoresetSampler::kSliceCount / 2) /
-         CoresetSampler::kSliceCount;
+  return std::ceil(choose_final_fraction(coreset_row_count, k) * CoresetSampler::kRangeCount / 2) /
+         CoresetSampler::kRangeCount;
 }
 
 // Refinement needs each cluster's weight and cost, to choose the precision of its center.
@@ -75,7 +75,7 @@ std::optional<CoresetSolution> converge_centers(CoresetSampler& sampler, const S
 
 double choose_sample_fraction(std::uint64_t coreset_row_count, std::size_t row_count) {
   const double fraction = static_cast<double>(row_count) / static_cast<double>(std::max(row_count, coreset_row_count));
-  return std::ceil(fraction * CoresetSampler::kSliceCount) / CoresetSampler::kSliceCount;
+  return std::ceil(fraction * CoresetSampler::kRangeCount) / CoresetSampler::kRangeCount;
 }
 
 double choose_final_fraction(std::uint64_t coreset_row_count, std::size_t k) {

@@ -22,13 +22,14 @@ class MemorySampler final : public CoresetSampler {
 
   [[nodiscard]] std::uint64_t get_row_count() const override { return rows_.weights.size(); }
 
-  [[nodiscard]] WeightedPoints read_sample(double first_fraction, double end_fraction) override {
+  [[nodiscard]] CoresetSample read_rows(SampleRange sample_range) override {
+    const auto [first_fraction, end_fraction, end_age] = sample_range;
     const auto first = static_cast<std::size_t>(first_fraction * static_cast<double>(get_row_count()));
     const auto end = static_cast<std::size_t>(end_fraction * static_cast<double>(get_row_count()));
     WeightedPoints sample{Matrix(rows_.points.slice_rows(first, end - first))};
     for (std::size_t row = first; row < end; ++row)
       sample.weights.push_back(rows_.weights[row] / (end_fraction - first_fraction));
-    return sample;
+    return {std::move(sample), std::vector<RowRole>(end - first)};
   }
 
  private:

@@ -65,7 +65,8 @@ class StoredCoresetReader final : public ResultReader {
     return weights;
   }
 
-  [[nodiscard]] WeightedPoints read_sample(double first_fraction, double end_fraction) override {
+  [[nodiscard]] CoresetSample read_rows(SampleRange sample_range) override {
+    const auto [first_fraction, end_fraction, end_age] = sample_range;
     std::vector<SampledPart> parts;
     std::vector<std::uint32_t> clusters;
     for (int index = 0; index < stored_.parts_size(); ++index) {
@@ -91,7 +92,7 @@ class StoredCoresetReader final : public ResultReader {
       sample.points.resize_rows(first_row + rows.row_count);
       copy_rows(rows, sample.points.get_mutable_view().slice_rows(first_row, rows.row_count));
     });
-    return sample;
+    return {.rows = sample, .roles = std::vector<RowRole>(sample.weights.size())};
   }
 
  private:

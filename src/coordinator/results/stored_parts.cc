@@ -37,6 +37,18 @@ PartRows load_part(BlobReader& blobs, const std::string& key, const PartCodec& c
   return codec.decode_part(parse_message<proto::EncodedPart>(load_required_blob(blobs, key)));
 }
 
+std::optional<proto::RegionHeader> load_plan_header(const SourceJob& source, bool is_rerun, const std::string& region) {
+  const int attempt = is_rerun ? 0 : static_cast<int>(source.result.accuracy().attempt_count()) - 1;
+  try {
+    auto header =
+        parse_message<proto::RegionHeader>(load_required_blob(source.coreset_blobs, get_header_key(attempt, region)));
+    if (header.has_plan()) return header;
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kDataLoss) throw;
+  }
+  return std::nullopt;
+}
+
 SampledPart sample_part(const PartCodec& codec, const PartRows& part, std::span<const double> weights,
                         PartRange range) {
   if (range.is_priority) range = {.is_priority = true};

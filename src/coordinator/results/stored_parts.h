@@ -31,6 +31,10 @@ std::string load_required_blob(BlobReader& blobs, const std::string& key);
 std::unique_ptr<const PartCodec> load_codec(BlobReader& blobs, const std::string& key, std::size_t dimension);
 PartRows load_part(BlobReader& blobs, const std::string& key, const PartCodec& codec);
 
+// Returns the header of `region` that a job inherits from `source`: its last one, or for its rerun its first. Returns
+// nothing if that is missing or damaged, or has no plan.
+std::optional<proto::RegionHeader> load_plan_header(const SourceJob& source, bool is_rerun, const std::string& region);
+
 // The rows of one part that belong to a sample of the coreset.
 struct SampledPart {
   const PartCodec* codec = nullptr;

@@ -82,13 +82,13 @@ class Version1Reader final : public ResultReader {
     return {weights + first_rows_[part_index], weights + first_rows_[part_index + 1]};
   }
 
-  [[nodiscard]] WeightedPoints read_sample(double /*first_fraction*/, double /*end_fraction*/) override {
+  [[nodiscard]] CoresetSample read_rows(SampleRange /*range*/) override {
     WeightedPoints sample{Matrix(get_row_count(), stored_.dimension()), {std::from_range, stored_.weights()}};
     for (std::size_t part_index = 0; part_index < get_part_count(); ++part_index) {
       const Matrix rows = decode_rows(part_index);
       copy_rows(rows, sample.points.get_mutable_view().slice_rows(first_rows_[part_index], rows.get_row_count()));
     }
-    return sample;
+    return {std::move(sample), std::vector<RowRole>(get_row_count())};
   }
 
  private:

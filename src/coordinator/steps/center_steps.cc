@@ -49,10 +49,10 @@ class ScaledCoreset final : public CoresetSampler {
   [[nodiscard]] double get_value_scale() const { return value_scale_; }
   [[nodiscard]] std::uint64_t get_row_count() const override { return reader_->get_row_count(); }
 
-  [[nodiscard]] WeightedPoints read_sample(double first_fraction, double end_fraction) override {
-    WeightedPoints rows = reader_->read_sample(first_fraction, end_fraction);
-    scale_values(rows.points.get_mutable_view(), value_scale_);
-    return rows;
+  [[nodiscard]] CoresetSample read_rows(SampleRange range) override {
+    CoresetSample sample = reader_->read_rows(range);
+    scale_values(sample.rows.points.get_mutable_view(), value_scale_);
+    return sample;
   }
 
   // Visits each row once. The union of samples would also have the anchors that stand in for their missing rows.

@@ -154,7 +154,8 @@ PartRows CoresetTransfer::read_part(const PartLocation& part) const {
   return load_part(operation_.dependencies.context, part.key, get_codec(part.region));
 }
 
-WeightedPoints CoresetTransfer::read_sample(double first_fraction, double end_fraction) {
+CoresetSample CoresetTransfer::read_rows(SampleRange range) {
+  const auto [first_fraction, end_fraction, end_age] = range;
   std::vector<PartLocation> parts = parts_;
   std::erase_if(parts, [&](const PartLocation& part) {
     return !part.range.is_priority && !part.range.overlaps({false, first_fraction, end_fraction});
@@ -169,7 +170,9 @@ WeightedPoints CoresetTransfer::read_sample(double first_fraction, double end_fr
                                    {is_priority, first_fraction, end_fraction});
     });
   });
-  return assemble_sample(samples, request_.dimension);
+  CoresetSample sample{assemble_sample(samples, request_.dimension)};
+  sample.roles.resize(sample.rows.weights.size());
+  return sample;
 }
 
 DeliveredError CoresetTransfer::get_delivered_error() const {

@@ -47,7 +47,7 @@ class CoresetTransfer final : public CoresetSampler {
   // The others wait for the downloads that they need.
   [[nodiscard]] const PartCodec& get_codec(std::size_t region) const;
   [[nodiscard]] PartRows read_part(const PartLocation& part) const;
-  [[nodiscard]] WeightedPoints read_sample(double first_fraction, double end_fraction) override;
+  [[nodiscard]] CoresetSample read_rows(SampleRange range) override;
   [[nodiscard]] DeliveredError get_delivered_error() const;
   proto::Reuse wait_for_parts() const;
 
