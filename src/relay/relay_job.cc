@@ -42,8 +42,8 @@ void RelayJob::admit_call(const proto::RelayCall& call) {
 
 bool RelayJob::merge_log(const proto::LogSuffix& suffix, proto::RelayReply& reply) {
   const auto log = log_.lock();
-  if (!log->bytes.merge_suffix(suffix)) {
-    reply.set_log_size(static_cast<std::uint32_t>(log->bytes.get_size()));
+  if (auto gap = log->bytes.merge_suffix(suffix, shared_states_.entry_cache)) {
+    *reply.mutable_log_gap() = std::move(*gap);
     return false;
   }
   while (log->entries.size() < log->bytes.get_size()) {
@@ -52,7 +52,7 @@ bool RelayJob::merge_log(const proto::LogSuffix& suffix, proto::RelayReply& repl
       entry.sites = std::make_unique<RegionSites>(client_, *setup);
     }
     if (auto site_entry = make_site_log_entry(entry.message)) {
-      client_.append_log_entry(std::move(*site_entry));
+      client_.append_log_entry(std::move(*site_entry), log->bytes.get_scope(log->entries.size()));
       entry.is_in_site_log = true;
     }
     log->entries.push_back(std::move(entry));
@@ -117,7 +117,8 @@ proto::RelayReply RelayJob::handle_call(const proto::RelayCall& call) {
   proto::RelayReply reply;
   reply.set_session_id(session_id_);
   if (call.session_id() != 0 && call.session_id() != session_id_) {
-    reply.set_log_size(static_cast<std::uint32_t>(log_.lock()->bytes.get_size()));
+    reply.mutable_log_gap()->set_log_size(static_cast<std::uint32_t>(log_.lock()->bytes.get_size()));
+    reply.mutable_log_gap()->set_lacks_cached_entries(true);
   } else if (call.has_prepare()) {
     prepare_payload(call, reply);
     client_.report_traffic(call.prepare().known_site_bytes(), reply);

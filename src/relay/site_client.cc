@@ -64,7 +64,9 @@ FailureKind classify_failure(const std::exception_ptr& failure) {
 SiteClient::SiteClient(std::string job_id, Transport& transport, Runtime& runtime)
     : job_id_(std::move(job_id)), transport_(transport), runtime_(runtime) {}
 
-void SiteClient::append_log_entry(std::string entry) { state_.lock()->seed_log.append_entry(std::move(entry)); }
+void SiteClient::append_log_entry(std::string entry, proto::EntryScope scope) {
+  state_.lock()->seed_log.append_entry(std::move(entry), scope);
+}
 
 void SiteClient::add_holders(const proto::SiteHolders& holders) {
   state_.lock()->sites[holders.site()].late_holders.insert_range(holders.holders());
@@ -112,23 +114,19 @@ std::string SiteClient::exchange_bytes(const HolderCall& call, const std::string
     holder.failure = error.what();
     holder.next_attempt_time = start_time + compute_attempt_interval(bytes, now - *holder.first_failure_time);
     // The seeds may have arrived, and asking costs less than sending them again.
-    holder.log_size = std::max(holder.log_size.value_or(0), call.access.seed_log_size);
+    holder.record_log_delivery(call.access);
     throw;
   }
 }
 
 std::string SiteClient::call_holder(HolderCall call, proto::SiteRequest request) {
   const std::uint64_t max_reply_bytes = call.options.max_reply_bytes;
-  // A reply may ask for the log, and the next for more bytes. A site that restarts in between asks again.
-  for (int attempt = 0; attempt < 3; ++attempt) {
+  // Replies may ask for the log, for its cached entries and for more bytes. A site that restarts in between asks again.
+  for (int attempt = 0; attempt < 4; ++attempt) {
     auto state = state_.lock();
     HolderState& holder = state->sites[call.site].holders[call.holder];
-    std::optional<std::size_t>& log_size = holder.log_size;
-    if (request.has_setup()) {
-      // A relay that has just started assumes that the sites are current; a site that is not says so.
-      *request.mutable_log() =
-          state->seed_log.make_suffix(call.access.seed_log_size, log_size.value_or(call.access.seed_log_size));
-    }
+    if (request.has_setup())
+      *request.mutable_log() = state->seed_log.make_suffix(call.access.seed_log_size, holder.get_log(call.access));
     // A large bound is rarely reached, so a call for which it does not fit tries a fraction of it.
     const bool is_reduced = request.has_setup() && max_reply_bytes >= kMinReducedReplyBytes &&
                             state->committed_bytes + compute_call_byte_bound(request.ByteSizeLong() + max_reply_bytes) >
@@ -139,11 +137,12 @@ std::string SiteClient::call_holder(HolderCall call, proto::SiteRequest request)
     auto reply = parse_message<proto::SiteReply>(exchange_bytes(call, request.SerializeAsString()));
     state.lock();
     holder.withheld_bytes = std::min(reply.payload_size_bytes(), max_reply_bytes);
-    if (reply.has_payload()) {
-      log_size = std::max(log_size.value_or(0), call.access.seed_log_size);
-      return std::move(*reply.mutable_payload());
+    if (reply.has_log_gap()) {
+      holder.get_log(call.access).record_gap(reply.log_gap());
+      continue;
     }
-    log_size = reply.has_payload_size_bytes() ? call.access.seed_log_size : reply.log_size();
+    holder.record_log_delivery(call.access);
+    if (reply.has_payload()) return std::move(*reply.mutable_payload());
   }
   throw Error(ErrorCode::kUnavailable, "the site lost the seeds of job_id={} twice", job_id_);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <functional>
@@ -44,7 +45,7 @@ class SiteClient {
  public:
   SiteClient(std::string job_id, Transport& transport, Runtime& runtime);
 
-  void append_log_entry(std::string entry);
+  void append_log_entry(std::string entry, proto::EntryScope scope);
   // Lets `holders` answer for their site too, after those that a request's version names.
   void add_holders(const proto::SiteHolders& holders);
 
@@ -84,8 +85,14 @@ class SiteClient {
  private:
   // One site at one of its holders.
   struct HolderState {
-    std::optional<std::size_t> log_size;  // As far as known.
-    std::uint64_t withheld_bytes = 0;     // The payload_size_bytes of the last reply.
+    // A relay that has just started assumes that the sites are current; a site that is not says so.
+    LogReceiver& get_log(const SiteAccess& access) { return log ? *log : log.emplace(access.seed_log_size); }
+    void record_log_delivery(const SiteAccess& access) {
+      get_log(access).log_size = std::max(get_log(access).log_size, access.seed_log_size);
+    }
+
+    std::optional<LogReceiver> log;
+    std::uint64_t withheld_bytes = 0;  // The payload_size_bytes of the last reply.
     // Set from a failed call to the next that succeeds.
     std::optional<Milliseconds> first_failure_time;
     std::string failure;

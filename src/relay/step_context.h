@@ -41,6 +41,7 @@ struct JobStates {
 
 // The states that all jobs of a relay process share.
 struct SharedStates {
+  EntryCache entry_cache{std::size_t{256} << 20};
   StepState<struct SharedSampleState> sample;
   StepState<class SentParts> sent_parts;
 };

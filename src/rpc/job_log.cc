@@ -1,38 +1,60 @@
 #include "rpc/job_log.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/error.h"
 #include "base/hash.h"
 
 namespace coreset {
 
-void JobLog::append_entry(std::string entry) {
+void JobLog::append_entry(std::string entry, proto::EntryScope scope) {
   digests_.push_back(compute_checksum(entry, digests_.back()));
-  entries_.push_back(std::move(entry));
+  std::string cache_digest = scope == proto::ENTRY_SCOPE_INHERITED ? EntryCache::compute_digest(entry) : "";
+  if (entry.size() <= cache_digest.size()) cache_digest.clear();
+  entries_.emplace_back(std::move(entry), scope, std::move(cache_digest));
 }
 
-proto::LogSuffix JobLog::make_suffix(std::size_t size, std::size_t receiver_size) const {
+proto::LogSuffix JobLog::make_suffix(std::size_t size, const LogReceiver& receiver) const {
   proto::LogSuffix suffix;
-  suffix.set_first_index(static_cast<std::uint32_t>(std::min(size, receiver_size)));
-  for (std::size_t index = suffix.first_index(); index < size; ++index) suffix.add_entries(entries_[index]);
+  suffix.set_first_index(static_cast<std::uint32_t>(std::min(size, receiver.log_size)));
+  for (const Entry& entry : entries_ | std::views::take(size) | std::views::drop(suffix.first_index())) {
+    proto::JobLogEntry& sent = *suffix.add_entries();
+    sent.set_scope(entry.scope);
+    if (entry.cache_digest.empty() || receiver.lacks_cached_entries) {
+      sent.set_contents(entry.bytes);
+    } else {
+      sent.set_cache_digest(entry.cache_digest);
+    }
+  }
   suffix.set_digest(digests_[size]);
   return suffix;
 }
 
-bool JobLog::merge_suffix(const proto::LogSuffix& suffix) {
-  if (suffix.first_index() > entries_.size()) return false;
+std::optional<proto::LogGap> JobLog::merge_suffix(const proto::LogSuffix& suffix, EntryCache& cache) {
+  proto::LogGap gap;
+  gap.set_log_size(static_cast<std::uint32_t>(entries_.size()));
+  if (suffix.first_index() > entries_.size()) return gap;
   const std::size_t shared_size = std::min(entries_.size(), get_prefix_size(suffix));
-  const auto added = std::ranges::subrange(
-      suffix.entries().begin() + static_cast<int>(shared_size - suffix.first_index()), suffix.entries().end());
+  std::vector<Entry> added;
   std::uint64_t digest = digests_[shared_size];
-  for (const std::string& entry : added) digest = compute_checksum(entry, digest);
+  for (const proto::JobLogEntry& sent : suffix.entries() | std::views::drop(shared_size - suffix.first_index())) {
+    std::optional<std::string> bytes =
+        sent.has_cache_digest() ? cache.find_entry(sent.cache_digest()) : sent.contents();
+    gap.set_lacks_cached_entries(!bytes);
+    if (!bytes) return gap;
+    digest = compute_checksum(*bytes, digest);
+    added.emplace_back(std::move(*bytes), sent.scope());
+  }
   if (digest != suffix.digest()) {
     throw Error(ErrorCode::kConflict, "cannot merge the job log: digest={:016x} at size={}, expected {:016x}", digest,
                 get_prefix_size(suffix), suffix.digest());
   }
-  for (const std::string& entry : added) append_entry(entry);
-  return true;
+  for (Entry& entry : added) {
+    if (entry.scope != proto::ENTRY_SCOPE_JOB) cache.add_entry(entry.bytes);
+    append_entry(std::move(entry.bytes), entry.scope);
+  }
+  return std::nullopt;
 }
 
 }  // namespace coreset

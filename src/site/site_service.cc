@@ -121,12 +121,13 @@ struct SiteService::State {
     const auto job =
         sessions.open_session(request.job_id(), request.epoch(), [] { return std::make_shared<JobSessions>(); });
     const TaskScope scope(job->get_task_context());
-    return job->open_session(store, request, open_catalog).handle_request(request);
+    return job->open_session(store, request, open_catalog).handle_request(request, entry_cache);
   }
 
   SegmentStore& store;
   CatalogClientFactory open_catalog;
   SessionTable<JobSessions> sessions;
+  EntryCache entry_cache{std::size_t{16} << 20};
 };
 
 SiteService::SiteService(SegmentStore& store, Runtime& runtime, CatalogClientFactory open_catalog)

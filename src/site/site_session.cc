@@ -59,7 +59,7 @@ std::string SiteSession::compute_payload(const proto::SiteRequest& request) {
   }
 }
 
-proto::SiteReply SiteSession::handle_request(const proto::SiteRequest& request) {
+proto::SiteReply SiteSession::handle_request(const proto::SiteRequest& request, EntryCache& entry_cache) {
   const TaskScope scope({.stop_token = stop_source_.get_token()});
   const std::scoped_lock lock(mutex_);
   const std::uint32_t dimension = snapshot_->get_version().dimension();
@@ -67,8 +67,8 @@ proto::SiteReply SiteSession::handle_request(const proto::SiteRequest& request) 
                  "cannot start job_id={}: dimension={}, expected {}", request.job_id(), dimension,
                  request.setup().dimension());
   proto::SiteReply reply;
-  if (!log_.merge_suffix(request.log())) {
-    reply.set_log_size(static_cast<std::uint32_t>(log_.get_size()));
+  if (auto gap = log_.merge_suffix(request.log(), entry_cache)) {
+    *reply.mutable_log_gap() = std::move(*gap);
   } else {
     reply.set_payload(compute_payload(request));
     const std::uint64_t size_bytes = reply.payload().size();

@@ -20,7 +20,7 @@ class SiteSession {
       : store_(store), snapshot_(std::move(snapshot)) {}
 
   // Serves every operation but pin and release.
-  [[nodiscard]] proto::SiteReply handle_request(const proto::SiteRequest& request);
+  [[nodiscard]] proto::SiteReply handle_request(const proto::SiteRequest& request, EntryCache& entry_cache);
 
   // Fails current and later scans of the rows with kCancelled.
   void cancel_scans() { stop_source_.request_stop(); }

@@ -39,7 +39,7 @@ class ByteLedgerTest : public testing::Test {
                    bool has_payload = true) {
     proto::RelayReply reply;
     reply.set_session_id(session_id);
-    has_payload ? reply.set_payload("") : reply.set_log_size(0);
+    has_payload ? reply.set_payload("") : reply.mutable_log_gap()->set_log_size(0);
     proto::LinkBytes& link = *reply.mutable_site_traffic()->add_steps();
     link.set_step("sample");
     link.set_upstream_bytes(site_bytes);

@@ -106,19 +106,19 @@ RegionClient::RegionClient(JobOperation& operation, const proto::Region& region)
       upload_window_(runtime_),
       download_window_(runtime_),
       channel_(operation, region) {
-  state_.lock()->relay_log_sizes.resize(region.relays_size());
+  state_.lock()->relays.resize(region.relays_size());
 }
 
 std::size_t RegionClient::get_log_size() const { return state_.lock()->log.get_size(); }
 
-void RegionClient::append_entry(const proto::RelayLogEntry& entry) {
+void RegionClient::append_entry(const proto::RelayLogEntry& entry, proto::EntryScope scope) {
   std::string bytes = entry.SerializeAsString();
-  state_.lock()->log.append_entry(std::move(bytes));
+  state_.lock()->log.append_entry(std::move(bytes), scope);
 }
 
 void RegionClient::assume_log_delivered() {
   const auto state = state_.lock();
-  state->relay_log_sizes[channel_.get_relay().index] = state->log.get_size();
+  state->relays[channel_.get_relay().index].log_size = state->log.get_size();
 }
 
 void RegionClient::report_blocking_nodes(Request& request, const std::vector<proto::BlockingNode>& nodes,
@@ -199,7 +199,7 @@ RelayExchange RegionClient::exchange_call(Request& request, proto::RelayCall cal
   RelayExchange exchange = channel_.exchange_call(request.relay, request.step, std::move(call), demand, is_bulk);
   relay_outage_.clear_sites();
   if (request.failure_count.exchange(0) > 0) operation_.progress.set_blocking_nodes(region_.name(), request.step, {});
-  if (exchange.reply.has_log_size()) state_.lock()->relay_log_sizes[request.relay.index] = exchange.reply.log_size();
+  if (exchange.reply.has_log_gap()) state_.lock()->relays[request.relay.index].record_gap(exchange.reply.log_gap());
   return exchange;
 }
 
@@ -235,7 +235,7 @@ RegionClient::Transfer RegionClient::make_upload(const proto::RelayRequest& mess
 
 proto::LogSuffix RegionClient::make_log_suffix(const Request& request) const {
   const auto state = state_.lock();
-  return state->log.make_suffix(request.log_size, state->relay_log_sizes[request.relay.index]);
+  return state->log.make_suffix(request.log_size, state->relays[request.relay.index]);
 }
 
 std::optional<proto::LogSuffix> RegionClient::upload_log(Request& request) {
@@ -251,7 +251,7 @@ std::optional<proto::LogSuffix> RegionClient::upload_log(Request& request) {
       *upload = {make_upload(message, request.relay), request.log_size};
     if (!upload_ranges(request, upload->transfer)) return std::nullopt;
     const auto state = state_.lock();
-    std::size_t& relay_log_size = state->relay_log_sizes[request.relay.index];
+    std::size_t& relay_log_size = state->relays[request.relay.index].log_size;
     relay_log_size = std::max(relay_log_size, std::exchange(*upload, {}).log_size);
   }
   return std::move(*message.mutable_log());
@@ -297,7 +297,7 @@ void RegionClient::prepare_payload(Request& request) {
 
   const auto record_log_delivery = [&] {
     const auto state = state_.lock();
-    std::size_t& relay_log_size = state->relay_log_sizes[request.relay.index];
+    std::size_t& relay_log_size = state->relays[request.relay.index].log_size;
     relay_log_size = std::max(relay_log_size, request.log_size);
   };
   const bool is_bulk = request.priority == CallPriority::kBulk;
@@ -314,7 +314,7 @@ void RegionClient::prepare_payload(Request& request) {
                                           .may_start_session = request.operation.has_pin(),
                                           .is_payload_optional = true});
   proto::RelayReply& reply = exchange.reply;
-  assume_delivery.set_active(!reply.has_log_size());
+  assume_delivery.set_active(!reply.has_log_gap());
   // Only an interactive call measures a rate, that of its busier direction. Bulk calls compete with each other.
   const std::uint64_t inline_bytes = is_bulk ? 0 : call_bytes + reply.payload().size();
   const bool is_upload = call_bytes > reply.payload().size();

@@ -30,7 +30,7 @@ class RegionClient {
 
   [[nodiscard]] const proto::Region& get_region() const { return region_; }
   [[nodiscard]] std::size_t get_log_size() const;
-  void append_entry(const proto::RelayLogEntry& entry);
+  void append_entry(const proto::RelayLogEntry& entry, proto::EntryScope scope = proto::ENTRY_SCOPE_JOB);
 
   // Records that a previous coordinator process delivered the current log.
   void assume_log_delivered();
@@ -59,7 +59,7 @@ class RegionClient {
 
   struct State {
     JobLog log;
-    std::vector<std::size_t> relay_log_sizes;  // As far as known.
+    std::vector<LogReceiver> relays;
     std::uint64_t request_count = 0;
     // The site bytes of the latest request, by session, step and operation.
     std::map<std::tuple<std::uint64_t, std::string, proto::RelayRequest::OperationCase>, std::uint64_t> used_site_bytes;

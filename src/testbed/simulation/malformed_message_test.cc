@@ -94,7 +94,7 @@ TEST(MalformedMessageTest, RelayRefusesOperationsThatItsLogDoesNotSupport) {
                                     const std::string& text) {
       JobLog log;
       for (const proto::RelayLogEntry& entry : entries) log.append_entry(entry.SerializeAsString());
-      *request.mutable_log() = log.make_suffix(entries.size(), 0);
+      *request.mutable_log() = log.make_suffix(entries.size(), {});
       proto::RelayCall call;
       *call.mutable_prepare()->mutable_request() = request;
       call.set_job_id(std::to_string(scheduler.get_random().draw_bits()));

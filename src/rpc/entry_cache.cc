@@ -1,0 +1,40 @@
+#include "rpc/entry_cache.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+
+namespace coreset {
+namespace {
+
+constexpr std::size_t kMaxEntryCount = 1024;
+
+}  // namespace
+
+std::string EntryCache::compute_digest(std::string_view entry) {
+  XXH128_canonical_t digest;
+  XXH128_canonicalFromHash(&digest, XXH3_128bits(entry.data(), entry.size()));
+  return {std::begin(digest.digest), std::end(digest.digest)};
+}
+
+void EntryCache::add_entry(std::string_view entry) {
+  std::string digest = compute_digest(entry);
+  const auto entries = entries_.lock();
+  std::erase_if(*entries, [&](const auto& cached) { return cached.first == digest; });
+  entries->emplace_front(std::move(digest), entry);
+  std::size_t size_bytes = 0;
+  std::size_t count = 0;
+  std::erase_if(*entries, [&](const auto& cached) {
+    return (size_bytes += cached.second.size()) > max_size_bytes_ || ++count > kMaxEntryCount;
+  });
+}
+
+std::optional<std::string> EntryCache::find_entry(std::string_view digest) {
+  const auto entries = entries_.lock();
+  const auto found = std::ranges::find_if(*entries, [&](const auto& cached) { return cached.first == digest; });
+  if (found == entries->end()) return std::nullopt;
+  entries->splice(entries->begin(), *entries, found);
+  return found->second;
+}
+
+}  // namespace coreset
