@@ -3,12 +3,14 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <mutex>
 #include <optional>
 #include <set>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "job_store/blob_tables.h"
 #include "job_store/fenced_database.h"
 #include "job_store/job_table.h"
 
@@ -59,8 +61,16 @@ class JobStore {
   // Returns the jobs that are not released, oldest first.
   [[nodiscard]] std::vector<proto::JobRecord> list_unreleased_jobs();
 
-  // Stores or replaces a blob. Throws kCancelled if the job's state is final, so a committed result never changes.
-  void store_blob(const std::string& job_id, const std::string& key, std::string_view value);
+  // Atomically stores or replaces blobs, and changes no other job's. Throws kCancelled if the job's state is final, so
+  // a committed result never changes.
+  void store_blobs(const std::string& job_id, const std::map<std::string, std::string_view>& blobs);
+  void store_blob(const std::string& job_id, const std::string& key, std::string_view value) {
+    store_blobs(job_id, {{key, value}});
+  }
+  // Atomically gives the job each blob among `keys` that it lacks and that the done job `source_job_id` has, without a
+  // copy. Returns those of `keys` that the job then has. Throws as store_blobs does.
+  std::set<std::string> link_blobs(const std::string& job_id, const std::string& source_job_id,
+                                   const std::vector<std::string>& keys);
   // Throws kDataLoss if the blob is damaged.
   [[nodiscard]] std::optional<std::string> load_blob(const std::string& job_id, const std::string& key);
   // In ascending order.
@@ -70,7 +80,8 @@ class JobStore {
                                                               std::int64_t limit);
 
   // Deletes the blobs of a job in a final state, except its result's and its cached ones, and the cached blobs that the
-  // job supersedes. Removes every byte of a purged job's blobs from the database's files. Idempotent, but not atomic.
+  // job supersedes. Removes every byte of a purged job's blobs from the database's files, unless another job has the
+  // same blob. Idempotent, but not atomic.
   void delete_checkpoints(const std::string& job_id);
   // Likewise removes the blobs of each job of `dataset` that has ended without a result and that `is_selected`. Returns
   // the jobs whose blobs may remain since their deletion is unavailable, as it is while a backup locks them.
@@ -82,10 +93,15 @@ class JobStore {
  private:
   // Returns the jobs that have blobs and ended without a result, newest first.
   std::vector<proto::JobRecord> list_cached_jobs(const std::string& dataset);
+  // Runs `write` in a transaction, which commits only if the job is active.
+  void write_blobs(const std::string& job_id, Access access, const std::function<void(BlobTables&)>& write);
   void delete_blobs(const std::string& job_id, const std::function<bool(const std::string&)>& is_kept);
   void delete_all_blobs(const std::string& job_id);
 
   FencedDatabase database_;
+  // Held during each transaction that links, moves or deletes values that jobs may share. No other process writes in
+  // this epoch.
+  std::mutex sharing_mutex_;
 };
 
 }  // namespace coreset

@@ -37,6 +37,7 @@ void keep_tables(const SqlDialect& /*dialect*/, Transaction& /*transaction*/) {}
 
 void migrate_to_version_7(const SqlDialect& /*dialect*/, Transaction& transaction) {
   LogTables::create_tables(transaction);
+  BlobTables::migrate_to_version_7(transaction);
 }
 
 // Element i converts version i to version i + 1. A table whose rows are updated or deleted needs a primary key, since a

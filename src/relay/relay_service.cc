@@ -1,5 +1,7 @@
 #include "relay/relay_service.h"
 
+#include <spdlog/spdlog.h>
+
 #include <limits>
 #include <mutex>
 
@@ -18,9 +20,20 @@ struct RelayService::State {
     max_epoch = epoch;
   }
 
+  bool try_apply_retention(const proto::CacheRetention& retention) {
+    try {
+      shared_states.slice_store.apply_retention(retention);
+      return true;
+    } catch (const Error& error) {
+      spdlog::error("cannot erase the slices of deleted jobs and purged rows: {}", error.what());
+      return false;
+    }
+  }
+
   proto::RelayReply release_job(const proto::RelayCall& request) {
     if (const auto job = sessions.release_session(request.job_id(), request.epoch())) job->cancel_calls();
     const proto::ReleaseRequest& release = request.release();
+    const bool is_store_current = !release.has_retention() || try_apply_retention(release.retention());
     const auto get_site_name = [&](std::size_t index) { return release.sites(static_cast<int>(index)); };
     proto::SiteRequest site_request;
     (*site_request.mutable_release() = release).clear_sites();
@@ -36,6 +49,7 @@ struct RelayService::State {
     } catch (const BlockedRequest&) {
       reply.mutable_blocked_status();
     }
+    if (!is_store_current) reply.mutable_blocked_status();
     if (!release.collected_sites().empty()) {
       client.report_traffic(0, reply);
       reply.mutable_site_traffic()->clear_step_times();
@@ -52,8 +66,10 @@ struct RelayService::State {
   std::optional<LogReplica> log_replica;
 };
 
-RelayService::RelayService(Transport& transport, Runtime& runtime, LogStorage* log_storage)
+RelayService::RelayService(Transport& transport, Runtime& runtime, LogStorage* log_storage,
+                           const SliceStore* slice_store)
     : state_(new State{transport, runtime, {}, SessionTable<RelayJob>(runtime)}) {
+  if (slice_store != nullptr) state_->shared_states.slice_store = *slice_store;
   if (log_storage != nullptr) state_->log_replica.emplace(*log_storage, runtime);
 }
 

@@ -11,14 +11,16 @@
 namespace coreset {
 
 class LogStorage;
+class SliceStore;
 
-// Answers the coordinator's requests for one region. Its only durable state is a replica of the catalog log.
-// Thread-safe.
+// Answers the coordinator's requests for one region. Its only durable state is a replica of the catalog log, and a
+// cache of slices. Thread-safe.
 class RelayService {
  public:
   // `transport` reaches the region's sites. The arguments must outlive the service. Without `log_storage`, it serves
-  // only jobs.
-  RelayService(Transport& transport, Runtime& runtime, LogStorage* log_storage = nullptr);
+  // only jobs, and without `slice_store` it keeps no rows between them.
+  RelayService(Transport& transport, Runtime& runtime, LogStorage* log_storage = nullptr,
+               const SliceStore* slice_store = nullptr);
   ~RelayService();
 
   // A RequestHandler.

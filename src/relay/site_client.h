@@ -45,6 +45,8 @@ class SiteClient {
  public:
   SiteClient(std::string job_id, Transport& transport, Runtime& runtime);
 
+  [[nodiscard]] const std::string& get_job_id() const { return job_id_; }
+
   void append_log_entry(std::string entry, proto::EntryScope scope);
   // Lets `holders` answer for their site too, after those that a request's version names.
   void add_holders(const proto::SiteHolders& holders);

@@ -9,6 +9,7 @@
 #include "proto/protocol.pb.h"
 #include "relay/region_sites.h"
 #include "relay/site_client.h"
+#include "relay/slice_store.h"
 
 namespace coreset {
 
@@ -41,6 +42,7 @@ struct JobStates {
 
 // The states that all jobs of a relay process share.
 struct SharedStates {
+  SliceStore slice_store;
   EntryCache entry_cache{std::size_t{256} << 20};
   StepState<struct SharedSampleState> sample;
   StepState<class SentParts> sent_parts;

@@ -195,7 +195,7 @@ double convert_to_seconds(Milliseconds duration) { return std::chrono::duration<
 ClusterLimits read_limits(const TableReader& root) {
   const TableReader table =
       root.read_table("limits", {"max_concurrent_jobs", "max_queued_jobs", "relay_memory_mib", "coordinator_memory_mib",
-                                 "retention_days", "progress_timeout_seconds"});
+                                 "relay_store_mib", "retention_days", "progress_timeout_seconds"});
   const auto read_memory = [&](std::string_view key, std::uint64_t default_bytes) {
     return table.read_count(key, default_bytes >> kMebibyteShift, 1, kMaxMemoryMebibytes) << kMebibyteShift;
   };
@@ -207,6 +207,7 @@ ClusterLimits read_limits(const TableReader& root) {
       .max_queued_jobs = table.read_count("max_queued_jobs", defaults.max_queued_jobs, 0, 100'000),
       .relay_memory_bytes = read_memory("relay_memory_mib", defaults.relay_memory_bytes),
       .coordinator_memory_bytes = read_memory("coordinator_memory_mib", defaults.coordinator_memory_bytes),
+      .relay_store_bytes = read_memory("relay_store_mib", defaults.relay_store_bytes),
       .retention_days = table.read_number("retention_days", defaults.retention_days, 0.0, 36'500.0),
       .progress_timeout = Milliseconds(std::llround(timeout_seconds * 1000)),
   };
@@ -345,6 +346,7 @@ std::string format_cluster_config(const ClusterConfig& config, const fs::path& p
            {"max_queued_jobs", static_cast<std::int64_t>(limits.max_queued_jobs)},
            {"relay_memory_mib", static_cast<std::int64_t>(limits.relay_memory_bytes >> kMebibyteShift)},
            {"coordinator_memory_mib", static_cast<std::int64_t>(limits.coordinator_memory_bytes >> kMebibyteShift)},
+           {"relay_store_mib", static_cast<std::int64_t>(limits.relay_store_bytes >> kMebibyteShift)},
            {"retention_days", limits.retention_days},
            {"progress_timeout_seconds", convert_to_seconds(limits.progress_timeout)}}},
       {"coordinators", format_nodes(config.coordinators, base_directory)},

@@ -27,8 +27,8 @@ struct NodeConfig {
   Address address;
   // What the node binds. Equals `address` unless the file says otherwise.
   Address listen_address;
-  // An absolute path: a site's segment store, or a relay's replica of the catalog log, for which empty selects a
-  // default.
+  // An absolute path: a site's segment store, or a relay's replica of the catalog log and slice store, for which
+  // empty selects a default.
   std::filesystem::path directory;
   // Compute threads. Zero means one per available core.
   std::size_t thread_count = 0;
@@ -66,6 +66,8 @@ struct ClusterLimits {
   std::size_t max_queued_jobs = 64;
   std::uint64_t relay_memory_bytes = std::uint64_t{32} << 30;
   std::uint64_t coordinator_memory_bytes = std::uint64_t{32} << 30;
+  // The disk space in which a relay keeps slices between jobs.
+  std::uint64_t relay_store_bytes = std::uint64_t{32} << 30;
   // How long a site keeps a superseded version that a job has pinned.
   double retention_days = 30;
   // A call fails after this long without a byte or a heartbeat from its peer.

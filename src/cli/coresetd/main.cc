@@ -19,6 +19,7 @@
 #include "coordinator/coordinator.h"
 #include "relay/log_file.h"
 #include "relay/relay_service.h"
+#include "relay/slice_store.h"
 #include "rpc/health_probe.h"
 #include "rpc/node_name.h"
 #include "rpc/rpc_server.h"
@@ -74,15 +75,19 @@ void run_site(ClusterConfig config, const std::filesystem::path& config_path, co
   wait_for_shutdown(node, [&] { service.expire_sessions(); });
 }
 
-LogFile open_log_file(const std::filesystem::path& config_path, const NodeConfig& node) {
+std::filesystem::path get_relay_directory(const std::filesystem::path& config_path, const NodeConfig& node) {
+  if (!node.directory.empty()) return node.directory;
   // systemd names the one directory that the unit can write.
   const char* state_directory = std::getenv("STATE_DIRECTORY");
   const std::filesystem::path base_directory = state_directory != nullptr
                                                    ? std::string(state_directory, std::strcspn(state_directory, ":"))
                                                    : std::filesystem::absolute(config_path).parent_path().string();
+  return base_directory / "relays" / make_file_name(node.name);
+}
+
+LogFile open_log_file(const std::filesystem::path& config_path, const NodeConfig& node) {
   try {
-    return {get_system_file_system(),
-            node.directory.empty() ? base_directory / "relays" / make_file_name(node.name) : node.directory};
+    return {get_system_file_system(), get_relay_directory(config_path, node)};
   } catch (const Error& error) {
     throw Error(error.get_code(), "relay={} cannot store the catalog log: {}; set its key `directory` in {}", node.name,
                 error.what(), config_path.string());
@@ -92,7 +97,10 @@ LogFile open_log_file(const std::filesystem::path& config_path, const NodeConfig
 void run_relay(const ClusterConfig& config, const std::filesystem::path& config_path, const NodeConfig& node) {
   TlsTransport transport(config, node);
   LogFile log_file = open_log_file(config_path, node);
-  RelayService service(transport, get_system_runtime(), &log_file);
+  SliceStore slice_store(
+      get_system_file_system(), get_relay_directory(config_path, node) / "slices",
+      {.max_size_bytes = config.limits.relay_store_bytes, .max_memory_bytes = config.limits.relay_memory_bytes / 2});
+  RelayService service(transport, get_system_runtime(), &log_file, &slice_store);
   const RpcServer server(
       config, node,
       add_probe_handler(config, node, &transport, std::bind_front(&RelayService::handle_request, &service)));

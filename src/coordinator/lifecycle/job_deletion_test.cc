@@ -102,6 +102,8 @@ TEST_F(JobDeletionTest, WarmStartChainRetainsOneDeletedJobAndStillReruns) {
 TEST_F(JobDeletionTest, JobSubmittedDuringTheSearchForDependentsKeepsItsSource) {
   const std::string source_id = run_cluster_job();
   const std::string warm_id = run_cluster_job(source_id);
+  // Only a leader's first search reads the job store.
+  restart_coordinator();
   proto::JobRecord rerun;
   database.after_write = [&] {
     database.after_next_read = [&] {

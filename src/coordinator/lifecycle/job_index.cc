@@ -1,6 +1,6 @@
 #include "coordinator/lifecycle/job_index.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <ranges>
@@ -9,6 +9,7 @@
 #include "coordinator/lifecycle/derived_jobs.h"
 #include "coordinator/lifecycle/job_admission.h"
 #include "coordinator/lifecycle/pinned_versions.h"
+#include "coordinator/lifecycle/plan_lineage.h"
 #include "job_store/job_table.h"
 
 namespace coreset {
@@ -29,12 +30,18 @@ JobSummary summarize_job(const proto::JobRecord& record) {
                  .sequence = record.sequence(),
                  .finish_unix_time = Milliseconds(record.finish_unix_ms()),
                  .expiry_unix_time = compute_expiry_time(record),
+                 .state = record.state(),
                  .is_deleted = record.is_deleted(),
                  .is_purged = record.has_purge_unix_ms(),
                  .has_versions = record.has_versions(),
                  .is_damaged = is_damaged_job(record),
                  .coreset_job_id = record.result().coreset_job_id(),
+                 .plan_source_job_id = record.plan_source_job_id(),
                  .row_count = count_rows(record.versions())};
+  if (record.pin_index() != 0) {
+    job.series_checksum = compute_checksum(
+        fmt::format("{}\n{}", describe_plan_parameters(record.specification()), parameters.excluded_sites()));
+  }
   if (record.state() > proto::JOB_STATE_DONE) return job;
   // A purged job keeps its versions while the centers of an indirect dependent may equal its rows.
   if (!job.is_purged || job.has_versions) job.sample_pin_job_id = get_pin_job_id(record);
@@ -62,6 +69,11 @@ void JobIndex::update_job(const proto::JobRecord& record) {
 
 void JobIndex::add_job(const proto::JobRecord& record) {
   if (!jobs_.contains(record.specification().job_id())) update_job(record);
+}
+
+const JobSummary* JobIndex::find_job(const std::string& job_id) const {
+  const auto entry = jobs_.find(job_id);
+  return entry == jobs_.end() ? nullptr : &entry->second;
 }
 
 std::vector<const JobSummary*> JobIndex::list_jobs() const {

@@ -18,6 +18,7 @@ struct JobSummary {
   std::uint64_t sequence = 0;
   Milliseconds finish_unix_time{};
   Milliseconds expiry_unix_time{};
+  proto::JobState state = proto::JOB_STATE_PINNING;
   bool is_deleted = false;
   bool is_purged = false;
   bool has_versions = false;
@@ -29,6 +30,9 @@ struct JobSummary {
   std::set<std::string> center_job_ids;
   std::string coreset_source_job_id;
   std::string coreset_job_id;
+  std::string plan_source_job_id;
+  // Equal for jobs of which a later one replaces an earlier one's slices. 0 unless relays may have slices of the job.
+  std::uint64_t series_checksum = 0;
   std::uint64_t row_count = 0;
   // Equal for similar jobs. 0 unless the job is done and has region shares.
   std::uint64_t similarity_checksum = 0;
@@ -44,6 +48,8 @@ class JobIndex {
   // Does nothing if the index has the job, since `record` may be older.
   void add_job(const proto::JobRecord& record);
 
+  // Returns null for an unknown job.
+  [[nodiscard]] const JobSummary* find_job(const std::string& job_id) const;
   // Newest first.
   [[nodiscard]] std::vector<const JobSummary*> list_jobs() const;
 

@@ -7,12 +7,14 @@
 #include <boost/scope/scope_fail.hpp>
 #include <limits>
 
+#include "base/hash.h"
 #include "catalog/commands/catalog_plans.h"
 #include "catalog/state/catalog_queries.h"
 #include "coordinator/api/api_json.h"
 #include "coordinator/lifecycle/active_job.h"
 #include "coordinator/lifecycle/job_admission.h"
 #include "coordinator/lifecycle/job_dependents.h"
+#include "coordinator/lifecycle/plan_lineage.h"
 #include "rpc/node_name.h"
 
 namespace coreset {
@@ -255,6 +257,18 @@ Locked<JobIndex> JobLifecycle::lock_job_index() {
 std::vector<std::string> JobLifecycle::list_jobs_with_samples(const std::string& dataset,
                                                               const std::set<std::string>& reader_job_ids) {
   return lock_job_index()->list_jobs_with_samples(dataset, reader_job_ids);
+}
+
+proto::CacheRetention JobLifecycle::compute_cache_retention() {
+  const Locked<JobIndex> job_index = lock_job_index();
+  const auto state = catalog_.read_state();
+  proto::CacheRetention retention;
+  retention.set_epoch(store_.get_epoch());
+  retention.set_catalog_index(state->get_index());
+  for (const std::string& job_id : list_retained_jobs(*state, *job_index)) {
+    retention.add_job_checksums(compute_checksum(job_id));
+  }
+  return retention;
 }
 
 std::optional<proto::JobRecord> JobLifecycle::find_similar_job(const proto::JobRecord& record) {

@@ -20,6 +20,7 @@
 #include "coordinator/lifecycle/job_index.h"
 #include "job_store/job_store.h"
 #include "proto/job_record.pb.h"
+#include "proto/pin.pb.h"
 #include "rpc/cluster_config.h"
 #include "rpc/transport.h"
 
@@ -99,6 +100,9 @@ class JobLifecycle {
   [[nodiscard]] std::vector<std::string> list_jobs_with_samples(const std::string& dataset,
                                                                 const std::set<std::string>& reader_job_ids);
 
+  // Returns the jobs for which nodes may keep data now.
+  [[nodiscard]] proto::CacheRetention compute_cache_retention();
+
   // Returns the record with the job's current progress. Does not use the store for an unreleased job. Throws kNotFound
   // for an unknown or deleted job.
   [[nodiscard]] proto::JobRecord get_job(const std::string& job_id);
@@ -159,6 +163,8 @@ class JobLifecycle {
   void pin_job(ActiveJob& job, const proto::JobRecord& record);
   // Waits for late sites, commits the job's pin, stores its versions and returns them.
   proto::VersionList commit_pin(ActiveJob& job, const proto::JobRecord& record);
+  // Returns the job whose plan `record` may inherit, or the empty string.
+  std::string choose_plan_source(ActiveJob& job, const proto::JobRecord& record);
   void clear_pin(const proto::JobRecord& record);
   // Returns true if the log has every watermark in `replies`. Otherwise waits until those holders no longer answer with
   // such a watermark, and returns false.
@@ -203,7 +209,7 @@ class JobLifecycle {
   std::set<std::string> uncertain_job_ids_;
   // Locked during the load.
   Guarded<bool> is_job_index_loaded_{false};
-  // Locked after write_mutex_, and never during I/O.
+  // Locked after write_mutex_ and before the catalog's state, and never during I/O.
   Guarded<JobIndex> job_index_;
   // Never held during I/O.
   mutable std::mutex mutex_;

@@ -8,6 +8,7 @@
 #include "coordinator/lifecycle/job_admission.h"
 #include "coordinator/lifecycle/job_lifecycle.h"
 #include "coordinator/lifecycle/pinned_versions.h"
+#include "coordinator/lifecycle/plan_lineage.h"
 #include "coordinator/lifecycle/version_selection.h"
 
 namespace coreset {
@@ -146,6 +147,21 @@ void JobLifecycle::wait_for_catalog(ActiveJob& job, const proto::JobRecord& reco
   }
 }
 
+std::string JobLifecycle::choose_plan_source(ActiveJob& job, const proto::JobRecord& record) {
+  const std::string& start_job_id = get_start_job_id(record);
+  if (start_job_id.empty()) return {};
+  bool can_inherit = false;
+  job.context.retry_operation([&] {
+    if (describe_plan_parameters(store_.get_job(start_job_id).specification()) !=
+        describe_plan_parameters(record.specification())) {
+      return;
+    }
+    const Locked<JobIndex> job_index = lock_job_index();
+    can_inherit = !has_purged_lineage(*catalog_.read_state(), *job_index, start_job_id);
+  });
+  return can_inherit ? start_job_id : std::string();
+}
+
 proto::VersionList JobLifecycle::commit_pin(ActiveJob& job, const proto::JobRecord& record) {
   std::optional<proto::JobRecord> cluster_job;
   job.context.retry_operation([&] { cluster_job = load_cluster_job(store_, record); });
@@ -170,7 +186,13 @@ proto::VersionList JobLifecycle::commit_pin(ActiveJob& job, const proto::JobReco
     wait_for_nodes(job, record, selection->late_sites, kCatalogPollInterval);
   }
   const proto::JobRecord& pinned = selection->record;
+  const bool can_reuse_rows =
+      record.specification().parameters().kind() == proto::JOB_KIND_CLUSTER && !record.has_original();
+  const std::string plan_source_job_id = can_reuse_rows ? choose_plan_source(job, record) : record.plan_source_job_id();
+  const std::uint64_t pin_index = can_reuse_rows ? catalog_.read_state()->get_index() : 0;
   update_active_job(job, [&](proto::JobRecord& stored) {
+    stored.set_pin_index(pin_index);
+    stored.set_plan_source_job_id(plan_source_job_id);
     *stored.mutable_versions() = pinned.versions();
     *stored.mutable_schema() = pinned.schema();
     stored.set_first_partition(pinned.first_partition());

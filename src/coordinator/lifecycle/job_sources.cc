@@ -87,6 +87,10 @@ LoadedSources::LoadedSources(JobStore& store, Runtime& runtime, StoredJobContext
     sources_.warm_start =
         load_initial_centers(compute_job_size(record.specification(), record.versions()).shape.dimension);
   }
+  if (!record.plan_source_job_id().empty()) sources_.plan_source = sources_.warm_start;
+  sources_.pin_index = record.pin_index();
+  sources_.can_reuse_rows = record.pin_index() != 0;
+  context_.set_link_source(sources_.can_reuse_rows ? record.plan_source_job_id() : "");
   if (!parameters.comparison_job_id().empty()) {
     sources_.comparison = load_job(load_record(parameters.comparison_job_id()));
   }

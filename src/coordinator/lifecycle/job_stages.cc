@@ -246,7 +246,7 @@ void JobLifecycle::release_job(ActiveJob& job, const proto::JobRecord& record) {
                        record.specification());
   const bool should_remove_files = record.state() != proto::JOB_STATE_DONE || is_purged;
   const bool is_confirmed = record.specification().parameters().kind() == proto::JOB_KIND_RECLUSTER ||
-                            job.get_runner()->release_nodes(nodes, should_remove_files);
+                            job.get_runner()->release_nodes(nodes, should_remove_files, compute_cache_retention());
   // A done job keeps its pin for the retention period, so that it can be rerun.
   const auto plan_release = [&](const CatalogState& state) { return plan_job_release(state, job.job_id); };
   if (should_remove_files && !plan_release(*catalog_.read_state()).job_changes().empty()) {

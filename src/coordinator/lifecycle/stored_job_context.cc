@@ -29,8 +29,14 @@ std::optional<std::string> StoredJobContext::load_blob(const std::string& key) {
   return value;
 }
 
-void StoredJobContext::store_blob(const std::string& key, std::string_view value) {
-  retry_operation([&] { store_.store_blob(job_id_, key, value); }, site_timeout_);
+void StoredJobContext::store_blobs(const std::map<std::string, std::string_view>& blobs) {
+  retry_operation([&] { store_.store_blobs(job_id_, blobs); }, site_timeout_);
+}
+
+std::set<std::string> StoredJobContext::link_blobs(const std::vector<std::string>& keys) {
+  std::set<std::string> present_keys;
+  retry_operation([&] { present_keys = store_.link_blobs(job_id_, link_source_job_id_, keys); }, site_timeout_);
+  return present_keys;
 }
 
 std::vector<std::unique_ptr<BlobReader>> StoredJobContext::open_cached_jobs() {

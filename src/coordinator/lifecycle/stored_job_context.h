@@ -20,8 +20,11 @@ class StoredJobContext final : public JobContext {
                    std::stop_token stop_token);
 
   [[nodiscard]] std::optional<std::string> load_blob(const std::string& key) override;
-  // Throws kResourceExhausted if the store's disk stays full for the job's site_timeout_seconds.
-  void store_blob(const std::string& key, std::string_view value) override;
+  // Both throw kResourceExhausted if the store's disk stays full for the job's site_timeout_seconds.
+  void store_blobs(const std::map<std::string, std::string_view>& blobs) override;
+  std::set<std::string> link_blobs(const std::vector<std::string>& keys) override;
+  // Sets the job from which link_blobs links, or none if `job_id` is empty. Not concurrently with link_blobs.
+  void set_link_source(std::string job_id) { link_source_job_id_ = std::move(job_id); }
   // Returns none for a rerun, which must prove that the sites still have the rows.
   [[nodiscard]] std::vector<std::unique_ptr<BlobReader>> open_cached_jobs() override;
 
@@ -43,6 +46,7 @@ class StoredJobContext final : public JobContext {
   JobStore& store_;
   Runtime& runtime_;
   std::string job_id_;
+  std::string link_source_job_id_;
   Milliseconds site_timeout_;
   std::stop_token stop_token_;
   mutable std::mutex mutex_;

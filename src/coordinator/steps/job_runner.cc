@@ -208,7 +208,8 @@ proto::JobResult JobRunner::compute_result(const proto::VersionList& versions, c
   return result;
 }
 
-bool JobRunner::release_nodes(const std::vector<proto::Region>& regions, bool release_pins) {
+bool JobRunner::release_nodes(const std::vector<proto::Region>& regions, bool release_pins,
+                              const proto::CacheRetention& retention) {
   const proto::JobSpecification& specification = state_->specification;
   std::vector<std::pair<std::string, std::string>> requests;
   for (const proto::Region& region : regions) {
@@ -217,6 +218,7 @@ bool JobRunner::release_nodes(const std::vector<proto::Region>& regions, bool re
     request.set_epoch(state_->dependencies.epoch);
     request.mutable_release()->set_dataset(specification.parameters().dataset());
     request.mutable_release()->set_release_pins(release_pins);
+    *request.mutable_release()->mutable_retention() = retention;
     *request.mutable_release()->mutable_sites() = region.sites();
     for (const std::string& relay : region.relays()) requests.emplace_back(relay, request.SerializeAsString());
   }

@@ -66,7 +66,8 @@ class JobRunner {
 
   // Frees the job's memory on the relays and nodes of `regions`, and with `release_pins` its labels. Makes one attempt,
   // ignores stop_token, and returns whether every node confirmed. Idempotent.
-  bool release_nodes(const std::vector<proto::Region>& regions, bool release_pins);
+  bool release_nodes(const std::vector<proto::Region>& regions, bool release_pins,
+                     const proto::CacheRetention& retention);
 
   [[nodiscard]] proto::JobProgress get_progress() const;
 

@@ -5,6 +5,7 @@
 #include "base/random.h"
 #include "coordinator/lifecycle/job_admission.h"
 #include "relay/log_file.h"
+#include "relay/slice_store.h"
 
 namespace coreset {
 namespace {
@@ -53,10 +54,11 @@ class TestCluster::Client final : public CatalogClient {
 };
 
 struct TestCluster::Relay {
-  Relay(TestCluster& cluster, Runtime& runtime) : service(cluster, runtime, &log_file) {}
+  Relay(TestCluster& cluster, Runtime& runtime) : service(cluster, runtime, &log_file, &slice_store) {}
 
   MemoryFileSystem file_system;
   LogFile log_file{file_system, "/relay"};
+  SliceStore slice_store{file_system, "/relay/slices"};
   RelayService service;
 };
 

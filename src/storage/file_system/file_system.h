@@ -43,6 +43,8 @@ class File {
   // Fills each range's output, with the disk reads issued concurrently and no readahead. Ranges in ascending order that
   // are close together share one read. Throws kDataLoss if the file ends first.
   virtual void read_ranges(std::span<const FileRange> ranges) = 0;
+  // Returns the whole contents, which must not be written to. They outlive the file's name and this object.
+  [[nodiscard]] virtual std::unique_ptr<MappedRegion> map_contents() = 0;
   virtual void write_at(std::uint64_t offset, std::string_view bytes) = 0;
   // Starts to write the contents to the disk, so that the syncs of several files share their waits.
   virtual void start_writeback() {}
@@ -56,7 +58,7 @@ class FileLock {
   virtual ~FileLock() = default;
 };
 
-// The segment store's only access to the disk. Thread-safe.
+// A node's only access to the disk. Thread-safe.
 //
 // Every method, here and in File, throws kNotFound for a missing path, kResourceExhausted for a full disk,
 // kPermissionDenied for a forbidden one, and kUnavailable for any other I/O error.
@@ -86,6 +88,9 @@ class FileSystem {
   [[nodiscard]] virtual std::vector<std::string> list_directory(const std::filesystem::path& path) = 0;
   // Makes the directory's entries durable. Until then, a crash may keep any subset of the changes to them.
   virtual void sync_directory(const std::filesystem::path& path) = 0;
+
+  // Returns the space that this process may still use on the disk of the existing `path`.
+  [[nodiscard]] virtual std::uint64_t get_free_size_bytes(const std::filesystem::path& path) = 0;
 
   // Locks an existing file or directory. If it is locked already, waits, or returns null if `should_wait` is false.
   [[nodiscard]] virtual std::unique_ptr<FileLock> lock_path(const std::filesystem::path& path, bool should_wait) = 0;

@@ -2,6 +2,7 @@
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -42,9 +43,9 @@ std::span<const FileRange> find_combined_ranges(std::span<const FileRange> range
 
 class FileMapping final : public MappedRegion {
  public:
-  FileMapping(const FileDescriptor& file, std::size_t size_bytes, const Path& path) {
+  FileMapping(const FileDescriptor& file, std::size_t size_bytes, int protection, const Path& path) {
     if (size_bytes == 0) return;
-    void* address = mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+    void* address = mmap(nullptr, size_bytes, protection, MAP_SHARED, file.get(), 0);
     if (address == MAP_FAILED) check_error_number(errno, "map", path);
     bytes_ = {static_cast<char*>(address), size_bytes};
   }
@@ -94,6 +95,10 @@ class SystemFile final : public File, public FileLock {
       ranges = ranges.subspan(group.size());
     }
     for (const std::span<const FileRange> group : queued_groups) read_combined_ranges(group, true, buffer);
+  }
+
+  std::unique_ptr<MappedRegion> map_contents() override {
+    return std::make_unique<FileMapping>(descriptor_, get_status().size_bytes, PROT_READ, path_);
   }
 
   void write_at(std::uint64_t offset, std::string_view bytes) override {
@@ -195,6 +200,12 @@ class SystemFileSystem final : public FileSystem {
 
   void sync_directory(const Path& path) override { open_path(path, O_RDONLY | O_DIRECTORY)->sync_contents(); }
 
+  std::uint64_t get_free_size_bytes(const Path& path) override {
+    struct statvfs status{};
+    check_system_call(statvfs(path.c_str(), &status), "stat", path);
+    return status.f_bavail * status.f_frsize;
+  }
+
   std::unique_ptr<FileLock> lock_path(const Path& path, bool should_wait) override {
     std::unique_ptr<SystemFile> file = open_path(path, O_RDONLY);
     if (TEMP_FAILURE_RETRY(flock(file->get_descriptor(), should_wait ? LOCK_EX : LOCK_EX | LOCK_NB)) == 0) return file;
@@ -209,7 +220,7 @@ class SystemFileSystem final : public FileSystem {
     remove_file(name);
     check_error_number(posix_fallocate(file.get(), 0, static_cast<off_t>(size_bytes)),
                        fmt::format("reserve size_bytes={} of scratch space in", size_bytes), directory);
-    return std::make_unique<FileMapping>(file, size_bytes, name);
+    return std::make_unique<FileMapping>(file, size_bytes, PROT_READ | PROT_WRITE, name);
   }
 
  private:

@@ -9,6 +9,7 @@
 #include "coordinator/lifecycle/catalog_operations.h"
 #include "relay/log_file.h"
 #include "relay/relay_service.h"
+#include "relay/slice_store.h"
 #include "site/site_service.h"
 #include "storage/file_system/memory/memory_file_system.h"
 #include "storage/partitions/segment_store.h"
@@ -69,7 +70,8 @@ class RelayProcess final : public DiskProcess {
       : DiskProcess(scheduler, node, std::move(fault_hook), disk),
         transport_(network, *this),
         log_file_(get_disk(), "/relay"),
-        service_(transport_, *this, &log_file_) {
+        slice_store_(get_disk(), "/relay/slices"),
+        service_(transport_, *this, &log_file_, &slice_store_) {
     enable_disk_faults();
   }
 
@@ -82,6 +84,7 @@ class RelayProcess final : public DiskProcess {
  private:
   SimulatedTransport transport_;
   LogFile log_file_;
+  SliceStore slice_store_;
   RelayService service_;
 };
 

@@ -180,6 +180,12 @@ class MemoryFileSystem::MemoryFile final : public File {
     for (const FileRange& range : ranges) read_at(range.offset, range.output);
   }
 
+  std::unique_ptr<MappedRegion> map_contents() override {
+    std::unique_ptr<MappedRegion> region = allocate_anonymous_region(get_status().size_bytes);
+    read_at(0, region->get_bytes());
+    return region;
+  }
+
   void write_at(std::uint64_t offset, std::string_view bytes) override {
     const auto lock = disk_->begin_mutation(FileOperation::kWrite, path_);
     Inode& inode = get_inode();
@@ -333,6 +339,12 @@ void MemoryFileSystem::sync_directory(const Path& path) {
   Inode& inode = disk_->get_inode(path);
   inode.durable_entries = inode.entries;
   inode.unsynced_changes.clear();
+}
+
+std::uint64_t MemoryFileSystem::get_free_size_bytes(const Path& path) {
+  const std::scoped_lock lock(disk_->mutex);
+  std::ignore = disk_->require_inode(path);
+  return disk_->capacity_bytes - std::min(disk_->capacity_bytes, disk_->compute_tree_size(kRootInode));
 }
 
 std::unique_ptr<FileLock> MemoryFileSystem::lock_path(const Path& path, bool should_wait) {

@@ -48,6 +48,7 @@ class MemoryFileSystem final : public FileSystem {
   void create_directory(const std::filesystem::path& path) override;
   std::vector<std::string> list_directory(const std::filesystem::path& path) override;
   void sync_directory(const std::filesystem::path& path) override;
+  std::uint64_t get_free_size_bytes(const std::filesystem::path& path) override;
   std::unique_ptr<FileLock> lock_path(const std::filesystem::path& path, bool should_wait) override;
   std::unique_ptr<MappedRegion> map_temporary_file(const std::filesystem::path& directory,
                                                    std::size_t size_bytes) override;

@@ -1,0 +1,69 @@
+#include "coordinator/lifecycle/plan_lineage.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "job_store/job_table.h"
+
+namespace coreset {
+namespace {
+
+// Bounds the files that single jobs leave at the relays, and the size of a release request.
+constexpr std::size_t kMaxRetainedFinishedJobCount = 32;
+
+}  // namespace
+
+std::string describe_plan_parameters(const proto::JobSpecification& specification) {
+  const proto::JobParameters& parameters = specification.parameters();
+  return fmt::format("{} {} {} {} {} {} {} {} {}", specification.algorithm_version(),
+                     std::to_underlying(parameters.kind()), parameters.k(), parameters.epsilon(), parameters.seed(),
+                     parameters.should_standardize(), parameters.is_cosine(), parameters.should_skip_zero_vectors(),
+                     parameters.dataset());
+}
+
+bool has_purged_lineage(const CatalogState& state, const JobIndex& job_index, const std::string& job_id) {
+  const JobSummary* job = job_index.find_job(job_id);
+  if (job == nullptr) return true;
+  std::vector<const SiteState*> purged_sites;
+  for (const SiteState& site : state.get_dataset(job->dataset).sites | std::views::values) {
+    if (std::ranges::any_of(site.partitions, &PartitionState::is_purged)) purged_sites.push_back(&site);
+  }
+  if (purged_sites.empty()) return false;
+  for (; job != nullptr && !job->is_damaged; job = job_index.find_job(job->plan_source_job_id)) {
+    // A job without a pin has not read a row yet.
+    const JobPin* pin = state.find_job(job->job_id);
+    if (pin == nullptr) return job->state != proto::JOB_STATE_PINNING;
+    for (const SiteState* site : purged_sites) {
+      const JobPin::Selection* selection = pin->find_selection(site->name);
+      if (selection == nullptr) continue;
+      const auto is_purged = [&](PartitionNumber number) { return site->get_partition(number).is_purged(); };
+      if (std::ranges::any_of(decode_partition_runs(*selection->runs, site->partitions.size()), is_purged)) return true;
+    }
+    if (job->plan_source_job_id.empty()) return false;
+  }
+  return true;
+}
+
+std::vector<std::string> list_retained_jobs(const CatalogState& state, const JobIndex& job_index) {
+  std::vector<std::string> job_ids;
+  std::set<std::uint64_t> replaced_series{0};
+  for (std::size_t finished_job_count = 0; const JobSummary* job : job_index.list_jobs()) {
+    // The catalog has a deletion before the job store does.
+    const auto is_deleted = [&] {
+      const JobPin* pin = state.find_job(job->job_id);
+      return job->is_deleted || (pin != nullptr && pin->is_deleted);
+    };
+    if (is_final_state(job->state)) {
+      if (replaced_series.contains(job->series_checksum) || is_deleted()) continue;
+      if (++finished_job_count > kMaxRetainedFinishedJobCount) continue;
+      if (job->state == proto::JOB_STATE_DONE) replaced_series.insert(job->series_checksum);
+    }
+    if (!has_purged_lineage(state, job_index, job->job_id)) job_ids.push_back(job->job_id);
+  }
+  return job_ids;
+}
+
+}  // namespace coreset

@@ -1,0 +1,26 @@
+// Which jobs may pass on their plan, and for which jobs nodes may keep data. Performs no I/O.
+//
+// A job's lineage is the job and the lineage of its plan source. Its plan, its challenger and its slices at the relays
+// may hold traces of every row that those jobs selected. The catalog keeps the selections, and the job store the plan
+// sources, also of deleted jobs.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "catalog/state/catalog_state.h"
+#include "coordinator/lifecycle/job_index.h"
+
+namespace coreset {
+
+// Jobs with equal descriptions can use one plan.
+[[nodiscard]] std::string describe_plan_parameters(const proto::JobSpecification& specification);
+
+// Returns whether a job of the lineage of `job_id` has selected a purged partition, or may have.
+[[nodiscard]] bool has_purged_lineage(const CatalogState& state, const JobIndex& job_index, const std::string& job_id);
+
+// Returns the unfinished jobs, and the recent jobs whose slices a later job is likely to use: those that no later done
+// job of their series has replaced. Omits deleted jobs and those with a purged lineage.
+[[nodiscard]] std::vector<std::string> list_retained_jobs(const CatalogState& state, const JobIndex& job_index);
+
+}  // namespace coreset

@@ -1,0 +1,389 @@
+#include "relay/slice_store.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <atomic>
+#include <boost/algorithm/string.hpp>
+#include <charconv>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <ranges>
+
+#include "base/buffer.h"
+#include "base/bytes.h"
+#include "base/partition_digest.h"
+
+namespace coreset {
+namespace {
+
+constexpr std::string_view kRetentionName = "retention";
+// Seeds every checksum, so that a file of another format reads as damaged.
+constexpr std::uint64_t kFormatVersion = 1;
+constexpr std::size_t kChecksumSizeBytes = sizeof(std::uint64_t);
+
+// A published file's name holds all of these fields, so a change of owner is one rename.
+struct FileName {
+  std::string key_digest;  // Hexadecimal.
+  std::uint64_t job_checksum = 0;
+  std::uint64_t pin_index = 0;
+  // Ascending in the order of use.
+  std::uint64_t use_number = 0;
+
+  [[nodiscard]] std::string format_name() const {
+    return fmt::format("{}-{:016x}-{:x}-{:x}", key_digest, job_checksum, pin_index, use_number);
+  }
+  [[nodiscard]] std::string format_temporary_name() const { return format_name() + ".tmp"; }
+  [[nodiscard]] std::uint64_t compute_seed() const { return compute_checksum(key_digest, kFormatVersion); }
+};
+
+std::optional<FileName> parse_file_name(const std::string& text) {
+  std::vector<std::string> fields;
+  boost::algorithm::split(fields, text, [](char character) { return character == '-'; });
+  if (fields.size() != 4) return std::nullopt;
+  const auto parse_number = [](const std::string& field) {
+    std::uint64_t number = 0;
+    std::from_chars(field.data(), field.data() + field.size(), number, 16);
+    return number;
+  };
+  const FileName name{fields[0], parse_number(fields[1]), parse_number(fields[2]), parse_number(fields[3])};
+  return name.format_name() == text ? std::optional(name) : std::nullopt;
+}
+
+FileName make_file_name(const SliceOwner& owner, std::string_view key) {
+  const std::string digest = compute_digest(key);
+  return {.key_digest = fmt::format("{:02x}", fmt::join(std::as_bytes(std::span(digest)), "")),
+          .job_checksum = compute_checksum(owner.job_id),
+          .pin_index = owner.pin_index};
+}
+
+// Returns the bytes before the trailing checksum. Throws kDataLoss if that does not match.
+std::string_view verify_bytes(std::string_view bytes, std::uint64_t seed) {
+  if (bytes.size() >= kChecksumSizeBytes) {
+    const std::string_view payload = bytes.substr(0, bytes.size() - kChecksumSizeBytes);
+    const auto expected_checksum = ByteReader(bytes.substr(payload.size()), "checksum").read_value<std::uint64_t>();
+    if (compute_checksum(payload, seed) == expected_checksum) return payload;
+  }
+  throw Error(ErrorCode::kDataLoss, "the checksum of a file with size_bytes={} does not match", bytes.size());
+}
+
+// Logs an error of `operation`, and returns whether there was none.
+bool try_disk_operation(const std::function<void()>& operation) {
+  try {
+    operation();
+    return true;
+  } catch (const Error& error) {
+    spdlog::warn("the slice store continues after a disk error: {}", error.what());
+    return false;
+  }
+}
+
+class MappedFile final : public SliceFile {
+ public:
+  explicit MappedFile(File& file) : region_(file.map_contents()) {}
+
+  [[nodiscard]] std::string_view get_bytes() const override {
+    return get_contents().substr(0, get_contents().size() - kChecksumSizeBytes);
+  }
+  [[nodiscard]] std::string_view get_contents() const { return view_bytes(region_->get_bytes()); }
+
+ private:
+  std::unique_ptr<MappedRegion> region_;
+};
+
+// Counts its size in `total_size_bytes`.
+class MemoryFile final : public SliceFile {
+ public:
+  MemoryFile(std::shared_ptr<std::atomic<std::uint64_t>> total_size_bytes, std::uint64_t max_total_size_bytes)
+      : total_size_bytes_(std::move(total_size_bytes)), max_total_size_bytes_(max_total_size_bytes) {}
+  MemoryFile(const MemoryFile&) = delete;
+  MemoryFile& operator=(const MemoryFile&) = delete;
+  ~MemoryFile() override { *total_size_bytes_ -= bytes_.size(); }
+
+  [[nodiscard]] std::string_view get_bytes() const override { return view_bytes(bytes_); }
+
+  // Returns the added bytes, which are uninitialized.
+  std::span<char> grow_by(std::size_t size_bytes) {
+    if (*total_size_bytes_ + size_bytes > max_total_size_bytes_) {
+      throw Error(
+          ErrorCode::kResourceExhausted,
+          "the relay cannot write its reservoir to its directory, and the rows exceed max_memory_bytes={}; free "
+          "or repair that disk, or raise relay_memory_mib",
+          max_total_size_bytes_);
+    }
+    bytes_.resize(bytes_.size() + size_bytes);
+    *total_size_bytes_ += size_bytes;
+    return std::span(bytes_).last(size_bytes);
+  }
+
+ private:
+  std::shared_ptr<std::atomic<std::uint64_t>> total_size_bytes_;
+  std::uint64_t max_total_size_bytes_;
+  Buffer<char> bytes_;
+};
+
+}  // namespace
+
+// The methods require `mutex`.
+struct SliceStore::State {
+  struct Entry {
+    FileName name;
+    std::uint64_t size_bytes = 0;
+    // Not expired while a job holds the file.
+    std::weak_ptr<const MappedFile> mapping;
+  };
+
+  [[nodiscard]] bool is_retained(const FileName& name) const {
+    return name.pin_index > retention.catalog_index() ||
+           (name.pin_index != 0 && std::ranges::contains(retention.job_checksums(), name.job_checksum));
+  }
+
+  void load_files() {
+    create_durable_directory(*file_system, directory);
+    for (const std::string& text : file_system->list_directory(directory)) {
+      try_disk_operation([&] {
+        if (text == kRetentionName) {
+          retention.ParseFromString(verify_bytes(read_whole_file(*file_system, directory / text), kFormatVersion));
+        } else if (const std::optional<FileName> name = parse_file_name(text)) {
+          last_use_number = std::max(last_use_number, name->use_number);
+          entries[name->key_digest] = {*name, file_system->open_file(directory / text)->get_status().size_bytes, {}};
+        }
+      });
+    }
+    remove_excluded_files();
+  }
+
+  // Goes by the directory, and so also removes what a crash or a failed removal has left.
+  void remove_excluded_files() {
+    std::erase_if(entries, [&](const auto& entry) { return !is_retained(entry.second.name); });
+    std::erase_if(unfinished_files, [&](const auto& entry) { return !is_retained(entry.second); });
+    evict_files(0);
+    for (const std::string& text : file_system->list_directory(directory)) {
+      const std::optional<FileName> name = parse_file_name(text);
+      const auto entry = name ? entries.find(name->key_digest) : entries.end();
+      const bool is_published = entry != entries.end() && entry->second.name.format_name() == text;
+      if (!is_published && !unfinished_files.contains(text) && text != kRetentionName) {
+        file_system->remove_file(directory / text);
+      }
+    }
+  }
+
+  void store_retention() {
+    std::string bytes = retention.SerializeAsString();
+    append_value(bytes, compute_checksum(bytes, kFormatVersion));
+    const std::filesystem::path path = directory / fmt::format("{}.tmp", kRetentionName);
+    const std::unique_ptr<File> file = file_system->create_file(path);
+    file->write_at(0, bytes);
+    file->sync_contents();
+    file_system->rename_file(path, directory / kRetentionName);
+  }
+
+  void remove_entry(const std::string& key_digest) {
+    const auto node = entries.extract(key_digest);
+    if (node) try_disk_operation([&] { file_system->remove_file(directory / node.mapped().name.format_name()); });
+  }
+
+  // Removes unused files until the store is within its size and the disk has room for `size_bytes`. Returns whether it
+  // has.
+  bool evict_files(std::uint64_t size_bytes) {
+    std::uint64_t total_size_bytes = 0;
+    std::map<std::uint64_t, std::string> unused_digests;
+    for (const auto& [key_digest, entry] : entries) {
+      total_size_bytes += entry.size_bytes;
+      if (entry.mapping.expired()) unused_digests[entry.name.use_number] = key_digest;
+    }
+    for (const std::string& key_digest : unused_digests | std::views::values) {
+      if (total_size_bytes <= options.max_size_bytes && has_free_space(size_bytes)) return true;
+      total_size_bytes -= entries.at(key_digest).size_bytes;
+      remove_entry(key_digest);
+    }
+    return has_free_space(size_bytes);
+  }
+
+  // Needs no lock.
+  [[nodiscard]] bool has_free_space(std::uint64_t size_bytes) const {
+    return file_system->get_free_size_bytes(directory) >= options.min_free_bytes + size_bytes;
+  }
+
+  FileSystem* const file_system = nullptr;
+  const std::filesystem::path directory;
+  const SliceStoreOptions options;
+  const std::shared_ptr<std::atomic<std::uint64_t>> memory_size_bytes = std::make_shared<std::atomic<std::uint64_t>>();
+  std::mutex mutex;
+  proto::CacheRetention retention;
+  // By key_digest.
+  std::map<std::string, Entry> entries;
+  // The files that a commit may publish, by temporary name.
+  std::map<std::string, FileName> unfinished_files;
+  std::uint64_t last_use_number = 0;
+};
+
+class SliceStore::Sink final : public SliceSink {
+ public:
+  Sink(std::shared_ptr<State> state, FileName name) : state_(std::move(state)), name_(std::move(name)) {
+    XXH3_64bits_reset_withSeed(&hash_state_, name_.compute_seed());
+    if (state_->file_system == nullptr || !try_disk_operation([&] { create_temporary_file(); })) move_to_memory();
+  }
+  Sink(const Sink&) = delete;
+  Sink& operator=(const Sink&) = delete;
+  ~Sink() override {
+    try {
+      remove_temporary_file();
+    } catch (...) {  // NOLINT(bugprone-empty-catch): the next retention removes the file.
+    }
+  }
+
+  void append_bytes(std::string_view bytes) override {
+    if (!try_write_bytes(bytes)) std::ranges::copy(bytes, memory_file_->grow_by(bytes.size()).begin());
+    XXH3_64bits_update(&hash_state_, bytes.data(), bytes.size());
+    size_bytes_ += bytes.size();
+  }
+
+  std::shared_ptr<const SliceFile> commit_file() override {
+    std::string checksum;
+    append_value(checksum, XXH3_64bits_digest(&hash_state_));
+    std::shared_ptr<const MappedFile> mapping;
+    if (try_write_bytes(checksum) && !try_disk_operation([&] { mapping = std::make_shared<MappedFile>(*file_); })) {
+      move_to_memory();
+    }
+    if (!mapping) return std::move(memory_file_);
+    try_disk_operation([&] { publish_file(mapping); });
+    return mapping;
+  }
+
+ private:
+  void create_temporary_file() {
+    const std::scoped_lock lock(state_->mutex);
+    name_.use_number = ++state_->last_use_number;
+    const std::filesystem::path path = state_->directory / name_.format_temporary_name();
+    if (!state_->file_system->has_directory(state_->directory)) {
+      create_durable_directory(*state_->file_system, state_->directory);
+    }
+    state_->file_system->remove_file(path);
+    file_ = state_->file_system->create_file(path);
+    if (state_->is_retained(name_)) {
+      state_->unfinished_files[path.filename()] = name_;
+    } else {
+      state_->file_system->remove_file(path);
+    }
+  }
+
+  void remove_temporary_file() {
+    const std::scoped_lock lock(state_->mutex);
+    if (state_->unfinished_files.erase(name_.format_temporary_name()) == 0) return;
+    try_disk_operation([&] { state_->file_system->remove_file(state_->directory / name_.format_temporary_name()); });
+  }
+
+  // Returns false if the file is in memory, without `bytes`.
+  bool try_write_bytes(std::string_view bytes) {
+    if (memory_file_) return false;
+    const bool is_written = try_disk_operation([&] {
+      if (!state_->has_free_space(bytes.size())) {
+        const std::scoped_lock lock(state_->mutex);
+        if (!state_->evict_files(bytes.size())) {
+          throw Error(ErrorCode::kResourceExhausted, "directory={} has less than min_free_bytes={}",
+                      state_->directory.string(), state_->options.min_free_bytes);
+        }
+      }
+      file_->write_at(size_bytes_, bytes);
+    });
+    if (!is_written) move_to_memory();
+    return is_written;
+  }
+
+  void move_to_memory() {
+    memory_file_ = std::make_shared<MemoryFile>(state_->memory_size_bytes, state_->options.max_memory_bytes);
+    const std::span<char> bytes = memory_file_->grow_by(size_bytes_);
+    const bool is_read = bytes.empty() || try_disk_operation([&] { file_->read_at(0, bytes); });
+    if (!is_read || compute_checksum(bytes, name_.compute_seed()) != XXH3_64bits_digest(&hash_state_)) {
+      throw Error(ErrorCode::kUnavailable, "the relay cannot read back size_bytes={} that it wrote to directory={}",
+                  size_bytes_, state_->directory.string());
+    }
+    file_.reset();
+    remove_temporary_file();
+  }
+
+  void publish_file(const std::shared_ptr<const MappedFile>& mapping) {
+    const std::scoped_lock lock(state_->mutex);
+    const std::string temporary_name = name_.format_temporary_name();
+    if (!state_->unfinished_files.contains(temporary_name)) return;
+    state_->remove_entry(name_.key_digest);
+    state_->file_system->rename_file(state_->directory / temporary_name, state_->directory / name_.format_name());
+    state_->unfinished_files.erase(temporary_name);
+    state_->entries[name_.key_digest] = {name_, mapping->get_contents().size(), mapping};
+    state_->evict_files(0);
+  }
+
+  XXH3_state_t hash_state_{};
+  std::shared_ptr<State> state_;
+  FileName name_;
+  std::uint64_t size_bytes_ = 0;
+  // Exactly one is set until the commit.
+  std::unique_ptr<File> file_;
+  std::shared_ptr<MemoryFile> memory_file_;
+};
+
+SliceStore::SliceStore() : state_(std::make_shared<State>()) {}
+
+SliceStore::SliceStore(FileSystem& file_system, const std::filesystem::path& directory,
+                       const SliceStoreOptions& options)
+    : state_(std::make_shared<State>(&file_system, directory, options)) {
+  try_disk_operation([&] { state_->load_files(); });
+}
+
+std::shared_ptr<const SliceFile> SliceStore::open_file(const SliceOwner& owner, std::string_view key) {
+  FileName name = make_file_name(owner, key);
+  std::unique_lock lock(state_->mutex);
+  const auto found = state_->entries.find(name.key_digest);
+  if (found == state_->entries.end() || !state_->is_retained(name)) return nullptr;
+  State::Entry& entry = found->second;
+  std::shared_ptr<const MappedFile> mapping = entry.mapping.lock();
+  const bool is_valid = try_disk_operation([&] {
+    const std::filesystem::path path = state_->directory / entry.name.format_name();
+    // A file of another size has been damaged, and reading its mapping could raise SIGBUS.
+    const std::unique_ptr<File> file = state_->file_system->open_file(path);
+    if (!mapping || file->get_status().size_bytes != mapping->get_contents().size()) {
+      entry.mapping = mapping = std::make_shared<MappedFile>(*file);
+    }
+    name.use_number = ++state_->last_use_number;
+    // On a read-only disk, the file keeps its owner.
+    try_disk_operation([&] {
+      state_->file_system->rename_file(path, state_->directory / name.format_name());
+      entry.name = name;
+    });
+    lock.unlock();
+    verify_bytes(mapping->get_contents(), name.compute_seed());
+  });
+  if (is_valid) return mapping;
+  if (!lock.owns_lock()) lock.lock();
+  // Another job may have replaced the file.
+  const auto current = state_->entries.find(name.key_digest);
+  if (current != state_->entries.end() && current->second.mapping.lock() == mapping) {
+    state_->remove_entry(name.key_digest);
+  }
+  return nullptr;
+}
+
+std::unique_ptr<SliceSink> SliceStore::create_file(const SliceOwner& owner, std::string_view key) {
+  return std::make_unique<Sink>(state_, make_file_name(owner, key));
+}
+
+void SliceStore::apply_retention(const proto::CacheRetention& retention) {
+  if (state_->file_system == nullptr) return;
+  const std::scoped_lock lock(state_->mutex);
+  const auto get_position = [](const proto::CacheRetention& value) {
+    return std::pair(value.epoch(), value.catalog_index());
+  };
+  if (get_position(retention) >= get_position(state_->retention)) state_->retention = retention;
+  if (!state_->file_system->has_directory(state_->directory)) {
+    create_durable_directory(*state_->file_system, state_->directory);
+  }
+  state_->remove_excluded_files();
+  state_->store_retention();
+  state_->file_system->sync_directory(state_->directory);
+}
+
+}  // namespace coreset
