@@ -131,6 +131,7 @@ class CatalogLeaderTest : public testing::Test {
         partition.set_digest(partition.float32_digest());
         partition.clear_row_set_hash();
         partition.mutable_files(0)->clear_row_set_checksum();
+        partition.mutable_files(0)->clear_float32_set_checksum();
         partition.mutable_files(0)->clear_feature_set_checksum();
         if (version < versions.size()) {
           proto::PartitionRemoval& removal = *change.add_removals();
@@ -190,10 +191,37 @@ TEST_F(CatalogLeaderTest, AppendOfEqualRowsInAnyOrderOrDivisionAddsNone) {
   EXPECT_EQ(count_objects(), 3);
 }
 
-TEST_F(CatalogLeaderTest, RowsThatRoundEquallyAreOtherContents) {
+TEST_F(CatalogLeaderTest, AppendOfRowsThatRoundToStoredOnesNeedsANewKey) {
   run_command({.puts = {{"", {"xy"}}}});
-  run_command({.puts = {{"", {"Xy"}}}});
-  EXPECT_THAT(list_partitions(), ElementsAre("+00000001:2:1", "+00000002:2:1"));
+  run_command({.puts = {{"a", {"Z", "w"}}}});
+  for (const std::vector<std::string>& files : {std::vector<std::string>{"yX"}, {"zw"}, {"z", "u"}, {"Xz", "wy"}}) {
+    expect_refusal({.puts = {{"", files}}}, "only before rounding");
+  }
+  expect_refusal({.puts = {{"b", {"Xy"}}}}, "only before rounding");
+  run_command({.puts = {{"", {"Xy"}}}, .key = "k"});
+  run_command({.puts = {{"b", {"z", "w"}}}});
+  EXPECT_THAT(list_partitions(), ElementsAre("+00000001:2:1", "+00000002:2:1", "a:2:1", "b:2:1"));
+}
+
+TEST_F(CatalogLeaderTest, RowsThatRoundEquallyReplaceAPartitionWithoutAKeyOnlyAtItsHolder) {
+  run_command({.puts = {{"a", {"xy"}}}});
+  expect_refusal({.puts = {{"a", {"Xy"}}}, .holder = "r"}, "only before rounding");
+  EXPECT_EQ(run_command({.puts = {{"a", {"Xy"}}}}).version(), 2);
+  EXPECT_EQ(run_command({.puts = {{"a", {"XY"}}}, .key = "k", .holder = "r"}).version(), 3);
+}
+
+TEST_F(CatalogLeaderTest, RoundedCopyOfAnotherSitesFileWithIdsNeedsANewKey) {
+  run_command({.puts = {{"a", {"Xy"}}}, .has_ids = true});
+  Arguments copy{.puts = {{"a", {"xy"}}}, .has_ids = true, .holder = "t", .site = "t"};
+  expect_refusal(copy, "only before rounding");
+  copy.key = "k";
+  EXPECT_EQ(run_command(copy).added_partitions_size(), 1);
+}
+
+TEST_F(CatalogLeaderTest, RoundedCopyOfPurgedRowsNeedsIfVersion) {
+  run_command({.puts = {{"a", {"Xy", "z"}}}});
+  run_command({.drops = {"a"}, .is_purge = true});
+  for (const char* rows : {"xy", "zyx"}) expect_refusal({.puts = {{"b", {rows}}}, .key = "k"}, "--if-version 2");
 }
 
 TEST_F(CatalogLeaderTest, KeysTellTheCopiesOfEqualAppendsApart) {

@@ -209,7 +209,7 @@ def test_holder_that_missed_a_replacement_with_equal_float32_values_does_not_ans
         site, replica = cluster.site_names
         replace_rows(cluster, make_frame(DATE + 1))
         options = {"site": replica, "replica_of": site, "config_path": cluster.config_path}
-        coreset.ingest_rows(make_frame(DATE + 2), partition="current", replace=True, **options)
+        coreset.ingest_rows(make_frame(DATE + 2), partition="current", replace=True, key="next day", **options)
         centers = finish_job(cluster, cluster.client.submit_job(3, allow_empty_sites=True)).centers
         assert set(centers[:, 2]) == {DATE + 2}
 
@@ -217,9 +217,16 @@ def test_holder_that_missed_a_replacement_with_equal_float32_values_does_not_ans
 def test_appends_that_differ_only_before_rounding_each_count_once():
     with coreset.LocalCluster(site_count=2, region_count=1, thread_count=2) as cluster:
         site, replica = cluster.site_names
+        stored_values = set()
         for holder in ({"site": site}, {"site": replica, "replica_of": site}, {"site": site}):
             for value in (DATE, DATE + 1, DATE + 2):
-                coreset.ingest_rows(make_frame(value) * [1000, 1000, 1], config_path=cluster.config_path, **holder)
+                rows, options = make_frame(value) * [1000, 1000, 1], {"config_path": cluster.config_path, **holder}
+                if value > DATE and value not in stored_values:
+                    with pytest.raises(coreset.ConflictError, match="only before rounding"):
+                        coreset.ingest_rows(rows, **options)
+                    options["key"] = str(value)
+                coreset.ingest_rows(rows, **options)
+                stored_values.add(value)
             report = finish_job(cluster, cluster.client.submit_job(3, allow_empty_sites=True)).report
             assert report["point_count"] == 9000
 

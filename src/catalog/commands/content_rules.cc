@@ -53,13 +53,27 @@ void check_other_schemas(const DatasetCatalog& dataset, const CommandInput& inpu
   }
 }
 
+// `stored` names the current rows that those of `subject` equal in float32.
+Error make_rounding_error(const CommandInput& input, std::string_view subject, std::string_view stored) {
+  return {
+      ErrorCode::kConflict,
+      "cannot ingest into dataset={:?}: the rows of {} differ from those of {} only before rounding to float32; "
+      "nothing was changed. An export or float32 copy of stored rows needs no ingest, and a replica needs the files "
+      "that the other holder read. If these are other rows, pass a new --key",
+      input.context.dataset, subject, stored};
+}
+
 void check_other_sites_files(const DatasetCatalog& dataset, const CommandInput& input, const MatchedPut& put) {
   for (const proto::PartitionFile& file : put.put->partition().files()) {
     if (file.id_file_checksum() == 0) continue;
-    for (const std::uint64_t checksum : list_row_checksums(file)) {
+    for (const std::uint64_t checksum : list_rounding_checksums(file)) {
       const auto [begin, end] = dataset.id_files.equal_range(checksum);
-      for (const SiteState* owner : std::ranges::subrange(begin, end) | std::views::values) {
+      for (const auto& [owner, stored_checksum] : std::ranges::subrange(begin, end) | std::views::values) {
         if (owner == &input.site) continue;
+        if (!std::ranges::contains(list_row_checksums(file), stored_checksum)) {
+          if (input.has_new_key()) continue;
+          throw make_rounding_error(input, file.name(), "a file with the same IDs at site=" + owner->name);
+        }
         throw Error(ErrorCode::kConflict,
                     "cannot ingest into dataset={:?} at site={}: the rows and IDs of {} are also at site={}, so they "
                     "would count twice; to move them, first drop them there",
@@ -105,6 +119,42 @@ void check_files_are_new(const CommandInput& input, const CommandDifference& dif
   }
 }
 
+// Refuses an addition that, if it is an export of current rows, would count them twice or take them from their holders.
+// Named partitions may have equal rows, and a holder may replace the rows that it has.
+void check_not_rounded_copy(const CommandInput& input, const CommandDifference& difference) {
+  std::unordered_map<std::uint64_t, const PartitionState*> owners;
+  const std::set<const PartitionState*> removed(std::from_range, difference.removed_partitions);
+  std::uint64_t site_checksum = 0;
+  for (const PartitionState* partition : input.site.list_current_partitions()) {
+    if (removed.contains(partition) || !(input.command.is_append() || is_unnamed_partition(partition->get_name()))) {
+      continue;
+    }
+    site_checksum += sum_float32_set_checksums(partition->description);
+    owners.emplace(sum_float32_set_checksums(partition->description), partition);
+    for (const auto* file : list_partition_files(*partition)) owners.emplace(file->float32_set_checksum(), partition);
+  }
+  owners.erase(0);
+  for (const MatchedPut& put : difference.puts) {
+    const proto::CatalogPartition& added = put.put->partition();
+    if (put.effect != PutEffect::kAddition || added.row_count() == 0) continue;
+    const PartitionState* replaced = input.site.find_current_partition(put.name);
+    if (replaced != nullptr && input.is_held_only_elsewhere(*replaced) &&
+        has_same_roundings(replaced->description, added)) {
+      throw make_rounding_error(input, "the input", "partition=" + put.name);
+    }
+    const auto check_rows = [&](std::string_view subject, std::uint64_t checksum) {
+      const auto owner = owners.find(checksum);
+      if (owner != owners.end()) throw make_rounding_error(input, subject, "partition=" + owner->second->get_name());
+    };
+    for (const proto::PartitionFile& file : added.files()) check_rows(file.name(), file.float32_set_checksum());
+    if (!input.command.is_append()) continue;
+    check_rows("the input", sum_float32_set_checksums(added));
+    if (site_checksum != 0 && site_checksum == sum_float32_set_checksums(added)) {
+      throw make_rounding_error(input, "the input", "site=" + input.context.site);
+    }
+  }
+}
+
 }  // namespace
 
 void check_contents(const DatasetCatalog& dataset, const CommandInput& input, const CommandDifference& difference) {
@@ -117,11 +167,11 @@ void check_contents(const DatasetCatalog& dataset, const CommandInput& input, co
   for (const MatchedPut& put : difference.puts) {
     if (put.effect == PutEffect::kAddition) check_other_sites_files(dataset, input, put);
   }
-  if (input.command.is_append()) {
-    check_holds_all_partitions(input);
-  } else if (!input.has_new_key()) {
-    check_files_are_new(input, difference);
+  if (!input.has_new_key()) {
+    if (!input.command.is_append()) check_files_are_new(input, difference);
+    check_not_rounded_copy(input, difference);
   }
+  if (input.command.is_append()) check_holds_all_partitions(input);
 }
 
 }  // namespace coreset

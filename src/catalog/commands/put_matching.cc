@@ -31,10 +31,7 @@ PutEffect classify_put(const CommandInput& input, const proto::PartitionPut& put
   if (!may_have_same_rows(stored, put.partition())) return PutEffect::kAddition;
   const bool is_reordered = has_same_rows(stored, put.partition());
   if (!input.is_held(current)) {
-    const bool has_other_holder = std::ranges::any_of(current.copies, [&](const PartitionCopy& copy) {
-      return copy.present_index != 0 && copy.holder != input.context.holder && input.context.is_configured(copy.holder);
-    });
-    if (is_reordered && has_other_holder) throw make_other_order_error(input, current);
+    if (is_reordered && input.is_held_only_elsewhere(current)) throw make_other_order_error(input, current);
     return PutEffect::kRestatement;
   }
   // Without IDs, labels identify a row by its position, so they must follow the order of the newest files.
@@ -124,6 +121,12 @@ MatchedPut match_append(const CommandInput& input, const proto::PartitionPut& pu
 }
 
 }  // namespace
+
+bool CommandInput::is_held_only_elsewhere(const PartitionState& partition) const {
+  return !is_held(partition) && std::ranges::any_of(partition.copies, [&](const PartitionCopy& copy) {
+    return copy.present_index != 0 && copy.holder != context.holder && context.is_configured(copy.holder);
+  });
+}
 
 bool has_unpurged_rows(const SiteState& site, const MatchedPut& put) {
   const auto name = site.names.find(put.name);

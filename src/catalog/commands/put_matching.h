@@ -47,6 +47,8 @@ struct CommandInput {
   [[nodiscard]] bool is_held(const PartitionState& partition) const {
     return held_partitions.contains(partition.get_number());
   }
+  // Whether the holder lacks the partition, and another configured one has it.
+  [[nodiscard]] bool is_held_only_elsewhere(const PartitionState& partition) const;
 };
 
 // Returns one element per put. Throws kConflict if the holder can neither copy nor replace rows that the site has, or

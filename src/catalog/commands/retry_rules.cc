@@ -94,8 +94,8 @@ std::set<std::string_view> list_changed_names(const CommandDifference& differenc
   return names;
 }
 
-// Returns the first put that adds purged rows or files, or rows under a purged name, unless --if-version follows that
-// purge.
+// Returns the first put that adds purged rows or files, their float32 copies, or rows under a purged name, unless
+// --if-version follows that purge.
 const MatchedPut* find_purged_put(const CommandInput& input, const CommandDifference& difference) {
   const std::uint64_t known_version = input.command.if_version();
   std::vector<const PartitionState*> purged;
@@ -105,16 +105,20 @@ const MatchedPut* find_purged_put(const CommandInput& input, const CommandDiffer
     purged.push_back(&partition);
     for (const proto::PartitionFile* file : list_partition_files(partition)) {
       purged_checksums.insert_range(list_stored_origin_checksums(*file));
+      purged_checksums.insert(file->float32_set_checksum());
     }
   }
+  purged_checksums.erase(0);
+  const auto is_purged = [&](std::uint64_t checksum) { return purged_checksums.contains(checksum); };
   const auto is_purged_file = [&](const proto::PartitionFile& file) {
-    return file.row_count() > 0 && std::ranges::any_of(list_origin_checksums(file), [&](std::uint64_t checksum) {
-             return purged_checksums.contains(checksum);
-           });
+    return file.row_count() > 0 &&
+           (is_purged(file.float32_set_checksum()) || std::ranges::any_of(list_origin_checksums(file), is_purged));
   };
   for (const MatchedPut& put : difference.puts) {
     const proto::CatalogPartition& added = put.put->partition();
-    const auto has_rows = [&](const PartitionState* other) { return may_have_same_rows(other->description, added); };
+    const auto has_rows = [&](const PartitionState* other) {
+      return may_have_same_rows(other->description, added) || has_same_roundings(other->description, added);
+    };
     if (put.effect == PutEffect::kAddition &&
         (get_name_state(input.site, put.name).purge_version > known_version || std::ranges::any_of(purged, has_rows) ||
          std::ranges::any_of(added.files(), is_purged_file))) {

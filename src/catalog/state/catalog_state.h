@@ -38,8 +38,14 @@ struct JobPin {
 struct DatasetCatalog {
   // Includes sites of which only a holder is recorded; those have version 0.
   std::map<std::string, SiteState, std::less<>> sites;
-  // Maps get_stored_checksum of each file with IDs in a current partition to the sites that have it, once per file.
-  std::unordered_multimap<std::uint64_t, const SiteState*> id_files;
+  struct IdFile {
+    const SiteState* site = nullptr;
+    std::uint64_t stored_checksum = 0;
+
+    bool operator==(const IdFile&) const = default;
+  };
+  // Each file with IDs in a current partition, by its get_stored_rounding_checksum.
+  std::unordered_multimap<std::uint64_t, IdFile> id_files;
 };
 
 // The catalog after a sequence of entries. Performs no I/O and reads no clock. Not thread-safe.

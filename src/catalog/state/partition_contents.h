@@ -24,6 +24,20 @@ inline bool may_have_same_rows(const proto::CatalogPartition& stored, const prot
   return has_same_rows(stored, put) || (stored.row_set_hash().empty() && stored.digest() == put.float32_digest());
 }
 
+// Covers the float32 roundings of the rows, their IDs and weights, in any order, and is additive across partitions.
+// It is 0 without rows, and for an imported partition.
+inline std::uint64_t sum_float32_set_checksums(const proto::CatalogPartition& partition) {
+  std::uint64_t sum = 0;
+  for (const proto::PartitionFile& file : partition.files()) sum += file.float32_set_checksum();
+  return sum;
+}
+
+// Whether one may be an export or a float32 copy of the other, which nothing tells from rows with other values.
+inline bool has_same_roundings(const proto::CatalogPartition& stored, const proto::CatalogPartition& put) {
+  const std::uint64_t checksum = sum_float32_set_checksums(stored);
+  return checksum != 0 && checksum == sum_float32_set_checksums(put);
+}
+
 inline std::uint64_t get_float32_checksum(const proto::PartitionFile& file) {
   return file.id_file_checksum() != 0 ? file.id_file_checksum() : file.row_file_checksum();
 }
@@ -36,6 +50,16 @@ inline std::uint64_t get_stored_checksum(const proto::PartitionFile& stored) {
 inline std::vector<std::uint64_t> list_row_checksums(const proto::PartitionFile& file) {
   if (file.row_count() == 0) return {};
   std::vector checksums{file.row_set_checksum(), get_float32_checksum(file)};
+  std::erase(checksums, 0);
+  return checksums;
+}
+
+// The same pair for the float32 roundings of the rows.
+inline std::uint64_t get_stored_rounding_checksum(const proto::PartitionFile& stored) {
+  return stored.float32_set_checksum() != 0 ? stored.float32_set_checksum() : get_float32_checksum(stored);
+}
+inline std::vector<std::uint64_t> list_rounding_checksums(const proto::PartitionFile& file) {
+  std::vector checksums{file.float32_set_checksum(), get_float32_checksum(file)};
   std::erase(checksums, 0);
   return checksums;
 }

@@ -18,7 +18,9 @@ void link_current_partition(const PartitionState& partition, DatasetCatalog& dat
   current = partition.get_number();
   site.row_count += partition.description.row_count();
   for (const proto::PartitionFile& file : partition.description.files()) {
-    if (file.id_file_checksum() != 0) dataset.id_files.emplace(get_stored_checksum(file), &site);
+    if (file.id_file_checksum() == 0) continue;
+    dataset.id_files.emplace(get_stored_rounding_checksum(file),
+                             DatasetCatalog::IdFile{&site, get_stored_checksum(file)});
   }
 }
 
@@ -29,8 +31,9 @@ void unlink_current_partition(const PartitionState& partition, DatasetCatalog& d
   site.row_count -= partition.description.row_count();
   for (const proto::PartitionFile& file : partition.description.files()) {
     if (file.id_file_checksum() == 0) continue;
-    const auto [begin, end] = dataset.id_files.equal_range(get_stored_checksum(file));
-    dataset.id_files.erase(std::find_if(begin, end, [&](const auto& owner) { return owner.second == &site; }));
+    const auto [begin, end] = dataset.id_files.equal_range(get_stored_rounding_checksum(file));
+    const DatasetCatalog::IdFile removed{&site, get_stored_checksum(file)};
+    dataset.id_files.erase(std::find_if(begin, end, [&](const auto& entry) { return entry.second == removed; }));
   }
 }
 

@@ -34,6 +34,9 @@ inline proto::CatalogPartition make_test_partition(const std::string& name, cons
     file.set_row_count(rows.size());
     file.set_row_set_checksum(sum);
     file.set_feature_set_checksum(sum);
+    for (const char row : round_rows(rows)) {
+      file.set_float32_set_checksum(file.float32_set_checksum() + mix_bits(static_cast<std::uint64_t>(row)));
+    }
     const std::uint64_t checksum = compute_checksum(round_rows(rows));
     has_ids ? file.set_id_file_checksum(checksum) : file.set_row_file_checksum(checksum);
   }

@@ -44,9 +44,9 @@ bool ExtentScan::read_batch(RowBatch& batch) {
   const auto errors = decoded_reader_ ? decoded_reader_->get_batch_rounding_errors() : std::span<const double>();
   const std::size_t error_count = errors.empty() ? 0 : dimension_;
   for (std::size_t row = 0; row < batch.rows.get_row_count(); ++row) {
-    row_set_hash_.add_row(
-        compute_source_hash(compute_checksum(batch.rows.get_row(row)), errors.subspan(row * error_count, error_count)),
-        batch, row);
+    const std::uint64_t checksum = compute_checksum(batch.rows.get_row(row));
+    row_set_hash_.add_row(compute_source_hash(checksum, errors.subspan(row * error_count, error_count)), checksum,
+                          batch, row);
   }
   if (row_count_ == extent_.row_count() && row_set_hash_.lanes[0] != extent_.row_set_checksum()) {
     report_changed_file(extent_.registered(), fmt::format("row_set_checksum={:016x}, expected {:016x}",

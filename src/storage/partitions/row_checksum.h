@@ -77,14 +77,20 @@ struct RowSetHash {
   std::array<std::uint64_t, 2> lanes{};
   // The first lane without IDs and weights.
   std::uint64_t feature_lane = 0;
+  // The first lane for the rows' float32 roundings.
+  std::uint64_t float32_lane = 0;
 
   // `batch` has the row's ID and weight at index `row`, if there are any.
-  void add_row(std::uint64_t source_hash, const RowBatch& batch, std::size_t row) {
+  void add_row(std::uint64_t source_hash, std::uint64_t float32_hash, const RowBatch& batch, std::size_t row) {
+    const auto add_attributes = [&](std::uint64_t hash) {
+      if (!batch.ids.empty()) hash = compute_checksum(batch.ids[row], hash);
+      return batch.weights.empty() ? hash : compute_checksum(std::span(&batch.weights[row], 1), hash);
+    };
+    const std::uint64_t row_hash = add_attributes(source_hash);
     feature_lane += source_hash;
-    if (!batch.ids.empty()) source_hash = compute_checksum(batch.ids[row], source_hash);
-    if (!batch.weights.empty()) source_hash = compute_checksum(std::span(&batch.weights[row], 1), source_hash);
-    lanes[0] += source_hash;
-    lanes[1] += mix_bits(source_hash);
+    lanes[0] += row_hash;
+    lanes[1] += mix_bits(row_hash);
+    float32_lane += float32_hash == source_hash ? row_hash : add_attributes(float32_hash);
   }
 };
 

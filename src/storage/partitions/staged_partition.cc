@@ -78,6 +78,7 @@ class PartitionWriter {
     input.open_reader ? add_file(input, extent) : add_generator(input, extent);
     extent.set_row_set_checksum(row_set_hash_.lanes[0] - earlier.lanes[0]);
     extent.set_feature_set_checksum(row_set_hash_.feature_lane - earlier.feature_lane);
+    extent.set_float32_set_checksum(row_set_hash_.float32_lane - earlier.float32_lane);
   }
 
   void finish_partition() {
@@ -362,7 +363,7 @@ class PartitionWriter {
       const std::uint64_t hash =
           compute_source_hash(checksums[row], errors.subspan((first_row + row) * error_count, error_count));
       if (hash != checksums[row]) rounded_term_sum_ += compute_checksum_term(hash, entry_.row_count() + row);
-      sums.add_row(hash, batch, first_row + row);
+      sums.add_row(hash, checksums[row], batch, first_row + row);
     }
     row_set_hash_ = sums;
   }
