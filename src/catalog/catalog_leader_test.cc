@@ -224,6 +224,16 @@ TEST_F(CatalogLeaderTest, RoundedCopyOfPurgedRowsNeedsIfVersion) {
   for (const char* rows : {"xy", "zyx"}) expect_refusal({.puts = {{"b", {rows}}}, .key = "k"}, "--if-version 2");
 }
 
+TEST_F(CatalogLeaderTest, OnlyRowsThatTheLastPurgeKeptReturnWithoutIfVersion) {
+  run_command({.puts = {{"a", {"x"}}}});
+  run_command({.puts = {{"a", {"y"}}}, .is_purge = true});
+  run_command({.drops = {"a"}});
+  for (const char* rows : {"x", "z"}) expect_refusal({.puts = {{"a", {rows}}}, .key = "k"}, "--if-version 3");
+  run_command({.puts = {{"a", {"y"}}}, .key = "k"});
+  run_command({.drops = {"a"}, .is_purge = true});
+  expect_refusal({.puts = {{"a", {"y"}}}, .key = "l"}, "--if-version 5");
+}
+
 TEST_F(CatalogLeaderTest, KeysTellTheCopiesOfEqualAppendsApart) {
   for (const char* key : {"k1", "k2"}) run_command({.puts = {{"", {"x"}}}, .key = key});
   run_command({.puts = {{"", {"x"}}}, .key = "k2", .holder = "r"});

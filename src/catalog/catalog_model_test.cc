@@ -392,6 +392,11 @@ class History {
           intent.creation_index >= purge.start_index) {
         continue;
       }
+      const auto is_kept = [&](const Contents& state) {
+        return std::ranges::contains(state, Contents::value_type(added.name(), rows));
+      };
+      // Rows that the name had after the purge are not among those that it erased.
+      if (std::ranges::any_of(earlier_states | std::views::drop(purge.end_index), is_kept)) continue;
       // Without --if-version, the first commit of a name that the log never had equals a new ingest.
       const bool was_known = std::ranges::any_of(earlier_states.first(purge.start_index + 1),
                                                  [&](const Contents& state) { return state.contains(added.name()); });

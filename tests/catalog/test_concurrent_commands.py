@@ -152,7 +152,6 @@ def test_retry_of_an_overtaken_copy_returns_no_purged_rows(site, holder, is_comm
 
 
 @pytest.mark.parametrize("holders", [[B], [B, A]], ids=["never repeated", "repeated"])
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a purge also marks the names whose rows it keeps")
 def test_rows_that_a_purge_kept_do_not_count_as_purged_after_a_killed_copy(site, holders):
     site.ingest_rows([B], {"1": 100, "2": 20})
     with site.pause_ingest(B, 40, partition="1") as ingest:

@@ -94,7 +94,16 @@ std::set<std::string_view> list_changed_names(const CommandDifference& differenc
   return names;
 }
 
-// Returns the first put that adds purged rows or files, their float32 copies, or rows under a purged name, unless
+// Whether a purge after `known_version` covered the put's name, and did not keep the put's rows under it.
+bool has_purged_name(const SiteState& site, const MatchedPut& put, std::uint64_t known_version) {
+  const NameState& name = get_name_state(site, put.name);
+  return name.purge_version > known_version && std::ranges::none_of(name.partitions, [&](PartitionNumber number) {
+           const PartitionState& kept = site.get_partition(number);
+           return is_in_version(kept, name.purge_version) && has_same_rows(kept.description, put.put->partition());
+         });
+}
+
+// Returns the first put that adds purged rows or files, their float32 copies, or other rows under a purged name, unless
 // --if-version follows that purge.
 const MatchedPut* find_purged_put(const CommandInput& input, const CommandDifference& difference) {
   const std::uint64_t known_version = input.command.if_version();
@@ -120,7 +129,7 @@ const MatchedPut* find_purged_put(const CommandInput& input, const CommandDiffer
       return may_have_same_rows(other->description, added) || has_same_roundings(other->description, added);
     };
     if (put.effect == PutEffect::kAddition &&
-        (get_name_state(input.site, put.name).purge_version > known_version || std::ranges::any_of(purged, has_rows) ||
+        (has_purged_name(input.site, put, known_version) || std::ranges::any_of(purged, has_rows) ||
          std::ranges::any_of(added.files(), is_purged_file))) {
       return &put;
     }

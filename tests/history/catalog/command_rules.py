@@ -80,7 +80,8 @@ def find_broken_precondition(attempt: Attempt, state: State, partitions: dict[st
     )
     if intent.if_version is not None and not intent.is_append and change_version > intent.if_version:
         return Violation("if_version", "changes a partition that changed after --if-version")
-    if any(state.purge_versions.get(key, 0) > (intent.if_version or 0) for item in added for key in item):
+    purge_keys = [content for _, content in added] + [name for name, _ in added - state.kept]
+    if any(state.purge_versions.get(key, 0) > (intent.if_version or 0) for key in purge_keys):
         return Violation("purged_stays", "adds purged rows, or rows under a purged name, without a later --if-version")
     return None
 

@@ -26,6 +26,7 @@ class State:
     change_versions: Mapping[str, int] = field(default_factory=dict)  # By name, the last version that changed it.
     purge_versions: Mapping[str | int, int] = field(default_factory=dict)  # By name and by content.
     purged: frozenset[tuple[str, int]] = frozenset()  # What this version erased.
+    kept: frozenset[tuple[str, int]] = frozenset()  # The partitions that the last purge of their names kept.
     creators: tuple[Attempt, ...] = ()  # Attempts of one intent, one of which committed this version.
 
     @property
@@ -62,6 +63,7 @@ class State:
             {**self.change_versions, **dict.fromkeys(self.list_changed_names(partitions), version)},
             {**self.purge_versions, **dict.fromkeys(purged_keys, version)},
             purged,
+            frozenset((self.kept - covered) | (covered - purged)),
             creators,
         )
 
