@@ -46,8 +46,7 @@ PARAMETERS = {"dataset": "tiny", "k": 4, "epsilon": 0.05, "seed": 0, "excluded_s
 def test_history_under_faults_keeps_every_promise(tmp_path, options):
     record_local_run(options, tmp_path / "run")
     verdict = check_directory(tmp_path / "run")
-    # test_history_nights.py has the expected failure of that rule.
-    assert [violation for violation in verdict.violations if violation.rule != "range_pin_count"] == []
+    assert verdict.violations == []
     assert verdict.summary["reference_job_count"] > 0
     assert verdict.summary["faults"]
 

@@ -65,16 +65,11 @@ def history_directory(tmp_path_factory):
 
 def test_unedited_history_keeps_every_promise(history_directory):
     verdict = check_directory(history_directory)
-    assert [violation for violation in verdict.violations if violation.rule != "range_pin_count"] == []
+    assert verdict.violations == []
     assert verdict.summary["outcomes"] == {"done": 4, "refused (not_found)": 1}
     assert verdict.summary["done_with_cached_rows_count"] == 2
     assert verdict.summary["done_with_purged_samples_count"] == 2
     assert verdict.summary["done_with_replica_count"] >= 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="site-versions miscounts the pins of jobs on a range")
-def test_site_versions_counts_each_pin_of_a_range_once(history_directory):
-    assert "range_pin_count" not in {violation.rule for violation in check_history(read_model(history_directory))}
 
 
 def test_checker_decodes_purged_rows_in_a_job_that_remains(history_directory, tmp_path):

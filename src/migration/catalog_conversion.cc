@@ -271,6 +271,7 @@ void CatalogConversion::add_job(const proto::JobRecord& record) {
       if (runs.empty()) continue;
       proto::SitePin& pin = *change.add_pins();
       pin.set_site(version.site());
+      pin.set_version(version.version());
       pin.mutable_partition_runs()->Assign(runs.begin(), runs.end());
     }
   }

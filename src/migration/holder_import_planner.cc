@@ -201,6 +201,7 @@ class ImportPlanner {
       change.set_commit_unix_ms(job.pin_unix_ms);
       proto::SitePin& pin = *change.add_pins();
       pin.set_site(context_.site);
+      pin.set_version(selection->version);
       pin.mutable_partition_runs()->Assign(runs.begin(), runs.end());
     }
   }

@@ -44,3 +44,22 @@ def test_null_partition_is_read_only_without_bounds(fleet, tmp_path):
     ingest_partitioned_table(fleet, tmp_path / "days", ["2030-01-04", "2030-01-05", None])
     assert run_range(fleet, "2030-01-05", None)["point_count"] == ROWS_PER_PARTITION
     assert run_range(fleet, None, None)["point_count"] == 3 * ROWS_PER_PARTITION
+
+
+def test_site_versions_counts_each_pin_at_the_version_in_its_report(fleet):
+    def list_versions():
+        return fleet.run_json("site-versions", site=fleet.A)["versions"]
+
+    commit_times = []
+    for day in "123":
+        commit_times.append(fleet.ingest_rows(fleet.A, make_rows(10 * int(day)), partition=day)["commit_unix_ms"])
+    job_ids = [
+        fleet.run_job(excluded_sites=[fleet.B, fleet.C], **{bound: "2"})["job_id"]
+        for bound in ("first_partition", "last_partition")
+    ]
+    commit_times.append(fleet.ingest_rows(fleet.A, make_rows(40), partition="4")["commit_unix_ms"])
+    fleet.finish_job(fleet.client.rerun_job(job_ids[0]))
+    assert [version["pin_count"] for version in list_versions()] == [0, 0, 3, 0]
+    fleet.client.delete_job(job_ids[1])
+    assert [version["pin_count"] for version in list_versions()] == [0, 0, 2, 0]
+    assert [version["commit_unix_ms"] for version in list_versions()] == commit_times

@@ -24,6 +24,26 @@ def test_recorded_site_must_be_configured_excluded_or_retired(fleet):
     assert [version["site"] for version in fleet.client.list_versions()] == [A, C]
 
 
+@pytest.mark.parametrize("has_empty_partition", [False, True])
+@pytest.mark.parametrize("removal", ["configuration", "retirement", "purge"])
+def test_rerun_lists_an_empty_site_that_has_left(fleet, removal, has_empty_partition):
+    for site in (A, C):
+        fleet.ingest_rows(site, make_rows(100), partition="day")
+    if has_empty_partition:
+        fleet.ingest_rows(B, make_rows(0), partition="day")
+    original = report = fleet.run_job(allow_empty_sites=True)
+    assert [version["site"] for version in original["versions"]] == [A, B, C]
+    if removal == "configuration":
+        with fleet.stop_nodes(next_sites=(A, C)):
+            pass
+    else:
+        fleet.client.retire_site(B, purge=removal == "purge")
+    for _ in range(2):
+        report = fleet.finish_job(fleet.client.rerun_job(report["job_id"]))
+        assert (report["versions"], report["digest"]) == (original["versions"], original["digest"])
+    assert fleet.finish_job(fleet.client.assign_labels(report["job_id"]))["versions"] == original["versions"]
+
+
 def test_retired_site_is_left_out_and_its_purge_erases_rows_and_labels(fleet):
     fleet.ingest_everywhere(100)
     job_id = fleet.run_job()["job_id"]

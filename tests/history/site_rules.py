@@ -109,10 +109,7 @@ def check_inventories(model: Model) -> Iterator[Violation]:
             # Either holder may have served a job; `labels_durable` and reruns cover such sites.
             min_count = 0 if key == "label_file_count" and site in model.workload.replicas else len(kept)
             count = inventory.result[key]
-            range_rule = "range_pin_count" if key == "pin_count" and model.workload.has_nights else None
             if count < min_count:
-                yield Violation(
-                    range_rule or "done_retained", f"site={site}: {key}={count}, expected at least {min_count}"
-                )
+                yield Violation("done_retained", f"site={site}: {key}={count}, expected at least {min_count}")
             if count > len(owners):
-                yield Violation(range_rule or "released", f"site={site}: {key}={count}, expected at most {len(owners)}")
+                yield Violation("released", f"site={site}: {key}={count}, expected at most {len(owners)}")

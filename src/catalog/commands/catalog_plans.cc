@@ -55,6 +55,7 @@ proto::CatalogEntry plan_job_pin(const CatalogState& state, const std::string& j
     }
     proto::SitePin& pin = *change.add_pins();
     pin.set_site(version.site());
+    if (!version.partition_runs().empty()) pin.set_version(version.version());
     *pin.mutable_partition_runs() = version.partition_runs();
   }
   return job != nullptr && change.pins().empty() ? proto::CatalogEntry() : entry;

@@ -71,14 +71,26 @@ const PartitionFiles& get_imported_files(const PartitionState& partition, std::u
 }
 
 void check_partitions_live(const SiteState& site, PartitionPointers partitions) {
+  const bool has_rows = std::ranges::any_of(
+      partitions, [](const PartitionState* partition) { return partition->description.row_count() > 0; });
   for (const PartitionState* partition : partitions) {
-    if (!site.is_dead(*partition)) continue;
+    // A job loses no rows with the retirement of an empty site.
+    if (!site.is_dead(*partition) || (partition->is_revoked && !has_rows)) continue;
     throw Error(ErrorCode::kNotFound, "partition={} of site={} was {}; submit a new job", partition->get_name(),
                 site.name,
                 partition->is_purged()  ? "purged"
                 : partition->is_revoked ? "retired by `coreset site-retire`, or lost"
                                         : "replaced or dropped, and is no longer stored");
   }
+}
+
+std::map<std::uint64_t, std::size_t> count_version_pins(const CatalogState& state, const SiteState& site) {
+  std::map<std::uint64_t, std::size_t> pin_counts;
+  for (const JobPin& job : state.get_jobs() | std::views::values) {
+    if (job.is_released || job.dataset != site.dataset) continue;
+    if (const JobPin::Selection* selection = job.find_selection(site.name)) ++pin_counts[selection->version];
+  }
+  return pin_counts;
 }
 
 std::vector<std::string> list_jobs_with_purged_rows(const CatalogState& state, const SiteState& site) {

@@ -1,6 +1,7 @@
 // What jobs and listings read from the catalog.
 #pragma once
 
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -30,8 +31,12 @@ using PartitionPointers = std::span<const PartitionState* const>;
 // Returns the input files that an earlier release's catalog listed for the site's `version`.
 [[nodiscard]] const PartitionFiles& get_imported_files(const PartitionState& partition, std::uint64_t version);
 
-// Throws kNotFound, with the cause, if one of `partitions` is purged, revoked or expired.
+// Throws kNotFound, with the cause, if one of `partitions` is purged, revoked or expired. If none has rows,
+// they may be revoked.
 void check_partitions_live(const SiteState& site, PartitionPointers partitions);
+
+// Returns, by the site's version, the number of unreleased jobs that have selected partitions from it.
+[[nodiscard]] std::map<std::uint64_t, std::size_t> count_version_pins(const CatalogState& state, const SiteState& site);
 
 // Returns the IDs of the jobs that have selected a purged partition of the site, including deleted ones.
 [[nodiscard]] std::vector<std::string> list_jobs_with_purged_rows(const CatalogState& state, const SiteState& site);

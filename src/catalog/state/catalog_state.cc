@@ -79,7 +79,7 @@ void CatalogState::apply_job_change(const proto::JobChange& change) {
       release_selection(job, *selection);
       selection = job.selections.erase(selection);
     }
-    if (!runs.empty()) job.selections.insert(selection, {&site, &runs, index_});
+    if (!runs.empty()) job.selections.insert(selection, {&site, &runs, index_, pin.version()});
   }
 }
 

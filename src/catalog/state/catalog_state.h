@@ -20,6 +20,8 @@ struct JobPin {
     const PartitionRuns* runs = nullptr;
     // Of the entry that pinned them.
     std::uint64_t index = 0;
+    // See SitePin.
+    std::uint64_t version = 0;
   };
 
   std::string job_id;

@@ -52,30 +52,17 @@ void validate_command(const proto::Command& command) {
   }
 }
 
-// `partitions` are all of the site's, in the order of a job's rows.
-Json encode_version(const SiteState& site, PartitionPointers partitions, std::uint64_t number) {
-  std::vector<const PartitionState*> members;
-  bool keeps_partitions = false;
-  bool removes_partitions = false;
-  for (const PartitionState* partition : partitions) {
-    removes_partitions |= partition->removed_version == number;
-    if (partition->description.added_version() > number) continue;
-    if (!partition->is_current() && partition->removed_version <= number) continue;
-    keeps_partitions |= partition->description.added_version() < number;
-    members.push_back(partition);
-  }
-  proto::SiteVersion version = describe_selection(site, members);
-  version.set_version(number);
-  const auto commit = std::ranges::find(site.version_commits, number, &VersionCommit::version);
-  version.set_commit_unix_ms(commit == site.version_commits.end() ? 0 : commit->unix_ms);
-  const auto pin = site.pins.find(PartitionRuns(std::from_range, version.partition_runs()));
-  const bool is_collected =
-      std::ranges::any_of(members, [&](const PartitionState* partition) { return site.is_dead(*partition); });
-  Json entry = encode_site_version(version);
+Json encode_version(const SiteState& site, std::uint64_t number, std::size_t pin_count) {
+  const std::vector<const PartitionState*> members = site.list_version_partitions(number);
+  const bool is_replacement =
+      std::ranges::contains(site.partitions, number, &PartitionState::removed_version) &&
+      std::ranges::all_of(members, [&](const auto* member) { return member->description.added_version() >= number; });
+  const bool is_collected = std::ranges::any_of(members, [&](const auto* member) { return site.is_dead(*member); });
+  Json entry = encode_site_version(describe_version(site, number));
   entry.update({{"partition_count", members.size()},
-                {"mode", removes_partitions && !keeps_partitions ? "replace" : "append"},
+                {"mode", is_replacement ? "replace" : "append"},
                 {"state", is_collected ? "collected" : "stored"},
-                {"pin_count", pin == site.pins.end() ? 0 : pin->second.size()}});
+                {"pin_count", pin_count}});
   return entry;
 }
 
@@ -125,14 +112,11 @@ HttpResponse list_site_versions(const Call& call) {
   const SiteState* found = state->find_site(call.get_dataset(), get_site(call));
   // The listing takes quadratic time, so it must not hold the lock.
   const SiteState site = found != nullptr ? *found : SiteState();
+  auto pin_counts = count_version_pins(*state, site);
   state.unlock();
-  std::vector<const PartitionState*> partitions;
-  partitions.reserve(site.partitions.size());
-  for (const PartitionState& partition : site.partitions) partitions.push_back(&partition);
-  std::ranges::sort(partitions, {}, &PartitionState::get_name);
   Json versions = Json::array();
   for (std::uint64_t number = 1; number <= site.version; ++number) {
-    versions.push_back(encode_version(site, partitions, number));
+    versions.push_back(encode_version(site, number, pin_counts[number]));
   }
   return make_json_response({{"versions", versions}});
 }

@@ -39,17 +39,22 @@ void update_regions(const ClusterConfig& config, const DatasetCatalog& catalog, 
                     proto::JobRecord& record) {
   proto::JobSpecification& specification = *record.mutable_specification();
   const SiteRegions current = locate_sites(config, catalog);
-  const SiteRegions nodes = locate_nodes(config);
+  // A site without rows stays in the version list, even if it has left the cluster.
+  auto& kept_versions = *record.mutable_versions()->mutable_versions();
+  kept_versions.erase(std::ranges::remove_if(kept_versions,
+                                             [&](const proto::SiteVersion& version) {
+                                               return std::ranges::binary_search(
+                                                   specification.parameters().excluded_sites(), version.site());
+                                             })
+                          .begin(),
+                      kept_versions.end());
   const auto versions = index_versions(record.versions());
   SiteRegions sites;
   for (const proto::Region& region : specification.regions()) {
     for (const std::string& site : region.sites()) {
-      if (std::ranges::binary_search(specification.parameters().excluded_sites(), site)) continue;
-      // A deleted source has lost its versions.
+      // An excluded site has no version, and a deleted source has lost all.
       if (!versions.contains(site)) continue;
       if (current.contains(site)) sites.emplace(site, current.at(site));
-      // A site without partitions stays in the version list after its retirement.
-      if (versions.at(site)->partition_count() == 0 && nodes.contains(site)) sites.emplace(site, nodes.at(site));
       if (versions.at(site)->row_count() == 0) continue;
       check_argument(current.contains(site),
                      "cannot read the rows of job_id={}: site={} is retired or no longer in the cluster",
@@ -59,13 +64,8 @@ void update_regions(const ClusterConfig& config, const DatasetCatalog& catalog, 
                      region.name());
     }
   }
-  proto::VersionList kept_versions;
-  specification.clear_regions();
-  for (proto::Region& region : group_sites(sites)) {
-    for (const std::string& site : region.sites()) *kept_versions.add_versions() = *versions.at(site);
-    *specification.add_regions() = std::move(region);
-  }
-  *record.mutable_versions() = std::move(kept_versions);
+  const std::vector<proto::Region> regions = group_sites(sites);
+  specification.mutable_regions()->Assign(regions.begin(), regions.end());
 }
 
 // Adds the sites that `options` leave out to the excluded ones.
