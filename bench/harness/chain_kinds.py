@@ -163,7 +163,9 @@ CHAIN_KINDS = {
     **{f"{name}_slow": replace(kind, is_slow=True) for name, kind in _CHANGES.items()},
     "transient_outliers": ChainKind(draw_transient_outliers),
     "sales_peak": ChainKind(draw_sales_peak),
-    "revisions": ChainKind(draw_embeddings, is_stationary=True, has_revisions=True),
+    "revisions": ChainKind(
+        draw_embeddings, is_stationary=True, has_revisions=True, job_options={"allow_empty_sites": True}
+    ),
     "standardized": ChainKind(draw_mixed_scales, is_slow=True, job_options={"standardize": True}),
     "cosine": ChainKind(draw_mixed_lengths, is_slow=True, job_options={"metric": "cosine"}),
     "image_patches": ChainKind(draw_image_patches, is_slow=True),

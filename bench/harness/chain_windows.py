@@ -56,7 +56,7 @@ class ChainWindows:
         for day in self._list_days(night):
             for site, paths in partitions.items():
                 is_revised = self.kind.has_revisions and site == UPSERTED_SITE and day % 3 == 0 and night >= day + 2
-                is_late = self.kind.has_revisions and site == LATE_SITE and day % 5 == 0 and day < night < day + 4
+                is_late = self.kind.has_revisions and site == LATE_SITE and day % 5 == 0 and night < day + 3
                 if not is_late:
                     paths.append(self._write_day(day, int(is_revised))[site])
         return partitions

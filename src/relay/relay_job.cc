@@ -22,9 +22,11 @@ RelayJob::RelayJob(const std::string& job_id, std::uint64_t epoch, Transport& tr
       shared_states_(shared_states),
       session_id_(runtime.generate_identifier()),
       first_epoch_(epoch),
-      client_(job_id, transport, runtime) {}
+      mark_(shared_states.session_marks, session_id_),
+      client_(job_id, transport, runtime, &mark_) {}
 
 bool RelayJob::is_restarted_by(const proto::RelayCall& call) const {
+  if (mark_.has_failed()) return true;
   return call.epoch() > first_epoch_ && call.has_prepare() && get_prefix_size(call.prepare().request().log()) == 0 &&
          log_.lock()->bytes.get_size() > 0;
 }
@@ -119,6 +121,9 @@ proto::RelayReply RelayJob::handle_call(const proto::RelayCall& call) {
   if (call.session_id() != 0 && call.session_id() != session_id_) {
     reply.mutable_log_gap()->set_log_size(static_cast<std::uint32_t>(log_.lock()->bytes.get_size()));
     reply.mutable_log_gap()->set_lacks_cached_entries(true);
+    const SessionMarks* marks = shared_states_.session_marks;
+    if (const auto bound = marks != nullptr ? marks->find_former_bound(call.session_id()) : std::nullopt)
+      reply.set_former_site_bytes(*bound);
   } else if (call.has_prepare()) {
     prepare_payload(call, reply);
     client_.report_traffic(call.prepare().known_site_bytes(), reply);

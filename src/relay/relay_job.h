@@ -26,7 +26,7 @@ class RelayJob {
   [[nodiscard]] proto::RelayReply handle_call(const proto::RelayCall& call);
 
   // Whether `call` is a later leader's pin of a job that has passed that step here, as after a restore of the job
-  // store. That leader's log may differ, so it needs a new session.
+  // store. That leader's log may differ, so it needs a new session, as does a session whose mark has failed.
   [[nodiscard]] bool is_restarted_by(const proto::RelayCall& call) const;
 
   // Fails the session's site calls and parallel loops with kCancelled.
@@ -65,6 +65,7 @@ class RelayJob {
   const std::uint64_t first_epoch_;
   // Shared by all requests, since one may wait for the work of another.
   const std::shared_ptr<ProgressCounter> progress_ = std::make_shared<ProgressCounter>();
+  SessionMarks::Mark mark_;
   SiteClient client_;
   Guarded<Calls> calls_;
   TransferTable transfers_;

@@ -67,8 +67,9 @@ struct RelayService::State {
 };
 
 RelayService::RelayService(Transport& transport, Runtime& runtime, LogStorage* log_storage,
-                           const SliceStore* slice_store)
+                           const SliceStore* slice_store, SessionMarks* session_marks)
     : state_(new State{transport, runtime, {}, SessionTable<RelayJob>(runtime)}) {
+  state_->shared_states.session_marks = session_marks;
   if (slice_store != nullptr) state_->shared_states.slice_store = *slice_store;
   if (log_storage != nullptr) state_->log_replica.emplace(*log_storage, runtime);
 }

@@ -11,6 +11,7 @@
 namespace coreset {
 
 class LogStorage;
+class SessionMarks;
 class SliceStore;
 
 // Answers the coordinator's requests for one region. Its only durable state is a replica of the catalog log, and a
@@ -20,7 +21,7 @@ class RelayService {
   // `transport` reaches the region's sites. The arguments must outlive the service. Without `log_storage`, it serves
   // only jobs, and without `slice_store` it keeps no rows between them.
   RelayService(Transport& transport, Runtime& runtime, LogStorage* log_storage = nullptr,
-               const SliceStore* slice_store = nullptr);
+               const SliceStore* slice_store = nullptr, SessionMarks* session_marks = nullptr);
   ~RelayService();
 
   // A RequestHandler.

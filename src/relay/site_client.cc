@@ -22,6 +22,8 @@ constexpr std::size_t kMaxConcurrentCallCount = 256;
 constexpr int kMaxReasonCount = 4;
 constexpr std::size_t kMaxReasonSize = 600;
 constexpr Milliseconds kProbePollInterval{10};
+// A request that uses all of its byte limit syncs the mark so many times.
+constexpr std::uint64_t kMarkStepCount = 32;
 constexpr std::uint64_t kMinReducedReplyBytes = 256 << 10;
 
 struct TaskOutcome {
@@ -61,8 +63,8 @@ FailureKind classify_failure(const std::exception_ptr& failure) {
 
 }  // namespace
 
-SiteClient::SiteClient(std::string job_id, Transport& transport, Runtime& runtime)
-    : job_id_(std::move(job_id)), transport_(transport), runtime_(runtime) {}
+SiteClient::SiteClient(std::string job_id, Transport& transport, Runtime& runtime, SessionMarks::Mark* mark)
+    : job_id_(std::move(job_id)), transport_(transport), runtime_(runtime), mark_(mark) {}
 
 void SiteClient::append_log_entry(std::string entry, proto::EntryScope scope) {
   state_.lock()->seed_log.append_entry(std::move(entry), scope);
@@ -70,6 +72,11 @@ void SiteClient::append_log_entry(std::string entry, proto::EntryScope scope) {
 
 void SiteClient::add_holders(const proto::SiteHolders& holders) {
   state_.lock()->sites[holders.site()].late_holders.insert_range(holders.holders());
+}
+
+void SiteClient::update_mark(const SiteAccess& access) {
+  if (mark_ == nullptr) return;
+  mark_->cover_bytes([this] { return state_.lock()->committed_bytes; }, access.byte_limit / kMarkStepCount);
 }
 
 std::string SiteClient::exchange_bytes(const HolderCall& call, const std::string& request) {
@@ -97,6 +104,7 @@ std::string SiteClient::exchange_bytes(const HolderCall& call, const std::string
     state->is_upper_bound |= is_count_upper_bound(bytes, lost_bytes);
   };
   try {
+    update_mark(call.access);
     std::string reply = transport_.call(call.holder, request, call.options, bytes);
     state.lock();
     settle_call(0);
@@ -317,6 +325,7 @@ void SiteClient::complete_tasks(const SiteAccess& access, std::vector<std::size_
     }
     const bool has_progressed = remaining.size() < pending.size();
     pending = std::move(remaining);
+    update_mark(access);
     // Completed calls return the unused part of their reservation, which may now suffice for the denied ones.
     if (pending.empty() || (blocked_status.denied_bytes() > 0 && has_progressed)) continue;
     if (blocked_status.denied_bytes() > 0 || runtime_.get_monotonic_time() >= deadline) {

@@ -15,6 +15,7 @@
 #include "base/guarded.h"
 #include "base/runtime.h"
 #include "proto/relay_call.pb.h"
+#include "relay/session_marks.h"
 #include "rpc/job_log.h"
 #include "rpc/transport.h"
 
@@ -43,7 +44,8 @@ struct BlockedRequest : std::exception {
 // One job's calls from a relay to its sites: seed log, holders, retries and byte counts. Thread-safe.
 class SiteClient {
  public:
-  SiteClient(std::string job_id, Transport& transport, Runtime& runtime);
+  // `mark`, if set, covers all bytes before they are sent. The arguments must outlive the client.
+  SiteClient(std::string job_id, Transport& transport, Runtime& runtime, SessionMarks::Mark* mark = nullptr);
 
   [[nodiscard]] const std::string& get_job_id() const { return job_id_; }
 
@@ -138,12 +140,14 @@ class SiteClient {
                       const std::function<void(std::size_t)>& run_task);
   [[nodiscard]] std::vector<std::string> list_holders(const std::string& site, const proto::SiteRequest& request);
   [[nodiscard]] bool is_holder_silent(const std::string& holder, Milliseconds call_time);
+  void update_mark(const SiteAccess& access);
   std::string call_holder(HolderCall call, proto::SiteRequest request);
   std::string exchange_bytes(const HolderCall& call, const std::string& request);
 
   std::string job_id_;
   Transport& transport_;
   Runtime& runtime_;
+  SessionMarks::Mark* mark_;
   std::stop_source stop_source_;
   Guarded<State> state_;
 };

@@ -43,6 +43,7 @@ struct JobStates {
 // The states that all jobs of a relay process share.
 struct SharedStates {
   SliceStore slice_store;
+  SessionMarks* session_marks = nullptr;
   EntryCache entry_cache{std::size_t{256} << 20};
   StepState<struct SharedSampleState> sample;
   StepState<class SentParts> sent_parts;

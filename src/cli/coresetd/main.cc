@@ -19,6 +19,7 @@
 #include "coordinator/coordinator.h"
 #include "relay/log_file.h"
 #include "relay/relay_service.h"
+#include "relay/session_marks.h"
 #include "relay/slice_store.h"
 #include "rpc/health_probe.h"
 #include "rpc/node_name.h"
@@ -100,7 +101,8 @@ void run_relay(const ClusterConfig& config, const std::filesystem::path& config_
   SliceStore slice_store(
       get_system_file_system(), get_relay_directory(config_path, node) / "slices",
       {.max_size_bytes = config.limits.relay_store_bytes, .max_memory_bytes = config.limits.relay_memory_bytes / 2});
-  RelayService service(transport, get_system_runtime(), &log_file, &slice_store);
+  SessionMarks session_marks(get_system_file_system(), get_relay_directory(config_path, node));
+  RelayService service(transport, get_system_runtime(), &log_file, &slice_store, &session_marks);
   const RpcServer server(
       config, node,
       add_probe_handler(config, node, &transport, std::bind_front(&RelayService::handle_request, &service)));

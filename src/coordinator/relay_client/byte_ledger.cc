@@ -95,14 +95,18 @@ void ByteLedger::State::add_accounts(const proto::Region& region) {
   }
 }
 
-void ByteLedger::State::replace_session(Account& account, std::uint64_t session_id) {
+void ByteLedger::State::replace_session(Account& account, const proto::RelayReply& reply) {
   account.charged.site = account.get_reserved().site;
+  if (reply.has_former_site_bytes()) {
+    account.charged.site = std::clamp(reply.former_site_bytes(), account.confirmed.site, account.charged.site);
+  } else if (account.charged.site > account.confirmed.site) {
+    site_allowances[account.stored.region()] /= 2;
+  }
   is_upper_bound |= !is_covered(account.charged, account.confirmed);
-  if (account.charged.site > account.confirmed.site) site_allowances[account.stored.region()] /= 2;
   account.awaits_report = false;
   add_session_bytes(links, account);
   merge_site_reports(former_sessions, account.stored.session_traffic());
-  account.stored.set_session_id(session_id);
+  account.stored.set_session_id(reply.session_id());
   account.stored.clear_session_traffic();
   account.confirmed = account.charged = {.link = account.confirmed.link};
   account.durable = {};
@@ -291,7 +295,7 @@ void ByteLedger::settle_call(const ByteReservation& reservation, const std::stri
 
   const proto::RelayReply& reply = *outcome.reply;
   if (reply.session_id() == 0) return confirm_bytes(step, outcome.bytes, 0);  // A ping.
-  if (is_current && reply.session_id() != reservation.session_id) state->replace_session(account, reply.session_id());
+  if (is_current && reply.session_id() != reservation.session_id) state->replace_session(account, reply);
   if (reply.session_id() != account.stored.session_id()) return confirm_bytes(step, outcome.bytes, 0);
   confirm_bytes(step, outcome.bytes, reply.payload().size());
   state->is_upper_bound |= reply.site_traffic().is_upper_bound();

@@ -57,7 +57,7 @@ struct CallOutcome {
 //
 // Invariant: each relay has a stored high-water mark that covers all bytes sent or reserved, and the marks fit the
 // budget. The payload and site bytes of an unanswered call, or of a mark after a crash, stay charged until the same
-// session has revoked that call and reported its own counts.
+// session has revoked that call and reported its own counts, or the restarted relay has reported that session's bound.
 class ByteLedger {
  public:
   // The references must outlive the ledger.
@@ -118,7 +118,7 @@ class ByteLedger {
 
   struct State {
     void add_accounts(const proto::Region& region);
-    void replace_session(Account& account, std::uint64_t session_id);
+    void replace_session(Account& account, const proto::RelayReply& reply);
     [[nodiscard]] ByteBudget sum_bytes(bool includes_reservations) const;
     [[nodiscard]] ByteBudget get_free_bytes() const;
 

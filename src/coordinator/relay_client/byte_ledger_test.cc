@@ -105,6 +105,20 @@ TEST_F(ByteLedgerTest, FailedHandshakeMakesTheCountAnUpperBoundButARefusedConnec
   EXPECT_TRUE(get_progress().bytes_are_upper_bound());
 }
 
+TEST_F(ByteLedgerTest, RestartedRelayReplacesTheChargeOfItsLostSessionWithItsBound) {
+  open_session(1);
+  answer_call(reserve_site_bytes(5 * kMegabyte), 1, 4 * kMegabyte);
+  lose_reply(reserve_site_bytes(30 * kMegabyte));
+  expect_total_near(34 * kMegabyte);
+
+  proto::RelayReply reply;
+  reply.set_session_id(2);
+  reply.set_former_site_bytes(6 * kMegabyte);
+  ledger_->settle_call(reserve_site_bytes(30 * kMegabyte), "sample", {.reply = &reply});
+
+  expect_total_near(6 * kMegabyte);
+}
+
 TEST_F(ByteLedgerTest, ReservationOpenAtCrashStaysCharged) {
   open_session(1);
   std::ignore = ledger_->reserve_bytes("remote", {.link_bytes = 2 * kMegabyte, .site_bytes = 30 * kMegabyte});

@@ -9,6 +9,7 @@
 #include "coordinator/lifecycle/catalog_operations.h"
 #include "relay/log_file.h"
 #include "relay/relay_service.h"
+#include "relay/session_marks.h"
 #include "relay/slice_store.h"
 #include "site/site_service.h"
 #include "storage/file_system/memory/memory_file_system.h"
@@ -71,7 +72,8 @@ class RelayProcess final : public DiskProcess {
         transport_(network, *this),
         log_file_(get_disk(), "/relay"),
         slice_store_(get_disk(), "/relay/slices"),
-        service_(transport_, *this, &log_file_, &slice_store_) {
+        session_marks_(get_disk(), "/relay"),
+        service_(transport_, *this, &log_file_, &slice_store_, &session_marks_) {
     enable_disk_faults();
   }
 
@@ -85,6 +87,7 @@ class RelayProcess final : public DiskProcess {
   SimulatedTransport transport_;
   LogFile log_file_;
   SliceStore slice_store_;
+  SessionMarks session_marks_;
   RelayService service_;
 };
 
