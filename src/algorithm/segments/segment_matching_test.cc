@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "algorithm/segments/labeling.h"
 #include "base/matrix_operations.h"
 #include "base/random.h"
 
@@ -15,6 +16,12 @@ using testing::IsEmpty;
 
 Float64Matrix make_column(const std::vector<double>& values) {
   return Float64Matrix(Float64MatrixView{values.data(), values.size(), 1});
+}
+
+Float64Matrix draw_rows(RandomStream& random, std::size_t row_count) {
+  Float64Matrix rows(row_count, 16);
+  for (double& value : rows.get_mutable_view().get_values()) value = static_cast<float>(random.draw_normal());
+  return rows;
 }
 
 SegmentMatching match_exact_fit(const std::vector<double>& previous, const std::vector<double>& values,
@@ -50,19 +57,30 @@ TEST(SegmentMatchingTest, ShiftOfAllRowsListsEveryId) {
 
 TEST(SegmentMatchingTest, UnrelatedCentersGetAPermutation) {
   RandomStream random{0};
-  const auto draw_rows = [&](std::size_t row_count) {
-    Float64Matrix rows(row_count, 16);
-    for (double& value : rows.get_mutable_view().get_values()) value = static_cast<float>(random.draw_normal());
-    return rows;
-  };
   constexpr std::size_t kCenterCount = 2000;
-  const WeightedPoints rows{convert_matrix<float>(draw_rows(16 * kCenterCount).get_view()),
+  const WeightedPoints rows{convert_matrix<float>(draw_rows(random, 16 * kCenterCount).get_view()),
                             std::vector(16 * kCenterCount, 1.0)};
-  SegmentMatching matching = match_segments(rows, {draw_rows(kCenterCount - 100)}, draw_rows(kCenterCount));
+  SegmentMatching matching =
+      match_segments(rows, {draw_rows(random, kCenterCount - 100)}, draw_rows(random, kCenterCount));
   std::vector<std::size_t> expected_indexes(kCenterCount);
   std::ranges::iota(expected_indexes, 0);
   std::ranges::sort(matching.order);
   EXPECT_EQ(matching.order, expected_indexes);
+}
+
+TEST(SegmentMatchingTest, PreviousLabelsOfPartlyUnchangedCentersAreThoseOfAFullSearch) {
+  RandomStream random{0};
+  const Matrix points = convert_matrix<float>(draw_rows(random, 5000).get_view());
+  const Float64Matrix previous = draw_rows(random, 100);
+  for (const std::size_t unchanged_count : {0, 1, 90, 100}) {
+    Float64Matrix centers = draw_rows(random, 110);
+    for (std::size_t id = 0; id < unchanged_count; ++id)
+      std::ranges::copy(previous.get_row(id), centers.get_row(109 - id).begin());
+    const ColumnFactors factors(points.get_dimension(), 1);
+    EXPECT_EQ(find_previous_labels(points, find_labels(points, centers, factors), previous,
+                                   find_equal_rows(centers, previous)),
+              find_labels(points, previous, factors));
+  }
 }
 
 }  // namespace

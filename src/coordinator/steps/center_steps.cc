@@ -120,7 +120,7 @@ Float64Matrix align_constant_columns(Float64MatrixView centers, const proto::Row
   Float64Matrix scaled = scale_centers(centers, value_scale);
   if (transform.should_normalize() || row_moments.weight == 0) return scaled;
   const Float64Matrix means = scale_centers({row_moments.means.data(), 1, centers.dimension}, value_scale);
-  for (const std::size_t column : find_changed_constants(scaled, find_min_center_cost(scaled), means)) {
+  for (const std::size_t column : find_changed_constants(scaled, means)) {
     const double shift = std::abs(centers.get_row(0)[column] - row_moments.means[column]);
     if (std::sqrt(row_moments.scatters[column] / row_moments.weight) >= kMaxConstantDeviation * shift) continue;
     for (std::size_t row = 0; row < centers.row_count; ++row) scaled.get_row(row)[column] = means.get_row(0)[column];
