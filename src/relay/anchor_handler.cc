@@ -28,7 +28,9 @@ AnchoredReservoir::AnchoredReservoir(Reservoir& sample, const proto::CellFactors
       selector(sample,
                {std::from_range,
                 std::exchange(sample.weights, Buffer<double>(std::from_range, rescale_weights(sample, cell_factors)))},
-               anchors) {}
+               anchors) {
+  sample.anchor_labels = anchors.assignment.labels;
+}
 
 AnchoredReservoir& get_anchored_reservoir(StepContext& context) {
   const auto& cell_factors = context.get_entry(proto::RelayLogEntry::kCellFactors).cell_factors();

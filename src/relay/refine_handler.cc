@@ -18,7 +18,9 @@ std::string handle_refine(StepContext& context) {
     if (entry->has_centers()) updates.push_back(&entry->centers());
   }
   const auto state = context.states.refine.lock();
-  if (!state->refinement) state->refinement.emplace(anchored.reservoir, anchored.tracker, anchored.initial_centers, k);
+  if (!state->refinement)
+    state->refinement.emplace(anchored.reservoir, anchored.anchors.points, /*cache=*/nullptr, anchored.initial_centers,
+                              k);
   return state->refinement->compute_reply(updates).SerializeAsString();
 }
 

@@ -31,12 +31,12 @@ PartialSums sum_rows(RowView points, std::span<const double> weights, std::span<
       const std::size_t later_row = rows[index + kPrefetchRowCount];
       points.prefetch_row(later_row);
       __builtin_prefetch(&weights[later_row]);
-      __builtin_prefetch(&costs[later_row]);
+      if (!costs.empty()) __builtin_prefetch(&costs[later_row]);
     }
     const double weight = weights[rows[index]];
     const std::span<const float> row = points.read_row(rows[index], buffer);
     sums.weight += weight;
-    sums.cost += weight * costs[rows[index]];
+    if (!costs.empty()) sums.cost += weight * costs[rows[index]];
     for (std::size_t column = 0; column < row.size(); ++column) {
       sums.differences[column] = std::fma(weight, row[column] - origin[column], sums.differences[column]);
     }

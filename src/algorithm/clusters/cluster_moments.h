@@ -33,6 +33,7 @@ struct RowMoments {
   double cost = 0;
 };
 
+// Empty `costs` are all 0.
 RowMoments compute_row_moments(RowView points, std::span<const double> weights, std::span<const float> costs,
                                std::span<const std::size_t> rows);
 

@@ -23,6 +23,17 @@ double compute_bounded_cost(std::span<const float> row, std::span<const double> 
 
 }  // namespace
 
+double resolve_underflow(std::span<const float> row, Float64MatrixView centers, std::uint32_t& label) {
+  if (std::ranges::equal(row, centers.get_row(label))) return 0;
+  double min_cost = std::numeric_limits<double>::infinity();
+  for (std::uint32_t center = 0; center < centers.row_count; ++center) {
+    const double cost = compute_bounded_cost(row, centers.get_row(center), min_cost);
+    if (cost < min_cost) label = center;
+    min_cost = std::min(min_cost, cost);
+  }
+  return min_cost;
+}
+
 std::vector<double> resolve_underflows(RowView rows, Float64MatrixView centers, Assignment& assignment) {
   std::vector<double> costs(assignment.costs.begin(), assignment.costs.end());
   const auto has_underflow = [&](double cost) { return cost < compute_min_resolved_cost(rows.dimension); };
@@ -30,15 +41,8 @@ std::vector<double> resolve_underflows(RowView rows, Float64MatrixView centers, 
   run_parallel_blocks(costs.size(), kBlockRowCount, [&](std::size_t begin, std::size_t end) {
     Matrix buffer = rows.make_buffer();
     for (std::size_t row = begin; row < end; ++row) {
-      if (!has_underflow(costs[row])) continue;
-      const std::span<const float> values = rows.read_row(row, buffer);
-      if (std::ranges::equal(values, centers.get_row(assignment.labels[row]))) continue;
-      costs[row] = std::numeric_limits<double>::infinity();
-      for (std::uint32_t center = 0; center < centers.row_count; ++center) {
-        const double cost = compute_bounded_cost(values, centers.get_row(center), costs[row]);
-        if (cost < costs[row]) assignment.labels[row] = center;
-        costs[row] = std::min(costs[row], cost);
-      }
+      if (has_underflow(costs[row]))
+        costs[row] = resolve_underflow(rows.read_row(row, buffer), centers, assignment.labels[row]);
     }
   });
   return costs;

@@ -3,33 +3,12 @@
 #include <algorithm>
 #include <utility>
 
-#include "algorithm/clusters/underflow.h"
 #include "algorithm/solver/refinement_messages.h"
 #include "algorithm/solver/solver.h"
 #include "base/error.h"
 #include "base/matrix_operations.h"
 
 namespace coreset {
-namespace {
-
-constexpr std::size_t kBlockRowCount = 8192;
-
-double measure_reassignment_gain(const Reservoir& reservoir, const NearestCenterTracker& tracker,
-                                 std::span<const std::uint32_t> previous_labels) {
-  const Assignment& assignment = tracker.get_assignment();
-  std::vector<double> gains(previous_labels.size() / kBlockRowCount + 1);
-  run_parallel_blocks(previous_labels.size(), kBlockRowCount, [&](std::size_t begin, std::size_t end) {
-    double gain = 0;
-    for (std::size_t row = begin; row < end; ++row) {
-      if (previous_labels[row] != assignment.labels[row])
-        gain += reservoir.weights[row] * (tracker.compute_cost(row, previous_labels[row]) - assignment.costs[row]);
-    }
-    gains[begin / kBlockRowCount] = gain;
-  });
-  return sum_values(gains);
-}
-
-}  // namespace
 
 Assignment remove_noise(Assignment assignment, const Reservoir& reservoir) {
   for (std::size_t row = 0; row < assignment.costs.size(); ++row) {
@@ -41,9 +20,11 @@ Assignment remove_noise(Assignment assignment, const Reservoir& reservoir) {
 const proto::RegionMoments& RegionRefinement::compute_reply(std::span<const proto::CenterUpdate* const> updates) {
   check_argument(!updates.empty(), "cannot refine centers: update_count=0, expected at least 1");
   // A round that throws leaves no state, so the next call replays all rounds.
-  State state = state_ ? *std::exchange(state_, std::nullopt) : State{initial_tracker_};
-  while (state.replies.size() < updates.size()) run_round(*updates[state.replies.size()], state);
-  return state_.emplace(std::move(state)).replies[updates.size() - 1];
+  std::unique_ptr<State> state =
+      state_ ? std::move(state_) : std::make_unique<State>(ReservoirLabels(reservoir_, anchors_, cache_));
+  while (state->replies.size() < updates.size()) run_round(*updates[state->replies.size()], *state);
+  state_ = std::move(state);
+  return state_->replies[updates.size() - 1];
 }
 
 void RegionRefinement::run_round(const proto::CenterUpdate& update, State& state) const {
@@ -61,44 +42,39 @@ void RegionRefinement::run_round(const proto::CenterUpdate& update, State& state
   }
   for (const std::string& differences : update.differences()) apply_center_changes(differences, state.centers);
 
-  proto::RegionMoments& reply = state.replies.emplace_back();
-  NearestCenterTracker& tracker = state.tracker;
   if (is_first) {
     state.sent = {std::vector<double>(center_count), state.centers, std::vector<double>(center_count)};
-    update.starts_from_shared_centers() ? tracker.update(state.centers) : tracker.reassign(state.centers);
-  } else {
-    const Buffer<std::uint32_t> previous_labels = tracker.get_assignment().labels;
-    tracker.update(state.centers);
-    reply.set_reassignment_gain(measure_reassignment_gain(reservoir_, tracker, previous_labels));
+    state.clusters.emplace(reservoir_, state.centers);
   }
-  Assignment assignment = tracker.get_assignment();
-  resolve_underflows(reservoir_.points, state.centers, assignment);
-  assignment = remove_noise(std::move(assignment), reservoir_);
-  // An empty cluster keeps its last mean.
-  Float64Moments moments = compute_cluster_moments(reservoir_.points, reservoir_.weights, assignment, state.sent.means);
-  const std::vector<double> variances = update.needs_noise()
-                                            ? sum_sampling_variances(reservoir_.weights, assignment, center_count)
-                                            : std::vector<double>();
+  const CenterSet centers(state.centers);
+  const Assignment& assignment = update.needs_exact_labels() ? state.labels.assign_exactly(centers)
+                                                             : state.labels.assign_approximately(centers, is_first);
+  ReservoirClusters& clusters = state.clusters.value();
+  ClusterTotals totals = clusters.measure_clusters(assignment, state.centers, centers);
 
+  proto::RegionMoments& reply = state.replies.emplace_back();
+  reply.set_reassignment_gain(totals.reassignment_gain);
+  reply.set_fitted_cost(totals.validated_cost.fitted_cost);
+  for (const double cost : totals.validated_cost.group_costs) reply.add_group_costs(cost);
   std::uint32_t gap = 0;
   for (std::size_t cluster = 0; cluster < center_count; ++cluster) {
-    const double weight = moments.weights[cluster];
-    if (weight == state.sent.weights[cluster] && moments.costs[cluster] == state.sent.costs[cluster]) {
+    const double weight = totals.weights[cluster];
+    if (weight == state.sent.weights[cluster] && totals.costs[cluster] == state.sent.costs[cluster]) {
       ++gap;
       continue;
     }
     reply.add_cluster_gaps(std::exchange(gap, 0));
     reply.add_weights(weight);
-    reply.add_mean_costs(weight > 0 ? static_cast<float>(moments.costs[cluster] / weight) : 0);
+    reply.add_mean_costs(weight > 0 ? static_cast<float>(totals.costs[cluster] / weight) : 0);
     if (update.needs_noise())
-      reply.add_mean_variances(weight > 0 ? static_cast<float>(variances[cluster] / weight / weight) : 0);
+      reply.add_mean_variances(weight > 0 ? static_cast<float>(totals.variances[cluster] / weight / weight) : 0);
   }
-  reply.set_mean_differences(encode_changes(
-      moments.means, state.sent.means, compute_tolerances(moments.weights, moments.costs, update.mean_distortion()),
-      kDifferenceBitCount));
+  reply.set_mean_differences(encode_changes(clusters.get_means(), state.sent.means,
+                                            compute_tolerances(totals.weights, totals.costs, update.mean_distortion()),
+                                            kDifferenceBitCount));
   apply_mean_changes(reply.mean_differences(), state.sent.means);
-  state.sent.weights = std::move(moments.weights);
-  state.sent.costs = std::move(moments.costs);
+  state.sent.weights = std::move(totals.weights);
+  state.sent.costs = std::move(totals.costs);
 }
 
 }  // namespace coreset

@@ -1,13 +1,15 @@
 #pragma once
 
 #include <cstddef>
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
 
 #include "algorithm/clusters/cluster_moments.h"
+#include "algorithm/reservoir/reservoir_clusters.h"
+#include "algorithm/reservoir/reservoir_labels.h"
 #include "algorithm/sampling/reservoir.h"
-#include "kernels/nearest/nearest_center.h"
 #include "proto/refinement.pb.h"
 
 namespace coreset {
@@ -15,13 +17,13 @@ namespace coreset {
 // Returns `assignment` with each row's quantization noise removed from its cost.
 Assignment remove_noise(Assignment assignment, const Reservoir& reservoir);
 
-// A relay's side of refinement. Performs no I/O. Not thread-safe.
+// A relay's side of refinement. Not thread-safe.
 class RegionRefinement {
  public:
-  // `tracker` tracks reservoir.points, and `shared_centers` equals the coordinator's. All outlive the object.
-  RegionRefinement(const Reservoir& reservoir, const NearestCenterTracker& tracker, MatrixView shared_centers,
+  // `shared_centers` equals the coordinator's, and the others are as for ReservoirLabels. All outlive the object.
+  RegionRefinement(const Reservoir& reservoir, MatrixView anchors, LabelCache* cache, MatrixView shared_centers,
                    std::size_t k)
-      : reservoir_(reservoir), initial_tracker_(tracker), shared_centers_(shared_centers), k_(k) {}
+      : reservoir_(reservoir), anchors_(anchors), cache_(cache), shared_centers_(shared_centers), k_(k) {}
 
   // Returns the reservoir's moments around the centers after `updates`. Of two calls' updates, one list is a prefix of
   // the other. The result depends on nothing else, even if an earlier call has thrown.
@@ -30,7 +32,8 @@ class RegionRefinement {
  private:
   // After the rounds of `replies`.
   struct State {
-    NearestCenterTracker tracker;
+    ReservoirLabels labels;
+    std::optional<ReservoirClusters> clusters;
     Float64Matrix centers;
     Float64Moments sent;
     std::vector<proto::RegionMoments> replies;
@@ -39,10 +42,11 @@ class RegionRefinement {
   void run_round(const proto::CenterUpdate& update, State& state) const;
 
   const Reservoir& reservoir_;
-  const NearestCenterTracker& initial_tracker_;
+  MatrixView anchors_;
+  LabelCache* cache_;
   MatrixView shared_centers_;
   std::size_t k_;
-  std::optional<State> state_;
+  std::unique_ptr<State> state_;
 };
 
 }  // namespace coreset

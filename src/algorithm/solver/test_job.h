@@ -40,14 +40,13 @@ struct TestRegion {
   TestRegion(WeightedView rows, MatrixView shared_centers, std::size_t k)
       : reservoir{.points = Matrix(rows.points),
                   .weights = {std::from_range, rows.weights},
-                  .noise_costs = Buffer<float>(rows.weights.size(), 0)},
-        tracker(reservoir.points),
-        refinement(reservoir, tracker, shared_centers, k) {
-    if (shared_centers.row_count > 0) tracker.assign(shared_centers);
-  }
+                  .sample_counts = Buffer<float>(rows.weights.size(), 1),
+                  .relative_variances = Buffer<float>(rows.weights.size(), 0),
+                  .noise_costs = Buffer<float>(rows.weights.size(), 0),
+                  .dither_seeds = Buffer<std::uint16_t>(rows.weights.size(), 0)},
+        refinement(reservoir, /*anchors=*/{}, /*cache=*/nullptr, shared_centers, k) {}
 
   Reservoir reservoir;
-  NearestCenterTracker tracker;
   RegionRefinement refinement;
 };
 

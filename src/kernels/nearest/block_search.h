@@ -84,7 +84,7 @@ class BlockSearch {
       NearestSoFar nearest;
       evaluate_center(0, request_.hints[row], nearest);
       const std::span<const std::uint32_t> neighbors =
-          lists.list_neighbors(nearest.get_label(), radius_factor * get_radius(nearest));
+          lists.list_neighbors(nearest.get_label(), radius_factor * get_radius(0, nearest));
       if (neighbors.empty()) {
         remaining_rows.push_back(row);
         continue;
@@ -115,7 +115,9 @@ class BlockSearch {
       estimate_int8_costs(reduced, tile.size(), table.panels, {0, end}, bounds.get_mutable_view(), minima_);
       for (std::size_t slot = 0; slot < tile.size(); ++slot) {
         const Estimates leading = estimate_listed(slot, list_lane_minima(slot));
-        leading_centers_[slot] = leading.get_center(find_lane_minima(leading.values).find_lowest_index());
+        const LaneMinima minima = find_lane_minima(leading.values);
+        leading_centers_[slot] = leading.get_center(minima.find_lowest_index());
+        if (needs_second_center()) second_centers_[slot] = leading.get_center(minima.find_second_index());
         prefetch_values(tables_.centers.get_origins().get_row(leading_centers_[slot]));
       }
     };
@@ -123,7 +125,8 @@ class BlockSearch {
     const auto resolve_row = [&](std::uint32_t row, std::size_t slot) {
       NearestSoFar nearest;
       evaluate_center(slot, leading_centers_[slot], nearest);
-      const float radius = get_radius(nearest) + reduced.get_terms(slot).margin;
+      if (needs_second_center()) evaluate_center(slot, second_centers_[slot], nearest);
+      const float radius = get_radius(slot, nearest) + reduced.get_terms(slot).margin;
       const std::size_t first = request_.needs_alternatives ? list_lane_minima(slot).size() : 0;
       const std::size_t count =
           list_close_estimates(bounds.get_row(slot).first(end), table.panels, radius, &listed_positions_[first]);
@@ -153,16 +156,17 @@ class BlockSearch {
                             minima_);
         range.begin = begin;
       } while (range.begin > 0 && !is_norm_too_low(tile, table.norms[range.begin - 1]));
-      for (std::size_t slot = 0; slot < tile.size(); ++slot) leading_centers_[slot] = find_lowest_center(slot);
-      evaluate_leading_centers(tile);
+      evaluate_leading_centers(tile, [&](std::size_t slot) { return find_lowest_center(slot); });
     };
     const auto resolve_row = [&](std::uint32_t row, std::size_t slot) {
       NearestSoFar nearest(leading_centers_[slot], leading_costs_[slot]);
+      if (needs_second_center())
+        evaluate_center(slot, find_center_in_group(slot, minima_[slot].find_second_index()), nearest);
       const Estimates estimates{estimates_.get_row(slot), table.panels.margins.data(), codes_.get_terms(slot).margin,
                                 table.order.data()};
-      const std::size_t count = list_close_estimates(estimates_.get_row(slot), codes_.get_terms(slot).squared_norm,
-                                                     table.panels, range, get_radius(nearest) + estimates.row_margin,
-                                                     alternative_bounds_[slot], close_indexes_.data());
+      const std::size_t count = list_close_estimates(
+          estimates_.get_row(slot), codes_.get_terms(slot).squared_norm, table.panels, range,
+          get_radius(slot, nearest) + estimates.row_margin, alternative_bounds_[slot], close_indexes_.data());
       if (count > 2 * LaneMinima::kCount + center_count_ / kMinSelectivity) return false;
       finish_row(row, slot, estimates, std::span(close_indexes_).first(count), nearest);
       return true;
@@ -198,14 +202,14 @@ class BlockSearch {
       for (std::size_t slot = 0; slot < tile.size(); ++slot)
         minima_[slot] =
             find_lane_minima(estimates_.get_row(slot).first(pad_to_multiple(center_count_, LaneMinima::kCount)));
-      for (std::size_t slot = 0; slot < tile.size(); ++slot)
-        leading_centers_[slot] = std::min<std::uint32_t>(minima_[slot].find_lowest_index(), center_count_ - 1);
-      evaluate_leading_centers(tile);
+      evaluate_leading_centers(tile, [&](std::size_t slot) {
+        return std::min<std::uint32_t>(minima_[slot].find_lowest_index(), center_count_ - 1);
+      });
     };
     filter_tiles(rows, estimate_tile, [&](std::uint32_t row, std::size_t slot) {
       NearestSoFar nearest(leading_centers_[slot], leading_costs_[slot]);
       const Estimates estimates{estimates_.get_row(slot).first(center_count_), tables_.float32_margins.data(), 0};
-      const std::size_t count = list_close_estimates(estimates.values, estimates.margins, get_radius(nearest),
+      const std::size_t count = list_close_estimates(estimates.values, estimates.margins, get_radius(slot, nearest),
                                                      alternative_bounds_[slot], close_indexes_.data());
       finish_row(row, slot, estimates, std::span(close_indexes_).first(count), nearest);
       return true;
@@ -213,19 +217,29 @@ class BlockSearch {
   }
 
  private:
+  static constexpr float kMaxDistance = std::numeric_limits<float>::infinity();
   static constexpr std::size_t kMaxTileSize = std::max(kTileRowCount, kTransposedRowCount);
 
   void load_rows(Tile tile) {
-    for (std::size_t slot = 0; slot < tile.size(); ++slot)
+    for (std::size_t slot = 0; slot < tile.size(); ++slot) {
       values_[slot] = request_.rows.read_row(tile[slot], decoded_, slot).data();
+      max_distances_[slot] = request_.max_distances.empty() ? kMaxDistance : request_.max_distances[tile[slot]];
+    }
   }
 
   [[nodiscard]] float compute_cost(std::size_t slot, std::uint32_t center) const {
     return tables_.centers.compute_cost({values_[slot], dimension_}, center);
   }
 
-  [[nodiscard]] float get_radius(const NearestSoFar& nearest) const {
-    return nearest.get_radius(dimension_) + request_.tie_margin;
+  // Without a near second center, the radius would include many more.
+  [[nodiscard]] bool needs_second_center() const { return request_.bound_factor > 0 && request_.max_distances.empty(); }
+
+  // Returns the distance within which every center must be evaluated. It never grows during a row's search.
+  [[nodiscard]] float get_radius(std::size_t slot, const NearestSoFar& nearest) const {
+    const float radius = nearest.get_radius(dimension_) + request_.tie_margin;
+    if (request_.bound_factor == 0) return radius;
+    const float second_radius = NearestSoFar::bound_distance_above(nearest.get_second_cost(), dimension_);
+    return std::min({request_.bound_factor * radius, std::max(radius, second_radius), max_distances_[slot]});
   }
 
   // Calls estimate_tile(tile), then resolve_row(row, slot) for each of its rows, which returns whether it finished.
@@ -261,12 +275,16 @@ class BlockSearch {
 
   // Returns the center with the lowest int8 score.
   [[nodiscard]] std::uint32_t find_lowest_center(std::size_t slot) const {
+    return find_center_in_group(slot, minima_[slot].find_lowest_index());
+  }
+
+  // The same among the group that starts at position `first`.
+  [[nodiscard]] std::uint32_t find_center_in_group(std::size_t slot, std::size_t first) const {
     const std::span<const float> scores = estimates_.get_row(slot);
-    const auto select_lower = [&](std::size_t first, std::size_t second) {
-      return first + (second - first) * static_cast<std::size_t>(scores[second] < scores[first]);
+    const auto select_lower = [&](std::size_t left, std::size_t right) {
+      return left + (right - left) * static_cast<std::size_t>(scores[right] < scores[left]);
     };
     constexpr std::size_t kStride = LaneMinima::kCount;
-    const std::size_t first = minima_[slot].find_lowest_index();
     const std::size_t position =
         select_lower(select_lower(first, first + kStride), select_lower(first + 2 * kStride, first + 3 * kStride));
     return tables_.int8.value().order[std::min(position, center_count_ - 1)];
@@ -295,7 +313,7 @@ class BlockSearch {
     for (std::size_t slot = 0; slot < tile.size(); ++slot) {
       const std::uint32_t center = find_lowest_center(slot);
       const float cost = compute_cost(slot, center);
-      const float radius = get_radius(NearestSoFar(center, std::max(cost, bound_alternatives(minima_[slot]))));
+      const float radius = get_radius(slot, NearestSoFar(center, std::max(cost, bound_alternatives(minima_[slot]))));
       if (compute_row_norm(slot) <= (radius + bound_norm(center_norm)) * NearestSoFar::get_rounding_factor(dimension_))
         return false;
     }
@@ -310,9 +328,16 @@ class BlockSearch {
   }
 
   // Separate loops let the processor overlap the latencies of different rows.
-  void evaluate_leading_centers(Tile tile) {
-    for (std::size_t slot = 0; slot < tile.size(); ++slot)
-      leading_costs_[slot] = compute_cost(slot, leading_centers_[slot]);
+  template <typename FindCenter>
+  void evaluate_leading_centers(Tile tile, const FindCenter& find_center) {
+    if (request_.max_distances.empty()) {
+      for (std::size_t slot = 0; slot < tile.size(); ++slot) leading_centers_[slot] = find_center(slot);
+      for (std::size_t slot = 0; slot < tile.size(); ++slot)
+        leading_costs_[slot] = compute_cost(slot, leading_centers_[slot]);
+    } else {
+      leading_centers_.fill(kNoCenter);
+      leading_costs_.fill(std::numeric_limits<float>::infinity());
+    }
     for (std::size_t slot = 0; slot < tile.size(); ++slot)
       alternative_bounds_[slot] = bound_alternatives(minima_[slot]);
   }
@@ -328,14 +353,14 @@ class BlockSearch {
     const auto last_index = static_cast<std::uint32_t>(estimates.values.size() - 1);
     evaluate_center(slot, estimates.get_center(std::min(minima.find_lowest_index(), last_index)), nearest);
     const std::size_t count =
-        list_close_estimates(estimates.values, estimates.margins, get_radius(nearest) + estimates.row_margin,
+        list_close_estimates(estimates.values, estimates.margins, get_radius(slot, nearest) + estimates.row_margin,
                              bound_alternatives(minima), close_indexes_.data());
     return std::span(close_indexes_).first(count);
   }
 
   void finish_row(std::uint32_t row, std::size_t slot, const Estimates& estimates,
                   std::span<const std::uint32_t> close_indexes, NearestSoFar& nearest) const {
-    float radius = get_radius(nearest) + estimates.row_margin;
+    float radius = get_radius(slot, nearest) + estimates.row_margin;
     for (const std::uint32_t index : close_indexes) {
       const std::uint32_t center = estimates.get_center(index);
       if (nearest.has_center(center)) continue;
@@ -344,10 +369,16 @@ class BlockSearch {
         nearest.add_alternative(center, estimates.values[index]);
       } else {
         nearest.add_center(center, compute_cost(slot, center));
-        radius = get_radius(nearest) + estimates.row_margin;
+        radius = get_radius(slot, nearest) + estimates.row_margin;
       }
     }
-    sink_(row, nearest.get_result());
+    NearCenters result = nearest.get_result();
+    if (request_.bound_factor > 0) {
+      const float outer_radius = get_radius(slot, nearest);
+      result.other_distance = NearestSoFar::bound_distance_below(
+          std::min(outer_radius * outer_radius, nearest.get_second_cost()), dimension_);
+    }
+    sink_(row, result);
   }
 
   std::span<const std::uint32_t> list_lane_minima(std::size_t slot) {
@@ -375,11 +406,13 @@ class BlockSearch {
   // These have one slot for each row of a tile.
   Matrix decoded_;
   std::array<const float*, kMaxTileSize> values_{};
+  std::array<float, kMaxTileSize> max_distances_{};
   Matrix translated_;
   Int8Rows codes_;
   Matrix estimates_;
   std::array<LaneMinima, kTileRowCount> minima_{};
   std::array<std::uint32_t, kTileRowCount> leading_centers_{};
+  std::array<std::uint32_t, kTileRowCount> second_centers_{};
   std::array<float, kTileRowCount> leading_costs_{};
   std::array<float, kTileRowCount> alternative_bounds_{};
   // These belong to one row.

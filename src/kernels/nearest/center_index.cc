@@ -71,7 +71,8 @@ void scan_centers(const CenterTables& tables, const SearchRequest& request, RowS
   }
   filter_blocks(rows, [&](RowSpan block) {
     BlockSearch search(tables, request, sink);
-    search.search_in_float32(request.needs_alternatives ? block : search.filter_isolated_centers(block));
+    const bool needs_only_label = !request.needs_alternatives && request.bound_factor == 0;
+    search.search_in_float32(needs_only_label ? search.filter_isolated_centers(block) : block);
     return RowList();
   });
 }

@@ -5,6 +5,7 @@
 #include <functional>
 #include <limits>
 
+#include "base/hash.h"
 #include "base/matrix_operations.h"
 #include "base/parallel.h"
 #include "kernels/distance.h"
@@ -59,6 +60,11 @@ float CenterSet::compute_movement(const CenterSet& other, std::size_t center) co
   std::vector<float> other_offset(origin.size());
   other.subtract_origin(center, origin, other_offset);
   return compute_squared_distance(offsets_.get_row(center), other_offset);
+}
+
+std::uint64_t CenterSet::compute_center_checksum(std::size_t center) const {
+  const std::uint64_t checksum = compute_checksum(origins_.get_row(center));
+  return offset_norms_[center] == 0 ? checksum : compute_checksum(offsets_.get_row(center), checksum);
 }
 
 void CenterSet::subtract_origin(std::size_t center, std::span<const float> origin, std::span<float> difference) const {

@@ -35,6 +35,8 @@ class CenterSet {
   }
   // Returns the squared distance between the centers with index `center` here and in `other`.
   [[nodiscard]] float compute_movement(const CenterSet& other, std::size_t center) const;
+  // Equal checksums mean that the two centers give every row the same cost.
+  [[nodiscard]] std::uint64_t compute_center_checksum(std::size_t center) const;
   // Writes center - origin to the first origin.size() values of `difference`.
   void subtract_origin(std::size_t center, std::span<const float> origin, std::span<float> difference) const;
 

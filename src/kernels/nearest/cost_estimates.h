@@ -39,6 +39,12 @@ struct LaneMinima {
 
   [[nodiscard]] std::uint32_t get_index(std::size_t lane) const { return (keys[lane] & index_mask) * kCount + lane; }
   [[nodiscard]] std::uint32_t find_lowest_index() const;
+  // Returns the index of the lowest estimate in the other lanes.
+  [[nodiscard]] std::uint32_t find_second_index() const {
+    LaneMinima others = *this;
+    others.keys[find_lowest_index() % kCount] = std::numeric_limits<std::int32_t>::max();
+    return others.find_lowest_index();
+  }
   // Returns a finite upper bound on the eight lowest finite estimates.
   [[nodiscard]] float bound_lowest_estimates() const;
 };

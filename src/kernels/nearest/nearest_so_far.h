@@ -2,6 +2,7 @@
 
 #include <immintrin.h>
 
+#include <algorithm>
 #include <cmath>
 #include <cstdint>
 #include <cstring>
@@ -20,15 +21,24 @@ class NearestSoFar {
   static constexpr float kUnderflowMargin = 1e-18F;
   static float get_rounding_factor(std::size_t dimension) { return 1 + static_cast<float>(dimension + 32) * 0x1p-23F; }
 
+  // Returns an upper bound on the distance of any center whose cost is at most `cost`, however its terms are summed.
+  static float bound_distance_above(float cost, std::size_t dimension) {
+    return std::sqrt(cost) * get_rounding_factor(dimension) + kUnderflowMargin;
+  }
+  // Returns a lower bound on the distance of any center whose cost is at least `cost`.
+  static float bound_distance_below(float cost, std::size_t dimension) {
+    return std::max(0.0F, std::sqrt(cost) - kUnderflowMargin) / get_rounding_factor(dimension);
+  }
+
   NearestSoFar() = default;
   NearestSoFar(std::uint32_t label, float cost) : label_(label), cost_(cost) {}
 
   [[nodiscard]] std::uint32_t get_label() const { return label_; }
 
-  // Returns an upper bound on the distance of any center that is as near as the nearest, however its terms are summed.
-  [[nodiscard]] float get_radius(std::size_t dimension) const {
-    return std::sqrt(cost_) * get_rounding_factor(dimension) + kUnderflowMargin;
-  }
+  // Returns an upper bound on the distance of any center that is as near as the nearest.
+  [[nodiscard]] float get_radius(std::size_t dimension) const { return bound_distance_above(cost_, dimension); }
+  // Of the first alternative, which may be an estimate.
+  [[nodiscard]] float get_second_cost() const { return costs_[0]; }
 
   [[nodiscard]] bool has_center(std::uint32_t center) const {
     return center == label_ ||
