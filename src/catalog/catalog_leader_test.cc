@@ -26,6 +26,7 @@ struct Arguments {
   bool is_replacement = false;
   bool is_purge = false;
   bool has_ids = false;
+  bool has_origin = false;
   std::string column_name;
   std::string holder = "s";
   std::string site = "s";
@@ -75,6 +76,7 @@ class CatalogLeaderTest : public testing::Test {
         command.mutable_schema()->set_vector_column(arguments.column_name);
         proto::PartitionPut& put = *command.add_puts();
         *put.mutable_partition() = make_test_partition(name.empty() ? append_name : name, files, arguments.has_ids);
+        put.set_has_origin(arguments.has_origin);
         put.set_object_id(++last_identifier_);
         disks_[{arguments.site, arguments.holder}].objects.insert(put.object_id());
       }
@@ -441,9 +443,20 @@ TEST_F(CatalogLeaderTest, RetriesOfImportedCommandsChangeNothing) {
 
 TEST_F(CatalogLeaderTest, IngestOfAnImportedPartitionsSourceRemovesItsRounding) {
   import_versions({{{"a", "X"}, {"b", "y"}}});
-  const proto::CommandOutcome outcome = run_command({.puts = {{"a", {"X"}}, {"b", {"y"}}}});
+  const proto::CommandOutcome outcome = run_command({.puts = {{"a", {"X"}}, {"b", {"y"}}}, .has_origin = true});
   ASSERT_EQ(outcome.added_partitions_size(), 1);
   EXPECT_EQ(outcome.added_partitions(0).name(), "a");
+}
+
+TEST_F(CatalogLeaderTest, ReplicaOfAnImportedPartitionNeverReplacesIt) {
+  import_versions({{{"+00000001", "Z"}, {"a", "X"}}});
+  for (const char* name : {"", "a"}) {
+    Arguments copy{.puts = {{name, {*name == 0 ? "Z" : "X"}}}, .has_origin = true, .holder = "r"};
+    expect_refusal(copy, "an earlier release stored");
+    copy.has_origin = false;
+    for (int attempt = 0; attempt < 2; ++attempt) EXPECT_EQ(run_command(copy).version(), 1);
+  }
+  EXPECT_THAT(list_partitions(), ElementsAre("+00000001:1:2", "a:1:2"));
 }
 
 TEST(PartitionRunsTest, DecodesWhatItEncodesAndRefusesOtherRuns) {

@@ -70,6 +70,25 @@ def test_labels_have_no_file_row_until_the_rows_are_ingested_again(cluster, tmp_
     assert list_file_rows() == [0, 2, 3, 4]
 
 
+def test_new_replica_copies_an_upgraded_partition_from_float64_rows(cluster):
+    def get_site():
+        return cluster.client.list_partitions("fill-values")[0]
+
+    job_id, version = run_job(cluster, "fill-values", 10), get_site()["version"]
+    rows = make_fill_value_rows().astype(np.float64) * (1 + 2**-40)
+    for _ in range(2):
+        assert ingest_rows(cluster, "fill-values", rows, cluster.site_names[1], replica_of=SITE)["version"] == version
+    assert get_site()["partitions"][0]["holders"] == cluster.site_names[:2]
+    run_command("cluster", "link", directory=cluster.config_path.parent, node=SITE, state="cut")
+    rerun = cluster.client.wait_for_job(cluster.client.rerun_job(job_id)["job_id"])
+    assert cluster.client.fetch_report(rerun["job_id"])["digest"] == cluster.client.fetch_report(job_id)["digest"]
+
+
+def test_new_replica_does_not_replace_an_upgraded_partition_with_a_narrow_column(cluster):
+    with pytest.raises(coreset.ConflictError, match="an earlier release stored one of its columns with fewer digits"):
+        ingest_rows(cluster, "times", make_time_rows(), cluster.site_names[1], replica_of=SITE)
+
+
 def test_append_at_a_new_replica_replaces_no_upgraded_partition(cluster):
     with pytest.raises(coreset.ConflictError, match=r"lacks the current partition=\+00000001"):
         ingest_rows(cluster, "skipped", np.ones((2, 2)), site=cluster.site_names[1], replica_of=SITE)

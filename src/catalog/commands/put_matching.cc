@@ -24,20 +24,36 @@ Error make_other_order_error(const CommandInput& input, const PartitionState& pa
           input.context.holder};
 }
 
+Error make_imported_copy_error(const CommandInput& input, const PartitionState& partition) {
+  return {
+      ErrorCode::kConflict,
+      "cannot ingest into dataset={:?}: holder={} cannot copy partition={}, since an earlier release stored one of "
+      "its columns with fewer digits; nothing was changed. First ingest the rows again at a holder that has them, "
+      "with a new --key and {}",
+      input.context.dataset,
+      input.context.holder,
+      partition.get_name(),
+      is_unnamed_partition(partition.get_name()) ? "--replace, together with the site's other rows" : "--partition"};
+}
+
 // `current` is the partition whose name the put has or takes.
 PutEffect classify_put(const CommandInput& input, const proto::PartitionPut& put, const PartitionState& current) {
   const proto::CatalogPartition& stored = current.description;
   if (stored.digest() == put.partition().digest()) return PutEffect::kCopy;
   if (!may_have_same_rows(stored, put.partition())) return PutEffect::kAddition;
   const bool is_reordered = has_same_rows(stored, put.partition());
+  // Otherwise `current` is imported, and an object without an origin stores the same values.
+  const bool can_copy = !is_reordered && !put.has_origin();
   if (!input.is_held(current)) {
-    if (is_reordered && input.is_held_only_elsewhere(current)) throw make_other_order_error(input, current);
-    return PutEffect::kRestatement;
+    if (can_copy) return PutEffect::kCopy;
+    if (!input.is_held_only_elsewhere(current)) return PutEffect::kRestatement;
+    throw is_reordered ? make_other_order_error(input, current) : make_imported_copy_error(input, current);
   }
   // Without IDs, labels identify a row by its position, so they must follow the order of the newest files.
   const bool keeps_stored_rows =
       input.command.is_append() || (is_reordered ? input.command.schema().id_type() != 0 : input.has_used_key());
-  return keeps_stored_rows && !put.is_stored_order_lost() ? PutEffect::kRepetition : PutEffect::kRestatement;
+  if (keeps_stored_rows && !put.is_stored_order_lost()) return PutEffect::kRepetition;
+  return can_copy && !input.has_new_key() ? PutEffect::kCopy : PutEffect::kRestatement;
 }
 
 MatchedPut match_partition(const CommandInput& input, const proto::PartitionPut& put, const PartitionState& current) {

@@ -14,7 +14,7 @@ namespace coreset {
 
 enum class PutEffect : std::uint8_t {
   kAddition,     // Adds rows under a name, and removes any that it had.
-  kCopy,         // The current partition has the same digest, so the object is bound to it.
+  kCopy,         // The current partition stores the same values, so the object is bound to it.
   kRepetition,   // The holder already has the rows, in another order or form, and keeps those.
   kRestatement,  // Replaces the current partition by its own rows, in another order or without their rounding.
 };

@@ -55,6 +55,7 @@ void classify_files(const CatalogState& state, const RequestContext& context, co
     live.set_partition_number(partition->get_number());
     live.set_is_current(partition->is_current());
     live.set_is_superseded(superseding_index != 0);
+    live.set_has_float32_digest(partition->description.row_set_hash().empty());
   }
   for (const std::string& digest : listing.label_job_digests()) {
     const JobPin* job = state.find_job_by_digest(digest);

@@ -78,6 +78,7 @@ proto::CommandOutcome adopt_object(LockedDataset& dataset, proto::ObjectHeader h
   command.set_allows_empty_replacement(true);
   if (header.entry().row_count() > 0) *command.mutable_schema() = header.schema();
   proto::PartitionPut& put = *command.add_puts();
+  put.set_has_origin(!header.entry().layout().origin().empty());
   // A wrong name would abort the object, which may have the only copy of its rows.
   for (std::string name = has_name ? header.entry().name() : base.next_append_name();;) {
     if (name != header.entry().name()) header = rename_object(context, std::move(header), name);

@@ -287,6 +287,7 @@ class Ingest {
       proto::PartitionPut& put = *command_.add_puts();
       *put.mutable_partition() = describe_partition(task.staged.entry);
       put.set_object_id(task.staged.entry.file_id());
+      put.set_has_origin(!task.staged.entry.layout().origin().empty());
       if (!task.is_new()) continue;
       put.set_is_stored_order_lost(is_stored_order_lost(task));
       if (options_.should_replace || options_.should_purge) continue;

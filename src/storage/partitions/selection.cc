@@ -52,6 +52,8 @@ std::string try_resolve(const StoreContext& context, const proto::SiteView& view
     }
     // The site's columns may have changed since a partition was removed.
     if (!objects[number].front()->is_current() && header->entry().row_count() > 0) resolved.schema = header->schema();
+    if (objects[number].front()->has_float32_digest())
+      header->mutable_entry()->set_digest(header->entry().float32_digest());
     row_count += header->entry().row_count();
     resolved.partitions.push_back(std::move(*header->mutable_entry()));
   }
