@@ -33,9 +33,11 @@ void Clustering::measure_clusters(const Assignment& assignment, Float64MatrixVie
   cost_ = sum_values(clusters_.costs) + sum_values(normalization_costs_);
 }
 
-Float64Moments Clustering::compute_best_centers() const {
-  Float64Moments clusters = clusters_;
+Float64Moments Clustering::compute_best_centers(Float64Matrix storage) const {
+  if (storage.get_row_count() != get_cluster_count()) storage = {get_cluster_count(), rows_.points.dimension};
+  Float64Moments clusters{clusters_.weights, std::move(storage), clusters_.costs};
   run_parallel(clusters.weights.size(), [&](std::size_t cluster) {
+    std::ranges::copy(clusters_.means.get_row(cluster), clusters.means.get_row(cluster).begin());
     round_cluster_center(cluster, clusters.means.get_row(cluster));
     clusters.costs[cluster] += normalization_costs_[cluster];
   });

@@ -32,8 +32,9 @@ class Clustering {
  public:
   // `rows` outlives the object. With `is_cosine`, centers have unit length. Between vectors of unit length, the squared
   // distance is twice the cosine distance.
-  explicit Clustering(WeightedView rows, bool is_cosine = false)
-      : rows_(rows), is_cosine_(is_cosine), tracker_(rows.points) {}
+  explicit Clustering(WeightedView rows, bool is_cosine = false,
+                      std::size_t centers_per_row = NearestCenterTracker::kDefaultCentersPerRow)
+      : rows_(rows), is_cosine_(is_cosine), tracker_(rows.points, centers_per_row) {}
 
   // Assigns the rows as NearestCenterTracker::update() does, and measures the clusters.
   void update(Float64MatrixView centers) { measure_clusters(assign_rows(centers), centers); }
@@ -61,8 +62,9 @@ class Clustering {
   [[nodiscard]] double get_cost() const { return cost_; }
   [[nodiscard]] double get_mean_cluster_cost() const { return cost_ / static_cast<double>(get_cluster_count()); }
 
-  // Returns the clusters with the best centers, and the costs around those.
-  [[nodiscard]] Float64Moments compute_best_centers() const;
+  // Returns the clusters with the best centers, and the costs around those. `storage` is empty, or the means of an
+  // earlier result, whose memory is reused.
+  [[nodiscard]] Float64Moments compute_best_centers(Float64Matrix storage = {}) const;
 
   // Returns what a center of unit length adds to the cost of a cluster with `weight` and the mean get_mean(column), or
   // 0 under Euclidean distance.

@@ -21,11 +21,16 @@ constexpr std::size_t kRoundIterationCount = 2;
 constexpr std::size_t kMaxRoundCount = 12;
 // A round has stalled if it lowers the cost by less than this fraction.
 constexpr double kMinRoundGain = 2e-3;
+// Each iteration repairs the labels that earlier ones missed, so half of the tracker's default suffices.
+constexpr std::size_t kSearchedCentersPerRow = 256;
 // A cluster splits once per round, so after a split that gains this multiple of the mean cluster cost, a separated
 // cluster may still lack a center.
 constexpr double kLargeSplitGain = 3;
 constexpr double kInitialLossFactor = 0.3;
+// A perturbation has stalled if it gains less than this fraction of the cost,
 constexpr double kMinPerturbationGain = 5e-4;
+// or of the centers' sampling error, which is about k / row_count of the cost. Smaller gains mostly fit the sample.
+constexpr double kMinSamplingErrorShare = 0.05;
 constexpr double kInitialRepulsion = 6;
 // Repulsion counts at most this share of a cluster's weight for a row, so that it does not dissolve small clusters.
 constexpr double kMaxRepelledShare = 0.02;
@@ -34,7 +39,7 @@ constexpr double kMaxRepelledShare = 0.02;
 
 LocalSearch::LocalSearch(WeightedView rows, Solution start, RandomStream random, bool is_cosine)
     : is_cosine_(is_cosine),
-      clustering_(rows, is_cosine),
+      clustering_(rows, is_cosine, kSearchedCentersPerRow),
       random_(random),
       centers_(std::move(start.clusters.means)),
       best_{.iteration_count = start.iteration_count, .relocation_count = start.relocation_count} {
@@ -67,10 +72,13 @@ LocalSearch& LocalSearch::perturb_centers(std::size_t round_count) {
 }
 
 LocalSearch& LocalSearch::repeat_perturbation(std::size_t round_count) {
+  const double sampling_error =
+      static_cast<double>(centers_.get_row_count()) / static_cast<double>(clustering_.get_rows().weights.size());
+  const double min_gain = std::max(kMinPerturbationGain, kMinSamplingErrorShare * sampling_error);
   for (std::size_t repetition = 0; repetition < kMaxRoundCount; ++repetition) {
     const double previous_cost = best_.cost;
     perturb_centers(round_count);
-    if (best_.cost >= previous_cost * (1 - kMinPerturbationGain)) break;
+    if (best_.cost >= previous_cost * (1 - min_gain)) break;
   }
   return *this;
 }
@@ -102,12 +110,15 @@ LocalSearch& LocalSearch::move_boundaries() {
 }
 
 bool LocalSearch::run_round(double loss_factor) {
-  const std::vector<RelocationEstimate> estimates = estimate_relocations(clustering_, random_.draw_bits());
+  std::vector<RelocationEstimate> estimates = estimate_relocations(clustering_, random_.draw_bits());
   const std::size_t relocation_count = apply_relocations(estimates, {.loss_factor = loss_factor}, centers_).size();
   best_.relocation_count += relocation_count;
-  run_parallel(centers_.get_row_count(),
-               [&](std::size_t cluster) { clustering_.round_cluster_center(cluster, centers_.get_row(cluster)); });
   const double max_gain = std::ranges::max_element(estimates, {}, &RelocationEstimate::split_gain)->split_gain;
+  run_parallel(centers_.get_row_count(), [&](std::size_t cluster) {
+    clustering_.round_cluster_center(cluster, centers_.get_row(cluster));
+    // Freeing all split centers on one thread would take a tenth of the round.
+    estimates[cluster] = {};
+  });
   has_large_split_ = relocation_count > 0 && max_gain > kLargeSplitGain * clustering_.get_mean_cluster_cost();
   if (relocation_count == 0 && has_converged_) return false;
   has_converged_ = false;
@@ -145,7 +156,7 @@ void LocalSearch::move_centers(const Assignment& assignment) {
   ++best_.iteration_count;
   if (clustering_.get_cost() < best_.cost) {
     best_.cost = clustering_.get_cost();
-    best_.clusters = clustering_.compute_best_centers();
+    best_.clusters = clustering_.compute_best_centers(std::move(best_.clusters.means));
   }
   run_parallel(centers_.get_row_count(), [&](std::size_t cluster) {
     const std::span<const double> mean = clusters.means.get_row(cluster);

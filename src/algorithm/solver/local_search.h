@@ -48,6 +48,7 @@ class LocalSearch {
   LocalSearch& move_boundaries();
 
   [[nodiscard]] const Clustering& get_clustering() const { return clustering_; }
+  [[nodiscard]] double get_cost() const { return best_.cost; }
   [[nodiscard]] Solution get_solution() const { return best_; }
 
  private:

@@ -1,6 +1,7 @@
 #include "algorithm/solver/solver.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <limits>
 #include <numeric>
@@ -37,6 +38,12 @@ constexpr std::size_t kSampleGrowthFactor = 8;
 constexpr float kBoundaryCostRatio = 1.5F;
 // Clusters are unseparated if such rows have more than this share of the cost. They then have many poor local optima.
 constexpr double kMaxSeparatedBoundaryShare = 0.7;
+
+// Growth takes longer than all other stages together. Above this k, it runs only if it gains kMinGrowthGain with
+// kTrialK centers. That gain is at least 1.1% on hierarchies, and at most 0.5% on other data.
+constexpr std::size_t kMaxUnconditionalGrowthK = 512;
+constexpr std::size_t kTrialK = 64;
+constexpr double kMinGrowthGain = 0.006;
 
 // Small problems are solved several times, up to about 0.2 s of CPU time.
 constexpr std::size_t kRestartWork = 2'500'000;
@@ -160,6 +167,24 @@ bool has_separated_clusters(const Clustering& clustering) {
 
 Solution choose_better(Solution first, Solution second) { return std::move(second.cost < first.cost ? second : first); }
 
+// Returns whether growth finds better centers than seeding on a small instance of the problem.
+bool has_hierarchy(WeightedView rows, bool is_cosine, RandomStream random) {
+  const WeightedPoints sample = draw_sample(rows, count_search_rows(kTrialK), {random.draw_bits()});
+  std::array<double, 2> costs{};
+  run_parallel(costs.size(), [&](std::size_t index) {
+    const bool is_grown = index == 0;
+    RandomStream start_random = random;
+    Solution start = is_grown ? grow_centers(sample, kTrialK, is_cosine, start_random)
+                              : seed_solution(sample, kTrialK, /*trial_count=*/2, start_random);
+    LocalSearch search(sample, std::move(start), start_random, is_cosine);
+    search.relocate_centers();
+    // Growth anneals in each step.
+    if (!is_grown) search.anneal_centers(kAnnealingIterationCount / 2);
+    costs[index] = search.get_cost();
+  });
+  return costs[0] < (1 - kMinGrowthGain) * costs[1];
+}
+
 // Where clusters are unseparated, also tries grown centers and anneals the better solution.
 Solution search_from_seeds(WeightedView rows, std::size_t k, bool is_cosine, bool may_anneal, RandomStream random) {
   Solution seeds = seed_solution(rows, k, /*trial_count=*/2, random);
@@ -172,6 +197,8 @@ Solution search_from_seeds(WeightedView rows, std::size_t k, bool is_cosine, boo
         .get_solution();
   };
   if (!may_anneal || k == 1 || has_separated_clusters(search.get_clustering())) return finish_search(search);
+  if (k > kMaxUnconditionalGrowthK && !has_hierarchy(rows, is_cosine, random))
+    return finish_search(search.anneal_centers(kAnnealingIterationCount));
   Solution grown = grow_centers(rows, k, is_cosine, random);
   grown = LocalSearch(rows, std::move(grown), random, is_cosine).relocate_centers().get_solution();
   return finish_search(LocalSearch(rows, choose_better(search.get_solution(), std::move(grown)), random, is_cosine)

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 #include <optional>
+#include <ranges>
 #include <utility>
 
 #include "algorithm/clusters/center_arithmetic.h"
@@ -18,6 +18,7 @@ namespace {
 // Larger clusters are estimated from a sample of about this size.
 constexpr std::size_t kMaxMemberCount = 1024;
 constexpr std::size_t kPrefetchRowCount = 4;
+constexpr std::size_t kMinGroupedRowCount = 16384;
 
 struct Member {
   std::size_t row;
@@ -265,9 +266,11 @@ std::vector<Alternatives> list_partners(const Clustering& clustering) {
 
 // Returns, per cluster, the rows of other clusters that have it as their second center.
 ClusterRows list_neighbor_rows(const Clustering& clustering) {
-  std::vector<std::uint32_t> centers(clustering.get_cluster_count() > 1 ? clustering.get_rows().weights.size() : 0);
-  for (std::size_t row = 0; row < centers.size(); ++row) centers[row] = clustering.get_tracker().get_second_center(row);
-  return group_rows_by_label(centers, clustering.get_cluster_count());
+  const std::size_t k = clustering.get_cluster_count();
+  return {k, k > 1 ? clustering.get_rows().weights.size() : 0, kMinGroupedRowCount,
+          [&](std::size_t begin, std::size_t end, const auto& emit) {
+            for (std::size_t row = begin; row < end; ++row) emit(clustering.get_tracker().get_second_center(row), row);
+          }};
 }
 
 // Returns what `neighbor_rows` gain from the lighter part of a split of `cluster`. A tight group between two centers
@@ -280,8 +283,11 @@ double measure_neighbor_gain(const Clustering& clustering, std::size_t cluster, 
   const auto [points, weights] = clustering.get_rows();
   const Buffer<float>& costs = clustering.get_tracker().get_assignment().costs;
   double gain = 0;
-  for (const std::size_t row : neighbor_rows)
+  for (std::size_t index = 0; index < neighbor_rows.size(); ++index) {
+    prefetch_values(points.get_row(neighbor_rows[std::min(index + kPrefetchRowCount, neighbor_rows.size() - 1)]));
+    const std::size_t row = neighbor_rows[index];
     gain += weights[row] * std::max(0.0F, costs[row] - center_set.compute_cost(points.get_row(row), 0));
+  }
   return gain;
 }
 
@@ -307,10 +313,11 @@ RelocationEstimate estimate_relocation(const Clustering& clustering, std::size_t
 
 template <typename Key>
 std::vector<std::uint32_t> sort_clusters(std::span<const RelocationEstimate> estimates, const Key& get_key) {
-  std::vector<std::uint32_t> clusters(estimates.size());
-  std::ranges::iota(clusters, 0U);
-  std::ranges::stable_sort(clusters, {}, [&](std::uint32_t cluster) { return get_key(estimates[cluster]); });
-  return clusters;
+  std::vector<std::pair<double, std::uint32_t>> entries;
+  entries.reserve(estimates.size());
+  for (const RelocationEstimate& estimate : estimates) entries.emplace_back(get_key(estimate), entries.size());
+  std::ranges::sort(entries);
+  return entries | std::views::values | std::ranges::to<std::vector>();
 }
 
 }  // namespace

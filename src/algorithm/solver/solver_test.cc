@@ -188,6 +188,18 @@ TEST(SolverTest, OneHotFieldsGetTheCostOfTheGridOnTwoFields) {
   }
 }
 
+TEST(SolverTest, HierarchyIsFoundAtAKAtWhichGrowthDependsOnItsTrial) {
+  constexpr std::size_t kFieldCount = 8;
+  constexpr std::size_t kCategoryCount = 9;
+  constexpr std::size_t kRowCount = 65536;
+  const auto make_rows = std::bind_front(make_one_hot_points, kFieldCount, kCategoryCount, kRowCount);
+  const std::vector<double> weights(kRowCount, 1.0 / kRowCount);
+  const Matrix centers =
+      solve_centers(make_rows(RandomStream{0}), weights, {.k = kCategoryCount * kCategoryCount * kCategoryCount});
+  const double grid_cost = (kFieldCount - 3) * (1 - 1.0 / kCategoryCount);
+  EXPECT_LE(compute_cost(make_rows(RandomStream{1}), weights, centers), 1.03 * grid_cost);
+}
+
 TEST(SolverTest, UnclusteredRowsCostLessThanAtAFixedPointOfLloydsIteration) {
   const Matrix points = make_points(PointKind::kUnclustered, 4000, 64, 10);
   const std::vector<double> weights(points.get_row_count(), 1);

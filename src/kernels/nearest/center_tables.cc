@@ -35,15 +35,19 @@ constexpr std::size_t kBlockRowCount = 8 * kTileRowCount;
 
 // The coordinate-wise median of a sample, which outliers cannot move.
 std::vector<float> choose_origin(MatrixView centers) {
-  std::array<float, 63> values{};
-  const std::span<float> sample = std::span(values).first(std::min(centers.row_count, values.size()));
+  constexpr std::size_t kSampleSize = 63;
+  std::vector<const float*> sample(std::min(centers.row_count, kSampleSize));
+  for (std::size_t index = 0; index < sample.size(); ++index)
+    sample[index] = centers.get_row(index * centers.row_count / sample.size()).data();
   std::vector<float> origin(centers.dimension);
-  for (std::size_t column = 0; column < origin.size(); ++column) {
-    for (std::size_t index = 0; index < sample.size(); ++index)
-      sample[index] = centers.get_row(index * centers.row_count / sample.size())[column];
-    std::ranges::nth_element(sample, sample.subspan(sample.size() / 2).begin());
-    origin[column] = sample[sample.size() / 2];
-  }
+  run_parallel_blocks(origin.size(), kChunkSize, [&](std::size_t begin, std::size_t end) {
+    std::vector<float> values(sample.size());
+    for (std::size_t column = begin; column < end; ++column) {
+      std::ranges::transform(sample, values.begin(), [&](const float* center) { return center[column]; });
+      std::ranges::nth_element(values, values.begin() + std::ssize(values) / 2);
+      origin[column] = values[values.size() / 2];
+    }
+  });
   return origin;
 }
 

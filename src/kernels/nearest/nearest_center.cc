@@ -2,9 +2,12 @@
 
 #include <algorithm>
 #include <functional>
+#include <limits>
 #include <numeric>
+#include <ranges>
 #include <utility>
 
+#include "base/matrix_operations.h"
 #include "base/parallel.h"
 #include "kernels/distance_lanes.h"
 #include "kernels/nearest/nearest_so_far.h"
@@ -12,17 +15,43 @@
 namespace coreset {
 namespace {
 
-// Besides the alternatives and the far centers, update() compares each row with about this many centers on average.
-constexpr std::size_t kScannedCenterCount = 512;
+// A scan of all rows waits for this many far centers. Reading and quantizing a row takes as long as a third of them.
+constexpr std::size_t kMinScannedCenterCount = 1024;
 // A center has moved far if its squared movement exceeds this fraction of its rows' mean cost, or of its squared
 // distance to a neighbor.
 constexpr double kFarMovement = 0.25;
 // With fewer rows, hints save less time than listing the neighbors of the centers takes.
 constexpr std::size_t kMinHintedRowsPerCenter = 24;
-constexpr std::size_t kBlockRowCount = 1024;
+constexpr std::size_t kBlockRowCount = 512;
 constexpr std::size_t kPrefetchRowCount = 3;
+constexpr float kInfiniteCost = std::numeric_limits<float>::infinity();
+
+// A row's label and alternatives.
+using Candidates = std::array<std::uint32_t, 1 + std::tuple_size_v<Alternatives>>;
 
 }  // namespace
+
+// For each previous center, the other centers that have moved far into its cluster, as a linked list.
+class NearestCenterTracker::Successors {
+ public:
+  Successors(const CenterIndex& previous, const CenterSet& centers, std::span<const std::uint32_t> far_centers)
+      : first_(previous.get_centers().get_count(), kNoCenter), next_(centers.get_count(), kNoCenter) {
+    const Assignment predecessors = previous.find_nearest(gather_rows(centers.get_origins(), far_centers));
+    for (const auto [center, predecessor] : std::views::zip(far_centers, predecessors.labels)) {
+      if (center != predecessor) next_[center] = std::exchange(first_[predecessor], center);
+    }
+  }
+
+  // These return kNoCenter at the end of a list.
+  [[nodiscard]] std::uint32_t get_first(std::uint32_t predecessor) const {
+    return predecessor == kNoCenter ? kNoCenter : first_[predecessor];
+  }
+  [[nodiscard]] std::uint32_t get_next(std::uint32_t successor) const { return next_[successor]; }
+
+ private:
+  std::vector<std::uint32_t> first_;
+  std::vector<std::uint32_t> next_;
+};
 
 Assignment find_nearest_centers(RowView points, CenterSet centers) {
   if (points.row_count == 0) return {};
@@ -36,7 +65,8 @@ const Assignment& NearestCenterTracker::assign(CenterSet centers, std::span<cons
   assignment_.labels.resize(points_.row_count);
   assignment_.costs.resize(points_.row_count);
   alternatives_.resize(points_.row_count);
-  search_rows({}, hints);
+  second_costs_.resize(points_.row_count);
+  search_all_rows(hints);
   return assignment_;
 }
 
@@ -46,7 +76,7 @@ const Assignment& NearestCenterTracker::reassign(CenterSet centers) {
   index_ = CenterIndex(std::move(centers), SearchAccuracy::kApproximate, {&previous, points_.row_count});
   const Assignment successors = index_->find_nearest(previous.get_centers().get_origins());
   for (std::uint32_t& label : assignment_.labels) label = successors.labels[label];
-  search_rows({}, assignment_.labels);
+  search_all_rows(assignment_.labels);
   return assignment_;
 }
 
@@ -54,44 +84,50 @@ const Assignment& NearestCenterTracker::update(CenterSet centers) {
   if (!index_ || centers.get_dimension() != points_.dimension) return assign(std::move(centers));
   const std::size_t k = centers.get_count();
   const std::vector<Movement> movements = classify_movements(centers);
-  const auto list_centers = [&](Movement min_movement) {
-    std::vector<std::uint32_t> listed;
-    for (std::uint32_t center = 0; center < k; ++center) {
-      if (movements[center] >= min_movement) listed.push_back(center);
-    }
-    return listed;
+  const auto list_centers = [&](const auto& is_listed) {
+    return std::views::iota(0U, static_cast<std::uint32_t>(k)) | std::views::filter(is_listed) |
+           std::ranges::to<std::vector>();
   };
-  std::vector<std::uint32_t> scanned_centers = list_centers(Movement::kNear);
-  const bool have_few_moved = scanned_centers.size() <= kScannedCenterCount;
-  if (!have_few_moved) scanned_centers = list_centers(Movement::kFar);
+  const std::size_t moved_count = k - std::ranges::count(std::span(movements).first(k), Movement::kNone);
+  const bool have_few_moved = moved_count <= centers_per_row_;
+  needs_scan_.resize(k);
+  for (std::size_t center = 0; center < k; ++center) {
+    if (movements[center] >= (have_few_moved ? Movement::kNear : Movement::kFar)) needs_scan_[center] = true;
+  }
+  const std::vector<std::uint32_t> scanned_centers =
+      list_centers([&](std::uint32_t center) { return needs_scan_[center]; });
   if (2 * scanned_centers.size() >= k) return reassign(std::move(centers));
 
+  const Successors successors(*index_, centers,
+                              list_centers([&](std::uint32_t center) { return movements[center] == Movement::kFar; }));
   index_ = CenterIndex(std::move(centers), SearchAccuracy::kApproximate, {&*index_, points_.row_count});
-  const std::size_t period = k / kScannedCenterCount + 1;
-  std::size_t next_searched_row = have_few_moved ? points_.row_count : update_count_++ % period;
-  std::vector<std::uint32_t> searched_rows;
-  std::vector<std::uint32_t> other_rows;
-  other_rows.reserve(points_.row_count);
-  for (std::uint32_t row = 0; row < points_.row_count; ++row) {
-    const bool is_searched = row == next_searched_row || movements[assignment_.labels[row]] == Movement::kFar ||
-                             (k < movements.size() && get_second_center(row) >= k);
-    if (row == next_searched_row) next_searched_row += period;
-    (is_searched ? searched_rows : other_rows).push_back(row);
+  if (row_order_.empty()) {
+    row_order_.resize(points_.row_count);
+    std::ranges::iota(row_order_, 0U);
+    row_order_ = sort_by_label(row_order_, assignment_.labels, movements.size());
   }
-  compare_alternatives(sort_by_label(other_rows, assignment_.labels, k), movements);
-  if (!scanned_centers.empty() && !other_rows.empty()) compare_centers(other_rows, scanned_centers);
-  for (const std::uint32_t row : searched_rows) {
-    std::uint32_t& hint = assignment_.labels[row];
-    if (movements[hint] == Movement::kFar) hint = std::min<std::size_t>(get_second_center(row), k - 1);
+  const std::size_t period = k / centers_per_row_ + 1;
+  const std::size_t phase = have_few_moved ? period : update_count_++ % period;
+  const std::vector<std::uint32_t> searched_rows = compare_candidates(movements, successors, period, phase);
+  if (scanned_centers.size() >= (have_few_moved ? 1 : kMinScannedCenterCount)) {
+    compare_centers(scanned_centers);
+    needs_scan_.clear();
   }
   if (!searched_rows.empty()) search_rows(searched_rows, assignment_.labels);
   return assignment_;
+}
+
+void NearestCenterTracker::search_all_rows(std::span<const std::uint32_t> hints) {
+  row_order_.clear();
+  needs_scan_.clear();
+  search_rows({}, hints);
 }
 
 void NearestCenterTracker::store_result(std::size_t row, const NearCenters& near_centers) {
   assignment_.labels[row] = near_centers.label;
   assignment_.costs[row] = near_centers.cost;
   alternatives_[row] = near_centers.alternatives;
+  second_costs_[row] = kUnknownCost;
 }
 
 void NearestCenterTracker::search_rows(std::span<const std::uint32_t> row_indexes,
@@ -128,56 +164,97 @@ std::vector<NearestCenterTracker::Movement> NearestCenterTracker::classify_movem
   return movements;
 }
 
-void NearestCenterTracker::compare_alternatives(std::span<const std::uint32_t> rows,
-                                                std::span<const Movement> movements) {
-  const CenterSet& centers = index_.value().get_centers();
-  const auto has_moved = [&](std::uint32_t center) {
-    return center != kNoCenter && movements[center] != Movement::kNone;
+std::vector<std::uint32_t> NearestCenterTracker::compare_candidates(std::span<const Movement> movements,
+                                                                    const Successors& successors, std::size_t period,
+                                                                    std::size_t phase) {
+  const std::size_t k = index_.value().get_centers().get_count();
+  const auto is_affected = [&](std::uint32_t center) {
+    return center != kNoCenter && (movements[center] != Movement::kNone || successors.get_first(center) != kNoCenter);
   };
-  run_parallel_blocks(rows.size(), kBlockRowCount, [&](std::size_t begin, std::size_t end) {
-    Matrix buffer = points_.make_buffer();
+  std::vector<std::vector<std::uint32_t>> searched_rows((row_order_.size() + kBlockRowCount - 1) / kBlockRowCount);
+  run_parallel_blocks(row_order_.size(), kBlockRowCount, [&](std::size_t begin, std::size_t end) {
+    std::vector<std::uint32_t>& searched = searched_rows[begin / kBlockRowCount];
     std::vector<std::uint32_t> affected_rows;
-    std::ranges::copy_if(rows.subspan(begin, end - begin), std::back_inserter(affected_rows), [&](std::uint32_t row) {
-      return has_moved(assignment_.labels[row]) || std::ranges::any_of(alternatives_[row], has_moved);
-    });
+    for (const std::uint32_t row : std::span(row_order_).subspan(begin, end - begin)) {
+      if (row % period == phase) {
+        searched.push_back(row);
+        // The search needs a valid hint, and a scan before it needs no second center.
+        assignment_.labels[row] = std::min<std::size_t>(assignment_.labels[row], k - 1);
+        second_costs_[row] = 0;
+      } else if (is_affected(assignment_.labels[row]) || std::ranges::any_of(alternatives_[row], is_affected)) {
+        affected_rows.push_back(row);
+      }
+    }
+    Matrix buffer = points_.make_buffer();
     for (std::size_t index = 0; index < affected_rows.size(); ++index) {
       const std::uint32_t later_row = affected_rows[std::min(index + kPrefetchRowCount, affected_rows.size() - 1)];
       points_.prefetch_row(later_row);
       __builtin_prefetch(&alternatives_[later_row]);
-      __builtin_prefetch(&assignment_.labels[later_row]);
+      __builtin_prefetch(&assignment_.costs[later_row]);
+      __builtin_prefetch(&second_costs_[later_row]);
       const std::uint32_t row = affected_rows[index];
-      const std::span<const float> values = points_.read_row(row, buffer);
-      NearestSoFar nearest;
-      nearest.add_center(assignment_.labels[row], centers.compute_cost(values, assignment_.labels[row]));
-      for (const std::uint32_t center : alternatives_[row]) {
-        if (center < centers.get_count()) nearest.add_center(center, centers.compute_cost(values, center));
-      }
-      store_result(row, nearest.get_result());
+      const bool has_center_moved_far = movements[assignment_.labels[row]] == Movement::kFar;
+      const float previous_cost = assignment_.costs[row];
+      compare_row_candidates(row, points_.read_row(row, buffer), successors);
+      if ((has_center_moved_far && assignment_.costs[row] > previous_cost) || get_second_center(row) == kNoCenter)
+        searched.push_back(row);
     }
   });
+  return searched_rows | std::views::join | std::ranges::to<std::vector>();
+}
+
+void NearestCenterTracker::compare_row_candidates(std::size_t row, std::span<const float> values,
+                                                  const Successors& successors) {
+  const CenterSet& centers = index_.value().get_centers();
+  Candidates candidates{assignment_.labels[row]};
+  std::ranges::copy(alternatives_[row], candidates.begin() + 1);
+  // A loop without the insertions' branches overlaps the centers' cache misses.
+  std::array<float, std::tuple_size_v<Candidates>> costs{};
+  std::ranges::transform(candidates, costs.begin(), [&](std::uint32_t center) {
+    return center < centers.get_count() ? centers.compute_cost(values, center) : kInfiniteCost;
+  });
+  NearestSoFar nearest;
+  float lowest_cost = kInfiniteCost;
+  float second_cost = kInfiniteCost;
+  const auto add_center = [&](std::uint32_t center, float cost) {
+    nearest.add_center(center, cost);
+    second_cost = std::min(second_cost, std::max(lowest_cost, cost));
+    lowest_cost = std::min(lowest_cost, cost);
+  };
+  for (const auto [center, cost] : std::views::zip(candidates, costs)) {
+    if (center < centers.get_count()) add_center(center, cost);
+  }
+  for (const std::uint32_t candidate : candidates) {
+    for (std::uint32_t center = successors.get_first(candidate); center != kNoCenter;
+         center = successors.get_next(center)) {
+      if (!nearest.has_center(center)) add_center(center, centers.compute_cost(values, center));
+    }
+  }
+  if (nearest.get_label() == kNoCenter) add_center(0, centers.compute_cost(values, 0));
+  store_result(row, nearest.get_result());
+  second_costs_[row] = second_cost;
 }
 
 // Only the nearest of these centers can become a row's label or its second center.
-void NearestCenterTracker::compare_centers(std::span<const std::uint32_t> rows,
-                                           std::span<const std::uint32_t> center_indexes) {
-  const CenterSet& centers = index_.value().get_centers();
-  const CenterIndex subset(centers.gather_centers(center_indexes), SearchAccuracy::kApproximate,
+void NearestCenterTracker::compare_centers(std::span<const std::uint32_t> center_indexes) {
+  const CenterIndex subset(index_.value().get_centers().gather_centers(center_indexes), SearchAccuracy::kApproximate,
                            {&index_.value(), points_.row_count});
-  subset.search_rows({.rows = points_, .row_indexes = rows, .needs_alternatives = false},
-                     [&](std::size_t row, const NearCenters& nearest) {
-                       std::uint32_t center = center_indexes[nearest.label];
-                       Alternatives& alternatives = alternatives_[row];
-                       if (center == assignment_.labels[row] || std::ranges::contains(alternatives, center)) return;
-                       if (nearest.cost < assignment_.costs[row]) {
-                         std::swap(center, assignment_.labels[row]);
-                         assignment_.costs[row] = nearest.cost;
-                       } else if (alternatives[0] != kNoCenter && nearest.cost >= compute_cost(row, alternatives[0])) {
-                         alternatives.back() = center;
-                         return;
-                       }
-                       std::shift_right(alternatives.begin(), alternatives.end(), 1);
-                       alternatives[0] = center;
-                     });
+  subset.search_rows({.rows = points_, .needs_alternatives = false}, [&](std::size_t row, const NearCenters& nearest) {
+    std::uint32_t center = center_indexes[nearest.label];
+    Alternatives& alternatives = alternatives_[row];
+    if (center == assignment_.labels[row] || std::ranges::contains(alternatives, center)) return;
+    float cost = nearest.cost;
+    if (cost < assignment_.costs[row]) {
+      std::swap(center, assignment_.labels[row]);
+      std::swap(cost, assignment_.costs[row]);
+    } else if (alternatives[0] != kNoCenter && cost >= compute_second_cost(row)) {
+      alternatives.back() = center;
+      return;
+    }
+    std::shift_right(alternatives.begin(), alternatives.end(), 1);
+    alternatives[0] = center;
+    second_costs_[row] = cost;
+  });
 }
 
 }  // namespace coreset

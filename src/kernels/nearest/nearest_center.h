@@ -16,12 +16,16 @@ namespace coreset {
 // Returns the exact nearest centers. `centers` may be empty if `points` is.
 Assignment find_nearest_centers(RowView points, CenterSet centers);
 
-// Assigns the same rows repeatedly, with 36 bytes per row of its own. Each result is a pure function of the calls since
+// Assigns the same rows repeatedly, with 44 bytes per row of its own. Each result is a pure function of the calls since
 // the last assign(), and a returned reference is valid until the next call. Not thread-safe.
 class NearestCenterTracker {
  public:
-  // `points` outlives the tracker.
-  explicit NearestCenterTracker(RowView points) : points_(points) {}
+  static constexpr std::size_t kDefaultCentersPerRow = 512;
+
+  // `points` outlives the tracker. The repeated searches of update() compare a row with `centers_per_row` centers on
+  // average. Fewer suffice if many updates follow.
+  explicit NearestCenterTracker(RowView points, std::size_t centers_per_row = kDefaultCentersPerRow)
+      : points_(points), centers_per_row_(centers_per_row) {}
 
   // Searches with SearchAccuracy::kApproximate. `hints` is as in SearchRequest.
   const Assignment& assign(CenterSet centers, std::span<const std::uint32_t> hints = {});
@@ -30,8 +34,9 @@ class NearestCenterTracker {
   const Assignment& reassign(CenterSet centers);
 
   // For the previous call's centers after they moved, or after some were appended or removed at the end. Compares each
-  // row with its alternatives, and with the centers that moved far. If few centers moved at all, compares it with those
-  // too; otherwise searches again for a share of the rows, which changes with each call.
+  // row with its label and alternatives, and with the centers that moved far into their clusters. If at most
+  // `centers_per_row` centers moved, compares it with all of those. Otherwise searches again for a share of the rows,
+  // which changes with each call, and compares all rows with the centers that moved far once those are many.
   const Assignment& update(CenterSet centers);
 
   [[nodiscard]] const Assignment& get_assignment() const { return assignment_; }
@@ -41,22 +46,36 @@ class NearestCenterTracker {
     Matrix buffer = points_.make_buffer();
     return index_.value().get_centers().compute_cost(points_.read_row(row, buffer), center);
   }
-  [[nodiscard]] float compute_second_cost(std::size_t row) const { return compute_cost(row, get_second_center(row)); }
+  [[nodiscard]] float compute_second_cost(std::size_t row) const {
+    return second_costs_[row] == kUnknownCost ? compute_cost(row, get_second_center(row)) : second_costs_[row];
+  }
 
  private:
   enum class Movement : std::uint8_t { kNone, kNear, kFar };
+  class Successors;
+  static constexpr float kUnknownCost = -1;
 
   void store_result(std::size_t row, const NearCenters& near_centers);
+  void search_all_rows(std::span<const std::uint32_t> hints);
   void search_rows(std::span<const std::uint32_t> row_indexes, std::span<const std::uint32_t> hints);
   // Has an entry for each of the previous and the new centers.
   [[nodiscard]] std::vector<Movement> classify_movements(const CenterSet& centers) const;
-  void compare_alternatives(std::span<const std::uint32_t> rows, std::span<const Movement> movements);
-  void compare_centers(std::span<const std::uint32_t> rows, std::span<const std::uint32_t> center_indexes);
+  // Skips the rows whose index is `phase` modulo `period`. Returns those, and the rows that have lost their center.
+  std::vector<std::uint32_t> compare_candidates(std::span<const Movement> movements, const Successors& successors,
+                                                std::size_t period, std::size_t phase);
+  void compare_row_candidates(std::size_t row, std::span<const float> values, const Successors& successors);
+  void compare_centers(std::span<const std::uint32_t> center_indexes);
 
   RowView points_;
+  std::size_t centers_per_row_;
   std::optional<CenterIndex> index_;
   Assignment assignment_;
   Buffer<Alternatives> alternatives_;
+  Buffer<float> second_costs_;
+  // Sorted by the labels of the last search of all rows, so that consecutive rows read the same centers.
+  std::vector<std::uint32_t> row_order_;
+  // Per center, whether it has moved far since all rows were compared with it.
+  std::vector<bool> needs_scan_;
   std::size_t update_count_ = 0;
 };
 

@@ -277,6 +277,33 @@ TEST(NearestCenterTest, UpdateFollowsAppendedRemovedAndManyMovedCenters) {
   }
 }
 
+TEST(NearestCenterTest, UpdateFindsRelocatedCentersWhileManyOthersMove) {
+  const Matrix points = make_points(PointKind::kMixture, 30000, 24, 25);
+  std::optional<Assignment> expected;
+  run_in_each_configuration([&] {
+    Matrix centers(points.get_view().slice_rows(0, 1200));
+    NearestCenterTracker tracker(points, /*centers_per_row=*/16);
+    tracker.assign(centers);
+    for (std::size_t iteration = 0; iteration < 4; ++iteration) {
+      move_centers(points, tracker.get_assignment(), centers);
+      const std::size_t first_row = 2000 + 50 * iteration;
+      for (std::size_t index = 0; index < 50; ++index)
+        std::ranges::copy(points.get_row(first_row + index), centers.get_row(50 * iteration + index).begin());
+      const Assignment& actual = tracker.update(centers);
+      EXPECT_EQ(std::ranges::max(std::span(actual.costs).subspan(first_row, 50)), 0);
+      for (std::size_t row = 0; row < points.get_row_count(); ++row) {
+        ASSERT_EQ(tracker.compute_second_cost(row),
+                  compute_squared_distance(points.get_row(row), centers.get_row(tracker.get_second_center(row))));
+      }
+    }
+    if (!expected) {
+      expect_near_exact(tracker.get_assignment(), points, centers, 2e-3);
+      expected = tracker.get_assignment();
+    }
+    EXPECT_EQ(tracker.get_assignment().labels, expected->labels);
+  });
+}
+
 TEST(NearestCenterTest, AssignIsNearExactOnRepeatedColumns) {
   for (const std::size_t distinct_count : {1, 2, 3, 8}) {
     SCOPED_TRACE(distinct_count);
