@@ -3,4 +3,5 @@ add_coreset_library(algorithm SOURCES */*.cc LIBRARIES coreset_catalog coreset_c
 
 if(CORESET_FUZZ)
   add_subdirectory(coreset/fuzz)
+  add_subdirectory(reservoir/fuzz)
 endif()

@@ -175,7 +175,7 @@ void Predictor::search_index(BasicMatrixView<const T> rows, float max_magnitude,
   // Rounding a row changes each of two distances by at most its error.
   const auto tie_margin = static_cast<float>(2 * std::sqrt(max_squared_error));
   const auto select_label = [&](std::size_t row, const NearCenters& near_centers) {
-    const float radius = NearestSoFar(near_centers.label, near_centers.cost).get_radius(rows.dimension) + tie_margin;
+    const float radius = NearestSoFar::bound_distance_above(near_centers.cost, rows.dimension) + tie_margin;
     const auto end = std::ranges::find_if(near_centers.alternatives, [&](std::uint32_t center) {
       return center == kNoCenter ||
              index_.get_centers().compute_cost(searched_rows.get_row(row), center) > radius * radius;

@@ -19,8 +19,8 @@ const Assignment& ReservoirLabels::assign_exactly(const CenterSet& centers) {
   const std::vector<std::size_t>& offsets = reservoir_.slice_offsets;
   run_parallel(reservoir_.slice_checksums.size(), [&](std::size_t slice) {
     cache_->store_file(slice, [&](const ByteSink& sink) {
-      write_label_file(tracker.get_saved_labels(offsets[slice], offsets[slice + 1]), reservoir_.slice_checksums[slice],
-                       sink);
+      write_slice_labels(tracker.get_saved_labels(offsets[slice], offsets[slice + 1]),
+                         reservoir_.slice_checksums[slice], sink);
     });
   });
   return assignment;
@@ -33,7 +33,7 @@ const Assignment& ReservoirLabels::restore_labels(const CenterSet& centers, Exac
   run_parallel(files.size(), [&](std::size_t slice) {
     files[slice] = cache_->open_file(slice);
     saved[slice] =
-        open_label_file(files[slice].bytes, reservoir_.slice_checksums[slice], offsets[slice + 1] - offsets[slice])
+        open_slice_labels(files[slice].bytes, reservoir_.slice_checksums[slice], offsets[slice + 1] - offsets[slice])
             .value_or(SavedLabels());
     saved[slice].first_row = offsets[slice];
   });

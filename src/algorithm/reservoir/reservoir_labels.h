@@ -4,7 +4,7 @@
 #include <span>
 #include <variant>
 
-#include "algorithm/reservoir/label_file.h"
+#include "algorithm/reservoir/slice_labels.h"
 #include "algorithm/sampling/reservoir.h"
 #include "kernels/nearest/exact_label_tracker.h"
 #include "kernels/nearest/nearest_center.h"

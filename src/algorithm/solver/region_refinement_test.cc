@@ -108,11 +108,11 @@ TEST_F(RegionRefinementTest, ValidLabelFileReplacesTheSearch) {
   const double cost = compute_replies(&cache)[0].fitted_cost();
   for (std::size_t slice = 0; slice < kSliceCount; ++slice) {
     const std::string file = cache.files[slice];
-    SavedLabels labels = open_label_file(file, reservoir.slice_checksums[slice], 6000).value();
+    SavedLabels labels = open_slice_labels(file, reservoir.slice_checksums[slice], 6000).value();
     const std::vector<float> costs(6000, 0);
     labels.costs = costs;
     cache.store_file(slice,
-                     [&](const ByteSink& sink) { write_label_file(labels, reservoir.slice_checksums[slice], sink); });
+                     [&](const ByteSink& sink) { write_slice_labels(labels, reservoir.slice_checksums[slice], sink); });
   }
 
   EXPECT_GT(cost, 0);

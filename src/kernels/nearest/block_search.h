@@ -145,17 +145,7 @@ class BlockSearch {
     PositionRange range{};
     const auto estimate_tile = [&](Tile tile) {
       quantize_rows(tile);
-      range.begin = range.end = start_scan(tile);
-      // The first segment has all centers with over a quarter of a row's norm, which a norm rarely excludes.
-      std::size_t begin =
-          std::ranges::lower_bound(table.norms, std::sqrt(std::abs(codes_.get_terms(0).squared_norm)) / 4) -
-          table.norms.begin();
-      do {
-        begin = std::min(begin, range.begin - 1) / kSegmentSize * kSegmentSize;
-        estimate_int8_costs(codes_, tile.size(), table.panels, {begin, range.begin}, estimates_.get_mutable_view(),
-                            minima_);
-        range.begin = begin;
-      } while (range.begin > 0 && !is_norm_too_low(tile, table.norms[range.begin - 1]));
+      range = request_.max_costs.empty() ? scan_until_excluded(tile, table) : scan_within_max_costs(tile, table);
       evaluate_leading_centers(tile, [&](std::size_t slot) { return find_lowest_center(slot); });
     };
     const auto resolve_row = [&](std::uint32_t row, std::size_t slot) {
@@ -217,13 +207,13 @@ class BlockSearch {
   }
 
  private:
-  static constexpr float kMaxDistance = std::numeric_limits<float>::infinity();
+  static constexpr float kInfiniteCost = std::numeric_limits<float>::infinity();
   static constexpr std::size_t kMaxTileSize = std::max(kTileRowCount, kTransposedRowCount);
 
   void load_rows(Tile tile) {
     for (std::size_t slot = 0; slot < tile.size(); ++slot) {
       values_[slot] = request_.rows.read_row(tile[slot], decoded_, slot).data();
-      max_distances_[slot] = request_.max_distances.empty() ? kMaxDistance : request_.max_distances[tile[slot]];
+      max_costs_[slot] = request_.max_costs.empty() ? kInfiniteCost : request_.max_costs[tile[slot]];
     }
   }
 
@@ -232,14 +222,16 @@ class BlockSearch {
   }
 
   // Without a near second center, the radius would include many more.
-  [[nodiscard]] bool needs_second_center() const { return request_.bound_factor > 0 && request_.max_distances.empty(); }
+  [[nodiscard]] bool needs_second_center() const { return request_.bound_factor > 0 && request_.max_costs.empty(); }
 
-  // Returns the distance within which every center must be evaluated. It never grows during a row's search.
+  // Returns the cost up to which every center must be evaluated. It never grows during a row's search.
+  [[nodiscard]] float get_outer_cost(std::size_t slot, const NearestSoFar& nearest) const {
+    if (request_.bound_factor == 0) return nearest.get_cost();
+    return std::min({request_.bound_factor * nearest.get_cost(), nearest.get_second_cost(), max_costs_[slot]});
+  }
+
   [[nodiscard]] float get_radius(std::size_t slot, const NearestSoFar& nearest) const {
-    const float radius = nearest.get_radius(dimension_) + request_.tie_margin;
-    if (request_.bound_factor == 0) return radius;
-    const float second_radius = NearestSoFar::bound_distance_above(nearest.get_second_cost(), dimension_);
-    return std::min({request_.bound_factor * radius, std::max(radius, second_radius), max_distances_[slot]});
+    return NearestSoFar::bound_distance_above(get_outer_cost(slot, nearest), dimension_) + request_.tie_margin;
   }
 
   // Calls estimate_tile(tile), then resolve_row(row, slot) for each of its rows, which returns whether it finished.
@@ -266,7 +258,7 @@ class BlockSearch {
       const std::span<const float> row(values_[slot], dimension_);
       std::transform(row.begin(), row.end(), origin.begin(), translated_.get_row(slot).begin(), std::minus());
     }
-    for (std::size_t slot = 0; slot < tile.size(); ++slot) codes_.quantize_row(slot, translated_.get_row(slot));
+    codes_.quantize_rows(translated_.get_view().slice_rows(0, tile.size()));
   }
 
   [[nodiscard]] float compute_row_norm(std::size_t slot) const {
@@ -304,8 +296,43 @@ class BlockSearch {
       max_norm = std::max(max_norm, bound_center_norm(table, compute_row_norm(slot) + request_.tie_margin));
       if (max_norm >= table.norms.back()) return center_count_;
     }
-    const std::size_t end = std::ranges::upper_bound(table.norms, max_norm) - table.norms.begin();
-    return std::min(pad_to_multiple(end, kPanelSize), center_count_);
+    return find_end_position(max_norm);
+  }
+
+  // These compute the estimates of a quantized tile, and return their positions.
+  PositionRange scan_until_excluded(Tile tile, const CenterTables::Int8Table& table) {
+    const std::size_t end = start_scan(tile);
+    PositionRange range{end, end};
+    // The first segment has all centers with over a quarter of a row's norm, which a norm rarely excludes.
+    std::size_t begin =
+        std::ranges::lower_bound(table.norms, std::sqrt(std::abs(codes_.get_terms(0).squared_norm)) / 4) -
+        table.norms.begin();
+    do {
+      begin = std::min(begin, range.begin - 1) / kSegmentSize * kSegmentSize;
+      estimate_int8_costs(codes_, tile.size(), table.panels, {begin, range.begin}, estimates_.get_mutable_view(),
+                          minima_);
+      range.begin = begin;
+    } while (range.begin > 0 && !is_norm_too_low(tile, table.norms[range.begin - 1]));
+    return range;
+  }
+
+  PositionRange scan_within_max_costs(Tile tile, const CenterTables::Int8Table& table) {
+    float max_norm = 0;
+    for (std::size_t slot = 0; slot < tile.size(); ++slot) {
+      const Int8Terms& terms = codes_.get_terms(slot);
+      max_norm = std::max(max_norm, std::sqrt(terms.squared_norm) + terms.margin + get_radius(slot, {}));
+    }
+    for (LaneMinima& minima : minima_) minima.reset_keys(table.panels.scales.size());
+    const PositionRange range{0, find_end_position(bound_norm(max_norm))};
+    estimate_int8_costs(codes_, tile.size(), table.panels, range, estimates_.get_mutable_view(), minima_);
+    return range;
+  }
+
+  // Returns the end of the panels that have a norm of at most `max_norm`.
+  [[nodiscard]] std::size_t find_end_position(float max_norm) const {
+    const std::vector<float>& norms = tables_.int8.value().norms;
+    return std::min(pad_to_multiple(std::ranges::upper_bound(norms, max_norm) - norms.begin(), kPanelSize),
+                    center_count_);
   }
 
   // Returns whether the minima of each row are nearer than any center with a norm of at most `center_norm`.
@@ -330,13 +357,13 @@ class BlockSearch {
   // Separate loops let the processor overlap the latencies of different rows.
   template <typename FindCenter>
   void evaluate_leading_centers(Tile tile, const FindCenter& find_center) {
-    if (request_.max_distances.empty()) {
+    if (request_.max_costs.empty()) {
       for (std::size_t slot = 0; slot < tile.size(); ++slot) leading_centers_[slot] = find_center(slot);
       for (std::size_t slot = 0; slot < tile.size(); ++slot)
         leading_costs_[slot] = compute_cost(slot, leading_centers_[slot]);
     } else {
       leading_centers_.fill(kNoCenter);
-      leading_costs_.fill(std::numeric_limits<float>::infinity());
+      leading_costs_.fill(kInfiniteCost);
     }
     for (std::size_t slot = 0; slot < tile.size(); ++slot)
       alternative_bounds_[slot] = bound_alternatives(minima_[slot]);
@@ -373,11 +400,7 @@ class BlockSearch {
       }
     }
     NearCenters result = nearest.get_result();
-    if (request_.bound_factor > 0) {
-      const float outer_radius = get_radius(slot, nearest);
-      result.other_distance = NearestSoFar::bound_distance_below(
-          std::min(outer_radius * outer_radius, nearest.get_second_cost()), dimension_);
-    }
+    result.other_cost = get_outer_cost(slot, nearest);
     sink_(row, result);
   }
 
@@ -406,7 +429,7 @@ class BlockSearch {
   // These have one slot for each row of a tile.
   Matrix decoded_;
   std::array<const float*, kMaxTileSize> values_{};
-  std::array<float, kMaxTileSize> max_distances_{};
+  std::array<float, kMaxTileSize> max_costs_{};
   Matrix translated_;
   Int8Rows codes_;
   Matrix estimates_;

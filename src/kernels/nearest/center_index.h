@@ -37,8 +37,9 @@ struct NearCenters {
   std::uint32_t label;
   float cost;
   Alternatives alternatives;
-  // If the request has a bound_factor, a lower bound on the distance of every other center.
-  float other_distance;
+  // If the request has a bound_factor, a lower bound on the cost of every other center: the second lowest cost, or
+  // bound_factor times the lowest, or the row's max_cost, whichever is lowest.
+  float other_cost;
 };
 
 struct SearchRequest {
@@ -49,14 +50,13 @@ struct SearchRequest {
   std::span<const std::uint32_t> hints;
   bool needs_alternatives = true;
   // With SearchAccuracy::kExact, the alternatives begin with every other center that is within this distance of the
-  // radius of NearestSoFar, as far as they have room, even if `needs_alternatives` is false.
+  // nearest one's bound_distance_above(), as far as they have room, even if `needs_alternatives` is false.
   float tie_margin = 0;
-  // 0, or at least 1 with SearchAccuracy::kExact and no hints. Then other_distance is, but for rounding, the distance
-  // of the second nearest center or this multiple of the nearest one's, whichever is lower.
+  // 0, or at least 1 with SearchAccuracy::kExact and no hints. See NearCenters.
   float bound_factor = 0;
-  // Empty, or with a bound_factor, for each of `rows` the distance beyond which centers are ignored, and which limits
-  // other_distance. If no center is within it, the label is any center, or kNoCenter with an infinite cost.
-  std::span<const float> max_distances;
+  // Empty, or with a bound_factor, for each of `rows` the cost above which centers may be ignored. If all are above it,
+  // the label is any center, or kNoCenter with an infinite cost. The sink may overwrite its row's entry.
+  std::span<const float> max_costs;
 };
 
 // Called concurrently, once for each row. May overwrite that row's hint.

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <functional>
 #include <limits>
+#include <utility>
 
 #include "base/hash.h"
 #include "base/matrix_operations.h"
@@ -18,13 +19,23 @@ constexpr std::size_t kBlockRowCount = 256;
 
 }  // namespace
 
-CenterSet::CenterSet(MatrixView centers) : origins_(centers), offset_norms_(centers.row_count) {}
+CenterSet::CenterSet(MatrixView centers)
+    : CenterSet(Values{.origins = Matrix(centers), .offset_norms = std::vector<float>(centers.row_count)}) {}
 
-CenterSet::CenterSet(Float64MatrixView centers)
-    : origins_(centers.row_count, centers.dimension), offset_norms_(centers.row_count) {
+CenterSet::CenterSet(Float64MatrixView centers) : CenterSet(split_centers(centers)) {}
+
+CenterSet::CenterSet(Values values)
+    : values_(std::make_shared<const Values>(std::move(values))),
+      origins_(values_->origins),
+      offsets_(values_->offsets),
+      offset_norms_(values_->offset_norms) {}
+
+CenterSet::Values CenterSet::split_centers(Float64MatrixView centers) {
+  Values parts{.origins = Matrix(centers.row_count, centers.dimension),
+               .offset_norms = std::vector<float>(centers.row_count)};
   const auto split_center = [&](std::size_t center, std::span<float> offset) {
     const std::span<const double> values = centers.get_row(center);
-    const std::span<float> origin = origins_.get_row(center);
+    const std::span<float> origin = parts.origins.get_row(center);
     for (std::size_t column = 0; column < values.size(); ++column) {
       origin[column] = static_cast<float>(values[column]);
       offset[column] = static_cast<float>(values[column] - origin[column]);
@@ -34,14 +45,15 @@ CenterSet::CenterSet(Float64MatrixView centers)
     std::vector<float> offset(centers.dimension);
     for (std::size_t center = begin; center < end; ++center) {
       split_center(center, offset);
-      offset_norms_[center] = 1.01F * std::sqrt(compute_squared_norm(offset));
+      parts.offset_norms[center] = 1.01F * std::sqrt(compute_squared_norm(offset));
     }
   });
-  if (std::ranges::all_of(offset_norms_, [](float norm) { return norm == 0; })) return;
-  offsets_ = Matrix(centers.row_count, centers.dimension);
+  if (std::ranges::all_of(parts.offset_norms, [](float norm) { return norm == 0; })) return parts;
+  parts.offsets = Matrix(centers.row_count, centers.dimension);
   run_parallel_blocks(centers.row_count, kBlockRowCount, [&](std::size_t begin, std::size_t end) {
-    for (std::size_t center = begin; center < end; ++center) split_center(center, offsets_.get_row(center));
+    for (std::size_t center = begin; center < end; ++center) split_center(center, parts.offsets.get_row(center));
   });
+  return parts;
 }
 
 float CenterSet::compute_offset_cost(std::span<const float> row, std::size_t center) const {
@@ -74,11 +86,11 @@ void CenterSet::subtract_origin(std::size_t center, std::span<const float> origi
 }
 
 CenterSet CenterSet::gather_centers(std::span<const std::uint32_t> indexes) const {
-  CenterSet subset;
-  subset.origins_ = gather_rows(origins_, indexes);
-  if (offsets_.get_row_count() > 0) subset.offsets_ = gather_rows(offsets_, indexes);
-  for (const std::uint32_t center : indexes) subset.offset_norms_.push_back(offset_norms_[center]);
-  return subset;
+  Values subset;
+  subset.origins = gather_rows(origins_, indexes);
+  if (offsets_.row_count > 0) subset.offsets = gather_rows(offsets_, indexes);
+  for (const std::uint32_t center : indexes) subset.offset_norms.push_back(offset_norms_[center]);
+  return CenterSet(std::move(subset));
 }
 
 }  // namespace coreset

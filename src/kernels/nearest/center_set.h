@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -11,7 +12,8 @@
 namespace coreset {
 
 // Centers that may lie between float32 values. Each is a float32 origin, its rounded value, plus a float32 offset, so
-// that float32 arithmetic resolves the distances of rows near it. Converts implicitly from a matrix. Immutable.
+// that float32 arithmetic resolves the distances of rows near it. Converts implicitly from a matrix. Immutable,
+// and copies share their values.
 class CenterSet {
  public:
   CenterSet() = default;
@@ -22,8 +24,8 @@ class CenterSet {
   CenterSet(const BasicMatrix<T>& centers) : CenterSet(centers.get_view()) {}
   // NOLINTEND(google-explicit-constructor)
 
-  [[nodiscard]] std::size_t get_count() const { return origins_.get_row_count(); }
-  [[nodiscard]] std::size_t get_dimension() const { return origins_.get_dimension(); }
+  [[nodiscard]] std::size_t get_count() const { return origins_.row_count; }
+  [[nodiscard]] std::size_t get_dimension() const { return origins_.dimension; }
   [[nodiscard]] MatrixView get_origins() const { return origins_; }
   // Returns an upper bound on the norm of the offset, which is 0 for a float32 center.
   [[nodiscard]] float get_offset_norm(std::size_t center) const { return offset_norms_[center]; }
@@ -45,9 +47,19 @@ class CenterSet {
  private:
   [[nodiscard]] float compute_offset_cost(std::span<const float> row, std::size_t center) const;
 
-  Matrix origins_;
-  Matrix offsets_;  // Has no rows if all offsets are 0.
-  std::vector<float> offset_norms_;
+  struct Values {
+    Matrix origins;
+    Matrix offsets;  // Has no rows if all offsets are 0.
+    std::vector<float> offset_norms;
+  };
+
+  explicit CenterSet(Values values);
+  static Values split_centers(Float64MatrixView centers);
+
+  std::shared_ptr<const Values> values_;
+  MatrixView origins_;
+  MatrixView offsets_;
+  std::span<const float> offset_norms_;
 };
 
 }  // namespace coreset

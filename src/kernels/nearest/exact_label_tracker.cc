@@ -8,14 +8,13 @@
 #include "base/error.h"
 #include "base/parallel.h"
 #include "kernels/nearest/movement_bounds.h"
-#include "kernels/nearest/nearest_so_far.h"
 
 namespace coreset {
 namespace {
 
-// Limits a bound to this multiple of the row's distance. Higher bounds let more rows ignore a movement, but weaken the
-// filters of a search.
-constexpr float kBoundFactor = 1.2F;
+// Limits a bound to this multiple of the row's cost. Higher bounds let more rows ignore a movement, but make a search
+// evaluate more centers (journal 1741).
+constexpr float kBoundFactor = 2.25F;
 constexpr std::size_t kBlockSize = 32768;
 
 // Returns the indexes below `count` for which select(index) is true, in ascending order. Parallel.
@@ -45,22 +44,22 @@ const Assignment& ExactLabelTracker::assign(CenterSet centers, std::span<const S
   set_centers(std::move(centers));
   assignment_.labels.assign(points_.row_count, kNoCenter);
   assignment_.costs.resize(points_.row_count);
-  other_distances_.resize(points_.row_count);
+  other_costs_.resize(points_.row_count);
   std::vector<std::uint8_t> is_changed(checksums_.size());
   std::vector<SavedLabels> useful;
   for (const SavedLabels& range : saved) {
     const std::size_t count = range.labels.size();
     check_argument(range.first_row + count <= points_.row_count && range.costs.size() == count &&
-                       range.other_distances.size() == count,
-                   "cannot restore label_count={} with cost_count={} and distance_count={} at first_row={} of {}",
-                   count, range.costs.size(), range.other_distances.size(), range.first_row, points_.row_count);
+                       range.other_costs.size() == count,
+                   "cannot restore label_count={} with cost_count={} and bound_count={} at first_row={} of {}", count,
+                   range.costs.size(), range.other_costs.size(), range.first_row, points_.row_count);
     if (mark_changed_centers(range.center_checksums, is_changed)) useful.push_back(range);
   }
   run_parallel(useful.size(), [&](std::size_t index) {
     const SavedLabels& range = useful[index];
     std::ranges::copy(range.labels, assignment_.labels.data() + range.first_row);
     std::ranges::copy(range.costs, assignment_.costs.data() + range.first_row);
-    std::ranges::copy(range.other_distances, other_distances_.data() + range.first_row);
+    std::ranges::copy(range.other_costs, other_costs_.data() + range.first_row);
   });
   relabel_rows(list_indexes(points_.row_count, [&](std::size_t row) { return assignment_.labels[row] != kNoCenter; }),
                is_changed);
@@ -72,15 +71,15 @@ const Assignment& ExactLabelTracker::update(CenterSet centers) {
   const std::vector<std::uint64_t> previous_checksums = std::move(checksums_);
   set_centers(std::move(centers));
   std::vector<std::uint8_t> is_changed(checksums_.size());
-  if (!mark_changed_centers(previous_checksums, is_changed)) return assign(std::move(centers_));
+  if (!mark_changed_centers(previous_checksums, is_changed)) return assign(centers_);
   const MovementBounds bounds(previous, centers_, list_changed_centers(is_changed));
   const auto needs_scan = [&](std::size_t row) {
     const std::uint32_t label = assignment_.labels[row];
     if (label >= is_changed.size() || is_changed[label] != 0) return true;
-    const float radius = NearestSoFar::bound_distance_above(assignment_.costs[row], points_.dimension);
-    const float bound = bounds.bound_other_distance(label, radius, other_distances_[row]);
-    if (bound > radius) other_distances_[row] = bound;
-    return bound <= radius;
+    const float bound = bounds.bound_other_cost(label, assignment_.costs[row], other_costs_[row]);
+    if (bound <= assignment_.costs[row]) return true;
+    other_costs_[row] = bound;
+    return false;
   };
   relabel_rows(list_indexes(points_.row_count, needs_scan), is_changed);
   return assignment_;
@@ -91,7 +90,7 @@ SavedLabels ExactLabelTracker::get_saved_labels(std::size_t begin, std::size_t e
           .center_checksums = checksums_,
           .labels = std::span(assignment_.labels).subspan(begin, end - begin),
           .costs = std::span(assignment_.costs).subspan(begin, end - begin),
-          .other_distances = std::span(other_distances_).subspan(begin, end - begin)};
+          .other_costs = std::span(other_costs_).subspan(begin, end - begin)};
 }
 
 void ExactLabelTracker::set_centers(CenterSet centers) {
@@ -120,20 +119,12 @@ void ExactLabelTracker::relabel_rows(std::span<const std::uint32_t> rows, std::s
   const std::vector<std::uint32_t> changed = list_changed_centers(is_changed);
   work_ = {.changed_center_count = changed.size(), .scanned_row_count = changed.empty() ? 0 : rows.size()};
   if (work_.scanned_row_count > 0) {
-    // A center that is as near as the row's previous one must be found, even if the bound is lower.
-    Buffer<float> max_distances(points_.row_count);
-    run_parallel_blocks(rows.size(), kBlockSize, [&](std::size_t begin, std::size_t end) {
-      for (const std::uint32_t row : rows.subspan(begin, end - begin)) {
-        max_distances[row] = std::max(other_distances_[row],
-                                      NearestSoFar::bound_distance_above(assignment_.costs[row], points_.dimension));
-      }
-    });
     const CenterIndex index(centers_.gather_centers(changed), SearchAccuracy::kExact, {.row_count = rows.size()});
     index.search_rows({.rows = points_,
                        .row_indexes = rows,
                        .needs_alternatives = false,
                        .bound_factor = kBoundFactor,
-                       .max_distances = max_distances},
+                       .max_costs = other_costs_},
                       [&](std::size_t row, NearCenters nearest) {
                         if (nearest.label != kNoCenter) nearest.label = changed[nearest.label];
                         const std::uint32_t label = assignment_.labels[row];
@@ -150,7 +141,7 @@ void ExactLabelTracker::relabel_rows(std::span<const std::uint32_t> rows, std::s
       [&](std::size_t row, const NearCenters& nearest) {
         assignment_.labels[row] = nearest.label;
         assignment_.costs[row] = nearest.cost;
-        other_distances_[row] = nearest.other_distance;
+        other_costs_[row] = nearest.other_cost;
       });
 }
 
@@ -158,16 +149,15 @@ void ExactLabelTracker::relabel_rows(std::span<const std::uint32_t> rows, std::s
 void ExactLabelTracker::merge_result(std::size_t row, const NearCenters& changed, bool is_label_changed) {
   std::uint32_t& label = assignment_.labels[row];
   float& cost = assignment_.costs[row];
-  float& other_distance = other_distances_[row];
+  float& other_cost = other_costs_[row];
   const bool is_nearer = std::tie(changed.cost, changed.label) <= std::tie(cost, label);
   if (!is_label_changed) {
-    other_distance =
-        std::min(other_distance, NearestSoFar::bound_distance_below(std::max(cost, changed.cost), points_.dimension));
-  } else if (!is_nearer && NearestSoFar::bound_distance_above(changed.cost, points_.dimension) >= other_distance) {
+    other_cost = std::min(other_cost, std::max(cost, changed.cost));
+  } else if (!is_nearer && changed.cost >= other_cost) {
     label = kNoCenter;
     return;
   }
-  other_distance = std::min(other_distance, changed.other_distance);
+  other_cost = std::min(other_cost, changed.other_cost);
   if (is_nearer || is_label_changed) std::tie(cost, label) = std::tie(changed.cost, changed.label);
 }
 

@@ -19,11 +19,11 @@ struct SavedLabels {
   // One entry per row.
   std::span<const std::uint32_t> labels;
   std::span<const float> costs;
-  std::span<const float> other_distances;
+  std::span<const float> other_costs;
 };
 
 // Keeps the exact nearest centers of the same rows, with 12 bytes per row: its label, its cost and a lower bound on the
-// distance of all other centers. Every assignment equals find_nearest_centers() bit for bit, but searches most rows
+// cost of all other centers. Every assignment equals find_nearest_centers() bit for bit, but searches most rows
 // only among the centers that changed, or not at all. A returned reference is valid until the next call. After a call
 // has thrown, only assign() may follow. Not thread-safe.
 class ExactLabelTracker {
@@ -63,7 +63,7 @@ class ExactLabelTracker {
   CenterSet centers_;
   std::vector<std::uint64_t> checksums_;
   Assignment assignment_;
-  Buffer<float> other_distances_;
+  Buffer<float> other_costs_;  // Never below the costs.
   Work work_;
 };
 

@@ -41,7 +41,7 @@ void expect_exact_state(const ExactLabelTracker& tracker, MatrixView points, con
   for (std::size_t row = 0; row < points.row_count; row += 1 + points.row_count / 100) {
     for (std::size_t center = 0; center < centers.get_count(); ++center) {
       if (center == actual.labels[row]) continue;
-      ASSERT_LE(actual.other_distances[row], std::sqrt(centers.compute_cost(points.get_row(row), center)));
+      ASSERT_LE(actual.other_costs[row], centers.compute_cost(points.get_row(row), center));
     }
   }
 }

@@ -104,9 +104,20 @@ Int8Rows::Int8Rows(std::size_t row_count, std::size_t dimension, CodeRole role, 
       remainders_(row_count, 0) {}
 
 void Int8Rows::quantize_row(std::size_t row, std::span<const float> values, float error) {
+  round_row(row, values, compute_scale(values, get_code_range(role_)), error);
+}
+
+// A scale ends with a chain of divisions, which separate loops let the processor overlap with other rows.
+void Int8Rows::quantize_rows(MatrixView values) {
+  const CodeRange range = get_code_range(role_);
+  for (std::size_t row = 0; row < values.row_count; ++row)
+    terms_[row].scale = compute_scale(values.get_row(row), range);
+  for (std::size_t row = 0; row < values.row_count; ++row) round_row(row, values.get_row(row), terms_[row].scale, 0);
+}
+
+void Int8Rows::round_row(std::size_t row, std::span<const float> values, float scale, float error) {
   const CodeRange range = get_code_range(role_);
   std::uint8_t* codes = codes_.data() + row * stride_;
-  const float scale = compute_scale(values, range);
   const __m256 inverse_scale = _mm256_set1_ps(scale == 0 ? 0 : 1 / scale);
   __m256i code_sums = _mm256_setzero_si256();
   __m256i squared_code_sums = _mm256_setzero_si256();

@@ -44,6 +44,8 @@ class Int8Rows {
   // `values` is padded with zeros to a multiple of kChunkSize, and within `error` of the vector that it stands for.
   // Concurrent calls for different rows are safe.
   void quantize_row(std::size_t row, std::span<const float> values, float error = 0);
+  // The same for the first values.row_count rows, which is faster than one at a time.
+  void quantize_rows(MatrixView values);
   // For a reduced vector: the norm of its part outside the PrincipalSubspace.
   void set_remainder(std::size_t row, float remainder) { remainders_[row] = remainder; }
 
@@ -57,6 +59,8 @@ class Int8Rows {
   [[nodiscard]] std::span<const float> get_remainders() const { return remainders_; }
 
  private:
+  void round_row(std::size_t row, std::span<const float> values, float scale, float error);
+
   std::size_t dimension_;
   std::size_t stride_;
   CodeRole role_;

@@ -7,22 +7,20 @@
 
 #include "base/parallel.h"
 #include "kernels/nearest/cost_estimates.h"
-#include "kernels/nearest/nearest_so_far.h"
 
 namespace coreset {
 
 MovementBounds::MovementBounds(const CenterSet& previous, const CenterSet& centers,
                                std::span<const std::uint32_t> changed)
-    : fronts_(centers.get_count()) {
+    : dimension_(centers.get_dimension()), fronts_(centers.get_count()) {
   if (changed.empty()) return;
   constexpr float kInfinity = std::numeric_limits<float>::infinity();
-  const std::size_t dimension = centers.get_dimension();
   std::vector<std::uint32_t> order(std::from_range, changed);
   std::vector<float> movements(order.size(), kInfinity);
   for (std::size_t index = 0; index < order.size() && order[index] < previous.get_count(); ++index) {
     const std::uint32_t center = order[index];
     movements[index] = NearestSoFar::bound_distance_above(
-                           previous.compute_cost(centers.get_origins().get_row(center), center), dimension) +
+                           previous.compute_cost(centers.get_origins().get_row(center), center), dimension_) +
                        centers.get_offset_norm(center);
   }
   std::ranges::sort(std::views::zip(movements, order), std::greater());
@@ -39,7 +37,7 @@ MovementBounds::MovementBounds(const CenterSet& previous, const CenterSet& cente
       for (std::size_t slot = 0; slot < count; ++slot) {
         std::vector<ChangedCenter>& front = fronts_[first + slot];
         for (std::size_t index = 0; index < order.size(); ++index) {
-          const float spacing = NearestSoFar::bound_distance_below(costs.get_row(slot)[index], dimension) -
+          const float spacing = NearestSoFar::bound_distance_below(costs.get_row(slot)[index], dimension_) -
                                 (centers.get_offset_norm(first + slot) + subset.get_offset_norm(index));
           if (front.empty() || spacing < front.back().spacing) front.push_back({spacing, movements[index]});
         }

@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <limits>
 #include <span>
 #include <vector>
 
 #include "kernels/nearest/center_set.h"
+#include "kernels/nearest/nearest_so_far.h"
 
 namespace coreset {
 
@@ -18,13 +20,15 @@ class MovementBounds {
   // `changed` lists, in ascending order, the centers that `previous` has with other values, or not at all. Parallel.
   MovementBounds(const CenterSet& previous, const CenterSet& centers, std::span<const std::uint32_t> changed);
 
-  // For a row within `radius` of the unchanged `center`, and at least `other_distance` from the other previous centers.
-  // Returns such a bound for the other new centers, which may be negative.
-  [[nodiscard]] float bound_other_distance(std::size_t center, float radius, float other_distance) const {
-    float bound = other_distance;
+  // For a row with `cost` at the unchanged `center`, and at least `other_cost` at the other previous centers. Returns
+  // such a bound for the other new centers.
+  [[nodiscard]] float bound_other_cost(std::size_t center, float cost, float other_cost) const {
+    const float radius = NearestSoFar::bound_distance_above(cost, dimension_);
+    const float other_distance = NearestSoFar::bound_distance_below(other_cost, dimension_);
+    float distance = std::numeric_limits<float>::infinity();
     for (const auto& [spacing, movement] : fronts_[center])
-      bound = std::min(bound, std::max(spacing - radius, other_distance - movement));
-    return bound * (1 - 0x1p-22F);  // The subtractions may round up.
+      distance = std::min(distance, std::max(spacing - radius, other_distance - movement));
+    return std::min(other_cost, NearestSoFar::bound_cost_below(distance, dimension_));
   }
 
  private:
@@ -33,6 +37,7 @@ class MovementBounds {
     float movement;  // An upper bound.
   };
 
+  std::size_t dimension_;
   // For each center, the changed centers except those for which another has both a lower spacing and a higher movement.
   std::vector<std::vector<ChangedCenter>> fronts_;
 };

@@ -29,14 +29,17 @@ class NearestSoFar {
   static float bound_distance_below(float cost, std::size_t dimension) {
     return std::max(0.0F, std::sqrt(cost) - kUnderflowMargin) / get_rounding_factor(dimension);
   }
+  // Returns a lower bound on the cost of any center whose distance is at least `distance`, which may be negative.
+  static float bound_cost_below(float distance, std::size_t dimension) {
+    const float root = std::max(0.0F, distance - kUnderflowMargin) / get_rounding_factor(dimension);
+    return root * root;
+  }
 
   NearestSoFar() = default;
   NearestSoFar(std::uint32_t label, float cost) : label_(label), cost_(cost) {}
 
   [[nodiscard]] std::uint32_t get_label() const { return label_; }
-
-  // Returns an upper bound on the distance of any center that is as near as the nearest.
-  [[nodiscard]] float get_radius(std::size_t dimension) const { return bound_distance_above(cost_, dimension); }
+  [[nodiscard]] float get_cost() const { return cost_; }
   // Of the first alternative, which may be an estimate.
   [[nodiscard]] float get_second_cost() const { return costs_[0]; }
 

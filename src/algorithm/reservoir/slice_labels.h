@@ -12,12 +12,12 @@
 // The exact labels of one slice's rows. docs/encodings.md describes the bytes.
 namespace coreset {
 
-void write_label_file(const SavedLabels& labels, std::uint64_t slice_checksum, const ByteSink& sink);
+void write_slice_labels(const SavedLabels& labels, std::uint64_t slice_checksum, const ByteSink& sink);
 
 // Returns a view of `bytes` with first_row = 0, or nothing if they are damaged, not aligned to 8 bytes, or of another
 // version or slice.
-[[nodiscard]] std::optional<SavedLabels> open_label_file(std::string_view bytes, std::uint64_t slice_checksum,
-                                                         std::size_t row_count);
+[[nodiscard]] std::optional<SavedLabels> open_slice_labels(std::string_view bytes, std::uint64_t slice_checksum,
+                                                           std::size_t row_count);
 
 // Keeps a label file for each slice of a reservoir. It may lose, damage or keep an older version of any. Thread-safe.
 class LabelCache {
