@@ -45,6 +45,16 @@ class BlobTest : public JobStoreFixture {
     store->delete_checkpoints(job_id);
   }
 
+  // Its result is all of its blobs.
+  void commit_job(const std::string& job_id) {
+    const std::vector<std::string> keys = store->list_blob_keys(job_id);
+    store->update_job(job_id, [&](proto::JobRecord& record) {
+      record.set_state(proto::JOB_STATE_DONE);
+      record.mutable_result()->mutable_blob_keys()->Assign(keys.begin(), keys.end());
+    });
+    store->delete_checkpoints(job_id);
+  }
+
   void purge_job(const std::string& job_id) {
     store->update_job(job_id, [](proto::JobRecord& record) {
       record.set_is_deleted(true);
@@ -150,6 +160,104 @@ TEST_P(BlobTest, DeletionRemovesTheBytesFromTheFiles) {
   }
 }
 
+TEST_P(BlobTest, LinkTakesOnlyMissingKeysOfAJobThatHasEnded) {
+  insert_job("source");
+  insert_job("job");
+  store->store_blobs("source", {{"a", "source a"}, {"b", "source b"}, {"c", "source c"}});
+  store->store_blobs("job", {{"b", "own b"}, {"d", "own d"}});
+  EXPECT_THAT(store->link_blobs("job", "source", {"a", "b"}), ElementsAre("b"));
+  commit_job("source");
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    EXPECT_THAT(store->link_blobs("job", "source", {"a", "a", "b", "missing"}), ElementsAre("a", "b"));
+  }
+  EXPECT_THAT(store->list_blob_keys("job"), ElementsAre("a", "b", "d"));
+  EXPECT_EQ(store->load_blob("job", "a"), "source a");
+  EXPECT_EQ(store->load_blob("job", "b"), "own b");
+  store->store_blob("job", "a", "own a");
+  EXPECT_EQ(store->load_blob("job", "a"), "own a");
+  EXPECT_EQ(store->load_blob("source", "a"), "source a");
+  commit_job("job");
+  EXPECT_THAT([&] { store->link_blobs("job", "source", {"c"}); }, throws_error(ErrorCode::kCancelled));
+}
+
+TEST_P(BlobTest, SharedValueIsErasedWithItsLastJobInAnyOrderOfDeletion) {
+  std::array nights{0, 1, 2};
+  do {
+    const std::string chain = fmt::format("{}{}{}", nights[0], nights[1], nights[2]);
+    const auto get_job_id = [&](int night) { return fmt::format("{}-{}", chain, night); };
+    const auto get_marker = [&](int day) { return fmt::format("rows of {} day {}", chain, day); };
+    const auto get_value = [&](int day) { return make_value(day == 1 ? 3'500'000 : 5000, get_marker(day)); };
+    // Night n has the days n and n + 1.
+    for (int night = 0; night < 3; ++night) {
+      insert_job(get_job_id(night));
+      for (const int day : {night, night + 1}) {
+        if (store->link_blobs(get_job_id(night), get_job_id(night - 1), {std::to_string(day)}).empty()) {
+          ASSERT_TRUE(night == 0 || day > night);
+          store->store_blob(get_job_id(night), std::to_string(day), get_value(day));
+        }
+      }
+      commit_job(get_job_id(night));
+    }
+    for (std::set remaining_nights{0, 1, 2}; const int deleted_night : nights) {
+      purge_job(get_job_id(deleted_night));
+      remaining_nights.erase(deleted_night);
+      std::set<int> remaining_days;
+      for (const int night : remaining_nights) {
+        for (const int day : {night, night + 1}) {
+          EXPECT_TRUE(store->load_blob(get_job_id(night), std::to_string(day)) == get_value(day)) << chain;
+          remaining_days.insert(day);
+        }
+      }
+      for (const int day : {deleted_night, deleted_night + 1}) {
+        EXPECT_EQ(are_bytes_stored(get_marker(day)), remaining_days.contains(day)) << get_marker(day);
+      }
+    }
+  } while (std::ranges::next_permutation(nights).found);
+}
+
+TEST_P(BlobTest, ActiveJobsKeepAndReplaceTheirLinksAfterTheSourceIsPurged) {
+  for (const char* job_id : {"source", "older", "newer"}) insert_job(job_id);
+  const std::string value = make_value(5000, "linked rows");
+  store->store_blob("source", "part", value);
+  commit_job("source");
+  for (const char* job_id : {"older", "newer"}) store->link_blobs(job_id, "source", {"part"});
+  purge_job("source");
+  store->store_blob("newer", "part", "new rows");
+  EXPECT_EQ(store->load_blob("newer", "part"), "new rows");
+  EXPECT_TRUE(store->load_blob("older", "part") == value);
+  store->store_blob("older", "part", "other rows");
+  for (const char* job_id : {"older", "newer"}) {
+    commit_job(job_id);
+    purge_job(job_id);
+  }
+  EXPECT_FALSE(are_bytes_stored("linked rows"));
+}
+
+TEST_P(BlobTest, LinksAndReadsDuringThePurgeOfTheirSourceSeeWholeValues) {
+  std::vector<std::string> keys;
+  insert_job("0");
+  for (int index = 0; index < 40; ++index) {
+    store->store_blob("0", keys.emplace_back(std::to_string(index)), make_value(100'000, std::to_string(index)));
+  }
+  commit_job("0");
+  insert_job("reader");
+  store->link_blobs("reader", "0", keys);
+  for (int night = 1; night <= 6; ++night) {
+    const std::string job_id = std::to_string(night);
+    insert_job(job_id);
+    store->link_blobs(job_id, std::to_string(night - 1), {keys.begin(), keys.end() - (3L * night)});
+    auto purge = std::async([&] { purge_job(std::to_string(night - 1)); });
+    const std::set<std::string> linked_keys = store->link_blobs(job_id, std::to_string(night - 1), keys);
+    for (const std::string& key : keys) {
+      EXPECT_TRUE(store->load_blob("reader", key) == make_value(100'000, key));
+      EXPECT_TRUE(store->load_blob(job_id, key) ==
+                  (linked_keys.contains(key) ? std::optional(make_value(100'000, key)) : std::nullopt));
+    }
+    purge.get();
+    commit_job(job_id);
+  }
+}
+
 TEST_P(BlobTest, DamagedRecordKeepsItsBlobsUntilTheJobIsDeleted) {
   insert_job("damaged");
   finish_job("damaged", proto::JOB_STATE_DONE);
@@ -200,6 +308,11 @@ TEST_P(BlobTest, Version1IsMigratedAtomicallyAndNotUnderItsLeader) {
   EXPECT_EQ(migrated.get_job("job").SerializeAsString(), record.SerializeAsString());
   EXPECT_THAT(migrated.list_jobs_with_blobs("data", "", 10), ElementsAre("job"));
   EXPECT_TRUE(is_damaged_job(migrated.get_job("damaged")));
+  record.mutable_specification()->set_job_id("next");
+  record.clear_state();
+  migrated.insert_job(record);
+  migrated.link_blobs("next", "job", {"large"});
+  EXPECT_TRUE(migrated.load_blob("next", "large") == blobs.at("large"));
 }
 
 }  // namespace

@@ -44,7 +44,7 @@ void RelayJob::admit_call(const proto::RelayCall& call) {
 
 bool RelayJob::merge_log(const proto::LogSuffix& suffix, proto::RelayReply& reply) {
   const auto log = log_.lock();
-  if (auto gap = log->bytes.merge_suffix(suffix, shared_states_.entry_cache)) {
+  if (auto gap = log->bytes.merge_suffix(suffix, client_.get_job_id(), shared_states_.entry_cache)) {
     *reply.mutable_log_gap() = std::move(*gap);
     return false;
   }

@@ -21,6 +21,7 @@ struct RelayService::State {
   }
 
   bool try_apply_retention(const proto::CacheRetention& retention) {
+    shared_states.entry_cache.apply_retention(retention);
     try {
       shared_states.slice_store.apply_retention(retention);
       return true;
@@ -46,11 +47,15 @@ struct RelayService::State {
         return client.call_site(access, "release", get_site_name(index), site_request, 0);
       });
       reply.set_payload("");
-    } catch (const BlockedRequest&) {
-      reply.mutable_blocked_status();
+    } catch (const BlockedRequest& blocked) {
+      proto::BlockedStatus& status = *reply.mutable_blocked_status();
+      if (request.job_id().empty() && release.has_retention()) {
+        for (const proto::BlockingNode& site : blocked.blocked_status.sites())
+          status.add_sites()->set_node(site.node());
+      }
     }
     if (!is_store_current) reply.mutable_blocked_status();
-    if (!release.collected_sites().empty()) {
+    if (request.job_id().empty()) {
       client.report_traffic(0, reply);
       reply.mutable_site_traffic()->clear_step_times();
     }

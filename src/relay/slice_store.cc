@@ -21,9 +21,8 @@ namespace coreset {
 namespace {
 
 constexpr std::string_view kRetentionName = "retention";
-// Seeds every checksum, so that a file of another format reads as damaged.
+// Seeds the retention's checksum, so that one of another format reads as damaged.
 constexpr std::uint64_t kFormatVersion = 1;
-constexpr std::size_t kChecksumSizeBytes = sizeof(std::uint64_t);
 
 // A published file's name holds all of these fields, so a change of owner is one rename.
 struct FileName {
@@ -37,7 +36,6 @@ struct FileName {
     return fmt::format("{}-{:016x}-{:x}-{:x}", key_digest, job_checksum, pin_index, use_number);
   }
   [[nodiscard]] std::string format_temporary_name() const { return format_name() + ".tmp"; }
-  [[nodiscard]] std::uint64_t compute_seed() const { return compute_checksum(key_digest, kFormatVersion); }
 };
 
 std::optional<FileName> parse_file_name(const std::string& text) {
@@ -60,14 +58,14 @@ FileName make_file_name(const SliceOwner& owner, std::string_view key) {
           .pin_index = owner.pin_index};
 }
 
-// Returns the bytes before the trailing checksum. Throws kDataLoss if that does not match.
-std::string_view verify_bytes(std::string_view bytes, std::uint64_t seed) {
-  if (bytes.size() >= kChecksumSizeBytes) {
-    const std::string_view payload = bytes.substr(0, bytes.size() - kChecksumSizeBytes);
-    const auto expected_checksum = ByteReader(bytes.substr(payload.size()), "checksum").read_value<std::uint64_t>();
-    if (compute_checksum(payload, seed) == expected_checksum) return payload;
-  }
-  throw Error(ErrorCode::kDataLoss, "the checksum of a file with size_bytes={} does not match", bytes.size());
+// Returns an empty retention if `bytes` are damaged.
+proto::CacheRetention parse_retention(std::string_view bytes) {
+  proto::CacheRetention retention;
+  ByteReader reader(bytes, "the slice store's retention");
+  const auto checksum = reader.read_value<std::uint64_t>();
+  const std::string_view payload = reader.read_bytes(reader.get_remaining_size());
+  if (compute_checksum(payload, kFormatVersion) == checksum) retention.ParseFromString(payload);
+  return retention;
 }
 
 // Logs an error of `operation`, and returns whether there was none.
@@ -85,10 +83,7 @@ class MappedFile final : public SliceFile {
  public:
   explicit MappedFile(File& file) : region_(file.map_contents()) {}
 
-  [[nodiscard]] std::string_view get_bytes() const override {
-    return get_contents().substr(0, get_contents().size() - kChecksumSizeBytes);
-  }
-  [[nodiscard]] std::string_view get_contents() const { return view_bytes(region_->get_bytes()); }
+  [[nodiscard]] std::string_view get_bytes() const override { return view_bytes(region_->get_bytes()); }
 
  private:
   std::unique_ptr<MappedRegion> region_;
@@ -131,9 +126,9 @@ class MemoryFile final : public SliceFile {
 struct SliceStore::State {
   struct Entry {
     FileName name;
-    std::uint64_t size_bytes = 0;
-    // Not expired while a job holds the file.
-    std::weak_ptr<const MappedFile> mapping;
+    FileStatus status;
+    // Null until the first use. It stays between jobs, which saves its page faults, while `status` is the file's.
+    std::shared_ptr<const MappedFile> mapping;
   };
 
   [[nodiscard]] bool is_retained(const FileName& name) const {
@@ -141,15 +136,20 @@ struct SliceStore::State {
            (name.pin_index != 0 && std::ranges::contains(retention.job_checksums(), name.job_checksum));
   }
 
+  // An operator may remove the directory at any time.
+  void restore_directory() const {
+    if (!file_system->has_directory(directory)) create_durable_directory(*file_system, directory);
+  }
+
   void load_files() {
-    create_durable_directory(*file_system, directory);
+    restore_directory();
     for (const std::string& text : file_system->list_directory(directory)) {
       try_disk_operation([&] {
         if (text == kRetentionName) {
-          retention.ParseFromString(verify_bytes(read_whole_file(*file_system, directory / text), kFormatVersion));
+          retention = parse_retention(read_whole_file(*file_system, directory / text));
         } else if (const std::optional<FileName> name = parse_file_name(text)) {
           last_use_number = std::max(last_use_number, name->use_number);
-          entries[name->key_digest] = {*name, file_system->open_file(directory / text)->get_status().size_bytes, {}};
+          entries[name->key_digest] = {*name, file_system->open_file(directory / text)->get_status(), {}};
         }
       });
     }
@@ -172,8 +172,10 @@ struct SliceStore::State {
   }
 
   void store_retention() {
-    std::string bytes = retention.SerializeAsString();
-    append_value(bytes, compute_checksum(bytes, kFormatVersion));
+    const std::string payload = retention.SerializeAsString();
+    std::string bytes;
+    append_value(bytes, compute_checksum(payload, kFormatVersion));
+    bytes += payload;
     const std::filesystem::path path = directory / fmt::format("{}.tmp", kRetentionName);
     const std::unique_ptr<File> file = file_system->create_file(path);
     file->write_at(0, bytes);
@@ -192,12 +194,12 @@ struct SliceStore::State {
     std::uint64_t total_size_bytes = 0;
     std::map<std::uint64_t, std::string> unused_digests;
     for (const auto& [key_digest, entry] : entries) {
-      total_size_bytes += entry.size_bytes;
-      if (entry.mapping.expired()) unused_digests[entry.name.use_number] = key_digest;
+      total_size_bytes += entry.status.size_bytes;
+      if (entry.mapping.use_count() <= 1) unused_digests[entry.name.use_number] = key_digest;
     }
     for (const std::string& key_digest : unused_digests | std::views::values) {
       if (total_size_bytes <= options.max_size_bytes && has_free_space(size_bytes)) return true;
-      total_size_bytes -= entries.at(key_digest).size_bytes;
+      total_size_bytes -= entries.at(key_digest).status.size_bytes;
       remove_entry(key_digest);
     }
     return has_free_space(size_bytes);
@@ -224,29 +226,20 @@ struct SliceStore::State {
 class SliceStore::Sink final : public SliceSink {
  public:
   Sink(std::shared_ptr<State> state, FileName name) : state_(std::move(state)), name_(std::move(name)) {
-    XXH3_64bits_reset_withSeed(&hash_state_, name_.compute_seed());
     if (state_->file_system == nullptr || !try_disk_operation([&] { create_temporary_file(); })) move_to_memory();
   }
   Sink(const Sink&) = delete;
   Sink& operator=(const Sink&) = delete;
-  ~Sink() override {
-    try {
-      remove_temporary_file();
-    } catch (...) {  // NOLINT(bugprone-empty-catch): the next retention removes the file.
-    }
-  }
+  ~Sink() override { remove_temporary_file(); }
 
   void append_bytes(std::string_view bytes) override {
     if (!try_write_bytes(bytes)) std::ranges::copy(bytes, memory_file_->grow_by(bytes.size()).begin());
-    XXH3_64bits_update(&hash_state_, bytes.data(), bytes.size());
     size_bytes_ += bytes.size();
   }
 
   std::shared_ptr<const SliceFile> commit_file() override {
-    std::string checksum;
-    append_value(checksum, XXH3_64bits_digest(&hash_state_));
     std::shared_ptr<const MappedFile> mapping;
-    if (try_write_bytes(checksum) && !try_disk_operation([&] { mapping = std::make_shared<MappedFile>(*file_); })) {
+    if (file_ && !try_disk_operation([&] { mapping = std::make_shared<MappedFile>(*file_); })) {
       move_to_memory();
     }
     if (!mapping) return std::move(memory_file_);
@@ -259,9 +252,7 @@ class SliceStore::Sink final : public SliceSink {
     const std::scoped_lock lock(state_->mutex);
     name_.use_number = ++state_->last_use_number;
     const std::filesystem::path path = state_->directory / name_.format_temporary_name();
-    if (!state_->file_system->has_directory(state_->directory)) {
-      create_durable_directory(*state_->file_system, state_->directory);
-    }
+    state_->restore_directory();
     state_->file_system->remove_file(path);
     file_ = state_->file_system->create_file(path);
     if (state_->is_retained(name_)) {
@@ -297,8 +288,7 @@ class SliceStore::Sink final : public SliceSink {
   void move_to_memory() {
     memory_file_ = std::make_shared<MemoryFile>(state_->memory_size_bytes, state_->options.max_memory_bytes);
     const std::span<char> bytes = memory_file_->grow_by(size_bytes_);
-    const bool is_read = bytes.empty() || try_disk_operation([&] { file_->read_at(0, bytes); });
-    if (!is_read || compute_checksum(bytes, name_.compute_seed()) != XXH3_64bits_digest(&hash_state_)) {
+    if (!bytes.empty() && !try_disk_operation([&] { file_->read_at(0, bytes); })) {
       throw Error(ErrorCode::kUnavailable, "the relay cannot read back size_bytes={} that it wrote to directory={}",
                   size_bytes_, state_->directory.string());
     }
@@ -313,11 +303,10 @@ class SliceStore::Sink final : public SliceSink {
     state_->remove_entry(name_.key_digest);
     state_->file_system->rename_file(state_->directory / temporary_name, state_->directory / name_.format_name());
     state_->unfinished_files.erase(temporary_name);
-    state_->entries[name_.key_digest] = {name_, mapping->get_contents().size(), mapping};
+    state_->entries[name_.key_digest] = {name_, file_->get_status(), mapping};
     state_->evict_files(0);
   }
 
-  XXH3_state_t hash_state_{};
   std::shared_ptr<State> state_;
   FileName name_;
   std::uint64_t size_bytes_ = 0;
@@ -336,34 +325,25 @@ SliceStore::SliceStore(FileSystem& file_system, const std::filesystem::path& dir
 
 std::shared_ptr<const SliceFile> SliceStore::open_file(const SliceOwner& owner, std::string_view key) {
   FileName name = make_file_name(owner, key);
-  std::unique_lock lock(state_->mutex);
+  const std::scoped_lock lock(state_->mutex);
   const auto found = state_->entries.find(name.key_digest);
   if (found == state_->entries.end() || !state_->is_retained(name)) return nullptr;
   State::Entry& entry = found->second;
-  std::shared_ptr<const MappedFile> mapping = entry.mapping.lock();
-  const bool is_valid = try_disk_operation([&] {
+  name.use_number = ++state_->last_use_number;
+  const bool is_readable = try_disk_operation([&] {
     const std::filesystem::path path = state_->directory / entry.name.format_name();
-    // A file of another size has been damaged, and reading its mapping could raise SIGBUS.
     const std::unique_ptr<File> file = state_->file_system->open_file(path);
-    if (!mapping || file->get_status().size_bytes != mapping->get_contents().size()) {
-      entry.mapping = mapping = std::make_shared<MappedFile>(*file);
-    }
-    name.use_number = ++state_->last_use_number;
+    // Reading the mapping of a truncated file would raise SIGBUS.
+    if (!entry.mapping || file->get_status() != entry.status) entry.mapping = std::make_shared<MappedFile>(*file);
     // On a read-only disk, the file keeps its owner.
     try_disk_operation([&] {
       state_->file_system->rename_file(path, state_->directory / name.format_name());
       entry.name = name;
     });
-    lock.unlock();
-    verify_bytes(mapping->get_contents(), name.compute_seed());
+    entry.status = file->get_status();
   });
-  if (is_valid) return mapping;
-  if (!lock.owns_lock()) lock.lock();
-  // Another job may have replaced the file.
-  const auto current = state_->entries.find(name.key_digest);
-  if (current != state_->entries.end() && current->second.mapping.lock() == mapping) {
-    state_->remove_entry(name.key_digest);
-  }
+  if (is_readable) return entry.mapping;
+  state_->remove_entry(name.key_digest);
   return nullptr;
 }
 
@@ -378,12 +358,11 @@ void SliceStore::apply_retention(const proto::CacheRetention& retention) {
     return std::pair(value.epoch(), value.catalog_index());
   };
   if (get_position(retention) >= get_position(state_->retention)) state_->retention = retention;
-  if (!state_->file_system->has_directory(state_->directory)) {
-    create_durable_directory(*state_->file_system, state_->directory);
-  }
+  state_->restore_directory();
   state_->remove_excluded_files();
   state_->store_retention();
   state_->file_system->sync_directory(state_->directory);
+  state_->file_system->sync_directory(state_->directory.parent_path());
 }
 
 }  // namespace coreset

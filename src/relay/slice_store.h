@@ -47,9 +47,9 @@ struct SliceStoreOptions {
   std::uint64_t min_free_bytes = std::uint64_t{64} << 20;
 };
 
-// A relay's cache of encoded slices and their labels, as specified in docs/stored-formats.md. Files are checksummed and
-// never synced, and any of them may vanish. Each belongs to the job that used it last. Thread-safe; copies
-// refer to one store.
+// A relay's cache of encoded slices and their labels, as specified in docs/stored-formats.md. Files are never synced,
+// so any of them may vanish or be damaged, and their reader must verify them. Each belongs to the job that used it
+// last. Thread-safe; copies refer to one store.
 //
 // A key is any string that determines the file's contents, or for which any of the contents is valid.
 class SliceStore {
@@ -59,8 +59,8 @@ class SliceStore {
   // `file_system` must outlive the store, its sinks and its files. No other process may use `directory`.
   SliceStore(FileSystem& file_system, const std::filesystem::path& directory, const SliceStoreOptions& options = {});
 
-  // Verifies the whole file, at about 10 GB/s. Returns null if it is missing, damaged or unreadable. Open all that a
-  // job needs before creating the others, which could otherwise evict them.
+  // Returns null if the file is missing or unreadable. Creating it again replaces a damaged one. Open all that a job
+  // needs before creating the others, which could otherwise evict them.
   [[nodiscard]] std::shared_ptr<const SliceFile> open_file(const SliceOwner& owner, std::string_view key);
   [[nodiscard]] std::unique_ptr<SliceSink> create_file(const SliceOwner& owner, std::string_view key);
 

@@ -17,24 +17,31 @@ std::string EntryCache::compute_digest(std::string_view entry) {
   return {std::begin(digest.digest), std::end(digest.digest)};
 }
 
-void EntryCache::add_entry(std::string_view entry) {
+void EntryCache::add_entry(std::string_view entry, std::string_view job_id) {
   std::string digest = compute_digest(entry);
   const auto entries = entries_.lock();
-  std::erase_if(*entries, [&](const auto& cached) { return cached.first == digest; });
-  entries->emplace_front(std::move(digest), entry);
+  std::erase_if(*entries, [&](const auto& cached) { return cached.digest == digest; });
+  entries->emplace_front(std::move(digest), std::string(entry), compute_checksum(job_id));
   std::size_t size_bytes = 0;
   std::size_t count = 0;
   std::erase_if(*entries, [&](const auto& cached) {
-    return (size_bytes += cached.second.size()) > max_size_bytes_ || ++count > kMaxEntryCount;
+    return (size_bytes += cached.bytes.size()) > max_size_bytes_ || ++count > kMaxEntryCount;
   });
 }
 
 std::optional<std::string> EntryCache::find_entry(std::string_view digest) {
   const auto entries = entries_.lock();
-  const auto found = std::ranges::find_if(*entries, [&](const auto& cached) { return cached.first == digest; });
+  const auto found = std::ranges::find_if(*entries, [&](const auto& cached) { return cached.digest == digest; });
   if (found == entries->end()) return std::nullopt;
   entries->splice(entries->begin(), *entries, found);
-  return found->second;
+  return found->bytes;
+}
+
+void EntryCache::apply_retention(const proto::CacheRetention& retention) {
+  std::erase_if(*entries_.lock(), [&](const Entry& cached) {
+    return !std::ranges::contains(retention.job_checksums(), cached.job_checksum) &&
+           !std::ranges::contains(retention.plan_source_checksums(), cached.job_checksum);
+  });
 }
 
 }  // namespace coreset

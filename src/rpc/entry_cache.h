@@ -6,9 +6,9 @@
 #include <optional>
 #include <string>
 #include <string_view>
-#include <utility>
 
 #include "base/guarded.h"
+#include "proto/pin.pb.h"
 
 namespace coreset {
 
@@ -20,15 +20,21 @@ class EntryCache {
 
   [[nodiscard]] static std::string compute_digest(std::string_view entry);
 
-  void add_entry(std::string_view entry);
+  void add_entry(std::string_view entry, std::string_view job_id);
   [[nodiscard]] std::optional<std::string> find_entry(std::string_view digest);
-  // Entries can hold traces of rows, so a purge calls this.
-  void clear() { entries_.lock()->clear(); }
+  // Entries can hold traces of rows. Removes those that `retention` does not keep for the job that added them last.
+  void apply_retention(const proto::CacheRetention& retention);
 
  private:
+  struct Entry {
+    std::string digest;
+    std::string bytes;
+    std::uint64_t job_checksum = 0;
+  };
+
   const std::size_t max_size_bytes_;
-  // Digests and entries, from the most recently used. The size limit leaves so few that a scan is fast.
-  Guarded<std::list<std::pair<std::string, std::string>>> entries_;
+  // From the most recently used. The size limit leaves so few that a scan is fast.
+  Guarded<std::list<Entry>> entries_;
 };
 
 }  // namespace coreset

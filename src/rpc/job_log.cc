@@ -31,7 +31,8 @@ proto::LogSuffix JobLog::make_suffix(std::size_t size, const LogReceiver& receiv
   return suffix;
 }
 
-std::optional<proto::LogGap> JobLog::merge_suffix(const proto::LogSuffix& suffix, EntryCache& cache) {
+std::optional<proto::LogGap> JobLog::merge_suffix(const proto::LogSuffix& suffix, std::string_view job_id,
+                                                  EntryCache& cache) {
   proto::LogGap gap;
   gap.set_log_size(static_cast<std::uint32_t>(entries_.size()));
   if (suffix.first_index() > entries_.size()) return gap;
@@ -51,7 +52,7 @@ std::optional<proto::LogGap> JobLog::merge_suffix(const proto::LogSuffix& suffix
                 get_prefix_size(suffix), suffix.digest());
   }
   for (Entry& entry : added) {
-    if (entry.scope != proto::ENTRY_SCOPE_JOB) cache.add_entry(entry.bytes);
+    if (entry.scope != proto::ENTRY_SCOPE_JOB) cache.add_entry(entry.bytes, job_id);
     append_entry(std::move(entry.bytes), entry.scope);
   }
   return std::nullopt;

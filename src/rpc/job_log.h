@@ -40,7 +40,8 @@ class JobLog {
 
   // Appends the entries of `suffix` that this log lacks, and adds those that outlive the job to `cache`. Leaves the log
   // unchanged and returns the gap if earlier or cached entries are missing, or throws kConflict if the two logs differ.
-  [[nodiscard]] std::optional<proto::LogGap> merge_suffix(const proto::LogSuffix& suffix, EntryCache& cache);
+  [[nodiscard]] std::optional<proto::LogGap> merge_suffix(const proto::LogSuffix& suffix, std::string_view job_id,
+                                                          EntryCache& cache);
 
  private:
   struct Entry {

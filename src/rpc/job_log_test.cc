@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/error.h"
+#include "base/hash.h"
 
 namespace coreset {
 namespace {
@@ -26,7 +27,7 @@ class JobLogTest : public testing::Test {
     for (int attempt = 0; attempt < 2 && log.get_size() == 0; ++attempt) {
       const proto::LogSuffix suffix = sender.make_suffix(1, receiver);
       size_bytes += suffix.ByteSizeLong();
-      if (const auto gap = log.merge_suffix(suffix, cache_)) receiver.record_gap(*gap);
+      if (const auto gap = log.merge_suffix(suffix, "job", cache_)) receiver.record_gap(*gap);
     }
     EXPECT_TRUE(log.get_size() == 1 && log.get_entry(0) == entry && log.get_scope(0) == scope);
     return size_bytes;
@@ -38,10 +39,10 @@ class JobLogTest : public testing::Test {
 TEST_F(JobLogTest, DuplicateAndOutdatedSuffixesAddNothing) {
   const JobLog sender = make_log({"a", "b", "c"});
   JobLog receiver;
-  EXPECT_FALSE(receiver.merge_suffix(sender.make_suffix(2, {0}), cache_));
-  EXPECT_FALSE(receiver.merge_suffix(sender.make_suffix(3, {1}), cache_));
-  EXPECT_FALSE(receiver.merge_suffix(sender.make_suffix(3, {1}), cache_));
-  EXPECT_FALSE(receiver.merge_suffix(sender.make_suffix(1, {0}), cache_));
+  EXPECT_FALSE(receiver.merge_suffix(sender.make_suffix(2, {0}), "job", cache_));
+  EXPECT_FALSE(receiver.merge_suffix(sender.make_suffix(3, {1}), "job", cache_));
+  EXPECT_FALSE(receiver.merge_suffix(sender.make_suffix(3, {1}), "job", cache_));
+  EXPECT_FALSE(receiver.merge_suffix(sender.make_suffix(1, {0}), "job", cache_));
   ASSERT_EQ(receiver.get_size(), 3);
   EXPECT_EQ(receiver.get_entry(2), "c");
 }
@@ -49,16 +50,21 @@ TEST_F(JobLogTest, DuplicateAndOutdatedSuffixesAddNothing) {
 TEST_F(JobLogTest, GapIsReportedAndDivergenceIsRefused) {
   JobLog receiver = make_log({"x"});
   const JobLog sender = make_log({"a", "b", "c"});
-  EXPECT_EQ(receiver.merge_suffix(sender.make_suffix(3, {2}), cache_).value_or(proto::LogGap()).log_size(), 1);
-  EXPECT_THROW(std::ignore = receiver.merge_suffix(sender.make_suffix(3, {1}), cache_), Error);
+  EXPECT_EQ(receiver.merge_suffix(sender.make_suffix(3, {2}), "job", cache_).value_or(proto::LogGap()).log_size(), 1);
+  EXPECT_THROW(std::ignore = receiver.merge_suffix(sender.make_suffix(3, {1}), "job", cache_), Error);
   EXPECT_EQ(receiver.get_size(), 1);
 }
 
-TEST_F(JobLogTest, InheritedEntryTravelsAsItsDigestUntilTheCacheIsCleared) {
+TEST_F(JobLogTest, InheritedEntryTravelsAsItsDigestWhileItsLastJobIsRetained) {
   const std::string plan(kPlanSizeBytes, 'p');
   EXPECT_GT(deliver_entry(plan, proto::ENTRY_SCOPE_INHERITABLE), kPlanSizeBytes);
   EXPECT_LT(deliver_entry(plan, proto::ENTRY_SCOPE_INHERITED), 50);
-  cache_.clear();
+  proto::CacheRetention retention;
+  retention.add_job_checksums(compute_checksum(std::string_view("job")));
+  cache_.apply_retention(retention);
+  EXPECT_LT(deliver_entry(plan, proto::ENTRY_SCOPE_INHERITED), 50);
+  retention.set_job_checksums(0, compute_checksum(std::string_view("other job")));
+  cache_.apply_retention(retention);
   EXPECT_GT(deliver_entry(plan, proto::ENTRY_SCOPE_INHERITED), kPlanSizeBytes);
   EXPECT_LT(deliver_entry(plan, proto::ENTRY_SCOPE_INHERITED), 50);
 }

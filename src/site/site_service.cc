@@ -86,6 +86,7 @@ struct SiteService::State {
 
   void release_job(const proto::SiteRequest& request) {
     if (const auto session = sessions.release_session(request.job_id(), request.epoch())) session->cancel_scans();
+    if (request.release().has_retention()) entry_cache.apply_retention(request.release().retention());
     if (request.release().release_pins()) store.remove_job_labels(request.job_id());
   }
 

@@ -67,7 +67,7 @@ proto::SiteReply SiteSession::handle_request(const proto::SiteRequest& request, 
                  "cannot start job_id={}: dimension={}, expected {}", request.job_id(), dimension,
                  request.setup().dimension());
   proto::SiteReply reply;
-  if (auto gap = log_.merge_suffix(request.log(), entry_cache)) {
+  if (auto gap = log_.merge_suffix(request.log(), request.job_id(), entry_cache)) {
     *reply.mutable_log_gap() = std::move(*gap);
   } else {
     reply.set_payload(compute_payload(request));

@@ -86,6 +86,9 @@ void list_partitions(const CatalogCommandOptions& options) {
     fmt::print("{}dataset {}\n", datasets.size() > 1 ? "\n" : "", name);
     (options.site.empty() ? print_site_table : print_partition_table)(listing.at("sites"));
     print_pending_purges(listing.at("pending_purges"));
+    for (const Json& site : listing.value("pending_caches", Json::array())) {
+      fmt::print("site {} may still have a plan from purged rows in memory\n", site.get<std::string>());
+    }
   }
   if (options.client.is_json) fmt::print("{}\n", format_json({{"datasets", datasets}}, 2));
 }

@@ -88,11 +88,18 @@ HttpResponse list_partitions(const Call& call) {
   for (const auto& [name, site] : list_unretired_sites(call.context.config, catalog)) {
     listing["sites"].push_back(encode_site(name, *site, regions));
   }
+  const CacheNotifier& notifier = call.get_lifecycle().get_cache_notifier();
+  std::uint64_t purge_index = 0;
   for (const auto& [name, site] : catalog.sites) {
     for (const auto& [node, holder] : site.holders) {
       if (holder.has_pending_purge()) listing["pending_purges"].push_back({{"site", name}, {"holder", node}});
     }
+    for (const std::string& relay : notifier.list_pending_relays(get_purge_index(site))) {
+      listing["pending_purges"].push_back({{"site", name}, {"holder", relay}});
+    }
+    purge_index = std::max(purge_index, get_purge_index(site));
   }
+  listing["pending_caches"] = notifier.list_pending_sites(purge_index);
   state.unlock();
   return make_json_response(listing);
 }

@@ -98,6 +98,9 @@ proto::CatalogReply CatalogOperations::handle_request(const std::string& dataset
     for (const std::string& job_id : list_affected_jobs(dataset, site)) {
       reply.mutable_outcome()->add_affected_job_ids(job_id);
     }
+    for (const std::string& relay : list_pending_relays(dataset, site)) {
+      reply.mutable_outcome()->add_pending_holders(relay);
+    }
   }
   return reply;
 }
@@ -108,7 +111,9 @@ std::vector<std::string> CatalogOperations::retire_site(const std::string& datas
     return plan_site_retirement(state, dataset, site, should_purge, runtime_.get_unix_time().count());
   });
   spdlog::warn("an operator retired site={} from dataset={} (purge={})", site, dataset, should_purge);
-  return list_affected_jobs(dataset, site);
+  std::vector<std::string> job_ids = list_affected_jobs(dataset, site);
+  if (should_purge) lifecycle_.get_cache_notifier().wait_for_relays();
+  return job_ids;
 }
 
 void CatalogOperations::return_site(const std::string& dataset, const std::string& site) {
@@ -128,6 +133,15 @@ std::vector<std::string> CatalogOperations::list_affected_jobs(const std::string
   std::vector<std::string> job_ids = lifecycle_.list_jobs_with_samples(dataset, reader_job_ids);
   job_ids.append_range(locked_job_ids);
   return job_ids;
+}
+
+std::vector<std::string> CatalogOperations::list_pending_relays(const std::string& dataset, const std::string& site) {
+  auto state = catalog_.read_state();
+  const SiteState* entry = state->find_site(dataset, site);
+  const std::uint64_t purge_index = entry == nullptr ? 0 : get_purge_index(*entry);
+  state.unlock();
+  lifecycle_.get_cache_notifier().wait_for_relays();
+  return lifecycle_.get_cache_notifier().list_pending_relays(purge_index);
 }
 
 std::vector<std::string> CatalogOperations::enforce_revocations(const std::string& dataset) {
@@ -176,6 +190,7 @@ void CatalogOperations::maintain_jobs(const std::stop_token& stop_token) {
   bool has_dropped_tables = false;
   for (Milliseconds interval = kMaintenanceInterval; !stop_token.stop_requested();) {
     try {
+      lifecycle_.get_cache_notifier().start_calls();
       if (const std::uint64_t index = catalog_.read_state()->get_index(); index != enforced_index) {
         enforce_all_revocations();
         enforced_index = index;

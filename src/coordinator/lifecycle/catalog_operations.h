@@ -24,7 +24,8 @@ class CatalogOperations {
   // without a record. Call it before the leader serves.
   void recover_jobs();
 
-  // See CatalogLeader::handle_request. After a purge, the outcome has affected_job_ids.
+  // See CatalogLeader::handle_request. After a purge, the outcome has affected_job_ids, and relays among
+  // pending_holders.
   proto::CatalogReply handle_request(const std::string& dataset, const std::string& site, const std::string& holder,
                                      const proto::CatalogRequest& request);
   // Returns the stored jobs that may hold samples of the site's purged rows.
@@ -33,8 +34,8 @@ class CatalogOperations {
 
   // Commits a release of each ended job whose retention_days have passed. Not thread-safe.
   void release_expired_jobs();
-  // Calls that periodically, follows the entries that commit after their request has failed, and drops the blobs of
-  // lost jobs. Returns once `stop_token` is signaled.
+  // Calls that periodically, follows the entries that commit after their request has failed, tells the caches of
+  // purges, and drops the blobs of lost jobs. Returns once `stop_token` is signaled.
   void maintain_jobs(const std::stop_token& stop_token);
 
  private:
@@ -49,6 +50,8 @@ class CatalogOperations {
   std::vector<std::string> enforce_revocations(const std::string& dataset);
   void enforce_all_revocations();
   std::vector<std::string> list_affected_jobs(const std::string& dataset, const std::string& site);
+  // Waits briefly for the relays to erase the site's purged rows, and returns those that have not.
+  std::vector<std::string> list_pending_relays(const std::string& dataset, const std::string& site);
 
   const ClusterConfig& config_;
   const std::set<std::string, std::less<>> node_names_;

@@ -9,18 +9,14 @@
 #include <ranges>
 #include <utility>
 
-#include "algorithm/plan/message_bounds.h"
-#include "base/message.h"
+#include "coordinator/lifecycle/notification_call.h"
 #include "coordinator/lifecycle/site_location.h"
-#include "rpc/retry.h"
 
 namespace coreset {
 namespace {
 
 // A command's own holder confirms within about one interval, so the first call waits as long.
 constexpr Milliseconds kPollInterval{250};
-constexpr Milliseconds kMinRetryDelay{1000};
-constexpr Milliseconds kMaxRetryDelay{60'000};
 // Bounds the rate and not the open calls, so that unresponsive nodes do not block the others.
 constexpr std::size_t kMaxCallCountPerPoll = 64;
 
@@ -45,35 +41,6 @@ void HolderNotifier::update_notifications() {
   }
 }
 
-bool HolderNotifier::try_call_relay(const RegionConfig& region, const std::string& relay,
-                                    const proto::RelayCall& request, const std::stop_token& stop_token) {
-  const std::string& node = request.release().sites(0);
-  const std::uint64_t max_call_bytes = compute_call_byte_bound(request.ByteSizeLong() + kEnvelopeSizeBytes);
-  std::uint64_t link_bytes = max_call_bytes;
-  std::uint64_t site_bytes = max_call_bytes;
-  bool is_upper_bound = true;
-  const auto log_bytes = [&](std::string_view event) {
-    spdlog::info("notification of node={} {}: total_bytes={} cross_region_bytes={} is_upper_bound={}", node, event,
-                 link_bytes + site_bytes, region.is_local ? 0 : link_bytes, is_upper_bound);
-  };
-  // Accounts for the call if this process crashes.
-  log_bytes("started");
-  ByteCount count;
-  proto::RelayReply reply;
-  try {
-    reply = parse_message<proto::RelayReply>(transport_.call(
-        relay, request.SerializeAsString(), {.max_reply_bytes = kEnvelopeSizeBytes, .stop_token = stop_token}, count));
-    site_bytes = reply.committed_site_bytes();
-    is_upper_bound = reply.site_traffic().is_upper_bound();
-  } catch (const Error& error) {
-    if (count.request_state == RequestState::kUnsent) site_bytes = 0;
-    spdlog::debug("cannot notify node={} through relay={}: {}", node, relay, error.what());
-  }
-  link_bytes = count.sent + count.received + bound_lost_bytes(count, max_call_bytes, true);
-  log_bytes("ended");
-  return reply.has_payload();
-}
-
 void HolderNotifier::start_calls(const std::stop_token& stop_token) {
   if (notifications_.empty()) return;
   const SiteRegions nodes = locate_nodes(config_);
@@ -94,13 +61,14 @@ void HolderNotifier::start_calls(const std::stop_token& stop_token) {
     request.mutable_release()->set_dataset(dataset);
     request.mutable_release()->mutable_collected_sites()->Assign(notification.sites.begin(), notification.sites.end());
     request.mutable_release()->add_sites(node);
-    notification.retry_delay = std::clamp(2 * notification.retry_delay, kMinRetryDelay, kMaxRetryDelay);
+    notification.retry_delay = compute_notification_delay(notification.retry_delay);
     notification.is_running = true;
     const boost::scope::scope_fail cancel_call([&] { notification.is_running = false; });
     notification.task = runtime_.start_task([this, &notification, &region = *nodes.at(node), request, stop_token] {
       const boost::scope::scope_exit end_call([&] { notification.is_running = false; });
       if (std::ranges::none_of(region.relays, [&](const NodeConfig& relay) {
-            return try_call_relay(region, relay.name, request, stop_token);
+            return send_notification(transport_, region, relay.name, request.release().sites(0), request, stop_token)
+                .has_payload();
           })) {
         spdlog::warn("node={} has not yet synchronized dataset={} with the catalog", request.release().sites(0),
                      request.release().dataset());

@@ -10,7 +10,6 @@
 
 #include "base/runtime.h"
 #include "catalog/catalog_leader.h"
-#include "proto/relay_call.pb.h"
 #include "rpc/cluster_config.h"
 #include "rpc/transport.h"
 
@@ -42,9 +41,6 @@ class HolderNotifier {
 
   void update_notifications();
   void start_calls(const std::stop_token& stop_token);
-  // Returns whether the node has answered. The call belongs to no job, so this logs its bytes and the relay's.
-  bool try_call_relay(const RegionConfig& region, const std::string& relay, const proto::RelayCall& request,
-                      const std::stop_token& stop_token);
 
   const ClusterConfig& config_;
   CatalogLeader& catalog_;

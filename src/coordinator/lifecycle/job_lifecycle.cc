@@ -72,7 +72,8 @@ JobLifecycle::JobLifecycle(const ClusterConfig& config, JobStore& store, Catalog
       transport_(transport),
       runtime_(runtime),
       on_change_(std::move(on_change)),
-      list_entry_links_(std::move(list_entry_links)) {}
+      list_entry_links_(std::move(list_entry_links)),
+      cache_notifier_(config, catalog, transport, runtime, [this] { return compute_cache_retention(); }) {}
 
 JobLifecycle::~JobLifecycle() = default;
 
@@ -267,6 +268,9 @@ proto::CacheRetention JobLifecycle::compute_cache_retention() {
   retention.set_catalog_index(state->get_index());
   for (const std::string& job_id : list_retained_jobs(*state, *job_index)) {
     retention.add_job_checksums(compute_checksum(job_id));
+    for (const std::string& source_job_id : list_recent_plan_sources(*job_index, job_id)) {
+      retention.add_plan_source_checksums(compute_checksum(source_job_id));
+    }
   }
   return retention;
 }

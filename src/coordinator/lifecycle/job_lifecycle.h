@@ -16,6 +16,7 @@
 #include "base/matrix.h"
 #include "base/runtime.h"
 #include "catalog/catalog_leader.h"
+#include "coordinator/lifecycle/cache_notifier.h"
 #include "coordinator/lifecycle/derived_jobs.h"
 #include "coordinator/lifecycle/job_index.h"
 #include "job_store/job_store.h"
@@ -102,6 +103,7 @@ class JobLifecycle {
 
   // Returns the jobs for which nodes may keep data now.
   [[nodiscard]] proto::CacheRetention compute_cache_retention();
+  [[nodiscard]] CacheNotifier& get_cache_notifier() { return cache_notifier_; }
 
   // Returns the record with the job's current progress. Does not use the store for an unreleased job. Throws kNotFound
   // for an unknown or deleted job.
@@ -215,6 +217,8 @@ class JobLifecycle {
   mutable std::mutex mutex_;
   std::map<std::string, std::shared_ptr<ActiveJob>> jobs_;
   LifecycleStatistics statistics_;
+  // Last, since its tasks use the other members.
+  CacheNotifier cache_notifier_;
 };
 
 }  // namespace coreset

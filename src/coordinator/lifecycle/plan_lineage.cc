@@ -13,6 +13,8 @@ namespace {
 
 // Bounds the files that single jobs leave at the relays, and the size of a release request.
 constexpr std::size_t kMaxRetainedFinishedJobCount = 32;
+// Bridges a weekend without new partitions.
+constexpr std::size_t kRecentPlanSourceCount = 4;
 
 }  // namespace
 
@@ -62,6 +64,16 @@ std::vector<std::string> list_retained_jobs(const CatalogState& state, const Job
       if (job->state == proto::JOB_STATE_DONE) replaced_series.insert(job->series_checksum);
     }
     if (!has_purged_lineage(state, job_index, job->job_id)) job_ids.push_back(job->job_id);
+  }
+  return job_ids;
+}
+
+std::vector<std::string> list_recent_plan_sources(const JobIndex& job_index, const std::string& job_id) {
+  std::vector<std::string> job_ids;
+  const JobSummary* job = job_index.find_job(job_id);
+  for (std::size_t count = 0; job != nullptr && count < kRecentPlanSourceCount; ++count) {
+    job = job_index.find_job(job->plan_source_job_id);
+    if (job != nullptr && !job->is_deleted) job_ids.push_back(job->job_id);
   }
   return job_ids;
 }

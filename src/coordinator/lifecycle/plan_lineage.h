@@ -23,4 +23,7 @@ namespace coreset {
 // job of their series has replaced. Omits deleted jobs and those with a purged lineage.
 [[nodiscard]] std::vector<std::string> list_retained_jobs(const CatalogState& state, const JobIndex& job_index);
 
+// Returns the newest few jobs of the lineage of `job_id`, without itself and the deleted ones.
+[[nodiscard]] std::vector<std::string> list_recent_plan_sources(const JobIndex& job_index, const std::string& job_id);
+
 }  // namespace coreset

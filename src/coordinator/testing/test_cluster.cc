@@ -91,6 +91,8 @@ void TestCluster::add_relay(const std::string& name, Runtime& runtime) {
   relays_[name] = std::make_shared<Relay>(*this, runtime);
 }
 
+SliceStore& TestCluster::get_slice_store(const std::string& relay) { return relays_.at(relay)->slice_store; }
+
 void TestCluster::set_catalog_handler(CatalogHandler handler) {
   const std::scoped_lock lock(mutex_);
   catalog_handler_ = std::move(handler);

@@ -63,6 +63,7 @@ class TestCluster final : public Transport {
   void adopt_objects(const std::string& site);
 
   [[nodiscard]] MemoryFileSystem& get_disk(const std::string& site);
+  [[nodiscard]] SliceStore& get_slice_store(const std::string& relay);
 
   void set_reachable(const std::string& node, bool is_reachable);
   // `hook` runs before each call.

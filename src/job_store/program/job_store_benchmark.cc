@@ -1,4 +1,5 @@
 // Times one night's blobs: stores a job's while it reads the previous job's, and measures small transactions meanwhile.
+// Then times a chain of jobs that share their blobs.
 //
 // Usage: job_store_benchmark PATH.sqlite | POSTGRESQL_URL, for an empty store.
 #include <fmt/format.h>
@@ -74,6 +75,55 @@ void run_night(Database& database, JobStore& store, int night, const std::string
   std::this_thread::sleep_for(std::chrono::seconds(2));
 }
 
+// Each night links a window of parts, adds a day, reads all of them, and purges the job that left the retention.
+void run_inheriting_nights(JobStore& store, std::string_view value) {
+  constexpr int kWindowDayCount = 28;
+  constexpr int kDayPartCount = 22;
+  constexpr int kRetainedJobCount = 30;
+  const auto get_job_id = [](int night) { return fmt::format("inheriting-{}", night); };
+  for (int night = 0; night <= 100; ++night) {
+    const std::string job_id = get_job_id(night);
+    proto::JobRecord record;
+    record.mutable_specification()->set_job_id(job_id);
+    store.insert_job(record);
+    std::vector<std::string> keys;
+    keys.reserve(std::size_t{kWindowDayCount} * kDayPartCount);
+    for (int index = 0; index < kWindowDayCount * kDayPartCount; ++index) {
+      keys.push_back(fmt::format("coreset/{:032}", (night * kDayPartCount) + index));
+    }
+    std::set<std::string> linked_keys;
+    const double link_seconds =
+        measure_seconds([&] { linked_keys = store.link_blobs(job_id, get_job_id(night - 1), keys); });
+    std::map<std::string, std::string_view> blobs;
+    for (const std::string& key : keys) {
+      if (!linked_keys.contains(key)) blobs[key] = value.substr(0, 200'000'000 / keys.size());
+    }
+    const double write_seconds = measure_seconds([&] { store.store_blobs(job_id, blobs); });
+    const double read_seconds = measure_seconds([&] {
+      run_concurrently(get_system_runtime(), night % 10 == 0 ? keys.size() : 0, kThreadCount, [&](std::size_t index) {
+        check_argument(store.load_blob(job_id, keys[index]).has_value(), "blob key={} is missing", keys[index]);
+      });
+    });
+    const double commit_seconds = measure_seconds([&] {
+      store.update_job(job_id, [&](proto::JobRecord& stored) {
+        stored.set_state(proto::JOB_STATE_DONE);
+        stored.mutable_result()->mutable_blob_keys()->Assign(keys.begin(), keys.end());
+      });
+      store.delete_checkpoints(job_id);
+    });
+    const double purge_seconds = measure_seconds([&] {
+      if (night < kRetainedJobCount) return;
+      store.update_job(get_job_id(night - kRetainedJobCount), [](auto& stored) { stored.set_purge_unix_ms(1); });
+      store.delete_checkpoints(get_job_id(night - kRetainedJobCount));
+    });
+    if (night % 10 != 0) continue;
+    fmt::println(
+        "inheriting_night={} link_seconds={:.3f} write_seconds={:.3f} read_seconds={:.3f} commit_seconds={:.3f} "
+        "purge_seconds={:.3f}",
+        night, link_seconds, write_seconds, read_seconds, commit_seconds, purge_seconds);
+  }
+}
+
 }  // namespace
 }  // namespace coreset
 
@@ -87,6 +137,7 @@ int main(int argument_count, char** arguments) try {
   std::string value(kBlobSizeBytes, '\0');
   std::ranges::generate(value, [generator = std::mt19937(1)] mutable { return static_cast<char>(generator()); });
   for (int night = 0; night < kNightCount; ++night) run_night(*database, store, night, value);
+  run_inheriting_nights(store, value);
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());
   return 1;

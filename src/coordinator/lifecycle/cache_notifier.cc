@@ -1,0 +1,151 @@
+#include "coordinator/lifecycle/cache_notifier.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <boost/scope/scope_exit.hpp>
+#include <ranges>
+
+#include "base/error.h"
+#include "coordinator/lifecycle/notification_call.h"
+
+namespace coreset {
+namespace {
+
+constexpr Milliseconds kPollInterval{10};
+// Covers a new connection over a thin link and two syncs, and is far below a client's timeout.
+constexpr Milliseconds kMaxWaitTime{3000};
+
+}  // namespace
+
+std::uint64_t get_purge_index(const SiteState& site) {
+  std::uint64_t index = 0;
+  for (const HolderRecord& holder : site.holders | std::views::values) index = std::max(index, holder.purge_index);
+  return index;
+}
+
+std::vector<std::string> CacheNotifier::Target::list_pending_nodes(std::uint64_t purge_index) const {
+  std::vector<std::string> nodes;
+  for (const auto& [node, index] : confirmed_indexes) {
+    if (index < purge_index) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+CacheNotifier::CacheNotifier(const ClusterConfig& config, CatalogLeader& catalog, Transport& transport,
+                             Runtime& runtime, std::function<proto::CacheRetention()> compute_retention)
+    : catalog_(catalog), transport_(transport), runtime_(runtime), compute_retention_(std::move(compute_retention)) {
+  const auto state = state_.lock();
+  for (const RegionConfig& region : config.regions) {
+    for (const NodeConfig& relay : region.relays) {
+      state->targets.push_back({.region = &region, .relay = &relay, .confirmed_indexes = {{relay.name, 0}}});
+    }
+    Target& target = state->targets.emplace_back(&region);
+    for (const NodeConfig& site : region.sites) target.confirmed_indexes[site.name] = 0;
+  }
+}
+
+CacheNotifier::~CacheNotifier() {
+  stop_source_.request_stop();
+  std::vector<std::shared_future<void>> tasks;
+  for (const auto state = state_.lock(); const Target& target : state->targets) {
+    if (target.is_running) tasks.push_back(target.task);
+  }
+  for (const std::shared_future<void>& task : tasks) task.wait();
+}
+
+void CacheNotifier::update_purge_index() {
+  const auto catalog_state = catalog_.read_state();
+  const auto state = state_.lock();
+  if (std::exchange(state->catalog_index, catalog_state->get_index()) == catalog_state->get_index()) return;
+  for (const DatasetCatalog& catalog : catalog_state->get_datasets() | std::views::values) {
+    for (const SiteState& site : catalog.sites | std::views::values) {
+      state->purge_index = std::max(state->purge_index, get_purge_index(site));
+    }
+  }
+}
+
+void CacheNotifier::start_calls() {
+  update_purge_index();
+  const auto state = state_.lock();
+  for (std::size_t index = 0; index < state->targets.size(); ++index) {
+    Target& target = state->targets[index];
+    const bool is_new_purge = target.attempted_index < state->purge_index;
+    const bool is_due = is_new_purge || runtime_.get_monotonic_time() >= target.retry_time;
+    if (target.is_running || !is_due || target.list_pending_nodes(state->purge_index).empty()) continue;
+    target.retry_delay = compute_notification_delay(is_new_purge ? Milliseconds(0) : target.retry_delay);
+    target.task = runtime_.start_task(std::bind_front(&CacheNotifier::notify_target, this, index, state->purge_index));
+    target.is_running = true;
+  }
+}
+
+void CacheNotifier::notify_target(std::size_t target_index, std::uint64_t purge_index) {
+  // Only `region` and `relay` may be read without the lock.
+  Target& target = state_.lock()->targets[target_index];
+  const boost::scope::scope_exit end_call([&] {
+    const auto state = state_.lock();
+    target.attempted_index = purge_index;
+    target.retry_time = runtime_.get_monotonic_time() + target.retry_delay;
+    target.is_running = false;
+  });
+  proto::RelayCall request;
+  try {
+    *request.mutable_release()->mutable_retention() = compute_retention_();
+  } catch (const Error& error) {
+    spdlog::warn("cannot yet tell the nodes' caches of a purge: {}", error.what());
+    return;
+  }
+  const proto::CacheRetention& retention = request.release().retention();
+  request.set_epoch(retention.epoch());
+  auto state = state_.lock();
+  const std::vector<std::string> nodes = target.list_pending_nodes(purge_index);
+  state.unlock();
+  if (target.relay == nullptr) request.mutable_release()->mutable_sites()->Assign(nodes.begin(), nodes.end());
+  for (const NodeConfig& relay : target.region->relays) {
+    if (target.relay != nullptr && target.relay != &relay) continue;
+    const proto::RelayReply reply =
+        send_notification(transport_, *target.region, relay.name, relay.name, request, stop_source_.get_token());
+    if (!reply.has_payload() && (target.relay != nullptr || !reply.has_blocked_status())) continue;
+    state.lock();
+    for (const std::string& node : nodes) {
+      if (!std::ranges::contains(reply.blocked_status().sites(), node, &proto::BlockingNode::node)) {
+        target.confirmed_indexes[node] = retention.catalog_index();
+      }
+    }
+    state.unlock();
+    return;
+  }
+  if (target.relay != nullptr) spdlog::warn("relay={} has not yet erased the purged rows", target.relay->name);
+}
+
+void CacheNotifier::wait_for_relays() {
+  update_purge_index();
+  const std::uint64_t purge_index = state_.lock()->purge_index;
+  const auto is_settled = [&](const Target& target) {
+    return target.relay == nullptr || target.attempted_index >= purge_index ||
+           target.list_pending_nodes(purge_index).empty();
+  };
+  const Milliseconds deadline = runtime_.get_monotonic_time() + kMaxWaitTime;
+  for (; runtime_.get_monotonic_time() < deadline; runtime_.sleep_for(kPollInterval, stop_source_.get_token())) {
+    start_calls();
+    if (std::ranges::all_of(state_.lock()->targets, is_settled)) return;
+  }
+}
+
+std::vector<std::string> CacheNotifier::list_pending_nodes(bool are_relays, std::uint64_t purge_index) const {
+  std::vector<std::string> nodes;
+  for (const auto state = state_.lock(); const Target& target : state->targets) {
+    if ((target.relay != nullptr) == are_relays) nodes.append_range(target.list_pending_nodes(purge_index));
+  }
+  return nodes;
+}
+
+std::vector<std::string> CacheNotifier::list_pending_relays(std::uint64_t purge_index) const {
+  return list_pending_nodes(true, purge_index);
+}
+
+std::vector<std::string> CacheNotifier::list_pending_sites(std::uint64_t purge_index) const {
+  return list_pending_nodes(false, purge_index);
+}
+
+}  // namespace coreset

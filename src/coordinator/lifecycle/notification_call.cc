@@ -1,0 +1,55 @@
+#include "coordinator/lifecycle/notification_call.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "algorithm/plan/message_bounds.h"
+#include "base/message.h"
+#include "rpc/retry.h"
+
+namespace coreset {
+namespace {
+
+constexpr Milliseconds kMinRetryDelay{1000};
+constexpr Milliseconds kMaxRetryDelay{60'000};
+
+}  // namespace
+
+Milliseconds compute_notification_delay(Milliseconds previous_delay) {
+  return std::clamp(2 * previous_delay, kMinRetryDelay, kMaxRetryDelay);
+}
+
+proto::RelayReply send_notification(Transport& transport, const RegionConfig& region, const std::string& relay,
+                                    const std::string& node, const proto::RelayCall& request,
+                                    const std::stop_token& stop_token) {
+  const proto::ReleaseRequest& release = request.release();
+  // The reply to a retention may name every site of the request, with a few more bytes for each.
+  const std::uint64_t max_reply_bytes = kEnvelopeSizeBytes + (release.has_retention() ? 2 * release.ByteSizeLong() : 0);
+  const std::uint64_t max_call_bytes = compute_call_byte_bound(request.ByteSizeLong() + max_reply_bytes);
+  std::uint64_t link_bytes = max_call_bytes;
+  std::uint64_t site_bytes = release.sites_size() * max_call_bytes;
+  bool is_upper_bound = true;
+  const auto log_bytes = [&](std::string_view event) {
+    spdlog::info("notification of node={} {}: total_bytes={} cross_region_bytes={} is_upper_bound={}", node, event,
+                 link_bytes + site_bytes, region.is_local ? 0 : link_bytes, is_upper_bound);
+  };
+  // Accounts for the call if this process crashes.
+  log_bytes("started");
+  ByteCount count;
+  proto::RelayReply reply;
+  try {
+    reply = parse_message<proto::RelayReply>(transport.call(
+        relay, request.SerializeAsString(), {.max_reply_bytes = max_reply_bytes, .stop_token = stop_token}, count));
+    site_bytes = reply.committed_site_bytes();
+    is_upper_bound = reply.site_traffic().is_upper_bound();
+  } catch (const Error& error) {
+    if (count.request_state == RequestState::kUnsent) site_bytes = 0;
+    spdlog::debug("cannot notify node={} through relay={}: {}", node, relay, error.what());
+  }
+  link_bytes = count.sent + count.received + bound_lost_bytes(count, max_call_bytes, true);
+  log_bytes("ended");
+  return reply;
+}
+
+}  // namespace coreset
